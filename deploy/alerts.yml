@@ -23,7 +23,7 @@ groups:
       - alert: SodalisSketchLate
         expr: increase(sodalis_gateway_late_sketches_total[5m]) > 0
         labels: { severity: warning }
-        annotations: { summary: "A sketch missed the upload offset; the gateway needs more CPU time" }
+        annotations: { summary: "A sketch missed its upload, so its votes count an epoch late; the gateway needs more CPU time" }
       - alert: SodalisBlocklistUpdateFailing
         expr: increase(sodalis_blocklist_failed_updates_total[5m]) > 0
         labels: { severity: warning }

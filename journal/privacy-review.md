@@ -81,11 +81,10 @@ removed the check and saw its test fail.
    entry, and shows c's successor a failure justified by b's own abort vote, which the successor
    countersigned. See [configuration changes](configuration-changes.md#handover). The model check
    does not cover a handover; the new rule has only its example tests.
-10. **Upload time (open).** A sketch that misses the upload offset is sent at its next multiple, and
-    the time to close an epoch and build a sketch grows with the number of sources. So the delay shows
-    heavy attack traffic, and someone who floods a member can measure its headroom. This happens
-    with the defaults, and `late_sketch = "empty"` trades it for lost votes; see
-    [upload timing](upload-timing.md). It stays a violation of P7 until the worst case fits the offset.
+10. **Upload time.** A sketch that missed the upload offset was sent at its next multiple, and the
+    time to close an epoch and build a sketch grows with the number of sources. So the delay showed
+    heavy attack traffic, and someone who flooded a member could measure its headroom. The gateway now
+    uploads on time and carries late votes into the next epoch; see [upload timing](upload-timing.md).
 11. **Lookups and links without a bound.** A roster of names whose DNS server never answers could fill
     the blocking thread pool, on which the outbox write precedes every upload. Each new address also
     left a link that reconnected for 600 s. Both are now bounded for each group.

@@ -10,30 +10,47 @@ from the arrival time, which P7 forbids.
 
 The first plan was to cut the counts at the upload offset and then build, which leaks the build time
 in every epoch. The gateway now cuts at the close, builds, writes the outbox, and sleeps until the
-offset.
+offset. The write has since moved off that path; see below.
 
 ## A sketch that is late
-
-No option avoids both a leak and a wrong result.
 
 | Option | The groups learn | The result |
 |---|---|---|
 | Upload when ready | The build time, to the millisecond | Right |
 | Skip the epoch | That the gateway was late | Lacks the member, and says so |
-| Upload an empty sketch on time | Nothing | Lists the member, and silently lacks its votes |
+| Upload an empty sketch on time | Nothing | Lists the member, and lacks its votes for good |
 | Upload at the next multiple of the offset | The build time, to the nearest offset | Right |
 | Doubling slots (500, 1,000, 2,000, 4,000 ms) | Slightly less | A sketch ready at 2.1 s misses the 3 s deadline |
+| Repeat the previous epoch's votes on time | Nothing | Has votes for sources that sent nothing in the epoch |
+| **Upload on time, and carry late votes into the next epoch** | Nothing | Has the member's votes an epoch late |
 
-Multiples are the default, and the empty sketch is `late_sketch = "empty"`. In an outbreak all
-gateways are late together, so empty sketches would publish a signed result with no sources in the
-very epoch that matters, and anyone who can overload a gateway could erase its votes. The delay
-discloses one of about five slots, which a paused process or a slow disk causes too. It is a real
-leak, and `docs/gateway.md` says so. An offset above the worst build time removes it.
+Multiples were the default at first, with the empty sketch as an option. In an outbreak all gateways
+are late together, so empty sketches would publish no sources for as long as it lasts, and anyone who
+can overload a gateway could erase its votes. But multiples violate P7.
+
+Carrying the votes removes both objections: gateways that are late together publish the outbreak one
+epoch later. It is not free. The threshold applies within an epoch, so a source that appears in one
+epoch only, at exactly three members of which one is late, is never released.
+
+- **The timer waits for nothing.** It takes the newest finished submission. The empty one is built on
+  the timer's own thread, because every compute thread may be in a long job.
+- **Only the selected submission is written.** Storing the standby ahead of time would need a durable
+  record of the choice before the upload, and that fsync would be on the timed path again. With one
+  file, no crash can make a second submission leave, so the upload need not wait for the write. A
+  crash between the close and the end of the write loses the epoch's submission.
+- **The write starts at the selection, also for an early sketch.** Otherwise a gateway that crashes at
+  300 ms would resume its upload only if its sketch was quick.
+- **Freeing the reports is off the timer's thread.** An outbreak's report is 73 MB.
+- **The merge ends at half the offset, and takes the open epoch's counts before late ones.** Late
+  counts lose their flood packets. In arrival order, a lasting backlog would make all counts late, and
+  the gateway would report no flood at all.
+- **A suspended gateway gets a fixed extension.** Its upload is visibly late anyway, and a pause should
+  not move votes. A timer that is late by less than half the offset gets none, because the extension
+  would turn a few milliseconds of scheduling delay into 500.
 
 The late case is not rare. With 1.09M released /24s, five gateways on a shared 32-core machine at a
 load average near 190 needed 2.3 to 8.9 s from the close to the outbox, in 15 of 15 submissions. The
-two results that I read included all five members. With empty sketches they would have had no
-sources.
+two results that I read included all five members.
 
 ## Hedging
 

@@ -100,7 +100,7 @@ fn main() {
         let close_instant = Instant::now();
         let report = measure_cpu_time(&mut close_time, || member.run_epoch([])).report;
         measure_cpu_time(&mut sketch_time, || {
-            split_sketch(&build_sketch_in_parallel(&layout, &report, parallelism).0, 0, &[0; 32])
+            split_sketch(&build_sketch_in_parallel(&layout, &[&report], parallelism).0, 0, &[0; 32])
         });
         let wall_time = close_instant.elapsed();
         let to_record_nanos =

@@ -114,6 +114,20 @@ fn get_rate_thermometer(vector: Vector) -> (usize, Thermometer) {
 }
 
 impl ActivityVotes {
+    /// Also votes for every port and level that `other` votes for.
+    pub(crate) fn add_votes(&mut self, other: &Self) {
+        self.probed_ports.extend(&other.probed_ports);
+        for (&vector, &other_rate) in &other.flood_rates {
+            let rate = self.flood_rates.entry(vector).or_default();
+            *rate = other_rate.max(*rate);
+        }
+        other.spoofed_floods.iter().for_each(|vector| self.spoofed_floods.insert(vector));
+        self.flooded_destination_count =
+            self.flooded_destination_count.max(other.flooded_destination_count);
+        self.probed_port_count = self.probed_port_count.max(other.probed_port_count);
+        self.probed_address_count = self.probed_address_count.max(other.probed_address_count);
+    }
+
     pub(crate) fn encode_summary(&self) -> SummaryWords {
         let mut words = SummaryWords::default();
         for (&vector, &rate) in &self.flood_rates {

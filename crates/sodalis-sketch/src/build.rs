@@ -27,13 +27,14 @@ pub struct Overflow {
 /// Encodes `report`, keeping the votes of highest weight where a capacity is exceeded. Prefixes
 /// and ports outside the layout's scope are ignored.
 pub fn build_sketch(layout: &Layout, report: &Report) -> (Sketch, Overflow) {
-    build_sketch_in_parallel(layout, report, Parallelism::SEQUENTIAL)
+    build_sketch_in_parallel(layout, &[report], Parallelism::SEQUENTIAL)
 }
 
-/// Returns the same as [`build_sketch`].
+/// Returns the same as [`build_sketch`] for the union of `reports`, in which a prefix that several
+/// of them vote for has one vote.
 pub fn build_sketch_in_parallel(
     layout: &Layout,
-    report: &Report,
+    reports: &[&Report],
     parallelism: Parallelism,
 ) -> (Sketch, Overflow) {
     let mut sketch = Sketch::new(layout);
@@ -42,11 +43,17 @@ pub fn build_sketch_in_parallel(
     for family in &layout.families {
         let builders = shards.by_ref().take(family.shard_count).enumerate();
         let builders = builders.map(|(index, bytes)| ShardBuilder::new(family, index, bytes));
-        build_family(family, report, builders.collect(), parallelism, &mut overflow);
+        build_family(family, reports, builders.collect(), parallelism, &mut overflow);
     }
     let activity_shard = shards.next().expect("the last shard is the activity block");
-    build_activity(&layout.activity, &report.activity, activity_shard, &mut overflow);
+    let mut activity = ActivityVotes::default();
+    reports.iter().for_each(|report| activity.add_votes(&report.activity));
+    build_activity(&layout.activity, &activity, activity_shard, &mut overflow);
     (sketch, overflow)
+}
+
+fn count_votes(reports: &[&Report], level: Level) -> usize {
+    reports.iter().map(|report| report.count_votes(level)).sum()
 }
 
 /// The shard index and row index of each prefix of one level that has a row.
@@ -54,20 +61,23 @@ type RowIndices = HashMap<u64, (u32, u32)>;
 
 fn build_family(
     layout: &FamilyLayout,
-    report: &Report,
+    reports: &[&Report],
     mut shards: Vec<ShardBuilder>,
     parallelism: Parallelism,
     overflow: &mut Overflow,
 ) {
     let levels = layout.family.get_levels();
-    let vote_count = levels.iter().map(|&level| report.count_votes(level)).sum();
+    let vote_count = levels.iter().map(|&level| count_votes(reports, level)).sum();
     let parallelism = parallelism.limit_to_elements(vote_count);
     let mut row_indices = RowIndices::default();
     for &level in levels {
-        let tasks = report.get_chunks(level).chunks(CHUNKS_PER_TASK);
-        let candidates = parallelism
-            .map_tasks(tasks, |chunks| list_candidates(layout, level, chunks, &row_indices));
-        let reserve = RowReserve::new(layout, level, report);
+        let tasks =
+            reports.iter().flat_map(|report| report.get_chunks(level).chunks(CHUNKS_PER_TASK));
+        let tasks: Vec<_> = tasks.collect();
+        let candidates = parallelism.map_tasks(tasks.into_iter(), |chunks| {
+            list_candidates(layout, level, chunks, &row_indices)
+        });
+        let reserve = RowReserve::new(layout, level, reports);
         let first_rows = parallelism.map_tasks(shards.iter_mut(), |shard| {
             let parts: Vec<_> = candidates.iter().map(|lists| &lists[shard.index][..]).collect();
             let first_row = shard.rows.len();
@@ -188,7 +198,7 @@ struct RowReserve {
 }
 
 impl RowReserve {
-    fn new(layout: &FamilyLayout, level: Level, report: &Report) -> Self {
+    fn new(layout: &FamilyLayout, level: Level, reports: &[&Report]) -> Self {
         // A missing row above a /48 costs the source; one at or below it costs only detail.
         let get_share = |level| if level < Level::V6Slash48 { 3 } else { 1 };
         let lower_levels = layout.family.get_levels().iter().copied().filter(|&lower| {
@@ -197,7 +207,7 @@ impl RowReserve {
                 && layout.get_table_index(lower) == layout.get_table_index(level)
         });
         Self {
-            lower_vote_count: lower_levels.clone().map(|lower| report.count_votes(lower)).sum(),
+            lower_vote_count: lower_levels.clone().map(|lower| count_votes(reports, lower)).sum(),
             lower_share: lower_levels.map(get_share).sum(),
             own_share: get_share(level),
         }

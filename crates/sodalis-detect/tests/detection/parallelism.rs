@@ -33,7 +33,7 @@ fn reports_and_sketches_do_not_depend_on_the_thread_count() {
 
         let layout = Layout::new(&LayoutParameters::default(), &[7; 32], epoch_index);
         let (expected_sketch, expected_overflow) = build_sketch(&layout, &expected.report);
-        let (sketch, overflow) = build_sketch_in_parallel(&layout, &actual.report, parallelism);
+        let (sketch, overflow) = build_sketch_in_parallel(&layout, &[&actual.report], parallelism);
         assert_eq!(overflow, expected_overflow);
         for shard in 0..layout.get_shard_count() {
             assert!(sketch.get_shard(shard) == expected_sketch.get_shard(shard), "shard={shard}");

@@ -152,7 +152,7 @@ impl Uplink {
         let epoch = assignment.timing.get_epoch_at(now);
         let State { queue, watermarks, .. } = &mut *self.state.lock();
         queue.discard_expired(epoch);
-        let batches = queue.take_batches(epoch + 1, MAX_REQUEST_BYTES);
+        let batches = queue.take_batches(Epoch(0)..=epoch + 1, MAX_REQUEST_BYTES);
         (batches, watermarks.values().copied().chain(queue.get_first_epoch()).min())
     }
 

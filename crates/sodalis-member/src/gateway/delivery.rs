@@ -1,7 +1,8 @@
 //! The life of one submission: outbox, upload, receipts, deletion, and the check of its entry.
 //!
-//! A failed disk write is logged and the delivery continues. A restarted gateway never creates a
-//! submission for an epoch that has closed, so a lost outbox file cannot cause a second one.
+//! A delivery continues if its disk write is slow or fails. Only the selected submission reaches the
+//! outbox, and a restarted gateway never creates one for an epoch that has closed, so neither a
+//! crash nor a lost file can cause a second one.
 
 use std::io;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sodalis_protocol::{Epoch, GroupId};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Gateway;
 use super::outbox::{Alarm, Outbox};
@@ -21,26 +22,17 @@ use super::submission::{Submission, SubmissionRecord, SubmissionState};
 const RECEIPT_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 impl Gateway {
-    /// Stores a new submission, and uploads it at the first multiple of `offset_millis` after its
-    /// epoch's close that has not passed.
+    /// Stores the selected submission, and uploads it at `start_time`. The upload does not wait for
+    /// the disk, whose latency may depend on the member's traffic.
     pub(super) async fn start_delivery(
         self: Arc<Self>,
         submission: Submission,
-        offset_millis: u64,
+        start_time: Instant,
     ) {
         let (record, submission) = (SubmissionRecord::new(&submission), Arc::new(submission));
         let (epoch, stored) = (record.epoch, submission.clone());
-        self.update_outbox(epoch, move |outbox| outbox.write_shares(&stored)).await;
-        self.open_records.lock().insert(epoch, Some(record.clone()));
-        let close_millis = self.get_consortium().get_close_millis(epoch);
-        let ready_millis = self.clock.get_unix_millis().saturating_sub(close_millis);
-        if ready_millis > offset_millis {
-            tracing::warn!(epoch = epoch.0, ready_millis, offset_millis, "the sketch is late");
-            self.metrics.late_sketches.inc();
-        }
-        let start_millis = ready_millis.max(1).checked_next_multiple_of(offset_millis).unwrap_or(0);
-        self.clock.sleep_until(close_millis.saturating_add(start_millis)).await;
-        self.deliver_submission(record, Some(submission)).await;
+        let storage = self.update_outbox(epoch, move |outbox| outbox.write_shares(&stored));
+        self.deliver_submission(record, Some(submission), start_time, storage).await;
     }
 
     /// Continues with what an earlier process left in the outbox.
@@ -60,22 +52,27 @@ impl Gateway {
             };
             return self.update_outbox(epoch, remove_files).await;
         };
-        self.open_records.lock().insert(epoch, Some(record.clone()));
-        self.deliver_submission(record, submission.map(Arc::new)).await;
+        self.deliver_submission(record, submission.map(Arc::new), Instant::now(), async {}).await;
     }
 
+    /// `storage` writes the shares to the outbox.
     async fn deliver_submission(
         &self,
         mut record: SubmissionRecord,
         submission: Option<Arc<Submission>>,
+        start_time: Instant,
+        storage: impl Future<Output = ()>,
     ) {
         let epoch = record.epoch;
+        self.open_records.lock().insert(epoch, Some(record.clone()));
         let deletion = async {
+            storage.await;
             self.wait_until_obsolete(epoch).await;
             self.update_outbox(epoch, move |outbox| outbox.remove_shares(epoch)).await;
         };
         let upload = async {
             if let Some(submission) = submission {
+                sleep_until(start_time).await;
                 self.collect_receipts(&submission, &mut record).await;
             }
         };

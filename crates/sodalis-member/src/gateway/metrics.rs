@@ -25,6 +25,7 @@ pub(super) struct Metrics {
     dropped_votes: Counter,
     dropped_rows: Counter,
     pub late_sketches: Counter,
+    pub expired_reports: Counter,
     pub outbox_errors: Counter,
     pub alarms: Gauge,
     pub sketch_ready_seconds: Histogram,
@@ -60,7 +61,12 @@ impl Metrics {
             group_reachable: add_metric(registry, "group_reachable", "Whether a group answers"),
             dropped_votes: add_metric(registry, "dropped_votes", "Votes over a sketch's capacity"),
             dropped_rows: add_metric(registry, "dropped_rows", "Rows over a sketch's capacity"),
-            late_sketches: add_metric(registry, "late_sketches", "Sketches past the upload offset"),
+            late_sketches: add_metric(
+                registry,
+                "late_sketches",
+                "Sketches that missed their upload",
+            ),
+            expired_reports: add_metric(registry, "expired_reports", "Reports never uploaded"),
             outbox_errors: add_metric(registry, "outbox_errors", "Failed writes to the outbox"),
             alarms: add_metric(registry, "alarms", "Entries that contradict signed receipts"),
             sketch_ready_seconds: add_histogram(

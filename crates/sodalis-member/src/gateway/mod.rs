@@ -14,6 +14,7 @@ mod groups;
 pub mod http;
 mod metrics;
 mod outbox;
+mod pending_votes;
 mod process;
 mod results;
 mod scheduler;
@@ -43,7 +44,7 @@ use outbox::Outbox;
 pub use process::run_gateway;
 pub use results::EpochSummary;
 use results::ResultSlot;
-pub use scheduler::{LateSketchPolicy, ReportSource, SubmissionSettings};
+pub use scheduler::{ReportSource, SubmissionSettings};
 use submission::{SubmissionRecord, Uploader, list_configured_peers};
 
 const RECORD_RETENTION_INTERVAL: Duration = Duration::from_secs(3600);

@@ -1,6 +1,7 @@
 //! Runs a gateway as a process: opens its files and sockets, and serves until a signal.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use prometheus_client::registry::Registry;
 use sodalis_host::wait_for_termination;
@@ -18,8 +19,8 @@ use crate::intake::{Intake, IntakeParameters};
 
 #[async_trait::async_trait]
 impl ReportSource for Intake {
-    async fn close_epoch(&self, epoch: Epoch) -> Report {
-        Intake::close_epoch(self, epoch).await
+    async fn close_epoch(&self, epoch: Epoch, merge_timeout: Duration) -> Report {
+        Intake::close_epoch(self, epoch, merge_timeout).await
     }
 }
 

@@ -1,22 +1,35 @@
-//! Turns each closed epoch into a submission, whose upload starts at a time that does not depend
-//! on the member's traffic.
+//! Starts one upload in each epoch, at a time that does not depend on the member's traffic.
+//!
+//! Three loops run concurrently. One closes epochs, and one builds a submission from all reports
+//! that no upload has carried. The third is a timer that waits for neither: shortly before the
+//! upload offset it selects the newest finished submission, or else one without votes. A report
+//! that misses the selection stays pending, and goes into the next epoch's submission.
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::{Epoch, SignatureError};
-use sodalis_sketch::{Parallelism, Report, build_sketch_in_parallel};
+use sodalis_sketch::{Parallelism, Report, Sketch, build_sketch_in_parallel};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 
 use super::Gateway;
+use super::pending_votes::{Candidate, MAX_DELAY_EPOCHS, PendingVotes, Reports};
 use super::submission::Submission;
+
+/// The selection precedes the upload by this fraction of the time since the close, so that neither
+/// a late timer nor the work that follows the selection moves the upload.
+const SELECTION_MARGIN_DIVISOR: u32 = 20;
 
 /// Supplies what the member reports.
 #[async_trait::async_trait]
 pub trait ReportSource: Send + Sync + 'static {
-    /// Called at the close of `epoch`, one call at a time. A paused gateway skips epochs.
-    async fn close_epoch(&self, epoch: Epoch) -> Report;
+    /// Called at the close of `epoch`, one call at a time. A paused gateway skips epochs. Counts
+    /// that are not merged within `merge_timeout` belong in the next report.
+    async fn close_epoch(&self, epoch: Epoch, merge_timeout: Duration) -> Report;
 }
 
 /// The `[submission]` table.
@@ -25,22 +38,12 @@ pub trait ReportSource: Send + Sync + 'static {
 pub struct SubmissionSettings {
     /// Raises the consortium's `upload_offset_ms`, for a host that needs longer for its sketch.
     pub upload_offset_ms: Option<u64>,
-    pub late_sketch: LateSketchPolicy,
 }
 
-/// What a gateway does if its sketch is not ready at the upload offset.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum LateSketchPolicy {
-    /// Uploads at the next multiple of the offset. No vote is lost, and the groups learn that the
-    /// gateway was slow, which heavy traffic is one cause of.
-    #[default]
-    Delay,
-    /// Uploads a sketch without votes on time, so that the groups learn nothing. It is off by
-    /// default because the result then lists the member and lacks its votes, just when a large
-    /// attack is under way. Turn it on if the fact of an overload must stay secret. See
-    /// `journal/upload-timing.md`.
-    Empty,
+struct CloseRequest {
+    epoch: Epoch,
+    /// If not, the close only keeps the detection window and the private view up to date.
+    is_submitted: bool,
 }
 
 impl Gateway {
@@ -48,10 +51,26 @@ impl Gateway {
         self: Arc<Self>,
         source: Arc<dyn ReportSource>,
     ) -> Infallible {
-        let mut deliveries = JoinSet::new();
+        let pending = watch::Sender::new(PendingVotes::default());
+        let (close_sender, close_receiver) = mpsc::unbounded_channel();
+        tokio::select! {
+            biased;
+            never = self.schedule_uploads(close_sender, &pending) => never,
+            never = self.close_epochs(&*source, close_receiver, &pending) => never,
+            never = self.build_candidates(&pending) => never,
+        }
+    }
+
+    /// The timer. It must never wait for a report, a sketch, the compute threads or the disk.
+    async fn schedule_uploads(
+        self: &Arc<Self>,
+        close_requests: mpsc::UnboundedSender<CloseRequest>,
+        pending: &watch::Sender<PendingVotes>,
+    ) -> Infallible {
+        let mut tasks = JoinSet::new();
         let open_epochs: Vec<_> = self.open_records.lock().keys().copied().collect();
         for epoch in open_epochs {
-            deliveries.spawn(self.clone().resume_delivery(epoch));
+            tasks.spawn(self.clone().resume_delivery(epoch));
         }
         let mut epoch = self.get_current_epoch();
         let mut first_unsubmitted = Epoch(0);
@@ -60,18 +79,17 @@ impl Gateway {
             let consortium = self.get_consortium();
             // An epoch that closed before this process started may have a submission already, and
             // its counts are lost.
-            let can_submit = self.clock.is_synchronized()
+            let is_submitted = self.clock.is_synchronized()
                 && epoch >= consortium.get_epoch_at(self.clock.get_origin_millis())
                 && epoch >= first_unsubmitted.max(consortium.get_genesis().next_epoch)
                 && !self.open_records.lock().contains_key(&epoch);
-            if can_submit {
+            // The receiver lives as long as this loop.
+            let _ = close_requests.send(CloseRequest { epoch, is_submitted });
+            if is_submitted {
                 first_unsubmitted = epoch + 1;
-                self.submit_epoch(epoch, &*source, &mut deliveries).await;
-            } else {
-                // Keeps the detection window and the private view up to date.
-                source.close_epoch(epoch).await;
+                self.submit_epoch(epoch, pending, &mut tasks).await;
             }
-            while deliveries.try_join_next().is_some() {}
+            while tasks.try_join_next().is_some() {}
             epoch = epoch + 1;
         }
     }
@@ -93,63 +111,155 @@ impl Gateway {
         }
     }
 
+    /// Selects the one submission for `epoch`, which has just closed, and starts its delivery.
     async fn submit_epoch(
         self: &Arc<Self>,
         epoch: Epoch,
-        source: &dyn ReportSource,
-        deliveries: &mut JoinSet<()>,
+        pending: &watch::Sender<PendingVotes>,
+        tasks: &mut JoinSet<()>,
     ) {
+        let mut expired_reports = Reports::new();
+        pending.send_modify(|pending| expired_reports = pending.set_upload_epoch(epoch));
         let consortium = self.get_consortium();
-        let close_millis = consortium.get_close_millis(epoch);
-        let configured_millis = consortium.get_configuration(epoch).timing.upload_offset_ms;
-        let offset_millis = configured_millis.max(self.settings.upload_offset_ms.unwrap_or(0));
-        let mut start_delivery = |submission: Result<Submission, SignatureError>| match submission {
-            Ok(submission) => {
-                deliveries.spawn(self.clone().start_delivery(submission, offset_millis));
-            }
-            Err(error) => tracing::error!(epoch = epoch.0, %error, "cannot submit"),
-        };
-        let mut preparation = std::pin::pin!(async {
-            let submission = self.create_submission(epoch, source.close_epoch(epoch).await).await;
-            let elapsed_millis = self.clock.get_unix_millis().saturating_sub(close_millis);
-            self.metrics.sketch_ready_seconds.observe(elapsed_millis as f64 / 1000.0);
-            submission
+        // This takes a few milliseconds in every epoch, and the compute threads may all be busy.
+        let empty_sketch = Sketch::new(&consortium.get_configuration(epoch).create_layout(epoch));
+        let keyring = self.keyring.borrow().clone();
+        let empty_submission =
+            Submission::create(&consortium, &keyring, &self.member, epoch, &empty_sketch);
+        let start_time = self.wait_for_selection(epoch).await;
+
+        let configuration_hash = self.get_consortium().get_configuration_hash(epoch);
+        let mut candidate = None;
+        pending.send_modify(|pending| {
+            candidate = pending.take_candidate(configuration_hash);
+            expired_reports.extend(pending.set_upload_epoch(epoch + 1));
         });
-        if self.settings.late_sketch == LateSketchPolicy::Delay {
-            return start_delivery(preparation.await);
-        }
-        let empty_submission = async {
-            let submission = self.create_submission(epoch, Report::default()).await;
-            // Leaves a quarter of the offset for the write to the outbox.
-            self.clock.sleep_until(close_millis + offset_millis / 4 * 3).await;
-            submission
-        };
-        tokio::select! {
-            biased;
-            submission = &mut preparation => start_delivery(submission),
-            submission = empty_submission => {
-                start_delivery(submission);
-                tracing::warn!(epoch = epoch.0, "the sketch is late; submitting no votes instead");
-                self.metrics.late_sketches.inc();
-                drop(preparation.await);
+        let (submission, sent_reports) = match candidate {
+            Some((Candidate { submission, overflow, .. }, reports)) => {
+                self.metrics.record_overflow(&overflow);
+                (Ok(submission), reports)
             }
+            None => (empty_submission, Reports::new()),
+        };
+        match submission {
+            Ok(submission) => _ = tasks.spawn(self.clone().start_delivery(submission, start_time)),
+            Err(error) => return tracing::error!(epoch = epoch.0, %error, "cannot submit"),
+        }
+        // The time to free reports and to log depends on the traffic.
+        let gateway = self.clone();
+        let record = async move { gateway.record_selection(epoch, sent_reports, expired_reports) };
+        tasks.spawn_on(record, &self.host.get_compute_runtime());
+    }
+
+    /// Waits until the submission for `epoch` must be selected, and returns its upload's start.
+    ///
+    /// A process that was suspended past that start is visibly late already. It takes a fixed
+    /// time for its sketch, whether or not it needs it, so that a pause does not delay its votes.
+    async fn wait_for_selection(&self, epoch: Epoch) -> Instant {
+        let (timing, offset) =
+            (self.get_consortium().get_configuration(epoch).timing, self.get_upload_offset(epoch));
+        // The limit lets a gateway whose offset exceeds an epoch catch up.
+        let extension = offset.min(Duration::from_millis(timing.get_epoch_millis() / 2));
+        let sleep_until_selection = async |duration: Duration| {
+            let start_time = Instant::now() + duration;
+            sleep_until(start_time - duration / SELECTION_MARGIN_DIVISOR).await;
+            start_time
+        };
+        let elapsed_millis =
+            self.clock.get_unix_millis().saturating_sub(timing.get_close_millis(epoch));
+        let remaining = offset.saturating_sub(Duration::from_millis(elapsed_millis));
+        let start_time =
+            sleep_until_selection(if remaining.is_zero() { extension } else { remaining }).await;
+        // A shorter delay may come from the load, and the extension would amplify it.
+        if start_time.elapsed() > offset / 2 {
+            return sleep_until_selection(extension).await;
+        }
+        start_time
+    }
+
+    fn get_upload_offset(&self, epoch: Epoch) -> Duration {
+        let offset_millis = self.get_consortium().get_configuration(epoch).timing.upload_offset_ms;
+        Duration::from_millis(offset_millis.max(self.settings.upload_offset_ms.unwrap_or(0)))
+    }
+
+    fn record_selection(&self, epoch: Epoch, sent_reports: Reports, expired_reports: Reports) {
+        if sent_reports.last().is_none_or(|(report_epoch, _)| *report_epoch != epoch) {
+            tracing::warn!(epoch = epoch.0, "the sketch is late; a later upload carries its votes");
+            self.metrics.late_sketches.inc();
+        }
+        expired_reports.into_iter().for_each(|(epoch, _)| self.record_expiry(epoch));
+    }
+
+    fn record_expiry(&self, report_epoch: Epoch) {
+        tracing::error!(epoch = report_epoch.0, "discarding votes that no upload carried in time");
+        self.metrics.expired_reports.inc();
+    }
+
+    async fn close_epochs(
+        &self,
+        source: &dyn ReportSource,
+        mut requests: mpsc::UnboundedReceiver<CloseRequest>,
+        pending: &watch::Sender<PendingVotes>,
+    ) -> Infallible {
+        while let Some(CloseRequest { epoch, is_submitted }) = requests.recv().await {
+            // The report would have expired, and skipping it lets a slow source catch up.
+            if requests.len() as u64 > MAX_DELAY_EPOCHS {
+                self.record_expiry(epoch);
+                continue;
+            }
+            // The other half of the offset is for the rules and the sketch.
+            let report = source.close_epoch(epoch, self.get_upload_offset(epoch) / 2).await;
+            if is_submitted {
+                pending.send_modify(|pending| pending.add_report(epoch, report));
+            }
+        }
+        std::future::pending().await
+    }
+
+    async fn build_candidates(
+        self: &Arc<Self>,
+        pending: &watch::Sender<PendingVotes>,
+    ) -> Infallible {
+        let mut changes = pending.subscribe();
+        let mut last_built_epoch = None;
+        loop {
+            let inputs = changes.borrow_and_update().find_build_inputs();
+            if let Some((epoch, reports)) = inputs {
+                let gateway = self.clone();
+                let build = move || gateway.build_candidate(epoch, &reports);
+                // The timer logs the same error for its submission without votes.
+                if let Ok(candidate) = self.host.run_compute(build).await {
+                    let report_epoch = candidate.last_report_epoch;
+                    if last_built_epoch.replace(report_epoch) != Some(report_epoch) {
+                        self.record_ready_time(report_epoch);
+                    }
+                    pending.send_modify(|pending| pending.offer_candidate(candidate));
+                }
+            }
+            let _ = changes.changed().await;
         }
     }
 
-    async fn create_submission(
+    fn record_ready_time(&self, report_epoch: Epoch) {
+        let close_millis = self.get_consortium().get_close_millis(report_epoch);
+        let elapsed_millis = self.clock.get_unix_millis().saturating_sub(close_millis);
+        self.metrics.sketch_ready_seconds.observe(elapsed_millis as f64 / 1000.0);
+    }
+
+    fn build_candidate(
         &self,
         epoch: Epoch,
-        report: Report,
-    ) -> Result<Submission, SignatureError> {
-        let (consortium, keyring) = (self.get_consortium(), self.keyring.borrow().clone());
-        let (member, metrics) = (self.member.clone(), self.metrics.clone());
+        reports: &Reports,
+    ) -> Result<Candidate, SignatureError> {
+        let consortium = self.get_consortium();
+        let layout = consortium.get_configuration(epoch).create_layout(epoch);
         let parallelism = Parallelism::new(self.host.get_job_thread_count());
-        let create = move || {
-            let layout = consortium.get_configuration(epoch).create_layout(epoch);
-            let (sketch, overflow) = build_sketch_in_parallel(&layout, &report, parallelism);
-            metrics.record_overflow(&overflow);
-            Submission::create(&consortium, &keyring, &member, epoch, &sketch)
-        };
-        self.host.run_compute(create).await
+        let (report_epochs, reports): (Vec<_>, Vec<_>) =
+            reports.iter().map(|(epoch, report)| (*epoch, &**report)).unzip();
+        let (sketch, overflow) = build_sketch_in_parallel(&layout, &reports, parallelism);
+        let keyring = self.keyring.borrow().clone();
+        let submission = Submission::create(&consortium, &keyring, &self.member, epoch, &sketch)?;
+        let last_report_epoch = report_epochs.into_iter().max().unwrap_or(epoch);
+        Ok(Candidate { submission, last_report_epoch, overflow })
     }
 }

@@ -45,7 +45,7 @@ impl Merger {
     pub fn add_batches(&mut self, batches: Vec<(Epoch, Counts)>) {
         for (epoch, counts) in batches {
             self.skip_to_epoch(epoch);
-            if epoch + 1 == self.open_epoch {
+            if epoch < self.open_epoch {
                 self.late_batches.inc();
                 self.detector.add_late_counts(&counts);
             } else {
@@ -54,15 +54,13 @@ impl Merger {
         }
     }
 
-    /// Adds the remaining `batches` up to `epoch`, and closes it with the given settings.
+    /// Closes `epoch` with the given settings.
     pub fn close_epoch(
         &mut self,
         epoch: Epoch,
-        batches: Vec<(Epoch, Counts)>,
         consortium: &DetectionSettings,
         member: &MemberSettings,
     ) -> EpochReport {
-        self.add_batches(batches);
         // The gateway started after this epoch, or has closed it already.
         if epoch + 1 == self.open_epoch {
             return EpochReport::default();

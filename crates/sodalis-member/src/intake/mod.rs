@@ -28,6 +28,7 @@ use sodalis_protocol::config::Timing;
 use sodalis_protocol::{Consortium, Epoch};
 use sodalis_sketch::{Parallelism, Report};
 use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use collectors::CollectorStatus;
@@ -145,29 +146,16 @@ impl Intake {
 
     /// Returns the report of `epoch`. Call it at the epoch's close.
     ///
-    /// It waits for the collectors' last counts for at most half the upload offset, which leaves
-    /// the other half for the sketch. Counts that arrive later go into the next epoch.
-    pub async fn close_epoch(&self, epoch: Epoch) -> Report {
-        let shared = &self.shared;
-        let consortium = shared.consortium.borrow().clone();
-        let offset = Duration::from_millis(consortium.get_latest().timing.upload_offset_ms);
-        let _ = tokio::time::timeout(offset / 2, shared.wait_for_streams(epoch)).await;
-
-        let mut merger = shared.merger.clone().lock_owned().await;
-        let batches = shared.queue.lock().take_batches(epoch, usize::MAX);
-        let member = shared.member.lock().clone();
-        let close = move || {
-            merger.close_epoch(
-                epoch,
-                batches,
-                &consortium.get_configuration(epoch).detection,
-                &member,
-            )
-        };
+    /// It waits for the collectors' last counts, and merges queued counts, until `merge_timeout`.
+    /// The remaining counts go into the next epoch.
+    pub async fn close_epoch(&self, epoch: Epoch, merge_timeout: Duration) -> Report {
+        let (shared, deadline) = (&self.shared, Instant::now() + merge_timeout);
+        let _ = timeout_at(deadline, shared.wait_for_streams(epoch)).await;
+        let (mut merger, job_shared) = (shared.merger.clone().lock_owned().await, shared.clone());
+        let close = move || job_shared.close_detector(&mut merger, epoch, deadline);
         let EpochReport { report, evidence } = shared.host.run_compute(close).await;
         // The next epoch's batches can now be merged.
         shared.has_batches.notify_one();
-        shared.update_queue(|queue| queue.discard_expired(shared.get_current_epoch()));
         *shared.evidence.lock() = (Some(epoch), Arc::new(evidence));
         report
     }
@@ -283,12 +271,40 @@ impl Shared {
         }
     }
 
+    /// Removes the next batches up to `last_epoch`. Late batches come last: they have no flood
+    /// packets to add, so under a lasting overload they would displace all that do.
+    fn take_merge_step(&self, merger: &Merger, last_epoch: Epoch) -> Vec<(Epoch, Counts)> {
+        let mut queue = self.queue.lock();
+        let batches = queue.take_batches(merger.get_open_epoch()..=last_epoch, MERGE_STEP_BYTES);
+        match batches.is_empty() {
+            true => queue.take_batches(Epoch(0)..=last_epoch, MERGE_STEP_BYTES),
+            false => batches,
+        }
+    }
+
+    /// Merges until `deadline`, and at least one step, and then closes `epoch`.
+    fn close_detector(&self, merger: &mut Merger, epoch: Epoch, deadline: Instant) -> EpochReport {
+        loop {
+            let batches = self.take_merge_step(merger, epoch);
+            let is_last = batches.is_empty();
+            merger.add_batches(batches);
+            if is_last || Instant::now() >= deadline {
+                break;
+            }
+        }
+        let (consortium, member) = (self.consortium.borrow().clone(), self.member.lock().clone());
+        let report =
+            merger.close_epoch(epoch, &consortium.get_configuration(epoch).detection, &member);
+        self.update_queue(|queue| queue.discard_expired(self.get_current_epoch()));
+        report
+    }
+
     /// Feeds the open epoch's batches to the detector as they arrive, so that little work is left
     /// at the close.
     async fn merge_batches(self: Arc<Self>) -> Infallible {
         loop {
             let mut merger = self.merger.clone().lock_owned().await;
-            let batches = self.queue.lock().take_batches(merger.get_open_epoch(), MERGE_STEP_BYTES);
+            let batches = self.take_merge_step(&merger, merger.get_open_epoch());
             if batches.is_empty() {
                 drop(merger);
                 self.has_batches.notified().await;

@@ -1,6 +1,7 @@
 //! A bounded queue of counts, ordered by epoch.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use sodalis_detect::Counts;
 use sodalis_protocol::Epoch;
@@ -44,21 +45,21 @@ impl BatchQueue {
         self.byte_count += get_batch_size(&counts);
         self.batches.insert((epoch, self.pushed_batch_count), counts);
         while self.byte_count > self.max_byte_count {
-            self.pop_batch(Epoch(u64::MAX));
+            self.pop_batch(&(Epoch(0)..=Epoch(u64::MAX)));
             self.discarded_batch_count += 1;
         }
     }
 
-    /// Removes the oldest batches up to `last_epoch`, until they reach `max_byte_count`.
+    /// Removes the oldest batches of `epochs`, until they reach `max_byte_count`.
     pub fn take_batches(
         &mut self,
-        last_epoch: Epoch,
+        epochs: RangeInclusive<Epoch>,
         max_byte_count: usize,
     ) -> Vec<(Epoch, Counts)> {
         let initial_byte_count = self.byte_count;
         let take_next = || {
             (initial_byte_count - self.byte_count < max_byte_count)
-                .then(|| self.pop_batch(last_epoch))?
+                .then(|| self.pop_batch(&epochs))?
         };
         std::iter::from_fn(take_next).collect()
     }
@@ -76,9 +77,10 @@ impl BatchQueue {
         }
     }
 
-    fn pop_batch(&mut self, last_epoch: Epoch) -> Option<(Epoch, Counts)> {
-        let entry = self.batches.first_entry().filter(|entry| entry.key().0 <= last_epoch)?;
-        let ((epoch, _), counts) = entry.remove_entry();
+    fn pop_batch(&mut self, epochs: &RangeInclusive<Epoch>) -> Option<(Epoch, Counts)> {
+        let (&key, _) = self.batches.range((*epochs.start(), 0)..).next()?;
+        let epoch = Some(key.0).filter(|epoch| epochs.contains(epoch))?;
+        let counts = self.batches.remove(&key)?;
         self.byte_count -= get_batch_size(&counts);
         Some((epoch, counts))
     }

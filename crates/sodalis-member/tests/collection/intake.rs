@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use sodalis_member::collector::{CountSink, TrafficTotals, Uplink};
 use sodalis_protocol::Epoch;
@@ -85,7 +86,7 @@ async fn close_waits_for_the_last_counts_of_every_collector() {
 
     let flush_sinks = async {
         for sink in sinks {
-            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
             sink.push_counts(FIRST_EPOCH, count_probes(SCANNER, 3));
             sink.advance_watermark(LISTENER, FIRST_EPOCH + 1);
         }
@@ -95,7 +96,8 @@ async fn close_waits_for_the_last_counts_of_every_collector() {
 
 #[tokio::test]
 async fn lost_collector_costs_only_its_own_counts() {
-    let gateway = TestGateway::start_with_offset(20);
+    let mut gateway = TestGateway::start();
+    gateway.merge_timeout = Duration::from_millis(10);
     let (uplink, task) = gateway.connect_uplink().await;
     uplink.advance_watermark(LISTENER, FIRST_EPOCH);
     uplink.push_counts(FIRST_EPOCH, count_probes(SCANNER, 2));
@@ -104,6 +106,25 @@ async fn lost_collector_costs_only_its_own_counts() {
     uplink.push_counts(FIRST_EPOCH, count_probes(SCANNER, 100));
     gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 3));
     assert_eq!(gateway.close_epoch(FIRST_EPOCH).await, expect_reported(5));
+}
+
+#[tokio::test]
+async fn backlog_at_the_merge_timeout_counts_in_the_next_epoch() {
+    const BATCH_COUNT: u64 = 3000;
+    let mut gateway = TestGateway::start();
+    // The batches of an epoch wait in the queue until the previous epoch is closed.
+    gateway.set_epoch(FIRST_EPOCH + 1);
+    for _ in 0..BATCH_COUNT {
+        gateway.intake.push_counts(FIRST_EPOCH + 1, count_probes(SCANNER, 1));
+    }
+    let full_timeout = std::mem::take(&mut gateway.merge_timeout);
+    let (merged_count, prefixes) = gateway.close_epoch(FIRST_EPOCH + 1).await;
+    assert!(merged_count < BATCH_COUNT, "the close merged all {merged_count} batches");
+    assert_eq!(prefixes, ["11.0.0.0/24"]);
+
+    gateway.merge_timeout = full_timeout;
+    let expected = expect_reported(BATCH_COUNT - merged_count);
+    assert_eq!(gateway.close_epoch(FIRST_EPOCH + 2).await, expected);
 }
 
 /// Delivers 3 probes at least twice, while the uplink never learns that it did.

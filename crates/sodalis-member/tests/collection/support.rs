@@ -100,7 +100,7 @@ pub struct TestGateway {
     pub intake: Intake,
     pub host: Arc<dyn Host>,
     pub link: Arc<Link>,
-    upload_offset_ms: u64,
+    pub merge_timeout: Duration,
     epoch: Arc<AtomicU64>,
     _directory: TempDir,
 }
@@ -108,19 +108,16 @@ pub struct TestGateway {
 impl TestGateway {
     /// Starts a gateway whose close waits for its collectors for longer than any test takes.
     pub fn start() -> Self {
-        Self::start_with_offset(400_000)
-    }
-
-    pub fn start_with_offset(upload_offset_ms: u64) -> Self {
         let directory = TempDir::new().unwrap();
         let host = SystemHost::open(directory.path()).unwrap();
         let (link, epoch) = (Arc::default(), Arc::new(AtomicU64::new(FIRST_EPOCH.0)));
-        let intake = start_intake(&host, &link, &epoch, upload_offset_ms);
-        Self { intake, host, link, upload_offset_ms, epoch, _directory: directory }
+        let intake = start_intake(&host, &link, &epoch);
+        let merge_timeout = Duration::from_secs(200);
+        Self { intake, host, link, merge_timeout, epoch, _directory: directory }
     }
 
     pub fn restart(&mut self) {
-        self.intake = start_intake(&self.host, &self.link, &self.epoch, self.upload_offset_ms);
+        self.intake = start_intake(&self.host, &self.link, &self.epoch);
     }
 
     pub fn set_epoch(&self, epoch: Epoch) {
@@ -130,7 +127,7 @@ impl TestGateway {
     /// Closes `epoch` at its end, and returns its probe count and reported prefixes.
     pub async fn close_epoch(&self, epoch: Epoch) -> (u64, Vec<String>) {
         self.set_epoch(epoch + 1);
-        self.intake.close_epoch(epoch).await;
+        self.intake.close_epoch(epoch, self.merge_timeout).await;
         let evidence = self.intake.get_status().evidence;
         let prefixes = evidence.sources.iter().map(|source| source.prefix.to_string());
         (evidence.probe_count, prefixes.collect())
@@ -148,18 +145,9 @@ impl TestGateway {
     }
 }
 
-fn start_intake(
-    host: &Arc<dyn Host>,
-    link: &Link,
-    epoch: &Arc<AtomicU64>,
-    upload_offset_ms: u64,
-) -> Intake {
+fn start_intake(host: &Arc<dyn Host>, link: &Link, epoch: &Arc<AtomicU64>) -> Intake {
     let test_consortium = TestConsortium::with_changes(5, |configuration| {
-        let timing = &mut configuration.timing;
-        (timing.epoch_seconds, timing.upload_offset_ms) = (EPOCH_SECONDS, upload_offset_ms);
-        timing.seal_deadline_ms = upload_offset_ms;
-        timing.max_seal_deadline_ms = upload_offset_ms;
-        timing.vote_deadline_ms = upload_offset_ms;
+        configuration.timing.epoch_seconds = EPOCH_SECONDS;
         configuration.detection.scan_window_seconds = 3600;
     });
     // The clock stands in the middle of the epoch.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::time::Duration;
 
 use sodalis_member::gateway::ReportSource;
 use sodalis_mpc::{EvaluationParameters, merge_plaintext};
@@ -46,7 +47,7 @@ pub struct GeneratedReports(pub Vec<Name>);
 
 #[async_trait::async_trait]
 impl ReportSource for GeneratedReports {
-    async fn close_epoch(&self, epoch: Epoch) -> Report {
+    async fn close_epoch(&self, epoch: Epoch, _: Duration) -> Report {
         create_report(&self.0, epoch)
     }
 }

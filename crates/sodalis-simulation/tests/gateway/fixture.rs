@@ -1,6 +1,8 @@
 //! One real gateway, and three groups of three mock nodes that record its uploads.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +25,8 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 pub const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
+/// The upload offset, plus the network's delay.
+pub const ON_TIME_MILLIS: Range<i64> = 505..520;
 
 #[derive(Clone, Debug)]
 pub struct Upload {
@@ -52,7 +56,8 @@ pub struct State {
     /// By node name, or by group name for all its nodes. The default is to accept.
     pub behaviors: BTreeMap<&'static str, Behavior>,
     pub epoch_to_announce: Option<Epoch>,
-    pub report_delay: Duration,
+    /// The time that the close of an epoch takes. The default is zero.
+    pub report_delays: BTreeMap<Epoch, Duration>,
     pub settings: SubmissionSettings,
     pub uploads: Vec<Upload>,
     pub announcements: Vec<(GroupId, Epoch)>,
@@ -66,13 +71,18 @@ pub struct Fixture {
     pub state: Mutex<State>,
 }
 
+/// Returns the host that the gateway's member reports in `epoch`, and in no neighbouring epoch.
+pub fn get_reported_host(epoch: Epoch) -> IpAddr {
+    [11, 0, epoch.0 as u8, 1].into()
+}
+
 #[async_trait::async_trait]
 impl ReportSource for Fixture {
-    async fn close_epoch(&self, _: Epoch) -> Report {
-        let delay = self.state.lock().report_delay;
+    async fn close_epoch(&self, epoch: Epoch, _: Duration) -> Report {
+        let delay = self.state.lock().report_delays.get(&epoch).copied().unwrap_or_default();
         sleep(delay).await;
         let mut report = Report::default();
-        report.add_host([11, 0, 0, 1].into(), 5, Attributes::default());
+        report.add_host(get_reported_host(epoch), 5, Attributes::default());
         report
     }
 }
@@ -114,6 +124,16 @@ impl Fixture {
 
     pub fn list_uploads(&self, epoch: Epoch) -> Vec<Upload> {
         self.state.lock().uploads.iter().filter(|upload| upload.epoch == epoch).cloned().collect()
+    }
+
+    /// Asserts that each group received one upload for `epoch`, within `expected` after its close.
+    #[track_caller]
+    pub fn assert_uploaded_at(&self, epoch: Epoch, expected: Range<i64>) {
+        let offsets: Vec<_> = self.list_uploads(epoch).iter().map(|u| u.offset_millis).collect();
+        assert!(
+            offsets.len() == 3 && offsets.iter().all(|offset| expected.contains(offset)),
+            "epoch {epoch}: expected 3 uploads at {expected:?} ms, got {offsets:?}"
+        );
     }
 
     pub fn has_shares(&self, epoch: Epoch) -> bool {

@@ -1,5 +1,6 @@
 //! The gateway's uploads and its check of the ledger, against mock groups in virtual time.
 
 mod fixture;
+mod late_sketches;
 mod receipts;
 mod timing;

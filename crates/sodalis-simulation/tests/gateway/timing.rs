@@ -1,78 +1,20 @@
 //! When, where and how often the gateway uploads.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::time::Duration;
 
-use sodalis_member::gateway::LateSketchPolicy;
 use sodalis_member::gateway::submission::{
     Submission, SubmissionState, Uploader, list_configured_peers,
 };
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, GroupId, Party};
+use sodalis_protocol::{GroupId, Party};
 use sodalis_simulation::world::run_simulation;
-use sodalis_sketch::{Sketch, build_sketch, get_component_size, open_component};
+use sodalis_sketch::{Sketch, get_component_size};
 use tokio::sync::watch;
 
-use crate::fixture::{Behavior, FIRST_EPOCH, Fixture};
+use crate::fixture::{Behavior, FIRST_EPOCH, Fixture, ON_TIME_MILLIS};
 
 const HOUR_MILLIS: i64 = 3_600_000;
-/// The upload offset, plus the network's delay.
-const ON_TIME_MILLIS: Range<i64> = 505..520;
-
-#[track_caller]
-fn assert_uploaded_at(fixture: &Fixture, epoch: Epoch, expected: Range<i64>) {
-    let offsets: Vec<_> = fixture.list_uploads(epoch).iter().map(|u| u.offset_millis).collect();
-    let is_expected = offsets.len() == 3 && offsets.iter().all(|offset| expected.contains(offset));
-    assert!(is_expected, "epoch {epoch}: expected 3 uploads at {expected:?} ms, got {offsets:?}");
-}
-
-/// Reconstructs the sketch from the uploads to all groups.
-fn has_votes(fixture: &Fixture, epoch: Epoch) -> bool {
-    let layout = fixture.keys.consortium.get_configuration(epoch).create_layout(epoch);
-    let empty = build_sketch(&layout, &Default::default()).0;
-    (0..layout.get_shard_count()).any(|shard| {
-        let mut sum = vec![0; layout.get_shard_size(shard)];
-        for upload in fixture.list_uploads(epoch) {
-            let mut component = vec![0; sum.len()];
-            let reader = open_component(&layout, shard, &upload.components[2 * shard]).unwrap();
-            reader.read_bytes(0, &mut component);
-            sum.iter_mut().zip(component).for_each(|(sum, byte)| *sum ^= byte);
-        }
-        sum != empty.get_shard(shard)
-    })
-}
-
-#[test]
-fn upload_time_does_not_follow_the_time_that_the_report_takes() {
-    for (delay_millis, expected) in
-        [(0, 505..520), (450, 505..520), (510, 1005..1020), (950, 1005..1020)]
-    {
-        run_simulation(0, async |world| {
-            let report_delay = Duration::from_millis(delay_millis);
-            let fixture = Fixture::start(&world, |f| f.state.lock().report_delay = report_delay);
-            fixture.sleep_until(FIRST_EPOCH, 2000).await;
-            assert_uploaded_at(&fixture, FIRST_EPOCH, expected);
-            assert!(has_votes(&fixture, FIRST_EPOCH));
-        });
-    }
-}
-
-#[test]
-fn empty_policy_uploads_on_time_whatever_the_delay() {
-    for (delay_millis, expects_votes) in [(100, true), (700, false), (4000, false)] {
-        run_simulation(0, async |world| {
-            let fixture = Fixture::start(&world, |fixture| {
-                let mut state = fixture.state.lock();
-                state.report_delay = Duration::from_millis(delay_millis);
-                state.settings.late_sketch = LateSketchPolicy::Empty;
-            });
-            fixture.sleep_until(FIRST_EPOCH, 9000).await;
-            assert_uploaded_at(&fixture, FIRST_EPOCH, ON_TIME_MILLIS);
-            assert_eq!(has_votes(&fixture, FIRST_EPOCH), expects_votes);
-        });
-    }
-}
 
 #[test]
 fn wrong_clock_of_the_gateway_or_of_one_group_changes_nothing() {
@@ -88,8 +30,8 @@ fn wrong_clock_of_the_gateway_or_of_one_group_changes_nothing() {
                 fixture.sleep_until(FIRST_EPOCH, 5000).await;
                 set_offset(&fixture, -offset_millis);
                 fixture.sleep_until(FIRST_EPOCH + 1, 5000).await;
-                assert_uploaded_at(&fixture, FIRST_EPOCH, ON_TIME_MILLIS);
-                assert_uploaded_at(&fixture, FIRST_EPOCH + 1, ON_TIME_MILLIS);
+                fixture.assert_uploaded_at(FIRST_EPOCH, ON_TIME_MILLIS);
+                fixture.assert_uploaded_at(FIRST_EPOCH + 1, ON_TIME_MILLIS);
                 assert_eq!(fixture.state.lock().uploads.len(), 6);
             });
         }
@@ -169,8 +111,8 @@ fn gateway_with_a_lost_disk_and_a_slow_clock_does_not_submit_twice() {
         machine.conditions.send_modify(|conditions| conditions.clock_offset_millis = -5000);
         machine.start_process();
         fixture.sleep_until(FIRST_EPOCH + 1, 1000).await;
-        assert_uploaded_at(&fixture, FIRST_EPOCH, ON_TIME_MILLIS);
-        assert_uploaded_at(&fixture, FIRST_EPOCH + 1, ON_TIME_MILLIS);
+        fixture.assert_uploaded_at(FIRST_EPOCH, ON_TIME_MILLIS);
+        fixture.assert_uploaded_at(FIRST_EPOCH + 1, ON_TIME_MILLIS);
     });
 }
 
@@ -181,7 +123,7 @@ fn full_disk_does_not_stop_the_upload() {
         fixture.sleep_until(FIRST_EPOCH, 0).await;
         fixture.get_machine("m01").file_system.lock().is_full = true;
         fixture.sleep_until(FIRST_EPOCH + 1, 1000).await;
-        assert_uploaded_at(&fixture, FIRST_EPOCH + 1, ON_TIME_MILLIS);
+        fixture.assert_uploaded_at(FIRST_EPOCH + 1, ON_TIME_MILLIS);
     });
 }
 

@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use ipnet::IpNet;
 use prometheus_client::registry::Registry;
@@ -81,7 +82,7 @@ impl Transport for Disconnected {
 
 #[async_trait::async_trait]
 impl ReportSource for Disconnected {
-    async fn close_epoch(&self, _: Epoch) -> Report {
+    async fn close_epoch(&self, _: Epoch, _: Duration) -> Report {
         Report::default()
     }
 }
@@ -193,7 +194,7 @@ impl TestGateway {
     pub fn close_own_epoch(&self) -> Report {
         let epoch = self.keys.consortium.get_epoch_at(self.gateway.get_clock().get_unix_millis());
         self.set_time(epoch, 0);
-        self.runtime.block_on(self.intake.close_epoch(epoch))
+        self.runtime.block_on(self.intake.close_epoch(epoch, Duration::from_secs(60)))
     }
 
     pub fn send_request(
