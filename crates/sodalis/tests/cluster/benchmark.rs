@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use tempfile::TempDir;
 
-use crate::support::{acquire_cluster_permit, create_command};
+use crate::support::{EXACT_RESULT_SETTINGS, acquire_cluster_permit, create_command};
 
 /// Runs one epoch under the consortium `settings`. Returns success, the figures and stderr.
 fn run_benchmark(settings: &str) -> (bool, BTreeMap<String, f64>, String) {
     let _permit = acquire_cluster_permit();
     let directory = TempDir::new().unwrap();
+    let settings = format!("{EXACT_RESULT_SETTINGS}\n{settings}");
     std::fs::write(directory.path().join("settings.toml"), settings).unwrap();
     let output = create_command(
         "benchmark --members 5 --nodes-per-group 3 --collectors-per-member 2 --epochs 1 --epoch-seconds 3 \

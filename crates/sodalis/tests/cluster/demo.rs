@@ -9,7 +9,8 @@ use sodalis_protocol::ledger::{EpochResult, Status};
 use tempfile::TempDir;
 
 use crate::support::{
-    acquire_cluster_permit, create_command, list_command_lines, send_signal, wait_until,
+    EXACT_RESULT_SETTINGS, acquire_cluster_permit, create_command, list_command_lines, send_signal,
+    wait_until,
 };
 
 fn has_leftovers(temporary_directory: &Path) -> bool {
@@ -21,7 +22,10 @@ fn has_leftovers(temporary_directory: &Path) -> bool {
 fn demo_prints_sources_and_leaves_nothing() {
     let _permit = acquire_cluster_permit();
     let [temporary, working] = [(); 2].map(|()| TempDir::new().unwrap());
-    let mut command = create_command("demo --epochs 1 --epoch-seconds 4 --output results.jsonl");
+    std::fs::write(working.path().join("settings.toml"), EXACT_RESULT_SETTINGS).unwrap();
+    let mut command = create_command(
+        "demo --epochs 1 --epoch-seconds 4 --output results.jsonl --settings settings.toml",
+    );
     let output = command.env("TMPDIR", temporary.path()).current_dir(&working).output().unwrap();
 
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

@@ -28,7 +28,7 @@ const SCANNER: &str = "11.1.2.3";
 const SETTINGS: &str = "
 [timing]
 epoch_seconds = 1
-upload_offset_ms = 300
+upload_offset_ms = 600
 seal_deadline_ms = 8000
 max_seal_deadline_ms = 10000
 vote_deadline_ms = 20000

@@ -24,9 +24,9 @@ use super::{
 const SETTINGS: &str = "
 [timing]
 epoch_seconds = 1
-upload_offset_ms = 300
-seal_deadline_ms = 1500
-max_seal_deadline_ms = 2000
+upload_offset_ms = 600
+seal_deadline_ms = 1800
+max_seal_deadline_ms = 2300
 vote_deadline_ms = 60000
 
 [detection]

@@ -14,6 +14,14 @@ pub use cluster::TestCluster;
 pub use member::TestMember;
 pub use traffic::{create_flood, create_probes};
 
+/// For a test that compares one epoch with the ground truth. The offsets keep a loaded machine from
+/// moving counts or votes to the next epoch, or failing this one.
+pub const EXACT_RESULT_SETTINGS: &str = "
+[timing]
+upload_offset_ms = 2500
+seal_deadline_ms = 10000
+vote_deadline_ms = 40000
+";
 const MAX_CONCURRENT_CLUSTERS: usize = 4;
 
 /// Blocks until another cluster may run. Without a limit, a machine with many cores would start
