@@ -34,7 +34,8 @@ pub trait Backend: Send {
 
     /// Returns the outputs of each job, still secret, once every AND gate has been verified.
     ///
-    /// The jobs share rounds: the call takes one more than the depth of the deepest circuit.
+    /// The jobs share rounds: each takes its circuit's depth, and one more if the last layer has
+    /// AND gates.
     fn evaluate(
         &mut self,
         jobs: &[Job<'_>],

@@ -23,7 +23,7 @@ pub mod testing;
 
 pub use backend::{Backend, InputRange, Job};
 pub use channel::{Channel, ChannelError, PartyIndex};
-pub use circuit::{Circuit, CircuitBuilder, Wire};
+pub use circuit::{Circuit, CircuitBuilder, Goal, Wire};
 pub use descent::{EvaluationParameters, evaluate_shard, merge_plaintext, merge_shard};
 pub use error::MpcError;
 pub use kernel::Kernel;

@@ -19,19 +19,25 @@ pub enum MessageKind {
     Challenges = 4,
     /// Between the two verifiers of a proof: their shares of its final equation.
     Report = 5,
-    /// To the previous party: the component that it lacks.
-    Opening = 6,
-    /// To the next party: the hash of the component that it lacks.
-    OpeningDigest = 7,
+    /// To the previous party: the component that it lacks of values under one-time pads.
+    PaddedOpening = 6,
+    /// To the next party: the hash of the component that it lacks of those.
+    PaddedOpeningDigest = 7,
+    /// To the previous party: the component that it lacks of verified results.
+    Opening = 8,
+    /// To the next party: the hash of the component that it lacks of those.
+    OpeningDigest = 9,
 }
 
 impl MessageKind {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 9] = [
         Self::Setup,
         Self::Gate,
         Self::Proof,
         Self::Challenges,
         Self::Report,
+        Self::PaddedOpening,
+        Self::PaddedOpeningDigest,
         Self::Opening,
         Self::OpeningDigest,
     ];

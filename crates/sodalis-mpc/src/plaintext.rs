@@ -1,6 +1,8 @@
 //! Evaluation in the clear: the reference for [`crate::Session`].
 
-use crate::circuit::{GateOperands, Registers};
+use std::ops::BitAnd;
+
+use crate::circuit::Registers;
 use crate::{Backend, Job, MpcError, SecretBits};
 
 /// A backend whose single component is the value itself. It never fails or waits.
@@ -29,11 +31,8 @@ fn evaluate_job(job: &Job) -> Vec<SecretBits> {
     for words in job.split_chunks() {
         let mut registers = Registers::new(*job, words, Plaintext::COMPONENT_COUNT);
         for layer_index in 0..=job.circuit.get_depth() {
-            registers.run_layer(layer_index, |GateOperands { left, right, target }| {
-                for ((product, left), right) in target.iter_mut().zip(left).zip(right) {
-                    *product = left & right;
-                }
-            });
+            // The outputs do not depend on the pads, which hide nothing here.
+            registers.run_layer(layer_index, |_, _| {}, |gate| gate.combine_words(BitAnd::bitand));
         }
         registers.store_outputs(&mut outputs);
     }

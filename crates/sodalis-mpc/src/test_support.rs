@@ -2,8 +2,8 @@
 
 use crate::testing::{MemoryChannel, split_words};
 use crate::{
-    Backend, Channel, ChannelError, Circuit, CircuitBuilder, InputRange, Job, MpcError, PartyIndex,
-    Plaintext, Session,
+    Backend, Channel, ChannelError, Circuit, CircuitBuilder, Goal, InputRange, Job, MpcError,
+    PartyIndex, Plaintext, Session,
 };
 use bytes::Bytes;
 use rand::rngs::StdRng;
@@ -11,8 +11,8 @@ use rand::{Rng, SeedableRng};
 
 pub const CONTEXT: [u8; 32] = [7; 32];
 
-pub fn build_threshold_circuit(vote_count: usize, threshold: usize) -> Circuit {
-    let mut builder = CircuitBuilder::default();
+pub fn build_threshold_circuit(vote_count: usize, threshold: usize, goal: Goal) -> Circuit {
+    let mut builder = CircuitBuilder::new(goal);
     let votes = builder.add_inputs(vote_count);
     let output = builder.compare_count(&votes, threshold);
     builder.build(&[output])
@@ -39,7 +39,13 @@ impl Workload {
         let inputs = (0..vote_count)
             .map(|_| (0..cell_count.div_ceil(64)).map(|_| generate_word()).collect())
             .collect();
-        Self::new(build_threshold_circuit(vote_count, 3), cell_count, inputs)
+        Self::new(build_threshold_circuit(vote_count, 3, Goal::FewestBits), cell_count, inputs)
+    }
+
+    /// Returns the same function as [`Self::generate`], with wide gates.
+    pub fn generate_shallow(vote_count: usize, cell_count: usize, seed: u64) -> Self {
+        let circuit = build_threshold_circuit(vote_count, 3, Goal::FewestRounds);
+        Self { circuit, ..Self::generate(vote_count, cell_count, seed) }
     }
 
     pub fn count_votes(&self, cell: usize) -> usize {

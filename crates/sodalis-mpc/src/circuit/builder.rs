@@ -14,25 +14,37 @@ impl Wire {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Node {
     pub operation: Operation,
-    /// The number of AND gates on the longest path to this node, its own included.
+    /// The number of rounds after which the value exists.
     pub depth: usize,
 }
 
-/// Records operations. Only `and` and `or` cost communication.
+/// What the threshold circuits minimize.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Goal {
+    FewestBits,
+    FewestRounds,
+}
+
+/// Records operations. XOR and NOT cost no communication.
 #[derive(Debug)]
 pub struct CircuitBuilder {
+    goal: Goal,
     nodes: Vec<Node>,
     input_count: usize,
 }
 
 impl Default for CircuitBuilder {
     fn default() -> Self {
-        let nodes = [false, true].map(|bit| Node { operation: Operation::Constant(bit), depth: 0 });
-        Self { nodes: nodes.into(), input_count: 0 }
+        Self::new(Goal::FewestBits)
     }
 }
 
 impl CircuitBuilder {
+    pub fn new(goal: Goal) -> Self {
+        let nodes = [false, true].map(|bit| Node { operation: Operation::Constant(bit), depth: 0 });
+        Self { goal, nodes: nodes.into(), input_count: 0 }
+    }
+
     /// Adds the input with the next index, starting at 0.
     pub fn add_input(&mut self) -> Wire {
         self.input_count += 1;
@@ -79,14 +91,33 @@ impl CircuitBuilder {
         schedule::compile_circuit(&self.nodes, &output_nodes)
     }
 
+    /// Returns `wire` XOR a fresh secret pad, which all parties learn, and that pad.
+    pub(super) fn open_padded(&mut self, wire: Wire) -> (Wire, Wire) {
+        let pad = self.add_node(Operation::Random(self.nodes.len()));
+        (self.add_node(Operation::OpenXor([wire.0, pad.0])), pad)
+    }
+
+    /// `public` must be a padded value from [`Self::open_padded`].
+    pub(super) fn and_public(&mut self, wire: Wire, public: Wire) -> Wire {
+        match wire {
+            Wire::ONE => public,
+            _ => self.add_node(Operation::AndPublic([wire.0, public.0])),
+        }
+    }
+
+    pub(super) fn get_goal(&self) -> Goal {
+        self.goal
+    }
+
     pub(super) fn get_depth(&self, wire: Wire) -> usize {
         self.nodes[wire.0].depth
     }
 
     fn add_node(&mut self, operation: Operation) -> Wire {
         let operand_depths = operation.get_operands().iter().map(|&index| self.nodes[index].depth);
-        let is_gate = matches!(operation, Operation::And(_));
-        let depth = operand_depths.max().unwrap_or(0) + usize::from(is_gate);
+        // Random bits need a peer's key, which arrives in the first round of a session.
+        let takes_round = operation.is_interactive() || matches!(operation, Operation::Random(_));
+        let depth = operand_depths.max().unwrap_or(0) + usize::from(takes_round);
         self.nodes.push(Node { operation, depth });
         Wire(self.nodes.len() - 1)
     }

@@ -4,13 +4,13 @@
 //! one weight takes a single round. Comparing a count of `n` votes takes about `log2(n)` rounds,
 //! which is the least for a function of algebraic degree near `n`.
 
-use super::{CircuitBuilder, Wire};
+use super::{CircuitBuilder, Goal, Wire};
 
 impl CircuitBuilder {
     /// Returns whether at least `threshold` of `votes` are set.
     ///
-    /// For a threshold of 3 and `n` votes, `n` a multiple of 4, this takes the optimal `n - 1`
-    /// AND gates.
+    /// For a threshold of 3 and `n` votes, `n` a multiple of 4, [`Goal::FewestBits`] takes the
+    /// optimal `n - 1` AND gates.
     pub fn compare_count(&mut self, votes: &[Wire], threshold: usize) -> Wire {
         if threshold == 0 {
             return Wire::ONE;
@@ -28,8 +28,15 @@ impl CircuitBuilder {
         self.or_all(&column)
     }
 
-    /// Returns [`Self::compare_count`] for each of `thresholds`, from one population count.
+    /// Returns [`Self::compare_count`] for each of `thresholds`. One population count for all
+    /// takes the fewest bits.
     pub fn compare_counts(&mut self, votes: &[Wire], thresholds: &[usize]) -> Vec<Wire> {
+        if self.get_goal() == Goal::FewestRounds {
+            return thresholds
+                .iter()
+                .map(|&threshold| self.compare_count(votes, threshold))
+                .collect();
+        }
         let mut count_bits = Vec::new();
         let mut column = votes.to_vec();
         while !column.is_empty() {
@@ -38,19 +45,6 @@ impl CircuitBuilder {
             column = carries;
         }
         thresholds.iter().map(|&threshold| self.compare_number(&count_bits, threshold)).collect()
-    }
-
-    /// Returns whether any of `wires` is set, in a tree of the least depth.
-    fn or_all(&mut self, wires: &[Wire]) -> Wire {
-        let mut pending = std::collections::VecDeque::from(wires.to_vec());
-        pending.make_contiguous().sort_by_key(|&wire| self.get_depth(wire));
-        loop {
-            let first = pending.pop_front().unwrap_or(Wire::ZERO);
-            let Some(second) = pending.pop_front() else { return first };
-            let result = self.or(first, second);
-            let depth = self.get_depth(result);
-            pending.insert(pending.partition_point(|&wire| self.get_depth(wire) <= depth), result);
-        }
     }
 
     /// Adds bits of equal weight, and returns the sum bit and the carries of twice that weight.

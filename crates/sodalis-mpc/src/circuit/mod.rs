@@ -2,19 +2,20 @@
 
 mod builder;
 mod counting;
+mod disjunction;
 mod registers;
 mod schedule;
 #[cfg(test)]
 mod tests;
 
-pub use builder::{CircuitBuilder, Wire};
+pub use builder::{CircuitBuilder, Goal, Wire};
 pub(crate) use registers::{GateOperands, Registers};
 
 /// A circuit, compiled to layers of instructions on reusable registers.
 #[derive(Debug)]
 pub struct Circuit {
-    /// One more than the depth. A layer's AND gates depend only on those of earlier layers, so
-    /// they take one round together. The last layer has none.
+    /// One more than the depth. A layer's interactive operations depend only on those of earlier
+    /// layers, so they take one round together. The last layer has none.
     layers: Vec<Layer>,
     register_count: usize,
     output_registers: Vec<usize>,
@@ -25,6 +26,8 @@ struct Layer {
     instructions: Vec<Instruction>,
     /// The target register of each AND gate, in the order of the instructions.
     gate_registers: Vec<usize>,
+    /// The target register of each `OpenXor`.
+    opened_registers: Vec<usize>,
 }
 
 /// `target` differs from the operand registers.
@@ -39,28 +42,51 @@ struct Instruction {
 enum Operation {
     Constant(bool),
     Input(usize),
+    /// A uniform bit that no party knows, from the key stream of this index.
+    Random(usize),
     Xor([usize; 2]),
     And([usize; 2]),
+    /// An XOR whose result all parties learn. Each of its components is then the value itself.
+    OpenXor([usize; 2]),
+    /// An AND whose second operand is an `OpenXor`.
+    AndPublic([usize; 2]),
 }
 
 impl Operation {
     fn get_operands(&self) -> &[usize] {
         match self {
-            Self::Constant(_) | Self::Input(_) => &[],
-            Self::Xor(operands) | Self::And(operands) => operands,
+            Self::Constant(_) | Self::Input(_) | Self::Random(_) => &[],
+            Self::Xor(operands)
+            | Self::And(operands)
+            | Self::OpenXor(operands)
+            | Self::AndPublic(operands) => operands,
         }
+    }
+
+    fn is_interactive(&self) -> bool {
+        matches!(self, Self::And(_) | Self::OpenXor(_))
     }
 }
 
 impl Circuit {
-    /// Returns the number of AND gates, which is the number of bits that a party sends per cell.
+    /// Returns the number of AND gates. A party sends one bit for each, per cell.
     pub fn count_gates(&self) -> usize {
         self.layers.iter().map(|layer| layer.gate_registers.len()).sum()
     }
 
-    /// Returns the number of AND gates on the longest path, which is the number of rounds.
+    /// Returns the number of rounds, without verification.
     pub fn get_depth(&self) -> usize {
         self.layers.len() - 1
+    }
+
+    /// Returns the number of rounds up to the last AND gate.
+    pub(crate) fn get_gate_depth(&self) -> usize {
+        let has_gates = |layer: &Layer| !layer.gate_registers.is_empty();
+        self.layers.iter().rposition(has_gates).map_or(0, |index| index + 1)
+    }
+
+    pub(crate) fn get_opened_registers(&self, layer_index: usize) -> &[usize] {
+        &self.layers[layer_index].opened_registers
     }
 
     pub(crate) fn count_outputs(&self) -> usize {

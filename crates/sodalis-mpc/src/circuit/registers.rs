@@ -1,17 +1,26 @@
 //! The interpreter that runs a circuit on a range of cells, for both backends.
 
-use std::ops::Range;
+use std::ops::{BitAnd, BitXor, Range};
 
 use sodalis_sketch::SecretBuffer;
 
 use super::{Instruction, Operation};
 use crate::{InputRange, Job, SecretBits};
 
-/// The operands and the target of an AND gate, each with all of its components.
+/// The operands and the target of an instruction, each with all of its components.
 pub(crate) struct GateOperands<'a> {
     pub left: &'a [u64],
     pub right: &'a [u64],
     pub target: &'a mut [u64],
+}
+
+impl GateOperands<'_> {
+    #[inline(always)]
+    pub fn combine_words(self, combine: impl Fn(u64, u64) -> u64) {
+        for ((result, &left), &right) in self.target.iter_mut().zip(self.left).zip(self.right) {
+            *result = combine(left, right);
+        }
+    }
 }
 
 /// The live wires of a job for the cells of `words`. A register holds its components in sequence.
@@ -33,9 +42,15 @@ impl<'a> Registers<'a> {
         &mut self.values[range]
     }
 
-    /// Runs the linear instructions of a layer, and passes each AND gate to `evaluate_gate`.
+    /// Runs the local instructions of a layer, and passes each AND gate to `evaluate_gate`.
+    /// `add_random` receives a stream index and a zeroed register.
     #[inline(always)]
-    pub fn run_layer(&mut self, layer_index: usize, mut evaluate_gate: impl FnMut(GateOperands)) {
+    pub fn run_layer(
+        &mut self,
+        layer_index: usize,
+        mut add_random: impl FnMut(usize, &mut [u64]),
+        mut evaluate_gate: impl FnMut(GateOperands),
+    ) {
         let circuit = self.job.circuit;
         for &Instruction { operation, target } in &circuit.layers[layer_index].instructions {
             match operation {
@@ -44,12 +59,16 @@ impl<'a> Registers<'a> {
                     self.get_register_mut(target).fill(if bit { u64::MAX } else { 0 });
                 }
                 Operation::Input(input_index) => self.load_input(input_index, target),
-                Operation::Xor(operands) => {
-                    let GateOperands { left, right, target } =
-                        self.borrow_operands(operands, target);
-                    for ((sum, left), right) in target.iter_mut().zip(left).zip(right) {
-                        *sum = left ^ right;
-                    }
+                Operation::Random(stream_index) => {
+                    let register = self.get_register_mut(target);
+                    register.fill(0);
+                    add_random(stream_index, register);
+                }
+                Operation::Xor(operands) | Operation::OpenXor(operands) => {
+                    self.borrow_operands(operands, target).combine_words(BitXor::bitxor);
+                }
+                Operation::AndPublic(operands) => {
+                    self.borrow_operands(operands, target).combine_words(BitAnd::bitand);
                 }
                 Operation::And(operands) => evaluate_gate(self.borrow_operands(operands, target)),
             }

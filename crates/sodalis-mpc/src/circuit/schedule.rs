@@ -15,11 +15,17 @@ pub(super) fn compile_circuit(nodes: &[Node], outputs: &[usize]) -> Circuit {
             let target = free_registers.pop().unwrap_or(register_count);
             register_count = register_count.max(target + 1);
             registers[index] = target;
+            let locate = |operands: [usize; 2]| operands.map(|node| registers[node]);
             let operation = match nodes[index].operation {
-                Operation::Xor(operands) => Operation::Xor(operands.map(|node| registers[node])),
+                Operation::Xor(operands) => Operation::Xor(locate(operands)),
+                Operation::AndPublic(operands) => Operation::AndPublic(locate(operands)),
                 Operation::And(operands) => {
                     layer.gate_registers.push(target);
-                    Operation::And(operands.map(|node| registers[node]))
+                    Operation::And(locate(operands))
+                }
+                Operation::OpenXor(operands) => {
+                    layer.opened_registers.push(target);
+                    Operation::OpenXor(locate(operands))
                 }
                 source => source,
             };
@@ -51,16 +57,14 @@ fn count_uses(nodes: &[Node], outputs: &[usize]) -> Vec<usize> {
 
 /// Returns the nodes of each layer in execution order.
 ///
-/// An operation runs in the first layer in which its operands exist. An input or constant is
+/// An operation runs in the first layer in which its operands exist. One without operands is
 /// loaded just before its first use, so that few registers are live at once.
 fn order_nodes(nodes: &[Node], outputs: &[usize], use_counts: &[usize]) -> Vec<Vec<usize>> {
     let depth = outputs.iter().map(|&output| nodes[output].depth).max().unwrap_or(0);
     let mut layers = vec![Vec::new(); depth + 1];
     for (index, node) in nodes.iter().enumerate().filter(|&(index, _)| use_counts[index] > 0) {
-        match node.operation {
-            Operation::Xor(_) => layers[node.depth].push(index),
-            Operation::And(_) => layers[node.depth - 1].push(index),
-            Operation::Constant(_) | Operation::Input(_) => {}
+        if !node.operation.get_operands().is_empty() {
+            layers[node.depth - usize::from(node.operation.is_interactive())].push(index);
         }
     }
     let mut needs_load: Vec<bool> =

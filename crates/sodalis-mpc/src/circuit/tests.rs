@@ -1,6 +1,6 @@
 //! The circuits against integer arithmetic.
 
-use crate::CircuitBuilder;
+use crate::{CircuitBuilder, Goal};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
@@ -25,10 +25,12 @@ fn generate_votes(vote_count: usize) -> (usize, Vec<Vec<u64>>) {
 
 #[test]
 fn threshold_circuits_equal_integer_comparison() {
-    for vote_count in (0..=41).chain([64, 400, 1024]) {
+    let vote_counts = (0..=41).chain([64, 400, 1024]);
+    let goals = [Goal::FewestBits, Goal::FewestRounds];
+    for (vote_count, goal) in vote_counts.flat_map(|count| goals.map(|goal| (count, goal))) {
         let thresholds: Vec<usize> =
             (0..=vote_count.min(41) + 2).chain([vote_count / 2 + 1, vote_count, 513]).collect();
-        let mut builder = CircuitBuilder::default();
+        let mut builder = CircuitBuilder::new(goal);
         let votes = builder.add_inputs(vote_count);
         let mut outputs = builder.compare_counts(&votes, &thresholds);
         outputs
@@ -43,7 +45,7 @@ fn threshold_circuits_equal_integer_comparison() {
                 assert_eq!(
                     read_bit(words, cell),
                     count >= threshold,
-                    "vote_count={vote_count}, threshold={threshold}, count={count}"
+                    "{goal:?}, vote_count={vote_count}, threshold={threshold}, count={count}"
                 );
             }
         }
@@ -53,7 +55,7 @@ fn threshold_circuits_equal_integer_comparison() {
 #[test]
 fn threshold_of_three_has_optimal_size_and_depth() {
     for vote_count in (4..=400).step_by(4) {
-        let circuit = build_threshold_circuit(vote_count, 3);
+        let circuit = build_threshold_circuit(vote_count, 3, Goal::FewestBits);
         let expected = (vote_count - 1, vote_count.next_power_of_two().ilog2() as usize);
         assert_eq!((circuit.count_gates(), circuit.get_depth()), expected);
     }

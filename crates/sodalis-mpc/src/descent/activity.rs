@@ -7,7 +7,7 @@ use super::Descent;
 use super::bits::get_bit;
 use super::circuits::{add_masked_votes, fill_fields, list_columns};
 use super::plan::{PlanBuilder, evaluate_plans};
-use crate::{Backend, MpcError, SecretBits, Wire};
+use crate::{Backend, Goal, MpcError, SecretBits, Wire};
 
 const SUMMARY_SIZE: usize = size_of::<SummaryWords>();
 
@@ -22,7 +22,7 @@ impl<B: Backend> Descent<'_, B> {
             self.members.iter().map(|readers| read_summary(layout, readers)).collect();
         let masks = vec![Wire::ONE; summaries.len()];
         let fields = Activity::list_summary_fields();
-        let mut builder = PlanBuilder::new(1);
+        let mut builder = PlanBuilder::new(1, Goal::FewestRounds);
         let add_threshold = |column| {
             let votes = add_masked_votes(&mut builder, &summaries, &masks, column);
             builder.circuit.compare_count(&votes, self.min_reporters)

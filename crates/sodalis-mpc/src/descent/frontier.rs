@@ -5,7 +5,7 @@ use sodalis_sketch::Level;
 use super::bits::gather_bits;
 use super::circuits::add_masked_votes;
 use super::plan::{Input, Plan, PlanBuilder};
-use crate::{SecretBits, Wire};
+use crate::{Goal, SecretBits, Wire};
 
 /// A released prefix.
 #[derive(Clone, Copy)]
@@ -62,8 +62,8 @@ impl Frontier {
     }
 
     /// The outputs tell whether a node's votes reach each of `bands`.
-    pub fn plan_bands(&self, bands: &[usize]) -> Plan<'_> {
-        let mut builder = PlanBuilder::new(self.nodes.len());
+    pub fn plan_bands(&self, bands: &[usize], goal: Goal) -> Plan<'_> {
+        let mut builder = PlanBuilder::new(self.nodes.len(), goal);
         let votes: Vec<Wire> =
             self.votes.iter().map(|bits| builder.add_input(Input::Column(bits, 0))).collect();
         let outputs = builder.circuit.compare_counts(&votes, bands);
@@ -78,8 +78,9 @@ impl Frontier {
         attributes: &'a [SecretBits],
         columns: &[usize],
         min_reporters: usize,
+        goal: Goal,
     ) -> Plan<'a> {
-        let mut builder = PlanBuilder::new(self.nodes.len());
+        let mut builder = PlanBuilder::new(self.nodes.len(), goal);
         let masks = self.add_masks(&mut builder, 1);
         let add_threshold = |&column: &usize| {
             let votes = match column {
@@ -99,8 +100,9 @@ impl Frontier {
         rows: &'a [SecretBits],
         child_count: usize,
         min_reporters: usize,
+        goal: Goal,
     ) -> Plan<'a> {
-        let mut builder = PlanBuilder::new(self.nodes.len() * child_count);
+        let mut builder = PlanBuilder::new(self.nodes.len() * child_count, goal);
         let masks = self.add_masks(&mut builder, child_count);
         let votes = add_masked_votes(&mut builder, rows, &masks, 0);
         let mut outputs = vec![builder.circuit.compare_count(&votes, min_reporters)];

@@ -11,7 +11,7 @@ use super::Descent;
 use super::bits::{list_set_bits, transpose_rows};
 use super::circuits::list_columns;
 use super::frontier::{Frontier, Node, select_bits};
-use super::plan::evaluate_plans;
+use super::plan::{choose_goal, evaluate_plans};
 use super::sources::{OpenedSource, PendingAttributes};
 use crate::{Backend, MpcError, SecretBits};
 
@@ -205,15 +205,18 @@ impl<B: Backend> LevelDescent<'_, '_, B> {
         let child_rows = (query.has_children)
             .then(|| self.read_vectors(frontier.nodes.len() * child_count, Lookup::read_children));
 
+        let threshold_count =
+            query.bands.len() + columns.len() + usize::from(query.has_children) * child_count;
+        let goal = choose_goal(frontier.nodes.len() * threshold_count * self.descent.members.len());
         let mut plans: Vec<_> = self.pending.iter().map(PendingAttributes::plan_opening).collect();
         if !query.bands.is_empty() {
-            plans.push(frontier.plan_bands(&query.bands));
+            plans.push(frontier.plan_bands(&query.bands, goal));
         }
         if let Some(rows) = &child_rows {
-            plans.push(frontier.plan_children(rows, child_count, min_reporters));
+            plans.push(frontier.plan_children(rows, child_count, min_reporters, goal));
         }
         for columns in columns.chunks(COLUMNS_PER_CIRCUIT) {
-            plans.push(frontier.plan_attributes(&attributes, columns, min_reporters));
+            plans.push(frontier.plan_attributes(&attributes, columns, min_reporters, goal));
         }
         Ok(evaluate_plans(self.descent.backend, &plans).await?.into_iter().flatten().collect())
     }

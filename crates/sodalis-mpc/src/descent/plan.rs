@@ -3,7 +3,16 @@
 use sodalis_sketch::ShardReader;
 
 use super::bits::repeat_bits;
-use crate::{Backend, Circuit, CircuitBuilder, InputRange, Job, MpcError, SecretBits, Wire};
+use crate::{Backend, Circuit, CircuitBuilder, Goal, InputRange, Job, MpcError, SecretBits, Wire};
+
+/// Wide gates send about half a bit more for each vote, and save three rounds or more. At this
+/// many votes the extra bytes take about one round on a link of 45 MB/s.
+const MAX_WIDE_VOTE_COUNT: usize = 1 << 23;
+
+/// Returns the goal for circuits that share their rounds and count `vote_count` votes together.
+pub(super) fn choose_goal(vote_count: usize) -> Goal {
+    if vote_count <= MAX_WIDE_VOTE_COUNT { Goal::FewestRounds } else { Goal::FewestBits }
+}
 
 /// The bits of one circuit input, one for each cell.
 #[derive(Clone, Copy)]
@@ -23,8 +32,8 @@ pub(super) struct PlanBuilder<'a> {
 }
 
 impl<'a> PlanBuilder<'a> {
-    pub fn new(cell_count: usize) -> Self {
-        Self { circuit: CircuitBuilder::default(), inputs: Vec::new(), cell_count }
+    pub fn new(cell_count: usize, goal: Goal) -> Self {
+        Self { circuit: CircuitBuilder::new(goal), inputs: Vec::new(), cell_count }
     }
 
     pub fn add_input(&mut self, input: Input<'a>) -> Wire {

@@ -4,8 +4,8 @@ use sodalis_sketch::{InvalidShard, SecretBuffer, ShardReader};
 
 use super::Descent;
 use super::bits::{gather_bits, get_bit, list_set_bits};
-use super::plan::{Input, Plan, PlanBuilder, evaluate_plans};
-use crate::{Backend, MpcError, SecretBits};
+use super::plan::{Input, Plan, PlanBuilder, choose_goal, evaluate_plans};
+use crate::{Backend, Goal, MpcError, SecretBits};
 
 /// A shard is invalid if at least `limit` of `sample_count` sampled root cells are set.
 #[derive(Clone, Copy)]
@@ -21,7 +21,7 @@ impl DensityCheck {
             // A sparse root needs fewer samples, which saves IPv6 four rounds.
             Self { sample_count: 256, limit: 16 }
         } else {
-            Self { sample_count: 4096, limit: 512 }
+            Self { sample_count: 2048, limit: 256 }
         }
     }
 
@@ -39,7 +39,7 @@ impl DensityCheck {
 
     /// The cells are the members, and the output is set for the invalid ones.
     fn plan_check(self, samples: &SecretBits, member_count: usize) -> Plan<'_> {
-        let mut builder = PlanBuilder::new(member_count);
+        let mut builder = PlanBuilder::new(member_count, Goal::FewestRounds);
         let add_sample = |column| builder.add_input(Input::Column(samples, column));
         let votes: Vec<_> = (0..self.sample_count).map(add_sample).collect();
         let is_invalid = builder.circuit.compare_count(&votes, self.limit);
@@ -119,7 +119,7 @@ fn plan_root<'a>(
     cell_count: usize,
     min_reporters: usize,
 ) -> Plan<'a> {
-    let mut builder = PlanBuilder::new(cell_count);
+    let mut builder = PlanBuilder::new(cell_count, choose_goal(cell_count * members.len()));
     let votes: Vec<_> =
         members.iter().map(|readers| builder.add_input(Input::Root(readers))).collect();
     let is_released = builder.circuit.compare_count(&votes, min_reporters);

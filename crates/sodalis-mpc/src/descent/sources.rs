@@ -7,7 +7,7 @@ use sodalis_sketch::{Attributes, Prefix, Source};
 use super::bits::list_set_bits;
 use super::circuits::{fill_fields, list_columns};
 use super::plan::{Input, Plan, PlanBuilder};
-use crate::{SecretBits, Wire};
+use crate::{Goal, SecretBits, Wire};
 
 /// What has been opened about a source so far.
 pub(super) struct OpenedSource {
@@ -35,7 +35,7 @@ pub(super) struct PendingAttributes {
 impl PendingAttributes {
     /// The outputs are the bits of `fields`, ready to be opened.
     pub fn plan_opening(&self) -> Plan<'_> {
-        let mut builder = PlanBuilder::new(self.sources.len());
+        let mut builder = PlanBuilder::new(self.sources.len(), Goal::FewestBits);
         let add_input = |bits| builder.add_input(Input::Column(bits, 0));
         let mut wires: Vec<Wire> = self.thresholds.iter().map(add_input).collect();
         fill_fields(&mut builder.circuit, &self.fields, &mut wires);

@@ -1,6 +1,6 @@
-//! The rounds of one chunk: its gate layers, the proof, and the verifiers' reports.
+//! The rounds of one chunk: its layers, the proof, and the verifiers' reports.
 //!
-//! The proof travels with the last layer. Both verifiers then exchange reports, so one round
+//! The proof travels with the last AND gates. Both verifiers then exchange reports, so one round
 //! later every party has checked both of its peers itself, and no verdict has to be sent.
 
 #[cfg(test)]
@@ -11,30 +11,29 @@ use std::ops::{ControlFlow, Range};
 use bytemuck::Pod;
 
 use super::gates::Evaluator;
+use super::opening::{OpeningKinds, PendingOpening};
 use super::peers::{Peers, VerifierKey};
 use crate::keys::{Key, MaskGenerator};
 use crate::message::Message;
 use crate::proof::{self, Element, EquationShare, Prover, Transcript, VerifierInput};
-use crate::{Channel, Job, Kernel, MessageKind, MpcError, PartyIndex, SecretBits};
+use crate::{Channel, Circuit, Job, Kernel, MessageKind, MpcError, PartyIndex, SecretBits};
 
 /// A job's range of cells. It has its own keys and its own proof.
 pub(super) struct Chunk<'a> {
     kernel: Kernel,
     /// Unique in the session.
     index: usize,
+    circuit: &'a Circuit,
     evaluator: Evaluator<'a>,
     /// Hash chains over the context and the gate messages sent and received. The context commits to
     /// the inputs, so a prover that supplies one cannot choose it after it knows a challenge.
     sent_digest: [u8; 32],
     received_digest: [u8; 32],
-    state: State,
-}
-
-enum State {
-    Created,
-    AwaitingGates,
-    /// Holds this party's reports as the left and as the right verifier.
-    AwaitingReports([Report; 2]),
+    /// The number of rounds sent so far, which is the index of the next layer.
+    round_count: usize,
+    opening: Option<PendingOpening>,
+    /// This party's reports as the left and as the right verifier, until they are checked.
+    reports: Option<[Report; 2]>,
 }
 
 /// What a verifier tells the other verifier of the same proof.
@@ -55,10 +54,13 @@ impl<'a> Chunk<'a> {
         Self {
             kernel,
             index,
+            circuit: job.circuit,
             evaluator: Evaluator::new(kernel, job, words),
             sent_digest: context_digest,
             received_digest: context_digest,
-            state: State::Created,
+            round_count: 0,
+            opening: None,
+            reports: None,
         }
     }
 
@@ -75,48 +77,93 @@ impl<'a> Chunk<'a> {
         prover: &mut Prover,
         outputs: &mut [SecretBits],
     ) -> Result<ControlFlow<()>, MpcError> {
-        match &self.state {
-            State::Created if self.evaluator.count_remaining_layers() > 0 => {}
-            State::Created => {
-                self.evaluator.finish_outputs(outputs);
-                return Ok(ControlFlow::Break(()));
-            }
-            State::AwaitingGates => self.receive_layer(peers).await?,
-            State::AwaitingReports([left, right]) => {
-                // The right verifier of the next party is the previous party, and vice versa.
-                let (next, previous) = (peers.next, peers.previous);
-                left.check_against_peer(self.kernel, peers, previous, next).await?;
-                right.check_against_peer(self.kernel, peers, next, previous).await?;
-                self.evaluator.finish_outputs(outputs);
-                return Ok(ControlFlow::Break(()));
-            }
-        }
-        self.state = if self.evaluator.count_remaining_layers() > 0 {
-            let masks = self.derive_gate_masks(&peers.prover_keys.right);
-            let message = self.evaluator.compute_layer(&masks);
-            self.send_layer(peers, prover, message)?;
-            State::AwaitingGates
-        } else {
-            State::AwaitingReports([
-                self.verify_next(peers).await?,
-                self.verify_previous(peers).await?,
-            ])
+        self.receive_round(peers).await?;
+        let gate_message = match self.round_count < self.circuit.get_depth() {
+            true => Some(self.compute_layer(peers).await?),
+            false => None,
         };
+        if gate_message.is_none() && !self.is_report_round() {
+            self.evaluator.finish_outputs(outputs);
+            return Ok(ControlFlow::Break(()));
+        }
+        self.send_round(peers, prover, gate_message).await?;
         Ok(ControlFlow::Continue(()))
     }
 
-    /// Sends a layer's gates, and after the last layer's the proof of all.
-    fn send_layer<C: Channel>(
+    fn is_report_round(&self) -> bool {
+        self.round_count > 0 && self.round_count == self.circuit.get_gate_depth()
+    }
+
+    async fn receive_round<C: Channel>(&mut self, peers: &mut Peers<C>) -> Result<(), MpcError> {
+        let Some(layer_index) = self.round_count.checked_sub(1) else { return Ok(()) };
+        let masks = self.derive_gate_masks(&peers.receive_keys().await?.right);
+        let length = self.evaluator.get_message_length(layer_index);
+        if length > 0 {
+            let payload = peers.links.receive(peers.next, MessageKind::Gate, length).await?;
+            self.received_digest = blake3::keyed_hash(&self.received_digest, &payload).into();
+            self.evaluator.complete_gates(layer_index, &payload, &masks);
+        }
+        if let Some(opening) = self.opening.take() {
+            self.evaluator.write_padded_values(layer_index, &opening.receive_words(peers).await?);
+        }
+        if let Some([left, right]) = self.reports.take() {
+            // The right verifier of the next party is the previous party, and vice versa.
+            let (next, previous) = (peers.next, peers.previous);
+            left.check_against_peer(self.kernel, peers, previous, next).await?;
+            right.check_against_peer(self.kernel, peers, next, previous).await?;
+        }
+        Ok(())
+    }
+
+    async fn compute_layer<C: Channel>(
+        &mut self,
+        peers: &mut Peers<C>,
+    ) -> Result<Message, MpcError> {
+        let derive_pads =
+            |key: &VerifierKey| MaskGenerator::new(&key.key.derive_key("pads", self.index));
+        // Both holders of a component know the right key of the first of them.
+        let pads: &[_] = match self.round_count {
+            0 => &[],
+            _ => &[
+                derive_pads(&peers.receive_keys().await?.right),
+                derive_pads(&peers.prover_keys.right),
+            ],
+        };
+        let masks = self.derive_gate_masks(&peers.prover_keys.right);
+        Ok(self.evaluator.compute_layer(self.round_count, &masks, pads))
+    }
+
+    /// Sends the layer's gates and padded values, and then the proof or the reports if they are due.
+    async fn send_round<C: Channel>(
         &mut self,
         peers: &mut Peers<C>,
         prover: &mut Prover,
-        message: Message,
+        gate_message: Option<Message>,
     ) -> Result<(), MpcError> {
-        self.sent_digest = blake3::keyed_hash(&self.sent_digest, message.get_payload()).into();
-        peers.links.send(peers.previous, message)?;
-        if self.evaluator.count_remaining_layers() > 1 {
-            return Ok(());
+        if let Some(message) = gate_message.filter(|message| !message.get_payload().is_empty()) {
+            self.sent_digest = blake3::keyed_hash(&self.sent_digest, message.get_payload()).into();
+            peers.links.send(peers.previous, message)?;
         }
+        if !self.circuit.get_opened_registers(self.round_count).is_empty() {
+            let components = self.evaluator.read_padded_values(self.round_count);
+            self.opening =
+                Some(PendingOpening::send_components(peers, OpeningKinds::PADDED, components)?);
+        }
+        if self.round_count + 1 == self.circuit.get_gate_depth() {
+            self.send_proof(peers, prover)?;
+        } else if self.is_report_round() {
+            self.reports =
+                Some([self.verify_next(peers).await?, self.verify_previous(peers).await?]);
+        }
+        self.round_count += 1;
+        Ok(())
+    }
+
+    fn send_proof<C: Channel>(
+        &self,
+        peers: &mut Peers<C>,
+        prover: &mut Prover,
+    ) -> Result<(), MpcError> {
         let keys = &peers.prover_keys;
         let proof = prover.prove_gates(
             self.kernel,
@@ -130,15 +177,6 @@ impl<'a> Chunk<'a> {
             .links
             .send(peers.previous, encode_elements(MessageKind::Proof, &proof.padded_messages))?;
         peers.links.send(peers.next, encode_elements(MessageKind::Challenges, &proof.challenges))
-    }
-
-    async fn receive_layer<C: Channel>(&mut self, peers: &mut Peers<C>) -> Result<(), MpcError> {
-        let masks = self.derive_gate_masks(&peers.receive_keys().await?.right);
-        let length = self.evaluator.get_message_length();
-        let payload = peers.links.receive(peers.next, MessageKind::Gate, length).await?;
-        self.received_digest = blake3::keyed_hash(&self.received_digest, &payload).into();
-        self.evaluator.complete_layer(&payload, &masks);
-        Ok(())
     }
 
     /// Acts as the left verifier of the next party, and sends the report.

@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use sodalis_sketch::SecretBuffer;
+use zeroize::Zeroizing;
 
 use crate::circuit::{GateOperands, Registers};
 use crate::keys::MaskGenerator;
@@ -21,8 +22,6 @@ pub(super) struct Evaluator<'a> {
     registers: Registers<'a>,
     /// The number of words in one component of a wire.
     wire_length: usize,
-    /// The layer whose gates are computed or completed next.
-    layer_index: usize,
     /// The number of words that earlier layers take in each recorded vector.
     layer_offset: usize,
     /// `[side][component]` of all gates, padded with zeros to whole groups.
@@ -42,7 +41,6 @@ impl<'a> Evaluator<'a> {
             circuit: job.circuit,
             registers: Registers::new(job, words, 2),
             wire_length,
-            layer_index: 0,
             layer_offset: 0,
             operands: [(); 2].map(|()| [(); 2].map(allocate_vector)),
             received: allocate_vector(()),
@@ -53,20 +51,22 @@ impl<'a> Evaluator<'a> {
         self.received.len()
     }
 
-    /// Returns the number of layers with gates that have not been completed.
-    pub fn count_remaining_layers(&self) -> usize {
-        self.circuit.get_depth() - self.layer_index
+    /// Returns the payload length of a layer's gate message.
+    pub fn get_message_length(&self, layer_index: usize) -> usize {
+        8 * self.wire_length * self.circuit.get_gate_registers(layer_index).len()
     }
 
-    /// Returns the payload length of the current layer's gate message.
-    pub fn get_message_length(&self) -> usize {
-        8 * self.wire_length * self.circuit.get_gate_registers(self.layer_index).len()
-    }
-
-    /// Runs the current layer, and returns its gate message. `masks` is this party's own stream.
-    pub fn compute_layer(&mut self, masks: &MaskGenerator) -> Message {
-        let mut message = Message::new_zeroed(MessageKind::Gate, self.get_message_length());
-        masks.add_masks(self.layer_index, message.get_payload_mut());
+    /// Runs a layer, and returns its gate message. `masks` is this party's own stream, and `pads`
+    /// has a stream for each component of the random bits, except in the first layer.
+    pub fn compute_layer(
+        &mut self,
+        layer_index: usize,
+        masks: &MaskGenerator,
+        pads: &[MaskGenerator],
+    ) -> Message {
+        let mut message =
+            Message::new_zeroed(MessageKind::Gate, self.get_message_length(layer_index));
+        masks.add_masks(layer_index, message.get_payload_mut());
         let length = self.wire_length;
         let mut rows = message.get_payload_mut().as_chunks_mut().0.chunks_exact_mut(length);
         let mut offset = self.layer_offset;
@@ -74,7 +74,13 @@ impl<'a> Evaluator<'a> {
             #[inline(always)]
             || {
                 self.registers.run_layer(
-                    self.layer_index,
+                    layer_index,
+                    |stream_index, register| {
+                        for (index, component) in register.chunks_mut(length).enumerate() {
+                            pads[index]
+                                .add_masks(stream_index, bytemuck::cast_slice_mut(component));
+                        }
+                    },
                     #[inline(always)]
                     |GateOperands { left, right, target }| {
                         let operands = [left, right].map(|wire| wire.split_at(length).into());
@@ -93,18 +99,18 @@ impl<'a> Evaluator<'a> {
         message
     }
 
-    /// Completes the current layer's products with the next party's message `payload` and the
-    /// previous party's stream `masks`, and advances to the next layer.
-    pub fn complete_layer(&mut self, payload: &[u8], masks: &MaskGenerator) {
+    /// Completes a layer's products with the next party's message `payload` and the previous
+    /// party's stream `masks`.
+    pub fn complete_gates(&mut self, layer_index: usize, payload: &[u8], masks: &MaskGenerator) {
         // The record holds the masks until each word is replaced by the received one.
         let record = &mut bytemuck::cast_slice_mut(&mut self.received)[8 * self.layer_offset..];
         let record = &mut record[..payload.len()];
-        masks.add_masks(self.layer_index, record);
+        masks.add_masks(layer_index, record);
         let length = self.wire_length;
         let rows = bytemuck::cast_slice_mut::<_, u64>(record)
             .chunks_exact_mut(length)
             .zip(payload.as_chunks().0.chunks_exact(length));
-        let gate_registers = self.circuit.get_gate_registers(self.layer_index);
+        let gate_registers = self.circuit.get_gate_registers(layer_index);
         self.kernel.run(
             #[inline(always)]
             || {
@@ -121,13 +127,38 @@ impl<'a> Evaluator<'a> {
                 }
             },
         );
-        self.layer_index += 1;
         self.layer_offset += payload.len() / 8;
     }
 
-    /// Runs the linear instructions that follow the last gates, and stores the outputs.
+    /// Returns this party's components of the padded values that a layer opens.
+    pub fn read_padded_values(&mut self, layer_index: usize) -> [Zeroizing<Vec<u64>>; 2] {
+        let (registers, length) =
+            (self.circuit.get_opened_registers(layer_index), self.wire_length);
+        [0, length].map(|offset| {
+            let mut words = Zeroizing::new(Vec::with_capacity(registers.len() * length));
+            for &register in registers {
+                words.extend(&self.registers.get_register_mut(register)[offset..][..length]);
+            }
+            words
+        })
+    }
+
+    /// Replaces both components of a layer's padded values with the opened `words`.
+    pub fn write_padded_values(&mut self, layer_index: usize, words: &[u64]) {
+        let registers = self.circuit.get_opened_registers(layer_index);
+        for (&register, value) in registers.iter().zip(words.chunks(self.wire_length)) {
+            let components = self.registers.get_register_mut(register).chunks_mut(value.len());
+            components.for_each(|component| component.copy_from_slice(value));
+        }
+    }
+
+    /// Runs the local instructions that follow the last round, and stores the outputs.
     pub fn finish_outputs(&mut self, outputs: &mut [SecretBits]) {
-        self.registers.run_layer(self.layer_index, |_| unreachable!("the last layer has no gates"));
+        self.registers.run_layer(
+            self.circuit.get_depth(),
+            |_, _| unreachable!("a pad is opened after it is drawn"),
+            |_| unreachable!("the last layer has no gates"),
+        );
         self.registers.store_outputs(outputs);
     }
 
@@ -174,11 +205,11 @@ fn compute_gate(operands: [[&[u64]; 2]; 2], row: &mut [[u8; 8]], target: &mut [u
 impl Evaluator<'_> {
     /// Flips one product of the layer that was just computed, in `message` and in this party's
     /// own component, as a cheater that keeps its state consistent would.
-    pub fn flip_product(&mut self, message: &mut Message, bit_index: usize) {
+    pub fn flip_product(&mut self, layer_index: usize, message: &mut Message, bit_index: usize) {
         message.get_payload_mut()[bit_index / 8] ^= 1 << (bit_index % 8);
         let (gate_index, word_index) =
             (bit_index / 64 / self.wire_length, bit_index / 64 % self.wire_length);
-        let register = self.circuit.get_gate_registers(self.layer_index)[gate_index];
+        let register = self.circuit.get_gate_registers(layer_index)[gate_index];
         self.registers.get_register_mut(register)[word_index] ^= 1 << (bit_index % 64);
     }
 }

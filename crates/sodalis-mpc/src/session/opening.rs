@@ -1,4 +1,4 @@
-//! The only step that reveals anything.
+//! The reconstruction of a secret, from one holder's component and the other holder's hash of it.
 
 use zeroize::Zeroizing;
 
@@ -6,30 +6,62 @@ use super::peers::Peers;
 use crate::message::Message;
 use crate::{Channel, MessageKind, MpcError, SecretBits};
 
-/// Obtains the missing component from one of its holders and its hash from the other.
+/// The kinds of the messages with the component and with its hash.
+#[derive(Clone, Copy)]
+pub(super) struct OpeningKinds(MessageKind, MessageKind);
+
+impl OpeningKinds {
+    /// Uniform bits, which may be opened before the gates are verified.
+    pub const PADDED: Self = Self(MessageKind::PaddedOpening, MessageKind::PaddedOpeningDigest);
+    const RESULT: Self = Self(MessageKind::Opening, MessageKind::OpeningDigest);
+}
+
+/// An opening that this party has sent its part of.
+pub(super) struct PendingOpening {
+    kinds: OpeningKinds,
+    /// The XOR of this party's components.
+    partial_sum: Zeroizing<Vec<u64>>,
+}
+
+impl PendingOpening {
+    pub fn send_components<C: Channel>(
+        peers: &mut Peers<C>,
+        kinds: OpeningKinds,
+        [mut first, second]: [Zeroizing<Vec<u64>>; 2],
+    ) -> Result<Self, MpcError> {
+        let opening = Message::concatenate_parts(kinds.0, &[bytemuck::cast_slice(&second)]);
+        peers.links.send(peers.previous, opening)?;
+        let digest = blake3::hash(bytemuck::cast_slice(&first));
+        peers.links.send(peers.next, Message::concatenate_parts(kinds.1, &[digest.as_bytes()]))?;
+        first.iter_mut().zip(second.iter()).for_each(|(first, second)| *first ^= second);
+        Ok(Self { kinds, partial_sum: first })
+    }
+
+    pub async fn receive_words<C: Channel>(
+        self,
+        peers: &mut Peers<C>,
+    ) -> Result<Vec<u64>, MpcError> {
+        let Self { kinds, partial_sum } = self;
+        let third = peers.links.receive(peers.next, kinds.0, 8 * partial_sum.len()).await?;
+        let expected_digest = peers.links.receive(peers.previous, kinds.1, blake3::OUT_LEN).await?;
+        if blake3::hash(&third) != expected_digest[..] {
+            return Err(MpcError::OpeningMismatch);
+        }
+        let components = partial_sum.iter().zip(third.as_chunks().0);
+        Ok(components.map(|(sum, third)| sum ^ u64::from_le_bytes(*third)).collect())
+    }
+}
+
+/// The only step that reveals anything.
 pub(super) async fn open_values<C: Channel>(
     peers: &mut Peers<C>,
     values: &[&SecretBits],
 ) -> Result<Vec<Vec<u64>>, MpcError> {
     // Nothing may be sent to peers whose context has not been compared.
     peers.receive_keys().await?;
-    let [first, second] = [0, 1].map(|index| concatenate_components(values, index));
-    let opening =
-        Message::concatenate_parts(MessageKind::Opening, &[bytemuck::cast_slice(&second)]);
-    peers.links.send(peers.previous, opening)?;
-    let digest = blake3::hash(bytemuck::cast_slice(&first));
-    let digest = Message::concatenate_parts(MessageKind::OpeningDigest, &[digest.as_bytes()]);
-    peers.links.send(peers.next, digest)?;
-
-    let third = peers.links.receive(peers.next, MessageKind::Opening, 8 * first.len()).await?;
-    let expected_digest =
-        peers.links.receive(peers.previous, MessageKind::OpeningDigest, blake3::OUT_LEN).await?;
-    if blake3::hash(&third) != expected_digest[..] {
-        return Err(MpcError::OpeningMismatch);
-    }
-    let components = first.iter().zip(second.iter()).zip(third.as_chunks().0);
-    let mut words =
-        components.map(|((first, second), third)| first ^ second ^ u64::from_le_bytes(*third));
+    let components = [0, 1].map(|index| concatenate_components(values, index));
+    let opening = PendingOpening::send_components(peers, OpeningKinds::RESULT, components)?;
+    let mut words = opening.receive_words(peers).await?.into_iter();
     let take_value =
         |value: &&SecretBits| words.by_ref().take(value.get_component(0).len()).collect();
     Ok(values.iter().map(take_value).collect())

@@ -27,15 +27,11 @@ async fn run_cheater(
     for _ in 0..layer_index {
         assert!(chunk.run_round(&mut peers, &mut prover, &mut outputs).await?.is_continue());
     }
-    if layer_index > 0 {
-        chunk.receive_layer(&mut peers).await?;
-    }
-    let mut message =
-        chunk.evaluator.compute_layer(&chunk.derive_gate_masks(&peers.prover_keys.right));
+    chunk.receive_round(&mut peers).await?;
+    let mut message = chunk.compute_layer(&mut peers).await?;
     let bit_index = select_bit(8 * message.get_payload().len());
-    chunk.evaluator.flip_product(&mut message, bit_index);
-    chunk.send_layer(&mut peers, &mut prover, message)?;
-    chunk.state = State::AwaitingGates;
+    chunk.evaluator.flip_product(layer_index, &mut message, bit_index);
+    chunk.send_round(&mut peers, &mut prover, Some(message)).await?;
     while chunk.run_round(&mut peers, &mut prover, &mut outputs).await?.is_continue() {}
     Ok(())
 }
@@ -55,10 +51,14 @@ async fn run_until_abort(
 #[test]
 fn both_verifiers_reject_a_flipped_gate_with_an_honest_proof() {
     let bit_selectors: [fn(usize) -> usize; 3] = [|_| 0, |count| count / 3, |count| count - 1];
-    for workload in [Workload::generate(3, 1, 1), Workload::generate(40, 80_000, 2)] {
+    for workload in [
+        Workload::generate(3, 1, 1),
+        Workload::generate(40, 80_000, 2),
+        Workload::generate_shallow(40, 100, 3),
+    ] {
         let workloads = [workload];
         for cheater in PartyIndex::ALL {
-            for layer_index in 0..workloads[0].circuit.get_depth() {
+            for layer_index in 0..workloads[0].circuit.get_gate_depth() {
                 for select_bit in bit_selectors {
                     run_parties(async |party, channel| {
                         if party != cheater {

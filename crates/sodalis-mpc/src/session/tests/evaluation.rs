@@ -11,8 +11,8 @@ use crate::test_support::{
 };
 use crate::testing::{MemoryChannel, run_parties};
 use crate::{
-    Backend, Channel, ChannelError, CircuitBuilder, Kernel, MessageKind, MpcError, PartyIndex,
-    Session, Wire,
+    Backend, Channel, ChannelError, CircuitBuilder, Goal, Kernel, MessageKind, MpcError,
+    PartyIndex, Session, Wire,
 };
 
 fn assert_secure_equals_plaintext(workloads: &[Workload]) {
@@ -30,6 +30,14 @@ fn jobs_of_different_shapes_equal_plaintext() {
     assert_secure_equals_plaintext(&workloads);
     workloads.chunks(1).for_each(assert_secure_equals_plaintext);
     assert_secure_equals_plaintext(&[]);
+}
+
+#[test]
+fn wide_gates_equal_plaintext() {
+    let workloads = (3..=70).chain([400]).map(|votes| Workload::generate_shallow(votes, 3000, 1));
+    let workloads: Vec<_> = workloads.collect();
+    assert_secure_equals_plaintext(&workloads);
+    workloads.chunks(1).for_each(assert_secure_equals_plaintext);
 }
 
 #[test]
@@ -62,7 +70,7 @@ fn parties_with_different_kernels_agree_over_several_levels() {
 
 #[test]
 fn cells_past_the_count_are_not_in_any_opening() {
-    let circuit = build_threshold_circuit(3, 3);
+    let circuit = build_threshold_circuit(3, 3, Goal::FewestBits);
     let workloads = [Workload::new(circuit, 5, vec![vec![u64::MAX]; 3])];
     let results = run_parties(async |party, inner| {
         let intercept = |_, message: &mut Vec<u8>| {
@@ -112,15 +120,25 @@ impl Channel for TimedChannel<'_> {
     }
 }
 
+fn count_rounds(workloads: &[Workload]) -> [usize; 3] {
+    run_parties(async |party, inner| {
+        let clock = AtomicUsize::new(0);
+        run_session(party, TimedChannel { inner, clock: &clock }, workloads).await.unwrap();
+        clock.into_inner()
+    })
+}
+
 #[test]
 fn a_level_takes_two_rounds_more_than_its_depth() {
     let workloads = [Workload::generate(40, 917_504, 1), Workload::generate(8, 100, 2)];
-    let round_counts = run_parties(async |party, inner| {
-        let clock = AtomicUsize::new(0);
-        run_session(party, TimedChannel { inner, clock: &clock }, &workloads).await.unwrap();
-        clock.into_inner()
-    });
-    assert_eq!(round_counts, [workloads[0].circuit.get_depth() + 2; 3]);
+    assert_eq!(count_rounds(&workloads), [workloads[0].circuit.get_depth() + 2; 3]);
+}
+
+#[test]
+fn wide_gates_share_the_round_of_the_reports() {
+    for (vote_count, expected) in [(40, 5), (64, 5), (400, 7)] {
+        assert_eq!(count_rounds(&[Workload::generate_shallow(vote_count, 100, 1)]), [expected; 3]);
+    }
 }
 
 #[test]

@@ -68,7 +68,10 @@ fn predict_error(
         }
         MessageKind::Report if offset < 32 => MpcError::TranscriptMismatch { prover: third },
         MessageKind::Report => MpcError::InvalidProof { prover: third },
-        MessageKind::Opening | MessageKind::OpeningDigest => MpcError::OpeningMismatch,
+        MessageKind::PaddedOpening
+        | MessageKind::PaddedOpeningDigest
+        | MessageKind::Opening
+        | MessageKind::OpeningDigest => MpcError::OpeningMismatch,
     }
 }
 
@@ -83,10 +86,11 @@ fn assert_flips_are_detected(workloads: &[Workload], position_count: usize) {
 
             let error = outcomes[to.to_usize()].result.as_ref().expect_err(&case);
             let expected_error = predict_error(cheater, to, kind, bit / 8);
-            // A wrong key or gate also makes the recipient's view of an honest proof inconsistent,
-            // and it may check that proof first.
+            // A wrong key or gate also makes the recipient's view of an honest proof or of a padded
+            // value inconsistent, and a party may check those first.
             let is_consequence = kind <= MessageKind::Gate
-                && matches!(error, MpcError::InvalidProof { prover } if *prover != cheater);
+                && (matches!(error, MpcError::InvalidProof { prover } if *prover != cheater)
+                    || *error == MpcError::OpeningMismatch);
             assert!(*error == expected_error || is_consequence, "{case}: {error}");
             assert!(!error.is_retryable(), "{case}");
 
@@ -97,7 +101,7 @@ fn assert_flips_are_detected(workloads: &[Workload], position_count: usize) {
                     "{case}"
                 );
                 let must_abort =
-                    kind < MessageKind::Report || (kind == MessageKind::Report && honest == to);
+                    kind < MessageKind::Report || (kind < MessageKind::Opening && honest == to);
                 assert!(!(must_abort && outcome.has_sent_opening()), "{case}: {honest} opened");
             }
         }
@@ -106,18 +110,21 @@ fn assert_flips_are_detected(workloads: &[Workload], position_count: usize) {
 
 #[test]
 fn a_flipped_bit_in_any_message_is_detected() {
-    assert_flips_are_detected(&[Workload::generate(8, 200, 1)], 9);
+    assert_flips_are_detected(&[Workload::generate_shallow(24, 200, 1)], 9);
 }
 
 #[test]
 fn a_flipped_bit_in_any_chunk_or_batch_is_detected() {
     // Two batches in the first chunk, and a second chunk that ends a round earlier.
-    assert_flips_are_detected(&[Workload::generate(8, 300_000, 1), Workload::generate(4, 9, 2)], 3);
+    assert_flips_are_detected(
+        &[Workload::generate(8, 300_000, 1), Workload::generate_shallow(8, 9, 2)],
+        3,
+    );
 }
 
 #[test]
 fn a_wrong_length_or_kind_is_rejected() {
-    let workloads = [Workload::generate(4, 200, 1)];
+    let workloads = [Workload::generate_shallow(8, 200, 1)];
     visit_messages(&workloads, |peer, message_index, (to, kind, length)| {
         let assert_error = |alter: &(dyn Fn(&mut Vec<u8>) + Sync), expected: MpcError| {
             let outcomes = run_tampered(&workloads, peer, message_index, alter);

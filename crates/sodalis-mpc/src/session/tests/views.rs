@@ -11,19 +11,20 @@ use crate::test_support::{
     evaluate_plaintext,
 };
 use crate::testing::run_parties;
-use crate::{MessageKind, PartyIndex, Session};
+use crate::{Goal, MessageKind, PartyIndex, Session};
 
 const RUN_COUNT: usize = 256;
 
 /// Seven standard deviations: a uniform bit exceeds it with a probability below 10^-11.
 const MAX_DEVIATION: usize = 7 * RUN_COUNT.isqrt() / 2;
 
-/// Returns three circuits, two of them equal, whose 64 cells have no votes or, if `has_votes`, one fewer
+/// Returns five circuits, with two equal pairs, whose 64 cells have no votes or, if `has_votes`, one fewer
 /// than the threshold. The components of `observer` are zero.
-fn create_workloads(observer: PartyIndex, has_votes: bool) -> [Workload; 3] {
-    [(2, 2), (8, 3), (2, 2)].map(|(member_count, threshold)| {
+fn create_workloads(observer: PartyIndex, has_votes: bool) -> [Workload; 5] {
+    let (narrow, wide) = ((2, 2, Goal::FewestBits), (20, 3, Goal::FewestRounds));
+    [wide, narrow, (8, 3, Goal::FewestBits), narrow, wide].map(|(member_count, threshold, goal)| {
         let vote = |member| vec![if has_votes && member < threshold - 1 { u64::MAX } else { 0 }];
-        let circuit = build_threshold_circuit(member_count, threshold);
+        let circuit = build_threshold_circuit(member_count, threshold, goal);
         let mut workload = Workload::new(circuit, 64, (0..member_count).map(vote).collect());
         for (components, input) in workload.components.iter_mut().zip(&workload.inputs) {
             components.fill(vec![0]);
@@ -58,7 +59,7 @@ fn record_view(
         let channel = InterceptedChannel { inner, intercept };
         let mut session = Session::start_with_keys(channel, party, &CONTEXT, keys).unwrap();
         // Two levels, so that a key repeated between chunks or between levels shows.
-        for level in [workloads, &workloads[..1]] {
+        for level in [workloads, &workloads[..2]] {
             evaluate_and_open(&mut session, Some(party), level).await.unwrap();
         }
     });
