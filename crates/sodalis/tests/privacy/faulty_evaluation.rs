@@ -85,7 +85,12 @@ fn an_altered_gate_or_proof_fails_the_epoch_before_any_further_opening() {
     let mut scenario = Scenario::start();
     for opening_count in [0, LOWER_OPENING_INDEX] {
         for (kind, max_opening_counts, causes) in [
-            (MessageKind::Gate, [opening_count; 2], &[TRANSCRIPT_MISMATCH, INVALID_PROOF][..]),
+            // A wrong gate can reach a padded opening before its proof is checked.
+            (
+                MessageKind::Gate,
+                [opening_count; 2],
+                &[TRANSCRIPT_MISMATCH, INVALID_PROOF, OPENING_MISMATCH][..],
+            ),
             (MessageKind::Proof, [opening_count; 2], &[TRANSCRIPT_MISMATCH]),
             (MessageKind::Challenges, [opening_count; 2], &[TRANSCRIPT_MISMATCH]),
             // All gates are right, so group a may open them. Only group b gets the false report.
@@ -94,6 +99,13 @@ fn an_altered_gate_or_proof_fails_the_epoch_before_any_further_opening() {
             let fault = EngineFault::Message { kind, opening_count };
             scenario.run_faulty_epoch(fault, |_| {}, max_opening_counts, causes);
         }
+    }
+    // The density check ends with a wide gate. Only the message's recipient must stop.
+    for (kind, max_opening_counts) in
+        [(MessageKind::PaddedOpening, [1, 0]), (MessageKind::PaddedOpeningDigest, [0, 1])]
+    {
+        let fault = EngineFault::Message { kind, opening_count: 0 };
+        scenario.run_faulty_epoch(fault, |_| {}, max_opening_counts, &[OPENING_MISMATCH]);
     }
     scenario.stepped.publish_honest_epoch();
 }
