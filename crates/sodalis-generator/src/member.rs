@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 
-use crate::{Format, TrafficParameters};
+use crate::{Format, Scenario, TrafficParameters};
 
 /// The members that the address plan can hold.
 pub const MAX_MEMBER_COUNT: usize = 1024;
@@ -103,9 +103,11 @@ impl Member {
 
     pub fn create_all(parameters: &TrafficParameters) -> Vec<Self> {
         let count = parameters.member_count;
-        // At a mean of 3M records a second, the rates fall from about 5M to 2M.
+        // At a mean of 3M records a second, the rates fall from about 5M to 2M. A spoofed flood
+        // has the same rate everywhere.
+        let rate_range = if parameters.scenario == Scenario::SpoofedFlood { 0.0 } else { 3.0 };
         let get_rate_weight =
-            |index: usize| 2.0 + 3.0 * (1.0 - index as f64 / count as f64).powi(2);
+            |index: usize| 2.0 + rate_range * (1.0 - index as f64 / count as f64).powi(2);
         let mean_rate_weight = (0..count).map(get_rate_weight).sum::<f64>() / count as f64;
         let create_member = |index: usize| {
             let format = parameters.formats[index % parameters.formats.len()];

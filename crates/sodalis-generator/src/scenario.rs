@@ -19,6 +19,7 @@ pub enum Scenario {
     /// The typical traffic, and a worm that brings every member to about 1M reported /24s.
     Outbreak,
     /// The typical traffic, with a randomly spoofed SYN flood instead of the ordinary records.
+    /// Every member gets the same rate.
     SpoofedFlood,
 }
 

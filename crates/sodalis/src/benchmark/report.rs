@@ -102,7 +102,7 @@ impl Report {
                 exports.iter().find(|export| export.is_late && self.epochs.contains(&export.epoch))
             {
                 failures.push(format!(
-                    "generator of {name}: it sent records of epoch {} after the close",
+                    "generator of {name}: epoch {} closed before its records were sent",
                     export.epoch
                 ));
             }

@@ -116,7 +116,7 @@ fn send_feeds(
     })?;
     if let Some(late) = exports.iter().flatten().find(|export| export.is_late) {
         tracing::warn!(
-            "records of epoch {} were sent after its close; the ground truth does not hold",
+            "epoch {} closed before its records were sent; the ground truth does not hold",
             late.epoch
         );
     }
