@@ -5,6 +5,7 @@
 #[path = "../tests/detection/traffic.rs"]
 mod traffic;
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::{IpAddr, Ipv4Addr};
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use nix::time::ClockId;
 use rand::{Rng, SeedableRng};
 use sodalis_flow::FlowRecord;
 use sodalis_sketch::{
-    Layout, LayoutParameters, Level, Parallelism, build_sketch_in_parallel, split_sketch,
+    Layout, LayoutParameters, Level, Parallelism, Report, build_sketch_in_parallel, split_sketch,
 };
 use traffic::*;
 
@@ -70,6 +71,15 @@ fn measure_cpu_time<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
     output
 }
 
+/// Returns a digest of the votes, for comparing two versions of the detector.
+fn hash_votes(report: &Report) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    for vote in Level::ALL.into_iter().flat_map(|level| report.get_votes(level)) {
+        (vote.index, vote.weight, format!("{:?}", vote.attributes)).hash(&mut hasher);
+    }
+    hasher.finish()
+}
+
 fn main() {
     let workload = std::env::args().nth(1).unwrap_or_default();
     let epoch_count = std::env::args().nth(2).map_or(3, |text| text.parse().expect("an integer"));
@@ -94,6 +104,9 @@ fn main() {
             });
             let previous_time = merge_time;
             measure_cpu_time(&mut merge_time, || member.detector.add_counts(&counts));
+            if batch_index == batch_count * 15 / 16 {
+                measure_cpu_time(&mut merge_time, || member.detector.prepare_close());
+            }
             longest_merge = longest_merge.max(merge_time - previous_time);
         }
         let layout = Layout::new(&LayoutParameters::default(), &[7; 32], epoch_index);
@@ -107,7 +120,7 @@ fn main() {
             |time: Duration| time.as_nanos() as f64 / (batch_count * BATCH_RECORD_COUNT) as f64;
         println!(
             "{workload}: count {:.1} ns/record, merge {:.1} ns/record (longest {} ms), close {} ms, \
-             sketch {} ms, both {} ms of wall time, {} /24 votes, peak memory {} MiB",
+             sketch {} ms, both {} ms of wall time, {} /24 votes with digest {:016x}, peak memory {} MiB",
             to_record_nanos(count_time),
             to_record_nanos(merge_time),
             longest_merge.as_millis(),
@@ -115,6 +128,7 @@ fn main() {
             sketch_time.as_millis(),
             wall_time.as_millis(),
             report.count_votes(Level::V4Slash24),
+            hash_votes(&report),
             getrusage(UsageWho::RUSAGE_SELF).expect("a valid argument").max_rss() / 1024,
         );
     }

@@ -11,7 +11,7 @@ use sodalis_sketch::{Family, Level};
 /// A *host* is an IPv4 address or an IPv6 /64. A *subnet* is a /28 or /56, and a *source* is a /24
 /// or /48. Each is identified by its leading bits.
 pub trait AddressFamily: Copy + Default + Send + Sync + 'static {
-    type Host: Pod + Send + Sync + Ord + Into<u64>;
+    type Host: Pod + Send + Sync + Ord + Into<u64> + Into<u128>;
     type Address: Pod + Send + Sync + Default + Ord + Into<u128>;
 
     const FAMILY: Family;
@@ -117,9 +117,18 @@ impl AddressFamily for Ipv6 {
 }
 
 /// A set of integers, stored as sorted, disjoint, inclusive ranges.
-pub struct RangeSet<T>(Vec<(T, T)>);
+pub struct RangeSet<T> {
+    ranges: Vec<(T, T)>,
+    /// Two bits for each value of the leading 16 bits, which spare most lookups the search.
+    coverage: Box<[u8; (1 << 16) / 4]>,
+}
 
-impl<T: Copy + Ord> RangeSet<T> {
+const IS_COVERED: u8 = 1;
+const IS_PARTLY_COVERED: u8 = 2;
+
+impl<T: Copy + Ord + Into<u128>> RangeSet<T> {
+    const TRAILING_BITS: usize = 8 * size_of::<T>() - 16;
+
     /// Returns the union of the `prefixes` of family `F`, with their bounds mapped by `convert`.
     pub fn from_prefixes<F: AddressFamily>(
         prefixes: impl IntoIterator<Item = IpNet>,
@@ -136,13 +145,27 @@ impl<T: Copy + Ord> RangeSet<T> {
             }
             overlaps
         });
-        Self(ranges)
+        let mut coverage = Box::new([0; _]);
+        for (first, last) in ranges.iter().map(|range| (range.0.into(), range.1.into())) {
+            for index in first >> Self::TRAILING_BITS..=last >> Self::TRAILING_BITS {
+                let start = index << Self::TRAILING_BITS;
+                let is_covered = first <= start && start | ((1 << Self::TRAILING_BITS) - 1) <= last;
+                let bits = if is_covered { IS_COVERED } else { IS_PARTLY_COVERED };
+                coverage[index as usize / 4] |= bits << (index % 4 * 2);
+            }
+        }
+        Self { ranges, coverage }
     }
 
     #[inline]
     pub fn contains(&self, value: T) -> bool {
-        let index = self.0.partition_point(|range| range.1 < value);
-        self.0.get(index).is_some_and(|range| range.0 <= value)
+        let index = (value.into() >> Self::TRAILING_BITS) as usize;
+        let bits = self.coverage[index / 4] >> (index % 4 * 2);
+        if bits & IS_PARTLY_COVERED == 0 {
+            return bits & IS_COVERED != 0;
+        }
+        let index = self.ranges.partition_point(|range| range.1 < value);
+        self.ranges.get(index).is_some_and(|range| range.0 <= value)
     }
 }
 
@@ -156,4 +179,34 @@ pub fn list_reserved_prefixes() -> impl Iterator<Item = IpNet> {
 pub fn list_excluded_hosts<F: AddressFamily>(allowlist: &[IpNet]) -> RangeSet<F::Host> {
     let prefixes = list_reserved_prefixes().chain(allowlist.iter().copied());
     RangeSet::from_prefixes::<F>(prefixes, F::get_host)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn check_boundaries<F: AddressFamily>(texts: &[&str], convert: impl Fn(u128) -> IpAddr) {
+        let prefixes: Vec<IpNet> = texts.iter().map(|text| text.parse().unwrap()).collect();
+        let set = RangeSet::from_prefixes::<F>(prefixes.clone(), |address| address);
+        for bound in prefixes.iter().flat_map(|prefix| [prefix.network(), prefix.broadcast()]) {
+            let bound: u128 = F::from_ip_address(bound).unwrap().into();
+            for address in [-1, 0, 1].map(|offset| convert(bound.wrapping_add_signed(offset))) {
+                let expected = prefixes.iter().any(|prefix| prefix.contains(&address));
+                assert_eq!(
+                    set.contains(F::from_ip_address(address).unwrap()),
+                    expected,
+                    "{address}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn range_set_equals_a_linear_search_at_every_boundary() {
+        let ipv4 =
+            ["0.0.0.0/32", "9.0.0.0/17", "9.0.128.0/17", "9.2.0.0/15", "9.4.7.0/24", "255.0.0.0/8"];
+        check_boundaries::<Ipv4>(&ipv4, |bits| (bits as u32).to_be_bytes().into());
+        let ipv6 = ["::/3", "2001:db8::/32", "2002::/16", "8000::/1"];
+        check_boundaries::<Ipv6>(&ipv6, |bits| bits.to_be_bytes().into());
+    }
 }

@@ -142,7 +142,11 @@ impl Counter {
 
     /// Returns the counts of the records that were added since the previous call.
     pub fn take_counts(&mut self) -> Counts {
-        mem::take(&mut self.counts)
+        // The next interval is probably similar, which saves growing the vectors by copying.
+        let Counts { ipv4, ipv6, .. } = &self.counts;
+        let (ipv4, ipv6) =
+            (Vec::with_capacity(ipv4.len() * 9 / 8), Vec::with_capacity(ipv6.len() * 9 / 8));
+        mem::replace(&mut self.counts, Counts { ipv4, ipv6, anomalies: Anomalies::default() })
     }
 }
 

@@ -60,7 +60,7 @@ impl PortSpread {
 
 impl Destinations {
     /// Adds `share`. At the memory limit, drops the lighter half of the totals and returns its size.
-    #[inline]
+    #[inline(always)]
     pub fn add_share<F: AddressFamily>(
         &mut self,
         share: &EpochShare<F>,

@@ -84,6 +84,13 @@ impl Detector {
         self.ipv4.parallelism = parallelism;
     }
 
+    /// Does the work on the counts so far that would otherwise delay the close. It is optional, and
+    /// best called once, shortly before the close. Below the memory limit it changes no vote.
+    pub fn prepare_close(&mut self) {
+        self.ipv4.prepare_close(&self.rules);
+        self.ipv6.prepare_close(&self.rules);
+    }
+
     /// Closes the open epoch as `epoch`, and opens the next. Epochs may be skipped. If `epoch`
     /// precedes an earlier call's, the state from after it is discarded.
     pub fn close_epoch(&mut self, epoch: Epoch) -> EpochReport {

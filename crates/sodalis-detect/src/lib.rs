@@ -19,6 +19,8 @@ mod partition;
 mod row;
 mod scan_rule;
 mod settings;
+mod shrink;
+mod sorting;
 mod table;
 mod tracker;
 mod voter;

@@ -25,7 +25,7 @@ pub struct EpochShare<F: AddressFamily> {
 
 /// Returns the part of `observation` that belongs to the epoch `elapsed_epochs` after its own. A
 /// record that is longer than an epoch contributes at its mean rate.
-#[inline]
+#[inline(always)]
 pub fn get_epoch_share<F: AddressFamily>(
     observation: &FamilyObservation<F>,
     elapsed_epochs: u64,

@@ -6,6 +6,7 @@
 //! A *block* is 16 zones: an IPv4 /16 or an IPv6 /40. A prefix counts only if noise of that mean
 //! is unlikely to explain it.
 
+use std::mem;
 use std::ops::{AddAssign, Range};
 
 use crate::address::AddressFamily;
@@ -68,6 +69,18 @@ fn get_zone_index<F: AddressFamily>(tally: &Tally) -> usize {
     get_source_index::<F>(tally) / SOURCES_PER_ZONE
 }
 
+/// Returns the index after the last of the sorted `tallies` of each zone of their block.
+fn find_zone_ends<F: AddressFamily>(tallies: &[Tally]) -> [usize; ZONES_PER_BLOCK] {
+    let mut ends = [0; ZONES_PER_BLOCK];
+    for (index, tally) in tallies.iter().enumerate() {
+        ends[get_zone_index::<F>(tally)] = index + 1;
+    }
+    for zone_index in 1..ZONES_PER_BLOCK {
+        ends[zone_index] = ends[zone_index].max(ends[zone_index - 1]);
+    }
+    ends
+}
+
 /// The noise in one block.
 #[derive(Clone, Copy, Default)]
 pub struct Noise {
@@ -112,22 +125,21 @@ impl Noise {
             return None;
         }
         let mut light_counts = [0.0; SOURCES_PER_BLOCK];
-        let mut is_dense = [false; ZONES_PER_BLOCK];
+        let mut start = 0;
+        let zones =
+            find_zone_ends::<F>(tallies).map(|end| &tallies[mem::replace(&mut start, end)..end]);
+        let light_limits = zones.map(get_light_host_limit::<F>);
         let (mut light_host_count, mut count_sum, mut weighted_sum) = (0, 0.0, 0.0);
-        for zone in tallies.chunk_by(|a, b| get_zone_index::<F>(a) == get_zone_index::<F>(b)) {
-            is_dense[get_zone_index::<F>(&zone[0])] = zone.len() >= MIN_ZONE_HOST_COUNT;
-            let light_limit = get_light_host_limit::<F>(zone);
-            for tally in zone {
-                let weight = tally.record_weight;
-                if weight <= MAX_SPOOFED_RECORD_WEIGHT
-                    && tally.count < light_limit * u64::from(weight)
-                {
-                    let count = tally.count as f32 / COUNT_SCALE as f32;
-                    light_counts[get_source_index::<F>(tally)] += count;
-                    light_host_count += 1;
-                    count_sum += count;
-                    weighted_sum += count * f32::from(weight);
-                }
+        for tally in tallies {
+            let (weight, light_limit) =
+                (tally.record_weight, light_limits[get_zone_index::<F>(tally)]);
+            if weight <= MAX_SPOOFED_RECORD_WEIGHT && tally.count < light_limit * u64::from(weight)
+            {
+                let count = tally.count as i64 as f32 / COUNT_SCALE as f32;
+                light_counts[get_source_index::<F>(tally)] += count;
+                light_host_count += 1;
+                count_sum += count;
+                weighted_sum += count * f32::from(weight);
             }
         }
         if light_host_count < MIN_BLOCK_HOST_COUNT || count_sum == 0.0 {
@@ -137,7 +149,7 @@ impl Noise {
         let block_mean = compute_trimmed_mean(&light_counts, record_weight);
         let mut means = [block_mean; ZONES_PER_BLOCK];
         for (zone_index, counts) in light_counts.chunks_mut(SOURCES_PER_ZONE).enumerate() {
-            if is_dense[zone_index] {
+            if zones[zone_index].len() >= MIN_ZONE_HOST_COUNT {
                 // The standard error of this median is a third of the standard deviation.
                 let median = select_median(counts);
                 if median > block_mean + (block_mean * record_weight).sqrt() {
@@ -235,13 +247,18 @@ impl Noise {
 
     fn apply_floors<F: AddressFamily>(
         &self,
-        tallies: &mut [Tally],
+        mut tallies: &mut [Tally],
         mut is_known_host: impl FnMut(u64) -> bool,
         compute_floors: impl Fn(f32) -> Option<Floors>,
     ) {
-        let get_mean = |tally: &Tally| self.means[get_zone_index::<F>(tally)];
-        for zones in tallies.chunk_by_mut(|a, b| get_mean(a) == get_mean(b)) {
-            let Some(floors) = compute_floors(get_mean(&zones[0])) else { continue };
+        let mut end_index = 0;
+        for means in self.means.chunk_by(|a, b| a == b) {
+            end_index += means.len();
+            let tally_count =
+                tallies.partition_point(|tally| get_zone_index::<F>(tally) < end_index);
+            let zones;
+            (zones, tallies) = tallies.split_at_mut(tally_count);
+            let Some(floors) = compute_floors(means[0]) else { continue };
             for tally in &mut *zones {
                 let is_real = tally.count >= floors.host
                     || (floors.accepts_known_hosts && is_known_host(tally.host));
@@ -303,7 +320,7 @@ fn select_median(values: &mut [f32]) -> f32 {
 
 /// Returns the mean of the `counts` that are consistent with a robust first estimate.
 fn compute_trimmed_mean(counts: &[f32; SOURCES_PER_BLOCK], record_weight: f32) -> f32 {
-    let empty_count = counts.iter().filter(|&&count| count == 0.0).count();
+    let empty_count = counts.iter().map(|&count| u32::from(count == 0.0)).sum::<u32>() as usize;
     // P(X = 0) = exp(-mean) is informative while enough sources are empty.
     let first_estimate = if empty_count >= SOURCES_PER_BLOCK / 4 {
         (SOURCES_PER_BLOCK as f32 / empty_count as f32).ln()
@@ -311,10 +328,15 @@ fn compute_trimmed_mean(counts: &[f32; SOURCES_PER_BLOCK], record_weight: f32) -
         (select_median(&mut counts.clone()) / record_weight).max(1.0)
     };
     let limit = compute_poisson_quantile(first_estimate.into(), 1e-3) as f32 * record_weight;
-    let (sum, length) = counts.iter().fold((0.0, 0), |(sum, length), &count| {
-        if count < limit { (sum + count, length + 1) } else { (sum, length) }
-    });
-    sum / length.max(1) as f32
+    // One sum for each position in a zone, so that the additions are independent.
+    let mut sums = [0.0; SOURCES_PER_ZONE];
+    for zone in counts.as_chunks::<SOURCES_PER_ZONE>().0 {
+        sums = std::array::from_fn(|index| {
+            sums[index] + if zone[index] < limit { zone[index] } else { 0.0 }
+        });
+    }
+    let length: u32 = counts.iter().map(|&count| u32::from(count < limit)).sum();
+    sums.iter().sum::<f32>() / length.max(1) as f32
 }
 
 /// Returns the smallest k with P(X >= k) <= `probability`, for Poisson distributed X.

@@ -1,7 +1,5 @@
 //! The state of one address family that accumulates during an epoch, within a memory limit.
 
-use std::mem;
-
 use sodalis_sketch::{Flag, Parallelism, Vector};
 
 use crate::address::AddressFamily;
@@ -11,27 +9,9 @@ use crate::long_flows::EpochShare;
 use crate::partition::{count_rows, create_partitions, get_partition};
 use crate::row::{COUNT_SCALE, Row};
 use crate::settings::{Rules, Structure};
-use crate::table::{NoiseInterval, Table};
+use crate::shrink::{RuleTables, list_shrink_steps};
+use crate::table::Table;
 use crate::window::Window;
-
-/// The rows that are distributed to their partitions together. In a loop of its own, the cache
-/// misses of consecutive rows overlap.
-const MAX_PENDING_ROW_COUNT: usize = 1024;
-
-/// The ways to shrink the tables, least harmful first.
-#[derive(Clone, Copy, PartialEq)]
-enum ShrinkStep {
-    FoldRedundantRows,
-    DropNewNoise,
-    DropAccumulatedNoise,
-    /// Loses the early packets of a flood that reaches its threshold later in the epoch.
-    DropUnfloodedRows,
-    /// Loses what a source sends more slowly than one record between two shrinks.
-    DropSingleRecords,
-    /// Loses distinct destinations, ports and services.
-    FoldAllRows,
-    DropLightestSources,
-}
 
 pub struct OpenEpoch<F: AddressFamily> {
     /// One table for each partition.
@@ -43,8 +23,7 @@ pub struct OpenEpoch<F: AddressFamily> {
     /// The rows, destinations and long flows that were dropped at the memory limit.
     pub dropped_entry_count: usize,
     row_count: usize,
-    /// Rows that are in no table yet, with their vector or `None` for the scan rule.
-    pending_rows: Vec<(Option<Vector>, Row<F>)>,
+    has_shrunk: bool,
 }
 
 impl<F: AddressFamily> OpenEpoch<F> {
@@ -56,13 +35,13 @@ impl<F: AddressFamily> OpenEpoch<F> {
             probe_count: 0,
             dropped_entry_count: 0,
             row_count: 0,
-            pending_rows: Vec::new(),
+            has_shrunk: false,
         }
     }
 
     /// Adds `observation` as a probe if `is_probe`, and `flood_share` as its flood packets. A source
     /// that is not reportable only adds to its destination's rate.
-    #[inline]
+    #[inline(always)]
     pub fn add_observation(
         &mut self,
         observation: &FamilyObservation<F>,
@@ -77,6 +56,7 @@ impl<F: AddressFamily> OpenEpoch<F> {
         if !is_reportable {
             return;
         }
+        let partition = get_partition::<F>(observation.host.into());
         let mut shared_vector = None;
         if is_probe {
             let estimated_packets =
@@ -86,25 +66,13 @@ impl<F: AddressFamily> OpenEpoch<F> {
                 (share.row.count, share.estimated_packets) == (row.count, estimated_packets)
             }));
             shared_vector = row.get_shared_vector();
-            self.pending_rows.push((None, row));
+            self.probes[partition].add_row(row);
             self.probe_count += 1;
             self.row_count += 1;
         }
         if let Some(share) = flood_share.filter(|_| shared_vector.is_none()) {
-            self.pending_rows.push((Some(share.vector), share.row));
+            self.floods[share.vector.get_index()][partition].add_row(share.row);
             self.row_count += 1;
-        }
-        if self.pending_rows.len() >= MAX_PENDING_ROW_COUNT {
-            self.flush_rows();
-        }
-    }
-
-    /// Moves the pending rows to their tables. It must precede every use of the tables.
-    pub fn flush_rows(&mut self) {
-        for (vector, row) in self.pending_rows.drain(..) {
-            let tables =
-                vector.map_or(&mut self.probes, |vector| &mut self.floods[vector.get_index()]);
-            tables[get_partition::<F>(row.get_host())].add_row(row);
         }
     }
 
@@ -116,58 +84,63 @@ impl<F: AddressFamily> OpenEpoch<F> {
         rules: &Rules,
         parallelism: Parallelism,
     ) {
-        let max_row_count = rules.get_budget_bytes(Structure::Rows) / size_of::<Row<F>>();
-        if self.row_count >= max_row_count {
-            self.shrink_tables(max_row_count / 2, windows, rules, parallelism);
+        if self.row_count >= get_max_row_count::<F>(rules) {
+            self.shrink_tables(windows, rules, parallelism);
         }
     }
 
-    #[cold]
-    fn shrink_tables(
+    /// Sorts the tables that the close will read. If they have reached the memory limit in this
+    /// epoch, also makes room, so that the close does not have to wait for another shrink.
+    pub fn prepare_close(
         &mut self,
-        target_row_count: usize,
         windows: &[Window<F>],
         rules: &Rules,
         parallelism: Parallelism,
     ) {
-        use ShrinkStep::*;
-
-        self.flush_rows();
-        self.floods.iter_mut().flatten().chain(&mut self.probes).for_each(Table::release_capacity);
+        if self.has_shrunk && self.row_count > get_max_row_count::<F>(rules) / 2 {
+            self.shrink_tables(windows, rules, parallelism);
+        }
         let flooded = FloodedPrefixes::new(&self.destinations.list_floods::<F>(rules));
-        for step in [
-            FoldRedundantRows,
-            DropNewNoise,
-            DropAccumulatedNoise,
-            DropUnfloodedRows,
-            DropSingleRecords,
-            FoldAllRows,
-            DropLightestSources,
-        ] {
-            let old_row_count = mem::take(&mut self.row_count);
-            let flood_tables = Vector::ALL.iter().copied().map(Some).zip(&mut self.floods);
-            for (vector, tables) in flood_tables.chain([(None, &mut self.probes)]) {
-                let row_count = count_rows(tables);
-                let partitions = tables.iter_mut().zip(windows);
-                match step {
-                    // A small rule would free little memory, so it stays exact.
-                    _ if step != FoldRedundantRows && row_count < target_row_count / 64 => {}
-                    DropLightestSources => Table::drop_lightest_sources(
-                        tables,
-                        row_count * target_row_count / old_row_count,
-                    ),
-                    _ => {
-                        parallelism.limit_to_elements(row_count).map_tasks(
-                            partitions,
-                            |(table, window)| {
-                                shrink_table(table, step, vector, &flooded, window, rules)
-                            },
-                        );
-                    }
-                }
-                self.row_count += count_rows(tables);
+        for (vector, tables) in self.list_rules() {
+            if vector.is_none_or(|vector| flooded.has_vector(vector)) {
+                let parallelism = parallelism.limit_to_elements(count_rows(tables));
+                parallelism.map_tasks(tables.iter_mut(), Table::sort_rows);
             }
-            if step != FoldRedundantRows {
+        }
+    }
+
+    /// Returns the tables of each rule, with its vector or `None` for the scan rule.
+    fn list_rules(&mut self) -> impl Iterator<Item = (Option<Vector>, &mut Vec<Table<F>>)> {
+        let floods = Vector::ALL.iter().copied().map(Some).zip(&mut self.floods);
+        floods.chain([(None, &mut self.probes)])
+    }
+
+    #[cold]
+    fn shrink_tables(&mut self, windows: &[Window<F>], rules: &Rules, parallelism: Parallelism) {
+        self.has_shrunk = true;
+        self.list_rules().flat_map(|(_, tables)| tables).for_each(Table::release_capacity);
+        let flooded = FloodedPrefixes::new(&self.destinations.list_floods::<F>(rules));
+        let target_row_count = get_max_row_count::<F>(rules) / 2;
+        for (index, step) in list_shrink_steps::<F>().into_iter().enumerate() {
+            let (is_lossless, old_row_count) = (index == 0, self.row_count);
+            let shrink_rule = |(vector, tables): (_, &mut Vec<Table<F>>)| {
+                let row_count = count_rows(tables);
+                // A small rule would free little memory, so it stays exact.
+                if is_lossless || row_count >= target_row_count / 64 {
+                    step(RuleTables {
+                        tables,
+                        vector,
+                        max_row_count: row_count * target_row_count / old_row_count,
+                        flooded: &flooded,
+                        windows,
+                        rules,
+                        parallelism: parallelism.limit_to_elements(row_count),
+                    });
+                }
+                count_rows(tables)
+            };
+            self.row_count = self.list_rules().map(shrink_rule).sum();
+            if !is_lossless {
                 self.dropped_entry_count += old_row_count - self.row_count;
             }
             if self.row_count <= target_row_count {
@@ -177,35 +150,6 @@ impl<F: AddressFamily> OpenEpoch<F> {
     }
 }
 
-/// Applies `step` to one partition of the rule of `vector`, which is `None` for the scan rule.
-fn shrink_table<F: AddressFamily>(
-    table: &mut Table<F>,
-    step: ShrinkStep,
-    vector: Option<Vector>,
-    flooded: &FloodedPrefixes,
-    window: &Window<F>,
-    rules: &Rules,
-) {
-    let is_counted = |row: &Row<F>| {
-        vector.or(row.get_shared_vector()).is_none_or(|vector| flooded.contains(vector, row))
-    };
-    let mut is_known_scanner = window.create_known_host_test(rules);
-    let is_known_host = |host| vector.is_none() && is_known_scanner(host);
-    match step {
-        ShrinkStep::FoldRedundantRows => table.fold_rows(true, is_counted),
-        ShrinkStep::DropNewNoise => table.drop_noise(NoiseInterval::New, is_known_host),
-        ShrinkStep::DropAccumulatedNoise => {
-            table.drop_noise(NoiseInterval::Recorded, is_known_host)
-        }
-        ShrinkStep::DropUnfloodedRows => table.retain_rows(|row| {
-            let is_counted = is_counted(row);
-            if !is_counted {
-                row.set_shared(false);
-            }
-            is_counted || vector.is_none()
-        }),
-        ShrinkStep::DropSingleRecords => table.drop_single_records(is_known_host),
-        ShrinkStep::FoldAllRows => table.fold_rows(false, is_counted),
-        ShrinkStep::DropLightestSources => unreachable!("it ranks the sources of all partitions"),
-    }
+fn get_max_row_count<F: AddressFamily>(rules: &Rules) -> usize {
+    rules.get_budget_bytes(Structure::Rows) / size_of::<Row<F>>()
 }

@@ -33,6 +33,7 @@ pub struct Row<F: AddressFamily> {
 }
 
 impl<F: AddressFamily> Row<F> {
+    #[inline(always)]
     pub fn new(observation: &FamilyObservation<F>, count: u64, estimated_packets: u64) -> Self {
         Self {
             host: observation.host,

@@ -1,22 +1,22 @@
 //! The rows of one rule and partition, and the ways to shrink them at the memory limit.
 //!
-//! Rows are kept sorted by host as they arrive, so closing an epoch is a sequential pass in which
+//! Rows are sorted by host before they are read, so closing an epoch is a sequential pass in which
 //! every prefix is contiguous.
 
 use std::mem;
 
 use foldhash::HashMap;
-use sodalis_sketch::{Family, Vector};
+use sodalis_sketch::Vector;
 
 use crate::address::AddressFamily;
 use crate::classify::MAX_PACKETS_PER_RANDOM_PORT;
 use crate::noise::{Depth, MIN_NOISE_RECORD_COUNT, Noise, RaisedZones, Tally, get_block};
 use crate::row::{COUNT_SCALE, Row, SaturatingSet, Spread};
+use crate::sorting::{merge_rows, push_row, sort_rows};
 
-/// Unsorted rows are merged once they exceed both their partition's share of this count and an
-/// eighth of the sorted rows.
+/// Unsorted rows are merged once they exceed both this count and an eighth of the sorted rows. An
+/// evenly loaded IPv4 partition stays below it, so each of its rows is sorted once.
 const MIN_MERGE_ROW_COUNT: usize = 1 << 16;
-const HUGE_PAGE_SIZE: usize = 2 << 20;
 /// The most blocks whose dropped noise is recorded. IPv4 has 57,344.
 const MAX_NOISY_BLOCK_COUNT: usize = 1 << 17;
 
@@ -34,8 +34,9 @@ pub enum NoiseInterval {
 
 #[derive(Default)]
 pub struct Table<F: AddressFamily> {
-    sorted: Vec<Row<F>>,
-    unsorted: Vec<Row<F>>,
+    rows: Vec<Row<F>>,
+    /// The leading rows that are sorted.
+    sorted_count: usize,
     /// By block, the noise in the rows that [`Self::drop_noise`] removed.
     dropped_noise: HashMap<u64, Noise>,
     /// The sources that were removed for their low counts.
@@ -45,12 +46,10 @@ pub struct Table<F: AddressFamily> {
 }
 
 impl<F: AddressFamily> Table<F> {
-    #[inline]
+    #[inline(always)]
     pub fn add_row(&mut self, row: Row<F>) {
-        reserve_rows(&mut self.unsorted, 1);
-        self.unsorted.push(row);
-        let min_row_count = MIN_MERGE_ROW_COUNT / F::PARTITION_COUNT;
-        if self.unsorted.len() >= min_row_count.max(self.sorted.len() / 8) {
+        push_row(&mut self.rows, row);
+        if self.rows.len() - self.sorted_count >= MIN_MERGE_ROW_COUNT.max(self.sorted_count / 8) {
             self.sort_rows();
         }
     }
@@ -58,9 +57,7 @@ impl<F: AddressFamily> Table<F> {
     /// Frees the capacity that is far above the rows. Otherwise a flood that moves between
     /// partitions would leave its peak in each of them.
     pub fn release_capacity(&mut self) {
-        let row_count = self.count_rows();
-        self.sorted.shrink_to(2 * row_count);
-        self.unsorted.shrink_to(row_count / 2);
+        self.rows.shrink_to(2 * self.rows.len());
     }
 
     pub fn has_dropped_noise(&self) -> bool {
@@ -68,22 +65,20 @@ impl<F: AddressFamily> Table<F> {
     }
 
     pub fn count_rows(&self) -> usize {
-        self.sorted.len() + self.unsorted.len()
+        self.rows.len()
     }
 
+    #[inline(never)]
     pub fn sort_rows(&mut self) {
-        // A radix sort needs three passes for the hosts of an IPv4 partition, but eight for IPv6.
-        match F::FAMILY {
-            Family::Ipv4 => radsort::sort_by_key(&mut self.unsorted, |row| row.get_host() as u32),
-            Family::Ipv6 => self.unsorted.sort_unstable_by_key(|row| row.host),
+        if self.sorted_count < self.rows.len() {
+            sort_rows(&mut self.rows, self.sorted_count);
+            self.sorted_count = self.rows.len();
         }
-        merge_rows(&mut self.sorted, &self.unsorted);
-        self.unsorted.clear();
     }
 
     /// Calls `visit` with the sorted rows and the tallies of each block.
     pub fn visit_blocks(&self, mut visit: impl FnMut(&[Row<F>], &mut [Tally])) {
-        let (mut rows, mut tallies) = (&self.sorted[..], Vec::new());
+        let (mut rows, mut tallies) = (&self.rows[..], Vec::new());
         while let Some(row_count) = tally_block(rows, &mut tallies) {
             visit(&rows[..row_count], &mut tallies);
             rows = &rows[row_count..];
@@ -104,7 +99,7 @@ impl<F: AddressFamily> Table<F> {
     /// at [`MIN_NOISE_RECORD_COUNT`].
     pub fn count_noise_records(&self, threshold: u64) -> f64 {
         let (mut zones, mut tallies) = (RaisedZones::default(), Vec::new());
-        let mut rows = &self.sorted[..];
+        let mut rows = &self.rows[..];
         while zones.record_count < MIN_NOISE_RECORD_COUNT
             && let Some(row_count) = tally_block(rows, &mut tallies)
         {
@@ -118,27 +113,35 @@ impl<F: AddressFamily> Table<F> {
 
     /// Replaces the sorted rows by `rows`, which are some of them, and frees the others.
     pub fn replace_rows(&mut self, rows: Vec<Row<F>>) {
-        (self.sorted, self.unsorted) = (rows, Vec::new());
+        (self.sorted_count, self.rows) = (rows.len(), rows);
     }
 
     pub fn has_shared_rows(&self, vector: Vector) -> bool {
-        self.sorted.iter().any(|row| row.get_shared_vector() == Some(vector))
+        self.rows.iter().any(|row| row.get_shared_vector() == Some(vector))
     }
 
     pub fn retain_rows(&mut self, is_retained: impl Fn(&mut Row<F>) -> bool) {
-        self.sorted.retain_mut(&is_retained);
-        self.unsorted.retain_mut(&is_retained);
+        let (mut index, old_sorted_count) = (0, self.sorted_count);
+        self.rows.retain_mut(|row| {
+            let is_retained = is_retained(row);
+            self.sorted_count -= usize::from(!is_retained && index < old_sorted_count);
+            index += 1;
+            is_retained
+        });
     }
 
     /// Adds the rows that `other` shares with `vector`, and an upper bound on their dropped noise.
     pub fn copy_shared_rows(&mut self, other: &Self, vector: Vector) {
         self.sort_rows();
         let is_copied = |row: &Row<F>| row.get_shared_vector() == Some(vector);
-        let mut rows: Vec<_> = other.sorted.iter().copied().filter(is_copied).collect();
-        if rows.len() > self.sorted.len() {
-            mem::swap(&mut rows, &mut self.sorted);
+        let mut rows: Vec<_> = other.rows.iter().copied().filter(is_copied).collect();
+        if rows.len() > self.rows.len() {
+            mem::swap(&mut rows, &mut self.rows);
         }
-        merge_rows(&mut self.sorted, &rows);
+        self.rows.reserve_exact(rows.len());
+        self.rows.extend_from_slice(&rows);
+        merge_rows(&mut self.rows, &rows);
+        self.sorted_count = self.rows.len();
         for (&block, &noise) in &other.dropped_noise {
             *self.dropped_noise.entry(block).or_default() += noise;
         }
@@ -201,10 +204,10 @@ impl<F: AddressFamily> Table<F> {
         interval: NoiseInterval,
         mut is_known_host: impl FnMut(u64) -> bool,
     ) {
-        let mut dropped_noise = mem::take(&mut self.dropped_noise);
-        let mut tallies = Vec::new();
-        self.rewrite_groups(count_block_rows, |rows| {
-            tally_block(rows, &mut tallies);
+        self.sort_rows();
+        let Self { rows, dropped_noise, .. } = self;
+        let (mut tallies, mut read_index, mut write_index) = (Vec::new(), 0, 0);
+        while let Some(row_count) = tally_block(&rows[read_index..], &mut tallies) {
             let block = get_block::<F>(tallies[0].host);
             let can_record = dropped_noise.len() < MAX_NOISY_BLOCK_COUNT;
             let mut noise = None;
@@ -217,18 +220,17 @@ impl<F: AddressFamily> Table<F> {
             if interval != NoiseInterval::New {
                 noise = dropped_noise.get(&block).copied();
             }
-            let Some(noise) = noise else {
-                return rows.len();
-            };
-            noise.mark_probable_noise::<F>(&mut tallies, &mut is_known_host);
-            let mut retained_count = 0;
-            for tally in tallies.iter().filter(|tally| tally.depth != Depth::Noise) {
-                rows.copy_within(tally.get_row_range(), retained_count);
-                retained_count += tally.rows.len();
+            if let Some(noise) = noise {
+                noise.mark_probable_noise::<F>(&mut tallies, &mut is_known_host);
             }
-            retained_count
-        });
-        self.dropped_noise = dropped_noise;
+            let retained = tallies.iter().filter(|tally| tally.depth != Depth::Noise);
+            for index in retained.flat_map(Tally::get_row_range) {
+                rows[write_index] = rows[read_index + index];
+                write_index += 1;
+            }
+            read_index += row_count;
+        }
+        self.truncate_rows(write_index);
     }
 
     /// Drops the sources that have a single row of one record, except for known hosts.
@@ -250,8 +252,9 @@ impl<F: AddressFamily> Table<F> {
         // The exponent and 4 mantissa bits of the count.
         let get_rank = |rows: &[Row<F>]| ((sum_counts(rows) as f32).to_bits() >> 19) as usize;
         let mut row_counts = vec![0; 1 << 12];
-        for table in &*tables {
-            for rows in table.sorted.chunk_by(|a, b| a.get_source() == b.get_source()) {
+        for table in &mut *tables {
+            table.sort_rows();
+            for rows in table.rows.chunk_by(|a, b| a.get_source() == b.get_source()) {
                 row_counts[get_rank(rows)] += rows.len();
             }
         }
@@ -282,39 +285,26 @@ impl<F: AddressFamily> Table<F> {
         mut rewrite: impl FnMut(&mut [Row<F>]) -> usize,
     ) {
         self.sort_rows();
-        let (mut read_index, mut write_index) = (0, 0);
-        while let Some(row_count) = count_group_rows(&self.sorted[read_index..]) {
-            let retained_count = rewrite(&mut self.sorted[read_index..][..row_count]);
-            if write_index != read_index {
-                self.sorted.copy_within(read_index..read_index + retained_count, write_index);
-            }
+        // The retained rows from `run_index` on are moved together, once a group has a gap.
+        let (mut read_index, mut run_index, mut write_index) = (0, 0, 0);
+        while let Some(row_count) = count_group_rows(&self.rows[read_index..]) {
+            let retained_end = read_index + rewrite(&mut self.rows[read_index..][..row_count]);
             read_index += row_count;
-            write_index += retained_count;
+            if retained_end < read_index || read_index == self.rows.len() {
+                if write_index < run_index {
+                    self.rows.copy_within(run_index..retained_end, write_index);
+                }
+                write_index += retained_end - run_index;
+                run_index = read_index;
+            }
         }
-        self.sorted.truncate(write_index);
+        self.truncate_rows(write_index);
     }
-}
 
-/// Grows a small vector by an eighth instead of doubling it. It shares huge pages with others, so
-/// its unused capacity is resident too.
-#[inline]
-fn reserve_rows<F: AddressFamily>(rows: &mut Vec<Row<F>>, row_count: usize) {
-    if rows.capacity() - rows.len() < row_count && size_of_val(&rows[..]) < HUGE_PAGE_SIZE {
-        rows.reserve_exact(row_count.max(rows.len() / 8));
-    }
-}
-
-/// Merges sorted `new_rows` into sorted `rows`, backwards and in place.
-fn merge_rows<F: AddressFamily>(rows: &mut Vec<Row<F>>, new_rows: &[Row<F>]) {
-    let mut old_count = rows.len();
-    reserve_rows(rows, new_rows.len());
-    rows.extend_from_slice(new_rows);
-    for (new_index, new_row) in new_rows.iter().enumerate().rev() {
-        while old_count > 0 && rows[old_count - 1].get_host() > new_row.get_host() {
-            rows[old_count + new_index] = rows[old_count - 1];
-            old_count -= 1;
-        }
-        rows[old_count + new_index] = *new_row;
+    /// Keeps the first `row_count` rows, which are sorted.
+    fn truncate_rows(&mut self, row_count: usize) {
+        self.rows.truncate(row_count);
+        self.sorted_count = row_count;
     }
 }
 
@@ -358,8 +348,4 @@ fn count_host_rows<F: AddressFamily>(rows: &[Row<F>]) -> Option<usize> {
 
 fn count_source_rows<F: AddressFamily>(rows: &[Row<F>]) -> Option<usize> {
     count_leading_rows(rows, Row::get_source)
-}
-
-fn count_block_rows<F: AddressFamily>(rows: &[Row<F>]) -> Option<usize> {
-    count_leading_rows(rows, |row| get_block::<F>(row.get_host()))
 }

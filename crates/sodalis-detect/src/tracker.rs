@@ -73,7 +73,7 @@ impl<F: AddressFamily> Tracker<F> {
 
     /// Adds `observation` as a probe if `is_probe`. With `elapsed_epochs`, adds the flood packets
     /// that belong that many epochs after its own, and returns whether more remain.
-    #[inline]
+    #[inline(always)]
     fn add_observation(
         &mut self,
         observation: &FamilyObservation<F>,
@@ -94,6 +94,10 @@ impl<F: AddressFamily> Tracker<F> {
         share.is_some_and(|share| !share.is_last)
     }
 
+    pub fn prepare_close(&mut self, rules: &Rules) {
+        self.open_epoch.prepare_close(&self.windows, rules, self.parallelism);
+    }
+
     /// Adds the votes and evidence of `epoch` to `output`, and opens the next epoch. Returns the
     /// number of entries that were dropped at the memory limit.
     pub fn close_epoch(&mut self, epoch: Epoch, rules: &Rules, output: &mut Output) -> usize {
@@ -106,7 +110,6 @@ impl<F: AddressFamily> Tracker<F> {
         self.long_flows = long_flows;
 
         let mut closed = mem::replace(&mut self.open_epoch, OpenEpoch::new());
-        closed.flush_rows();
         output.evidence.probe_count += closed.probe_count;
         let floods = closed.destinations.list_floods::<F>(rules);
         let flooded = FloodedPrefixes::new(&floods);

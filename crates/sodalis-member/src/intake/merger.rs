@@ -54,6 +54,10 @@ impl Merger {
         }
     }
 
+    pub fn prepare_close(&mut self) {
+        self.detector.prepare_close();
+    }
+
     /// Closes `epoch` with the given settings.
     pub fn close_epoch(
         &mut self,

@@ -44,6 +44,9 @@ use crate::collector::{
 const MAX_QUEUE_BYTES: usize = 512 << 20;
 /// Bounds the time for which the background task holds the detector.
 const MERGE_STEP_BYTES: usize = 1 << 20;
+/// The detector prepares its close this fraction of an epoch ahead: long enough to finish, and too
+/// short for a flood to fill the room that it made.
+const PREPARATION_LEAD_DIVISOR: u64 = 16;
 
 /// Returns the consortium's time in Unix milliseconds. It must not block.
 pub type Clock = Arc<dyn Fn() -> u64 + Send + Sync>;
@@ -94,7 +97,7 @@ struct Shared {
 #[derive(Clone)]
 pub struct Intake {
     shared: Arc<Shared>,
-    _merge_task: Arc<AbortOnDropHandle<Infallible>>,
+    _tasks: Arc<[AbortOnDropHandle<Infallible>; 2]>,
 }
 
 impl Intake {
@@ -140,8 +143,11 @@ impl Intake {
         router.add_route(&shared, |shared, caller, request| {
             ready(Ok(shared.handle_push(caller, request)))
         });
-        let merge_task = AbortOnDropHandle::new(tokio::spawn(shared.clone().merge_batches()));
-        Ok(Self { shared, _merge_task: Arc::new(merge_task) })
+        let tasks = [
+            tokio::spawn(shared.clone().merge_batches()),
+            tokio::spawn(shared.clone().prepare_closes()),
+        ];
+        Ok(Self { shared, _tasks: Arc::new(tasks.map(AbortOnDropHandle::new)) })
     }
 
     /// Returns the report of `epoch`. Call it at the epoch's close.
@@ -311,6 +317,17 @@ impl Shared {
             } else {
                 self.host.run_compute(move || merger.add_batches(batches)).await;
             }
+        }
+    }
+
+    async fn prepare_closes(self: Arc<Self>) -> Infallible {
+        let epoch_millis = self.timing.get_epoch_millis();
+        let lead_millis = epoch_millis / PREPARATION_LEAD_DIVISOR;
+        loop {
+            let delay_millis = epoch_millis - ((self.clock)() + lead_millis) % epoch_millis;
+            tokio::time::sleep(Duration::from_millis(delay_millis)).await;
+            let mut merger = self.merger.clone().lock_owned().await;
+            self.host.run_compute(move || merger.prepare_close()).await;
         }
     }
 }
