@@ -11,11 +11,15 @@ use std::time::{Duration, SystemTime};
 
 use clap::Parser;
 use sodalis_generator::{
-    ExportStatistics, Feed, Format, Generator, Scenario, SystemClock, Traffic, TrafficParameters,
-    UdpSink,
+    DatagramSink, ExportStatistics, Feed, Format, Generator, Scenario, SystemClock, Traffic,
+    TrafficParameters, UdpSink,
 };
 
 use crate::receiver::{Receiver, ReceiverKind};
+
+/// The allocator of `sodalis`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EPOCH_SECONDS: u32 = 10;
 
@@ -38,6 +42,9 @@ struct Arguments {
     /// Exporters, each of which has a sending thread.
     #[arg(long, default_value_t = 3)]
     exporters: usize,
+    /// Send 44 datagrams in each call, which the receiver's kernel can then deliver together.
+    #[arg(long)]
+    segmentation_offload: bool,
     /// The CPUs to which the receiver is confined.
     #[arg(long, value_delimiter = ',', default_value = "0,1")]
     cpus: Vec<usize>,
@@ -46,6 +53,21 @@ struct Arguments {
     /// Run as the measured process.
     #[arg(long, hide = true)]
     serve: Option<ReceiverKind>,
+}
+
+/// A socket, and whether it sends a batch in one call.
+struct Sender(UdpSink, bool);
+
+impl DatagramSink for Sender {
+    fn write_batch(
+        &mut self,
+        batch: &[u8],
+        datagram_bytes: usize,
+        millis: u64,
+    ) -> std::io::Result<()> {
+        let mut calls = batch.chunks(if self.1 { batch.len() } else { datagram_bytes });
+        calls.try_for_each(|bytes| self.0.write_batch(bytes, datagram_bytes, millis))
+    }
 }
 
 fn main() -> anyhow::Result<()> {
@@ -117,7 +139,8 @@ fn send_traffic(
     let first_epoch = traffic.get_parameters().first_epoch;
     let send_feed = |collector_index| -> std::io::Result<ExportStatistics> {
         let feed = Feed { member_index: 0, collector_index, collector_count: arguments.exporters };
-        let mut generator = Generator::new(traffic, feed, UdpSink::open(address)?);
+        let sink = Sender(UdpSink::open(address)?, arguments.segmentation_offload);
+        let mut generator = Generator::new(traffic, feed, sink);
         (first_epoch..first_epoch + arguments.epochs)
             .map(|epoch| Ok(generator.export_epoch(epoch, &mut SystemClock)?.statistics))
             .sum()

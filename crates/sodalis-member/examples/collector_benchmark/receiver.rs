@@ -63,11 +63,13 @@ impl Receiver {
         let mut command;
         if kind == ReceiverKind::Nfcapd {
             command = Command::new(if format == Format::Sflow { "sfcapd" } else { "nfcapd" });
-            command.args(["-b", "127.0.0.1", "-p", &address.port().to_string(), "-B", "67108864"]);
+            command.args(["-b", "127.0.0.1", "-p", &address.port().to_string(), "-B", "167772160"]);
             command.args(["-t", "3600", "-w"]).arg(output_directory.path()).stderr(Stdio::piped());
         } else {
             command = Command::new(std::env::current_exe()?);
             command.args(["--serve", &kind.to_string()]).stdin(Stdio::piped());
+            // A gateway keeps its freed pages too.
+            command.env("MIMALLOC_PURGE_DELAY", "-1");
         }
         let mut child = match spawn_on_cpus(command.stdout(Stdio::piped()), cpus) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),

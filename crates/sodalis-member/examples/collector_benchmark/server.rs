@@ -1,8 +1,10 @@
 //! The measured process: a gateway's embedded collector and intake, without the upload.
 
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_detect::MemberSettings;
 use sodalis_flow::ExporterSettings;
@@ -26,6 +28,14 @@ pub struct ServerTotals {
     pub max_close_millis: u64,
 }
 
+/// Returns a blocklist of the usual size. A gateway tests every record against it.
+fn list_blocked_prefixes() -> Vec<IpNet> {
+    let ipv4 =
+        (0..10_000u32).map(|index| Ipv4Addr::from_bits(index.wrapping_mul(0x9e37_79b1)).into());
+    let ipv6 = (0..200).map(|index| Ipv6Addr::from_bits((0x24_0000 + index * 1301) << 104).into());
+    ipv4.chain(ipv6).map(|address: IpAddr| address.into()).collect()
+}
+
 #[tokio::main]
 pub async fn serve_until_end_of_input(kind: ReceiverKind) -> anyhow::Result<()> {
     let directory = tempfile::tempdir()?;
@@ -44,6 +54,7 @@ pub async fn serve_until_end_of_input(kind: ReceiverKind) -> anyhow::Result<()> 
     };
     let mut router = Router::new(Party::Member(TestConsortium::get_member_name(0)));
     let intake = Intake::start(parameters, &mut router)?;
+    intake.set_watched_sources(list_blocked_prefixes()).await;
     let accepted = if kind == ReceiverKind::Socket { "192.0.2.1/32" } else { "127.0.0.0/8" };
     let settings = CollectorSettings {
         listen: vec!["127.0.0.1:0".parse()?],

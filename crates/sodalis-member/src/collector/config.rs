@@ -53,7 +53,7 @@ impl CollectorConfig {
 pub struct CollectorSettings {
     /// UDP sockets. Each accepts every protocol, and has its own thread.
     pub listen: Vec<SocketAddr>,
-    /// The kernel's buffer for each socket.
+    /// The kernel's buffer for each socket. The default holds a second of 5M records a second.
     pub receive_buffer_mib: u16,
     /// The accepted exporters. If empty, only loopback addresses are accepted.
     pub exporters: Vec<ExporterSettings>,
@@ -72,7 +72,7 @@ pub struct ForwardSettings {
 
 impl Default for CollectorSettings {
     fn default() -> Self {
-        Self { listen: vec![], receive_buffer_mib: 64, exporters: vec![], forward: vec![] }
+        Self { listen: vec![], receive_buffer_mib: 160, exporters: vec![], forward: vec![] }
     }
 }
 

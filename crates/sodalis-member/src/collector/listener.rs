@@ -13,7 +13,7 @@ use sodalis_protocol::Epoch;
 use tokio::sync::watch;
 
 use super::forwarder::Forwarder;
-use super::socket::{BATCH_DATAGRAM_COUNT, FlowSocket, Metadata, ReceiveBuffers};
+use super::socket::{BATCH_MESSAGE_COUNT, FlowSocket, Metadata, ReceiveBuffers};
 use super::{Assignment, CountSink, TrafficTotals};
 
 /// Decoded records are classified while they are still in the first-level cache.
@@ -23,7 +23,7 @@ const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(500);
 /// Datagrams that arrived within this time of each other get the same epoch.
 const ARRIVAL_RESOLUTION: Duration = Duration::from_millis(5);
-const MAX_BATCHING_DELAY: Duration = Duration::from_millis(2);
+const MAX_BATCHING_DELAY: Duration = Duration::from_millis(4);
 
 /// Returns the pause after the socket is drained. Without one, the thread would be woken for every
 /// datagram, which costs more than decoding it. The buffer holds what arrives meanwhile at 1 GB/s.
@@ -98,7 +98,7 @@ impl Listener {
         let mut last_drain = Instant::now();
         while !self.snapshots.is_closed() {
             let start = Instant::now();
-            let datagram_count = match socket.receive_batch(&mut buffers) {
+            let message_count = match socket.receive_batch(&mut buffers) {
                 Ok(count) => count,
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 Err(error) => {
@@ -108,7 +108,7 @@ impl Listener {
                 }
             };
             self.count_datagrams(socket.address, &buffers, last_drain.elapsed());
-            if datagram_count < BATCH_DATAGRAM_COUNT {
+            if message_count < BATCH_MESSAGE_COUNT {
                 last_drain = start;
                 self.advance_epoch(socket.address, Duration::ZERO);
             }
@@ -116,7 +116,7 @@ impl Listener {
                 self.publish_snapshot();
                 last_snapshot = Instant::now();
             }
-            if (1..BATCH_DATAGRAM_COUNT).contains(&datagram_count) {
+            if (1..BATCH_MESSAGE_COUNT).contains(&message_count) {
                 std::thread::sleep(compute_batching_delay(socket.receive_buffer_bytes));
             }
         }
@@ -158,7 +158,7 @@ impl Listener {
     ) {
         let now = SystemTime::now();
         let mut assigned_age = Duration::MAX;
-        for (Metadata { source, arrival, .. }, datagram) in buffers.list_datagrams() {
+        for (Metadata { source, arrival, .. }, datagrams) in buffers.list_messages() {
             let age = now.duration_since(arrival).unwrap_or_default().min(max_age);
             if age.abs_diff(assigned_age) > ARRIVAL_RESOLUTION {
                 self.classify_records();
@@ -167,13 +167,16 @@ impl Listener {
             }
             let since_1970 = arrival.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
             let arrival = since_1970.as_millis() as u64;
-            // The decoder counts every error.
-            let result = self.decoder.decode_datagram(source, arrival, datagram, &mut self.records);
-            if !matches!(result, Err(DatagramError::UnlistedExporter(_))) {
-                self.forwarder.forward_datagram(source, datagram);
-            }
-            if self.records.len() >= CLASSIFY_RECORD_COUNT {
-                self.classify_records();
+            for datagram in datagrams {
+                // The decoder counts every error.
+                let result =
+                    self.decoder.decode_datagram(source, arrival, datagram, &mut self.records);
+                if !matches!(result, Err(DatagramError::UnlistedExporter(_))) {
+                    self.forwarder.forward_datagram(source, datagram);
+                }
+                if self.records.len() >= CLASSIFY_RECORD_COUNT {
+                    self.classify_records();
+                }
             }
         }
         self.classify_records();

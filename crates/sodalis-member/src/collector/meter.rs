@@ -7,6 +7,8 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize, Serializer};
 use sodalis_flow::FlowRecord;
 
+const FILTER_BITS_PER_PREFIX: usize = 128;
+
 /// Estimates from all records: sampled counts multiplied by their sampling intervals.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrafficTotals {
@@ -32,8 +34,9 @@ impl AddAssign for TrafficTotals {
 pub struct WatchedSources {
     /// Sorted and disjoint.
     prefixes: Vec<IpNet>,
-    /// One bit for each IPv4 /24 that overlaps a prefix, which spares most records the search.
-    ipv4_filter: Vec<u64>,
+    /// A bitmap of the leading 24 bits that overlap a prefix, in both families and modulo its
+    /// length. It spares most records the search, and is small enough to stay cached.
+    filter: Vec<u64>,
 }
 
 impl Serialize for WatchedSources {
@@ -45,25 +48,36 @@ impl Serialize for WatchedSources {
 impl From<Vec<IpNet>> for WatchedSources {
     fn from(prefixes: Vec<IpNet>) -> Self {
         let prefixes = IpNet::aggregate(&prefixes);
-        let mut ipv4_filter = vec![0; (1 << 24) / 64];
+        let bit_count = (prefixes.len() * FILTER_BITS_PER_PREFIX).next_power_of_two();
+        let mut filter = vec![0; bit_count.clamp(64, 1 << 24) / 64];
         for prefix in &prefixes {
-            let IpNet::V4(prefix) = prefix else { continue };
-            for index in prefix.network().to_bits() >> 8..=prefix.broadcast().to_bits() >> 8 {
-                ipv4_filter[index as usize / 64] |= 1 << (index % 64);
+            for key in get_filter_key(prefix.network())..=get_filter_key(prefix.broadcast()) {
+                let index = (key / 64) & (filter.len() - 1);
+                filter[index] |= 1 << (key % 64);
             }
         }
-        Self { prefixes, ipv4_filter }
+        Self { prefixes, filter }
+    }
+}
+
+#[inline]
+fn get_filter_key(address: IpAddr) -> usize {
+    match address {
+        IpAddr::V4(address) => address.to_bits() as usize >> 8,
+        IpAddr::V6(address) => (address.to_bits() >> 104) as usize,
     }
 }
 
 impl WatchedSources {
+    #[inline]
     fn contains(&self, address: IpAddr) -> bool {
-        if let IpAddr::V4(address) = address {
-            let index = address.to_bits() as usize >> 8;
-            if self.ipv4_filter[index / 64] >> (index % 64) & 1 == 0 {
-                return false;
-            }
-        }
+        let key = get_filter_key(address);
+        self.filter[(key / 64) & (self.filter.len() - 1)] >> (key % 64) & 1 != 0
+            && self.search_prefixes(address)
+    }
+
+    #[cold]
+    fn search_prefixes(&self, address: IpAddr) -> bool {
         let count = self.prefixes.partition_point(|prefix| prefix.addr() <= address);
         self.prefixes[..count].last().is_some_and(|prefix| prefix.contains(&address))
     }
@@ -74,9 +88,11 @@ impl WatchedSources {
             let interval = record.sampling_interval.map_or(1, |interval| interval.get().into());
             let packets = record.packets.unwrap_or(1).saturating_mul(interval);
             let bytes = record.bytes.unwrap_or(0).saturating_mul(interval);
-            let (watched_packets, watched_bytes) =
-                if self.contains(record.src_addr) { (packets, bytes) } else { (0, 0) };
-            totals += TrafficTotals { packets, bytes, watched_packets, watched_bytes };
+            totals += TrafficTotals { packets, bytes, ..Default::default() };
+            if self.contains(record.src_addr) {
+                let (watched_packets, watched_bytes) = (packets, bytes);
+                totals += TrafficTotals { watched_packets, watched_bytes, ..Default::default() };
+            }
         }
         totals
     }

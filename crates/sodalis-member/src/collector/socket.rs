@@ -3,6 +3,7 @@
 use std::io::{self, IoSliceMut};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::AsRawFd;
+use std::slice::Chunks;
 use std::time::{Duration, SystemTime};
 
 use nix::errno::Errno;
@@ -13,8 +14,10 @@ use nix::sys::socket::{
 use nix::sys::time::{TimeVal, TimeValLike};
 use socket2::{Domain, Socket, Type};
 
-pub(super) const BATCH_DATAGRAM_COUNT: usize = 64;
-/// Above the largest UDP payload, so no datagram is truncated. The excess over a power of two
+/// A message is one datagram, or up to 64 that the kernel coalesced. Larger batches of those would
+/// not fit the second-level cache.
+pub(super) const BATCH_MESSAGE_COUNT: usize = 16;
+/// Above the largest UDP payload, so no message is truncated. The excess over a power of two
 /// spreads the slots over the cache sets. Pages that no datagram reaches are never touched.
 const SLOT_LENGTH: usize = 65_536 + 1536;
 /// Bounds the time for which an idle listener holds counts.
@@ -33,30 +36,26 @@ pub(super) struct Metadata {
     /// When the kernel queued the datagram, by the local wall clock.
     pub arrival: SystemTime,
     length: usize,
+    /// The length of each of the message's datagrams but the last.
+    segment_length: usize,
 }
 
 /// The memory that one batch is received into.
 pub(super) struct ReceiveBuffers {
-    headers: MultiHeaders<SockaddrStorage>,
     slots: Vec<u8>,
     received: Vec<Metadata>,
 }
 
 impl ReceiveBuffers {
     pub fn new() -> Self {
-        Self {
-            headers: MultiHeaders::preallocate(
-                BATCH_DATAGRAM_COUNT,
-                Some(nix::cmsg_space!(TimeVal)),
-            ),
-            slots: vec![0; BATCH_DATAGRAM_COUNT * SLOT_LENGTH],
-            received: Vec::new(),
-        }
+        Self { slots: vec![0; BATCH_MESSAGE_COUNT * SLOT_LENGTH], received: Vec::new() }
     }
 
-    pub fn list_datagrams(&self) -> impl Iterator<Item = (Metadata, &[u8])> {
-        let slots = self.received.iter().zip(self.slots.chunks(SLOT_LENGTH));
-        slots.map(|(metadata, slot)| (*metadata, &slot[..metadata.length]))
+    /// Returns each message's metadata and datagrams.
+    pub fn list_messages(&self) -> impl Iterator<Item = (Metadata, Chunks<'_, u8>)> {
+        self.received.iter().zip(self.slots.chunks(SLOT_LENGTH)).map(|(metadata, slot)| {
+            (*metadata, slot[..metadata.length].chunks(metadata.segment_length))
+        })
     }
 }
 
@@ -68,6 +67,8 @@ impl FlowSocket {
             socket.set_recv_buffer_size(receive_buffer_bytes)?;
         }
         setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
+        // Without this option, which needs Linux 5.0, the kernel delivers the same datagrams singly.
+        let _ = setsockopt(&socket, sockopt::UdpGroSegment, &true);
         socket.set_read_timeout(Some(RECEIVE_TIMEOUT))?;
         socket.bind(&address.into())?;
         Ok(Self {
@@ -82,10 +83,13 @@ impl FlowSocket {
         Ok(nix::sys::stat::fstat(&self.socket)?.st_ino)
     }
 
-    /// Waits for a datagram or the timeout, reads what is queued, and returns the datagram count.
+    /// Waits for a datagram or the timeout, reads what is queued, and returns the message count.
     /// Resuming a stopped process interrupts the call.
     pub fn receive_batch(&self, buffers: &mut ReceiveBuffers) -> io::Result<usize> {
-        let ReceiveBuffers { headers, slots, received } = buffers;
+        let ReceiveBuffers { slots, received } = buffers;
+        // A call shortens the control buffer of each header to what it used, so none is reused.
+        let control_buffer = Some(nix::cmsg_space!(TimeVal, i32));
+        let headers = &mut MultiHeaders::preallocate(BATCH_MESSAGE_COUNT, control_buffer);
         received.clear();
         let mut slices: Vec<_> =
             slots.chunks_mut(SLOT_LENGTH).map(|slot| [IoSliceMut::new(slot)]).collect();
@@ -104,17 +108,26 @@ fn read_metadata(message: RecvMsg<SockaddrStorage>) -> Metadata {
         let ipv4 = address.as_sockaddr_in().map(|address| SocketAddr::from(*address));
         ipv4.or_else(|| address.as_sockaddr_in6().map(|address| SocketAddr::from(*address)))
     });
-    let arrival = match message.cmsgs().ok().and_then(|mut messages| messages.next()) {
-        Some(ControlMessageOwned::ScmTimestamp(time)) => {
-            SystemTime::UNIX_EPOCH + Duration::from_micros(time.num_microseconds() as u64)
+    let (mut arrival, mut segment_length) = (None, SLOT_LENGTH);
+    for control_message in message.cmsgs().into_iter().flatten() {
+        match control_message {
+            ControlMessageOwned::ScmTimestamp(time) => {
+                let since_1970 = Duration::from_micros(time.num_microseconds() as u64);
+                arrival = Some(SystemTime::UNIX_EPOCH + since_1970);
+            }
+            ControlMessageOwned::UdpGroSegments(length @ 1..) => segment_length = length as usize,
+            _ => {}
         }
-        _ => SystemTime::now(),
-    };
-    let source = source.unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());
-    Metadata { source, arrival, length: message.bytes }
+    }
+    Metadata {
+        source: source.unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into()),
+        arrival: arrival.unwrap_or_else(SystemTime::now),
+        length: message.bytes,
+        segment_length,
+    }
 }
 
-/// Returns how many datagrams the kernel dropped at the socket, or `None` without `/proc`.
+/// Returns how many messages the kernel dropped at the socket, or `None` without `/proc`.
 pub(super) fn read_drop_count(inode: u64) -> Option<u64> {
     const INODE_COLUMN: usize = 9;
     let inode = inode.to_string();
