@@ -8,6 +8,8 @@ use serde::de::DeserializeOwned;
 pub enum Lane {
     Control,
     Bulk,
+    /// For calls that the server holds open for seconds, during which its silence is no failure.
+    LongPoll,
 }
 
 /// Who may call a procedure. The server checks it before it decodes the request.

@@ -2,8 +2,10 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::pki_types::{CertificateDer, UnixTime};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{BufReader, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -19,6 +21,11 @@ use crate::{Caller, Peer};
 const READ_BUFFER_LENGTH: usize = 64 * 1024;
 /// Holds a whole batch of the writer, which then takes one system call.
 const TLS_WRITE_BUFFER_LENGTH: usize = 256 * 1024;
+/// The kernel finds a dead or restarted machine on an idle connection, without waking a process.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(5))
+    .with_interval(Duration::from_secs(1))
+    .with_retries(3);
 
 type Stream = TlsStream<BufReader<TcpStream>>;
 pub type Reader = ReadHalf<Stream>;
@@ -60,6 +67,7 @@ impl Endpoint {
             return Err(io::Error::other(format!("outside the networks of {}", peer.party)));
         }
         let socket = TcpStream::connect(&addresses[..]).await?;
+        SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
         let server_name = socket.peer_addr()?.ip().into();
         let mut stream = self.connector.connect(server_name, configure_socket(socket)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_LENGTH));
@@ -99,6 +107,6 @@ fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
     // Keeps unsent data in the writer's queue, where a small message can still overtake it.
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(TLS_WRITE_BUFFER_LENGTH as u32)?;
+    SockRef::from(&socket).set_tcp_notsent_lowat(TLS_WRITE_BUFFER_LENGTH as u32)?;
     Ok(BufReader::with_capacity(READ_BUFFER_LENGTH, socket))
 }

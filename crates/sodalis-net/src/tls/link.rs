@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use sodalis_protocol::rpc::Lane;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::endpoint::{Connection, Endpoint, Reader};
 use super::frame::{
@@ -26,9 +26,12 @@ const BACKGROUND_RECONNECT_DELAY: Duration = Duration::from_secs(2);
 /// A link without calls for this long closes.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// Silence is counted in ticks, so a pause of this process does not count against the server.
-const TICK: Duration = Duration::from_millis(500);
-const MAX_TICKS_BETWEEN_HEARTBEATS: u32 = 8;
+/// Heartbeats start once a call has waited this long without any frame from the server.
+const MAX_SILENCE: Duration = Duration::from_millis(750);
+/// They also start after this long without a request, or the server would close the connection.
+const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(30);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// A count instead of a duration, so that a pause of this process is not the server's failure.
 const MAX_UNANSWERED_HEARTBEATS: u32 = 4;
 
 type Reply = oneshot::Sender<Result<Message, CallError>>;
@@ -42,6 +45,7 @@ pub struct Call {
 pub struct Link {
     endpoint: Arc<Endpoint>,
     peer: Peer,
+    lane: Lane,
     calls: mpsc::UnboundedReceiver<Call>,
     /// A call that arrived while there was no connection.
     waiting_call: Option<Call>,
@@ -49,26 +53,34 @@ pub struct Link {
 }
 
 /// What the tasks of one connection share.
-#[derive(Default)]
 struct CallTable {
+    lane: Lane,
     replies: Mutex<BTreeMap<u64, Reply>>,
-    /// Ticks since the last received frame.
-    silent_ticks: AtomicU32,
+    times: Mutex<ActivityTimes>,
+    /// Signals that the next heartbeat may be due at another time.
+    change: Notify,
+}
+
+struct ActivityTimes {
+    last_request: Instant,
+    last_response: Instant,
+    /// When `replies` last stopped being empty.
+    first_pending_call: Instant,
 }
 
 impl Link {
     /// Starts a link, which ends when it is idle or the returned sender is dropped.
-    pub fn spawn(endpoint: Arc<Endpoint>, peer: Peer) -> mpsc::UnboundedSender<Call> {
+    pub fn spawn(endpoint: Arc<Endpoint>, peer: Peer, lane: Lane) -> mpsc::UnboundedSender<Call> {
         let (sender, calls) = mpsc::unbounded_channel();
-        let link =
-            Self { endpoint, peer, calls, waiting_call: None, last_call_time: Instant::now() };
+        let last_call_time = Instant::now();
+        let link = Self { endpoint, peer, lane, calls, waiting_call: None, last_call_time };
         tokio::spawn(link.maintain_connection());
         sender
     }
 
     async fn maintain_connection(mut self) {
         while self.last_call_time.elapsed() < IDLE_TIMEOUT {
-            let table = CallTable::default();
+            let table = CallTable::new(self.lane);
             let Err(error) = self.run_connection(&table).await else { return };
             tracing::debug!(address = self.peer.address, %error, "connection failed");
 
@@ -122,7 +134,7 @@ impl Link {
             match Outgoing::create_message(call_id, call.method, call.request) {
                 Ok(_) if call.reply.is_closed() => {}
                 Ok(request) => {
-                    table.replies.lock().insert(call_id, call.reply);
+                    table.start_call(call_id, call.reply);
                     let _ = requests.send(request);
                 }
                 Err(error) => drop(call.reply.send(Err(error))),
@@ -132,38 +144,71 @@ impl Link {
 }
 
 impl CallTable {
+    fn new(lane: Lane) -> Self {
+        let now = Instant::now();
+        let times =
+            ActivityTimes { last_request: now, last_response: now, first_pending_call: now };
+        Self { lane, replies: Mutex::default(), times: Mutex::new(times), change: Notify::new() }
+    }
+
+    fn start_call(&self, call_id: u64, reply: Reply) {
+        let (mut replies, mut times) = (self.replies.lock(), self.times.lock());
+        times.last_request = Instant::now();
+        if replies.is_empty() {
+            times.first_pending_call = times.last_request;
+        }
+        if replies.is_empty() || self.lane == Lane::LongPoll {
+            self.change.notify_one();
+        }
+        replies.insert(call_id, reply);
+    }
+
+    fn compute_heartbeat_time(&self) -> Instant {
+        let (replies, times) = (self.replies.lock(), self.times.lock());
+        let is_response_due = match self.lane {
+            Lane::Control | Lane::Bulk => !replies.is_empty(),
+            // Its caller abandons a long poll that is overdue.
+            Lane::LongPoll => replies.values().any(Reply::is_closed),
+        };
+        let idle_time = times.last_request + MAX_REQUEST_INTERVAL;
+        let silence_time = times.last_response.max(times.first_pending_call) + MAX_SILENCE;
+        if is_response_due { idle_time.min(silence_time) } else { idle_time }
+    }
+
     /// Sends heartbeats while the server is silent, and returns if it does not answer them.
     async fn detect_silence(&self, requests: &mpsc::UnboundedSender<Outgoing>) -> io::Error {
-        let mut unanswered_count = 0;
-        let mut ticks_since_heartbeat = 0;
         loop {
-            sleep(TICK).await;
-            ticks_since_heartbeat += 1;
-            let is_silent = self.silent_ticks.fetch_add(1, Ordering::Relaxed) > 0;
-            if !is_silent {
-                unanswered_count = 0;
-            } else if unanswered_count == MAX_UNANSWERED_HEARTBEATS {
-                let cause = format!("no answer to heartbeats for {:?}", TICK * unanswered_count);
-                return io::Error::new(io::ErrorKind::TimedOut, cause);
-            }
-            let mut replies = self.replies.lock();
-            replies.retain(|_, reply| !reply.is_closed());
-            // A long download also needs heartbeats, or the server would see an idle client.
-            if (is_silent && (unanswered_count > 0 || !replies.is_empty()))
-                || ticks_since_heartbeat >= MAX_TICKS_BETWEEN_HEARTBEATS
-            {
-                let _ = requests.send(Outgoing::create_heartbeat());
-                unanswered_count += 1;
-                ticks_since_heartbeat = 0;
+            let heartbeat_time = self.compute_heartbeat_time();
+            if Instant::now() < heartbeat_time {
+                let _ = timeout_at(heartbeat_time, self.change.notified()).await;
+            } else if let Err(error) = self.send_heartbeats(requests).await {
+                return error;
             }
         }
+    }
+
+    /// Sends heartbeats until any frame arrives.
+    async fn send_heartbeats(&self, requests: &mpsc::UnboundedSender<Outgoing>) -> io::Result<()> {
+        let start_time = Instant::now();
+        self.times.lock().last_request = start_time;
+        self.replies.lock().retain(|_, reply| !reply.is_closed());
+        for _ in 0..MAX_UNANSWERED_HEARTBEATS {
+            let _ = requests.send(Outgoing::create_heartbeat());
+            sleep(HEARTBEAT_INTERVAL).await;
+            if self.times.lock().last_response >= start_time {
+                return Ok(());
+            }
+        }
+        let duration = HEARTBEAT_INTERVAL * MAX_UNANSWERED_HEARTBEATS;
+        let cause = format!("no answer to heartbeats for {duration:?}");
+        Err(io::Error::new(io::ErrorKind::TimedOut, cause))
     }
 
     async fn read_responses(&self, mut reader: Reader, endpoint: &Endpoint) -> io::Result<()> {
         let mut partial_responses = BTreeMap::new();
         loop {
             let header = FrameHeader::read_from(&mut reader).await?;
-            self.silent_ticks.store(0, Ordering::Relaxed);
+            self.times.lock().last_response = Instant::now();
             endpoint.metrics.received_bytes.inc_by((HEADER_LENGTH + header.length) as u64);
             let response = match header.kind {
                 FrameKind::Heartbeat => continue,
@@ -203,9 +248,13 @@ impl CallTable {
     }
 
     fn finish_call(&self, call_id: u64, result: Result<Message, CallError>) {
-        if let Some(reply) = self.replies.lock().remove(&call_id) {
+        let mut replies = self.replies.lock();
+        if let Some(reply) = replies.remove(&call_id) {
             // Fails if the caller has abandoned the call.
             let _ = reply.send(result);
+        }
+        if replies.is_empty() {
+            self.change.notify_one();
         }
     }
 }

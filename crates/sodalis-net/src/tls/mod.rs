@@ -45,7 +45,7 @@ use crate::{CallError, Caller, Message, Peer, Router, Transport};
 
 /// Twice the links to the largest group. It bounds the sockets that a group can make this process
 /// open by listing ever new addresses.
-const MAX_LINKS_PER_PARTY: usize = 4 * MAX_NODE_COUNT;
+const MAX_LINKS_PER_PARTY: usize = 6 * MAX_NODE_COUNT;
 
 pub struct TlsTransport {
     endpoint: Arc<Endpoint>,
@@ -119,7 +119,7 @@ impl TlsTransport {
         if links.keys().filter(|key| is_same_party(key)).count() >= MAX_LINKS_PER_PARTY {
             links.retain(|key, _| !is_same_party(key));
         }
-        links.entry(key).or_insert(Link::spawn(self.endpoint.clone(), peer.clone())).clone()
+        links.entry(key).or_insert(Link::spawn(self.endpoint.clone(), peer.clone(), lane)).clone()
     }
 }
 
@@ -132,6 +132,7 @@ impl Transport for TlsTransport {
         method: &'static str,
         request: Message,
     ) -> Result<Message, CallError> {
+        tracing::trace!(method, address = peer.address, "sending a request");
         let (reply, response) = oneshot::channel();
         // If the link has just ended, the call is dropped and `response` reports it.
         let _ = self.get_link(peer, lane).send(Call { method, request, reply });

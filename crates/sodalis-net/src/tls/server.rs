@@ -25,7 +25,7 @@ use crate::{CallError, Caller, Message, Router};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Longer than the interval between an idle client's heartbeats.
-const FRAME_TIMEOUT: Duration = Duration::from_secs(20);
+const FRAME_TIMEOUT: Duration = Duration::from_secs(40);
 /// `accept` fails while the process is out of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Reading pauses while a connection has this many unwritten heartbeats and refusals.

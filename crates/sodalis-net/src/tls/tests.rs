@@ -321,6 +321,27 @@ async fn silent_server_is_detected_and_a_slow_handler_is_not() {
     slow_call.await.unwrap().unwrap();
 }
 
+#[tokio::test]
+async fn silent_server_is_detected_after_an_abandoned_long_poll() {
+    let fixture = Fixture::start(|_| {}).await;
+    let transport = fixture.create_transport(&get_member(0));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let peer = Peer { party: SERVER, address: listener.local_addr().unwrap().to_string() };
+    let server = fixture.create_transport(&SERVER);
+    let poll = || transport.send_request(&peer, Lane::LongPoll, Echo::METHOD, Message::default());
+
+    let _connection = tokio::select! {
+        _ = poll() => panic!("the long poll ended without a response"),
+        connection = async {
+            let socket = listener.accept().await.unwrap().0;
+            let mut connection = server.endpoint.accept_client(socket).await.unwrap();
+            connection.reader.read_u8().await.unwrap();
+            connection
+        } => connection,
+    };
+    assert_error_contains(timeout(TIMEOUT, poll()).await.unwrap(), "no answer to heartbeats");
+}
+
 #[test]
 fn key_files_must_be_private_and_match() {
     let directory = tempfile::tempdir().unwrap();
