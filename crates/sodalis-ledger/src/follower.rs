@@ -12,10 +12,13 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::ledger::GapPolicy;
-use crate::service::POLL_DURATION;
+use crate::service::MAX_POLL_DURATION;
 use crate::{BodyId, BodyOffer, EntryBatch, GetEntries, Ledger, LedgerError};
 
-const POLL_TIMEOUT: Duration = POLL_DURATION.saturating_add(Duration::from_secs(3));
+/// A poll waits until this long after its epoch's close, and at least this long.
+const MIN_POLL_DURATION: Duration = Duration::from_secs(2);
+/// How long after the end of its wait a poll times out.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
 /// A peer without news for this many polls may be cut off from its group, and is replaced.
@@ -114,12 +117,14 @@ impl Follower {
     /// Returns whether the peer delivered entries, and the head has advanced.
     async fn poll_peer(&self, group: GroupId, peer: &Peer) -> Result<bool, PollError> {
         let first_epoch = self.ledger.get_head().next_epoch;
-        let request = GetEntries { first_epoch, is_long_poll: true };
+        let duration = self.compute_poll_duration(first_epoch);
+        let request = GetEntries { first_epoch, wait_millis: duration.as_millis() as u64 };
+        let timeout = duration + RESPONSE_TIMEOUT;
         let mut peers = self.peers.clone();
         let removal = async { peers.wait_for(|peers| !peers.contains(peer)).await.is_ok() };
         let (batch, attachments) = tokio::select! {
             biased;
-            response = self.client.call_with_attachments(peer, &request, vec![], POLL_TIMEOUT) => {
+            response = self.client.call_with_attachments(peer, &request, vec![], timeout) => {
                 response?
             }
             true = removal => return Err(PollError::Removed),
@@ -132,6 +137,13 @@ impl Follower {
         self.record_offer(group, peer, &batch);
         self.import_batch(batch, attachments, gap_policy).await?;
         Ok(self.ledger.get_head().next_epoch > first_epoch)
+    }
+
+    /// A wrong wall clock costs only extra polls, or a later change to another peer.
+    fn compute_poll_duration(&self, epoch: Epoch) -> Duration {
+        let close_millis = self.ledger.storage.consortium.borrow().get_close_millis(epoch);
+        let millis_until_close = close_millis.saturating_sub(self.ledger.host.get_unix_millis());
+        (Duration::from_millis(millis_until_close) + MIN_POLL_DURATION).min(MAX_POLL_DURATION)
     }
 
     fn choose_gap_policy(&self, group: GroupId, requested: Epoch, received: Epoch) -> GapPolicy {
@@ -164,8 +176,14 @@ impl Follower {
     ) -> Result<(), LedgerError> {
         let attached = batch.entries.iter().filter(|(_, offer)| *offer == BodyOffer::Attached);
         let attached_ids = attached.filter_map(|(entry, _)| BodyId::from_entry(entry));
-        let bodies: Vec<_> = attached_ids.zip(attachments).collect();
-        let entries = batch.entries.into_iter().map(|(entry, _)| entry).collect();
+        let mut bodies: Vec<_> = attached_ids.zip(attachments).collect();
+        let mut entries: Vec<_> = batch.entries.into_iter().map(|(entry, _)| entry).collect();
+        // Another group's poll has usually delivered the same.
+        entries.retain(|entry| entry.epoch >= self.ledger.get_head().next_epoch);
+        bodies.retain(|(id, _)| !self.ledger.storage.bodies.index.borrow().is_available(*id));
+        if entries.is_empty() && bodies.is_empty() {
+            return Ok(());
+        }
         let import = self.ledger.run_job(move |storage| {
             storage.append_entries(entries, gap_policy)?;
             for (id, body) in bodies {

@@ -29,10 +29,12 @@ pub struct Ledger {
 /// The blocking half of a [`Ledger`]. Each change is one job, so cancellation cannot split it.
 pub(crate) struct Storage {
     host: Arc<dyn Host>,
-    consortium: watch::Receiver<Arc<Consortium>>,
+    pub consortium: watch::Receiver<Arc<Consortium>>,
     /// `None` after an error, from which the database recovers only by being opened again.
     entries: Mutex<Option<EntryStore>>,
     head: watch::Sender<ChainHead>,
+    /// The entry before `head`, which every follower requests at the same time.
+    last_entry: Mutex<Option<Entry>>,
     pub bodies: BodyStore,
 }
 
@@ -79,6 +81,11 @@ impl Ledger {
         first_epoch: Epoch,
         max_count: usize,
     ) -> Result<Vec<Entry>, LedgerError> {
+        if let Some(entry) = &*self.storage.last_entry.lock()
+            && entry.epoch == first_epoch
+        {
+            return Ok(vec![entry.clone()]);
+        }
         self.run_job(move |storage| {
             storage.use_store(|store| store.read_entries(first_epoch, max_count, MAX_BATCH_BYTES))
         })
@@ -163,7 +170,8 @@ impl Storage {
     ) -> Result<Self, LedgerError> {
         let bodies = BodyStore::open(host.get_disk())?;
         let (entries, head) = (Mutex::default(), watch::Sender::default());
-        let storage = Self { host, consortium, entries, head, bodies };
+        let storage =
+            Self { host, consortium, entries, head, last_entry: Mutex::default(), bodies };
         storage.use_store(|_| Ok(()))?;
         Ok(storage)
     }
@@ -189,11 +197,14 @@ impl Storage {
         let genesis = self.consortium.borrow().get_genesis();
         let (store, summary) = EntryStore::open(&*self.host.get_disk(), genesis.hash)?;
         let body_ids = summary.body_hashes.into_iter().map(|(epoch, hash)| BodyId { epoch, hash });
-        self.publish_head(summary.last_entry.map_or(genesis, |entry| entry.get_head()), body_ids);
+        self.publish_head(summary.last_entry, body_ids);
         Ok(store)
     }
 
-    fn publish_head(&self, head: ChainHead, body_ids: impl Iterator<Item = BodyId>) {
+    fn publish_head(&self, last_entry: Option<Entry>, body_ids: impl Iterator<Item = BodyId>) {
+        let genesis = self.consortium.borrow().get_genesis();
+        let head = last_entry.as_ref().map_or(genesis, Entry::get_head);
+        *self.last_entry.lock() = last_entry;
         self.bodies.index.send_modify(|index| {
             index.next_epoch = head.next_epoch;
             index.add_references(body_ids);
@@ -229,7 +240,8 @@ impl Storage {
             if valid_count > 0 {
                 let valid_entries = &entries[..valid_count];
                 store.write_entries(valid_entries)?;
-                self.publish_head(head, valid_entries.iter().filter_map(BodyId::from_entry));
+                let body_ids = valid_entries.iter().filter_map(BodyId::from_entry);
+                self.publish_head(valid_entries.last().cloned(), body_ids);
             }
             verification
         })

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use crate::Ledger;
 use crate::versions::VersionStore;
 
-const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One process of a group or member, with its data directory, keys and configuration history.
 pub struct Participant {
@@ -99,7 +99,7 @@ impl Participant {
                     }
                     Err(error) => {
                         tracing::warn!("keeping the loaded keys and configuration: {error:#}");
-                        tokio::time::sleep(10 * RELOAD_INTERVAL).await;
+                        tokio::time::sleep(5 * RELOAD_INTERVAL).await;
                     }
                 }
             }

@@ -4,20 +4,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sodalis_net::{CallError, Client, Peer, Router};
-use sodalis_protocol::Epoch;
+use sodalis_net::{CallError, Caller, Client, Peer, Router};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
+use sodalis_protocol::{Epoch, Party};
 use tokio::time::timeout;
 
 use crate::{BodyId, Ledger};
 
-/// How long [`GetEntries`] waits for an entry.
-pub(crate) const POLL_DURATION: Duration = Duration::from_secs(2);
+/// The longest that [`GetEntries`] waits for an entry.
+pub(crate) const MAX_POLL_DURATION: Duration = Duration::from_secs(15);
 /// How long [`GetBody`] waits for a body that the server is itself still fetching.
 const BODY_WAIT_DURATION: Duration = Duration::from_millis(500);
 const MAX_ENTRY_COUNT: usize = 256;
-/// A follower polls all three groups, so it downloads attached bodies up to three times. Above
+/// A gateway polls all three groups, so it downloads attached bodies up to three times. Above
 /// this size, that takes longer than a second round trip.
 const MAX_ATTACHED_BYTES: usize = 512 << 10;
 
@@ -25,9 +25,9 @@ const MAX_ATTACHED_BYTES: usize = 512 << 10;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetEntries {
     pub first_epoch: Epoch,
-    /// Whether to wait up to 2 s for the first entry, and to attach small bodies. The attachments
-    /// are the bodies that the response marks [`BodyOffer::Attached`], in order.
-    pub is_long_poll: bool,
+    /// How long to wait for the first entry. A member that waits also gets small bodies: the
+    /// attachments are those that the response marks [`BodyOffer::Attached`], in order.
+    pub wait_millis: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,7 +50,7 @@ pub enum BodyOffer {
 impl Rpc for GetEntries {
     const METHOD: &'static str = "ledger.get_entries.v1";
     const ACCESS: Access = Access::Consortium;
-    const LANE: Lane = Lane::Bulk;
+    const LANE: Lane = Lane::LongPoll;
     type Response = EntryBatch;
 }
 
@@ -86,8 +86,7 @@ pub async fn fetch_entries(
     first_epoch: Epoch,
     timeout: Duration,
 ) -> Result<Vec<Entry>, CallError> {
-    let batch =
-        client.call(peer, &GetEntries { first_epoch, is_long_poll: false }, timeout).await?;
+    let batch = client.call(peer, &GetEntries { first_epoch, wait_millis: 0 }, timeout).await?;
     Ok(batch.entries.into_iter().take(MAX_ENTRY_COUNT).map(|(entry, _)| entry).collect())
 }
 
@@ -96,8 +95,8 @@ type Reply<T> = Result<(T, Vec<Bytes>), CallError>;
 impl Ledger {
     /// Serves [`GetEntries`], [`GetBody`] and [`StoreBody`].
     pub fn add_routes(&self, router: &mut Router) {
-        router.add_route_with_attachments(self, |ledger, _, request, _| {
-            serve_entries(ledger, request)
+        router.add_route_with_attachments(self, |ledger, caller, request, _| {
+            serve_entries(ledger, caller, request)
         });
         router
             .add_route_with_attachments(self, |ledger, _, request, _| serve_body(ledger, request));
@@ -107,12 +106,11 @@ impl Ledger {
     }
 }
 
-async fn serve_entries(ledger: Ledger, request: GetEntries) -> Reply<EntryBatch> {
-    let (duration, mut remaining_bytes) = if request.is_long_poll {
-        (POLL_DURATION, MAX_ATTACHED_BYTES)
-    } else {
-        (Duration::ZERO, 0)
-    };
+async fn serve_entries(ledger: Ledger, caller: Caller, request: GetEntries) -> Reply<EntryBatch> {
+    let duration = Duration::from_millis(request.wait_millis).min(MAX_POLL_DURATION);
+    // A node normally has the body from its own group.
+    let is_gateway_poll = matches!(caller.party, Party::Member(_)) && !duration.is_zero();
+    let mut remaining_bytes = if is_gateway_poll { MAX_ATTACHED_BYTES } else { 0 };
     let entries = match timeout(duration, ledger.wait_for_epoch(request.first_epoch)).await {
         Ok(()) => ledger.read_entries(request.first_epoch, MAX_ENTRY_COUNT).await,
         Err(_) => Ok(Vec::new()),

@@ -29,10 +29,11 @@ use crate::Ledger;
 
 /// The accepted history, in the data directory.
 pub const STORED_CONSORTIUM_FILE: &str = "consortium.toml";
-const POLL_DURATION: Duration = Duration::from_secs(5);
+const POLL_DURATION: Duration = Duration::from_secs(20);
+const POLL_TIMEOUT: Duration = POLL_DURATION.saturating_add(Duration::from_secs(3));
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Returns a configuration version, after waiting up to 5 s for it.
+/// Returns a configuration version, after waiting up to 20 s for it.
 #[derive(Serialize, Deserialize)]
 struct GetConfiguration {
     version: u32,
@@ -41,7 +42,7 @@ struct GetConfiguration {
 impl Rpc for GetConfiguration {
     const METHOD: &'static str = "consortium.get_configuration.v1";
     const ACCESS: Access = Access::Consortium;
-    const LANE: Lane = Lane::Bulk;
+    const LANE: Lane = Lane::LongPoll;
     type Response = Option<SignedConfiguration>;
 }
 
@@ -162,7 +163,7 @@ impl VersionStore {
             let address = endpoints[endpoint_index % endpoints.len()].clone();
             let peer = Peer { party: Party::Group(group), address };
             let request = GetConfiguration { version: consortium.get_latest().version + 1 };
-            let is_accepted = match client.call(&peer, &request, 2 * POLL_DURATION).await {
+            let is_accepted = match client.call(&peer, &request, POLL_TIMEOUT).await {
                 Ok(Some(version)) => {
                     self.record_served_version(group, &version)
                         && self.offer_version(version, Source::Peer, ledger).await

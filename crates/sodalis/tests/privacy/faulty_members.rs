@@ -179,7 +179,7 @@ fn a_member_beyond_its_limits_does_not_block_the_others() {
         for peer in peers.iter().cycle().take(REQUESTS_PER_CONNECTION * peers.len()) {
             let (client, peer, refusals) = (client.clone(), peer.clone(), refusals.clone());
             // The node keeps each request open while it waits for the entry.
-            let request = GetEntries { first_epoch: Epoch(u64::MAX), is_long_poll: true };
+            let request = GetEntries { first_epoch: Epoch(u64::MAX), wait_millis: 2000 };
             callers.spawn(async move {
                 loop {
                     if let Err(error) = client.call(&peer, &request, TIMEOUT).await {
