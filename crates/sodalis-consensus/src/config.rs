@@ -49,6 +49,16 @@ impl Timeouts {
         self.election / 4
     }
 
+    /// Returns how long a learner may lack a committed entry that is not urgent.
+    pub(crate) fn get_learner_entry_interval(&self) -> Duration {
+        self.proposal / 10
+    }
+
+    /// A learner restarts after it has not heard from a leader for three times as long.
+    pub(crate) fn get_learner_heartbeat_interval(&self) -> Duration {
+        self.proposal / 3
+    }
+
     /// Returns the timeout of a call whose answer waits for one fsync.
     pub(crate) fn get_write_timeout(&self) -> Duration {
         self.election * 4
@@ -99,10 +109,10 @@ impl ReplicaConfig {
             enable_pre_vote: Some(true),
             backoff: Some(format!("{heartbeat_millis}ms")),
             broadcast_submitted_on_append: Some(true),
-            max_payload_entries: 64,
+            max_payload_entries: 256,
             install_snapshot_timeout: self.timeouts.proposal.as_millis() as u64,
             snapshot_policy: SnapshotPolicy::LogsSinceLast(SNAPSHOT_INTERVAL_ENTRIES),
-            max_in_snapshot_log_to_keep: SNAPSHOT_INTERVAL_ENTRIES / 5,
+            max_in_snapshot_log_to_keep: SNAPSHOT_INTERVAL_ENTRIES / 2,
             // The recovery protocol makes a reverted log safe, and enables elections afterwards.
             allow_log_reversion: Some(true),
             enable_elect: false,

@@ -7,6 +7,7 @@ use openraft::async_runtime::watch::WatchReceiver;
 use openraft::{ChangeMembers, Instant as _};
 use sodalis_net::CallError;
 use sodalis_protocol::rpc::decode_value;
+use tokio::time::Instant;
 
 use crate::StateMachine;
 use crate::config::check_voter_count;
@@ -65,13 +66,18 @@ pub async fn execute_command<S: StateMachine>(
 ) -> Result<CommandOutcome, CallError> {
     let session = node.get_session()?;
     match command {
-        Command::Propose(records) => {
+        Command::Propose { proposer, records } => {
             // An entry that cannot be decoded would stop every replica.
-            if let Err(error) = decode_value::<Vec<S::Record>>(&records.0) {
-                return Ok(Err(format!("cannot decode the records: {error}")));
+            let decoded = match decode_value::<Vec<S::Record>>(&records.0) {
+                Ok(decoded) => decoded,
+                Err(error) => return Ok(Err(format!("cannot decode the records: {error}"))),
+            };
+            if proposer.0 == node.config.name {
+                return session.commit_records(records).await.map(Ok);
             }
-            let response = session.raft.client_write(records).await;
-            Ok(Ok(response.map_err(CallError::unavailable)?.log_id))
+            let log_id = session.commit_in_batch(decoded).await?;
+            node.network.pacing.record_proposal(&proposer, log_id.index + 1);
+            Ok(Ok(log_id))
         }
         Command::Join { node_id, address, has_log } => {
             session.admit_node(node_id, address, has_log).await
@@ -79,7 +85,8 @@ pub async fn execute_command<S: StateMachine>(
         Command::SetVoters(voters) => {
             let _guard = session.membership_lock.lock().await;
             session.commit_blank_entry().await?;
-            if let Err(reason) = session.check_new_voters(&voters, node.config.timeouts.election) {
+            let check = session.check_new_voters(&voters, node.config.timeouts.election);
+            if let Err(reason) = check.await {
                 return Ok(Err(reason));
             }
             let change = ChangeMembers::ReplaceAllVoters(voters);
@@ -132,12 +139,23 @@ impl<S: StateMachine> Session<S> {
 
     /// Refuses a change after which the group could not commit or would tolerate fewer failures
     /// than the operator expects.
-    fn check_new_voters(&self, voters: &BTreeSet<NodeId>, timeout: Duration) -> Result<(), String> {
+    async fn check_new_voters(
+        &self,
+        voters: &BTreeSet<NodeId>,
+        timeout: Duration,
+    ) -> Result<(), String> {
         check_voter_count(voters.len()).map_err(|error| error.to_string())?;
-        let responsive_nodes = self.list_responsive_nodes(timeout);
-        match voters.iter().find(|voter| !responsive_nodes.contains(voter)) {
-            Some(voter) => Err(format!("{voter} has not joined the group or does not respond")),
-            None => Ok(()),
+        // A learner's answer to the entry before this check may be its first one in a while.
+        let deadline = Instant::now() + timeout;
+        loop {
+            let responsive_nodes = self.list_responsive_nodes(timeout);
+            match voters.iter().find(|voter| !responsive_nodes.contains(voter)) {
+                None => return Ok(()),
+                Some(_) if Instant::now() < deadline => tokio::time::sleep(RETRY_INTERVAL).await,
+                Some(voter) => {
+                    return Err(format!("{voter} has not joined the group or does not respond"));
+                }
+            }
         }
     }
 

@@ -4,11 +4,13 @@
 //! acknowledged entry, but a node cannot tell a current disk from an old one. So every start of a
 //! [`Replica`] begins with the recovery protocol in `recovery.rs`, before the node takes part.
 
+mod batching;
 mod config;
 mod leader;
 mod messages;
 mod network;
 mod node;
+mod pacing;
 mod recovery;
 mod replica;
 mod service;
@@ -33,4 +35,10 @@ pub trait StateMachine: Clone + Serialize + DeserializeOwned + Send + Sync + 'st
     /// A proposal that is retried across a leader change may commit twice, also after later
     /// proposals, so a repeated record must have no effect.
     fn apply(&mut self, record: Self::Record);
+
+    /// Returns whether learners need `record` as soon as it is committed. They get the others with
+    /// the next urgent record, with their own proposal, or within about half a second.
+    fn is_urgent(_record: &Self::Record) -> bool {
+        true
+    }
 }

@@ -65,7 +65,10 @@ pub struct LogReport {
 /// A request that only the leader executes.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Command {
-    Propose(EncodedRecords),
+    Propose {
+        proposer: NodeId,
+        records: EncodedRecords,
+    },
     /// Commits a new entry, after which the node is a member with this address.
     Join {
         node_id: NodeId,

@@ -4,6 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{self, BoxFuture};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, Stream, StreamExt};
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -11,18 +14,22 @@ use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::rpc::Rpc;
 
 use crate::messages::{Addressed, InstallSnapshot, RequestVote};
+use crate::pacing::{Pacer, Pacing};
 use crate::types::{NodeId, RaftTypes, Snapshot, Vote};
 use crate::{ReplicaConfig, Timeouts};
+
+type AppendOutcome = Result<AppendResult<RaftTypes>, RPCError<RaftTypes>>;
 
 #[derive(Clone)]
 pub struct Network {
     pub client: Client,
     pub config: Arc<ReplicaConfig>,
+    pub pacing: Arc<Pacing>,
 }
 
 /// Calls one node of the group.
@@ -31,6 +38,14 @@ pub struct NodeClient {
     node_id: NodeId,
     peer: Peer,
     timeouts: Timeouts,
+}
+
+/// The client through which Raft calls one node.
+pub struct RaftClient {
+    node: NodeClient,
+    pacer: Pacer,
+    /// Raft has a separate client for heartbeats, which carry no entry.
+    is_for_heartbeats: bool,
 }
 
 impl Network {
@@ -45,10 +60,16 @@ impl Network {
 }
 
 impl RaftNetworkFactory<RaftTypes> for Network {
-    type Network = NodeClient;
+    type Network = RaftClient;
 
-    async fn new_client(&mut self, target: NodeId, address: &String) -> NodeClient {
-        self.create_client(&target, address)
+    async fn new_client(&mut self, target: NodeId, address: &String) -> RaftClient {
+        let (node, pacer) =
+            (self.create_client(&target, address), self.pacing.create_pacer(&target));
+        RaftClient { node, pacer, is_for_heartbeats: false }
+    }
+
+    async fn new_heartbeat_client(&mut self, target: NodeId, address: &String) -> RaftClient {
+        RaftClient { is_for_heartbeats: true, ..self.new_client(target, address).await }
     }
 }
 
@@ -80,21 +101,58 @@ fn convert_error<E: From<Unreachable<RaftTypes>>>(error: CallError) -> E {
     Unreachable::new(&error).into()
 }
 
-impl RaftNetworkV2<RaftTypes> for NodeClient {
+impl RaftNetworkV2<RaftTypes> for RaftClient {
     type SnapshotData = Bytes;
 
     async fn append_entries(
         &mut self,
         request: AppendEntriesRequest<RaftTypes>,
         _: RPCOption,
-    ) -> Result<AppendResult<RaftTypes>, RPCError<RaftTypes>> {
+    ) -> AppendOutcome {
+        let timeouts = self.node.timeouts;
         // Raft sends no further heartbeat until this one returns.
         let timeout = match request.entries.is_empty() {
-            true => self.timeouts.election,
-            false => self.timeouts.get_write_timeout(),
+            true => timeouts.election,
+            false => timeouts.get_write_timeout(),
         };
-        let response = self.call_node(request, timeout).await;
-        response.map(|result| result.map_err(Into::into)).map_err(convert_error)
+        let committed_count = request.leader_commit.next_index();
+        let result =
+            self.node.call_node(request, timeout).await.map_err(convert_error::<RPCError<_>>)?;
+        match &result {
+            Ok(_) if self.is_for_heartbeats => {
+                self.pacer.record_delivery(u64::MAX, timeouts.get_learner_heartbeat_interval());
+            }
+            Ok(last_log_id) => {
+                let entry_count = committed_count.min(last_log_id.next_index());
+                self.pacer.record_delivery(entry_count, timeouts.get_learner_entry_interval());
+            }
+            Err(_) => {}
+        }
+        Ok(result.map_err(Into::into))
+    }
+
+    /// Takes a request from `requests` only when it is due, so that it has all entries until then.
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, AppendOutcome>, RPCError<RaftTypes>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<RaftTypes>> + Send + Unpin + 'static,
+    {
+        let responses = stream::unfold(Some((self, requests, option)), async |state| {
+            let (client, mut requests, option) = state?;
+            client.pacer.wait_until_due().await;
+            let request = requests.next().await?;
+            let last_entry = request.entries.last().map(|entry| entry.log_id.clone());
+            let last_log_id = last_entry.or_else(|| request.prev_log_id.clone());
+            let outcome = client.append_entries(request, option.clone()).await;
+            let is_acknowledged = matches!(&outcome, Ok(Ok(log_id)) if *log_id == last_log_id);
+            // The stream of a heartbeat has one request, and must end without a delay.
+            let has_more = is_acknowledged && !client.is_for_heartbeats;
+            Some((outcome, has_more.then_some((client, requests, option))))
+        });
+        future::ok(responses.boxed()).boxed()
     }
 
     async fn vote(
@@ -102,7 +160,7 @@ impl RaftNetworkV2<RaftTypes> for NodeClient {
         request: VoteRequest<RaftTypes>,
         _: RPCOption,
     ) -> Result<VoteResponse<RaftTypes>, RPCError<RaftTypes>> {
-        self.request_vote(request, false).await
+        self.node.request_vote(request, false).await
     }
 
     async fn pre_vote(
@@ -110,7 +168,7 @@ impl RaftNetworkV2<RaftTypes> for NodeClient {
         request: VoteRequest<RaftTypes>,
         _: RPCOption,
     ) -> Result<VoteResponse<RaftTypes>, RPCError<RaftTypes>> {
-        self.request_vote(request, true).await
+        self.node.request_vote(request, true).await
     }
 
     async fn full_snapshot(
@@ -122,7 +180,7 @@ impl RaftNetworkV2<RaftTypes> for NodeClient {
     ) -> Result<SnapshotResponse<RaftTypes>, StreamingError<RaftTypes>> {
         let snapshot = Snapshot { meta: snapshot.meta, state: snapshot.snapshot };
         let request = InstallSnapshot { vote, snapshot };
-        self.call_node(request, option.soft_ttl()).await.map_err(convert_error)
+        self.node.call_node(request, option.soft_ttl()).await.map_err(convert_error)
     }
 
     async fn transfer_leader(
@@ -130,6 +188,9 @@ impl RaftNetworkV2<RaftTypes> for NodeClient {
         request: TransferLeaderRequest<RaftTypes>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<RaftTypes>, RPCError<RaftTypes>> {
-        self.call_node(request, self.timeouts.get_write_timeout()).await.map_err(convert_error)
+        self.node
+            .call_node(request, self.node.timeouts.get_write_timeout())
+            .await
+            .map_err(convert_error)
     }
 }

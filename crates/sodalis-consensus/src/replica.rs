@@ -17,6 +17,7 @@ use crate::leader::submit_command;
 use crate::messages::Command;
 use crate::network::Network;
 use crate::node::Node;
+use crate::pacing::Pacing;
 use crate::service::add_routes;
 use crate::session::run_sessions;
 use crate::storage::AppliedState;
@@ -54,13 +55,16 @@ impl<S: StateMachine> Replica<S> {
     ) -> Result<Self, ConfigError> {
         config.validate()?;
         let (config, initial_state) = (Arc::new(config), Arc::new(initial_state));
+        let applied = Arc::new(AppliedState::new(initial_state.clone()));
+        let status = watch::Sender::default();
+        let pacing = Pacing::new(status.subscribe(), applied.urgent_entry_count.subscribe());
         let node = Arc::new(Node {
             host,
-            network: Network { client, config: config.clone() },
+            network: Network { client, config: config.clone(), pacing: Arc::new(pacing) },
             config,
-            applied: Arc::new(AppliedState::new(initial_state.clone())),
+            applied,
             initial_state,
-            status: watch::Sender::default(),
+            status,
             log_store: Mutex::default(),
             session: Mutex::default(),
             shutdown: CancellationToken::new(),
@@ -76,7 +80,8 @@ impl<S: StateMachine> Replica<S> {
     /// on a majority of the voters.
     pub async fn propose(&self, records: Vec<S::Record>) -> Result<Arc<S>, ProposeError> {
         let records = EncodedRecords(encode_value(&records).into());
-        self.commit_command(Command::Propose(records)).await?;
+        let proposer = self.node.config.get_node_id();
+        self.commit_command(Command::Propose { proposer, records }).await?;
         Ok(self.get_state())
     }
 

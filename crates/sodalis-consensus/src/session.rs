@@ -8,8 +8,10 @@ use openraft::async_runtime::watch::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::{Instant as _, RaftMetrics, ServerState};
 use sodalis_net::CallError;
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+use crate::batching::QueuedProposal;
 use crate::leader::submit_command;
 use crate::messages::Command;
 use crate::node::Node;
@@ -24,6 +26,7 @@ pub struct Session<S: StateMachine> {
     min_candidate_log_id: LogId,
     /// Raft allows one membership change at a time.
     pub membership_lock: tokio::sync::Mutex<()>,
+    pub proposal_queue: mpsc::UnboundedSender<QueuedProposal<S>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -53,7 +56,8 @@ pub async fn run_sessions<S: StateMachine>(node: Arc<Node<S>>) {
 }
 
 async fn open_and_run_session<S: StateMachine>(node: &Node<S>) -> Result<(), SessionError> {
-    let (log_store, writer_task) = LogStore::open(node.host.clone()).await?;
+    let (log_store, writer_task) =
+        LogStore::open(node.host.clone(), node.config.get_node_id()).await?;
     *node.log_store.lock() = Some(log_store.clone());
     let result = node.shutdown.run_until_cancelled(run_session(node, &log_store)).await;
 
@@ -86,9 +90,12 @@ async fn run_session<S: StateMachine>(
     let raft = SeededRuntime::scope(node.host.generate_public_random(), raft).await;
     let raft = raft.map_err(io::Error::other)?;
     let membership_lock = tokio::sync::Mutex::default();
-    let session = Arc::new(Session { raft, min_candidate_log_id, membership_lock });
+    let (proposal_queue, proposals) = mpsc::unbounded_channel();
+    let session = Arc::new(Session { raft, min_candidate_log_id, membership_lock, proposal_queue });
     *node.session.lock() = Some(session.clone());
-    let (never, ()) = tokio::try_join!(session.monitor_raft(node), session.catch_up(node))?;
+    let batches = async { Ok(session.commit_batches(proposals).await) };
+    let (never, ..) =
+        tokio::try_join!(session.monitor_raft(node), session.catch_up(node), batches)?;
     Ok(never)
 }
 
@@ -130,7 +137,7 @@ impl<S: StateMachine> Session<S> {
         let mut last_contact = Instant::now();
         let mut membership_log_id = None;
         loop {
-            let must_hand_over = {
+            let (is_voter, is_leader) = {
                 let metrics = receiver.borrow_and_update();
                 metrics.running_state.clone()?;
                 // The metrics change with every message, and the membership rarely.
@@ -149,13 +156,18 @@ impl<S: StateMachine> Session<S> {
                 if !is_voter && last_contact.elapsed() > timeouts.proposal {
                     return Err(SessionError::NoLeader);
                 }
-                !is_voter && metrics.state == ServerState::Leader
+                (is_voter, metrics.state == ServerState::Leader)
             };
-            if must_hand_over {
+            if is_leader && !is_voter {
                 self.transfer_leadership(timeouts.election).await;
                 tokio::time::sleep(timeouts.get_heartbeat_interval()).await;
             }
-            if let Ok(Err(_)) = tokio::time::timeout(timeouts.election, receiver.changed()).await {
+            // Only a leader's status changes with time alone.
+            let mut interval = timeouts.election;
+            if !is_leader {
+                interval = interval.max(timeouts.proposal.saturating_sub(last_contact.elapsed()));
+            }
+            if let Ok(Err(_)) = tokio::time::timeout(interval, receiver.changed()).await {
                 receiver.borrow_watched().running_state.clone()?;
                 return Err(Fatal::Stopped.into());
             }

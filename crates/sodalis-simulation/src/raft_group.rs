@@ -27,6 +27,10 @@ impl StateMachine for History {
     fn apply(&mut self, record: u64) {
         self.0.push(record);
     }
+
+    fn is_urgent(record: &u64) -> bool {
+        record.is_multiple_of(8)
+    }
 }
 
 pub struct RaftGroup {

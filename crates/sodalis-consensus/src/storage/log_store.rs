@@ -1,42 +1,52 @@
 //! The Raft log. Changes are visible at once, and a background task persists them in batches.
+//!
+//! A learner acknowledges ordinary entries before they are durable, because no commit counts on
+//! it. It becomes a voter only by a membership entry, which makes all earlier entries durable.
 
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
+use std::time::Duration;
 
+use openraft::EntryPayload;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use sodalis_host::Host;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 
 use super::contents::{Change, Contents, LogSummary};
 use super::database::{DATABASE_PATH, Database};
-use crate::types::{Entry, LogId, RaftTypes, Snapshot, Vote};
+use crate::types::{Entry, LogId, NodeId, RaftTypes, Snapshot, Vote};
+
+/// How often a learner persists its entries, and thereby finds a disk that is full or fails.
+const DEFERRED_WRITE_INTERVAL: Duration = Duration::from_secs(5);
 
 type Completion = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 enum WriterRequest {
-    Write(Change, Completion),
+    Write { change: Change, completion: Completion, is_deferrable: bool },
     Close,
 }
 
 #[derive(Clone)]
 pub struct LogStore {
+    node_id: NodeId,
     contents: Arc<Mutex<Contents>>,
     writer: mpsc::UnboundedSender<WriterRequest>,
 }
 
 impl LogStore {
     /// Returns the store and its writer task, which ends when the database file is closed.
-    pub async fn open(host: Arc<dyn Host>) -> io::Result<(Self, JoinHandle<()>)> {
+    pub async fn open(host: Arc<dyn Host>, node_id: NodeId) -> io::Result<(Self, JoinHandle<()>)> {
         let disk = host.get_disk();
         let (database, contents) = host.run_blocking(move || Database::open(&*disk)).await?;
         let (writer, requests) = mpsc::unbounded_channel();
         let writer_task = tokio::spawn(run_writer(host, Arc::new(database), requests));
-        Ok((Self { contents: Arc::new(Mutex::new(contents)), writer }, writer_task))
+        Ok((Self { node_id, contents: Arc::new(Mutex::new(contents)), writer }, writer_task))
     }
 
     /// Makes the writer task end after the changes that are already queued.
@@ -69,11 +79,21 @@ impl LogStore {
             // A newer snapshot was installed while this one was being built.
             return completion(Ok(()));
         }
+        let is_deferrable = self.is_deferrable(&change, &contents);
         contents.apply_change(change.clone());
-        let queued = self.writer.send(WriterRequest::Write(change, completion));
-        if let Err(mpsc::error::SendError(WriterRequest::Write(_, completion))) = queued {
+        let queued = self.writer.send(WriterRequest::Write { change, completion, is_deferrable });
+        if let Err(mpsc::error::SendError(WriterRequest::Write { completion, .. })) = queued {
             completion(Err(io::Error::other(format!("{DATABASE_PATH} is closed"))));
         }
+    }
+
+    /// Returns whether `change` appends ordinary entries to the log of a learner.
+    fn is_deferrable(&self, change: &Change, contents: &Contents) -> bool {
+        let Change::Append(entries) = change else { return false };
+        let membership = contents.summarize_log().membership;
+        entries.iter().all(|entry| matches!(entry.payload, EntryPayload::Normal(_)))
+            && membership.get_node(&self.node_id).is_some()
+            && membership.voter_ids().all(|voter| voter != self.node_id)
     }
 }
 
@@ -84,33 +104,44 @@ async fn run_writer(
     database: Arc<Database>,
     mut receiver: mpsc::UnboundedReceiver<WriterRequest>,
 ) {
-    let mut requests = Vec::new();
+    let (mut requests, mut changes, mut completions) = (Vec::new(), Vec::new(), Vec::new());
     let mut result = Ok(());
+    let mut write_time = Instant::now();
     while receiver.recv_many(&mut requests, 1024).await > 0 {
-        let (mut changes, mut completions) = (Vec::new(), Vec::new());
+        let mut must_write = false;
         for request in requests.drain(..) {
             match request {
-                WriterRequest::Write(change, completion) => {
+                WriterRequest::Write { change, completion, is_deferrable } => {
                     changes.push(change);
                     completions.push(completion);
+                    must_write |= !is_deferrable;
                 }
-                WriterRequest::Close => receiver.close(),
+                WriterRequest::Close => {
+                    receiver.close();
+                    must_write = true;
+                }
             }
         }
-        if result.is_ok() && !changes.is_empty() {
-            let database = database.clone();
-            result = host.run_blocking(move || database.write_changes(&changes)).await;
+        if !must_write {
+            report_result(&mut completions, &result);
         }
-        for completion in completions {
-            completion(match &result {
-                Ok(()) => Ok(()),
-                Err(error) => {
-                    Err(io::Error::other(format!("cannot write {DATABASE_PATH}: {error}")))
-                }
-            });
+        if must_write || write_time.elapsed() >= DEFERRED_WRITE_INTERVAL {
+            let (database, changes) = (database.clone(), std::mem::take(&mut changes));
+            if result.is_ok() && !changes.is_empty() {
+                result = host.run_blocking(move || database.write_changes(&changes)).await;
+            }
+            write_time = Instant::now();
+            report_result(&mut completions, &result);
         }
     }
     host.run_blocking(move || drop(database)).await;
+}
+
+fn report_result(completions: &mut Vec<Completion>, result: &Result<(), redb::Error>) {
+    let convert_error = |error| io::Error::other(format!("cannot write {DATABASE_PATH}: {error}"));
+    for completion in completions.drain(..) {
+        completion(result.as_ref().map_err(convert_error).copied());
+    }
 }
 
 impl RaftLogReader<RaftTypes> for LogStore {

@@ -20,11 +20,14 @@ pub struct AppliedState<S> {
     pub state: watch::Sender<Arc<S>>,
     /// The number of log entries that `state` includes.
     pub entry_count: watch::Sender<u64>,
+    /// The number of applied entries up to the last one that learners need at once.
+    pub urgent_entry_count: watch::Sender<u64>,
 }
 
 impl<S> AppliedState<S> {
     pub fn new(initial_state: Arc<S>) -> Self {
-        Self { state: watch::Sender::new(initial_state), entry_count: watch::Sender::new(0) }
+        let [entry_count, urgent_entry_count] = [0; 2].map(watch::Sender::new);
+        Self { state: watch::Sender::new(initial_state), entry_count, urgent_entry_count }
     }
 
     /// Ignores a state that is not newer, which occurs while the log is replayed.
@@ -74,13 +77,15 @@ impl<S: StateMachine> RaftStateMachine<RaftTypes> for StateStore<S> {
     where
         E: Stream<Item = io::Result<EntryResponder<RaftTypes>>> + Unpin + Send,
     {
-        let mut responders = Vec::new();
+        let (mut responders, mut urgent_entry_count) = (Vec::new(), None);
         while let Some((entry, responder)) = entries.try_next().await? {
+            let mut is_urgent = true;
             match entry.payload {
                 EntryPayload::Blank => {}
                 EntryPayload::Normal(encoded) => {
                     let records: Vec<S::Record> =
                         decode_value(&encoded.0).map_err(io::Error::other)?;
+                    is_urgent = records.iter().any(S::is_urgent);
                     let state = Arc::make_mut(&mut self.state);
                     records.into_iter().for_each(|record| state.apply(record));
                 }
@@ -89,10 +94,16 @@ impl<S: StateMachine> RaftStateMachine<RaftTypes> for StateStore<S> {
                         StoredMembership::new(Some(entry.log_id.clone()), membership);
                 }
             }
+            if is_urgent {
+                urgent_entry_count = Some(entry.log_id.index + 1);
+            }
             self.meta.last_log_id = Some(entry.log_id);
             responders.extend(responder);
         }
         self.publish_state();
+        if let Some(count) = urgent_entry_count {
+            self.applied.urgent_entry_count.send_replace(count);
+        }
         responders.into_iter().for_each(|responder| responder.send(()));
         Ok(())
     }

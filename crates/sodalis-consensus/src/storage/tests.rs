@@ -36,7 +36,7 @@ impl StoreBuilder<RaftTypes, LogStore, StateStore<EmptyState>, TempDir> for Temp
     ) -> Result<(TempDir, LogStore, StateStore<EmptyState>), StorageError<RaftTypes>> {
         let directory = TempDir::new().unwrap();
         let host = SystemHost::open(directory.path()).unwrap();
-        let (log_store, _) = LogStore::open(host).await.unwrap();
+        let (log_store, _) = LogStore::open(host, 0.into()).await.unwrap();
         let applied = Arc::new(AppliedState::new(Arc::new(EmptyState)));
         let state_store = StateStore::new(Arc::new(EmptyState), log_store.clone(), applied);
         Ok((directory, log_store, state_store))
