@@ -13,9 +13,14 @@ use super::Gateway;
 use super::submission::list_configured_peers;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// Applies while a closed epoch lacks its entry, or this gateway is not in contact.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// A group may ask for an announcement as late as the middle of an epoch.
 const MIN_POLLS_PER_EPOCH: u32 = 5;
+/// The position in the epoch of the poll that learns whether to announce the member. A group may
+/// ask for that as late as the middle.
+const ANNOUNCEMENT_PERCENT: u64 = 60;
+/// Bounds the age of the clock samples and of the health status, with long epochs too.
+const MAX_IDLE_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// The gateway's view of one group.
@@ -52,13 +57,37 @@ impl Gateway {
             };
             let Err(error) = result else {
                 failure_count = 0;
-                sleep(poll_interval).await;
+                self.wait_for_next_poll(poll_interval).await;
                 continue;
             };
             (node_index, failure_count) = (node_index.wrapping_add(1), failure_count + 1);
             let has_tried_all = failure_count >= candidates.len();
             self.record_failure(group, &error, has_tried_all);
             sleep(if has_tried_all { poll_interval / 4 } else { MIN_RETRY_DELAY }).await;
+        }
+    }
+
+    /// Between epochs, polls only for an announcement, and at the close for the upload's roster.
+    async fn wait_for_next_poll(&self, poll_interval: Duration) {
+        let timeout = sleep(MAX_IDLE_POLL_INTERVAL);
+        let timing = self.get_consortium().get_latest().timing;
+        let epoch = timing.get_epoch_at(self.clock.get_unix_millis());
+        let announcement_millis =
+            timing.get_start_millis(epoch) + timing.get_epoch_millis() * ANNOUNCEMENT_PERCENT / 100;
+        let poll_millis = match self.clock.get_unix_millis() < announcement_millis {
+            true => announcement_millis,
+            false => timing.get_close_millis(epoch),
+        };
+        let idle_wait = async {
+            sleep(poll_interval).await;
+            if self.clock.is_synchronized() && self.ledger.get_head().next_epoch == epoch {
+                timeout.await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.clock.sleep_until(poll_millis) => {}
+            () = idle_wait => {}
         }
     }
 
