@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sodalis_consensus::{Replica, StateMachine};
@@ -25,6 +26,18 @@ impl StateMachine for ReplicatedState {
 
     fn apply(&mut self, record: Record) {
         self.0.apply_record(record);
+    }
+
+    /// Only the leader acts on the others, and the node that proposed an `Accept` or `Announce`.
+    fn is_urgent(record: &Record) -> bool {
+        !matches!(
+            record,
+            Record::Accept { .. }
+                | Record::Announce { .. }
+                | Record::Seal { .. }
+                | Record::Finalize(_)
+                | Record::Compact { .. }
+        )
     }
 }
 
@@ -95,6 +108,15 @@ impl NodeContext {
                 Ok(self.replica.get_state().get_logical_millis().max(start_millis))
             }
         }
+    }
+
+    /// Returns the time until the close of the first epoch that is not final. It is zero while an
+    /// epoch is in progress, or the group's time is unknown.
+    pub fn compute_time_until_close(&self) -> Duration {
+        let epoch = self.replica.get_state().get_head().next_epoch;
+        let close_millis = self.get_consortium().get_close_millis(epoch);
+        let now_millis = self.get_group_millis().unwrap_or(close_millis);
+        Duration::from_millis(close_millis.saturating_sub(now_millis))
     }
 
     /// Returns the live nodes of `group`, or its configured endpoints while none is known.

@@ -11,11 +11,13 @@ use sodalis_protocol::rpc::{Access, Rpc};
 use sodalis_protocol::{GroupId, Party};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::{NodeContext, create_peer};
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(400);
+/// Applies to a bulletin without an open epoch that every voter has acknowledged.
+const IDLE_RESEND_INTERVAL: Duration = Duration::from_secs(4);
 const OVERDUE_DELAY: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -23,9 +25,24 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// next already has it. Repeats it periodically, which replaces retries.
 pub async fn send_bulletins(context: &NodeContext, mut bulletins: watch::Receiver<Bulletin>) {
     let mut calls = JoinSet::new();
-    while !matches!(timeout(RESEND_INTERVAL, bulletins.changed()).await, Ok(Err(_))) {
+    let mut send_time = Instant::now();
+    loop {
+        match timeout(RESEND_INTERVAL, bulletins.changed()).await {
+            Ok(Ok(())) => {}
+            Ok(Err(_)) => return,
+            Err(_) => {
+                let results = std::iter::from_fn(|| calls.try_join_next());
+                let failure_count = results.filter(|result| !matches!(result, Ok(Ok(())))).count();
+                let is_settled =
+                    failure_count == 0 && calls.is_empty() && bulletins.borrow().epochs.is_empty();
+                if is_settled && send_time.elapsed() < IDLE_RESEND_INTERVAL {
+                    continue;
+                }
+            }
+        }
         let bulletin = bulletins.borrow_and_update().clone();
         start_calls(context, bulletin, &mut calls);
+        send_time = Instant::now();
     }
 }
 
@@ -34,7 +51,8 @@ pub async fn send_bulletins(context: &NodeContext, mut bulletins: watch::Receive
 pub async fn send_overdue_bulletins(context: Arc<NodeContext>) {
     let (mut writer, mut calls) = (BulletinWriter::new(context.group), JoinSet::new());
     loop {
-        sleep(OVERDUE_DELAY / 2).await;
+        sleep(context.compute_time_until_close().clamp(OVERDUE_DELAY / 2, IDLE_RESEND_INTERVAL))
+            .await;
         let (Ok(state), Ok(now_millis)) = (context.get_current_state(), context.get_group_millis())
         else {
             continue;

@@ -17,6 +17,8 @@ use super::bulletins::list_voter_addresses;
 use crate::context::{NodeContext, create_peer};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The age at which a sample is renewed although it does not limit this group's time.
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(5);
 /// Covers the transit time of a sample and ordinary skew, so that neither delays a seal.
 const MAX_LEAD_MILLIS: u64 = 1_000;
 
@@ -39,7 +41,14 @@ impl ClockLimit {
 
     pub async fn poll_other_groups(&self, context: &NodeContext) {
         loop {
-            let polls = context.group.get_others().map(|group| self.poll_group(context, group));
+            let is_limiting = (context.get_group_millis())
+                .is_ok_and(|millis| self.limit_millis(context, millis) < millis);
+            let is_due = |group: &GroupId| {
+                let sample = self.0.lock()[*group];
+                is_limiting || sample.is_none_or(|(_, time)| time.elapsed() >= MAX_SAMPLE_AGE)
+            };
+            let groups = context.group.get_others().into_iter().filter(is_due);
+            let polls = groups.map(|group| self.poll_group(context, group));
             tokio::join!(join_all(polls), sleep(POLL_INTERVAL));
         }
     }

@@ -95,16 +95,9 @@ async fn propose_records(
             Ok(()) = states.changed() => {}
             Ok(()) = inbox_changes.changed() => {}
             () = context.probes.liveness_change.notified() => {}
-            () = sleep(compute_wait(context, &state)) => {}
+            () = sleep(context.compute_time_until_close().clamp(TICK, IDLE_TICK)) => {}
         }
     }
-}
-
-/// Returns how long no record can become due by the clock alone.
-fn compute_wait(context: &NodeContext, state: &GroupState) -> Duration {
-    let close_millis = context.get_consortium().get_close_millis(state.get_head().next_epoch);
-    let now_millis = context.get_group_millis().unwrap_or(close_millis);
-    Duration::from_millis(close_millis.saturating_sub(now_millis)).clamp(TICK, IDLE_TICK)
 }
 
 fn plan_roster(

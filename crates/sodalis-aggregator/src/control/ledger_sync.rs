@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use sodalis_ledger::LedgerError;
 use sodalis_net::Peer;
 use sodalis_protocol::GroupId;
-use sodalis_protocol::epoch::{EPOCH_WINDOW, Record};
+use sodalis_protocol::epoch::{EPOCH_WINDOW, GroupState, Record};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -22,12 +22,17 @@ pub async fn store_final_entries(context: Arc<NodeContext>) {
         let state = states.borrow_and_update().clone();
         let unstored = state.get_final_epochs().range(context.ledger.get_head().next_epoch..);
         let entries: Vec<_> = unstored.map(|(_, state)| state.entry.clone()).collect();
-        if !entries.is_empty() {
-            match context.ledger.append_entries(entries).await {
-                // `follow_other_nodes` fills a gap.
-                Ok(()) | Err(LedgerError::Gap { .. }) => {}
-                Err(error) => tracing::warn!("cannot store final entries: {error}"),
+        if entries.is_empty() {
+            if states.changed().await.is_err() {
+                return;
             }
+            continue;
+        }
+        match context.ledger.append_entries(entries).await {
+            Ok(()) => continue,
+            // `follow_other_nodes` fills a gap.
+            Err(LedgerError::Gap { .. }) => {}
+            Err(error) => tracing::warn!("cannot store final entries: {error}"),
         }
         if let Ok(Err(_)) = timeout(RETRY_INTERVAL, states.changed()).await {
             return;
@@ -62,13 +67,18 @@ pub async fn adopt_stored_entries(context: &NodeContext) {
 
 /// Fetches the bodies, and the entries of an absence, from the live nodes of all groups.
 pub async fn follow_other_nodes(context: Arc<NodeContext>) {
-    let peers = watch::Sender::new(list_other_nodes(&context));
     let mut states = context.replica.watch_state();
+    let get_versions = |state: &GroupState| {
+        let generations = GroupId::ALL.map(|group| state.get_roster(group).generation);
+        (generations, context.get_consortium().get_latest().version)
+    };
+    let mut versions = get_versions(&states.borrow());
+    let peers = watch::Sender::new(list_other_nodes(&context));
     let update_peers = async {
         while states.changed().await.is_ok() {
-            let current = list_other_nodes(&context);
-            if current != *peers.borrow() {
-                peers.send_replace(current);
+            let current_versions = get_versions(&states.borrow());
+            if std::mem::replace(&mut versions, current_versions) != current_versions {
+                peers.send_replace(list_other_nodes(&context));
             }
         }
     };

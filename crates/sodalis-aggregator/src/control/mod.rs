@@ -1,6 +1,7 @@
 //! The control plane: runs the epoch state machine of `sodalis-protocol` on a real node.
 
 mod administration;
+mod body_broadcast;
 mod bulletins;
 mod clock_limit;
 mod leader;
@@ -18,6 +19,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use administration::ChangeNodes;
+pub use body_broadcast::broadcast_body;
 pub use probes::Probes;
 
 use crate::context::NodeContext;
@@ -37,6 +39,7 @@ pub fn start_control_plane(
     router.add_route(context, administration::change_nodes);
     router.add_route(&(context.clone(), inbox.clone()), bulletins::receive_bulletin);
     router.add_route(&(context.clone(), inbox.clone()), bulletins::receive_relayed_bulletin);
+    router.add_route_with_attachments(context, body_broadcast::receive_body);
     registry.register_collector(Box::new(metrics::ControlMetrics(context.clone())));
     tasks.spawn(probes::probe_nodes(context.clone()));
     tasks.spawn(bulletins::send_overdue_bulletins(context.clone()));

@@ -1,6 +1,7 @@
 //! Periodic probes within a group, which yield liveness and the group's clock.
 //!
-//! The leader probes every node, and often. The others probe only the voters, for their clocks.
+//! The leader probes every node, and often while an epoch is in progress. The others probe only the
+//! voters, for their clocks. A probe is a long poll, so a node that crashes fails it at once.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -12,22 +13,27 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_consensus::{GroupNode, ReplicaStatus};
 use sodalis_net::{CallError, Caller};
-use sodalis_protocol::rpc::{Access, Rpc};
+use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, Name};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::{NodeContext, create_peer};
 
 const LIVENESS_INTERVAL: Duration = Duration::from_millis(200);
-const CLOCK_INTERVAL: Duration = Duration::from_secs(2);
-/// A node that is silent for this long loses its shards.
+/// Applies between epochs, and to the probes of a voter that does not lead.
+const IDLE_INTERVAL: Duration = Duration::from_secs(2);
+const LEARNER_INTERVAL: Duration = Duration::from_secs(4);
+/// A node whose response is this late loses its shards.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(800);
 /// For a new leader's first probe of its predecessor, which was silent for a whole election.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
-pub struct Probe;
+pub struct Probe {
+    /// How long the node delays its response, unless it stops being caught up.
+    delay: Duration,
+}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ProbeResponse {
@@ -40,6 +46,7 @@ pub struct ProbeResponse {
 impl Rpc for Probe {
     const METHOD: &'static str = "group.probe.v1";
     const ACCESS: Access = Access::OwnParty;
+    const LANE: Lane = Lane::LongPoll;
     type Response = ProbeResponse;
 }
 
@@ -118,12 +125,16 @@ impl Probes {
 pub async fn answer_probe(
     context: Arc<NodeContext>,
     _: Caller,
-    _: Probe,
+    probe: Probe,
 ) -> Result<ProbeResponse, CallError> {
-    Ok(create_response(&context))
+    Ok(create_response(&context, probe).await)
 }
 
-fn create_response(context: &NodeContext) -> ProbeResponse {
+async fn create_response(context: &NodeContext, Probe { delay }: Probe) -> ProbeResponse {
+    if !delay.is_zero() {
+        let mut statuses = context.replica.watch_status();
+        let _ = timeout(delay, statuses.wait_for(|status| !status.is_caught_up)).await;
+    }
     ProbeResponse {
         unix_millis: context.host.get_unix_millis(),
         is_caught_up: context.replica.get_status().is_caught_up,
@@ -141,14 +152,19 @@ pub async fn probe_nodes(context: Arc<NodeContext>) {
             observation.is_live = None;
             targets.clone().any(|node| node.name == *name)
         });
-        let interval = if is_leader { LIVENESS_INTERVAL } else { CLOCK_INTERVAL };
+        let is_voter = members.iter().any(|node| node.is_voter && node.name == context.name);
+        let get_interval = || match (is_leader, is_voter) {
+            (true, _) => compute_leader_interval(&context),
+            (false, true) => IDLE_INTERVAL,
+            (false, false) => LEARNER_INTERVAL,
+        };
         let predecessor = other_leader.take().filter(|_| is_leader);
         let probes = targets.map(|node| {
             let is_predecessor = predecessor.as_ref() == Some(&node.name);
             probe_node(
                 &context,
                 node,
-                interval,
+                get_interval,
                 if is_predecessor { PREDECESSOR_TIMEOUT } else { PROBE_TIMEOUT },
             )
         });
@@ -172,23 +188,33 @@ pub async fn probe_nodes(context: Arc<NodeContext>) {
     }
 }
 
+/// Probes are frequent from so early on that a node that hung between epochs is found by the close.
+fn compute_leader_interval(context: &NodeContext) -> Duration {
+    let duration = context.compute_time_until_close().saturating_sub(PROBE_TIMEOUT);
+    duration.clamp(LIVENESS_INTERVAL, IDLE_INTERVAL)
+}
+
 async fn probe_node(
     context: &NodeContext,
     node: &GroupNode,
-    interval: Duration,
+    get_interval: impl Fn() -> Duration,
     first_timeout: Duration,
 ) -> Infallible {
     let peer = create_peer(context.group, &node.address);
-    let mut timeout = first_timeout;
+    let (mut delay, mut timeout) = (Duration::ZERO, first_timeout);
     loop {
         let response = if node.name == context.name {
-            Some(create_response(context))
+            Some(create_response(context, Probe { delay }).await)
         } else {
-            context.client.call(&peer, &Probe, timeout).await.ok()
+            context.client.call(&peer, &Probe { delay }, delay + timeout).await.ok()
         };
         timeout = PROBE_TIMEOUT;
         context.probes.record_response(&node.name, response);
-        let is_live = response.is_some_and(|response| response.is_caught_up);
-        sleep(if is_live { interval } else { LIVENESS_INTERVAL }).await;
+        if response.is_some_and(|response| response.is_caught_up) {
+            delay = get_interval();
+        } else {
+            delay = Duration::ZERO;
+            sleep(LIVENESS_INTERVAL).await;
+        }
     }
 }

@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 use super::Evaluation;
 use super::messages::{ShardId, get_only_attachment};
 use crate::context::{NodeContext, create_peer};
+use crate::control::broadcast_body;
 use crate::placement::rank_nodes_from;
 use crate::replication::write_copies;
 
@@ -161,9 +162,9 @@ impl Evaluation {
             |node: &RosterNode| store_body(self.context.clone(), node.clone(), epoch, body.clone());
         let contacted_nodes =
             write_copies(vec![ranking], hedge_delay, |node, _| store_on_node(node)).await?;
-        for node in roster.list_live_nodes().filter(|node| !contacted_nodes.contains(&node.name)) {
-            tokio::spawn(store_on_node(node));
-        }
+        let others = roster.list_live_nodes().filter(|node| !contacted_nodes.contains(&node.name));
+        let addresses = others.map(|node| node.address.clone()).collect();
+        tokio::spawn(broadcast_body(self.context.clone(), epoch, body, addresses));
         Ok(())
     }
 

@@ -1,11 +1,15 @@
 //! `sodalis aggregator`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use sodalis_aggregator::{NodeConfig, run_node};
 use sodalis_host::get_compute_thread_count;
+use tokio::runtime::Builder;
 
 const COMPUTE_THREADS_PER_IO_THREAD: usize = 8;
+/// Longer than an epoch, so that each epoch reuses the threads of the previous one.
+const DISK_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -20,9 +24,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     // Circuits and hashing have their own threads. One thread moves a gigabyte a second over TLS,
     // and each further one adds wake-ups to every small message.
     let thread_count = get_compute_thread_count().div_ceil(COMPUTE_THREADS_PER_IO_THREAD);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .enable_all()
-        .build()?;
+    let mut builder = Builder::new_current_thread();
+    if thread_count > 1 {
+        builder = Builder::new_multi_thread();
+        builder.worker_threads(thread_count);
+    }
+    let runtime = builder.thread_keep_alive(DISK_THREAD_KEEP_ALIVE).enable_all().build()?;
     runtime.block_on(run_node(config))
 }

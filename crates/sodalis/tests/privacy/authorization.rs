@@ -31,6 +31,7 @@ const NODE_METHODS: &[(&str, &[&str])] = &[
     ("evaluation.report.v1", OWN_GROUP),
     ("group.advance_clock.v1", &CALLERS),
     ("group.announce.v1", MEMBERS),
+    ("group.broadcast_body.v1", OWN_GROUP),
     ("group.bulletin.v1", GROUPS),
     ("group.change_nodes.v1", OWN_GROUP),
     ("group.probe.v1", OWN_GROUP),
