@@ -30,6 +30,8 @@ pub struct Cluster {
     /// All members of the consortium.
     pub members: Vec<String>,
     pub epoch_ms: u64,
+    /// How long after the close the groups wait if more than a tenth of the members are missing.
+    pub max_seal_deadline_ms: u64,
 }
 
 impl Cluster {
@@ -46,12 +48,13 @@ impl Cluster {
         let consortium: serde_json::Value = toml::from_str(&read_file("consortium.toml")?)?;
         let configuration = &consortium["versions"][0]["configuration"];
         let members = configuration["members"].as_object().context("no members table")?;
-        let epoch_seconds =
-            configuration["timing"]["epoch_seconds"].as_u64().context("no epoch_seconds")?;
+        let get_timing =
+            |key: &str| configuration["timing"][key].as_u64().with_context(|| format!("no {key}"));
         Ok(Self {
             processes: list.processes,
             members: members.keys().cloned().collect(),
-            epoch_ms: epoch_seconds * 1000,
+            epoch_ms: get_timing("epoch_seconds")? * 1000,
+            max_seal_deadline_ms: get_timing("max_seal_deadline_ms")?,
         })
     }
 

@@ -47,6 +47,7 @@ static HISTORY: LazyLock<Vec<Event>> = LazyLock::new(|| {
         ],
         cycles: 1,
         max_downtime_ms: 1000,
+        sync_recorder: None,
         cluster_arguments: cluster_arguments.map(String::from).to_vec(),
     })
     .unwrap();
@@ -153,6 +154,14 @@ fn check_detects_lost_acknowledged_submission() {
     mutation.assert_violation(Promise::Durability, "acknowledged, but not counted");
     mutation.assert_violation(Promise::Tolerance, "left out");
     mutation.assert_violation(Promise::Threshold, "at most 2 reporters");
+}
+
+#[test]
+fn check_detects_lost_shares_on_intact_disks() {
+    let mut mutation = Mutation::new();
+    mutation.get_entry().status = Status::Failed;
+    mutation.get_entry().reason = Some("lost_shares".into());
+    mutation.assert_violation(Promise::Durability, "no disk was lost");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::run::Run;
 use super::{Promise, Report};
-use crate::history::{Status, Submission};
+use crate::history::{FaultKind, Status, Submission};
 
 pub fn check_submissions(run: &Run, report: &mut Report) {
     for (&(epoch, member), answers) in &run.submissions {
@@ -50,6 +50,14 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
             if is_counted(submission) == Some(false) {
                 add_violation(Promise::Durability, "was acknowledged, but not counted");
             }
+            let reason = entry.and_then(|entry| entry.reason.as_ref());
+            if reason.is_some_and(|reason| reason == "lost_shares") && !may_lose_shares(run, epoch)
+            {
+                add_violation(
+                    Promise::Durability,
+                    "was acknowledged, but its epoch lost shares although no disk was lost",
+                );
+            }
         }
         if let Some(submission) = answers.iter().find(|answer| answer.state == "refused") {
             if count_receipts(submission, false) < 2 {
@@ -66,6 +74,17 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
             add_violation(Promise::Contributors, "was accepted by 2 groups, but not counted");
         }
     }
+}
+
+/// Whether a node lost synced data during the epoch, or was still unavailable at its result.
+fn may_lose_shares(run: &Run, epoch: u64) -> bool {
+    use FaultKind::{CorruptDisk, EmptyDisk, OldDisk, Replacement};
+    let (start_ms, result_ms) = run.get_lifetime_ms(epoch).into_inner();
+    run.schedule.node_faults.iter().any(|fault| {
+        let is_data_lost = matches!(fault.kind, OldDisk | EmptyDisk | CorruptDisk | Replacement);
+        let min_end_ms = if is_data_lost { start_ms } else { result_ms };
+        fault.start_ms <= result_ms && fault.healthy_ms.is_none_or(|end_ms| end_ms >= min_end_ms)
+    })
 }
 
 /// Counts the groups that accepted, or else refused, exactly this submission.

@@ -1,6 +1,8 @@
 //! Runs a local cluster, an agent and a seeded sequence of faults.
 
+pub mod power_loss;
 mod process;
+mod rounds;
 
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -9,39 +11,17 @@ use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Result, ensure};
+use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::seq::IteratorRandom;
-use rand::{Rng, SeedableRng};
 
 use crate::agent::{TrafficOptions, run_agent};
 use crate::cluster::Cluster;
-use crate::history::{Event, FaultKind, Recorder, load_events};
+use crate::history::{Event, Recorder, load_events};
 use crate::http::HttpClient;
+use power_loss::SyncRecorder;
 use process::{ChildGuard, ManagedProcess, wait_until};
-
-const GROUPS: [&str; 3] = ["a", "b", "c"];
-const PROCESS_FAULTS: [FaultKind; 5] = [
-    FaultKind::Kill,
-    FaultKind::OldDisk,
-    FaultKind::Pause,
-    FaultKind::EmptyDisk,
-    FaultKind::CorruptDisk,
-];
-
-/// Faults that start together. The next round starts when all processes are healthy.
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-pub enum Round {
-    /// Kills the leader of each group
-    Leaders,
-    /// Kills, pauses or damages the disk of one node in each group
-    Nodes,
-    /// The same, for one gateway
-    Gateway,
-    /// Kills all but four gateways for two epochs
-    MostGateways,
-    /// Kills or pauses all but one node of a group
-    Majority,
-}
+use rounds::Driver;
+pub use rounds::Round;
 
 #[derive(clap::Args)]
 pub struct RunOptions {
@@ -65,6 +45,9 @@ pub struct RunOptions {
     /// The longest time from a fault to its repair; six times as long in a `majority` round
     #[arg(long, default_value_t = 6000)]
     pub max_downtime_ms: u64,
+    /// The library of the example `sync_recorder`, which a `power-loss` round needs
+    #[arg(long)]
+    pub sync_recorder: Option<PathBuf>,
     /// Options for `sodalis cluster up`
     #[arg(last = true)]
     pub cluster_arguments: Vec<String>,
@@ -72,13 +55,21 @@ pub struct RunOptions {
 
 /// Returns the history, after `sodalis verify` has accepted a gateway's ledger.
 pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
+    ensure!(
+        options.sync_recorder.is_some() || !options.rounds.contains(&Round::PowerLoss),
+        "a power-loss round needs --sync-recorder"
+    );
     fs::create_dir(&options.dir)?;
+    let sync_recorder = (options.sync_recorder.as_deref())
+        .map(|library| SyncRecorder::create(library, &options.dir.join("synced")))
+        .transpose()?;
     let cluster_directory = options.dir.join("cluster");
     let mut command = Command::new(&options.sodalis);
     command
         .args(["cluster", "up", "--dir"])
         .arg(&cluster_directory)
-        .args(&options.cluster_arguments);
+        .args(&options.cluster_arguments)
+        .envs(sync_recorder.iter().flat_map(SyncRecorder::get_environment));
     let _supervisor = ChildGuard(command.stdout(File::create(options.dir.join("log"))?).spawn()?);
     ensure!(
         wait_until(|| cluster_directory.join("cluster.json").exists()),
@@ -91,12 +82,12 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
         processes: cluster
             .processes
             .iter()
-            .cloned()
-            .map(ManagedProcess::adopt)
+            .map(|process| ManagedProcess::adopt(process.clone(), sync_recorder.clone()))
             .collect::<Result<_>>()?,
         recorder: recorder.clone(),
         random: StdRng::seed_from_u64(options.traffic.seed),
         epoch_ms: cluster.epoch_ms,
+        max_seal_deadline_ms: cluster.max_seal_deadline_ms,
         max_downtime_ms: options.max_downtime_ms,
         node_fault_count: 0,
     };
@@ -133,89 +124,4 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
         ensure!(output.status.success(), "the ledger of {} is invalid: {output:?}", gateway.name);
     }
     load_events(&history_path)
-}
-
-struct Driver {
-    processes: Vec<ManagedProcess>,
-    recorder: Arc<Recorder>,
-    random: StdRng,
-    epoch_ms: u64,
-    max_downtime_ms: u64,
-    node_fault_count: usize,
-}
-
-impl Driver {
-    fn run_round(&mut self, round: Round) -> Result<()> {
-        // Most faults hit the upload, the seal, the evaluation or the vote, which follow the close.
-        let offset_range_ms =
-            if self.random.random_ratio(3, 4) { 450..1200 } else { 0..self.epoch_ms };
-        let start_ms = self.recorder.get_time_ms().next_multiple_of(self.epoch_ms)
-            + self.random.random_range(offset_range_ms);
-        let downtime_ms = match round {
-            Round::MostGateways => 2 * self.epoch_ms,
-            Round::Majority => 6 * self.random.random_range(0..=self.max_downtime_ms),
-            _ => self.random.random_range(0..=self.max_downtime_ms),
-        };
-        let faults = self.select_faults(round);
-        let recorder = &*self.recorder;
-        recorder.sleep_until(start_ms);
-        thread::scope(|scope| {
-            let mut threads = Vec::new();
-            for (index, process) in self.processes.iter_mut().enumerate() {
-                if let Some(&(_, kind)) =
-                    faults.iter().find(|(target_index, _)| *target_index == index)
-                {
-                    threads.push(scope.spawn(move || {
-                        process.inject_fault(kind, start_ms + downtime_ms, recorder)
-                    }));
-                }
-            }
-            threads.into_iter().try_for_each(|thread| thread.join().expect("fault thread panicked"))
-        })
-    }
-
-    /// Returns process indices and their faults.
-    fn select_faults(&mut self, round: Round) -> Vec<(usize, FaultKind)> {
-        let (processes, random) = (&self.processes, &mut self.random);
-        let list_indices = |group: Option<&'static str>| {
-            (0..processes.len()).filter(move |&index| {
-                let process = &processes[index].process;
-                process.group.as_deref() == group && process.role != "collector"
-            })
-        };
-        let (indices, kinds): (Vec<usize>, Vec<FaultKind>) = match round {
-            Round::Leaders => {
-                let leaders = GROUPS.map(|group| {
-                    list_indices(Some(group)).find(|&index| processes[index].is_leader())
-                });
-                (leaders.into_iter().flatten().collect(), vec![FaultKind::LeaderKill])
-            }
-            Round::Nodes => {
-                let mut kinds = PROCESS_FAULTS.to_vec();
-                kinds.rotate_left(self.node_fault_count % PROCESS_FAULTS.len());
-                self.node_fault_count += GROUPS.len();
-                (
-                    GROUPS
-                        .iter()
-                        .filter_map(|group| list_indices(Some(group)).choose(random))
-                        .collect(),
-                    kinds,
-                )
-            }
-            Round::Gateway => (
-                list_indices(None).choose_multiple(random, 1),
-                PROCESS_FAULTS.into_iter().choose_multiple(random, 1),
-            ),
-            Round::MostGateways => (list_indices(None).skip(4).collect(), vec![FaultKind::Kill]),
-            Round::Majority => {
-                let nodes = list_indices(GROUPS.into_iter().choose(random));
-                let count = nodes.clone().count() - 1;
-                (
-                    nodes.choose_multiple(random, count),
-                    [FaultKind::Kill, FaultKind::Pause].into_iter().choose_multiple(random, 1),
-                )
-            }
-        };
-        indices.into_iter().zip(kinds.into_iter().cycle()).collect()
-    }
 }

@@ -1,15 +1,17 @@
 //! Stops, damages and restarts one process of a local cluster.
 
 use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
+use super::power_loss::SyncRecorder;
 use crate::cluster::Process;
 use crate::history::{Event, Fault, FaultKind, Recorder};
 use crate::http::HttpClient;
@@ -44,12 +46,18 @@ pub struct ManagedProcess {
     client: HttpClient,
     /// Set once the driver, not `cluster up`, is the parent.
     child: Option<ChildGuard>,
+    sync_recorder: Option<SyncRecorder>,
 }
 
 impl ManagedProcess {
     /// Saves the data directory, as the old disk of later faults.
-    pub fn adopt(process: Process) -> Result<Self> {
-        let managed = Self { client: HttpClient::new(&process.http_addr), process, child: None };
+    pub fn adopt(process: Process, sync_recorder: Option<SyncRecorder>) -> Result<Self> {
+        let managed = Self {
+            client: HttpClient::new(&process.http_addr),
+            process,
+            child: None,
+            sync_recorder,
+        };
         managed.send_signal(Signal::SIGSTOP)?;
         let result = copy_directory(&managed.process.data_dir, &managed.get_old_disk_path());
         managed.send_signal(Signal::SIGCONT)?;
@@ -116,6 +124,7 @@ impl ManagedProcess {
         let child = Command::new(&self.process.command[0])
             .args(&self.process.command[1..])
             .env("TOKIO_WORKER_THREADS", "4")
+            .envs(self.sync_recorder.iter().flat_map(SyncRecorder::get_environment))
             .stdout(log.try_clone()?)
             .stderr(log)
             .spawn()?;
@@ -132,10 +141,16 @@ impl ManagedProcess {
                 fs::remove_dir_all(data_directory)?;
                 copy_directory(&self.get_old_disk_path(), data_directory)?;
             }
-            FaultKind::CorruptDisk => corrupt_files(data_directory)?,
-            _ => {}
+            FaultKind::CorruptDisk => visit_files(data_directory, &corrupt_file)?,
+            FaultKind::PowerLoss => {}
+            _ => return Ok(()),
         }
-        Ok(())
+        let Some(recorder) = &self.sync_recorder else { return Ok(()) };
+        visit_files(data_directory, &|path| match kind {
+            FaultKind::PowerLoss => recorder.restore_contents(path),
+            // A later power loss must not undo the damage.
+            _ => recorder.save_contents(path),
+        })
     }
 }
 
@@ -145,18 +160,23 @@ fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Inverts one byte in every 1,000 of each file below `directory`.
-fn corrupt_files(directory: &Path) -> Result<()> {
+/// Calls `visit` for each file below `directory`.
+fn visit_files(directory: &Path, visit: &dyn Fn(&Path) -> io::Result<()>) -> Result<()> {
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
         if path.is_dir() {
-            corrupt_files(&path)?;
+            visit_files(&path, visit)?;
         } else {
-            let mut bytes = fs::read(&path)?;
-            let first_index = bytes.len() % 1000 / 2;
-            bytes.iter_mut().skip(first_index).step_by(1000).for_each(|byte| *byte = !*byte);
-            fs::write(&path, bytes)?;
+            visit(&path).with_context(|| format!("cannot update {}", path.display()))?;
         }
     }
     Ok(())
+}
+
+/// Inverts one byte in every 1,000.
+fn corrupt_file(path: &Path) -> io::Result<()> {
+    let mut bytes = fs::read(path)?;
+    let first_index = bytes.len() % 1000 / 2;
+    bytes.iter_mut().skip(first_index).step_by(1000).for_each(|byte| *byte = !*byte);
+    fs::write(path, bytes)
 }

@@ -1,0 +1,205 @@
+//! The faults of each round, and their times.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::Result;
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+
+use super::process::ManagedProcess;
+use crate::history::{FaultKind, Recorder};
+
+const GROUPS: [&str; 3] = ["a", "b", "c"];
+const PROCESS_FAULTS: [FaultKind; 5] = [
+    FaultKind::Kill,
+    FaultKind::OldDisk,
+    FaultKind::Pause,
+    FaultKind::EmptyDisk,
+    FaultKind::CorruptDisk,
+];
+/// The time from the close until the uploads start, by default.
+const UPLOAD_OFFSET_MS: u64 = 500;
+
+/// Faults that overlap. The next round starts when all processes are healthy.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Round {
+    /// Kills the leader of each group
+    Leaders,
+    /// Kills, pauses or damages the disk of one node in each group
+    Nodes,
+    /// The same, for one gateway
+    Gateway,
+    /// Kills all but four gateways for two epochs
+    MostGateways,
+    /// Kills or pauses all but one node of a group
+    Majority,
+    /// Pauses all but five gateways before their upload, until just after the seal
+    Stragglers,
+    /// Cuts the power of all nodes, between the receipts and the seal
+    PowerLoss,
+    /// In each group, one voter misses the receipts, a second loses its disk, and the third restarts
+    /// last
+    LostCopy,
+}
+
+struct PlannedFault {
+    process_index: usize,
+    kind: FaultKind,
+    /// From the start until the repair.
+    interval_ms: Range<u64>,
+}
+
+pub struct Driver {
+    pub processes: Vec<ManagedProcess>,
+    pub recorder: Arc<Recorder>,
+    pub random: StdRng,
+    pub epoch_ms: u64,
+    pub max_seal_deadline_ms: u64,
+    pub max_downtime_ms: u64,
+    pub node_fault_count: usize,
+}
+
+impl Driver {
+    pub fn run_round(&mut self, round: Round) -> Result<()> {
+        let faults = self.plan_faults(round);
+        let recorder = &*self.recorder;
+        thread::scope(|scope| {
+            let mut threads = Vec::new();
+            for (index, process) in self.processes.iter_mut().enumerate() {
+                if let Some(fault) = faults.iter().find(|fault| fault.process_index == index) {
+                    threads.push(scope.spawn(move || {
+                        recorder.sleep_until(fault.interval_ms.start);
+                        process.inject_fault(fault.kind, fault.interval_ms.end, recorder)
+                    }));
+                }
+            }
+            threads.into_iter().try_for_each(|thread| thread.join().expect("fault thread panicked"))
+        })
+    }
+
+    fn plan_faults(&mut self, round: Round) -> Vec<PlannedFault> {
+        let close_ms = self.recorder.get_time_ms().next_multiple_of(self.epoch_ms);
+        let gateways = self.list_indices(None);
+        let groups = GROUPS.map(|group| self.list_indices(Some(group)));
+        match round {
+            Round::Leaders => {
+                let interval_ms = self.choose_interval(round, close_ms);
+                let leaders = groups.into_iter().filter_map(|nodes| {
+                    nodes.into_iter().find(|&index| self.processes[index].is_leader())
+                });
+                create_faults(leaders, &[FaultKind::LeaderKill], interval_ms)
+            }
+            Round::Nodes => {
+                let interval_ms = self.choose_interval(round, close_ms);
+                let mut kinds = PROCESS_FAULTS;
+                kinds.rotate_left(self.node_fault_count % PROCESS_FAULTS.len());
+                self.node_fault_count += GROUPS.len();
+                let nodes = groups
+                    .into_iter()
+                    .filter_map(|nodes| nodes.into_iter().choose(&mut self.random));
+                create_faults(nodes, &kinds, interval_ms)
+            }
+            Round::Gateway => {
+                let interval_ms = self.choose_interval(round, close_ms);
+                let gateway = gateways.into_iter().choose_multiple(&mut self.random, 1);
+                let kind = PROCESS_FAULTS.into_iter().choose_multiple(&mut self.random, 1);
+                create_faults(gateway, &kind, interval_ms)
+            }
+            Round::MostGateways => {
+                let interval_ms = self.choose_interval(round, close_ms);
+                create_faults(gateways.into_iter().skip(4), &[FaultKind::Kill], interval_ms)
+            }
+            Round::Majority => {
+                let interval_ms = self.choose_interval(round, close_ms);
+                let nodes = groups.into_iter().choose(&mut self.random).unwrap_or_default();
+                let count = nodes.len() - 1;
+                let nodes = nodes.into_iter().choose_multiple(&mut self.random, count);
+                let kinds = [FaultKind::Kill, FaultKind::Pause];
+                let kind = kinds.into_iter().choose_multiple(&mut self.random, 1);
+                create_faults(nodes, &kind, interval_ms)
+            }
+            // These rounds skip two closes, so that the groups expect every member again.
+            Round::Stragglers => self.plan_stragglers(close_ms + 2 * self.epoch_ms, &gateways),
+            Round::PowerLoss | Round::LostCopy => {
+                self.plan_outage(round, close_ms + 2 * self.epoch_ms, &gateways, groups)
+            }
+        }
+    }
+
+    /// Most faults hit the upload, the seal, the evaluation or the vote, which follow the close.
+    fn choose_interval(&mut self, round: Round, close_ms: u64) -> Range<u64> {
+        let offset_range_ms =
+            if self.random.random_ratio(3, 4) { 450..1200 } else { 0..self.epoch_ms };
+        let start_ms = close_ms + self.random.random_range(offset_range_ms);
+        let downtime_ms = match round {
+            Round::MostGateways => 2 * self.epoch_ms,
+            Round::Majority => 6 * self.random.random_range(0..=self.max_downtime_ms),
+            _ => self.random.random_range(0..=self.max_downtime_ms),
+        };
+        start_ms..start_ms + downtime_ms
+    }
+
+    /// The gateways resume one after another, so that an upload is likely to arrive between the
+    /// seal and the result.
+    fn plan_stragglers(&self, close_ms: u64, gateways: &[usize]) -> Vec<PlannedFault> {
+        let start_ms = close_ms + UPLOAD_OFFSET_MS * 3 / 4;
+        let repair_times_ms = (close_ms + self.max_seal_deadline_ms + 50..).step_by(100);
+        let create_pause = |(&process_index, repair_ms)| PlannedFault {
+            process_index,
+            kind: FaultKind::Pause,
+            interval_ms: start_ms..repair_ms,
+        };
+        gateways.iter().skip(5).zip(repair_times_ms).map(create_pause).collect()
+    }
+
+    /// Stops all nodes while acknowledged submissions wait for the seal, which a killed gateway
+    /// delays. Every node is running again before the seal is due.
+    fn plan_outage(
+        &self,
+        round: Round,
+        close_ms: u64,
+        gateways: &[usize],
+        groups: [Vec<usize>; 3],
+    ) -> Vec<PlannedFault> {
+        let [stop_ms, restart_ms, late_restart_ms] =
+            [3, 4, 8].map(|tenths| close_ms + self.max_seal_deadline_ms * tenths / 10);
+        let gateway = gateways.last().copied();
+        let mut faults = create_faults(gateway, &[FaultKind::Kill], close_ms - 100..restart_ms);
+        for (position, &process_index) in groups.iter().flat_map(|nodes| nodes.iter().enumerate()) {
+            let (kind, interval_ms) = match (round, position) {
+                (Round::PowerLoss, _) => (FaultKind::PowerLoss, stop_ms..restart_ms),
+                (_, 0) => (FaultKind::Kill, close_ms - 500..restart_ms),
+                (_, 1) => (FaultKind::EmptyDisk, stop_ms..restart_ms),
+                _ => (FaultKind::Kill, stop_ms..late_restart_ms),
+            };
+            faults.push(PlannedFault { process_index, kind, interval_ms });
+        }
+        faults
+    }
+
+    /// Returns the indices of the nodes of `group`, or else of the gateways.
+    fn list_indices(&self, group: Option<&str>) -> Vec<usize> {
+        let is_selected = |&index: &usize| {
+            let process = &self.processes[index].process;
+            process.group.as_deref() == group && process.role != "collector"
+        };
+        (0..self.processes.len()).filter(is_selected).collect()
+    }
+}
+
+/// Assigns `kinds` to the processes in rotation.
+fn create_faults(
+    process_indices: impl IntoIterator<Item = usize>,
+    kinds: &[FaultKind],
+    interval_ms: Range<u64>,
+) -> Vec<PlannedFault> {
+    let create_fault = |(process_index, &kind)| PlannedFault {
+        process_index,
+        kind,
+        interval_ms: interval_ms.clone(),
+    };
+    process_indices.into_iter().zip(kinds.iter().cycle()).map(create_fault).collect()
+}
