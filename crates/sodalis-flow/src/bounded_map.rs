@@ -41,6 +41,10 @@ impl<K: Hash + Eq, V> BoundedMap<K, V> {
         self.entries.remove(key);
     }
 
+    pub fn retain(&mut self, predicate: impl Fn(&K, &V) -> bool) {
+        self.entries.retain(|key, (_, value)| predicate(key, value));
+    }
+
     /// Iterates in an unspecified order.
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
         self.entries.iter().map(|(key, (_, value))| (key, value))

@@ -7,8 +7,8 @@ use crate::bounded_map::BoundedMap;
 use crate::health::SkipReason;
 use crate::templated::{TemplatedDecoder, Version};
 use crate::{
-    DatagramError, ExporterCounters, ExporterHealth, ExporterPolicy, ExporterSettings, FlowRecord,
-    Rejections, SavedTemplates, netflow5, sflow,
+    DatagramError, ExporterCounters, ExporterHealth, ExporterPolicy, ExporterSettings, FileFormat,
+    FlowRecord, Rejections, SavedTemplates, netflow5, sflow,
 };
 
 pub(crate) const MAX_EXPORTERS: usize = 4096;
@@ -111,9 +111,10 @@ impl Decoder {
 
     /// Also accepts unlisted exporters. Templates do not expire, because a capture may have been
     /// assembled from parts that were recorded at different times.
-    pub(crate) fn create_for_file(policy: ExporterPolicy) -> Self {
+    pub(crate) fn create_for_file(policy: ExporterPolicy, format: FileFormat) -> Self {
         let mut decoder = Self::new(policy.accept_unlisted());
         decoder.templated.netflow9_lifetime_millis = u64::MAX;
+        decoder.templated.applies_withdrawals = format == FileFormat::Ipfix;
         decoder
     }
 

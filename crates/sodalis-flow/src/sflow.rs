@@ -26,6 +26,9 @@ const HEADER_IPV4: u32 = 11;
 const HEADER_IPV6: u32 = 12;
 const HEADER_MPLS: u32 = 13;
 
+/// The interface of a packet that the device itself sent or received.
+const NO_INTERFACE: u32 = 0x3fff_ffff;
+
 /// Returns the agent address, which identifies the exporter whatever relays its datagrams.
 pub(crate) fn read_agent_address(datagram: &[u8]) -> Option<IpAddr> {
     read_version_and_agent(&mut Cursor(datagram))?.filter(|address| !address.is_unspecified())
@@ -92,7 +95,7 @@ fn read_interface(cursor: &mut Cursor, is_expanded: bool, index_bits: u32) -> Op
     } else {
         cursor.read_u32().map(|word| [word >> index_bits, word & ((1 << index_bits) - 1)])?
     };
-    Some((kind == 0 && index != 0).then_some(index))
+    Some((kind == 0 && index != 0 && index != NO_INTERFACE).then_some(index))
 }
 
 /// Returns `None` if the sample is truncated.

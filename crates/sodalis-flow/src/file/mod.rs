@@ -20,7 +20,7 @@ use crate::{Decoder, ExporterHealth, ExporterPolicy, FlowRecord};
 
 const BATCH_RECORD_COUNT: usize = 1024;
 const BUFFER_LENGTH: usize = 128 << 10;
-const COMPRESSION_EXTENSIONS: [&str; 4] = ["gz", "gzip", "zst", "zstd"];
+const COMPRESSION_EXTENSIONS: [&str; 5] = ["bz2", "gz", "gzip", "zst", "zstd"];
 
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {cause}", path.display())]
@@ -101,7 +101,7 @@ pub struct FlowFile {
 }
 
 impl FlowFile {
-    /// Opens a file, which may be gzip or zstd compressed. `policy` supplies the settings of the
+    /// Opens a file, which may be bzip2, gzip or zstd compressed. `policy` supplies the settings of the
     /// exporters that it lists; others are accepted too.
     pub fn open(path: &Path, policy: ExporterPolicy) -> Result<Self, FileError> {
         let create_error = |cause| FileError { path: path.into(), cause };
@@ -111,7 +111,7 @@ impl FlowFile {
         let format = FileFormat::identify_path(path).ok_or_else(|| {
             create_error(
                 "unknown file extension, expected .ipfix, .pcap, .pcapng, .csv (nfdump -o csv) \
-                 or .jsonl (goflow2), optionally followed by .gz or .zst"
+                 or .jsonl (goflow2), optionally followed by .bz2, .gz or .zst"
                     .into(),
             )
         })?;
@@ -141,7 +141,7 @@ impl FlowFile {
         Ok(Self {
             path: path.into(),
             source: Some(source),
-            decoder: Decoder::create_for_file(policy),
+            decoder: Decoder::create_for_file(policy, format),
             deferred_cause: None,
             unread_records: Vec::new().into_iter(),
             read_byte_count,
@@ -208,6 +208,7 @@ fn extend_to_length(
 fn decompress_input(reader: impl Read + Send + 'static) -> io::Result<Input> {
     let mut reader = BufReader::new(reader);
     let reader: Box<dyn Read + Send> = match reader.fill_buf()? {
+        [b'B', b'Z', b'h', ..] => Box::new(bzip2::bufread::MultiBzDecoder::new(reader)),
         [0x1f, 0x8b, ..] => Box::new(flate2::bufread::MultiGzDecoder::new(reader)),
         // A frame, or a skippable frame, with which pzstd starts.
         [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {

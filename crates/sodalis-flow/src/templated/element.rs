@@ -36,6 +36,8 @@ pub(super) enum Field {
     PacketSpace,
     SamplingSize,
     SamplingPopulation,
+    LineCardId,
+    MeteringProcessId,
     TemplateId,
     DomainId,
 }
@@ -73,6 +75,7 @@ pub(super) const IGNORED_ELEMENT: u16 = 0;
 pub(super) fn convert_netflow9_scope(scope_type: u16) -> u16 {
     match scope_type {
         2 => 10,
+        3 => 141,
         5 => 145,
         _ => IGNORED_ELEMENT,
     }
@@ -109,6 +112,8 @@ pub(super) fn find_usage(element: u16) -> Option<Usage> {
         86 => ranked(Packets, 1),
         88 => only(FragmentOffset),
         139 => only(Icmpv6TypeCode),
+        141 => only(LineCardId),
+        143 => only(MeteringProcessId),
         145 => only(TemplateId),
         149 => only(DomainId),
         150 => time(StartTime, 2, Seconds),

@@ -90,6 +90,8 @@ struct CachedTemplate {
 
 pub(crate) struct TemplatedDecoder {
     pub netflow9_lifetime_millis: u64,
+    /// RFC 7011 section 8.1 applies template withdrawals, and section 8.4 ignores those over UDP.
+    pub applies_withdrawals: bool,
     templates: BoundedMap<TemplateKey, CachedTemplate>,
     domains: BoundedMap<DomainKey, DomainOptions>,
 }
@@ -98,6 +100,7 @@ impl TemplatedDecoder {
     pub fn new() -> Self {
         Self {
             netflow9_lifetime_millis: NETFLOW9_LIFETIME_MILLIS,
+            applies_withdrawals: false,
             templates: BoundedMap::new(MAX_TEMPLATES),
             domains: BoundedMap::new(MAX_DOMAINS),
         }
@@ -188,14 +191,18 @@ impl TemplatedDecoder {
         let version = set_key.domain.version;
         let refresh_unix_millis = Some(arrival_unix_millis);
         let mut result = Ok(());
-        // Padding is zero, or shorter than any template record.
-        while body.0.len() >= 4
+        // Padding is zero, or else too short for a field (RFC 7011 section 9.1). A withdrawal is as
+        // short, and has a field count of 0.
+        let min_length = if is_options { 10 } else { 8 };
+        while (body.0.len() >= min_length || matches!(body.0, [_, _, 0, 0, ..]))
             && let Some(template_id @ 1..) = body.read_u16()
         {
             let key = TemplateKey { template_id, ..set_key };
             let definition = Definition::read_definition(&mut body, version, is_options);
-            // RFC 7011 section 8.4: withdrawals are ignored. A redefinition replaces a template.
             if definition.as_ref().is_some_and(Definition::is_withdrawal) {
+                if self.applies_withdrawals {
+                    self.withdraw_templates(key, key == set_key, is_options);
+                }
                 continue;
             }
             if let Some(cached) = self.templates.get_mut(&key)
@@ -215,6 +222,16 @@ impl TemplatedDecoder {
             }
         }
         result
+    }
+
+    /// Removes the template `key`, or with `is_all` every template of its domain and kind.
+    fn withdraw_templates(&mut self, key: TemplateKey, is_all: bool, is_options: bool) {
+        self.templates.remove(&key);
+        if is_all {
+            self.templates.retain(|other, cached| {
+                other.domain != key.domain || cached.template.definition.is_options() != is_options
+            });
+        }
     }
 
     /// Decodes the records of a set. Returns their number, if the template is known.

@@ -18,6 +18,10 @@ enum Scope {
     Sampler(u64),
     Template(u64),
     Domain,
+    LineCard(u64),
+    MeteringProcess(u64),
+    /// One template on one input interface.
+    TemplateInterface(u64, u64),
 }
 
 /// The options of one observation domain.
@@ -34,41 +38,66 @@ impl DomainOptions {
             record.get_integer(Field::SystemInitTime).or(self.system_init_unix_millis);
         let Some(interval) = interval else { return };
         let sampler = record.get_integer(Field::SamplerId).map(Scope::Sampler);
-        let template = record.get_integer(Field::TemplateId).map(Scope::Template);
         // Software exporters scope their only interval to interface 0.
         let interface = record.get_integer(Field::InputInterface).filter(|&index| index != 0);
-        let scope = sampler.or(template).or(interface.map(Scope::Interface));
+        let scope = sampler.or(match (record.get_integer(Field::TemplateId), interface) {
+            (Some(template), Some(interface)) => {
+                Some(Scope::TemplateInterface(template, interface))
+            }
+            (template, _) => template.map(Scope::Template).or(interface.map(Scope::Interface)),
+        });
+        if scope.is_none() {
+            // Few data records name these, so the interval also serves the rest of the domain.
+            let line_card = record.get_integer(Field::LineCardId).map(Scope::LineCard);
+            let process = record.get_integer(Field::MeteringProcessId).map(Scope::MeteringProcess);
+            self.intervals.extend(process.or(line_card).map(|scope| (scope, interval)));
+        }
         self.intervals.insert(scope.unwrap_or(Scope::Domain), interval);
-        if self.intervals.len() > MAX_SCOPES {
+        while self.intervals.len() > MAX_SCOPES {
             self.intervals.pop_first();
         }
     }
 
     /// Gives each record without an interval that of its sampler, or else of its template, input
-    /// interface or domain.
+    /// interface, metering process, line card or domain.
     pub fn fill_intervals(&self, run: &RecordRun, template_id: u16, records: &mut [FlowRecord]) {
         let get_interval = |scope| self.intervals.get(&scope).copied();
-        let mut previous_sampler = None;
-        run.copy_integers(Field::SamplerId, records, |record, id| {
-            previous_sampler.take_if(|(previous_id, _)| *previous_id != id);
-            let (_, interval) =
-                *previous_sampler.get_or_insert_with(|| (id, get_interval(Scope::Sampler(id))));
-            record.sampling_interval = record.sampling_interval.or(interval);
-        });
-        let template_interval = get_interval(Scope::Template(template_id.into()));
-        if template_interval.is_none()
-            && let Some((Scope::Interface(_), _)) = self.intervals.first_key_value()
-        {
-            run.copy_integers(Field::InputInterface, records, |record, index| {
-                record.sampling_interval =
-                    record.sampling_interval.or_else(|| get_interval(Scope::Interface(index)));
-            });
+        self.fill_by_field(run, Field::SamplerId, Scope::Sampler, records);
+        let template_id = template_id.into();
+        if let Some((Scope::TemplateInterface(..), _)) = self.intervals.last_key_value() {
+            let create_scope = |index| Scope::TemplateInterface(template_id, index);
+            self.fill_by_field(run, Field::InputInterface, create_scope, records);
+        }
+        let template_interval = get_interval(Scope::Template(template_id));
+        if template_interval.is_none() {
+            if let Some((Scope::Interface(_), _)) = self.intervals.first_key_value() {
+                self.fill_by_field(run, Field::InputInterface, Scope::Interface, records);
+            }
+            self.fill_by_field(run, Field::MeteringProcessId, Scope::MeteringProcess, records);
+            self.fill_by_field(run, Field::LineCardId, Scope::LineCard, records);
         }
         if let interval @ Some(_) = template_interval.or_else(|| get_interval(Scope::Domain)) {
             for record in records {
                 record.sampling_interval = record.sampling_interval.or(interval);
             }
         }
+    }
+
+    /// Gives each record without an interval that of the scope that its `field` names.
+    fn fill_by_field(
+        &self,
+        run: &RecordRun,
+        field: Field,
+        create_scope: impl Fn(u64) -> Scope,
+        records: &mut [FlowRecord],
+    ) {
+        let mut previous = None;
+        run.copy_integers(field, records, |record, id| {
+            previous.take_if(|(previous_id, _)| *previous_id != id);
+            let (_, interval) = *previous
+                .get_or_insert_with(|| (id, self.intervals.get(&create_scope(id)).copied()));
+            record.sampling_interval = record.sampling_interval.or(interval);
+        });
     }
 }
 

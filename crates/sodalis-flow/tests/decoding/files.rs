@@ -84,6 +84,12 @@ fn compress_gzip(bytes: &[u8]) -> Vec<u8> {
     encoder.finish().unwrap()
 }
 
+fn compress_bzip2(bytes: &[u8]) -> Vec<u8> {
+    let mut encoder = bzip2::write::BzEncoder::new(Vec::new(), bzip2::Compression::fast());
+    encoder.write_all(bytes).unwrap();
+    encoder.finish().unwrap()
+}
+
 /// Returns the name and content of a file in each format.
 pub fn list_sample_files() -> Vec<(&'static str, Vec<u8>)> {
     let udp = encode_udp(&encode_message());
@@ -120,7 +126,8 @@ fn every_format_and_compression_gives_the_same_record() {
         // Several gzip members, the first of which ends inside the file's header.
         let gzip = [compress_gzip(&bytes[..3]), compress_gzip(&bytes[3..])].concat();
         let zstd = zstd::encode_all(&bytes[..], 1).unwrap();
-        for (suffix, bytes) in [("", bytes), (".gz", gzip), (".zst", zstd)] {
+        let bzip2 = [compress_bzip2(&bytes[..3]), compress_bzip2(&bytes[3..])].concat();
+        for (suffix, bytes) in [("", bytes), (".bz2", bzip2), (".gz", gzip), (".zst", zstd)] {
             let name = format!("{name}{suffix}");
             assert_eq!(read_file(&name, bytes), Ok(vec![get_expected_record()]), "{name}");
         }
@@ -130,9 +137,21 @@ fn every_format_and_compression_gives_the_same_record() {
 #[test]
 fn truncated_compressed_file_is_an_error() {
     for (name, bytes) in list_sample_files() {
-        for compressed in [compress_gzip(&bytes), zstd::encode_all(&bytes[..], 1).unwrap()] {
+        let zstd = zstd::encode_all(&bytes[..], 1).unwrap();
+        for compressed in [compress_bzip2(&bytes), compress_gzip(&bytes), zstd] {
             assert!(read_file(name, &compressed[..compressed.len() - 2]).is_err(), "{name}");
         }
+    }
+}
+
+#[test]
+fn ipfix_file_applies_template_withdrawals() {
+    let data = encode_set(256, &encode_values(&ADDRESSES));
+    // Withdrawals of one template, another, all templates and all options templates.
+    for (set_id, template_id, expected_count) in [(2, 256, 1), (2, 257, 2), (2, 2, 1), (3, 3, 2)] {
+        let withdrawal = encode_set(set_id, &encode_halfwords(&[template_id, 0]));
+        let file = encode_ipfix(&[encode_flow(&[]), withdrawal, data.clone()].concat());
+        assert_eq!(read_file("a.ipfix", file).unwrap().len(), expected_count, "{template_id}");
     }
 }
 

@@ -148,6 +148,31 @@ fn narrowest_scope_supplies_the_interval_from_any_source_port() {
 }
 
 #[test]
+fn options_of_another_line_card_process_or_interface_do_not_replace_an_interval() {
+    let template: &[Field] = &[(145, 2, 256)];
+    for (outer_scope, element) in [(&[][..], 141), (&[], 143), (template, 10)] {
+        let mut decoder = TestDecoder::new();
+        for id in [1, 2] {
+            let fields = [outer_scope, &[(element, 4, id), (34, 4, 100 * id)]].concat();
+            decoder.decode_from(ROUTER, &encode_ipfix(&encode_options(&fields)));
+        }
+        let intervals = [1, 2].map(|id| {
+            get_interval(decoder.decode_record(&encode_ipfix(&encode_flow(&[(element, 4, id)]))))
+        });
+        assert_eq!(intervals, [Some(100), Some(200)], "element {element}");
+    }
+}
+
+#[test]
+fn nonzero_padding_of_a_template_set_is_accepted() {
+    for padding_length in 1..8 {
+        let record = [encode_halfwords(&[256, 2]), encode_specifiers(&ADDRESSES)].concat();
+        let template = encode_set(2, &[record, vec![1; padding_length]].concat());
+        TestDecoder::new().decode_record(&encode_ipfix(&[template, encode_bare_data()].concat()));
+    }
+}
+
+#[test]
 fn template_is_scoped_to_address_port_version_and_domain() {
     let mut decoder = TestDecoder::new();
     decoder.decode_record(&encode_ipfix(&encode_flow(&[])));

@@ -8,7 +8,7 @@ use sodalis_flow::{ExporterPolicy, FlowFile};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// An .ipfix, .pcap, .pcapng, .csv (nfdump) or .jsonl (goflow2) file, optionally .gz or .zst.
+    /// An .ipfix, .pcap, .pcapng, .csv (nfdump) or .jsonl (goflow2) file, optionally compressed.
     file: PathBuf,
 }
 
