@@ -136,7 +136,7 @@ impl ManagedProcess {
     fn damage_disk(&self, kind: FaultKind) -> Result<()> {
         let data_directory = &self.process.data_dir;
         match kind {
-            FaultKind::EmptyDisk => fs::remove_dir_all(data_directory)?,
+            FaultKind::EmptyDisk => return Ok(fs::remove_dir_all(data_directory)?),
             FaultKind::OldDisk => {
                 fs::remove_dir_all(data_directory)?;
                 copy_directory(&self.get_old_disk_path(), data_directory)?;

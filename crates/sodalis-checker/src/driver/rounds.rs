@@ -40,8 +40,8 @@ pub enum Round {
     Stragglers,
     /// Cuts the power of all nodes, between the receipts and the seal
     PowerLoss,
-    /// In each group, one voter misses the receipts, a second loses its disk, and the third restarts
-    /// last
+    /// In each group, one follower misses the receipts, a second loses its disk, and the leader
+    /// restarts last
     LostCopy,
 }
 
@@ -162,10 +162,13 @@ impl Driver {
         round: Round,
         close_ms: u64,
         gateways: &[usize],
-        groups: [Vec<usize>; 3],
+        mut groups: [Vec<usize>; 3],
     ) -> Vec<PlannedFault> {
         let [stop_ms, restart_ms, late_restart_ms] =
             [3, 4, 8].map(|tenths| close_ms + self.max_seal_deadline_ms * tenths / 10);
+        for nodes in &mut groups {
+            nodes.sort_by_cached_key(|&index| self.processes[index].is_leader());
+        }
         let gateway = gateways.last().copied();
         let mut faults = create_faults(gateway, &[FaultKind::Kill], close_ms - 100..restart_ms);
         for (position, &process_index) in groups.iter().flat_map(|nodes| nodes.iter().enumerate()) {
