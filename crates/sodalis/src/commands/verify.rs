@@ -4,6 +4,7 @@ use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
+use jiff::Timestamp;
 use sodalis_protocol::ledger::{ChainHead, EpochResult};
 use sodalis_protocol::{Consortium, Epoch};
 
@@ -45,6 +46,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         "verified {result_count} results: epochs {first_epoch} to {last_epoch}, last hash {}",
         head.hash
     );
+    if arguments.last_epoch.is_none() {
+        let close_millis = consortium.get_close_millis(Epoch(last_epoch));
+        let close_time = Timestamp::from_millisecond(close_millis.try_into()?)?;
+        println!(
+            "not verified: whether results are missing after epoch {last_epoch}, which closed at \
+             {close_time}; pass --last-epoch to detect a truncated file"
+        );
+    }
     Ok(())
 }
 

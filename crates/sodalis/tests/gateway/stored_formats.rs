@@ -73,6 +73,7 @@ fn commands_read_the_fixture_of_every_release() {
             "sodalis verify results.jsonl --consortium *.toml",
         );
         assert_contains(&output, &format!("verified {result_count} results"));
+        assert_contains(&output, "not verified: whether results are missing after epoch");
 
         for line_ending in ["\n", "\r\n"] {
             let directory = copy_fixture(&release.join("deployment"), "");
