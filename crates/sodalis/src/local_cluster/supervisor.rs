@@ -16,6 +16,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 use sodalis_generator::AddressPlan;
+use sodalis_net::bind_listener;
 use sodalis_protocol::{GroupId, Name, Party};
 
 use super::temporary::TemporaryDirectory;
@@ -128,6 +129,7 @@ impl Supervisor {
             format!("the cluster in {} is already running", cluster.get_path().display())
         })?;
         cluster.reserve_ports()?;
+        check_http_addresses(&processes)?;
         let mut supervisor =
             Self { children: Vec::new(), cluster, _lock: lock, temporary_directory: None };
         supervisor.remove_process_list();
@@ -269,6 +271,17 @@ impl Drop for Supervisor {
             let _ = child.wait();
         }
     }
+}
+
+/// Fails if another program listens on an HTTP address, where it would answer the health checks.
+fn check_http_addresses(processes: &[Process]) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    processes.iter().try_for_each(|process| {
+        let listener = runtime.block_on(bind_listener("http_listen", process.get_http_addr()));
+        listener
+            .map(drop)
+            .with_context(|| format!("cannot start {} {}", process.role, process.name))
+    })
 }
 
 /// Divides the cores among `process_count` processes, unless the environment sets a thread count.

@@ -36,3 +36,14 @@ fn a_killed_cluster_restarts_with_its_ledger() {
     assert_eq!(cluster.wait_for_result(epoch), result);
     assert_eq!(list_prefixes(&cluster.publish_records(&records)), ["11.0.3.0/24"]);
 }
+
+#[test]
+fn cluster_does_not_start_on_the_ports_of_another() {
+    let cluster = TestCluster::start("");
+    let http_addr = cluster.get_process("a1").http_addr;
+    let arguments = format!("cluster up --dir second --base-port {}", http_addr.port() - 1);
+    let output = create_command(&arguments).current_dir(cluster.get_path()).output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    let expected = format!("cannot start aggregator a1: cannot bind http_listen = {http_addr}");
+    assert!(!output.status.success() && message.contains(&expected), "{message}");
+}
