@@ -18,6 +18,11 @@ Two rules conflict: a failed epoch must not read as an empty list, and every blo
 Chosen: entries expire by the clock, the list is marked stale, and a list that is stale and empty is
 an error. BIRD is the exception, because a static route has no timeout: its file is emptied.
 
+A stopped gateway first left BIRD's routes in place for good. The unit now withdraws them in
+`ExecStopPost`, which costs the protection of a few seconds at each restart. A timer that removes only
+expired routes was rejected on paper: it needs a second unit with the same privileges, and races the
+gateway for the file. It would also cover a gateway that hangs, which `ExecStopPost` does not.
+
 ## Dry run
 
 `text` and `json` are data and list the same entries either way. The nftables rules only count.

@@ -213,4 +213,13 @@ fn bird_announces_and_withdraws_routes() {
     assert!(!wait_for_routes(6).contains(SCANNER));
     gateway.set_time(FIRST_EPOCH, 600);
     wait_for_routes(0);
+
+    let gateway = gateway.restart(&format!("blocklist.enforce = true\n{}", settings.concat()));
+    wait_for_routes(6);
+    let config_path = gateway.get_path("gateway.toml");
+    drop(gateway);
+    let mut command = Command::new(env!("CARGO_BIN_EXE_sodalis"));
+    capture_output(command.args(["gateway", "--withdraw-routes", "--config"]).arg(config_path))
+        .unwrap();
+    wait_for_routes(0);
 }

@@ -1,7 +1,7 @@
 //! Writes the blocklist to files, and runs the commands that load them.
 
 use std::convert::Infallible;
-use std::io::BufWriter;
+use std::io::{self, BufWriter};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -15,7 +15,9 @@ use serde::Serialize;
 use tokio::process::Command;
 use tokio::time::timeout;
 
-use super::{Blocklist, BlocklistService, Format, OutputSettings};
+use super::{
+    Blocklist, BlocklistService, BlocklistSettings, BlocklistSummary, Format, OutputSettings,
+};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -48,9 +50,8 @@ impl BlocklistService {
 
     async fn follow_blocklist(&self, index: usize, output: &OutputSettings) {
         let mut current = self.current.subscribe();
-        // A route has no timeout of its own, so it must be withdrawn when its entry expires. Any
-        // other file keeps its last list while the state is unknown.
-        let has_routes = matches!(output.format, Format::Bird | Format::Flowspec);
+        // A file without routes keeps its last list while the state is unknown.
+        let has_routes = output.format.has_routes();
         loop {
             let blocklist = current.borrow_and_update().clone();
             if let Some(blocklist) = blocklist.filter(|list| has_routes || !list.is_unknown()) {
@@ -74,20 +75,45 @@ impl BlocklistService {
         output: &OutputSettings,
         blocklist: Arc<Blocklist>,
     ) -> anyhow::Result<()> {
-        let (format, path) = (output.format, output.path.clone());
-        let (settings, now) = (self.settings.clone(), self.gateway.get_time());
-        let write_file = move || {
-            let directory = path.parent().unwrap_or(Path::new("."));
-            let mut file = BufWriter::new(tempfile::NamedTempFile::new_in(directory)?);
-            format.write_blocklist(&mut file, &blocklist, &settings, now)?;
-            let file = file.into_inner().map_err(|error| error.into_error())?;
-            file.as_file().set_permissions(PermissionsExt::from_mode(FILE_MODE))?;
-            file.as_file().sync_all()?;
-            std::io::Result::Ok(file.persist(path).map(drop)?)
-        };
-        self.gateway.host.run_blocking(write_file).await.context("cannot write the file")?;
+        let (file, settings, now) =
+            (output.clone(), self.settings.clone(), self.gateway.get_time());
+        let write = move || write_file(&file, &blocklist, &settings, now);
+        self.gateway.host.run_blocking(write).await.context("cannot write the file")?;
         run_command(&output.command).await
     }
+}
+
+/// Empties and reloads the outputs that have routes, which cannot expire while the gateway is not
+/// running. An output that fails does not stop the others.
+pub async fn withdraw_routes(settings: &BlocklistSettings) -> anyhow::Result<()> {
+    let summary = BlocklistSummary { stale: true, enforce: settings.enforce, ..Default::default() };
+    let blocklist = Blocklist { summary, entries: Vec::new() };
+    let withdraw_output = async |output: &OutputSettings| {
+        write_file(output, &blocklist, settings, Timestamp::now())?;
+        run_command(&output.command).await
+    };
+    let mut result = Ok(());
+    for output in settings.outputs.iter().filter(|output| output.format.has_routes()) {
+        let describe_failure =
+            || format!("cannot withdraw the routes in {}", output.path.display());
+        result = result.and(withdraw_output(output).await.with_context(describe_failure));
+    }
+    result
+}
+
+fn write_file(
+    output: &OutputSettings,
+    blocklist: &Blocklist,
+    settings: &BlocklistSettings,
+    now: Timestamp,
+) -> io::Result<()> {
+    let directory = output.path.parent().unwrap_or(Path::new("."));
+    let mut file = BufWriter::new(tempfile::NamedTempFile::new_in(directory)?);
+    output.format.write_blocklist(&mut file, blocklist, settings, now)?;
+    let file = file.into_inner().map_err(|error| error.into_error())?;
+    file.as_file().set_permissions(PermissionsExt::from_mode(FILE_MODE))?;
+    file.as_file().sync_all()?;
+    Ok(file.persist(&output.path).map(drop)?)
 }
 
 async fn run_command(command: &[String]) -> anyhow::Result<()> {

@@ -64,6 +64,11 @@ impl Format {
         if self == Self::Json { "application/json" } else { "text/plain; charset=utf-8" }
     }
 
+    /// A route has no timeout of its own, so it stays until it is withdrawn.
+    pub fn has_routes(self) -> bool {
+        matches!(self, Self::Bird | Self::Flowspec)
+    }
+
     pub fn write_blocklist(
         self,
         output: &mut impl Write,
