@@ -75,7 +75,7 @@ removed the check and saw its test fail.
    gateway's next poll showed whether that address refused the connection or dropped it. That is
    address usage, which P7 protects. Each group now has signed `networks`, checked after name
    resolution, and a member must approve a change to them. But a group proposes its own networks, and
-   `0.0.0.0/0` or a private range passes validation. The time to resolve a name also still shows
+   a private range passes validation (`0.0.0.0/0` did too, until the total was limited to a /6). The time to resolve a name also still shows
    whether the member's resolver knows it.
 9. **Two entries after a handover.** Group c signs a result and is lost. Group b keeps the valid
    entry, and shows c's successor a failure justified by b's own abort vote, which the successor

@@ -26,6 +26,10 @@ pub const MAX_MEMBER_COUNT: usize = 1000;
 pub const MIN_REPORTERS: usize = 3;
 /// The lowest `min_contributors` that a configuration may set.
 pub const MIN_CONTRIBUTORS: usize = 5;
+/// The largest total of a group's `networks`. It admits the ranges of a cloud provider, but not a
+/// default route, which would let the group name any address.
+const MIN_NETWORK_LENGTH_IPV4: i32 = 6;
+const MIN_NETWORK_LENGTH_IPV6: i32 = 16;
 
 /// One version of the consortium's configuration.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -258,6 +262,13 @@ impl Configuration {
             {
                 return Err(format!("the networks of group {id} do not contain its endpoints"));
             }
+            if networks.iter().map(get_network_share).sum::<f64>() > 1.0 {
+                return Err(format!(
+                    "the networks of group {id} are larger than an IPv4 /{MIN_NETWORK_LENGTH_IPV4} \
+                     or an IPv6 /{MIN_NETWORK_LENGTH_IPV6} in total; list only the prefixes of its \
+                     nodes"
+                ));
+            }
         }
         let mut signing_keys = BTreeSet::new();
         let members = self.members.keys().cloned().map(Party::Member);
@@ -272,4 +283,11 @@ impl Configuration {
             None => Ok(()),
         }
     }
+}
+
+/// Returns the size of `network` as a fraction of the largest total of a group's `networks`.
+fn get_network_share(network: &IpNet) -> f64 {
+    let min_length =
+        if network.addr().is_ipv4() { MIN_NETWORK_LENGTH_IPV4 } else { MIN_NETWORK_LENGTH_IPV6 };
+    2f64.powi(min_length - i32::from(network.prefix_len()))
 }

@@ -1,5 +1,6 @@
 //! The signed configuration history.
 
+use ipnet::IpNet;
 use sodalis_protocol::config::SignedConfiguration;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Configuration, Consortium, PerGroup, SigningKey};
@@ -34,7 +35,19 @@ fn successor_cannot_weaken_promises_or_sign_itself() {
     let valid = create_successor(&consortium);
     let mut other_epoch_length = valid.clone();
     other_epoch_length.timing.epoch_seconds = 5;
+    let add_networks = |networks: &[&str]| {
+        let mut successor = valid.clone();
+        successor
+            .groups
+            .b
+            .networks
+            .extend(networks.iter().map(|text| text.parse::<IpNet>().unwrap()));
+        successor
+    };
     for (successor, expected) in [
+        (add_networks(&["0.0.0.0/0"]), "networks of group b are larger"),
+        (add_networks(&["2.0.0.0/7", "4.0.0.0/7"]), "networks of group b are larger"),
+        (add_networks(&["2000::/3"]), "networks of group b are larger"),
         (Configuration { min_reporters: 2, ..valid.clone() }, "min_reporters = 2"),
         (Configuration { min_contributors: 4, ..valid.clone() }, "min_contributors = 4"),
         (Configuration { version: 3, ..valid.clone() }, "expected version 2"),

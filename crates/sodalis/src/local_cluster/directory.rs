@@ -7,9 +7,11 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_generator::AddressPlan;
 use sodalis_protocol::config::{GroupConfiguration, MemberConfiguration, SignedConfiguration};
@@ -20,6 +22,8 @@ use super::keys::PartyKeys;
 use super::ports::PortReservation;
 use super::{ClusterSpecification, Hosts, Process, Role, Settings};
 
+const PRIVATE_NETWORKS: [&str; 5] =
+    ["10.0.0.0/8", "100.64.0.0/10", "127.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16"];
 const TOPOLOGY_FILE: &str = "topology.json";
 const TOPOLOGY_FORMAT: u32 = 1;
 
@@ -153,8 +157,7 @@ impl ClusterDirectory {
         let groups = PerGroup::from_fn(|group| {
             let party = Party::Group(group);
             GroupConfiguration {
-                // The hosts of a test cluster may not resolve on the machine that lays it out.
-                networks: vec![ipnet::Ipv4Net::default().into(), ipnet::Ipv6Net::default().into()],
+                networks: self.list_networks(&party),
                 signing_key: keys[&party].signing_key.get_public_key(),
                 authorities: vec![keys[&party].authority.certificate_pem.clone()],
                 endpoints: self.list_voters(&party).into_values().collect(),
@@ -178,6 +181,15 @@ impl ClusterDirectory {
 
     fn list_party_processes(&self, party: &Party) -> impl Iterator<Item = &Process> {
         self.topology.processes.iter().filter(move |process| process.party == *party)
+    }
+
+    /// Returns the private ranges, because a host name may not resolve on the machine that lays the
+    /// cluster out, and the hosts of `group` that are given as addresses.
+    fn list_networks(&self, group: &Party) -> Vec<IpNet> {
+        let private = PRIVATE_NETWORKS.map(|text| text.parse().expect("a valid constant"));
+        let hosts = self.list_party_processes(group).map(|process| process.host.as_str());
+        let addresses = hosts.flat_map(str::parse::<IpAddr>).map(IpNet::from);
+        IpNet::aggregate(&addresses.chain(private).collect())
     }
 
     fn list_voters(&self, group: &Party) -> BTreeMap<Name, String> {
