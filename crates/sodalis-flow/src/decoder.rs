@@ -196,6 +196,12 @@ impl Decoder {
         }
     }
 
+    /// Returns whether the settings of the exporter at `address` replace its sampling interval.
+    pub(crate) fn overrides_interval(&mut self, address: IpAddr) -> bool {
+        let exporter = self.table.find_exporter(address, address);
+        exporter.is_some_and(|exporter| exporter.settings.sampling_interval.is_some())
+    }
+
     /// Returns the accepted exporters, ordered by address.
     pub fn get_exporter_health(&self) -> Vec<ExporterHealth> {
         let mut exporters: Vec<_> = self.table.exporters.iter().collect();

@@ -1,5 +1,6 @@
 //! The CSV output of nfdump, with the column names before and since version 1.7.5.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr};
 use std::str::FromStr;
 
@@ -294,7 +295,15 @@ impl RecordSource for NfdumpSource {
     ) -> Result<bool, String> {
         let (mut rows, first_index) = (Vec::new(), records.len());
         let result = self.read_rows(&mut rows);
-        self.inference.infer_intervals(&mut rows);
+        let mut exporters = BTreeMap::<IpAddr, Vec<_>>::new();
+        for (exporter, record) in &mut rows {
+            exporters.entry(*exporter).or_default().push(record);
+        }
+        for (exporter, mut records) in exporters {
+            if !decoder.overrides_interval(exporter) {
+                self.inference.infer_intervals(exporter, &mut records)?;
+            }
+        }
         for (exporter, record) in rows {
             decoder.admit_record(exporter, Ok(record), records);
         }

@@ -242,6 +242,35 @@ fn nfdump_interval_is_not_inferred_from_equal_flows_or_against_the_settings() {
 }
 
 #[test]
+fn nfdump_samplers_of_one_exporter_are_told_apart_by_interface_or_refused() {
+    let create_text = |intervals: [u64; 2], interface_column: &str| {
+        let mut text = format!("{NFDUMP_HEADER},{interface_column}\n");
+        for index in 0..600 {
+            let (interface, interval) = (index % 2, intervals[index as usize % 2]);
+            let packets = [1, 1, 1, 2, 3][index as usize % 5];
+            let counters = [packets, 60 * packets + index].map(|counter| counter * interval);
+            let cells = format!("{},{},{interface}\n", counters[0], counters[1]);
+            text += &NFDUMP_ROW.replace("3,180", &cells);
+        }
+        text.into_bytes()
+    };
+    for intervals in [[1000, 512], [1, 1000], [100, 1000], [1000, 997], [1000, 2000]] {
+        let records = read_file("a.csv", create_text(intervals, "in")).unwrap();
+        for (index, record) in records.iter().enumerate() {
+            let interval = record.sampling_interval.map_or(1, |interval| interval.get().into());
+            let expected = (intervals[index % 2], Some([1, 1, 1, 2, 3][index % 5]));
+            assert_eq!((interval, record.packets), expected, "{intervals:?}, row {index}");
+        }
+        // One sample of the second is then the same as two equal packets of the first.
+        if intervals != [1000, 2000] {
+            let error = read_file("a.csv", create_text(intervals, "out")).unwrap_err();
+            assert!(error.contains("has several sampling intervals"), "{intervals:?}: {error}");
+        }
+    }
+    assert!(read_file("a.csv", create_text([1000, 1000], "out")).is_ok());
+}
+
+#[test]
 fn errors_name_file_position_and_cause() {
     let alter_row =
         |from, to| format!("{NFDUMP_HEADER}\n\n{}", NFDUMP_ROW.replace(from, to)).into();
