@@ -6,6 +6,7 @@ use std::error::Error;
 use std::net::UdpSocket;
 use std::time::Duration;
 
+use nix::sys::socket::{setsockopt, sockopt};
 use nix::time::ClockId;
 use sodalis_generator::{
     Feed, Format, Generator, LogicalClock, Scenario, Traffic, TrafficParameters, UdpSink,
@@ -19,6 +20,8 @@ fn get_cpu_time() -> nix::Result<Duration> {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let receiver = UdpSocket::bind("127.0.0.1:0")?;
+    // As at a collector, so that the kernel does not split the batches.
+    setsockopt(&receiver, sockopt::UdpGroSegment, &true)?;
     for scenario in [Scenario::Typical, Scenario::SpoofedFlood, Scenario::Outbreak] {
         let create_traffic = |member_count, format| {
             Traffic::new(TrafficParameters {

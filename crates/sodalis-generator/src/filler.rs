@@ -11,6 +11,9 @@ use crate::{FlowRecord, Format, Scenario, Traffic};
 
 /// One record in this many is IPv6.
 const IPV6_DIVISOR: usize = 8;
+/// The protocol, source port, flags and packet length of connection set-up, DNS, QUIC and HTTPS.
+const ORDINARY_KINDS: [(u8, u16, u8, u16); 4] =
+    [(TCP, 49_152, SYN, 60), (UDP, 53, 0, 120), (UDP, 443, 0, 1250), (TCP, 443, ACK | PSH, 1400)];
 
 /// Appends `count` filler records for `member`, IPv4 first.
 pub(crate) fn append_filler(
@@ -33,7 +36,7 @@ pub(crate) fn append_filler(
 }
 
 /// The source is uniform over the public /24s outside the model, so that a site's counts are exact.
-#[inline]
+#[inline(always)]
 fn create_spoofed_syn(traffic: &Traffic, member: &Member, key: Key) -> FlowRecord {
     let first_index = traffic.get_first_unused_index();
     let index = first_index + key.draw_below(IPV4_PREFIX_COUNT - first_index);
@@ -43,7 +46,7 @@ fn create_spoofed_syn(traffic: &Traffic, member: &Member, key: Key) -> FlowRecor
 }
 
 /// Returns web, QUIC, DNS or connection set-up traffic to a random customer.
-#[inline]
+#[inline(always)]
 fn create_ordinary_flow(member: &Member, is_ipv6: bool, key: Key) -> FlowRecord {
     let bits = key.derive_key(0).0;
     // A log-uniform rank is Zipf distributed with exponent 1.
@@ -55,14 +58,13 @@ fn create_ordinary_flow(member: &Member, is_ipv6: bool, key: Key) -> FlowRecord 
         Ipv4Addr::from(0x4000_0000 | source_bits).into()
     };
     let variant = (bits >> 32) as u8;
-    // The IPv6 customers share one /48, which connection set-up at these rates would flood.
-    let (protocol, src_port, tcp_flags, packet_bytes) = match variant {
-        0..2 if !is_ipv6 => (TCP, 49_152, SYN, 60),
-        0..16 => (UDP, 53, 0, 120),
-        16..80 => (UDP, 443, 0, 1250),
-        _ => (TCP, 443, ACK | PSH, 1400),
-    };
-    let is_single_packet = member.format == Format::Sflow || variant < 16;
+    // The IPv6 customers share one /48, which connection set-up at these rates would flood. A table
+    // avoids a branch that no processor could predict.
+    let kind = usize::from((variant >= 2) | is_ipv6)
+        + usize::from(variant >= 16)
+        + usize::from(variant >= 80);
+    let (protocol, src_port, tcp_flags, packet_bytes) = ORDINARY_KINDS[kind];
+    let is_long = u32::from((member.format != Format::Sflow) & (variant >= 16));
     FlowRecord {
         src_addr,
         dst_addr: member.addresses.get_customer_address(is_ipv6, key.0 as u32),
@@ -70,8 +72,8 @@ fn create_ordinary_flow(member: &Member, is_ipv6: bool, key: Key) -> FlowRecord 
         src_port,
         dst_port: if tcp_flags == SYN { 443 } else { (bits >> 40) as u16 | 0x8000 },
         tcp_flags,
-        packets: if is_single_packet { 1 } else { 1 + (bits >> 62) as u32 },
+        packets: 1 + is_long * (bits >> 62) as u32,
         packet_bytes,
-        duration_millis: if is_single_packet { 0 } else { (bits >> 52) as u32 & 0x3ff },
+        duration_millis: is_long * ((bits >> 52) as u32 & 0x3ff),
     }
 }

@@ -44,6 +44,7 @@ impl Dialect {
         addresses.into_iter().chain(COMMON_FIELDS).chain(times)
     }
 
+    #[inline(always)]
     fn get_record_bytes(self, is_ipv6: bool) -> usize {
         self.list_fields(is_ipv6).map(|(_, length)| usize::from(length)).sum()
     }
@@ -89,15 +90,38 @@ pub(super) fn encode_data(
     let template_id = if is_ipv6 { IPV6_TEMPLATE_ID } else { IPV4_TEMPLATE_ID };
     put_message(dialect, header, records.len(), output, |output| {
         put_set(template_id, output, |output| {
-            let mut body = append_zeros(output, records.len() * dialect.get_record_bytes(is_ipv6));
-            for record in records {
-                put_record(dialect, header, record, &mut body);
+            let body = append_zeros(output, records.len() * dialect.get_record_bytes(is_ipv6));
+            // Constant arguments leave each loop without a branch or a length check.
+            match (dialect, is_ipv6) {
+                (Dialect::Ipfix, false) => {
+                    put_records(Dialect::Ipfix, false, header, records, body)
+                }
+                (Dialect::Netflow9, false) => {
+                    put_records(Dialect::Netflow9, false, header, records, body)
+                }
+                _ => put_records(dialect, true, header, records, body),
             }
         });
     });
 }
 
-#[inline]
+#[inline(always)]
+fn put_records(
+    dialect: Dialect,
+    is_ipv6: bool,
+    header: Header,
+    records: &[FlowRecord],
+    body: &mut [u8],
+) {
+    for (mut output, record) in
+        body.chunks_exact_mut(dialect.get_record_bytes(is_ipv6)).zip(records)
+    {
+        assert!((record.src_addr.is_ipv6(), record.dst_addr.is_ipv6()) == (is_ipv6, is_ipv6));
+        put_record(dialect, header, record, &mut output);
+    }
+}
+
+#[inline(always)]
 fn put_record(dialect: Dialect, header: Header, record: &FlowRecord, output: &mut &mut [u8]) {
     put_address(output, record.src_addr);
     put_address(output, record.dst_addr);
