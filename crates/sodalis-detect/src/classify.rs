@@ -21,6 +21,16 @@ pub fn count_packets(record: &FlowRecord) -> u64 {
     record.packets.unwrap_or(1).max(1)
 }
 
+/// Returns whether `record` is established TCP or comes from a QUIC server, like most records. Such
+/// a record is no probe and has no vector. The test has no branch, because none could be predicted.
+#[inline]
+pub fn is_established(record: &FlowRecord) -> bool {
+    let protocol = record.protocol.unwrap_or(0);
+    let is_tcp = (protocol == TCP) & (record.tcp_flags.unwrap_or(0) & ACK != 0);
+    let is_quic = (protocol == UDP) & (record.src_port.unwrap_or(0) == 443);
+    (is_tcp | is_quic) & !record.is_later_fragment
+}
+
 /// Returns whether `record` is a probe, given that it is addressed to unused space. Anything that
 /// could answer a spoofed packet is backscatter and comes from a victim.
 #[inline]
@@ -42,7 +52,7 @@ pub fn is_probe(record: &FlowRecord) -> bool {
 }
 
 /// Returns the flood vector that `record` would belong to if its destination were flooded.
-#[inline]
+#[inline(always)]
 pub fn get_vector(record: &FlowRecord) -> Option<Vector> {
     if record.is_fragment() {
         return Some(Vector::Fragment);

@@ -10,12 +10,12 @@ use std::{fmt, mem};
 use bytemuck::{Pod, Zeroable};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
-use sodalis_flow::FlowRecord;
 use sodalis_flow::protocol::{ICMP, TCP};
+use sodalis_flow::{FlowRecord, select_records};
 use sodalis_sketch::{Flag, Vector};
 
 use crate::address::{AddressFamily, Ipv4, Ipv6, RangeSet};
-use crate::classify::{count_packets, get_vector, is_probe};
+use crate::classify::{count_packets, get_vector, is_established, is_probe};
 
 const _: () = assert!(cfg!(target_endian = "little"), "observations are sent as little-endian");
 
@@ -127,12 +127,16 @@ impl Counter {
 
     pub fn add_records(&mut self, records: &[FlowRecord]) {
         let Counts { ipv4, ipv6, anomalies } = &mut self.counts;
-        for record in records {
-            match record.dst_addr {
-                IpAddr::V4(_) => self.ipv4.add_record(record, ipv4, anomalies),
-                IpAddr::V6(_) => self.ipv6.add_record(record, ipv6, anomalies),
-            }
-        }
+        let has_unused_source = |record: &FlowRecord| match record.src_addr {
+            IpAddr::V4(source) => self.ipv4.unused.contains(source.to_bits()),
+            IpAddr::V6(source) => self.ipv6.unused.contains(source.to_bits()),
+        };
+        let candidates =
+            select_records(records, |record| has_unused_source(record) | !is_established(record));
+        candidates.for_each(|record| match record.dst_addr {
+            IpAddr::V4(_) => self.ipv4.add_record(record, ipv4, anomalies),
+            IpAddr::V6(_) => self.ipv6.add_record(record, ipv6, anomalies),
+        });
     }
 
     /// Returns the size of the counts that [`Self::take_counts`] would return. It grows until then.

@@ -124,3 +124,21 @@ impl FlowRecord {
         self.icmp_type.or(port_type).filter(|_| self.is_icmp() && !self.is_later_fragment)
     }
 }
+
+/// Returns the `records` that meet `predicate`. It tests 64 at a time without branching on the
+/// outcomes, so that none is mispredicted and the cache misses of the tests overlap.
+#[inline]
+pub fn select_records(
+    records: &[FlowRecord],
+    predicate: impl Fn(&FlowRecord) -> bool,
+) -> impl Iterator<Item = &FlowRecord> {
+    records.chunks(u64::BITS as usize).flat_map(move |chunk| {
+        let mut bits =
+            chunk.iter().rfold(0, |bits, record| bits << 1 | u64::from(predicate(record)));
+        std::iter::from_fn(move || {
+            let record = chunk.get(bits.trailing_zeros() as usize)?;
+            bits &= bits - 1;
+            Some(record)
+        })
+    })
+}

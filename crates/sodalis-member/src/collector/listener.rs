@@ -13,7 +13,7 @@ use sodalis_protocol::Epoch;
 use tokio::sync::watch;
 
 use super::forwarder::Forwarder;
-use super::socket::{BATCH_MESSAGE_COUNT, FlowSocket, Metadata, ReceiveBuffers};
+use super::socket::{FlowSocket, Metadata, ReceiveBuffers};
 use super::{Assignment, CountSink, TrafficTotals};
 
 /// Decoded records are classified while they are still in the first-level cache.
@@ -98,8 +98,8 @@ impl Listener {
         let mut last_drain = Instant::now();
         while !self.snapshots.is_closed() {
             let start = Instant::now();
-            let message_count = match socket.receive_batch(&mut buffers) {
-                Ok(count) => count,
+            let is_drained = match socket.receive_batch(&mut buffers) {
+                Ok(is_drained) => is_drained,
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 Err(error) => {
                     tracing::error!(address = %socket.address, %error, "cannot receive datagrams");
@@ -108,7 +108,7 @@ impl Listener {
                 }
             };
             self.count_datagrams(socket.address, &buffers, last_drain.elapsed());
-            if message_count < BATCH_MESSAGE_COUNT {
+            if is_drained {
                 last_drain = start;
                 self.advance_epoch(socket.address, Duration::ZERO);
             }
@@ -116,7 +116,7 @@ impl Listener {
                 self.publish_snapshot();
                 last_snapshot = Instant::now();
             }
-            if (1..BATCH_MESSAGE_COUNT).contains(&message_count) {
+            if is_drained && !buffers.is_empty() {
                 std::thread::sleep(compute_batching_delay(socket.receive_buffer_bytes));
             }
         }

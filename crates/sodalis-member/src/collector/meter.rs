@@ -5,7 +5,7 @@ use std::ops::AddAssign;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize, Serializer};
-use sodalis_flow::FlowRecord;
+use sodalis_flow::{FlowRecord, select_records};
 
 const FILTER_BITS_PER_PREFIX: usize = 128;
 
@@ -69,33 +69,35 @@ fn get_filter_key(address: IpAddr) -> usize {
 }
 
 impl WatchedSources {
+    /// Returns `false` for most addresses outside the prefixes.
     #[inline]
-    fn contains(&self, address: IpAddr) -> bool {
+    fn passes_filter(&self, address: IpAddr) -> bool {
         let key = get_filter_key(address);
         self.filter[(key / 64) & (self.filter.len() - 1)] >> (key % 64) & 1 != 0
-            && self.search_prefixes(address)
     }
 
-    #[cold]
     fn search_prefixes(&self, address: IpAddr) -> bool {
         let count = self.prefixes.partition_point(|prefix| prefix.addr() <= address);
         self.prefixes[..count].last().is_some_and(|prefix| prefix.contains(&address))
     }
 
     pub(super) fn measure_records(&self, records: &[FlowRecord]) -> TrafficTotals {
-        let mut totals = TrafficTotals::default();
-        for record in records {
-            let interval = record.sampling_interval.map_or(1, |interval| interval.get().into());
-            let packets = record.packets.unwrap_or(1).saturating_mul(interval);
-            let bytes = record.bytes.unwrap_or(0).saturating_mul(interval);
-            totals += TrafficTotals { packets, bytes, ..Default::default() };
-            if self.contains(record.src_addr) {
-                let (watched_packets, watched_bytes) = (packets, bytes);
-                totals += TrafficTotals { watched_packets, watched_bytes, ..Default::default() };
-            }
-        }
-        totals
+        let candidates = select_records(records, |record| self.passes_filter(record.src_addr));
+        let (watched_packets, watched_bytes) =
+            sum_traffic(candidates.filter(|record| self.search_prefixes(record.src_addr)));
+        let (packets, bytes) = sum_traffic(records.iter());
+        TrafficTotals { packets, bytes, watched_packets, watched_bytes }
     }
+}
+
+/// Returns the estimated packets and bytes of `records`.
+fn sum_traffic<'a>(records: impl Iterator<Item = &'a FlowRecord>) -> (u64, u64) {
+    let (packets, bytes) = records.fold((0, 0), |(packets, bytes), record| {
+        let interval = record.sampling_interval.map_or(1, |interval| u128::from(interval.get()));
+        let scale = |count: u64| u128::from(count) * interval;
+        (packets + scale(record.packets.unwrap_or(1)), bytes + scale(record.bytes.unwrap_or(0)))
+    });
+    (packets.try_into().unwrap_or(u64::MAX), bytes.try_into().unwrap_or(u64::MAX))
 }
 
 #[cfg(test)]
@@ -111,7 +113,9 @@ mod tests {
         let others = ["2a00::5", "2a00:0:0:1::", "::", "255.255.255.255"];
         for address in neighbors.chain(others.map(|text| text.parse().unwrap())) {
             let expected = prefixes.iter().any(|prefix| prefix.contains(&address));
-            assert_eq!(watched.contains(address), expected, "{address}");
+            let totals =
+                watched.measure_records(&[FlowRecord { src_addr: address, ..FlowRecord::EMPTY }]);
+            assert_eq!((totals.packets, totals.watched_packets), (1, expected.into()), "{address}");
         }
     }
 }

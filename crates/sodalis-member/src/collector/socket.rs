@@ -14,9 +14,10 @@ use nix::sys::socket::{
 use nix::sys::time::{TimeVal, TimeValLike};
 use socket2::{Domain, Socket, Type};
 
-/// A message is one datagram, or up to 64 that the kernel coalesced. Larger batches of those would
-/// not fit the second-level cache.
-pub(super) const BATCH_MESSAGE_COUNT: usize = 16;
+/// A message is one datagram, or up to 64 that the kernel coalesced.
+const MAX_BATCH_MESSAGE_COUNT: usize = 64;
+/// A batch of this size leaves most of the second-level cache to the lookup tables.
+const TARGET_BATCH_BYTES: usize = 64 << 10;
 /// Above the largest UDP payload, so no message is truncated. The excess over a power of two
 /// spreads the slots over the cache sets. Pages that no datagram reaches are never touched.
 const SLOT_LENGTH: usize = 65_536 + 1536;
@@ -44,11 +45,21 @@ pub(super) struct Metadata {
 pub(super) struct ReceiveBuffers {
     slots: Vec<u8>,
     received: Vec<Metadata>,
+    /// The most messages that the next call reads.
+    max_message_count: usize,
 }
 
 impl ReceiveBuffers {
     pub fn new() -> Self {
-        Self { slots: vec![0; BATCH_MESSAGE_COUNT * SLOT_LENGTH], received: Vec::new() }
+        Self {
+            slots: vec![0; MAX_BATCH_MESSAGE_COUNT * SLOT_LENGTH],
+            received: Vec::new(),
+            max_message_count: MAX_BATCH_MESSAGE_COUNT,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.received.is_empty()
     }
 
     /// Returns each message's metadata and datagrams.
@@ -83,23 +94,28 @@ impl FlowSocket {
         Ok(nix::sys::stat::fstat(&self.socket)?.st_ino)
     }
 
-    /// Waits for a datagram or the timeout, reads what is queued, and returns the message count.
-    /// Resuming a stopped process interrupts the call.
-    pub fn receive_batch(&self, buffers: &mut ReceiveBuffers) -> io::Result<usize> {
-        let ReceiveBuffers { slots, received } = buffers;
+    /// Waits for a datagram or the timeout, reads what is queued, and returns whether that drained
+    /// the socket. Resuming a stopped process interrupts the call.
+    pub fn receive_batch(&self, buffers: &mut ReceiveBuffers) -> io::Result<bool> {
+        let ReceiveBuffers { slots, received, max_message_count } = buffers;
         // A call shortens the control buffer of each header to what it used, so none is reused.
         let control_buffer = Some(nix::cmsg_space!(TimeVal, i32));
-        let headers = &mut MultiHeaders::preallocate(BATCH_MESSAGE_COUNT, control_buffer);
+        let headers = &mut MultiHeaders::preallocate(*max_message_count, control_buffer);
         received.clear();
-        let mut slices: Vec<_> =
-            slots.chunks_mut(SLOT_LENGTH).map(|slot| [IoSliceMut::new(slot)]).collect();
+        let slots = slots.chunks_mut(SLOT_LENGTH).take(*max_message_count);
+        let mut slices: Vec<_> = slots.map(|slot| [IoSliceMut::new(slot)]).collect();
         let descriptor = self.socket.as_raw_fd();
         match recvmmsg(descriptor, headers, &mut slices, MsgFlags::MSG_WAITFORONE, None) {
             Ok(messages) => received.extend(messages.map(read_metadata)),
             Err(Errno::EAGAIN) => {}
             Err(error) => return Err(error.into()),
         }
-        Ok(received.len())
+        let is_drained = received.len() < *max_message_count;
+        let byte_count: usize = received.iter().map(|metadata| metadata.length).sum();
+        if let Some(count) = (TARGET_BATCH_BYTES * received.len()).checked_div(byte_count) {
+            *max_message_count = count.clamp(2, MAX_BATCH_MESSAGE_COUNT);
+        }
+        Ok(is_drained)
     }
 }
 
