@@ -11,7 +11,7 @@ use sodalis_sketch::{Family, Level};
 /// A *host* is an IPv4 address or an IPv6 /64. A *subnet* is a /28 or /56, and a *source* is a /24
 /// or /48. Each is identified by its leading bits.
 pub trait AddressFamily: Copy + Default + Send + Sync + 'static {
-    type Host: Pod + Send + Sync + Ord + Into<u64> + Into<u128>;
+    type Host: Pod + Send + Sync + Ord + TryFrom<u64> + Into<u64> + Into<u128>;
     type Address: Pod + Send + Sync + Default + Ord + Into<u128>;
 
     const FAMILY: Family;

@@ -11,6 +11,7 @@ use sodalis_sketch::{Parallelism, Report};
 use crate::address::{Ipv4, Ipv6};
 use crate::counter::{Anomalies, Counts};
 use crate::evidence::{Evidence, MAX_LIST_LENGTH, Warning, retain_heaviest_sources};
+use crate::saved_window::{EpochLengthMismatch, SavedWindow};
 use crate::settings::{MemberSettings, Rules, SettingsError};
 use crate::tracker::Tracker;
 use crate::voter::Output;
@@ -77,6 +78,23 @@ impl Detector {
     /// the last closed epoch. It is exact below the scan threshold.
     pub fn count_window_probes(&self, address: IpAddr) -> u32 {
         self.ipv4.count_window_probes(address) + self.ipv6.count_window_probes(address)
+    }
+
+    /// Returns a copy of the window of the last closed epoch.
+    pub fn save_window(&self) -> SavedWindow {
+        let (ipv4, ipv6) = (self.ipv4.save_window(), self.ipv6.save_window());
+        SavedWindow { epoch_seconds: self.rules.epoch_seconds, ipv4, ipv6 }
+    }
+
+    /// Replaces the window, and keeps the counts of the open epoch.
+    pub fn restore_window(&mut self, window: SavedWindow) -> Result<(), EpochLengthMismatch> {
+        let (saved, expected) = (window.epoch_seconds, self.rules.epoch_seconds);
+        if saved != expected {
+            return Err(EpochLengthMismatch { saved, expected });
+        }
+        self.ipv4.restore_window(window.ipv4);
+        self.ipv6.restore_window(window.ipv6);
+        Ok(())
     }
 
     /// Lets a close, and a call that reaches the memory limit, use several threads.

@@ -13,6 +13,7 @@ use crate::flood_rule::apply_flood_rule;
 use crate::long_flows::{LongFlow, add_long_flow, get_epoch_share};
 use crate::open_epoch::OpenEpoch;
 use crate::partition::{create_partitions, get_partition};
+use crate::saved_window::SavedFamily;
 use crate::scan_rule::ScanRule;
 use crate::settings::Rules;
 use crate::voter::Output;
@@ -69,6 +70,15 @@ impl<F: AddressFamily> Tracker<F> {
         let host = F::from_ip_address(address).map(F::get_host);
         host.map(Into::into)
             .map_or(0, |host| self.windows[get_partition::<F>(host)].count_probes(host))
+    }
+
+    pub fn save_window(&self) -> SavedFamily {
+        Window::save_partitions(&self.windows, self.last_noisy_epoch)
+    }
+
+    pub fn restore_window(&mut self, saved: SavedFamily) {
+        self.last_noisy_epoch = saved.last_noisy_epoch;
+        self.windows = Window::restore_partitions(saved);
     }
 
     /// Adds `observation` as a probe if `is_probe`. With `elapsed_epochs`, adds the flood packets

@@ -4,7 +4,9 @@ use sodalis_protocol::Epoch;
 
 use crate::address::AddressFamily;
 use crate::noise::{Depth, Tally, get_block};
+use crate::partition::{create_partitions, get_partition};
 use crate::row::{COUNT_SCALE, Row};
+use crate::saved_window::{SavedEntry, SavedFamily};
 use crate::settings::{Rules, Structure};
 
 /// A host's older entries are dropped once its newer ones reach the threshold and this count, which
@@ -60,6 +62,32 @@ impl<F: AddressFamily> Window<F> {
 
     pub fn count_entries(windows: &[Self]) -> usize {
         windows.iter().map(|window| window.entries.len()).sum()
+    }
+
+    pub fn save_partitions(windows: &[Self], last_noisy_epoch: Option<Epoch>) -> SavedFamily {
+        let epoch = windows[0].epoch;
+        let mut entries = Vec::with_capacity(Self::count_entries(windows));
+        entries.extend(windows.iter().flat_map(|window| &window.entries).map(|entry| SavedEntry {
+            host: entry.get_host(),
+            age: epoch.wrapping_sub(entry.epoch),
+            probe_count: entry.probe_count,
+        }));
+        SavedFamily { epoch, last_noisy_epoch, entries }
+    }
+
+    /// The next update drops the entries that have expired since `saved` was created.
+    pub fn restore_partitions(saved: SavedFamily) -> Vec<Self> {
+        let mut windows: Vec<Self> = create_partitions::<F, _>();
+        for SavedEntry { host, age, probe_count } in saved.entries {
+            let (entries, epoch) =
+                (&mut windows[get_partition::<F>(host)].entries, saved.epoch.wrapping_sub(age));
+            entries.extend(host.try_into().map(|host| Entry { host, epoch, probe_count }));
+        }
+        for window in &mut windows {
+            window.epoch = saved.epoch;
+            window.entries.sort_by_key(Entry::get_host);
+        }
+        windows
     }
 
     fn list_hosts(&self) -> impl Iterator<Item = &[Entry<F>]> {

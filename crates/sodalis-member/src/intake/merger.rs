@@ -1,7 +1,9 @@
 //! Assigns batches to the detector's open epoch.
 
 use prometheus_client::metrics::counter::Counter;
-use sodalis_detect::{Counts, Detector, EpochReport, MemberSettings, SettingsError};
+use sodalis_detect::{
+    Counts, Detector, EpochLengthMismatch, EpochReport, MemberSettings, SavedWindow, SettingsError,
+};
 use sodalis_protocol::{Configuration, DetectionSettings, Epoch};
 use sodalis_sketch::Parallelism;
 
@@ -34,6 +36,10 @@ impl Merger {
 
     pub fn get_detector(&self) -> &Detector {
         &self.detector
+    }
+
+    pub fn restore_window(&mut self, window: SavedWindow) -> Result<(), EpochLengthMismatch> {
+        self.detector.restore_window(window)
     }
 
     pub fn get_open_epoch(&self) -> Epoch {

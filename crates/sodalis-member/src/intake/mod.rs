@@ -8,6 +8,7 @@ mod collectors;
 mod merger;
 mod messages;
 mod queue;
+mod window_file;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -88,6 +89,7 @@ struct Shared {
     /// The epoch whose counts each stream is delivering.
     watermarks: watch::Sender<BTreeMap<Stream, Epoch>>,
     merger: Arc<tokio::sync::Mutex<Merger>>,
+    window_file_lock: Arc<tokio::sync::Mutex<()>>,
     collectors: Mutex<CollectorTable>,
     evidence: Mutex<(Option<Epoch>, Arc<Evidence>)>,
     late_batches: Counter,
@@ -135,6 +137,7 @@ impl Intake {
             has_batches: Notify::new(),
             watermarks: watch::Sender::default(),
             merger: Arc::new(merger.into()),
+            window_file_lock: Arc::default(),
             collectors: Mutex::new(CollectorTable::new(timing)),
             evidence: Mutex::default(),
             late_batches,
@@ -320,12 +323,17 @@ impl Shared {
         }
     }
 
+    /// Sleeps until `lead_millis` before the next multiple of `period_millis`.
+    async fn sleep_until_phase(&self, period_millis: u64, lead_millis: u64) {
+        let delay_millis = period_millis - ((self.clock)() + lead_millis) % period_millis;
+        tokio::time::sleep(Duration::from_millis(delay_millis)).await;
+    }
+
     async fn prepare_closes(self: Arc<Self>) -> Infallible {
         let epoch_millis = self.timing.get_epoch_millis();
         let lead_millis = epoch_millis / PREPARATION_LEAD_DIVISOR;
         loop {
-            let delay_millis = epoch_millis - ((self.clock)() + lead_millis) % epoch_millis;
-            tokio::time::sleep(Duration::from_millis(delay_millis)).await;
+            self.sleep_until_phase(epoch_millis, lead_millis).await;
             let mut merger = self.merger.clone().lock_owned().await;
             self.host.run_compute(move || merger.prepare_close()).await;
         }

@@ -3,3 +3,4 @@
 mod intake;
 mod sockets;
 mod support;
+mod window_file;

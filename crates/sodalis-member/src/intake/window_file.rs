@@ -1,0 +1,73 @@
+//! Keeps the scan window across a restart.
+//!
+//! The file holds only closed epochs, and no collector resends counts that an earlier process may
+//! have merged. So a file of any age can lack probes, but never repeats one.
+
+use std::convert::Infallible;
+
+use anyhow::Context;
+use sodalis_detect::SavedWindow;
+use sodalis_host::{ignore_not_found, write_durably};
+use sodalis_protocol::Digest;
+use sodalis_protocol::rpc::{decode_value, encode_value};
+
+use super::Intake;
+
+const PATH: &str = "scan-window-v1";
+/// The file is a hash with this context, and then the encoded window.
+const HASH_CONTEXT: &str = "sodalis scan window v1";
+/// A crash loses the probes of this interval. An outbreak's window is tens of megabytes.
+const SAVE_INTERVAL_MILLIS: u64 = 30_000;
+
+impl Intake {
+    /// Loads the window of an earlier process, if it is intact. Call it before the first close.
+    pub async fn restore_window(&self) {
+        let (host, disk) = (&self.shared.host, self.shared.host.get_disk());
+        let bytes = host.run_blocking(move || ignore_not_found(disk.read_file(PATH))).await;
+        let Some(bytes) = bytes.transpose() else { return };
+        let mut merger = self.shared.merger.clone().lock_owned().await;
+        let restore = move || anyhow::Ok(merger.restore_window(decode_file(&bytes?)?)?);
+        if let Err(error) = host.run_compute(restore).await {
+            tracing::warn!(path = PATH, "the scan window starts empty: {error:#}");
+        }
+    }
+
+    /// Saves the window until the future is dropped. It does so in the middle of an epoch, where
+    /// it delays neither a close nor an upload.
+    pub async fn save_window_periodically(&self) -> Infallible {
+        let epoch_millis = self.shared.timing.get_epoch_millis();
+        let interval_millis = SAVE_INTERVAL_MILLIS.next_multiple_of(epoch_millis);
+        loop {
+            self.shared.sleep_until_phase(interval_millis, epoch_millis / 2).await;
+            self.save_window().await;
+        }
+    }
+
+    /// Logs a failure, which costs only the probes since the previous save.
+    pub async fn save_window(&self) {
+        let (host, disk) = (&self.shared.host, self.shared.host.get_disk());
+        let file_guard = self.shared.window_file_lock.clone().lock_owned().await;
+        let merger = self.shared.merger.clone().lock_owned().await;
+        let encode = move || {
+            let window = merger.get_detector().save_window();
+            drop(merger);
+            let body = encode_value(&window);
+            (Digest::hash_bytes(HASH_CONTEXT, &body), body)
+        };
+        let (hash, body) = host.run_compute(encode).await;
+        // The job holds the lock, so that a cancelled caller cannot start a second write.
+        let write = move || {
+            let _file_guard = file_guard;
+            write_durably(&*disk, PATH, &[&hash.0, &body])
+        };
+        if let Err(error) = host.run_blocking(write).await {
+            tracing::warn!(%error, "cannot save the scan window");
+        }
+    }
+}
+
+fn decode_file(bytes: &[u8]) -> anyhow::Result<SavedWindow> {
+    let (hash, body) = bytes.split_first_chunk().context("the file is truncated")?;
+    anyhow::ensure!(Digest::hash_bytes(HASH_CONTEXT, body).0 == *hash, "the file is corrupt");
+    Ok(decode_value(body)?)
+}
