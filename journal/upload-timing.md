@@ -52,6 +52,25 @@ The late case is not rare. With 1.09M released /24s, five gateways on a shared 3
 load average near 190 needed 2.3 to 8.9 s from the close to the outbox, in 15 of 15 submissions. The
 two results that I read included all five members.
 
+## Thread priority
+
+I expected a fair scheduler to be enough, because it starves no thread. But it shares the cores, and
+the upload is CPU work. In a small C program on two cores (Linux 7.3, two runs of 100 wake-ups), one
+thread slept and then worked for 4 ms, beside four busy threads:
+
+| Busy threads | Wake-up delay, p90 | Time to finish, p50 | p90 |
+|---|---|---|---|
+| None | 0.2 ms | 4.2 ms | 5.2 to 5.6 ms |
+| Nice 0 | 4.1 to 4.2 ms | 12.0 to 12.1 ms | 14.6 to 14.7 ms |
+| Nice 5 | 3.5 to 3.6 ms | 6.9 to 7.1 ms | 10.1 ms |
+| Nice 10 | 3.4 to 3.6 ms | 4.1 to 4.2 ms | 7.7 to 7.9 ms |
+| Nice 19 | 0.1 to 0.2 ms | 4.1 ms | 4.1 to 4.2 ms |
+| `SCHED_IDLE` | 0.2 ms | 4.1 ms | 4.2 ms |
+
+So the gateway's compute threads run at nice 19. Raising the other threads instead would need a
+privilege. The cost is that any busy process in the same scheduling group takes nearly all their
+time, so local clusters, whose processes share cores, set `compute_niceness = 0`.
+
 ## Hedging
 
 A silent node must cost well under a second. A fixed hedge after 400 ms would fire in every healthy

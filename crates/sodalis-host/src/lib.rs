@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 pub use config_file::{parse_file, parse_private_file, read_toml_file, resolve_paths};
 pub use disk::{Disk, SystemDisk, create_directory_durably, ignore_not_found, write_durably};
 pub use signals::wait_for_termination;
-pub use system::{SystemHost, get_compute_thread_count, get_unix_millis};
+pub use system::{SystemHost, get_compute_thread_count, get_unix_millis, start_compute_threads};
 
 /// Bounds the threads of one job, so that several processes can share a large machine.
 const MAX_JOB_THREAD_COUNT: usize = 4;

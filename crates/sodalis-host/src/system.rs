@@ -14,6 +14,18 @@ static COMPUTE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     runtime.expect("cannot start the compute threads")
 });
 
+/// Starts the compute threads with `niceness` added to the process's. Call it before their first
+/// use, which otherwise starts them at the process's priority.
+pub fn start_compute_threads(niceness: u8) -> io::Result<()> {
+    // On Linux the value belongs to a thread, and the threads that it starts inherit it.
+    let start = move || {
+        rustix::process::nice(niceness.into())?;
+        LazyLock::force(&COMPUTE_RUNTIME);
+        Ok(())
+    };
+    std::thread::spawn(start).join().expect("starting the compute threads panicked")
+}
+
 /// Returns the real wall clock in Unix milliseconds. Server code uses [`Host::get_unix_millis`].
 pub fn get_unix_millis() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64

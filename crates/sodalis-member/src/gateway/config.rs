@@ -36,6 +36,10 @@ pub struct GatewayConfig {
     /// How long results and receipts are kept.
     #[serde(default = "get_default_retention_days")]
     pub retention_days: NonZeroU32,
+    /// Added to the nice value of the threads that merge counts and build sketches. Below 19 they
+    /// delay uploads by milliseconds, which shows their load; see `journal/upload-timing.md`.
+    #[serde(default = "get_default_compute_niceness")]
+    pub compute_niceness: u8,
     #[serde(deserialize_with = "deserialize_prefixes")]
     pub address_space: Vec<IpNet>,
     #[serde(default, deserialize_with = "deserialize_prefixes")]
@@ -58,6 +62,10 @@ fn get_default_retention_days() -> NonZeroU32 {
     const { NonZeroU32::new(7).unwrap() }
 }
 
+fn get_default_compute_niceness() -> u8 {
+    19
+}
+
 impl GatewayConfig {
     /// Returns the defaults, with the paths `consortium.toml`, `keys` and `data`.
     pub fn new(member: Name, settings: MemberSettings) -> Self {
@@ -70,6 +78,7 @@ impl GatewayConfig {
             api_token_file: None,
             collector_listen: None,
             retention_days: get_default_retention_days(),
+            compute_niceness: get_default_compute_niceness(),
             address_space: settings.address_space,
             unused_space: settings.unused_space,
             detection: settings.detection,

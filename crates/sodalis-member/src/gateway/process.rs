@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use prometheus_client::registry::Registry;
-use sodalis_host::wait_for_termination;
+use sodalis_host::{start_compute_threads, wait_for_termination};
 use sodalis_ledger::Participant;
 use sodalis_net::http::create_monitoring_router;
 use sodalis_net::tls::ServerLimits;
@@ -25,6 +26,7 @@ impl ReportSource for Intake {
 }
 
 pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
+    start_compute_threads(config.compute_niceness).context("cannot apply compute_niceness")?;
     let party = Party::Member(config.member.clone());
     let participant = Participant::open(
         &party,
@@ -61,6 +63,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         clock: Arc::new(move || clock.get_unix_millis()),
     };
     let intake = Intake::start(parameters, &mut router)?;
+    intake.restore_window().await;
     let frontend =
         Frontend::open(gateway.clone(), intake.clone(), &config, prefixed_registry).await?;
     intake.register_metrics(&mut registry);
@@ -80,11 +83,14 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     };
     tracing::info!("the gateway of {} serves http://{}", config.member, config.http_listen);
     tokio::select! {
-        terminated = wait_for_termination() => Ok(terminated?),
-        never = gateway.clone().run_tasks(Arc::new(intake)) => match never {},
+        terminated = wait_for_termination() => terminated?,
+        never = gateway.clone().run_tasks(Arc::new(intake.clone())) => match never {},
         never = serve_collectors => match never {},
         never = participant.follow_changes(gateway.get_ledger()) => match never {},
-        served = serve_api(http_listener, frontend.clone(), monitoring, token) => Ok(served?),
+        served = serve_api(http_listener, frontend.clone(), monitoring, token) => served?,
+        never = intake.save_window_periodically() => match never {},
         never = frontend.clone().run_tasks() => match never {},
     }
+    intake.save_window().await;
+    Ok(())
 }
