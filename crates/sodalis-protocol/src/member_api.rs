@@ -6,7 +6,7 @@ use crate::epoch::Roster;
 use crate::ledger::ChainHead;
 use crate::rpc::{Access, Lane, Rpc};
 use crate::submission::{Receipt, SubmissionHeader};
-use crate::{Epoch, Name, Signed};
+use crate::{Digest, Epoch, Name, Signed};
 
 /// Asks any node for its group's time, live nodes and progress.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,6 +62,20 @@ impl Rpc for Submit {
     const ACCESS: Access = Access::Members;
     const LANE: Lane = Lane::Bulk;
     type Response = SubmitResponse;
+}
+
+/// Asks for the answer that [`Submit`] would give without storing anything. `None` means that the
+/// node is ready for the upload.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetReceipt {
+    pub epoch: Epoch,
+    pub submission_id: Digest,
+}
+
+impl Rpc for GetReceipt {
+    const METHOD: &'static str = "shares.get_receipt.v1";
+    const ACCESS: Access = Access::Members;
+    type Response = Option<SubmitResponse>;
 }
 
 /// Moves a group's logical clock forward. A consortium on the system clock refuses it.

@@ -61,6 +61,7 @@ pub async fn start_shares(
     router.add_route_with_attachments(&shares, |shares, caller, request, blobs| {
         shares.serve_submit(caller, request, blobs).map_ok(|response| (response, Vec::new()))
     });
+    router.add_route(&shares, Shares::serve_receipt);
     router.add_route_with_attachments(&shares, |shares, _, request, blobs| {
         shares.serve_store(request, blobs).map_ok(|()| ((), Vec::new()))
     });
@@ -69,6 +70,8 @@ pub async fn start_shares(
     router.add_route_with_attachments(&shares, |shares, caller, request, _| {
         shares.serve_fetch(caller, request)
     });
+    router
+        .add_route_with_attachments(&shares, |shares, _, request, _| shares.serve_gather(request));
     shares.register_metrics(registry.sub_registry_with_prefix("shares"));
     tasks.spawn(shares.clone().delete_obsolete_shares());
     tasks.spawn(shares.clone().repair_shares());

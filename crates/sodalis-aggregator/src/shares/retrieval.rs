@@ -50,6 +50,17 @@ impl Rpc for LookUpShares {
     type Response = Vec<Arc<SubmissionHeader>>;
 }
 
+/// Like [`LookUpShares`], but the called node also asks its peers.
+#[derive(Serialize, Deserialize)]
+pub struct GatherShares(ShardQuery);
+
+impl Rpc for GatherShares {
+    const METHOD: &'static str = "shares.gather.v1";
+    const ACCESS: Access = Access::OwnParty;
+    const LANE: Lane = Lane::Bulk;
+    type Response = Vec<Arc<SubmissionHeader>>;
+}
+
 /// Returns the header of each contributor's submission that the group has, and the one component
 /// that the caller's group is also entitled to. The caller cannot name a component.
 #[derive(Serialize, Deserialize)]
@@ -78,6 +89,11 @@ impl ShardQuery {
         Self { submission_ids, ..*self }
     }
 
+    fn retain_accepted(&self, state: &GroupState) -> Self {
+        let accepted = state.find_accepted(self.epoch).into_iter().flat_map(BTreeMap::values);
+        self.retain_ids(|id| accepted.clone().any(|other| other == id))
+    }
+
     fn split_batches(&self) -> impl Iterator<Item = Self> {
         let batches = self.submission_ids.chunks(MAX_IDS_PER_QUERY);
         batches.map(|ids| Self { submission_ids: ids.to_vec(), ..*self })
@@ -104,6 +120,9 @@ impl Shares {
         let mut parts = PartsById::new();
         loop {
             parts.extend(self.find_in_group(&query.retain_ids(|id| !parts.contains_key(id))).await);
+            parts.extend(
+                self.find_via_leader(&query.retain_ids(|id| !parts.contains_key(id))).await,
+            );
             let missing = query.retain_ids(|id| !parts.contains_key(id));
             let mut is_answered = true;
             for fetched in
@@ -135,16 +154,13 @@ impl Shares {
     pub(super) async fn find_in_group(&self, query: &ShardQuery) -> PartsById {
         let mut parts = self.read_local_parts(query).await;
         let state = self.context.replica.get_state();
-        let accepted = state.find_accepted(query.epoch).into_iter().flat_map(BTreeMap::values);
-        let missing = query
-            .retain_ids(|id| !parts.contains_key(id) && accepted.clone().any(|other| other == id));
+        let missing = query.retain_accepted(&state).retain_ids(|id| !parts.contains_key(id));
 
         let nodes = state.get_roster(self.context.group).nodes.iter();
         let mut look_ups = FuturesUnordered::new();
         for node in nodes.filter(|node| node.name != self.context.name) {
-            look_ups.extend(
-                missing.split_batches().map(|batch| self.look_up_on_node(&node.address, batch)),
-            );
+            let look_up = |batch| self.query_node(&node.address, batch, LookUpShares);
+            look_ups.extend(missing.split_batches().map(look_up));
         }
         while missing.submission_ids.iter().any(|id| !parts.contains_key(id))
             && let Some(found) = look_ups.next().await
@@ -152,6 +168,18 @@ impl Shares {
             parts.extend(found.unwrap_or_default());
         }
         parts
+    }
+
+    /// Reaches the holders to which this node's own links are down. The leader reaches every live
+    /// node, by the definition of liveness.
+    async fn find_via_leader(&self, query: &ShardQuery) -> PartsById {
+        let (state, status) = (self.context.replica.get_state(), self.context.replica.get_status());
+        let Some(leader) = status.get_leader_node().filter(|_| !status.is_leader) else {
+            return PartsById::new();
+        };
+        let gather = |batch| self.query_node(&leader.address, batch, GatherShares);
+        let responses = join_all(query.retain_accepted(&state).split_batches().map(gather)).await;
+        responses.into_iter().flatten().flatten().collect()
     }
 
     async fn read_local_parts(&self, query: &ShardQuery) -> PartsById {
@@ -164,19 +192,21 @@ impl Shares {
         parts
     }
 
-    async fn look_up_on_node(
+    async fn query_node<R: Rpc<Response = Vec<Arc<SubmissionHeader>>>>(
         &self,
         address: &str,
         query: ShardQuery,
+        create_request: fn(ShardQuery) -> R,
     ) -> Result<PartsById, CallError> {
-        let (peer, request) = (create_peer(self.context.group, address), LookUpShares(query));
+        let (peer, request) =
+            (create_peer(self.context.group, address), create_request(query.clone()));
         let (headers, blobs) = self
             .context
             .client
             .call_with_attachments(&peer, &request, Vec::new(), LOOK_UP_TIMEOUT)
             .await?;
         let shares = headers.into_iter().zip(blobs.as_chunks().0.iter().cloned()).collect();
-        Ok(self.check_responses(&request.0, shares).await)
+        Ok(self.check_responses(&query, shares).await)
     }
 
     /// Rebuilds this group's shares from the other holder of each of its two components.
@@ -233,6 +263,11 @@ impl Shares {
     pub(super) async fn serve_look_up(self: Arc<Self>, LookUpShares(query): LookUpShares) -> Reply {
         query.check_size()?;
         Ok(create_reply(self.read_local_parts(&query).await, &[0, 1]))
+    }
+
+    pub(super) async fn serve_gather(self: Arc<Self>, GatherShares(query): GatherShares) -> Reply {
+        query.check_size()?;
+        Ok(create_reply(self.find_in_group(&query).await, &[0, 1]))
     }
 
     pub(super) async fn serve_fetch(

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::epoch::{GroupState, Record, Roster, RosterNode};
-use sodalis_protocol::member_api::{Submit, SubmitResponse};
+use sodalis_protocol::member_api::{GetReceipt, Submit, SubmitResponse};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::submission::{HeaderError, Receipt, SubmissionHeader};
-use sodalis_protocol::{Digest, Epoch, Party, Signed};
+use sodalis_protocol::{Digest, Epoch, Name, Party, Signed};
 
 use super::Shares;
 use super::part::{Part, PartDescriptor};
@@ -50,7 +50,7 @@ impl Shares {
         }
         let submission_id = self.validate_header(&header)?;
         let state = self.context.get_current_state()?;
-        if let Some(response) = self.find_response(&state, &header, submission_id)? {
+        if let Some(response) = self.find_response(&state, epoch, &member, submission_id)? {
             return Ok(response);
         }
         let time_since_close = self.check_epoch_window(&state, epoch)?;
@@ -67,8 +67,25 @@ impl Shares {
         let state =
             self.context.commit_record(Record::Accept { epoch, member, submission_id }).await?;
         timer.finish_stage("accept");
-        self.find_response(&state, &header, submission_id)?
+        self.find_response(&state, epoch, &header.member, submission_id)?
             .ok_or_else(|| CallError::Unavailable(format!("epoch {epoch} is not open yet")))
+    }
+
+    pub(super) async fn serve_receipt(
+        self: Arc<Self>,
+        caller: Caller,
+        GetReceipt { epoch, submission_id }: GetReceipt,
+    ) -> Result<Option<SubmitResponse>, CallError> {
+        let Party::Member(member) = &caller.party else {
+            return Err(CallError::Unauthorized(format!("{} is not a member", caller.party)));
+        };
+        let state = self.context.get_current_state()?;
+        let response = self.find_response(&state, epoch, member, submission_id)?;
+        if response.is_none() {
+            self.context.check_majority()?;
+            self.check_epoch_window(&state, epoch)?;
+        }
+        Ok(response)
     }
 
     fn validate_header(&self, header: &Signed<SubmissionHeader>) -> Result<Digest, CallError> {
@@ -83,13 +100,14 @@ impl Shares {
     fn find_response(
         &self,
         state: &GroupState,
-        SubmissionHeader { epoch, member, .. }: &SubmissionHeader,
+        epoch: Epoch,
+        member: &Name,
         submission_id: Digest,
     ) -> Result<Option<SubmitResponse>, CallError> {
-        let Some(verdict) = state.find_verdict(*epoch, member, submission_id) else {
-            return Ok(state.is_sealed(*epoch).then_some(SubmitResponse::Expired));
+        let Some(verdict) = state.find_verdict(epoch, member, submission_id) else {
+            return Ok(state.is_sealed(epoch).then_some(SubmitResponse::Expired));
         };
-        let (epoch, group, member) = (*epoch, self.context.group, member.clone());
+        let (group, member) = (self.context.group, member.clone());
         let receipt = Receipt { epoch, group, member, submission_id, verdict };
         let signed = self.context.get_keyring().sign(receipt, &self.context.get_consortium());
         Ok(Some(SubmitResponse::Receipt(signed.map_err(CallError::unavailable)?)))

@@ -6,7 +6,7 @@ use sodalis_ledger::StoreBody;
 use sodalis_net::Message;
 use sodalis_protocol::epoch::Bulletin;
 use sodalis_protocol::ledger::{Contributors, Decision, Entry, compute_body_hash};
-use sodalis_protocol::member_api::{Submit, SubmitResponse};
+use sodalis_protocol::member_api::{GetReceipt, Submit, SubmitResponse};
 use sodalis_protocol::rpc::{Rpc, decode_value};
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Name, Statement};
@@ -71,21 +71,30 @@ fn decode_request<R: Rpc>(exchange: &Exchange) -> Option<R> {
     (exchange.method == R::METHOD).then(|| decode_value(body).expect("the client encoded it"))
 }
 
+fn decode_response<R: Rpc>(exchange: &Exchange) -> Option<R::Response> {
+    decode_value(&exchange.response.as_ref().ok()?.body).ok()
+}
+
 impl History {
     pub fn record_exchange(&mut self, exchange: &Exchange, consortium: &Consortium) {
         if let Some(Submit { header }) = decode_request(exchange) {
             let key = (header.epoch, header.member.clone());
             self.submissions.insert_value(key, &header.compute_digest(consortium));
-            let response = exchange.response.as_ref().map(|response| decode_value(&response.body));
-            if let Ok(Ok(SubmitResponse::Receipt(receipt))) = response {
-                let key = (receipt.epoch, receipt.member.clone(), receipt.group);
-                self.verdicts.insert_value(key, &receipt.verdict);
-            }
+            self.record_receipt(decode_response::<Submit>(exchange));
+        } else if exchange.method == GetReceipt::METHOD {
+            self.record_receipt(decode_response::<GetReceipt>(exchange).flatten());
         } else if let Some(bulletin) = decode_request::<Bulletin>(exchange) {
             self.record_bulletin(&bulletin);
         } else if let Some(StoreBody { epoch }) = decode_request(exchange) {
             self.computed_bodies
                 .insert_value(epoch, &compute_body_hash(&exchange.request.attachments[0]));
+        }
+    }
+
+    fn record_receipt(&mut self, response: Option<SubmitResponse>) {
+        if let Some(SubmitResponse::Receipt(receipt)) = response {
+            let key = (receipt.epoch, receipt.member.clone(), receipt.group);
+            self.verdicts.insert_value(key, &receipt.verdict);
         }
     }
 

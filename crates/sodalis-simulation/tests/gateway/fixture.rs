@@ -15,7 +15,9 @@ use sodalis_member::gateway::{Gateway, GatewayParameters, ReportSource, Submissi
 use sodalis_net::CallError;
 use sodalis_protocol::epoch::{Roster, RosterNode};
 use sodalis_protocol::ledger::{Contributors, Manifest, Outcome};
-use sodalis_protocol::member_api::{Announce, GetGroupStatus, GroupStatus, Submit, SubmitResponse};
+use sodalis_protocol::member_api::{
+    Announce, GetGroupStatus, GetReceipt, GroupStatus, Submit, SubmitResponse,
+};
 use sodalis_protocol::submission::{Receipt, Verdict};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Digest, Epoch, GroupId, Name, Party};
@@ -188,6 +190,7 @@ impl Fixture {
         router.add_route(&node, async |(fixture, machine, group), _, _: GetGroupStatus| {
             Ok(fixture.create_status(&machine, group))
         });
+        router.add_route(&node, async |_, _, _: GetReceipt| Ok(None));
         router.add_route(&node, async |(fixture, _, group), _, request: Announce| {
             fixture.state.lock().announcements.push((group, request.epoch));
             Ok(())

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use sodalis_net::{CallError, Client, Message, Peer, Transport};
-use sodalis_protocol::member_api::{GroupStatus, Submit, SubmitResponse};
+use sodalis_protocol::member_api::{GetReceipt, GroupStatus, Submit, SubmitResponse};
 use sodalis_protocol::rpc::{Lane, Rpc, encode_value};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{GroupId, Party};
@@ -38,6 +38,8 @@ impl Transport for MockGroup {
         let (answer, body) = if method == Submit::METHOD {
             self.upload_count.fetch_add(1, Ordering::Relaxed);
             (self.upload_answer, encode_value(&SubmitResponse::Expired))
+        } else if method == GetReceipt::METHOD {
+            (self.probe_answer, encode_value(&None::<SubmitResponse>))
         } else {
             (self.probe_answer, encode_value(&self.status))
         };

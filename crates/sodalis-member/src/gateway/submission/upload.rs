@@ -1,7 +1,8 @@
 //! Uploads with retries and hedging. Every attempt carries the same bytes.
 //!
-//! An upload is megabytes, and repeating it adds to the overload that delayed it. So after the
-//! first attempt, shares go only to a node that has just answered a probe.
+//! An upload is megabytes, and repeating it adds to the overload that delayed it. So a group gets
+//! one submission at a time, and after any delay, shares go only to a node that has just asked for
+//! them. See `journal/overload.md`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use sodalis_net::{CallError, Client, Peer};
-use sodalis_protocol::member_api::{GetGroupStatus, Submit, SubmitResponse};
+use sodalis_protocol::member_api::{GetGroupStatus, GetReceipt, Submit, SubmitResponse};
 use sodalis_protocol::submission::{Receipt, find_explicit_component};
 use sodalis_protocol::{Consortium, Epoch, GroupId, Party, PerGroup, Signed};
 use tokio::sync::watch;
@@ -90,6 +91,8 @@ pub struct Uploader {
     /// A decaying maximum of the duration of each group's successful attempts. The hedging
     /// thresholds rise with it, so that an overloaded group does not get every upload twice.
     expected_durations: Arc<Mutex<PerGroup<Duration>>>,
+    /// Held while a submission is uploaded to the group. Waiters are served in order.
+    upload_locks: Arc<PerGroup<tokio::sync::Mutex<()>>>,
 }
 
 impl Uploader {
@@ -98,7 +101,13 @@ impl Uploader {
         consortium: Arc<Consortium>,
         peers: watch::Receiver<Vec<Peer>>,
     ) -> Self {
-        Self { client, consortium, peers, expected_durations: Arc::default() }
+        Self {
+            client,
+            consortium,
+            peers,
+            expected_durations: Arc::default(),
+            upload_locks: Arc::default(),
+        }
     }
 
     /// Uploads until all three groups have answered. The caller sets the timeout.
@@ -115,8 +124,12 @@ impl Uploader {
         submission: &Submission,
         group: GroupId,
     ) -> Option<Signed<Receipt>> {
-        let first_index = self.compute_rank(submission, group);
-        let mut node_index = first_index;
+        let lock = &self.upload_locks[group];
+        let (_guard, mut is_delayed) = match lock.try_lock() {
+            Ok(guard) => (guard, false),
+            Err(_) => (lock.lock().await, true),
+        };
+        let mut node_index = self.compute_rank(submission, group);
         let mut busy_peers = Vec::new();
         let mut attempts = FuturesUnordered::new();
         let mut backoff = Backoff::default();
@@ -139,10 +152,10 @@ impl Uploader {
                         continue;
                     };
                     // A hedge helps only if its node is not as slow as the stalled one.
-                    let probe_timeout = (node_index != first_index).then(|| {
+                    let probe_timeout = is_delayed.then(|| {
                         if busy_peers.is_empty() { SUBMIT_TIMEOUT } else { self.get_probe_timeout(group) }
                     });
-                    node_index += 1;
+                    (node_index, is_delayed) = (node_index + 1, true);
                     busy_peers.push(peer.clone());
                     next_attempt = self.wait_until_stalled(group, busy_peers.clone()).boxed();
                     attempts.push(async move {
@@ -201,7 +214,7 @@ impl Uploader {
         let _ = timeout(hedge_delay, silence).await;
     }
 
-    /// Uploads to `peer`. With `probe_timeout`, it must first report its group's status.
+    /// Uploads to `peer`. With `probe_timeout`, it is first asked whether it needs the shares.
     async fn run_attempt(
         &self,
         submission: &Submission,
@@ -210,8 +223,14 @@ impl Uploader {
         probe_timeout: Option<Duration>,
     ) -> Result<Option<Signed<Receipt>>, AttemptError> {
         if let Some(probe_timeout) = probe_timeout {
-            let probe = self.client.call(peer, &GetGroupStatus, probe_timeout);
-            probe.await.map_err(AttemptError::Probe)?;
+            let request =
+                GetReceipt { epoch: submission.header.epoch, submission_id: submission.id };
+            let probe = self.client.call(peer, &request, probe_timeout);
+            if let Some(response) = probe.await.map_err(AttemptError::Probe)? {
+                return self
+                    .check_response(submission, group, response)
+                    .map_err(AttemptError::Probe);
+            }
         }
         self.submit_to_node(submission, group, peer).await.map_err(AttemptError::Upload)
     }
@@ -222,17 +241,29 @@ impl Uploader {
         group: GroupId,
         peer: &Peer,
     ) -> Result<Option<Signed<Receipt>>, CallError> {
-        let (header, start_time) = (&submission.header, Instant::now());
-        let (request, shares) =
-            (Submit { header: header.clone() }, submission.list_attachments(group));
+        let (request, start_time) = (Submit { header: submission.header.clone() }, Instant::now());
+        let shares = submission.list_attachments(group);
         let call = self.client.call_with_attachments(peer, &request, shares, SUBMIT_TIMEOUT);
-        let SubmitResponse::Receipt(receipt) = call.await?.0 else {
+        let receipt = self.check_response(submission, group, call.await?.0)?;
+        let expected_duration = &mut self.expected_durations.lock()[group];
+        *expected_duration =
+            start_time.elapsed().clamp(*expected_duration * 3 / 4, MAX_EXPECTED_DURATION);
+        Ok(receipt)
+    }
+
+    fn check_response(
+        &self,
+        submission: &Submission,
+        group: GroupId,
+        response: SubmitResponse,
+    ) -> Result<Option<Signed<Receipt>>, CallError> {
+        let SubmitResponse::Receipt(receipt) = response else {
             return Ok(None);
         };
         let expected = Receipt {
-            epoch: header.epoch,
+            epoch: submission.header.epoch,
             group,
-            member: header.member.clone(),
+            member: submission.header.member.clone(),
             submission_id: submission.id,
             verdict: receipt.verdict,
         };
@@ -240,9 +271,6 @@ impl Uploader {
             return Err(CallError::invalid("the receipt is for another submission or group"));
         }
         receipt.verify(&self.consortium).map_err(CallError::invalid)?;
-        let expected_duration = &mut self.expected_durations.lock()[group];
-        *expected_duration =
-            start_time.elapsed().clamp(*expected_duration * 3 / 4, MAX_EXPECTED_DURATION);
         Ok(Some(receipt))
     }
 }
