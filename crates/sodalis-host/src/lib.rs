@@ -8,9 +8,11 @@ mod disk;
 mod signals;
 mod system;
 
+use std::pin::Pin;
 use std::sync::Arc;
 
 use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
 
 pub use config_file::{parse_file, parse_private_file, read_toml_file, resolve_paths};
 pub use disk::{Disk, SystemDisk, create_directory_durably, ignore_not_found, write_durably};
@@ -22,6 +24,9 @@ const MAX_JOB_THREAD_COUNT: usize = 4;
 
 /// A unit of synchronous work.
 pub type Job = Box<dyn FnOnce() + Send>;
+
+/// A unit of asynchronous work.
+pub type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 /// The operating system services that one process uses.
 pub trait Host: Send + Sync + 'static {
@@ -38,6 +43,11 @@ pub trait Host: Send + Sync + 'static {
     /// Returns the runtime for CPU-bound tasks, which keeps them from delaying I/O and timers.
     fn get_compute_runtime(&self) -> Handle;
 
+    /// Starts `task` on the compute runtime. A simulation overrides this to charge CPU time.
+    fn spawn_compute(&self, task: Task) -> JoinHandle<()> {
+        self.get_compute_runtime().spawn(task)
+    }
+
     /// Starts work that blocks on the disk outside the asynchronous runtime.
     fn spawn_blocking(&self, job: Job);
 }
@@ -53,7 +63,7 @@ impl dyn Host {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        run_job(|job| drop(self.get_compute_runtime().spawn(async move { job() })), work).await
+        run_job(|job| drop(self.spawn_compute(Box::pin(async move { job() }))), work).await
     }
 
     /// Runs `work`, which may block on the disk, and returns its output.

@@ -32,6 +32,8 @@ pub enum Scenario {
     GatewayFaults,
     /// Two members upload just as the groups seal.
     Stragglers,
+    /// The nodes cannot evaluate epochs as fast as they close; some must still be published.
+    Overload,
     /// A group loses its majority, and regains it.
     MajorityLoss,
     /// Overlapping faults on every node and gateway.
@@ -53,6 +55,7 @@ impl Scenario {
             Self::BadLinks => scenarios::run_node_faults(world, scenarios::BAD_LINKS).await,
             Self::GatewayFaults => scenarios::run_gateway_faults(world).await,
             Self::Stragglers => scenarios::run_stragglers(world).await,
+            Self::Overload => scenarios::run_overload(world).await,
             Self::MajorityLoss => scenarios::run_majority_loss(world).await,
             Self::Chaos => scenarios::run_chaos(world).await,
             Self::Blackout => scenarios::run_outage(world, Duration::from_secs(1)).await,

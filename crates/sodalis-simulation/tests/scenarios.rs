@@ -45,6 +45,11 @@ fn submission_that_races_the_seal_agrees_with_its_receipts() {
 }
 
 #[test]
+fn overload_fails_some_epochs_on_time_and_publishes_the_others() {
+    check_scenario(Scenario::Overload, 1);
+}
+
+#[test]
 fn results_resume_within_one_epoch_of_a_majority_returning() {
     check_scenario(Scenario::MajorityLoss, 1);
 }

@@ -10,13 +10,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, try_join};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use sodalis_mpc::{EvaluationParameters, MessageKind, PartyIndex, evaluate_shard};
 use sodalis_protocol::ledger::{AbortReason, Manifest};
 use sodalis_protocol::{Digest, GroupId, PerGroup};
 use tokio::sync::{SetOnce, mpsc, watch};
 use tokio::time::sleep;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::Evaluation;
 use super::channel::{Mailbox, OutgoingMessage, SequencedChannel, create_channel};
@@ -225,7 +224,7 @@ impl Session {
         let layout = self.context.create_layout(epoch);
         let (session, mut timer) = (self.clone(), evaluation.start_timer(self.shard_id));
         // The task records its outcome itself, so a new hello cannot discard a failed check.
-        let engine = self.context.host.get_compute_runtime().spawn(async move {
+        let (engine, outcome) = async move {
             match evaluate_shard(channel, party, &layout, shard, &parameters, &inputs).await {
                 Ok(findings) => {
                     let _ = session.findings.set(findings.encode().into());
@@ -235,8 +234,10 @@ impl Session {
                 Err(error) => session.record_failure(AbortReason::VerificationFailed, error),
             }
             Ok(())
-        });
-        AbortOnDropHandle::new(engine).await.map_err(|error| error.to_string())?
+        }
+        .remote_handle();
+        self.context.host.spawn_compute(Box::pin(engine));
+        outcome.await
     }
 
     /// Returns once the engine has dropped its channel and all its messages are delivered.

@@ -11,6 +11,7 @@
 //! Safety rests on [`GroupState::apply_record`] alone being write-once. Inboxes are volatile, and a
 //! deposed leader's records are harmless.
 
+mod admission;
 mod bulletin;
 mod handover;
 mod inbox;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::admission::Admission;
 use super::{Ballot, Draft, EpochState, GroupState, Inbox, Record};
 use crate::ledger::{
     AbortReason, ChainHead, Contributors, Entry, Manifest, Outcome, compute_entry_hash,
@@ -101,16 +102,21 @@ impl Planner<'_> {
             return None;
         }
         let configuration = self.consortium.get_configuration(epoch);
+        let create_abort = |reason| Record::Vote { epoch, ballot: Ballot::Abort(reason) };
         if self.get_millis_since_close(epoch) >= configuration.timing.vote_deadline_ms {
-            return Some(Record::Vote { epoch, ballot: Ballot::Abort(AbortReason::Timeout) });
+            return Some(create_abort(self.find_deadline_reason(epoch, planned_state)));
         }
-        match &state.manifest {
-            None if !state.is_sealed => {
+        if let Some(manifest) = &state.manifest {
+            return (manifest.contributors.len() < configuration.min_contributors)
+                .then_some(Record::Vote { epoch, ballot: Ballot::Withhold });
+        }
+        match self.decide_admission(epoch, planned_state) {
+            Admission::Shed => Some(create_abort(AbortReason::Overload)),
+            _ if !state.is_sealed => {
                 self.is_seal_due(epoch, &state.accepted).then_some(Record::Seal { epoch })
             }
-            None => self.build_manifest(epoch).map(Record::Manifest),
-            Some(manifest) => (manifest.contributors.len() < configuration.min_contributors)
-                .then_some(Record::Vote { epoch, ballot: Ballot::Withhold }),
+            Admission::Admit => self.build_manifest(epoch).map(Record::Manifest),
+            Admission::Wait => None,
         }
     }
 
@@ -182,7 +188,7 @@ impl Planner<'_> {
         Some(Draft { epoch, previous_hash, outcome, votes })
     }
 
-    fn get_millis_since_close(&self, epoch: Epoch) -> u64 {
+    pub(super) fn get_millis_since_close(&self, epoch: Epoch) -> u64 {
         self.unix_millis.saturating_sub(self.consortium.get_close_millis(epoch))
     }
 }

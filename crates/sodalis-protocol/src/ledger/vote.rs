@@ -17,6 +17,8 @@ pub enum AbortReason {
     LostShares,
     /// The groups committed different manifests or results.
     Disagreement,
+    /// The groups could not evaluate epochs as fast as they closed.
+    Overload,
 }
 
 impl fmt::Display for AbortReason {
@@ -26,6 +28,7 @@ impl fmt::Display for AbortReason {
             Self::VerificationFailed => "verification_failed",
             Self::LostShares => "lost_shares",
             Self::Disagreement => "disagreement",
+            Self::Overload => "overload",
         })
     }
 }

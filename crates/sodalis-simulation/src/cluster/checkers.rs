@@ -238,3 +238,21 @@ pub fn check_completeness(history: &History, epochs: Range<Epoch>) -> Result<(),
     }
     Ok(())
 }
+
+/// Each `window_length` consecutive ones of `epochs` include a published one.
+pub fn check_progress(
+    history: &History,
+    epochs: Range<Epoch>,
+    window_length: usize,
+) -> Result<(), String> {
+    let results = history.list_distinct_results().into_iter().map(|delivery| &delivery.entry);
+    let entries: Vec<_> = results.filter(|entry| epochs.contains(&entry.epoch)).collect();
+    for window in entries.windows(window_length) {
+        ensure!(
+            window.iter().any(|entry| entry.outcome.get_status() == Status::Published),
+            "none of the {window_length} epochs from {} was published",
+            window[0].epoch
+        );
+    }
+    Ok(())
+}

@@ -18,7 +18,7 @@ use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch, GroupId, Name, Party, PerGroup};
 use tokio::time::sleep;
 
-use self::checkers::{SAFETY_CHECKERS, check_completeness, check_latency};
+use self::checkers::{SAFETY_CHECKERS, check_completeness, check_latency, check_progress};
 use self::history::{Delivery, History};
 use self::processes::{run_gateway, run_node};
 use crate::world::{Machine, World};
@@ -196,6 +196,11 @@ impl Cluster {
             }
             Ok(())
         });
+    }
+
+    /// Checks that each `window_length` consecutive ones of `epochs` include a published one.
+    pub fn check_progress(&self, epochs: Range<Epoch>, window_length: usize) {
+        self.run_checker("progress", |history, _| check_progress(history, epochs, window_length));
     }
 
     fn run_checker(

@@ -32,8 +32,7 @@ pub const NODE_LOSSES: &[Fault] = &[
 pub const NODE_DEGRADATIONS: &[Fault] =
     &[Fault::FullDisk, Fault::SlowDisk, Fault::OneWayIsolation, Fault::ClockJump];
 
-/// The faults that a node's own group may not notice, so that it keeps its shards. An evaluation
-/// can then miss the vote deadline.
+/// The faults that a node's own group may not notice, so that it keeps its shards.
 pub const BAD_LINKS: &[Fault] = &[Fault::PartialPartition, Fault::LossyNetwork];
 
 /// Starts a cluster of a random shape, and waits until it is healthy.
@@ -122,6 +121,36 @@ pub async fn run_stragglers(world: World) {
     };
     join_all(cluster.gateways[..2].iter().map(delay_gateway)).await;
     cluster.check_promises(FIRST_EPOCH..FIRST_EPOCH + 2).await;
+}
+
+/// The nodes of one or all groups need longer than an epoch to evaluate one, for 100 s. Every result
+/// is on time, and from the 40th second on, every 25 s have a published epoch.
+pub async fn run_overload(world: World) {
+    let (epoch_seconds, compute_millis) = world.draw_item(&[(2, 1_200..=4_000), (10, 5_500..=6_500)]);
+    let compute_time = world.draw_millis(compute_millis);
+    let shape = ClusterShape::SMALLEST;
+    let consortium = TestConsortium::with_changes(shape.member_count, |configuration| {
+        configuration.timing.epoch_seconds = epoch_seconds;
+        configuration.first_epoch = configuration.timing.get_epoch_at(world.get_unix_millis());
+    });
+    let cluster = Cluster::create(&world, shape, consortium.consortium);
+    world.list_machines().iter().for_each(Machine::start_process);
+    let groups = &GroupId::ALL[..world.draw_item(&[1, 3])];
+    let set_compute_time = |compute_time| {
+        for machine in groups.iter().flat_map(|&group| &cluster.nodes[group]) {
+            machine.conditions.send_modify(|conditions| conditions.compute_time = compute_time);
+        }
+    };
+    tracing::warn!(epoch_seconds, ?compute_time, ?groups, "overloading");
+    let first_epoch = cluster.get_current_epoch();
+    set_compute_time(compute_time);
+    sleep(Duration::from_secs(100)).await;
+    set_compute_time(Duration::ZERO);
+    let end_epoch = cluster.get_current_epoch();
+    cluster.check_promises(end_epoch..end_epoch + 2).await;
+    cluster.check_latency(first_epoch..end_epoch);
+    let window_length = 25_u64.div_ceil(epoch_seconds) as usize;
+    cluster.check_progress(first_epoch + 40 / epoch_seconds..end_epoch, window_length);
 }
 
 /// A majority or all of the voters of one group lose power, and come back.

@@ -5,16 +5,21 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use futures::{pending, poll};
 use parking_lot::Mutex;
-use sodalis_host::{Disk, Host, Job};
+use sodalis_host::{Disk, Host, Job, Task};
 use sodalis_net::{Caller, Client, Router};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
 use super::World;
 use super::disk::{FileSystem, SimulatedDisk};
+
+/// A compute task's time is charged in equal slices, one after each of its first wakeups.
+const COMPUTE_SLICE_COUNT: u32 = 10;
 
 /// The main function of a process. A crash drops the future.
 pub type Program = Box<dyn Fn(Arc<Process>) -> BoxFuture<'static, ()> + Send + Sync>;
@@ -28,6 +33,8 @@ pub struct Conditions {
     pub is_paused: bool,
     /// Added to each blocking job.
     pub disk_delay: Duration,
+    /// How long an asynchronous compute task, which evaluates one shard, occupies the only core.
+    pub compute_time: Duration,
     /// Added to each message that the machine sends or receives.
     pub network_delay: Duration,
     /// The probability that a message is retransmitted, or its connection reset.
@@ -41,6 +48,7 @@ pub struct Machine {
     pub address: String,
     pub file_system: Arc<Mutex<FileSystem>>,
     pub conditions: watch::Sender<Conditions>,
+    pub(super) core: tokio::sync::Mutex<()>,
     pub(super) program: Program,
     pub(super) process: Mutex<Option<Arc<Process>>>,
 }
@@ -149,6 +157,24 @@ impl Host for Process {
 
     fn get_compute_runtime(&self) -> Handle {
         Handle::current()
+    }
+
+    fn spawn_compute(&self, mut task: Task) -> JoinHandle<()> {
+        let machine = self.machine.clone();
+        tokio::spawn(async move {
+            for _ in 0..COMPUTE_SLICE_COUNT {
+                if poll!(&mut task).is_ready() {
+                    return;
+                }
+                pending!();
+                let slice_time = machine.conditions.borrow().compute_time / COMPUTE_SLICE_COUNT;
+                if !slice_time.is_zero() {
+                    let _core = machine.core.lock().await;
+                    tokio::time::sleep(slice_time).await;
+                }
+            }
+            task.await;
+        })
     }
 
     fn spawn_blocking(&self, job: Job) {

@@ -114,6 +114,7 @@ impl World {
             identity: Caller { party, name },
             file_system: Arc::default(),
             conditions: watch::Sender::default(),
+            core: tokio::sync::Mutex::default(),
             program: Box::new(move |process| program(process).boxed()),
             process: Mutex::default(),
         });

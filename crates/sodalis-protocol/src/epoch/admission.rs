@@ -1,0 +1,86 @@
+//! Limits how many epochs are evaluated at once, and sheds epochs under overload.
+//!
+//! Concurrent evaluations share the cores, so without a limit an overload makes all of them miss
+//! the vote deadline. A group admits an epoch by committing its manifest, oldest first. An
+//! evaluation needs all three groups' manifests, and one group's abort fails an epoch, so the groups
+//! need no further agreement. See `journal/overload.md`.
+
+use super::{Ballot, EpochState, GroupState, Planner};
+use crate::Epoch;
+use crate::config::Timing;
+use crate::ledger::{AbortReason, Decision};
+
+/// A group counts as overloaded while one of this many final epochs failed from overload.
+const OVERLOAD_HISTORY_EPOCH_COUNT: usize = 16;
+/// Lets the next epoch proceed while a fault stalls one evaluation.
+const MIN_CONCURRENT_EPOCH_COUNT: u64 = 2;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Admission {
+    Admit,
+    Wait,
+    Shed,
+}
+
+/// Returns how long after its close an epoch may wait under overload. An admitted epoch then has
+/// three quarters of the vote deadline left.
+fn get_max_wait_millis(timing: &Timing) -> u64 {
+    timing.vote_deadline_ms / 4
+}
+
+impl Planner<'_> {
+    /// Decides on a closed epoch that has no manifest yet.
+    pub(super) fn decide_admission(&self, epoch: Epoch, state: &GroupState) -> Admission {
+        let older_epochs = state.get_open_epochs().range(..epoch);
+        let running_count =
+            older_epochs.filter(|(epoch, open)| self.is_in_evaluation(**epoch, open)).count();
+        if running_count == 0 {
+            return Admission::Admit;
+        }
+        let timing = &self.consortium.get_configuration(epoch).timing;
+        let max_wait_millis = get_max_wait_millis(timing);
+        if self.is_overloaded(state) {
+            let is_overdue = self.get_millis_since_close(epoch) >= max_wait_millis;
+            return if is_overdue { Admission::Shed } else { Admission::Wait };
+        }
+        // Short epochs overlap even on idle cores, because of the round trips between the groups.
+        let limit = MIN_CONCURRENT_EPOCH_COUNT.max(max_wait_millis / timing.get_epoch_millis());
+        if (running_count as u64) < limit { Admission::Admit } else { Admission::Wait }
+    }
+
+    /// Returns why `epoch` missed its vote deadline. A fault stalls one evaluation, and a group
+    /// without a majority lets no further one start. Only overload leaves two unfinished.
+    pub(super) fn find_deadline_reason(&self, epoch: Epoch, state: &GroupState) -> AbortReason {
+        let mut later_epochs = state.get_open_epochs().range(epoch + 1..);
+        if later_epochs.any(|(epoch, open)| self.is_in_evaluation(*epoch, open)) {
+            AbortReason::Overload
+        } else {
+            AbortReason::Timeout
+        }
+    }
+
+    fn is_in_evaluation(&self, epoch: Epoch, open: &EpochState) -> bool {
+        open.manifest.is_some()
+            && open.ballot.is_none()
+            && open.draft.is_none()
+            && self.list_abort_reasons(epoch).next().is_none()
+    }
+
+    fn is_overloaded(&self, state: &GroupState) -> bool {
+        let final_epochs = state.get_final_epochs().values().rev();
+        let mut final_reasons = (final_epochs.take(OVERLOAD_HISTORY_EPOCH_COUNT))
+            .filter_map(|last| last.entry.get_failure_reason());
+        final_reasons.any(|reason| reason == AbortReason::Overload)
+            || state.get_open_epochs().iter().any(|(epoch, open)| {
+                open.ballot == Some(Ballot::Abort(AbortReason::Overload))
+                    || self.list_abort_reasons(*epoch).any(|reason| reason == AbortReason::Overload)
+            })
+    }
+
+    fn list_abort_reasons(&self, epoch: Epoch) -> impl Iterator<Item = AbortReason> {
+        self.inbox.list_votes(epoch).into_iter().filter_map(|vote| match vote.decision {
+            Decision::Abort(reason) => Some(reason),
+            Decision::Commit(_) => None,
+        })
+    }
+}
