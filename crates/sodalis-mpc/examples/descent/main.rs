@@ -63,11 +63,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     for (name, costs) in [("IPv4", ipv4_costs), ("IPv6", ipv6_costs), ("activity", activity_costs)]
     {
         println!(
-            "{name} per party: {} rounds, {:.1} MB, CPU {} ms, largest message {} B",
+            "{name} per party: {} rounds, {:.1} MB, {} messages, CPU {} ms, modelled time {} ms",
             costs.iter().map(|cost| cost.round_count).fold(0, usize::max),
             costs.iter().map(|cost| cost.byte_count).sum::<usize>() as f64 / 1e6,
+            costs.iter().map(|cost| cost.message_count).sum::<usize>(),
             costs.iter().map(|cost| cost.cpu_time).sum::<Duration>().as_millis(),
-            costs.iter().map(|cost| cost.max_message_size).fold(0, usize::max),
+            costs.iter().map(|cost| cost.modelled_time.as_millis()).fold(0, u128::max),
         );
     }
 

@@ -1,45 +1,81 @@
-//! Runs the three parties of an epoch on one thread, and counts their bytes and rounds.
+//! Runs the three parties of an epoch on one thread, and counts their bytes, rounds and time.
 
 use std::collections::VecDeque;
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
+use nix::time::ClockId;
 use sodalis_mpc::testing::{MemoryChannel, run_parties};
 use sodalis_mpc::{Channel, ChannelError, EvaluationParameters, PartyIndex, evaluate_shard};
 use sodalis_sketch::{Component, Findings, Layout};
 
+/// The network model: each party has one core and one uplink for the shard.
+const LINK_DELAY: Duration = Duration::from_micros(10_500);
+const LINK_BYTES_PER_SECOND: f64 = 45e6;
+
+fn read_cpu_clock() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("Unix has a thread CPU clock").into()
+}
+
+/// The longest chain of messages so far, and the modelled time.
+#[derive(Clone, Copy, Default)]
+struct Clock {
+    round_count: usize,
+    time: Duration,
+}
+
 #[derive(Default)]
 struct Meter {
-    /// For each party, the longest chain of messages that it has waited for.
-    round_counts: [usize; 3],
-    /// For each sender and receiver, the round of every message in flight.
-    queues: [[VecDeque<usize>; 3]; 3],
+    clocks: [Clock; 3],
+    /// For each party, the time at which its uplink becomes idle.
+    idle_times: [Duration; 3],
+    /// For each sender and receiver, the arrival of every message in flight.
+    queues: [[VecDeque<Clock>; 3]; 3],
     byte_count: usize,
-    max_message_size: usize,
+    message_count: usize,
 }
 
 struct MeteredChannel<'a> {
     channel: MemoryChannel,
     party: usize,
     meter: &'a Mutex<Meter>,
+    /// The CPU clock when this party was last charged for its computation.
+    charged_time: Duration,
+}
+
+impl MeteredChannel<'_> {
+    fn charge_cpu_time(&mut self) {
+        let start = std::mem::replace(&mut self.charged_time, read_cpu_clock());
+        self.meter.lock().unwrap().clocks[self.party].time += self.charged_time - start;
+    }
 }
 
 impl Channel for MeteredChannel<'_> {
     fn send(&mut self, to: PartyIndex, message: Bytes) -> Result<(), ChannelError> {
+        self.charge_cpu_time();
         let mut meter = self.meter.lock().unwrap();
-        let round = meter.round_counts[self.party] + 1;
-        meter.queues[self.party][to.to_usize()].push_back(round);
+        let Clock { round_count, time } = meter.clocks[self.party];
+        let transfer_time = Duration::from_secs_f64(message.len() as f64 / LINK_BYTES_PER_SECOND);
+        let idle_time = time.max(meter.idle_times[self.party]) + transfer_time;
+        meter.idle_times[self.party] = idle_time;
+        let arrival = Clock { round_count: round_count + 1, time: idle_time + LINK_DELAY };
+        meter.queues[self.party][to.to_usize()].push_back(arrival);
         meter.byte_count += message.len();
-        meter.max_message_size = meter.max_message_size.max(message.len());
+        meter.message_count += 1;
         self.channel.send(to, message)
     }
 
     async fn receive(&mut self, from: PartyIndex) -> Result<Bytes, ChannelError> {
+        self.charge_cpu_time();
         let message = self.channel.receive(from).await?;
+        // The other parties ran in the meantime.
+        self.charged_time = read_cpu_clock();
         let mut meter = self.meter.lock().unwrap();
-        let round = meter.queues[from.to_usize()][self.party].pop_front().unwrap();
-        meter.round_counts[self.party] = meter.round_counts[self.party].max(round);
+        let arrival = meter.queues[from.to_usize()][self.party].pop_front().unwrap();
+        let clock = &mut meter.clocks[self.party];
+        clock.round_count = clock.round_count.max(arrival.round_count);
+        clock.time = clock.time.max(arrival.time);
         Ok(message)
     }
 }
@@ -48,8 +84,9 @@ impl Channel for MeteredChannel<'_> {
 pub struct ShardCost {
     pub round_count: usize,
     pub byte_count: usize,
-    pub max_message_size: usize,
+    pub message_count: usize,
     pub cpu_time: Duration,
+    pub modelled_time: Duration,
 }
 
 /// `shares` is indexed by member, shard and component.
@@ -60,22 +97,30 @@ pub fn evaluate_epoch(
 ) -> (Vec<Findings>, Vec<ShardCost>) {
     let measure_shard = |shard: usize| {
         let meter = Mutex::new(Meter::default());
-        let start = Instant::now();
+        let start = read_cpu_clock();
         let [findings, ..] = run_parties(async |party, channel| {
             let held = [party, party.get_next()].map(PartyIndex::to_usize);
             let blobs: Vec<_> = (shares.iter())
                 .map(|share| held.map(|component| share[shard][component].blob.clone()))
                 .collect();
-            let channel = MeteredChannel { channel, party: party.to_usize(), meter: &meter };
+            let channel = MeteredChannel {
+                channel,
+                party: party.to_usize(),
+                meter: &meter,
+                charged_time: read_cpu_clock(),
+            };
             evaluate_shard(channel, party, layout, shard, parameters, &blobs).await.unwrap()
         });
-        let cpu_time = start.elapsed() / 3;
-        let Meter { round_counts, byte_count, max_message_size, .. } = meter.into_inner().unwrap();
-        let round_count = round_counts.into_iter().fold(0, usize::max);
-        (
-            findings,
-            ShardCost { round_count, byte_count: byte_count / 3, max_message_size, cpu_time },
-        )
+        let cpu_time = (read_cpu_clock() - start) / 3;
+        let Meter { clocks, byte_count, message_count, .. } = meter.into_inner().unwrap();
+        let cost = ShardCost {
+            round_count: clocks.iter().map(|clock| clock.round_count).fold(0, usize::max),
+            byte_count: byte_count / 3,
+            message_count: message_count / 3,
+            cpu_time,
+            modelled_time: clocks.iter().map(|clock| clock.time).fold(Duration::ZERO, Ord::max),
+        };
+        (findings, cost)
     };
     (0..layout.get_shard_count()).map(measure_shard).unzip()
 }
