@@ -49,7 +49,7 @@ pub trait Backend: Send {
 }
 
 /// The number of AND gates and live wires, times cells, that a chunk aims for.
-const CHUNK_BIT_COUNT: usize = 1 << 22;
+const CHUNK_BIT_COUNT: usize = 1 << 20;
 
 /// Narrower chunks would spend their time in instruction dispatch and in `read_input` calls.
 const MIN_CHUNK_WORD_COUNT: usize = 32;

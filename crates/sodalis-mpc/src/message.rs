@@ -1,5 +1,6 @@
 //! Message framing: one kind byte, then a payload whose length the receiver already knows.
 
+use bytemuck::Pod;
 use bytes::Bytes;
 use zeroize::Zeroizing;
 
@@ -11,13 +12,13 @@ use crate::{Channel, MpcError, PartyIndex};
 pub enum MessageKind {
     /// To both peers, once: the session's context and the sender's keys.
     Setup = 1,
-    /// To the previous party: one masked bit for each AND gate and cell of a layer.
+    /// To the previous party: one masked bit for each AND gate and cell of some layers.
     Gate = 2,
-    /// To the previous party: the padded proof of a chunk's gates.
+    /// To the previous party: the padded proof of a segment's gates.
     Proof = 3,
     /// To the next party: the challenges of that proof.
     Challenges = 4,
-    /// Between the two verifiers of a proof: their shares of its final equation.
+    /// Between the two verifiers of a prover: their shares of its proofs' final equations.
     Report = 5,
     /// To the previous party: the component that it lacks of values under one-time pads.
     PaddedOpening = 6,
@@ -69,6 +70,10 @@ impl Message {
     pub fn get_payload_mut(&mut self) -> &mut [u8] {
         &mut self.0[1..]
     }
+}
+
+pub(crate) fn decode_values<T: Pod>(bytes: &[u8]) -> Vec<T> {
+    bytes.chunks_exact(size_of::<T>()).map(bytemuck::pod_read_unaligned).collect()
 }
 
 /// A channel whose messages are checked for kind and length.

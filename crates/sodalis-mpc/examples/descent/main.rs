@@ -55,6 +55,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         timings[0].0
     );
 
+    // A running node has a warm heap, so the first evaluation is not measured.
+    metering::evaluate_epoch(&layout, &parameters, &shares);
     let (findings, costs) = metering::evaluate_epoch(&layout, &parameters, &shares);
     let (findings, merge_time) = measure_time(|| Findings::merge(findings));
     assert!(findings == merge_plaintext(&layout, &sketches, &parameters), "the merges differ");
@@ -62,13 +64,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (ipv6_costs, activity_costs) = other_costs.split_at(layout_parameters.ipv6_shard_count);
     for (name, costs) in [("IPv4", ipv4_costs), ("IPv6", ipv6_costs), ("activity", activity_costs)]
     {
+        let mut times: Vec<Duration> = costs.iter().map(|cost| cost.modelled_time).collect();
+        times.sort();
         println!(
-            "{name} per party: {} rounds, {:.1} MB, {} messages, CPU {} ms, modelled time {} ms",
+            "{name} per party: {} rounds, {:.1} MB, {} messages, CPU {} ms, median modelled time {} ms",
             costs.iter().map(|cost| cost.round_count).fold(0, usize::max),
             costs.iter().map(|cost| cost.byte_count).sum::<usize>() as f64 / 1e6,
             costs.iter().map(|cost| cost.message_count).sum::<usize>(),
             costs.iter().map(|cost| cost.cpu_time).sum::<Duration>().as_millis(),
-            costs.iter().map(|cost| cost.modelled_time.as_millis()).fold(0, u128::max),
+            times[times.len() / 2].as_millis(),
         );
     }
 

@@ -79,12 +79,6 @@ impl Circuit {
         self.layers.len() - 1
     }
 
-    /// Returns the number of rounds up to the last AND gate.
-    pub(crate) fn get_gate_depth(&self) -> usize {
-        let has_gates = |layer: &Layer| !layer.gate_registers.is_empty();
-        self.layers.iter().rposition(has_gates).map_or(0, |index| index + 1)
-    }
-
     pub(crate) fn get_opened_registers(&self, layer_index: usize) -> &[usize] {
         &self.layers[layer_index].opened_registers
     }

@@ -33,7 +33,7 @@ use crate::keys::Key;
 use field::{Row, compute_powers, multiply};
 
 /// The group weights of a batch fill at most one row, and its vectors at most 1 MiB.
-const MAX_BATCH_GROUP_COUNT: usize = 64;
+pub(crate) const MAX_BATCH_GROUP_COUNT: usize = 64;
 
 /// Consecutive groups that are proved together.
 struct Batch {

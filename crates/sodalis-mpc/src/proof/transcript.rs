@@ -3,7 +3,7 @@
 use super::{Element, list_batches};
 use crate::keys::Key;
 
-/// A hash chain over all that fixes a chunk's statement, and over its padded proof messages.
+/// A hash chain over all that fixes a segment's statement, and over its padded proof messages.
 ///
 /// It is keyed with a salt that the right verifier lacks. That verifier knows the pads, so it
 /// could otherwise test guesses of the prover's values against the challenges.

@@ -1,271 +1,166 @@
-//! The rounds of one chunk: its layers, the proof, and the verifiers' reports.
+//! One party's evaluation of a job on a range of cells, one layer at a time.
 //!
-//! The proof travels with the last AND gates. Both verifiers then exchange reports, so one round
-//! later every party has checked both of its peers itself, and no verdict has to be sent.
+//! For an AND gate, party `i` sends the previous party
+//! `w_i = (x_i + x_{i+1})(y_i + y_{i+1}) + m_{i+1}`, where the mask comes from its right key. Both
+//! holders of component `i` of the product then compute it as `w_i + x_i y_i + m_i`.
 
-#[cfg(test)]
-mod tests;
+use std::ops::Range;
 
-use std::ops::{ControlFlow, Range};
+use crate::circuit::{GateOperands, Registers};
+use crate::keys::MaskGenerator;
+use crate::{Circuit, Job, SecretBits};
 
-use bytemuck::Pod;
+/// The bytes of one word in a message.
+pub(super) type MessageWord = [u8; 8];
 
-use super::gates::Evaluator;
-use super::opening::{OpeningKinds, PendingOpening};
-use super::peers::{Peers, VerifierKey};
-use crate::keys::{Key, MaskGenerator};
-use crate::message::Message;
-use crate::proof::{self, Element, EquationShare, Prover, Transcript, VerifierInput};
-use crate::{Channel, Circuit, Job, Kernel, MessageKind, MpcError, PartyIndex, SecretBits};
-
-/// A job's range of cells. It has its own keys and its own proof.
 pub(super) struct Chunk<'a> {
-    kernel: Kernel,
+    job_index: usize,
     /// Unique in the session.
     index: usize,
     circuit: &'a Circuit,
-    evaluator: Evaluator<'a>,
-    /// Hash chains over the context and the gate messages sent and received. The context commits to
-    /// the inputs, so a prover that supplies one cannot choose it after it knows a challenge.
-    sent_digest: [u8; 32],
-    received_digest: [u8; 32],
-    /// The number of rounds sent so far, which is the index of the next layer.
-    round_count: usize,
-    opening: Option<PendingOpening>,
-    /// This party's reports as the left and as the right verifier, until they are checked.
-    reports: Option<[Report; 2]>,
-}
-
-/// What a verifier tells the other verifier of the same proof.
-struct Report {
-    /// The hash of the prover's key commitment and challenges, as this verifier knows them.
-    transcript_digest: [u8; 32],
-    shares: Vec<EquationShare>,
+    registers: Registers<'a>,
+    /// The number of words in one component of a wire.
+    wire_length: usize,
+    /// The layer that is computed or completed next.
+    layer_index: usize,
 }
 
 impl<'a> Chunk<'a> {
-    pub fn new(
-        kernel: Kernel,
-        job: Job<'a>,
-        words: Range<usize>,
-        index: usize,
-        context_digest: [u8; 32],
-    ) -> Self {
-        Self {
-            kernel,
-            index,
-            circuit: job.circuit,
-            evaluator: Evaluator::new(kernel, job, words),
-            sent_digest: context_digest,
-            received_digest: context_digest,
-            round_count: 0,
-            opening: None,
-            reports: None,
-        }
+    pub fn new(job_index: usize, job: Job<'a>, words: Range<usize>, index: usize) -> Self {
+        let (circuit, wire_length) = (job.circuit, words.len());
+        let registers = Registers::new(job, words, 2);
+        Self { job_index, index, circuit, registers, wire_length, layer_index: 0 }
     }
 
-    /// Returns the number of AND gates times cells, padding included.
-    pub fn count_gates(&self) -> usize {
-        8 * size_of::<proof::Group>() * self.evaluator.count_groups()
+    pub fn has_remaining_rounds(&self) -> bool {
+        self.layer_index < self.circuit.get_depth()
     }
 
-    /// Receives the previous round's messages and sends the next ones. Breaks once both peers'
-    /// gates are verified and `outputs` is written.
-    pub async fn run_round<C: Channel>(
+    /// Returns the number of words that the current layer adds to a gate message.
+    pub fn count_gate_words(&self) -> usize {
+        self.wire_length * self.circuit.get_gate_registers(self.layer_index).len()
+    }
+
+    /// Returns the number of words that the current layer adds to a padded opening.
+    pub fn count_padded_words(&self) -> usize {
+        self.wire_length * self.circuit.get_opened_registers(self.layer_index).len()
+    }
+
+    /// Runs the current layer. Replaces this party's masks in `message` with the gate message, and
+    /// writes the gates' operands to `record`, as `[side][component]`.
+    ///
+    /// `pads` has a generator for each component of the random bits.
+    #[inline(always)]
+    pub fn compute_layer(
         &mut self,
-        peers: &mut Peers<C>,
-        prover: &mut Prover,
-        outputs: &mut [SecretBits],
-    ) -> Result<ControlFlow<()>, MpcError> {
-        self.receive_round(peers).await?;
-        let gate_message = match self.round_count < self.circuit.get_depth() {
-            true => Some(self.compute_layer(peers).await?),
-            false => None,
-        };
-        if gate_message.is_none() && !self.is_report_round() {
-            self.evaluator.finish_outputs(outputs);
-            return Ok(ControlFlow::Break(()));
-        }
-        self.send_round(peers, prover, gate_message).await?;
-        Ok(ControlFlow::Continue(()))
-    }
-
-    fn is_report_round(&self) -> bool {
-        self.round_count > 0 && self.round_count == self.circuit.get_gate_depth()
-    }
-
-    async fn receive_round<C: Channel>(&mut self, peers: &mut Peers<C>) -> Result<(), MpcError> {
-        let Some(layer_index) = self.round_count.checked_sub(1) else { return Ok(()) };
-        let masks = self.derive_gate_masks(&peers.receive_keys().await?.right);
-        let length = self.evaluator.get_message_length(layer_index);
-        if length > 0 {
-            let payload = peers.links.receive(peers.next, MessageKind::Gate, length).await?;
-            self.received_digest = blake3::keyed_hash(&self.received_digest, &payload).into();
-            self.evaluator.complete_gates(layer_index, &payload, &masks);
-        }
-        if let Some(opening) = self.opening.take() {
-            self.evaluator.write_padded_values(layer_index, &opening.receive_words(peers).await?);
-        }
-        if let Some([left, right]) = self.reports.take() {
-            // The right verifier of the next party is the previous party, and vice versa.
-            let (next, previous) = (peers.next, peers.previous);
-            left.check_against_peer(self.kernel, peers, previous, next).await?;
-            right.check_against_peer(self.kernel, peers, next, previous).await?;
-        }
-        Ok(())
-    }
-
-    async fn compute_layer<C: Channel>(
-        &mut self,
-        peers: &mut Peers<C>,
-    ) -> Result<Message, MpcError> {
-        let derive_pads =
-            |key: &VerifierKey| MaskGenerator::new(&key.key.derive_key("pads", self.index));
-        // Both holders of a component know the right key of the first of them.
-        let pads: &[_] = match self.round_count {
-            0 => &[],
-            _ => &[
-                derive_pads(&peers.receive_keys().await?.right),
-                derive_pads(&peers.prover_keys.right),
-            ],
-        };
-        let masks = self.derive_gate_masks(&peers.prover_keys.right);
-        Ok(self.evaluator.compute_layer(self.round_count, &masks, pads))
-    }
-
-    /// Sends the layer's gates and padded values, and then the proof or the reports if they are due.
-    async fn send_round<C: Channel>(
-        &mut self,
-        peers: &mut Peers<C>,
-        prover: &mut Prover,
-        gate_message: Option<Message>,
-    ) -> Result<(), MpcError> {
-        if let Some(message) = gate_message.filter(|message| !message.get_payload().is_empty()) {
-            self.sent_digest = blake3::keyed_hash(&self.sent_digest, message.get_payload()).into();
-            peers.links.send(peers.previous, message)?;
-        }
-        if !self.circuit.get_opened_registers(self.round_count).is_empty() {
-            let components = self.evaluator.read_padded_values(self.round_count);
-            self.opening =
-                Some(PendingOpening::send_components(peers, OpeningKinds::PADDED, components)?);
-        }
-        if self.round_count + 1 == self.circuit.get_gate_depth() {
-            self.send_proof(peers, prover)?;
-        } else if self.is_report_round() {
-            self.reports =
-                Some([self.verify_next(peers).await?, self.verify_previous(peers).await?]);
-        }
-        self.round_count += 1;
-        Ok(())
-    }
-
-    fn send_proof<C: Channel>(
-        &self,
-        peers: &mut Peers<C>,
-        prover: &mut Prover,
-    ) -> Result<(), MpcError> {
-        let keys = &peers.prover_keys;
-        let proof = prover.prove_gates(
-            self.kernel,
-            &self.evaluator.get_prover_input(),
-            &[&keys.left, &keys.right].map(|key| self.derive_proof_key(key)),
-            self.start_transcript(&keys.left, &self.sent_digest),
+        pads: Option<[&MaskGenerator; 2]>,
+        message: &mut [MessageWord],
+        record: [[&mut [u64]; 2]; 2],
+    ) {
+        let (length, chunk_index) = (self.wire_length, self.index);
+        let mut rows = message.chunks_exact_mut(length);
+        let mut record = record.map(|side| side.map(|words| words.chunks_exact_mut(length)));
+        self.registers.run_layer(
+            self.layer_index,
+            |stream_index, register| {
+                let pads = pads.expect("the first layer has no random bits");
+                for (pads, component) in pads.into_iter().zip(register.chunks_mut(length)) {
+                    let bytes = bytemuck::cast_slice_mut(component);
+                    pads.add_masks(chunk_index << u32::BITS | stream_index, bytes);
+                }
+            },
+            #[inline(always)]
+            |GateOperands { left, right, target }| {
+                let operands = [left, right].map(|wire| wire.split_at(length).into());
+                compute_gate(operands, rows.next().expect("a row for each gate"), target);
+                for (rows, words) in
+                    record.as_flattened_mut().iter_mut().zip(operands.as_flattened())
+                {
+                    rows.next().expect("a row for each gate").copy_from_slice(words);
+                }
+            },
         );
-        let encode_elements =
-            |kind, elements| Message::concatenate_parts(kind, &[bytemuck::cast_slice(elements)]);
-        peers
-            .links
-            .send(peers.previous, encode_elements(MessageKind::Proof, &proof.padded_messages))?;
-        peers.links.send(peers.next, encode_elements(MessageKind::Challenges, &proof.challenges))
     }
 
-    /// Acts as the left verifier of the next party, and sends the report.
-    async fn verify_next<C: Channel>(&self, peers: &mut Peers<C>) -> Result<Report, MpcError> {
-        let group_count = self.evaluator.count_groups();
-        let length = size_of::<Element>() * proof::count_proof_elements(group_count);
-        let proof =
-            decode_values(&peers.links.receive(peers.next, MessageKind::Proof, length).await?);
-        let key = &peers.receive_keys().await?.left;
-        let challenges =
-            self.start_transcript(key, &self.received_digest).replay_proof(group_count, &proof);
-        let (operands, products) = self.evaluator.get_left_shares();
-        let input = VerifierInput { operands, products, proof: &proof, challenges: &challenges };
-        let report =
-            Report::compute(self.kernel, input, &self.derive_proof_key(key), &key.right_commitment);
-        peers.links.send(peers.previous, report.encode())?;
-        Ok(report)
+    /// Appends this party's components of the padded values that the current layer opens.
+    pub fn append_padded_values(&mut self, components: [&mut Vec<u64>; 2]) {
+        for (index, words) in components.into_iter().enumerate() {
+            for &register in self.circuit.get_opened_registers(self.layer_index) {
+                let register = self.registers.get_register_mut(register);
+                words.extend(&register[index * self.wire_length..][..self.wire_length]);
+            }
+        }
     }
 
-    /// Acts as the right verifier of the previous party, and sends the report.
-    async fn verify_previous<C: Channel>(
-        &mut self,
-        peers: &mut Peers<C>,
-    ) -> Result<Report, MpcError> {
-        let group_count = self.evaluator.count_groups();
-        let length = size_of::<Element>() * proof::count_challenges(group_count);
-        let challenges = decode_values(
-            &peers.links.receive(peers.previous, MessageKind::Challenges, length).await?,
+    /// Completes the current layer and advances to the next. The arguments are the previous party's
+    /// masks, the next party's gate message, and the opened padded values.
+    #[inline(always)]
+    pub fn complete_layer(&mut self, masks: &[u64], received: &[u64], padded_values: &[u64]) {
+        let length = self.wire_length;
+        let rows = masks.chunks_exact(length).zip(received.chunks_exact(length));
+        let gate_registers = self.circuit.get_gate_registers(self.layer_index);
+        for (&register, terms) in gate_registers.iter().zip(rows) {
+            let components = self.registers.get_register_mut(register).chunks_exact_mut(length);
+            for (component, terms) in components.zip(<[_; 2]>::from(terms)) {
+                component.iter_mut().zip(terms).for_each(|(word, term)| *word ^= term);
+            }
+        }
+        let opened_registers = self.circuit.get_opened_registers(self.layer_index);
+        for (&register, value) in opened_registers.iter().zip(padded_values.chunks_exact(length)) {
+            let components = self.registers.get_register_mut(register).chunks_exact_mut(length);
+            components.for_each(|component| component.copy_from_slice(value));
+        }
+        self.layer_index += 1;
+    }
+
+    /// Runs the local instructions that follow the last round, and stores the outputs among those
+    /// of all jobs.
+    pub fn finish_outputs(mut self, outputs: &mut [Vec<SecretBits>]) {
+        self.registers.run_layer(
+            self.layer_index,
+            |_, _| unreachable!("a pad is opened after it is drawn"),
+            |_| unreachable!("the last layer has no gates"),
         );
-        let key = &peers.receive_keys().await?.right;
-        let (proof_key, masks) = (self.derive_proof_key(key), self.derive_gate_masks(key));
-        let pads = proof::generate_pads(&proof_key, group_count);
-        let (operands, products) = self.evaluator.generate_right_shares(&masks);
-        let input = VerifierInput { operands, products, proof: &pads, challenges: &challenges };
-        let report = Report::compute(self.kernel, input, &proof_key, &key.right_commitment);
-        peers.links.send(peers.next, report.encode())?;
-        Ok(report)
-    }
-
-    fn derive_gate_masks(&self, right: &VerifierKey) -> MaskGenerator {
-        MaskGenerator::new(&right.key.derive_key("gates", self.index))
-    }
-
-    fn derive_proof_key(&self, verifier: &VerifierKey) -> Key {
-        verifier.key.derive_key("proof", self.index)
-    }
-
-    fn start_transcript(&self, left: &VerifierKey, gate_digest: &[u8; 32]) -> Transcript {
-        Transcript::new(
-            left.key.derive_key("salt", self.index),
-            &left.right_commitment,
-            gate_digest,
-        )
+        self.registers.store_outputs(&mut outputs[self.job_index]);
     }
 }
 
-impl Report {
-    fn compute(kernel: Kernel, input: VerifierInput, key: &Key, commitment: &[u8; 32]) -> Self {
-        let digest = blake3::keyed_hash(commitment, bytemuck::cast_slice(input.challenges));
-        let shares = proof::compute_equation_shares(kernel, input, key);
-        Self { transcript_digest: digest.into(), shares }
-    }
-
-    fn encode(&self) -> Message {
-        let parts = [&self.transcript_digest, bytemuck::cast_slice(&self.shares)];
-        Message::concatenate_parts(MessageKind::Report, &parts)
-    }
-
-    /// Receives the report of `verifier`, and accepts or rejects the proof of `prover`.
-    async fn check_against_peer<C: Channel>(
-        &self,
-        kernel: Kernel,
-        peers: &mut Peers<C>,
-        verifier: PartyIndex,
-        prover: PartyIndex,
-    ) -> Result<(), MpcError> {
-        let length = self.transcript_digest.len() + size_of_val(&*self.shares);
-        let payload = peers.links.receive(verifier, MessageKind::Report, length).await?;
-        let (transcript_digest, shares) = payload.split_at(self.transcript_digest.len());
-        if transcript_digest != self.transcript_digest {
-            return Err(MpcError::TranscriptMismatch { prover });
-        }
-        if !proof::check_equations(kernel, [&self.shares, &decode_values(shares)]) {
-            return Err(MpcError::InvalidProof { prover });
-        }
-        Ok(())
+/// Replaces the masks in `row` with the message, and sets `target` to the locally known terms.
+#[inline(always)]
+fn compute_gate(operands: [[&[u64]; 2]; 2], row: &mut [MessageWord], target: &mut [u64]) {
+    let length = row.len();
+    let [[x0, x1], [y0, y1]] = operands.map(|components| components.map(|words| &words[..length]));
+    let (z0, z1) = target[..2 * length].split_at_mut(length);
+    for index in 0..length {
+        let mask = u64::from_le_bytes(row[index]);
+        let sent = (x0[index] ^ x1[index]) & (y0[index] ^ y1[index]) ^ mask;
+        row[index] = sent.to_le_bytes();
+        z0[index] = x0[index] & y0[index] ^ sent;
+        z1[index] = x1[index] & y1[index] ^ mask;
     }
 }
 
-fn decode_values<T: Pod>(bytes: &[u8]) -> Vec<T> {
-    bytes.chunks_exact(size_of::<T>()).map(bytemuck::pod_read_unaligned).collect()
+/// Selects a product to flip: the layer's index, and a map from its bit count to a bit index.
+#[cfg(test)]
+pub(super) type GateFault = (usize, fn(usize) -> usize);
+
+#[cfg(test)]
+impl Chunk<'_> {
+    /// Flips one product of the layer that was just computed, in `message` and in this party's
+    /// own component, as a cheater that keeps its state consistent would.
+    pub fn flip_product(
+        &mut self,
+        (layer_index, select_bit): GateFault,
+        message: &mut [MessageWord],
+    ) {
+        if layer_index != self.layer_index {
+            return;
+        }
+        let bit_index = select_bit(64 * message.len());
+        message.as_flattened_mut()[bit_index / 8] ^= 1 << (bit_index % 8);
+        let (gate_index, word_index) =
+            (bit_index / 64 / self.wire_length, bit_index / 64 % self.wire_length);
+        let register = self.circuit.get_gate_registers(layer_index)[gate_index];
+        self.registers.get_register_mut(register)[word_index] ^= 1 << (bit_index % 64);
+    }
 }

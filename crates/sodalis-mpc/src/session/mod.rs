@@ -1,35 +1,35 @@
 //! One party's side of the three-party protocol.
 
 mod chunk;
-mod gates;
 mod opening;
 mod peers;
+mod pipeline;
+mod report;
+mod segment;
 #[cfg(test)]
 mod tests;
-
-use std::collections::VecDeque;
 
 use crate::keys::Key;
 use crate::proof::Prover;
 use crate::{Backend, Channel, Job, Kernel, MpcError, PartyIndex, SecretBits};
-use chunk::Chunk;
 use peers::Peers;
-
-/// Chunks are started while fewer AND gates than this, times cells, await verification.
-///
-/// It bounds memory, at about 6 bits a gate. It lets a circuit of depth 9 send 1.3 Gbit/s over
-/// links with a delay of 10 ms.
-const WINDOW_GATE_COUNT: usize = 1 << 27;
+use pipeline::Pipeline;
 
 /// A backend on replicated shares, secure with abort against one malicious party.
 pub struct Session<C> {
     peers: Peers<C>,
     kernel: Kernel,
     prover: Prover,
-    /// The number of chunks started so far. Each derives its keys from its index.
-    chunk_count: usize,
+    /// Hash chains over the context and the gate messages sent and received. The context commits to
+    /// the inputs, so a prover that supplies one cannot choose it after it knows a challenge.
+    sent_digest: [u8; 32],
+    received_digest: [u8; 32],
+    /// The number of chunks, gate messages and segments so far. Each has its own keys or streams.
+    index_count: usize,
     /// Set during an operation and cleared by its success, so that nothing follows a failure.
     is_aborted: bool,
+    #[cfg(test)]
+    gate_fault: Option<chunk::GateFault>,
 }
 
 impl<C: Channel> Session<C> {
@@ -47,13 +47,27 @@ impl<C: Channel> Session<C> {
         keys: [Key; 2],
     ) -> Result<Self, MpcError> {
         let peers = Peers::send_setup(channel, party, context, keys)?;
-        let kernel = Kernel::detect_fastest();
-        Ok(Self { peers, kernel, prover: Prover::new(), chunk_count: 0, is_aborted: false })
+        Ok(Self {
+            kernel: Kernel::detect_fastest(),
+            prover: Prover::new(),
+            sent_digest: peers.context_digest,
+            received_digest: peers.context_digest,
+            peers,
+            index_count: 0,
+            is_aborted: false,
+            #[cfg(test)]
+            gate_fault: None,
+        })
     }
 
     /// Replaces the fastest kernel, for tests and benchmarks. The messages do not depend on it.
     pub fn with_kernel(self, kernel: Kernel) -> Self {
         Self { kernel, ..self }
+    }
+
+    fn take_index(&mut self) -> usize {
+        self.index_count += 1;
+        self.index_count
     }
 
     fn begin_operation(&mut self) -> Result<(), MpcError> {
@@ -67,39 +81,9 @@ impl<C: Channel> Session<C> {
 impl<C: Channel> Backend for Session<C> {
     const COMPONENT_COUNT: usize = 2;
 
-    /// Advances the chunks in turn, one round each. The order depends only on public sizes, so
-    /// every party expects its peers' messages in the order in which they are sent.
     async fn evaluate(&mut self, jobs: &[Job<'_>]) -> Result<Vec<Vec<SecretBits>>, MpcError> {
         self.begin_operation()?;
-        let mut outputs = Vec::new();
-        let mut waiting_chunks = VecDeque::new();
-        for (job_index, job) in jobs.iter().enumerate() {
-            outputs.push(job.allocate_outputs(Self::COMPONENT_COUNT));
-            waiting_chunks.extend(job.split_chunks().map(|words| (job_index, words)));
-        }
-        let mut active_chunks = VecDeque::new();
-        let mut active_gate_count = 0;
-        loop {
-            let (job_index, mut chunk) = if active_gate_count < WINDOW_GATE_COUNT
-                && let Some((job_index, words)) = waiting_chunks.pop_front()
-            {
-                let (job, context_digest) = (jobs[job_index], self.peers.context_digest);
-                let chunk = Chunk::new(self.kernel, job, words, self.chunk_count, context_digest);
-                self.chunk_count += 1;
-                active_gate_count += chunk.count_gates();
-                (job_index, chunk)
-            } else if let Some(entry) = active_chunks.pop_front() {
-                entry
-            } else {
-                break;
-            };
-            let round = chunk.run_round(&mut self.peers, &mut self.prover, &mut outputs[job_index]);
-            if round.await?.is_break() {
-                active_gate_count -= chunk.count_gates();
-            } else {
-                active_chunks.push_back((job_index, chunk));
-            }
-        }
+        let outputs = Pipeline::new(self, jobs).evaluate_jobs(jobs).await?;
         self.is_aborted = false;
         Ok(outputs)
     }

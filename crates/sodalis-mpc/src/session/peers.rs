@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 
-use crate::keys::{KEY_LENGTH, Key};
+use crate::keys::{KEY_LENGTH, Key, MaskGenerator};
 use crate::message::{Links, Message};
 use crate::{Channel, MessageKind, MpcError, PartyIndex};
 
@@ -22,6 +22,17 @@ pub(super) struct VerifierKey {
 pub(super) struct KeyPair {
     pub left: VerifierKey,
     pub right: VerifierKey,
+    /// The gate masks and one component of the random bits, both from the right key.
+    pub masks: MaskGenerator,
+    pub pads: MaskGenerator,
+}
+
+impl KeyPair {
+    fn new(left: VerifierKey, right: VerifierKey) -> Self {
+        let [masks, pads] =
+            ["gates", "pads"].map(|label| MaskGenerator::new(&right.key.derive_key(label, 0)));
+        Self { left, right, masks, pads }
+    }
 }
 
 impl VerifierKey {
@@ -56,7 +67,7 @@ impl<C: Channel> Peers<C> {
         links.send(previous, Message::concatenate_parts(MessageKind::Setup, &left_setup))?;
         let right_setup = [&context_digest[..], right.key.expose_bytes()];
         links.send(next, Message::concatenate_parts(MessageKind::Setup, &right_setup))?;
-        let prover_keys = KeyPair { left, right };
+        let prover_keys = KeyPair::new(left, right);
         Ok(Self { links, next, previous, prover_keys, verifier_keys: None, context_digest })
     }
 
@@ -69,13 +80,19 @@ impl<C: Channel> Peers<C> {
                 let from_previous = self.receive_setup(self.previous, KEY_LENGTH).await?;
                 let (key, commitment) = from_next.split_at(KEY_LENGTH);
                 let right_commitment = bytemuck::pod_read_unaligned(commitment);
-                KeyPair {
-                    left: VerifierKey { key: Key::copy_from(key), right_commitment },
-                    right: VerifierKey::from_right_key(Key::copy_from(&from_previous)),
-                }
+                KeyPair::new(
+                    VerifierKey { key: Key::copy_from(key), right_commitment },
+                    VerifierKey::from_right_key(Key::copy_from(&from_previous)),
+                )
             }
         };
         Ok(self.verifier_keys.insert(keys))
+    }
+
+    /// Returns the generator of each component of the random bits, once the keys have arrived. Both
+    /// holders of a component know the right key of the first of them.
+    pub fn get_pad_generators(&self) -> Option<[&MaskGenerator; 2]> {
+        Some([&self.verifier_keys.as_ref()?.pads, &self.prover_keys.pads])
     }
 
     /// Returns the `length` bytes that follow the context digest.

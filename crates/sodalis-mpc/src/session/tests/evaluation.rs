@@ -4,12 +4,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 
-use crate::session::WINDOW_GATE_COUNT;
+use crate::session::pipeline::WINDOW_GATE_COUNT;
 use crate::test_support::{
     CONTEXT, InterceptedChannel, Workload, build_threshold_circuit, evaluate_and_open,
     evaluate_plaintext, run_session,
 };
-use crate::testing::{MemoryChannel, run_parties};
+use crate::testing::run_parties;
 use crate::{
     Backend, Channel, ChannelError, CircuitBuilder, Goal, Kernel, MessageKind, MpcError,
     PartyIndex, Session, Wire,
@@ -84,30 +84,34 @@ fn cells_past_the_count_are_not_in_any_opening() {
 }
 
 #[test]
-fn unverified_gates_stay_within_the_window() {
-    let workloads = [Workload::generate(400, 2 * WINDOW_GATE_COUNT / 400, 1)];
+fn gates_sent_without_an_answer_stay_within_the_window() {
+    let workloads = [Workload::generate(400, 3 * WINDOW_GATE_COUNT / 400, 1)];
     let expected = Ok(evaluate_plaintext(&workloads));
     let results = run_parties(async |party, inner| {
-        let (mut gate_count, mut has_proved) = (0, false);
-        let intercept = |_, message: &mut Vec<u8>| match MessageKind::parse_header(message) {
-            Some(MessageKind::Gate) if !has_proved => gate_count += 8 * (message.len() - 1),
-            Some(MessageKind::Report) => has_proved = true,
-            _ => {}
+        let (clock, mut gate_counts) = (AtomicUsize::new(0), [0; 64]);
+        let intercept = |_, message: &mut Vec<u8>| {
+            if MessageKind::parse_header(&message[1..]) == Some(MessageKind::Gate) {
+                gate_counts[usize::from(message[0])] += 8 * (message.len() - 2);
+            }
         };
-        let result = run_session(party, InterceptedChannel { inner, intercept }, &workloads).await;
-        assert!(gate_count < WINDOW_GATE_COUNT * 11 / 10, "gate_count={gate_count}");
+        let inner = InterceptedChannel { inner, intercept };
+        let result = run_session(party, TimedChannel { inner, clock: &clock }, &workloads).await;
+        assert!(
+            gate_counts.iter().all(|&count| count < WINDOW_GATE_COUNT * 11 / 10),
+            "{gate_counts:?}"
+        );
         result
     });
     assert!(results.iter().all(|result| *result == expected));
 }
 
 /// Delays each message by one unit of a logical clock.
-struct TimedChannel<'a> {
-    inner: MemoryChannel,
+struct TimedChannel<'a, C> {
+    inner: C,
     clock: &'a AtomicUsize,
 }
 
-impl Channel for TimedChannel<'_> {
+impl<C: Channel> Channel for TimedChannel<'_, C> {
     fn send(&mut self, to: PartyIndex, message: Bytes) -> Result<(), ChannelError> {
         let arrival = self.clock.load(Ordering::Relaxed) as u8 + 1;
         self.inner.send(to, [&[arrival], &message[..]].concat().into())

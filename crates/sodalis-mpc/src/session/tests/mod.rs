@@ -1,3 +1,4 @@
+mod cheating;
 mod evaluation;
 mod tampering;
 mod views;

@@ -53,6 +53,10 @@ fn visit_messages(
     }
 }
 
+fn find_third_party(first: PartyIndex, second: PartyIndex) -> PartyIndex {
+    PartyIndex::ALL.into_iter().find(|&party| party != first && party != second).unwrap()
+}
+
 /// Returns the error of the check that covers byte `offset` of a payload.
 fn predict_error(
     cheater: PartyIndex,
@@ -60,7 +64,7 @@ fn predict_error(
     kind: MessageKind,
     offset: usize,
 ) -> MpcError {
-    let third = PartyIndex::ALL.into_iter().find(|&party| party != cheater && party != to).unwrap();
+    let third = find_third_party(cheater, to);
     match kind {
         MessageKind::Setup if offset < 32 => MpcError::ContextMismatch { peer: cheater },
         MessageKind::Setup | MessageKind::Gate | MessageKind::Proof | MessageKind::Challenges => {
@@ -84,7 +88,15 @@ fn assert_flips_are_detected(workloads: &[Workload], position_count: usize) {
             let outcomes = run_tampered(workloads, cheater, message_index, flip_bit);
             let case = format!("{cheater}, message {message_index} ({kind:?}), bit {bit}");
 
-            let error = outcomes[to.to_usize()].result.as_ref().expect_err(&case);
+            let get_error =
+                |party: PartyIndex| outcomes[party.to_usize()].result.as_ref().expect_err(&case);
+            // A wrong key or gate can stop the other honest party first, at a padded opening.
+            let error = match get_error(to) {
+                error if error.is_retryable() && kind <= MessageKind::Gate => {
+                    get_error(find_third_party(cheater, to))
+                }
+                error => error,
+            };
             let expected_error = predict_error(cheater, to, kind, bit / 8);
             // A wrong key or gate also makes the recipient's view of an honest proof or of a padded
             // value inconsistent, and a party may check those first.
@@ -114,10 +126,10 @@ fn a_flipped_bit_in_any_message_is_detected() {
 }
 
 #[test]
-fn a_flipped_bit_in_any_chunk_or_batch_is_detected() {
-    // Two batches in the first chunk, and a second chunk that ends a round earlier.
+fn a_flipped_bit_in_any_segment_is_detected() {
+    // Two segments, and a second job of another depth.
     assert_flips_are_detected(
-        &[Workload::generate(8, 300_000, 1), Workload::generate_shallow(8, 9, 2)],
+        &[Workload::generate(8, 320_000, 1), Workload::generate_shallow(8, 9, 2)],
         3,
     );
 }

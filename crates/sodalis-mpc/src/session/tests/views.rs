@@ -35,7 +35,8 @@ fn create_workloads(observer: PartyIndex, has_votes: bool) -> [Workload; 5] {
 }
 
 /// Returns the payloads that `observer` receives after the setup and before the opening, ordered
-/// by sender. The opening is a function of these and of the result.
+/// by sender, and then each word that is opened under a pad. The opening is a function of these and
+/// of the result.
 ///
 /// `is_varied` says whether the key that a party gives to a peer is random.
 fn record_view(
@@ -44,9 +45,13 @@ fn record_view(
     is_varied: &impl Fn(PartyIndex, PartyIndex) -> bool,
 ) -> Vec<Vec<u8>> {
     let payloads = [(); 3].map(|()| Mutex::new(Vec::new()));
-    run_parties(async |party, inner| {
+    let [first, second, third] = run_parties(async |party, inner| {
+        let mut padded_component = Vec::new();
         let intercept = |to, message: &mut Vec<u8>| {
             let kind = MessageKind::parse_header(message).unwrap();
+            if kind == MessageKind::PaddedOpening {
+                padded_component.extend_from_slice(&message[1..]);
+            }
             if to == observer && (MessageKind::Gate..MessageKind::Opening).contains(&kind) {
                 payloads[party.to_usize()].lock().unwrap().push(message[1..].to_vec());
             }
@@ -58,12 +63,18 @@ fn record_view(
             });
         let channel = InterceptedChannel { inner, intercept };
         let mut session = Session::start_with_keys(channel, party, &CONTEXT, keys).unwrap();
-        // Two levels, so that a key repeated between chunks or between levels shows.
-        for level in [workloads, &workloads[..2]] {
+        // The first level has one layer, so its messages depend on few keys. The others show a key
+        // that is repeated between chunks or between levels.
+        for level in [&workloads[1..2], workloads, &workloads[..2]] {
             evaluate_and_open(&mut session, Some(party), level).await.unwrap();
         }
+        drop(session);
+        padded_component
     });
-    payloads.into_iter().flat_map(|payloads| payloads.into_inner().unwrap()).collect()
+    let padded_values: Vec<u8> =
+        (0..first.len()).map(|index| first[index] ^ second[index] ^ third[index]).collect();
+    let payloads = payloads.into_iter().flat_map(|payloads| payloads.into_inner().unwrap());
+    payloads.chain(padded_values.chunks(8).map(<[u8]>::to_vec)).collect()
 }
 
 /// Returns the payload lengths, and the number of bits that are not uniform. Besides the payloads,
