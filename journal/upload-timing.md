@@ -87,6 +87,12 @@ durations of successful attempts. The duration of the attempt counts, not of the
 one stalled node with a fast neighbour leaves them low. In virtual time, a group that needs 1 s per
 upload behind a slow link gets one copy from the second epoch on.
 
+Retries still took some members to 7.78 MB in a soak run, on groups that were short of CPU time. The
+probe now asks about the submission. A node that has the shares gets only the header again, which cuts
+the uploads to a group of three that keeps failing from 12 to 3 in virtual time. If that node also has
+a leader, the hedge waits 800 ms longer. This slows one failover, from a node that has received the
+shares and then stalls while it answers probes. The soak run was not repeated for this change.
+
 The first formula for spreading uploads left a hole in the last, incomplete triple of members, so one
 node got two explicit components while another got none. A test with four members found it.
 

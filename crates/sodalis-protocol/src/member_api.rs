@@ -44,7 +44,7 @@ impl Rpc for Announce {
 }
 
 /// Uploads a submission to group `i`. The attachments are, for each shard in order, share
-/// components `i` and `i + 1`.
+/// components `i` and `i + 1`. Without attachments, the node uses those of an earlier call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submit {
     pub header: Signed<SubmissionHeader>,
@@ -64,18 +64,29 @@ impl Rpc for Submit {
     type Response = SubmitResponse;
 }
 
-/// Asks for the answer that [`Submit`] would give without storing anything. `None` means that the
-/// node is ready for the upload.
+/// Asks for the answer that [`Submit`] would give without storing anything. It fails if the node's
+/// group cannot accept the submission.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetReceipt {
     pub epoch: Epoch,
     pub submission_id: Digest,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum UploadState {
+    Answered(SubmitResponse),
+    /// The node needs a [`Submit`] with attachments.
+    Missing,
+    /// The node has all shares, and its group has not accepted them yet.
+    Received {
+        has_leader: bool,
+    },
+}
+
 impl Rpc for GetReceipt {
     const METHOD: &'static str = "shares.get_receipt.v1";
     const ACCESS: Access = Access::Members;
-    type Response = Option<SubmitResponse>;
+    type Response = UploadState;
 }
 
 /// Moves a group's logical clock forward. A consortium on the system clock refuses it.

@@ -10,16 +10,20 @@ mod retrieval;
 mod store;
 mod submit;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryFutureExt;
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use sodalis_net::{CallError, Router};
+use sodalis_protocol::Name;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 pub use part::ShardShares;
 use part::{Part, PartDescriptor};
@@ -36,6 +40,8 @@ pub struct Shares {
     context: Arc<NodeContext>,
     store: Arc<ShareStore>,
     stages: StageMetrics,
+    /// When each member last submitted without attachments.
+    resumption_times: Mutex<BTreeMap<Name, Instant>>,
     stored_submissions: Gauge,
     repaired_shards: Counter,
     write_errors: Counter,
@@ -54,6 +60,7 @@ pub async fn start_shares(
         context: context.clone(),
         store: ShareStore::open(host, context.group, consortium, MAX_CACHED_BYTES).await?,
         stages: stages.clone(),
+        resumption_times: Mutex::default(),
         stored_submissions: Gauge::default(),
         repaired_shards: Counter::default(),
         write_errors: Counter::default(),

@@ -205,6 +205,17 @@ impl ShareStore {
         self.visit_shard(epoch, id, shard, |_, stored| stored.is_durable) == Some(true)
     }
 
+    /// Returns the blobs of submission `id` in shard order, or none unless all are in memory.
+    pub fn list_cached_blobs(&self, epoch: Epoch, id: Digest) -> Vec<Bytes> {
+        let epochs = self.epochs.lock();
+        let shards = epochs.get(&epoch).and_then(|epoch| {
+            let StoredSubmission { header, shards } = epoch.submissions.get(&id)?;
+            let get_shares = |shard| shards.get(&shard)?.cached.clone();
+            (0..header.commitments.len()).map(get_shares).collect::<Option<Vec<_>>>()
+        });
+        shards.unwrap_or_default().into_flattened()
+    }
+
     fn visit_shard<T>(
         &self,
         epoch: Epoch,

@@ -10,10 +10,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::epoch::{GroupState, Record, Roster, RosterNode};
-use sodalis_protocol::member_api::{GetReceipt, Submit, SubmitResponse};
+use sodalis_protocol::member_api::{GetReceipt, Submit, SubmitResponse, UploadState};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::submission::{HeaderError, Receipt, SubmissionHeader};
 use sodalis_protocol::{Digest, Epoch, Name, Party, Signed};
+use tokio::time::Instant;
 
 use super::Shares;
 use super::part::{Part, PartDescriptor};
@@ -23,6 +24,8 @@ use crate::replication::write_copies;
 
 /// Longer than a 90 MB/s link needs for one epoch's copies, in a group of eight nodes.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// A request without attachments costs as much as an upload, and escapes the limit on bytes.
+const MIN_RESUMPTION_INTERVAL: Duration = Duration::from_millis(200);
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Makes the attached shares durable on the called node.
@@ -59,6 +62,13 @@ impl Shares {
         timer.record_stage("upload", time_since_close);
         let header = Arc::new(header.statement);
         let shards = (0..header.commitments.len()).collect();
+        let blobs = match blobs.is_empty() {
+            true => {
+                self.admit_resumption(&member)?;
+                self.store.list_cached_blobs(epoch, submission_id)
+            }
+            false => blobs,
+        };
         let part =
             self.check_part(PartDescriptor { header: header.clone(), shards }, blobs).await?;
         timer.finish_stage("check");
@@ -75,17 +85,31 @@ impl Shares {
         self: Arc<Self>,
         caller: Caller,
         GetReceipt { epoch, submission_id }: GetReceipt,
-    ) -> Result<Option<SubmitResponse>, CallError> {
+    ) -> Result<UploadState, CallError> {
         let Party::Member(member) = &caller.party else {
             return Err(CallError::Unauthorized(format!("{} is not a member", caller.party)));
         };
         let state = self.context.get_current_state()?;
-        let response = self.find_response(&state, epoch, member, submission_id)?;
-        if response.is_none() {
-            self.context.check_majority()?;
-            self.check_epoch_window(&state, epoch)?;
+        if let Some(response) = self.find_response(&state, epoch, member, submission_id)? {
+            return Ok(UploadState::Answered(response));
         }
-        Ok(response)
+        self.context.check_majority()?;
+        self.check_epoch_window(&state, epoch)?;
+        if self.store.list_cached_blobs(epoch, submission_id).is_empty() {
+            return Ok(UploadState::Missing);
+        }
+        Ok(UploadState::Received { has_leader: self.context.replica.get_status().leader.is_some() })
+    }
+
+    fn admit_resumption(&self, member: &Name) -> Result<(), CallError> {
+        let mut times = self.resumption_times.lock();
+        if times.get(member).is_some_and(|time| time.elapsed() < MIN_RESUMPTION_INTERVAL) {
+            return Err(CallError::Unavailable(format!(
+                "{member} resumed an upload less than {MIN_RESUMPTION_INTERVAL:?} ago"
+            )));
+        }
+        times.insert(member.clone(), Instant::now());
+        Ok(())
     }
 
     fn validate_header(&self, header: &Signed<SubmissionHeader>) -> Result<Digest, CallError> {

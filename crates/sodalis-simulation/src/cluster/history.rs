@@ -6,7 +6,7 @@ use sodalis_ledger::StoreBody;
 use sodalis_net::Message;
 use sodalis_protocol::epoch::Bulletin;
 use sodalis_protocol::ledger::{Contributors, Decision, Entry, compute_body_hash};
-use sodalis_protocol::member_api::{GetReceipt, Submit, SubmitResponse};
+use sodalis_protocol::member_api::{GetReceipt, Submit, SubmitResponse, UploadState};
 use sodalis_protocol::rpc::{Rpc, decode_value};
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Name, Statement};
@@ -82,7 +82,9 @@ impl History {
             self.submissions.insert_value(key, &header.compute_digest(consortium));
             self.record_receipt(decode_response::<Submit>(exchange));
         } else if exchange.method == GetReceipt::METHOD {
-            self.record_receipt(decode_response::<GetReceipt>(exchange).flatten());
+            if let Some(UploadState::Answered(response)) = decode_response::<GetReceipt>(exchange) {
+                self.record_receipt(Some(response));
+            }
         } else if let Some(bulletin) = decode_request::<Bulletin>(exchange) {
             self.record_bulletin(&bulletin);
         } else if let Some(StoreBody { epoch }) = decode_request(exchange) {

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use sodalis_aggregator::peer_api::{FetchCommonComponent, Hello, LookUpShares, ShardQuery};
+use sodalis_aggregator::peer_api::{
+    FetchCommonComponent, Hello, LookUpShares, ShardQuery, StorePart,
+};
 use sodalis_host::Host;
 use sodalis_member::gateway::submission::Submission;
 use sodalis_net::CallError;
 use sodalis_protocol::ledger::AbortReason;
-use sodalis_protocol::member_api::Submit;
+use sodalis_protocol::member_api::{GetReceipt, Submit, SubmitResponse, UploadState};
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::{Digest, Epoch, GroupId};
@@ -43,6 +45,36 @@ async fn count_copies(cluster: &Cluster, submission: &Submission, nodes: &[&str]
         }
     }
     counts
+}
+
+#[test]
+fn failed_upload_resumes_without_its_shares_only_on_the_node_that_has_them() {
+    run_cluster_test(0, 3, async |cluster| {
+        let submission = cluster.create_submission(0, EPOCH);
+        let query = GetReceipt { epoch: EPOCH, submission_id: submission.id };
+        let get_state =
+            async |node| cluster.call_machine("m01", node, &query, Vec::new()).await.unwrap().0;
+        let request = Submit { header: submission.header.clone() };
+        let resume = async |node| cluster.call_machine("m01", node, &request, Vec::new()).await;
+        cluster.set_interceptor(|_, method, _| match method {
+            StorePart::METHOD => Err(CallError::unavailable("blocked")),
+            _ => Ok(()),
+        });
+        assert_error_contains(cluster.submit_to_node(&submission, "a1").await, "too few durable");
+        assert!(matches!(get_state("a1").await, UploadState::Received { has_leader: true }));
+        assert_error_contains(resume("a1").await, "too few durable");
+        assert_error_contains(resume("a1").await, "resumed an upload less than");
+        sleep(Duration::from_millis(200)).await;
+
+        cluster.set_interceptor(|_, _, _| Ok(()));
+        assert!(matches!(get_state("a2").await, UploadState::Missing));
+        assert_error_contains(resume("a2").await, "received 0 share components");
+        let SubmitResponse::Receipt(receipt) = resume("a1").await.unwrap().0 else { panic!() };
+        assert_eq!(receipt.verdict, Verdict::Accepted);
+        assert!(matches!(get_state("a1").await, UploadState::Answered(_)));
+        let copy_counts = count_copies(&cluster, &submission, &GROUP_A).await;
+        assert!(copy_counts.iter().all(|&count| count >= 2), "{copy_counts:?}");
+    });
 }
 
 #[test]

@@ -16,7 +16,7 @@ use sodalis_net::CallError;
 use sodalis_protocol::epoch::{Roster, RosterNode};
 use sodalis_protocol::ledger::{Contributors, Manifest, Outcome};
 use sodalis_protocol::member_api::{
-    Announce, GetGroupStatus, GetReceipt, GroupStatus, Submit, SubmitResponse,
+    Announce, GetGroupStatus, GetReceipt, GroupStatus, Submit, SubmitResponse, UploadState,
 };
 use sodalis_protocol::submission::{Receipt, Verdict};
 use sodalis_protocol::testing::TestConsortium;
@@ -190,7 +190,7 @@ impl Fixture {
         router.add_route(&node, async |(fixture, machine, group), _, _: GetGroupStatus| {
             Ok(fixture.create_status(&machine, group))
         });
-        router.add_route(&node, async |_, _, _: GetReceipt| Ok(None));
+        router.add_route(&node, async |_, _, _: GetReceipt| Ok(UploadState::Missing));
         router.add_route(&node, async |(fixture, _, group), _, request: Announce| {
             fixture.state.lock().announcements.push((group, request.epoch));
             Ok(())

@@ -1,11 +1,11 @@
 //! The number of uploads that an overloaded group receives, in virtual time.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use sodalis_net::{CallError, Client, Message, Peer, Transport};
-use sodalis_protocol::member_api::{GetReceipt, GroupStatus, Submit, SubmitResponse};
+use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadState};
 use sodalis_protocol::rpc::{Lane, Rpc, encode_value};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{GroupId, Party};
@@ -22,26 +22,28 @@ type Answer = Result<u64, u64>;
 struct MockGroup {
     probe_answer: Answer,
     upload_answer: Answer,
-    status: GroupStatus,
-    upload_count: AtomicUsize,
+    /// The recipient of each request with shares.
+    uploads: Mutex<Vec<Peer>>,
 }
 
 #[async_trait::async_trait]
 impl Transport for MockGroup {
     async fn send_request(
         &self,
-        _: &Peer,
+        peer: &Peer,
         _: Lane,
         method: &'static str,
-        _: Message,
+        message: Message,
     ) -> Result<Message, CallError> {
         let (answer, body) = if method == Submit::METHOD {
-            self.upload_count.fetch_add(1, Ordering::Relaxed);
+            if !message.attachments.is_empty() {
+                self.uploads.lock().push(peer.clone());
+            }
             (self.upload_answer, encode_value(&SubmitResponse::Expired))
-        } else if method == GetReceipt::METHOD {
-            (self.probe_answer, encode_value(&None::<SubmitResponse>))
+        } else if self.uploads.lock().contains(peer) {
+            (self.probe_answer, encode_value(&UploadState::Received { has_leader: true }))
         } else {
-            (self.probe_answer, encode_value(&self.status))
+            (self.probe_answer, encode_value(&UploadState::Missing))
         };
         let (Ok(delay_millis) | Err(delay_millis)) = answer;
         sleep(Duration::from_millis(delay_millis)).await;
@@ -57,20 +59,12 @@ async fn count_uploads(probe_answer: Answer, upload_answer: Answer) -> usize {
     let keyring = TestConsortium::get_keyring(&Party::Member(member.clone()));
     let sketch = Sketch::new(&consortium.get_latest().create_layout(epoch));
     let submission = Submission::create(&consortium, &keyring, &member, epoch, &sketch).unwrap();
-    let status = GroupStatus {
-        unix_millis: 0,
-        roster: Default::default(),
-        leader: None,
-        head: consortium.get_genesis(),
-        configuration_version: 1,
-        epoch_to_announce: None,
-    };
-    let group = Arc::new(MockGroup { probe_answer, upload_answer, status, upload_count: 0.into() });
+    let group = Arc::new(MockGroup { probe_answer, upload_answer, uploads: Mutex::default() });
     let peers = watch::channel(list_configured_peers(&consortium)).1;
     let uploader = Uploader::new(Client::new(group.clone()), consortium, peers);
     let upload = uploader.upload_to_group(&submission, GroupId::A);
     let _ = timeout(Duration::from_secs(20), upload).await;
-    group.upload_count.load(Ordering::Relaxed)
+    group.uploads.lock().len()
 }
 
 #[tokio::test(start_paused = true)]
@@ -80,10 +74,12 @@ async fn overloaded_group_gets_few_duplicate_uploads() {
         count_uploads(Err(10), Err(10)).await,
         // Every node answers late, so none is an outlier.
         count_uploads(Ok(700), Ok(8000)).await,
-        // Every node answers probes, and is slow to store.
+        // Every node has the shares at once, and accepts them after the usual hedge delay.
+        count_uploads(Ok(10), Ok(1900)).await,
+        // Every node answers probes, and is very slow to store.
         count_uploads(Ok(10), Ok(8000)).await,
-        // Every node answers probes, and fails to store.
+        // Every node answers probes, and fails to store. Each of the three gets one copy.
         count_uploads(Ok(10), Err(10)).await,
     ];
-    assert_eq!(counts, [1, 1, 2, 12]);
+    assert_eq!(counts, [1, 1, 1, 2, 3]);
 }

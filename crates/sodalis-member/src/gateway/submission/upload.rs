@@ -7,16 +7,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use sodalis_net::{CallError, Client, Peer};
-use sodalis_protocol::member_api::{GetGroupStatus, GetReceipt, Submit, SubmitResponse};
+use sodalis_protocol::member_api::{GetReceipt, Submit, SubmitResponse, UploadState};
 use sodalis_protocol::submission::{Receipt, find_explicit_component};
 use sodalis_protocol::{Consortium, Epoch, GroupId, Party, PerGroup, Signed};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Submission, SubmissionRecord};
 
@@ -28,6 +29,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 /// When a second upload starts although the node answers probes, for example with a stalled disk.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1200);
+/// Added to the hedge delay while the node has the shares and a leader. Its whole group is then
+/// probably slow. With the default timing, the hedge still starts 500 ms before the seal deadline.
+const RECEIVED_HEDGE_EXTENSION: Duration = Duration::from_millis(800);
 /// Bounds how far earlier slow uploads can postpone a hedge.
 const MAX_EXPECTED_DURATION: Duration = Duration::from_secs(3);
 const RETRY_DELAY_FACTOR: u32 = 4;
@@ -143,7 +147,7 @@ impl Uploader {
                         Err(error) => backoff.record_failure(submission.header.epoch, &peer, error),
                     };
                     busy_peers.retain(|busy_peer| *busy_peer != peer);
-                    let stall = self.wait_until_stalled(group, busy_peers.clone());
+                    let stall = self.wait_until_stalled(submission, group, busy_peers.clone());
                     next_attempt = join(sleep(delay), stall).map(drop).boxed();
                 }
                 () = &mut next_attempt => {
@@ -157,7 +161,7 @@ impl Uploader {
                     });
                     (node_index, is_delayed) = (node_index + 1, true);
                     busy_peers.push(peer.clone());
-                    next_attempt = self.wait_until_stalled(group, busy_peers.clone()).boxed();
+                    next_attempt = self.wait_until_stalled(submission, group, busy_peers.clone()).boxed();
                     attempts.push(async move {
                         let result = self.run_attempt(submission, group, &peer, probe_timeout).await;
                         (peer, result)
@@ -195,23 +199,40 @@ impl Uploader {
 
     /// Waits until the newest of the attempts at `busy_peers`, if there is any, needs a hedge. If
     /// the nodes answer probes, only the first attempt gets one.
-    async fn wait_until_stalled(&self, group: GroupId, busy_peers: Vec<Peer>) {
+    async fn wait_until_stalled(
+        &self,
+        submission: &Submission,
+        group: GroupId,
+        busy_peers: Vec<Peer>,
+    ) {
         let Some(peer) = busy_peers.last() else { return };
         let probe_timeout = self.get_probe_timeout(group) * busy_peers.len() as u32;
         let hedge_delay = match busy_peers.len() {
             1 => MIN_HEDGE_DELAY.max(2 * self.expected_durations.lock()[group]),
             _ => SUBMIT_TIMEOUT,
         };
-        let silence = async {
-            loop {
+        let (start_time, mut extension) = (Instant::now(), Duration::ZERO);
+        loop {
+            let probe = async {
                 sleep(PROBE_INTERVAL).await;
-                let probe = self.client.call(peer, &GetGroupStatus, probe_timeout).await;
-                if matches!(probe, Err(CallError::Timeout(_) | CallError::Connection(_))) {
-                    break;
-                }
-            }
-        };
-        let _ = timeout(hedge_delay, silence).await;
+                self.probe_node(submission, peer, probe_timeout).await
+            };
+            extension = match timeout_at(start_time + hedge_delay + extension, probe).await {
+                Err(_) | Ok(Err(CallError::Timeout(_) | CallError::Connection(_))) => return,
+                Ok(Ok(UploadState::Received { has_leader: true })) => RECEIVED_HEDGE_EXTENSION,
+                Ok(_) => Duration::ZERO,
+            };
+        }
+    }
+
+    async fn probe_node(
+        &self,
+        submission: &Submission,
+        peer: &Peer,
+        timeout: Duration,
+    ) -> Result<UploadState, CallError> {
+        let request = GetReceipt { epoch: submission.header.epoch, submission_id: submission.id };
+        self.client.call(peer, &request, timeout).await
     }
 
     /// Uploads to `peer`. With `probe_timeout`, it is first asked whether it needs the shares.
@@ -222,17 +243,20 @@ impl Uploader {
         peer: &Peer,
         probe_timeout: Option<Duration>,
     ) -> Result<Option<Signed<Receipt>>, AttemptError> {
-        if let Some(probe_timeout) = probe_timeout {
-            let request =
-                GetReceipt { epoch: submission.header.epoch, submission_id: submission.id };
-            let probe = self.client.call(peer, &request, probe_timeout);
-            if let Some(response) = probe.await.map_err(AttemptError::Probe)? {
+        let state = match probe_timeout {
+            Some(timeout) => self.probe_node(submission, peer, timeout).await,
+            None => Ok(UploadState::Missing),
+        };
+        let shares = match state.map_err(AttemptError::Probe)? {
+            UploadState::Missing => submission.list_attachments(group),
+            UploadState::Received { .. } => Vec::new(),
+            UploadState::Answered(response) => {
                 return self
                     .check_response(submission, group, response)
                     .map_err(AttemptError::Probe);
             }
-        }
-        self.submit_to_node(submission, group, peer).await.map_err(AttemptError::Upload)
+        };
+        self.submit_to_node(submission, group, peer, shares).await.map_err(AttemptError::Upload)
     }
 
     async fn submit_to_node(
@@ -240,9 +264,9 @@ impl Uploader {
         submission: &Submission,
         group: GroupId,
         peer: &Peer,
+        shares: Vec<Bytes>,
     ) -> Result<Option<Signed<Receipt>>, CallError> {
         let (request, start_time) = (Submit { header: submission.header.clone() }, Instant::now());
-        let shares = submission.list_attachments(group);
         let call = self.client.call_with_attachments(peer, &request, shares, SUBMIT_TIMEOUT);
         let receipt = self.check_response(submission, group, call.await?.0)?;
         let expected_duration = &mut self.expected_durations.lock()[group];
