@@ -24,9 +24,9 @@ const METRICS_TIMEOUT: Duration = Duration::from_secs(5);
 const RESULT_FETCH_TIMEOUT: Duration = Duration::from_secs(120);
 /// Collectors update their counters about once a second.
 const COUNTER_DELAY_MILLIS: u64 = 1_200;
-/// Whole results are checked at the gateways of this many members. At every other gateway, the
-/// hash shows that it has the same result.
-const CHECKED_MEMBER_COUNT: usize = 3;
+/// Each result is checked at the gateways of this many members, which change with the epoch. At
+/// every other gateway, the hash shows that it has the same result.
+const CHECKS_PER_EPOCH: u64 = 3;
 
 /// What one machine measured.
 #[derive(Serialize, Deserialize)]
@@ -172,7 +172,7 @@ fn observe_stream(http_addr: SocketAddr, epochs: Range<u64>, epoch_millis: u64) 
     arrivals
 }
 
-/// Fetches and checks each distinct result that arrived at one of the first members' gateways.
+/// Fetches and checks each distinct result that arrived at one of its epoch's checking gateways.
 fn check_arrivals(
     processes: &[Process],
     measurements: &[ProcessMeasurement],
@@ -180,12 +180,14 @@ fn check_arrivals(
 ) -> Vec<Verdict> {
     let agent = create_http_agent(RESULT_FETCH_TIMEOUT);
     let mut verdicts: Vec<Verdict> = Vec::new();
+    let member_count = traffic.get_parameters().member_count as u64;
     for (process, measurement) in processes.iter().zip(measurements) {
-        if process.feed.is_none_or(|feed| feed.member_index >= CHECKED_MEMBER_COUNT) {
-            continue;
-        }
+        let Some(Feed { member_index, .. }) = process.feed else { continue };
         for Arrival { epoch, hash, .. } in &measurement.arrivals {
-            if verdicts.iter().any(|verdict| verdict.summary.hash == *hash) {
+            let rank = (member_index as u64 + epoch * CHECKS_PER_EPOCH) % member_count;
+            if rank >= CHECKS_PER_EPOCH
+                || verdicts.iter().any(|verdict| verdict.summary.hash == *hash)
+            {
                 continue;
             }
             let json = fetch_text(&agent, process.get_http_addr(), &format!("/v1/epochs/{epoch}"));
