@@ -40,6 +40,9 @@ pub struct GatewayConfig {
     /// delay uploads by milliseconds, which shows their load; see `journal/upload-timing.md`.
     #[serde(default = "get_default_compute_niceness")]
     pub compute_niceness: u8,
+    /// The highest sending rate to one group. Two groups get 3.5 MB each at the same time.
+    #[serde(default = "get_default_upload_rate")]
+    pub upload_mbit_per_second: NonZeroU32,
     #[serde(deserialize_with = "deserialize_prefixes")]
     pub address_space: Vec<IpNet>,
     #[serde(default, deserialize_with = "deserialize_prefixes")]
@@ -66,6 +69,11 @@ fn get_default_compute_niceness() -> u8 {
     19
 }
 
+/// Half of a link of 0.7 Gbit/s.
+fn get_default_upload_rate() -> NonZeroU32 {
+    const { NonZeroU32::new(360).unwrap() }
+}
+
 impl GatewayConfig {
     /// Returns the defaults, with the paths `consortium.toml`, `keys` and `data`.
     pub fn new(member: Name, settings: MemberSettings) -> Self {
@@ -79,6 +87,7 @@ impl GatewayConfig {
             collector_listen: None,
             retention_days: get_default_retention_days(),
             compute_niceness: get_default_compute_niceness(),
+            upload_mbit_per_second: get_default_upload_rate(),
             address_space: settings.address_space,
             unused_space: settings.unused_space,
             detection: settings.detection,

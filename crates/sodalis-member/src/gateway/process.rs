@@ -34,6 +34,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         &config.key_directory,
         &config.data_directory,
     )?;
+    participant.transport.limit_pacing_rate(config.upload_mbit_per_second);
     let token = config.api_token_file.as_deref().map(ApiToken::read_file).transpose()?;
     let http_listener = bind_listener("http_listen", config.http_listen).await?;
     let collector_listener = match config.collector_listen {

@@ -1,7 +1,8 @@
 //! Turns TCP connections into authenticated ones.
 
 use std::io;
-use std::sync::Arc;
+use std::num::NonZeroU32;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use rustls::pki_types::{CertificateDer, UnixTime};
@@ -37,6 +38,7 @@ pub struct Endpoint {
     resolver: Resolver,
     pub trust: TrustStore,
     pub metrics: TransportMetrics,
+    pub pacing_mbit_per_second: OnceLock<NonZeroU32>,
 }
 
 /// An authenticated connection.
@@ -57,6 +59,7 @@ impl Endpoint {
             resolver: Resolver::new(),
             trust,
             metrics: TransportMetrics::default(),
+            pacing_mbit_per_second: OnceLock::new(),
         }
     }
 
@@ -69,7 +72,8 @@ impl Endpoint {
         let socket = TcpStream::connect(&addresses[..]).await?;
         SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
         let server_name = socket.peer_addr()?.ip().into();
-        let mut stream = self.connector.connect(server_name, configure_socket(socket)?).await?;
+        let mut stream =
+            self.connector.connect(server_name, self.configure_socket(socket)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_LENGTH));
         let connection = self.identify_remote(stream.into())?;
         if connection.remote.party != peer.party {
@@ -82,9 +86,22 @@ impl Endpoint {
     }
 
     pub async fn accept_client(&self, socket: TcpStream) -> io::Result<Connection> {
-        let mut stream = self.acceptor.accept(configure_socket(socket)?).await?;
+        let mut stream = self.acceptor.accept(self.configure_socket(socket)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_LENGTH));
         self.identify_remote(stream.into())
+    }
+
+    fn configure_socket(&self, socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+        socket.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        {
+            // Keeps unsent data in the writer's queue, where a small message can still overtake it.
+            SockRef::from(&socket).set_tcp_notsent_lowat(TLS_WRITE_BUFFER_LENGTH as u32)?;
+            if let Some(&rate) = self.pacing_mbit_per_second.get() {
+                super::pacing::set_pacing_rate(&socket, rate)?;
+            }
+        }
+        Ok(BufReader::with_capacity(READ_BUFFER_LENGTH, socket))
     }
 
     fn identify_remote(&self, stream: Stream) -> io::Result<Connection> {
@@ -101,12 +118,4 @@ impl Endpoint {
         let (reader, writer) = tokio::io::split(stream);
         Ok(Connection { reader, writer, remote, certificate })
     }
-}
-
-fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
-    socket.set_nodelay(true)?;
-    // Keeps unsent data in the writer's queue, where a small message can still overtake it.
-    #[cfg(target_os = "linux")]
-    SockRef::from(&socket).set_tcp_notsent_lowat(TLS_WRITE_BUFFER_LENGTH as u32)?;
-    Ok(BufReader::with_capacity(READ_BUFFER_LENGTH, socket))
 }

@@ -11,6 +11,8 @@ mod handshakes;
 mod limits;
 mod link;
 mod metrics;
+#[cfg(target_os = "linux")]
+mod pacing;
 mod resolver;
 mod server;
 #[cfg(test)]
@@ -21,6 +23,7 @@ mod writer;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -73,6 +76,11 @@ impl TlsTransport {
         let path = key_directory.join(Credentials::CERTIFICATE_FILE);
         Self::new(&Credentials::load(key_directory)?, TrustStore::follow_consortium(consortium))
             .with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    /// Limits the sending rate of each connection that is opened from now on. The first limit stands.
+    pub fn limit_pacing_rate(&self, mbit_per_second: NonZeroU32) {
+        self.endpoint.pacing_mbit_per_second.get_or_init(|| mbit_per_second);
     }
 
     /// Returns this process as its peers see it.
