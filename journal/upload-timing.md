@@ -21,8 +21,8 @@ offset. The write has since moved off that path; see below.
 | Upload an empty sketch on time | Nothing | Lists the member, and lacks its votes for good |
 | Upload at the next multiple of the offset | The build time, to the nearest offset | Right |
 | Doubling slots (500, 1,000, 2,000, 4,000 ms) | Slightly less | A sketch ready at 2.1 s misses the 3 s deadline |
-| Repeat the previous epoch's votes on time | Nothing | Has votes for sources that sent nothing in the epoch |
-| **Upload on time, and carry late votes into the next epoch** | Nothing | Has the member's votes an epoch late |
+| Upload no votes on time, and carry late votes into the next epoch | Nothing from the upload; the result shows a dip | Has the member's votes an epoch late |
+| **The same, but repeat the previous epoch's votes** | Nothing from the upload | The same, and has one report in two epochs |
 
 Multiples were the default at first, with the empty sketch as an option. In an outbreak all gateways
 are late together, so empty sketches would publish no sources for as long as it lasts, and anyone who
@@ -32,6 +32,10 @@ Carrying the votes removes both objections: gateways that are late together publ
 epoch later. It is not free. The threshold applies within an epoch, so a source that appears in one
 epoch only, at exactly three members of which one is late, is never released.
 
+- **The standby repeats the last report.** My first version sent no votes, to count none twice. A review
+  showed that to be a leak: the result loses the steady sources that need the member, and a group that
+  keeps a gateway busy for 475 ms could remove a chosen member's votes while it still counts towards
+  `min_contributors`. The price is a second sketch in every epoch, and the last report's memory.
 - **The timer waits for nothing.** It takes the newest finished submission. The empty one is built on
   the timer's own thread, because every compute thread may be in a long job.
 - **Only the selected submission is written.** Storing the standby ahead of time would need a durable

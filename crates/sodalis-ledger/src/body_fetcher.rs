@@ -138,7 +138,8 @@ impl Follower {
         let request = GetBody(id);
         let call = self.client.call_with_attachments(&peer, &request, vec![], DOWNLOAD_TIMEOUT);
         let body = call.await?.1.pop().unwrap_or_default();
-        let check = self.ledger.host.run_compute(move || id.matches_body(&body).then_some(body));
+        // The next request waits for this, so on the compute threads it would show their load.
+        let check = self.ledger.host.run_blocking(move || id.matches_body(&body).then_some(body));
         check.await.ok_or_else(|| {
             tracing::warn!(party = %peer.party, epoch = id.epoch.0, "received a wrong result body");
             CallError::invalid("the body does not match its hash")

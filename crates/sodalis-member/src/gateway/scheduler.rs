@@ -1,9 +1,10 @@
 //! Starts one upload in each epoch, at a time that does not depend on the member's traffic.
 //!
-//! Three loops run concurrently. One closes epochs, and one builds a submission from all reports
-//! that no upload has carried. The third is a timer that waits for neither: shortly before the
-//! upload offset it selects the newest finished submission, or else one without votes. A report
-//! that misses the selection stays pending, and goes into the next epoch's submission.
+//! Three loops run concurrently. One closes epochs. One builds a submission from all reports that
+//! no upload has carried, or else from the last one that an upload has. The third is a timer that
+//! waits for neither: shortly before the upload offset it selects the newest finished submission,
+//! or else one without votes. A report that misses the selection stays pending, and goes into the
+//! next epoch's submission.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -134,7 +135,8 @@ impl Gateway {
             candidate = pending.take_candidate(configuration_hash);
             expired_reports.extend(pending.set_upload_epoch(epoch + 1));
         });
-        let (submission, sent_reports) = match candidate {
+        let is_late = candidate.as_ref().is_none_or(|(c, _)| c.last_report_epoch != epoch);
+        let (submission, obsolete_reports) = match candidate {
             Some((Candidate { submission, overflow, .. }, reports)) => {
                 self.metrics.record_overflow(&overflow);
                 (Ok(submission), reports)
@@ -147,7 +149,17 @@ impl Gateway {
         }
         // The time to free reports and to log depends on the traffic.
         let gateway = self.clone();
-        let record = async move { gateway.record_selection(epoch, sent_reports, expired_reports) };
+        let record = async move {
+            if is_late {
+                tracing::warn!(
+                    epoch = epoch.0,
+                    "the sketch is late; a later upload carries its votes"
+                );
+                gateway.metrics.late_sketches.inc();
+            }
+            expired_reports.into_iter().for_each(|(epoch, _)| gateway.record_expiry(epoch));
+            drop(obsolete_reports);
+        };
         tasks.spawn_on(record, &self.host.get_compute_runtime());
     }
 
@@ -180,14 +192,6 @@ impl Gateway {
     fn get_upload_offset(&self, epoch: Epoch) -> Duration {
         let offset_millis = self.get_consortium().get_configuration(epoch).timing.upload_offset_ms;
         Duration::from_millis(offset_millis.max(self.settings.upload_offset_ms.unwrap_or(0)))
-    }
-
-    fn record_selection(&self, epoch: Epoch, sent_reports: Reports, expired_reports: Reports) {
-        if sent_reports.last().is_none_or(|(report_epoch, _)| *report_epoch != epoch) {
-            tracing::warn!(epoch = epoch.0, "the sketch is late; a later upload carries its votes");
-            self.metrics.late_sketches.inc();
-        }
-        expired_reports.into_iter().for_each(|(epoch, _)| self.record_expiry(epoch));
     }
 
     fn record_expiry(&self, report_epoch: Epoch) {
@@ -224,17 +228,30 @@ impl Gateway {
         let mut last_built_epoch = None;
         loop {
             let inputs = changes.borrow_and_update().find_build_inputs();
-            if let Some((epoch, reports)) = inputs {
-                let gateway = self.clone();
-                let build = move || gateway.build_candidate(epoch, &reports);
-                // The timer logs the same error for its submission without votes.
-                if let Ok(candidate) = self.host.run_compute(build).await {
-                    let report_epoch = candidate.last_report_epoch;
-                    if last_built_epoch.replace(report_epoch) != Some(report_epoch) {
-                        self.record_ready_time(report_epoch);
-                    }
-                    pending.send_modify(|pending| pending.offer_candidate(candidate));
+            let Some((epoch, reports)) = inputs else {
+                let _ = changes.changed().await;
+                continue;
+            };
+            let report_epoch = reports.last().map_or(epoch, |(epoch, _)| *epoch);
+            let is_new = last_built_epoch.replace(report_epoch) != Some(report_epoch);
+            if !is_new {
+                // A standby can wait until the previous upload and its result are done.
+                let timing = self.get_consortium().get_configuration(epoch).timing;
+                let middle_millis = timing.get_start_millis(epoch) + timing.get_epoch_millis() / 2;
+                tokio::select! {
+                    biased;
+                    _ = changes.changed() => continue,
+                    () = self.clock.sleep_until(middle_millis) => {}
                 }
+            }
+            let gateway = self.clone();
+            let build = move || gateway.build_candidate(epoch, report_epoch, &reports);
+            // The timer logs the same error for its submission without votes.
+            if let Ok(candidate) = self.host.run_compute(build).await {
+                pending.send_modify(|pending| pending.offer_candidate(candidate));
+            }
+            if is_new {
+                self.record_ready_time(report_epoch);
             }
             let _ = changes.changed().await;
         }
@@ -249,17 +266,16 @@ impl Gateway {
     fn build_candidate(
         &self,
         epoch: Epoch,
+        last_report_epoch: Epoch,
         reports: &Reports,
     ) -> Result<Candidate, SignatureError> {
         let consortium = self.get_consortium();
         let layout = consortium.get_configuration(epoch).create_layout(epoch);
         let parallelism = Parallelism::new(self.host.get_job_thread_count());
-        let (report_epochs, reports): (Vec<_>, Vec<_>) =
-            reports.iter().map(|(epoch, report)| (*epoch, &**report)).unzip();
+        let reports: Vec<_> = reports.iter().map(|(_, report)| &**report).collect();
         let (sketch, overflow) = build_sketch_in_parallel(&layout, &reports, parallelism);
         let keyring = self.keyring.borrow().clone();
         let submission = Submission::create(&consortium, &keyring, &self.member, epoch, &sketch)?;
-        let last_report_epoch = report_epochs.into_iter().max().unwrap_or(epoch);
         Ok(Candidate { submission, last_report_epoch, overflow })
     }
 }

@@ -41,13 +41,14 @@ fn list_carried_epochs(fixture: &Fixture, epoch: Epoch) -> Vec<u64> {
 fn slow_reports_delay_their_votes_and_never_an_upload() {
     let cases: [(&[u64], &[&[u64]]); 6] = [
         (&[0, 470], &[&[0], &[1], &[2]]),
-        (&[480, 0, 510, 9000], &[&[], &[0, 1], &[], &[2], &[3, 4], &[5]]),
+        // The last uploaded report stands in for a late one, unless an earlier one is pending.
+        (&[480, 0, 510, 9000], &[&[], &[0, 1], &[1], &[2], &[3, 4], &[5]]),
         // A lasting overload delays every report by one epoch.
         (&[700, 700, 700], &[&[], &[0], &[1], &[2, 3], &[4]]),
         (&[10_200], &[&[], &[0, 1], &[2]]),
         (&[25_000], &[&[], &[], &[], &[0, 1, 2, 3], &[4]]),
         // Votes expire after three epochs.
-        (&[35_000], &[&[], &[], &[], &[], &[1, 2, 3, 4]]),
+        (&[0, 35_000], &[&[0], &[0], &[0], &[0], &[], &[2, 3, 4, 5]]),
     ];
     for (delays_millis, expected) in cases {
         run_simulation(0, async |world| {
@@ -95,7 +96,7 @@ fn gateway_that_was_suspended_past_the_offset_takes_a_fixed_time() {
 }
 
 #[test]
-fn crash_at_any_time_lets_one_submission_leave_and_repeats_no_vote() {
+fn crash_at_any_time_lets_one_submission_leave() {
     let crash_offsets = [100, 474, 476, 478, 480, 499, 501, 503, 506, 700];
     for (seed, crash_millis) in (0..).zip(crash_offsets) {
         run_simulation(seed, async |world| {
