@@ -77,8 +77,7 @@ impl CircuitBuilder {
             return Wire::ONE;
         }
         let sum = self.xor(left, right);
-        let product = self.and(left, right);
-        self.xor(sum, product)
+        self.and_xor(left, right, sum)
     }
 
     pub fn not(&mut self, wire: Wire) -> Wire {
@@ -89,6 +88,16 @@ impl CircuitBuilder {
     pub fn build(self, outputs: &[Wire]) -> Circuit {
         let output_nodes: Vec<usize> = outputs.iter().map(|wire| wire.0).collect();
         schedule::compile_circuit(&self.nodes, &output_nodes)
+    }
+
+    /// Returns `left * right + addend`. `addend` must not be deeper than both factors.
+    pub(super) fn and_xor(&mut self, left: Wire, right: Wire, addend: Wire) -> Wire {
+        let is_constant = |wire| matches!(wire, Wire::ZERO | Wire::ONE);
+        if is_constant(left) || is_constant(right) || left == right || addend == Wire::ZERO {
+            let product = self.and(left, right);
+            return self.xor(product, addend);
+        }
+        self.add_node(Operation::AndXor([left.0, right.0, addend.0]))
     }
 
     /// Returns `wire` XOR a fresh secret pad, which all parties learn, and that pad.

@@ -57,8 +57,7 @@ impl CircuitBuilder {
             // majority(sum, left, right) = (sum + right)(left + right) + right
             let sum_difference = self.xor(sum, right);
             let left_difference = self.xor(left, right);
-            let product = self.and(sum_difference, left_difference);
-            carries.push(self.xor(product, right));
+            carries.push(self.and_xor(sum_difference, left_difference, right));
             sum = self.xor(sum_difference, left);
         }
         (sum, carries)

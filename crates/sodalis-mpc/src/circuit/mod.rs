@@ -46,6 +46,8 @@ enum Operation {
     Random(usize),
     Xor([usize; 2]),
     And([usize; 2]),
+    /// An AND, XORed with a third operand at once, which frees that register a round earlier.
+    AndXor([usize; 3]),
     /// An XOR whose result all parties learn. Each of its components is then the value itself.
     OpenXor([usize; 2]),
     /// An AND whose second operand is an `OpenXor`.
@@ -60,11 +62,12 @@ impl Operation {
             | Self::And(operands)
             | Self::OpenXor(operands)
             | Self::AndPublic(operands) => operands,
+            Self::AndXor(operands) => operands,
         }
     }
 
     fn is_interactive(&self) -> bool {
-        matches!(self, Self::And(_) | Self::OpenXor(_))
+        matches!(self, Self::And(_) | Self::AndXor(_) | Self::OpenXor(_))
     }
 }
 

@@ -70,7 +70,13 @@ impl<'a> Registers<'a> {
                 Operation::AndPublic(operands) => {
                     self.borrow_operands(operands, target).combine_words(BitAnd::bitand);
                 }
-                Operation::And(operands) => evaluate_gate(self.borrow_operands(operands, target)),
+                Operation::And([left, right]) | Operation::AndXor([left, right, _]) => {
+                    evaluate_gate(self.borrow_operands([left, right], target));
+                    if let Operation::AndXor([.., addend]) = operation {
+                        let [addend, target] = self.borrow_registers([addend, target]);
+                        target.iter_mut().zip(addend).for_each(|(sum, addend)| *sum ^= *addend);
+                    }
+                }
             }
         }
     }
@@ -102,9 +108,12 @@ impl<'a> Registers<'a> {
     }
 
     fn borrow_operands(&mut self, [left, right]: [usize; 2], target: usize) -> GateOperands<'_> {
-        let ranges = [left, right, target].map(|register| self.locate_register(register));
-        let [left, right, target] =
-            self.values.get_disjoint_mut(ranges).expect("an instruction's registers are distinct");
+        let [left, right, target] = self.borrow_registers([left, right, target]);
         GateOperands { left, right, target }
+    }
+
+    fn borrow_registers<const N: usize>(&mut self, registers: [usize; N]) -> [&mut [u64]; N] {
+        let ranges = registers.map(|register| self.locate_register(register));
+        self.values.get_disjoint_mut(ranges).expect("an instruction's registers are distinct")
     }
 }

@@ -23,6 +23,10 @@ pub(super) fn compile_circuit(nodes: &[Node], outputs: &[usize]) -> Circuit {
                     layer.gate_registers.push(target);
                     Operation::And(locate(operands))
                 }
+                Operation::AndXor(operands) => {
+                    layer.gate_registers.push(target);
+                    Operation::AndXor(operands.map(|node| registers[node]))
+                }
                 Operation::OpenXor(operands) => {
                     layer.opened_registers.push(target);
                     Operation::OpenXor(locate(operands))
