@@ -28,7 +28,7 @@ struct Arguments {
     shards: usize,
     #[arg(long, default_value_t = 5)]
     runs: usize,
-    /// avx512, avx2 or portable. The default is every supported kernel.
+    /// avx512, avx2-vpclmul, avx2 or portable. The default is every supported kernel.
     #[arg(long)]
     kernel: Option<String>,
 }

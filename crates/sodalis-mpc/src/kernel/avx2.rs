@@ -1,14 +1,32 @@
-//! AVX2 with PCLMULQDQ: Intel Haswell, AMD Zen and later.
+//! AVX2, with carry-less multiplications of either width.
 #![expect(unsafe_code, reason = "vector intrinsics")]
 
 use std::arch::x86_64::*;
 
 use bytemuck::{Zeroable, cast};
 
-use super::{InstructionSet, transpose_bytes};
+use super::{FieldInstructions, InstructionSet, transpose_bytes};
 
+/// With PCLMULQDQ: Intel Haswell, AMD Zen and later.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Avx2(());
+
+/// With VPCLMULQDQ: Intel Alder Lake, AMD Zen 3 and later.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Avx2Vpclmul(());
+
+/// A value of an implementing type is proof that the processor supports AVX2.
+trait HasAvx2: FieldInstructions {}
+
+impl HasAvx2 for Avx2 {}
+
+impl HasAvx2 for Avx2Vpclmul {}
+
+impl Avx2Vpclmul {
+    pub fn detect_support() -> Option<Self> {
+        Avx2::detect_support().filter(|_| is_x86_feature_detected!("vpclmulqdq")).map(|_| Self(()))
+    }
+}
 
 impl Avx2 {
     pub fn detect_support() -> Option<Self> {
@@ -23,21 +41,19 @@ fn run_enabled<R>(body: impl FnOnce() -> R) -> R {
     body()
 }
 
-impl InstructionSet for Avx2 {
+#[target_feature(enable = "avx2,vpclmulqdq")]
+fn run_enabled_with_vpclmul<R>(body: impl FnOnce() -> R) -> R {
+    body()
+}
+
+impl<I: HasAvx2> InstructionSet for I {
     type Bytes = __m256i;
     /// The low and the high nibbles.
     type Operand = [__m256i; 2];
     /// The images of the low and of the high nibbles. VPSHUFB indexes a register, not memory.
     type Matrix = [__m128i; 2];
-    type Packed = __m128i;
 
     const ACCUMULATOR_COUNT: usize = 8;
-
-    #[inline(always)]
-    fn run<R>(self, body: impl FnOnce() -> R) -> R {
-        // SAFETY: only `detect` creates `self`, after finding every enabled feature.
-        unsafe { run_enabled(body) }
-    }
 
     #[inline(always)]
     fn prefetch_line<T>(self, address: *const T) {
@@ -112,6 +128,16 @@ impl InstructionSet for Avx2 {
         // SAFETY: `self` implies AVX2.
         unsafe { [_mm256_unpacklo_epi8(even, odd), _mm256_unpackhi_epi8(even, odd)] }
     }
+}
+
+impl FieldInstructions for Avx2 {
+    type Packed = __m128i;
+
+    #[inline(always)]
+    fn run<R>(self, body: impl FnOnce() -> R) -> R {
+        // SAFETY: only `detect` creates `self`, after finding every enabled feature.
+        unsafe { run_enabled(body) }
+    }
 
     #[inline(always)]
     fn xor_packed(self, left: __m128i, right: __m128i) -> __m128i {
@@ -135,5 +161,38 @@ impl InstructionSet for Avx2 {
     fn shift_half_left(self, packed: __m128i) -> __m128i {
         // SAFETY: SSE2 is part of x86-64.
         unsafe { _mm_bslli_si128::<8>(packed) }
+    }
+}
+
+impl FieldInstructions for Avx2Vpclmul {
+    type Packed = __m256i;
+
+    #[inline(always)]
+    fn run<R>(self, body: impl FnOnce() -> R) -> R {
+        // SAFETY: only `detect_support` creates `self`, after finding every enabled feature.
+        unsafe { run_enabled_with_vpclmul(body) }
+    }
+
+    #[inline(always)]
+    fn xor_packed(self, left: __m256i, right: __m256i) -> __m256i {
+        self.xor_bytes(left, right)
+    }
+
+    #[inline(always)]
+    fn multiply_halves<const HALVES: i32>(self, left: __m256i, right: __m256i) -> __m256i {
+        // SAFETY: `self` implies VPCLMULQDQ.
+        unsafe { _mm256_clmulepi64_epi128::<HALVES>(left, right) }
+    }
+
+    #[inline(always)]
+    fn swap_halves(self, packed: __m256i) -> __m256i {
+        // SAFETY: `self` implies AVX2.
+        unsafe { _mm256_shuffle_epi32::<0x4e>(packed) }
+    }
+
+    #[inline(always)]
+    fn shift_half_left(self, packed: __m256i) -> __m256i {
+        // SAFETY: `self` implies AVX2.
+        unsafe { _mm256_bslli_epi128::<8>(packed) }
     }
 }

@@ -5,7 +5,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::InstructionSet;
+use super::{FieldInstructions, InstructionSet};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Avx512(());
@@ -42,15 +42,8 @@ impl InstructionSet for Avx512 {
     type Operand = __m512i;
     /// In the format of GF2P8AFFINEQB: byte `7 - b` selects the inputs of output bit `b`.
     type Matrix = i64;
-    type Packed = __m512i;
 
     const ACCUMULATOR_COUNT: usize = 16;
-
-    #[inline(always)]
-    fn run<R>(self, body: impl FnOnce() -> R) -> R {
-        // SAFETY: only `detect` creates `self`, after finding every enabled feature.
-        unsafe { run_enabled(body) }
-    }
 
     #[inline(always)]
     fn prefetch_line<T>(self, address: *const T) {
@@ -108,6 +101,16 @@ impl InstructionSet for Avx512 {
     fn interleave_bytes(self, even: __m512i, odd: __m512i) -> [__m512i; 2] {
         // SAFETY: `self` implies AVX-512BW.
         unsafe { [_mm512_unpacklo_epi8(even, odd), _mm512_unpackhi_epi8(even, odd)] }
+    }
+}
+
+impl FieldInstructions for Avx512 {
+    type Packed = __m512i;
+
+    #[inline(always)]
+    fn run<R>(self, body: impl FnOnce() -> R) -> R {
+        // SAFETY: only `detect` creates `self`, after finding every enabled feature.
+        unsafe { run_enabled(body) }
     }
 
     #[inline(always)]

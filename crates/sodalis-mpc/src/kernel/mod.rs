@@ -17,22 +17,41 @@ use bytemuck::Pod;
 pub(crate) use portable::Portable;
 
 /// A value of an implementing type is proof that the processor supports its instructions.
-pub(crate) trait InstructionSet: Copy {
+pub(crate) trait FieldInstructions: Copy {
+    /// One or more 128-bit lanes.
+    type Packed: Pod;
+
+    /// Calls `body` with the instructions enabled. The other methods compile to single
+    /// instructions only in code that is inlined into `body`.
+    fn run<R>(self, body: impl FnOnce() -> R) -> R;
+
+    fn xor_packed(self, left: Self::Packed, right: Self::Packed) -> Self::Packed;
+
+    /// Returns the carry-less product of two 64-bit halves in each lane. Bit 0 of `HALVES`
+    /// selects the half of `left`, and bit 4 that of `right`.
+    fn multiply_halves<const HALVES: i32>(
+        self,
+        left: Self::Packed,
+        right: Self::Packed,
+    ) -> Self::Packed;
+
+    fn swap_halves(self, packed: Self::Packed) -> Self::Packed;
+
+    /// Shifts each lane left by 64 bits.
+    fn shift_half_left(self, packed: Self::Packed) -> Self::Packed;
+}
+
+/// Adds the byte-wise instructions to those for GF(2^128).
+pub(crate) trait InstructionSet: FieldInstructions {
     /// 16, 32 or 64 bytes, each an independent lane.
     type Bytes: Pod;
     /// `Bytes`, prepared for several calls of `apply_matrix`.
     type Operand: Pod;
     /// A GF(2)-linear map from a byte to a byte.
     type Matrix: Pod;
-    /// One or more 128-bit lanes.
-    type Packed: Pod;
 
     /// The number of `Bytes` accumulators that fit in registers: a divisor of 16.
     const ACCUMULATOR_COUNT: usize;
-
-    /// Calls `body` with the instructions enabled. The other methods compile to single
-    /// instructions only in code that is inlined into `body`.
-    fn run<R>(self, body: impl FnOnce() -> R) -> R;
 
     /// Starts loading the cache line at `address`, which need not be valid.
     fn prefetch_line<T>(self, address: *const T);
@@ -52,21 +71,6 @@ pub(crate) trait InstructionSet: Copy {
     /// Alternates the bytes of both arguments within each 128-bit lane: first those of the
     /// lane's low half, then those of its high half.
     fn interleave_bytes(self, even: Self::Bytes, odd: Self::Bytes) -> [Self::Bytes; 2];
-
-    fn xor_packed(self, left: Self::Packed, right: Self::Packed) -> Self::Packed;
-
-    /// Returns the carry-less product of two 64-bit halves in each lane. Bit 0 of `HALVES`
-    /// selects the half of `left`, and bit 4 that of `right`.
-    fn multiply_halves<const HALVES: i32>(
-        self,
-        left: Self::Packed,
-        right: Self::Packed,
-    ) -> Self::Packed;
-
-    fn swap_halves(self, packed: Self::Packed) -> Self::Packed;
-
-    /// Shifts each lane left by 64 bits.
-    fn shift_half_left(self, packed: Self::Packed) -> Self::Packed;
 }
 
 /// An instruction set that this processor supports.
@@ -78,6 +82,8 @@ pub(crate) enum Variant {
     #[cfg(target_arch = "x86_64")]
     Avx512(avx512::Avx512),
     #[cfg(target_arch = "x86_64")]
+    Avx2Vpclmul(avx2::Avx2Vpclmul),
+    #[cfg(target_arch = "x86_64")]
     Avx2(avx2::Avx2),
     Portable(Portable),
 }
@@ -88,6 +94,8 @@ impl Kernel {
         let variants = [
             #[cfg(target_arch = "x86_64")]
             avx512::Avx512::detect_support().map(Variant::Avx512),
+            #[cfg(target_arch = "x86_64")]
+            avx2::Avx2Vpclmul::detect_support().map(Variant::Avx2Vpclmul),
             #[cfg(target_arch = "x86_64")]
             avx2::Avx2::detect_support().map(Variant::Avx2),
             Some(Variant::Portable(Portable)),
@@ -112,6 +120,8 @@ impl fmt::Display for Kernel {
             #[cfg(target_arch = "x86_64")]
             Variant::Avx512(_) => "avx512",
             #[cfg(target_arch = "x86_64")]
+            Variant::Avx2Vpclmul(_) => "avx2-vpclmul",
+            #[cfg(target_arch = "x86_64")]
             Variant::Avx2(_) => "avx2",
             Variant::Portable(_) => "portable",
         })
@@ -124,6 +134,8 @@ macro_rules! dispatch {
         match $kernel.0 {
             #[cfg(target_arch = "x86_64")]
             $crate::kernel::Variant::Avx512($isa) => $body,
+            #[cfg(target_arch = "x86_64")]
+            $crate::kernel::Variant::Avx2Vpclmul($isa) => $body,
             #[cfg(target_arch = "x86_64")]
             $crate::kernel::Variant::Avx2($isa) => $body,
             $crate::kernel::Variant::Portable($isa) => $body,

@@ -4,7 +4,7 @@ use std::array::from_fn;
 
 use bytemuck::cast;
 
-use super::InstructionSet;
+use super::{FieldInstructions, InstructionSet};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Portable;
@@ -40,14 +40,8 @@ impl InstructionSet for Portable {
     type Operand = [[u64; 2]; 8];
     /// For each input bit, its image in every byte.
     type Matrix = [u64; 8];
-    type Packed = [u64; 2];
 
     const ACCUMULATOR_COUNT: usize = 16;
-
-    #[inline(always)]
-    fn run<R>(self, body: impl FnOnce() -> R) -> R {
-        body()
-    }
 
     #[inline(always)]
     fn prefetch_line<T>(self, _address: *const T) {}
@@ -91,6 +85,15 @@ impl InstructionSet for Portable {
     fn interleave_bytes(self, even: [u64; 2], odd: [u64; 2]) -> [[u64; 2]; 2] {
         let [even, odd]: [[u8; 16]; 2] = cast([even, odd]);
         cast(from_fn::<_, 16, _>(|index| [even[index], odd[index]]))
+    }
+}
+
+impl FieldInstructions for Portable {
+    type Packed = [u64; 2];
+
+    #[inline(always)]
+    fn run<R>(self, body: impl FnOnce() -> R) -> R {
+        body()
     }
 
     #[inline(always)]
