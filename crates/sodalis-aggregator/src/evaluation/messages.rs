@@ -12,7 +12,7 @@ use sodalis_net::{CallError, Caller};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Digest, Epoch, GroupId, Name, Party};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Evaluation;
 use super::rendezvous::Nonce;
@@ -20,6 +20,9 @@ use super::session::Session;
 
 /// How long a handler waits for this node to reach the state that the caller is in.
 pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Messages are acknowledged at multiples of this interval, so that many acknowledgements share one
+/// write and one wake-up. The circuit does not wait for them.
+const ACKNOWLEDGEMENT_INTERVAL_MILLIS: u64 = 50;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ShardId {
@@ -95,7 +98,10 @@ impl Evaluation {
             });
             mailbox.await.deliver_message(request.sequence_number, payload).await
         })
-        .await
+        .await?;
+        let phase_millis = self.context.host.get_unix_millis() % ACKNOWLEDGEMENT_INTERVAL_MILLIS;
+        sleep(Duration::from_millis(ACKNOWLEDGEMENT_INTERVAL_MILLIS - phase_millis)).await;
+        Ok(())
     }
 
     fn get_other_group(&self, caller: Caller) -> Result<GroupId, CallError> {
