@@ -15,6 +15,8 @@ use super::retrieval::ShardQuery;
 use crate::placement::Placement;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
+/// Applies between epochs.
+const IDLE_INTERVAL: Duration = Duration::from_secs(2);
 /// An epoch is normally final before this, even with a late member, and needs no third copy.
 const THIRD_COPY_DELAY: Duration = Duration::from_secs(5);
 
@@ -26,7 +28,8 @@ impl Shares {
             let state = states.borrow_and_update().clone();
             self.store.delete_epochs(|epoch| state.are_shares_obsolete(epoch)).await;
             self.stored_submissions.set(self.store.count_submissions() as i64);
-            if let Ok(Err(_)) = timeout(MAINTENANCE_INTERVAL, states.changed()).await {
+            if let Ok(Err(_)) = timeout(self.compute_maintenance_interval(), states.changed()).await
+            {
                 return;
             }
         }
@@ -39,7 +42,7 @@ impl Shares {
         let mut first_observations = BTreeMap::new();
         let mut previous_generation = 0;
         loop {
-            sleep(MAINTENANCE_INTERVAL).await;
+            sleep(self.compute_maintenance_interval()).await;
             let Ok(state) = self.context.get_current_state() else { continue };
             let roster = state.get_roster(self.context.group);
             first_observations.retain(|epoch, _| !state.are_shares_obsolete(*epoch));
@@ -58,6 +61,10 @@ impl Shares {
             }
             previous_generation = roster.generation;
         }
+    }
+
+    fn compute_maintenance_interval(&self) -> Duration {
+        self.context.compute_time_until_close().clamp(MAINTENANCE_INTERVAL, IDLE_INTERVAL)
     }
 
     /// Works on one shard at a time, which leaves bandwidth for the evaluation.
