@@ -11,6 +11,9 @@ use crate::{CallError, Message, Peer};
 /// Limits a response that may come from another party, not counting its attachments. A decoded
 /// body can be many times larger, so one group could otherwise stall a chosen gateway.
 const MAX_FOREIGN_BODY_BYTES: usize = 4 << 20;
+/// A request with more goes on the bulk lane, whatever its procedure. This much fits in TCP's
+/// initial window, so it needs no extra round trip on a connection that was idle.
+const MAX_CONTROL_ATTACHMENT_BYTES: usize = 14_000;
 
 /// Delivers a request to the [`Router`](crate::Router) of `peer`, privately and authenticated.
 ///
@@ -24,6 +27,9 @@ pub trait Transport: Send + Sync + 'static {
         method: &'static str,
         request: Message,
     ) -> Result<Message, CallError>;
+
+    /// Starts to connect to `peer`, so that the first request does not wait for a handshake.
+    fn prepare_connection(&self, _peer: &Peer, _lane: Lane) {}
 }
 
 /// Makes typed calls over a [`Transport`].
@@ -33,6 +39,11 @@ pub struct Client(Arc<dyn Transport>);
 impl Client {
     pub fn new(transport: Arc<dyn Transport>) -> Self {
         Self(transport)
+    }
+
+    /// See [`Transport::prepare_connection`].
+    pub fn prepare_connection(&self, peer: &Peer, lane: Lane) {
+        self.0.prepare_connection(peer, lane);
     }
 
     pub async fn call<R: Rpc>(
@@ -51,8 +62,10 @@ impl Client {
         attachments: Vec<Bytes>,
         timeout: Duration,
     ) -> Result<(R::Response, Vec<Bytes>), CallError> {
+        let attached_bytes: usize = attachments.iter().map(Bytes::len).sum();
+        let lane = if attached_bytes > MAX_CONTROL_ATTACHMENT_BYTES { Lane::Bulk } else { R::LANE };
         let request = Message { body: encode_value(request).into(), attachments };
-        let call = self.0.send_request(peer, R::LANE, R::METHOD, request);
+        let call = self.0.send_request(peer, lane, R::METHOD, request);
         let response = tokio::time::timeout(timeout, call)
             .await
             .map_err(|_| CallError::Timeout(timeout.as_millis() as u64))??;

@@ -8,6 +8,7 @@ use sodalis_ledger::LedgerError;
 use sodalis_net::Peer;
 use sodalis_protocol::GroupId;
 use sodalis_protocol::epoch::{EPOCH_WINDOW, GroupState, Record};
+use sodalis_protocol::rpc::Lane;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -79,6 +80,7 @@ pub async fn follow_other_nodes(context: Arc<NodeContext>) {
             let current_versions = get_versions(&states.borrow());
             if std::mem::replace(&mut versions, current_versions) != current_versions {
                 peers.send_replace(list_other_nodes(&context));
+                connect_to_own_group(&context);
             }
         }
     };
@@ -87,6 +89,13 @@ pub async fn follow_other_nodes(context: Arc<NodeContext>) {
         () = update_peers => {}
         never = context.ledger.follow_peers(context.client.clone(), peers.subscribe()) => match never {},
     }
+}
+
+/// A node's first epoch would otherwise wait for a TLS handshake with every other node.
+fn connect_to_own_group(context: &NodeContext) {
+    let peers = context.list_live_peers(context.group);
+    let others = peers.iter().filter(|peer| peer.address != context.address);
+    others.for_each(|peer| context.client.prepare_connection(peer, Lane::Bulk));
 }
 
 fn list_other_nodes(context: &NodeContext) -> Vec<Peer> {

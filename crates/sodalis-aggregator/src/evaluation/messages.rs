@@ -56,7 +56,8 @@ pub struct DeliverMessage {
 impl Rpc for DeliverMessage {
     const METHOD: &'static str = "evaluation.deliver.v1";
     const ACCESS: Access = Access::Groups;
-    const LANE: Lane = Lane::Bulk;
+    /// So that one shard's small rounds do not queue behind another's large messages.
+    const LANE: Lane = Lane::Control;
     type Response = ();
 }
 

@@ -147,4 +147,8 @@ impl Transport for TlsTransport {
         let closed = |_| CallError::Connection(format!("{}: closed while idle", peer.address));
         response.await.map_err(closed)?
     }
+
+    fn prepare_connection(&self, peer: &Peer, lane: Lane) {
+        self.get_link(peer, lane);
+    }
 }
