@@ -222,6 +222,7 @@ impl Report {
                 0,
                 totals().map(|usage| usage.dropped_datagram_count).sum(),
             ),
+            ("late_sketches", 0, totals().map(|usage| usage.late_sketch_count).sum()),
             ("records_per_second", 0, received_count / traffic_seconds),
             ("aggregator_cpu_seconds_per_group_epoch", 3, get_cpu_seconds(Role::Aggregator)),
             ("gateway_cpu_seconds_per_member_epoch", 3, get_cpu_seconds(Role::Gateway)),

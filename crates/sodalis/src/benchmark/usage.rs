@@ -20,6 +20,7 @@ pub struct Usage {
     pub written_bytes: f64,
     pub record_count: f64,
     pub dropped_datagram_count: f64,
+    pub late_sketch_count: f64,
     /// Not a counter: the peak since the process started.
     pub peak_resident_bytes: f64,
 }
@@ -43,6 +44,7 @@ impl Usage {
             written_bytes: sum_values(&read_file("io").unwrap_or_default(), "write_bytes:"),
             record_count: sum_values(&metrics, "sodalis_collector_records_total"),
             dropped_datagram_count: sum_values(&metrics, "sodalis_collector_kernel_drops_total"),
+            late_sketch_count: sum_values(&metrics, "sodalis_gateway_late_sketches_total"),
             peak_resident_bytes: sum_values(&read_file("status")?, "VmHWM:") * 1024.0,
         })
     }
@@ -55,6 +57,7 @@ impl Usage {
             written_bytes: self.written_bytes - earlier.written_bytes,
             record_count: self.record_count - earlier.record_count,
             dropped_datagram_count: self.dropped_datagram_count - earlier.dropped_datagram_count,
+            late_sketch_count: self.late_sketch_count - earlier.late_sketch_count,
             peak_resident_bytes: self.peak_resident_bytes,
         }
     }
