@@ -63,7 +63,9 @@ impl Gateway {
             (node_index, failure_count) = (node_index.wrapping_add(1), failure_count + 1);
             let has_tried_all = failure_count >= candidates.len();
             self.record_failure(group, &error, has_tried_all);
-            sleep(if has_tried_all { poll_interval / 4 } else { MIN_RETRY_DELAY }).await;
+            // Decoding an invalid response may have been expensive, and a group could repeat it.
+            let is_urgent = !has_tried_all && !matches!(error, CallError::Invalid(_));
+            sleep(if is_urgent { MIN_RETRY_DELAY } else { poll_interval / 4 }).await;
         }
     }
 

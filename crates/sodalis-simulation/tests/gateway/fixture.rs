@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
+use sodalis_host::{Disk, Host, Job};
 use sodalis_ledger::Ledger;
 use sodalis_member::gateway::submission::SubmissionRecord;
 use sodalis_member::gateway::{Gateway, GatewayParameters, ReportSource, SubmissionSettings};
@@ -23,6 +24,7 @@ use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Digest, Epoch, GroupId, Name, Party};
 use sodalis_simulation::world::{Machine, Process, World};
 use sodalis_sketch::{Attributes, Report};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -60,11 +62,39 @@ pub struct State {
     pub epoch_to_announce: Option<Epoch>,
     /// The time that the close of an epoch takes. The default is zero.
     pub report_delays: BTreeMap<Epoch, Duration>,
-    pub settings: SubmissionSettings,
+    /// Replaces the gateway's compute runtime.
+    pub compute_runtime: Option<Handle>,
     pub uploads: Vec<Upload>,
     pub announcements: Vec<(GroupId, Epoch)>,
     ledgers: Vec<Ledger>,
     gateway: Option<Arc<Gateway>>,
+}
+
+struct GatewayHost {
+    process: Arc<Process>,
+    compute_runtime: Option<Handle>,
+}
+
+impl Host for GatewayHost {
+    fn get_disk(&self) -> Arc<dyn Disk> {
+        self.process.get_disk()
+    }
+
+    fn get_unix_millis(&self) -> u64 {
+        self.process.get_unix_millis()
+    }
+
+    fn generate_public_random(&self) -> u64 {
+        self.process.generate_public_random()
+    }
+
+    fn get_compute_runtime(&self) -> Handle {
+        self.compute_runtime.clone().unwrap_or_else(Handle::current)
+    }
+
+    fn spawn_blocking(&self, job: Job) {
+        self.process.spawn_blocking(job);
+    }
 }
 
 pub struct Fixture {
@@ -165,14 +195,14 @@ impl Fixture {
 
     async fn run_gateway(self: Arc<Self>, process: Arc<Process>) {
         let identity = process.machine.identity.clone();
-        let settings = self.state.lock().settings;
+        let compute_runtime = self.state.lock().compute_runtime.clone();
         let parameters = GatewayParameters {
             client: process.create_client(),
-            host: process,
+            host: Arc::new(GatewayHost { process, compute_runtime }),
             member: identity.name,
             keyring: watch::channel(TestConsortium::get_keyring(&identity.party)).1,
             consortium: watch::channel(self.keys.consortium.clone()).1,
-            settings,
+            settings: SubmissionSettings::default(),
             retention: Duration::from_secs(86_400),
         };
         let gateway = Gateway::open(parameters, &mut Registry::default()).await.unwrap();

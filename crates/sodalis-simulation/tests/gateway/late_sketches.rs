@@ -67,6 +67,21 @@ fn slow_reports_delay_their_votes_and_never_an_upload() {
 }
 
 #[test]
+fn uploads_start_on_time_while_no_compute_job_runs() {
+    // Nothing drives this runtime.
+    let stalled_runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    run_simulation(0, async |world| {
+        let handle = Some(stalled_runtime.handle().clone());
+        let fixture = Fixture::start(&world, |f| f.state.lock().compute_runtime = handle);
+        for epoch in (0..5).map(|index| FIRST_EPOCH + index) {
+            fixture.sleep_until(epoch, 1000).await;
+            fixture.assert_uploaded_at(epoch, ON_TIME_MILLIS);
+            assert_eq!(list_carried_epochs(&fixture, epoch), [0; 0]);
+        }
+    });
+}
+
+#[test]
 fn slow_disk_delays_neither_the_upload_nor_the_votes() {
     run_simulation(0, async |world| {
         let fixture = Fixture::start(&world, |_| {});
