@@ -33,7 +33,7 @@ pub fn is_established(record: &FlowRecord) -> bool {
 
 /// Returns whether `record` is a probe, given that it is addressed to unused space. Anything that
 /// could answer a spoofed packet is backscatter and comes from a victim.
-#[inline]
+#[inline(always)]
 pub fn is_probe(record: &FlowRecord) -> bool {
     let source_port = record.get_ports().map(|(source_port, _)| source_port);
     match record.protocol {

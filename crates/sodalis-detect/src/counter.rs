@@ -11,7 +11,7 @@ use bytemuck::{Pod, Zeroable};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_flow::protocol::{ICMP, TCP};
-use sodalis_flow::{FlowRecord, select_records};
+use sodalis_flow::{FlowRecord, visit_matching_records};
 use sodalis_sketch::{Flag, Vector};
 
 use crate::address::{AddressFamily, Ipv4, Ipv6, RangeSet};
@@ -131,9 +131,8 @@ impl Counter {
             IpAddr::V4(source) => self.ipv4.unused.contains(source.to_bits()),
             IpAddr::V6(source) => self.ipv6.unused.contains(source.to_bits()),
         };
-        let candidates =
-            select_records(records, |record| has_unused_source(record) | !is_established(record));
-        candidates.for_each(|record| match record.dst_addr {
+        let is_candidate = |record: &_| has_unused_source(record) | !is_established(record);
+        visit_matching_records(records, is_candidate, |record| match record.dst_addr {
             IpAddr::V4(_) => self.ipv4.add_record(record, ipv4, anomalies),
             IpAddr::V6(_) => self.ipv6.add_record(record, ipv6, anomalies),
         });
@@ -169,7 +168,7 @@ impl<F: AddressFamily> Space<F> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn add_record(
         &self,
         record: &FlowRecord,

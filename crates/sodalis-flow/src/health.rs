@@ -56,6 +56,7 @@ impl ExporterCounters {
         } += 1;
     }
 
+    #[inline(never)]
     pub(crate) fn count_records(&mut self, records: &[FlowRecord]) {
         self.records += records.len() as u64;
         for record in records {
@@ -64,7 +65,7 @@ impl ExporterCounters {
             self.records_without_packets += u64::from(record.packets.is_none());
             self.ingress_records += u64::from(record.direction == Some(Direction::Ingress));
             self.egress_records += u64::from(record.direction == Some(Direction::Egress));
-            self.long_records += u64::from(record.duration_millis > Some(LONG_FLOW_MILLIS));
+            self.long_records += u64::from(record.duration_millis.unwrap_or(0) > LONG_FLOW_MILLIS);
             self.tcp_records += u64::from(is_tcp);
             self.tcp_records_without_flags +=
                 u64::from(is_tcp & (record.tcp_flags.unwrap_or(0) == 0));

@@ -23,5 +23,5 @@ pub use error::DatagramError;
 pub use file::{FileError, FileFormat, FlowFile, is_flow_file};
 pub use health::{ExporterCounters, ExporterHealth, Rejections};
 pub use policy::{DirectionFilter, ExporterPolicy, ExporterSettings};
-pub use record::{Direction, FlowRecord, protocol, select_records};
+pub use record::{Direction, FlowRecord, protocol, visit_matching_records};
 pub use templated::SavedTemplates;

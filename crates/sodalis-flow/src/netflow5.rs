@@ -60,7 +60,7 @@ fn read_record(bytes: &[u8], header: &Header, export_unix_millis: u64) -> Option
     let mut cursor = Cursor(bytes);
     let (src_addr, dst_addr) = (cursor.read_ipv4()?, cursor.read_ipv4()?);
     let _next_hop = cursor.read_u32()?;
-    let (input_interface, output_interface) = (cursor.read_u16()?, cursor.read_u16()?);
+    let (input_interface, _output_interface) = (cursor.read_u16()?, cursor.read_u16()?);
     let (packets, bytes) = (cursor.read_u32()?, cursor.read_u32()?);
     let (start_uptime, end_uptime) = (cursor.read_u32()?, cursor.read_u32()?);
     let (src_port, dst_port) = (cursor.read_u16()?, cursor.read_u16()?);
@@ -78,7 +78,6 @@ fn read_record(bytes: &[u8], header: &Header, export_unix_millis: u64) -> Option
         duration_millis: compute_uptime_duration(start_uptime, end_uptime),
         end_unix_millis: convert_uptime(end_uptime, header.uptime_millis, export_unix_millis),
         input_interface: Some(input_interface.into()),
-        output_interface: Some(output_interface.into()),
         ..FlowRecord::EMPTY
     })
 }

@@ -62,8 +62,6 @@ pub struct FlowRecord {
     #[serde(skip)]
     pub input_interface: Option<u32>,
     #[serde(skip)]
-    pub output_interface: Option<u32>,
-    #[serde(skip)]
     pub direction: Option<Direction>,
 }
 
@@ -84,7 +82,6 @@ impl FlowRecord {
         duration_millis: None,
         end_unix_millis: 0,
         input_interface: None,
-        output_interface: None,
         direction: None,
     };
 
@@ -103,10 +100,10 @@ impl FlowRecord {
     }
 
     /// Returns the source and destination port of TCP or UDP, unless this is a fragment.
-    #[inline]
+    #[inline(always)]
     pub fn get_ports(&self) -> Option<(u16, u16)> {
         let has_ports = matches!(self.protocol, Some(protocol::TCP | protocol::UDP));
-        self.src_port.zip(self.dst_port).filter(|_| has_ports && !self.is_fragment())
+        Some((self.src_port?, self.dst_port?)).filter(|_| has_ports && !self.is_fragment())
     }
 
     /// Returns the flags of a TCP record. Exporters that do not meter flags export 0, so 0 is
@@ -125,20 +122,22 @@ impl FlowRecord {
     }
 }
 
-/// Returns the `records` that meet `predicate`. It tests 64 at a time without branching on the
-/// outcomes, so that none is mispredicted and the cache misses of the tests overlap.
-#[inline]
-pub fn select_records(
+/// Passes the `records` that meet `predicate` to `visit`. It tests 64 at a time without branching
+/// on the outcomes, so that none is mispredicted and the cache misses of the tests overlap.
+#[inline(always)]
+pub fn visit_matching_records(
     records: &[FlowRecord],
     predicate: impl Fn(&FlowRecord) -> bool,
-) -> impl Iterator<Item = &FlowRecord> {
-    records.chunks(u64::BITS as usize).flat_map(move |chunk| {
-        let mut bits =
-            chunk.iter().rfold(0, |bits, record| bits << 1 | u64::from(predicate(record)));
-        std::iter::from_fn(move || {
-            let record = chunk.get(bits.trailing_zeros() as usize)?;
+    mut visit: impl FnMut(&FlowRecord),
+) {
+    for chunk in records.chunks(u64::BITS as usize) {
+        let mut bits = 0;
+        for record in chunk.iter().rev() {
+            bits = bits << 1 | u64::from(predicate(record));
+        }
+        while let Some(record) = chunk.get(bits.trailing_zeros() as usize) {
+            visit(record);
             bits &= bits - 1;
-            Some(record)
-        })
-    })
+        }
+    }
 }

@@ -117,7 +117,7 @@ fn read_flow_sample(mut cursor: Cursor, is_expanded: bool, output: &mut Output) 
     let record = output.records.push_mut(FlowRecord::EMPTY);
     record.sampling_interval = NonZeroU32::new(sampling_rate);
     (record.end_unix_millis, record.duration_millis) = (output.arrival_unix_millis, Some(0));
-    (record.input_interface, record.output_interface) = (input_interface, output_interface);
+    record.input_interface = input_interface;
     record.direction = match data_source {
         Some(_) if data_source == input_interface => Some(Direction::Ingress),
         Some(_) if data_source == output_interface => Some(Direction::Egress),

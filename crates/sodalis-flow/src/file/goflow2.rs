@@ -41,8 +41,6 @@ struct Message {
     sampling_rate: Option<u32>,
     #[serde(alias = "InIf")]
     in_if: Option<u32>,
-    #[serde(alias = "OutIf")]
-    out_if: Option<u32>,
     time_flow_start_ns: Option<Value>,
     time_flow_end_ns: Option<Value>,
     time_received_ns: Option<Value>,
@@ -121,7 +119,6 @@ impl Message {
                 .and_then(|(start, end)| end.checked_sub(start)?.try_into().ok()),
             end_unix_millis: end.or(received).ok_or("no time_flow_end_ns or time_received_ns")?,
             input_interface: self.in_if,
-            output_interface: self.out_if,
             direction: None,
         }))
     }

@@ -30,13 +30,12 @@ enum Column {
     Packets,
     Bytes,
     InputInterface,
-    OutputInterface,
     Direction,
     Exporter,
 }
 
 /// Indexed by `Column`.
-const COLUMN_NAMES: [(Column, &[&str]); 16] = [
+const COLUMN_NAMES: [(Column, &[&str]); 15] = [
     (Column::Start, &["ts", "firstSeen"]),
     (Column::End, &["te", "lastSeen"]),
     (Column::Received, &["tr", "received"]),
@@ -50,7 +49,6 @@ const COLUMN_NAMES: [(Column, &[&str]); 16] = [
     (Column::Packets, &["ipkt", "packets", "inPackets"]),
     (Column::Bytes, &["ibyt", "bytes", "inBytes"]),
     (Column::InputInterface, &["in", "input"]),
-    (Column::OutputInterface, &["out", "output"]),
     (Column::Direction, &["dir", "direction"]),
     (Column::Exporter, &["ra", "routerIP"]),
 ];
@@ -163,7 +161,6 @@ impl<'a> Row<'a> {
             duration_millis: duration,
             end_unix_millis: received.or(end).ok_or("the row has no te or ts time")?,
             input_interface: self.parse_integer(Column::InputInterface)?,
-            output_interface: self.parse_integer(Column::OutputInterface)?,
             direction: match self.0[Column::Direction as usize] {
                 "0" | "I" => Some(Direction::Ingress),
                 "1" | "E" => Some(Direction::Egress),

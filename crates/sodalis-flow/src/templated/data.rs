@@ -96,9 +96,6 @@ fn read_integers(run: &RecordRun, records: &mut [FlowRecord]) {
     run.copy_integers(InputInterface, records, |record, index| {
         record.input_interface = Some(index as u32);
     });
-    run.copy_integers(OutputInterface, records, |record, index| {
-        record.output_interface = Some(index as u32);
-    });
     run.copy_integers(Direction, records, |record, value| {
         record.direction = DIRECTIONS.get(value as usize).copied();
     });

@@ -2,7 +2,7 @@
 
 use super::data::SetContext;
 use super::element::{Field, TimeFormat};
-use super::run::{RecordRun, RecordView, convert_integer};
+use super::run::{RecordRun, RecordView};
 use crate::FlowRecord;
 use crate::uptime::{compute_uptime_duration, convert_uptime};
 
@@ -20,44 +20,32 @@ impl SetContext<'_> {
     /// Sets the duration and end time of `records`.
     pub fn read_times(&self, run: &RecordRun, records: &mut [FlowRecord]) {
         let formats = [Field::StartTime, Field::EndTime].map(|f| self.template.get_time_format(f));
-        if !self.read_usual_times::<8>(TimeFormat::Milliseconds, formats, run, records)
-            && !self.read_usual_times::<4>(TimeFormat::Uptime, formats, run, records)
-        {
+        let export_millis = self.clock.export_unix_millis;
+        let is_read = match (formats, self.clock.uptime_millis) {
+            ([TimeFormat::Milliseconds, TimeFormat::Milliseconds], _) => {
+                read_usual_times(run, records, |start, end| {
+                    let (start, end) = (u64::from_be_bytes(start), u64::from_be_bytes(end));
+                    Some((compute_duration(start, end), end)).filter(|_| start != 0 && end != 0)
+                })
+            }
+            ([TimeFormat::Uptime, TimeFormat::Uptime], Some(export_uptime)) => {
+                read_usual_times(run, records, |start, end| {
+                    let (start, end) = (u32::from_be_bytes(start), u32::from_be_bytes(end));
+                    let end_millis = convert_uptime(end, export_uptime, export_millis);
+                    Some((compute_uptime_duration(start, end), end_millis))
+                })
+            }
+            _ => false,
+        };
+        if !is_read {
             for (view, record) in run.list_records().zip(records) {
-                let times = [Field::StartTime, Field::EndTime].map(|f| view.get_integer(f));
-                self.store_times(times, formats, view, record);
+                self.store_times(formats, view, record);
             }
         }
     }
 
-    /// Specializes the loop for times of `N` bytes in `format`. Returns whether they are such.
-    #[inline(always)]
-    fn read_usual_times<const N: usize>(
-        &self,
-        format: TimeFormat,
-        formats: [TimeFormat; 2],
-        run: &RecordRun,
-        records: &mut [FlowRecord],
-    ) -> bool {
-        let columns =
-            run.list_values::<N>(Field::StartTime).zip(run.list_values::<N>(Field::EndTime));
-        let Some((starts, ends)) = columns.filter(|_| formats == [format; 2]) else { return false };
-        for ((start, end), (view, record)) in starts.zip(ends).zip(run.list_records().zip(records))
-        {
-            let times = [Some(convert_integer(&start)), Some(convert_integer(&end))];
-            self.store_times(times, [format; 2], view, record);
-        }
-        true
-    }
-
-    #[inline(always)]
-    fn store_times(
-        &self,
-        [start, end]: [Option<u64>; 2],
-        formats: [TimeFormat; 2],
-        view: RecordView,
-        record: &mut FlowRecord,
-    ) {
+    fn store_times(&self, formats: [TimeFormat; 2], view: RecordView, record: &mut FlowRecord) {
+        let [start, end] = [Field::StartTime, Field::EndTime].map(|field| view.get_integer(field));
         let start_millis = self.convert_time(start, formats[0], view);
         let end_millis = self.convert_time(end, formats[1], view);
         let duration = match (formats, start.zip(end), start_millis.zip(end_millis)) {
@@ -65,7 +53,7 @@ impl SetContext<'_> {
             ([TimeFormat::Uptime, TimeFormat::Uptime], Some((start, end)), _) => {
                 compute_uptime_duration(start as u32, end as u32)
             }
-            (_, _, Some((start, end))) => end.checked_sub(start).and_then(|d| d.try_into().ok()),
+            (_, _, Some((start, end))) => compute_duration(start, end),
             _ => self.read_duration(view),
         };
         record.duration_millis = duration;
@@ -116,4 +104,26 @@ impl SetContext<'_> {
             }
         }
     }
+}
+
+#[inline]
+fn compute_duration(start_millis: u64, end_millis: u64) -> Option<u32> {
+    end_millis.checked_sub(start_millis)?.try_into().ok()
+}
+
+/// Sets the duration and end time of `records` by `convert`, in a loop of a few instructions.
+/// Returns `false` unless both times have `N` bytes and all of them convert.
+#[inline(never)]
+fn read_usual_times<const N: usize>(
+    run: &RecordRun,
+    records: &mut [FlowRecord],
+    convert: impl Fn([u8; N], [u8; N]) -> Option<(Option<u32>, u64)>,
+) -> bool {
+    let columns = run.list_values(Field::StartTime).zip(run.list_values(Field::EndTime));
+    let Some((starts, ends)) = columns else { return false };
+    for ((start, end), record) in starts.zip(ends).zip(records) {
+        let Some(times) = convert(start, end) else { return false };
+        (record.duration_millis, record.end_unix_millis) = times;
+    }
+    true
 }

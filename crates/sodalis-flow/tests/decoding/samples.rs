@@ -88,11 +88,11 @@ fn padding_after_an_unaligned_structure_is_skipped() {
 }
 
 #[test]
-fn packet_for_the_device_itself_has_no_output_interface() {
+fn packet_from_the_device_itself_has_no_input_interface() {
     let mut datagram =
         encode_sflow(&[encode_sampled_header(11, &encode_ipv4(6, 0, &encode_syn()))]);
-    let output_interface_range = 60..64;
-    datagram.splice(output_interface_range, encode_words(&[0x3fff_ffff]));
+    let input_interface_range = 56..60;
+    datagram.splice(input_interface_range, encode_words(&[0x3fff_ffff]));
     let record = TestDecoder::new().decode_record(&datagram);
-    assert_eq!((record.input_interface, record.output_interface), (Some(3), None));
+    assert_eq!(record.input_interface, None);
 }

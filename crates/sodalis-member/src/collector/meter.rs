@@ -5,7 +5,7 @@ use std::ops::AddAssign;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize, Serializer};
-use sodalis_flow::{FlowRecord, select_records};
+use sodalis_flow::{FlowRecord, visit_matching_records};
 
 const FILTER_BITS_PER_PREFIX: usize = 128;
 
@@ -34,6 +34,8 @@ impl AddAssign for TrafficTotals {
 pub struct WatchedSources {
     /// Sorted and disjoint.
     prefixes: Vec<IpNet>,
+    /// The first and last search key of each of `prefixes`, for IPv4 and for IPv6.
+    ranges: [Vec<(u128, u128)>; 2],
     /// A bitmap of the leading 24 bits that overlap a prefix, in both families and modulo its
     /// length. It spares most records the search, and is small enough to stay cached.
     filter: Vec<u64>,
@@ -50,13 +52,23 @@ impl From<Vec<IpNet>> for WatchedSources {
         let prefixes = IpNet::aggregate(&prefixes);
         let bit_count = (prefixes.len() * FILTER_BITS_PER_PREFIX).next_power_of_two();
         let mut filter = vec![0; bit_count.clamp(64, 1 << 24) / 64];
+        let mut ranges = [Vec::new(), Vec::new()];
         for prefix in &prefixes {
+            let range = (get_search_key(prefix.network()), get_search_key(prefix.broadcast()));
+            ranges[usize::from(prefix.addr().is_ipv6())].push(range);
             for key in get_filter_key(prefix.network())..=get_filter_key(prefix.broadcast()) {
                 let index = (key / 64) & (filter.len() - 1);
                 filter[index] |= 1 << (key % 64);
             }
         }
-        Self { prefixes, filter }
+        Self { prefixes, ranges, filter }
+    }
+}
+
+fn get_search_key(address: IpAddr) -> u128 {
+    match address {
+        IpAddr::V4(address) => address.to_bits().into(),
+        IpAddr::V6(address) => address.to_bits(),
     }
 }
 
@@ -77,22 +89,28 @@ impl WatchedSources {
     }
 
     fn search_prefixes(&self, address: IpAddr) -> bool {
-        let count = self.prefixes.partition_point(|prefix| prefix.addr() <= address);
-        self.prefixes[..count].last().is_some_and(|prefix| prefix.contains(&address))
+        let (ranges, key) = (&self.ranges[usize::from(address.is_ipv6())], get_search_key(address));
+        let index = ranges.partition_point(|range| range.1 < key);
+        ranges.get(index).is_some_and(|range| range.0 <= key)
     }
 
     pub(super) fn measure_records(&self, records: &[FlowRecord]) -> TrafficTotals {
-        let candidates = select_records(records, |record| self.passes_filter(record.src_addr));
-        let (watched_packets, watched_bytes) =
-            sum_traffic(candidates.filter(|record| self.search_prefixes(record.src_addr)));
-        let (packets, bytes) = sum_traffic(records.iter());
-        TrafficTotals { packets, bytes, watched_packets, watched_bytes }
+        let (packets, bytes) = sum_traffic(records);
+        let mut totals = TrafficTotals { packets, bytes, ..Default::default() };
+        let is_candidate = |record: &FlowRecord| self.passes_filter(record.src_addr);
+        visit_matching_records(records, is_candidate, |record| {
+            if self.search_prefixes(record.src_addr) {
+                let (watched_packets, watched_bytes) = sum_traffic(std::slice::from_ref(record));
+                totals += TrafficTotals { watched_packets, watched_bytes, ..Default::default() };
+            }
+        });
+        totals
     }
 }
 
 /// Returns the estimated packets and bytes of `records`.
-fn sum_traffic<'a>(records: impl Iterator<Item = &'a FlowRecord>) -> (u64, u64) {
-    let (packets, bytes) = records.fold((0, 0), |(packets, bytes), record| {
+fn sum_traffic(records: &[FlowRecord]) -> (u64, u64) {
+    let (packets, bytes) = records.iter().fold((0, 0), |(packets, bytes), record| {
         let interval = record.sampling_interval.map_or(1, |interval| u128::from(interval.get()));
         let scale = |count: u64| u128::from(count) * interval;
         (packets + scale(record.packets.unwrap_or(1)), bytes + scale(record.bytes.unwrap_or(0)))
