@@ -6,10 +6,10 @@ A reading of the code by someone who did not write it.
 
 | Document | Source |
 | --- | --- |
-| sFlow v5 | The XDR definitions of the datagram and of all flow records |
-| RFC 7011 | Sections 8.2 to 10.1. The rest from memory |
-| RFC 3954 | Quoted requirements of sections 7 and 9. The rest from memory |
-| RFC 5655 | Only its abstract was available. Template handling was checked from memory |
+| sFlow v5 | The XDR definitions of the datagram and of all flow records, with their comments. The prose chapters were not available |
+| RFC 7011 | Sections 3 to 10.1, but for the last page of 8.1. Not the rest of 10, nor 11: they concern transports and TLS |
+| RFC 3954 | Sections 3.2 to 10 |
+| RFC 5655 | Only its abstract was available. Withdrawals follow RFC 7011 and another parser's summary of section 7.1. Compression is from memory |
 | openraft 0.10.2 | The comments of `RaftLogStorage`, `RaftLogReader` and `RaftStateMachine` |
 
 ## Mismatches, fixed
@@ -18,6 +18,11 @@ A reading of the code by someone who did not write it.
 | --- | --- | --- |
 | RFC 7011 9.1: a message with inconsistent lengths is discarded | Its earlier records counted. An overlong variable-length field suggests a wrong template, so they may be garbage | It yields no records. Templates that precede the fault are still learned |
 | RFC 3954 9: an expired template is not used | No expiry | 90 minutes at a listener. None in files, where a capture may be assembled from parts |
+| RFC 7011 3.4.2.1, RFC 3954 6.1: scopes combine, and include line cards and metering processes | The last such option set the sampling interval of the whole domain or template | A record that names its line card, process or interface gets that one's interval |
+| RFC 7011 9.1: non-zero padding is not malformed | 4 to 7 such bytes in a template set discarded the message | Accepted |
+| RFC 7011 8.1: a withdrawn template is not used, except over UDP | IPFIX files ignored withdrawals too | Applied, also those of all templates |
+| RFC 5655: a reader of compressed files supports bzip2 | Only gzip and zstd | `.bz2` is read |
+| sFlow: interface `0x3FFFFFFF` means none | Read as an index | No interface |
 | XDR pads opaque data to 4 bytes | An sFlow structure of another length misaligned the rest of its datagram | The padding is skipped |
 | A new directory is durable once its parent is synced | `keys create` synced the files and their directory, but not its parent. A data subdirectory that existed at the start was assumed durable | Both parents are synced. No test covers this: it needs a real power loss |
 
@@ -29,6 +34,15 @@ sync contents and names before they acknowledge. The Raft store meets its contra
 
 - A NetFlow v9 option with the scope System applies only to its own source ID. Applying it to all
   would give a line card another card's interval. Records without one are counted and warned about.
+  The same holds for IPFIX options in domain 0. The scopes of an exporting process and an exporter
+  address mean the whole domain.
+- NetFlow v9 templates are also keyed by the source port, which RFC 3954 5.1 omits, so that two
+  exporters behind one address do not mix. `ignore_source_port` gives the RFC's key.
+- A change of an exporter's clock does not discard its v9 templates (RFC 3954 9). They expire by
+  arrival time.
+- Only UDP is supported, without the SCTP that RFC 7011 10.1 requires, and without DTLS.
+- The low 11 bits of a microsecond timestamp are not masked (RFC 7011 6.1.9). Times are kept in
+  milliseconds.
 - Data that precedes its template is not buffered ([flow-decoding.md](flow-decoding.md)).
 - Blocklist files are renamed without a directory sync. They are derived, and rewritten at the start.
 
