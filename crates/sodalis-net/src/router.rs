@@ -11,6 +11,10 @@ use sodalis_protocol::rpc::{Access, Rpc, decode_value, encode_value};
 
 use crate::{CallError, Caller, Message};
 
+/// Limits a request from another party, not counting its attachments, because a body is decoded
+/// in one step. The largest is a bulletin with a full window of seals of the largest consortium.
+const MAX_FOREIGN_BODY_BYTES: usize = 32 << 20;
+
 type ResponseFuture = BoxFuture<'static, Result<Message, CallError>>;
 type Handler = Box<dyn Fn(Caller, Message) -> ResponseFuture + Send + Sync>;
 
@@ -72,6 +76,12 @@ impl Router {
         request: Message,
     ) -> Result<Message, CallError> {
         self.authorize_caller(&caller, method)?;
+        let length = request.body.len();
+        if caller.party != self.own_party && length > MAX_FOREIGN_BODY_BYTES {
+            return Err(CallError::Invalid(format!(
+                "a request body of {length} bytes exceeds the limit of {MAX_FOREIGN_BODY_BYTES}"
+            )));
+        }
         let (_, handler) = &self.routes[method];
         handler(caller, request).await
     }

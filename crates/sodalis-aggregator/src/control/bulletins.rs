@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::epoch::{Bulletin, BulletinWriter, Inbox};
 use sodalis_protocol::rpc::{Access, Rpc};
-use sodalis_protocol::{GroupId, Party};
-use tokio::sync::watch;
+use sodalis_protocol::{GroupId, Party, PerGroup};
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,6 +21,10 @@ const RESEND_INTERVAL: Duration = Duration::from_millis(400);
 const IDLE_RESEND_INTERVAL: Duration = Duration::from_secs(4);
 const OVERDUE_DELAY: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// For each sender, from one node to its leader.
+const MAX_CONCURRENT_RELAYS: usize = 16;
+/// A sender's relayed bulletins get the reciprocal of this as their share of one thread.
+const RELAY_SHARE_DIVISOR: u32 = 8;
 
 /// Sends every new bulletin to all voters of the other groups, so that whichever of them leads
 /// next already has it. Repeats it periodically, which replaces retries.
@@ -94,8 +99,27 @@ pub fn list_voter_addresses(context: &NodeContext, group: GroupId) -> BTreeSet<S
     voters.map(|node| node.address.clone()).chain(endpoints).collect()
 }
 
+/// Limits relayed bulletins by sender. The transport charges them to this group, so another group
+/// could otherwise occupy the leader through all of its followers.
+pub struct RelayLimits {
+    free_calls: PerGroup<Semaphore>,
+    /// Until then, the leader refuses the sender's relayed bulletins. They are repeated anyway.
+    resume_times: Mutex<PerGroup<Instant>>,
+}
+
+impl Default for RelayLimits {
+    fn default() -> Self {
+        Self {
+            free_calls: PerGroup::from_fn(|_| Semaphore::new(MAX_CONCURRENT_RELAYS)),
+            resume_times: Mutex::new(PerGroup::from_fn(|_| Instant::now())),
+        }
+    }
+}
+
+type ReceiverState = (Arc<NodeContext>, watch::Sender<Inbox>, Arc<RelayLimits>);
+
 pub async fn receive_bulletin(
-    (context, inbox): (Arc<NodeContext>, watch::Sender<Inbox>),
+    (context, inbox, limits): ReceiverState,
     caller: Caller,
     bulletin: Bulletin,
 ) -> Result<(), CallError> {
@@ -110,6 +134,8 @@ pub async fn receive_bulletin(
         || bulletin.last_entry.as_ref().is_some_and(|last| state.get_window().start <= last.epoch);
     match status.get_leader_node().filter(|leader| has_news && leader.name != context.name) {
         Some(leader) => {
+            let _permit =
+                limits.free_calls[sender].try_acquire().map_err(CallError::unavailable)?;
             let peer = create_peer(context.group, &leader.address);
             context.client.call(&peer, &RelayBulletin { sender, bulletin }, CALL_TIMEOUT).await
         }
@@ -132,11 +158,17 @@ impl Rpc for RelayBulletin {
 }
 
 pub async fn receive_relayed_bulletin(
-    (context, inbox): (Arc<NodeContext>, watch::Sender<Inbox>),
+    (context, inbox, limits): ReceiverState,
     _: Caller,
     RelayBulletin { sender, bulletin }: RelayBulletin,
 ) -> Result<(), CallError> {
-    store_bulletin(&context, &inbox, sender, &bulletin)
+    let start = Instant::now();
+    if start < limits.resume_times.lock()[sender] {
+        return Err(CallError::Unavailable(format!("too many bulletins of group {sender}")));
+    }
+    let stored = store_bulletin(&context, &inbox, sender, &bulletin);
+    limits.resume_times.lock()[sender] = start + start.elapsed() * RELAY_SHARE_DIVISOR;
+    stored
 }
 
 fn store_bulletin(

@@ -37,8 +37,9 @@ pub fn start_control_plane(
     router.add_route(context, member_api::announce_member);
     router.add_route(context, member_api::advance_clock);
     router.add_route(context, administration::change_nodes);
-    router.add_route(&(context.clone(), inbox.clone()), bulletins::receive_bulletin);
-    router.add_route(&(context.clone(), inbox.clone()), bulletins::receive_relayed_bulletin);
+    let receiver_state = (context.clone(), inbox.clone(), Arc::default());
+    router.add_route(&receiver_state, bulletins::receive_bulletin);
+    router.add_route(&receiver_state, bulletins::receive_relayed_bulletin);
     router.add_route_with_attachments(context, body_broadcast::receive_body);
     registry.register_collector(Box::new(metrics::ControlMetrics(context.clone())));
     tasks.spawn(probes::probe_nodes(context.clone()));

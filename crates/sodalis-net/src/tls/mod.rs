@@ -17,6 +17,7 @@ mod resolver;
 mod server;
 #[cfg(test)]
 mod tests;
+mod time_budget;
 mod trust;
 mod verifier;
 mod writer;

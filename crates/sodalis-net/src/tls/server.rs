@@ -20,6 +20,7 @@ use super::frame::{
 };
 use super::handshakes::{Eviction, HandshakeTable};
 use super::limits::{Quota, Reservation, ServerLimits};
+use super::time_budget::{TimeBudget, run_within_budget};
 use super::writer::{Outgoing, write_messages};
 use crate::{CallError, Caller, Message, Router};
 
@@ -36,6 +37,7 @@ struct Server {
     router: Arc<Router>,
     limits: ServerLimits,
     quotas: Mutex<BTreeMap<Party, Arc<Quota>>>,
+    time_budgets: Mutex<BTreeMap<Party, Arc<TimeBudget>>>,
 }
 
 pub async fn serve_listener(
@@ -44,7 +46,8 @@ pub async fn serve_listener(
     router: Arc<Router>,
     limits: ServerLimits,
 ) -> Infallible {
-    let server = Arc::new(Server { endpoint, router, limits, quotas: Mutex::default() });
+    let (quotas, time_budgets) = Default::default();
+    let server = Arc::new(Server { endpoint, router, limits, quotas, time_budgets });
     let mut handshakes = HandshakeTable::new(limits.max_handshakes);
     let mut connections = JoinSet::new();
     loop {
@@ -75,7 +78,9 @@ impl Server {
         };
         match admission {
             Ok((connection, _reservation)) => {
-                let result = self.serve_connection(connection).await;
+                let budget = self.find_time_budget(&connection.remote.party);
+                let result =
+                    run_within_budget(budget.as_deref(), self.serve_connection(connection)).await;
                 tracing::debug!(%address, ?result, "connection closed");
             }
             Err(error) => {
@@ -102,6 +107,12 @@ impl Server {
             _ => self.limits.infrastructure,
         };
         self.quotas.lock().entry(party.clone()).or_insert_with(|| Quota::new(limits)).clone()
+    }
+
+    /// The server's own party has no budget.
+    fn find_time_budget(&self, party: &Party) -> Option<Arc<TimeBudget>> {
+        (party != self.router.get_own_party())
+            .then(|| self.time_budgets.lock().entry(party.clone()).or_default().clone())
     }
 
     async fn serve_connection(&self, connection: Connection) -> io::Result<()> {
@@ -201,8 +212,10 @@ impl RequestReader<'_> {
         let PartialRequest { method, message, mut reservation } = request;
         let router = self.server.router.clone();
         let (caller, responses) = (self.caller.clone(), self.responses.clone());
+        let budget = self.server.find_time_budget(&caller.party);
         tokio::spawn(async move {
-            let response = (router.handle_request(caller, &method, message.into_message()).await)
+            let handler = router.handle_request(caller, &method, message.into_message());
+            let response = (run_within_budget(budget.as_deref(), handler).await)
                 .and_then(|response| Outgoing::create_message(call_id, Status::Ok(()), response))
                 .and_then(|response| {
                     reservation.add_response(response.get_remaining_length()).map(|()| response)
