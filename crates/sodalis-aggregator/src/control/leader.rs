@@ -25,10 +25,11 @@ const RETAINED_FINAL_EPOCH_COUNT: u64 = 16;
 
 pub async fn lead_group(context: Arc<NodeContext>, inbox: watch::Sender<Inbox>) {
     let mut status = context.replica.watch_status();
+    // Outlives a leadership, so that a leader that briefly lost its majority can act at once.
+    let clock_limit = ClockLimit::default();
     while status.wait_for(|status| status.is_leader).await.is_ok() {
         tracing::info!("leading group {}", context.group);
         let bulletin = watch::Sender::new(Bulletin::default());
-        let clock_limit = ClockLimit::default();
         tokio::select! {
             biased;
             _ = status.wait_for(|status| !status.is_leader) => {}
@@ -120,7 +121,12 @@ fn plan_roster(
         }
     });
     let nodes: Vec<_> = nodes.collect();
-    let version = context.get_consortium().get_latest().version;
+    // The planner raises the version of an existing roster.
+    let version = if committed.nodes.is_empty() {
+        context.get_consortium().get_latest().version
+    } else {
+        committed.get_configuration_version()
+    };
     (nodes != committed.nodes).then(|| Record::SetRoster {
         group: context.group,
         roster: committed.create_successor(nodes, version, unix_millis),

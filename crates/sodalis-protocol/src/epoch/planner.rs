@@ -19,7 +19,7 @@ pub struct Planner<'a> {
     pub state: &'a GroupState,
     /// The statements of all three groups, this one included.
     pub inbox: &'a Inbox,
-    /// The time that a majority of the group's voters' clocks has passed, or an earlier one.
+    /// The time that a majority of the group's voters' clocks has passed, or an earlier one, or 0.
     /// Neither one fast clock nor another group can advance it.
     pub unix_millis: u64,
     /// How long this node has been the leader.
@@ -32,6 +32,7 @@ impl Planner<'_> {
     /// The one record that it never returns is the vote that ends an evaluation.
     pub fn plan_records(&self) -> Vec<Record> {
         let mut records = self.plan_rosters();
+        records.extend(self.plan_new_version());
         let mut head = self.state.get_head();
         while let Some(entry) = self.find_valid_entry(head) {
             head = entry.get_head();
@@ -57,6 +58,30 @@ impl Planner<'_> {
         };
         (self.group.get_others().into_iter().filter(is_newer))
             .map(|group| Record::SetRoster { group, roster: self.inbox.get_roster(group).clone() })
+            .collect()
+    }
+
+    /// Records a new configuration version in the group's roster, and aborts the epochs that have
+    /// already started under it.
+    ///
+    /// The group that signs a version last decides when it spreads. Just before a close, it could
+    /// let chosen gateways learn of it in time, and the other submissions would be refused.
+    fn plan_new_version(&self) -> Vec<Record> {
+        let roster = self.state.get_roster(self.group);
+        let known_version = roster.get_configuration_version();
+        let latest_version = self.consortium.get_latest().version;
+        if roster.nodes.is_empty() || known_version >= latest_version || self.unix_millis == 0 {
+            return Vec::new();
+        }
+        let window = self.state.get_window();
+        let end_epoch = window.end.min(self.consortium.get_epoch_at(self.unix_millis) + 1);
+        let ballot = Ballot::Abort(AbortReason::LateConfiguration);
+        let roster =
+            roster.create_successor(roster.nodes.clone(), latest_version, self.unix_millis);
+        ((window.start.0..end_epoch.0).map(Epoch))
+            .filter(|&epoch| self.consortium.get_configuration(epoch).version > known_version)
+            .map(|epoch| Record::Vote { epoch, ballot })
+            .chain([Record::SetRoster { group: self.group, roster }])
             .collect()
     }
 

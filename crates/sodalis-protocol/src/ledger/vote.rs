@@ -19,6 +19,8 @@ pub enum AbortReason {
     Disagreement,
     /// The groups could not evaluate epochs as fast as they closed.
     Overload,
+    /// The group learned of the epoch's configuration version only after the epoch had started.
+    LateConfiguration,
 }
 
 impl fmt::Display for AbortReason {
@@ -29,6 +31,7 @@ impl fmt::Display for AbortReason {
             Self::LostShares => "lost_shares",
             Self::Disagreement => "disagreement",
             Self::Overload => "overload",
+            Self::LateConfiguration => "late_configuration",
         })
     }
 }

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use sodalis_protocol::epoch::{
-    Bulletin, BulletinError, BulletinWriter, Draft, EPOCH_WINDOW, GroupState, Inbox, Planner,
-    Record,
+    Ballot, Bulletin, BulletinError, BulletinWriter, Draft, EPOCH_WINDOW, GroupState, Inbox,
+    Planner, Record, Roster, RosterNode,
 };
 use sodalis_protocol::ledger::{AbortReason, Decision, Outcome, Status, Vote};
 use sodalis_protocol::submission::Verdict;
@@ -192,6 +192,72 @@ fn two_groups_fail_a_long_outage_in_few_rounds() {
     }
     assert_eq!(head.next_epoch, FIRST + epoch_count);
     assert_eq!(head, groups[1].state.get_head());
+}
+
+/// Returns three groups that have accepted every member for the first `epoch_count` epochs.
+fn create_accepting_groups(epoch_count: u64) -> [Group; 3] {
+    let mut groups = GroupId::ALL.map(Group::new);
+    for group in &mut groups {
+        (0..epoch_count).for_each(|index| group.accept_members(FIRST + index, 0..20));
+    }
+    groups
+}
+
+fn list_failure_reasons(group: &Group) -> Vec<Option<AbortReason>> {
+    group.state.get_final_epochs().values().map(|last| last.entry.get_failure_reason()).collect()
+}
+
+#[test]
+fn overloaded_groups_evaluate_one_epoch_at_a_time_and_shed_those_that_wait() {
+    let mut groups = create_accepting_groups(4);
+    let close_millis = groups[0].consortium.get_close_millis(FIRST);
+    let mut list_evaluated_indexes = |offset_millis: u64| -> Vec<u64> {
+        exchange_bulletins(&mut groups, 8, close_millis + offset_millis);
+        let open_epochs = groups[0].state.get_open_epochs().iter();
+        let evaluated = open_epochs.filter(|(_, open)| open.manifest.is_some());
+        evaluated.map(|(epoch, _)| epoch.0 - FIRST.0).collect()
+    };
+    assert_eq!(list_evaluated_indexes(11_000), [0, 1]);
+    assert_eq!(list_evaluated_indexes(21_000), [1]);
+    assert_eq!(list_evaluated_indexes(25_000), [1]);
+    assert_eq!(list_evaluated_indexes(31_000), [3]);
+    let expected = [AbortReason::Overload, AbortReason::Timeout, AbortReason::Overload];
+    assert_eq!(list_failure_reasons(&groups[0]), expected.map(Some));
+}
+
+#[test]
+fn outage_of_one_group_does_not_count_as_overload() {
+    let mut groups = create_accepting_groups(3);
+    let close_millis = groups[0].consortium.get_close_millis(FIRST);
+    exchange_bulletins(&mut groups, 4, close_millis + 1_000);
+    exchange_bulletins(&mut groups[..2], 8, close_millis + 21_000);
+    exchange_bulletins(&mut groups, 8, close_millis + 27_000);
+    assert_eq!(list_failure_reasons(&groups[0]), [Some(AbortReason::Timeout)]);
+    let open_epochs = groups[0].state.get_open_epochs().values();
+    assert_eq!(open_epochs.filter(|open| open.manifest.is_some()).count(), 2);
+}
+
+#[test]
+fn group_aborts_the_epochs_that_started_before_it_knew_their_version() {
+    for (offset_millis, expected_epochs) in [(-1, vec![]), (0, vec![SECOND]), (9_999, vec![SECOND])]
+    {
+        let mut group = Group::new(GroupId::A);
+        let (name, address) = ("a1".parse().unwrap(), "a1.invalid:7400".to_owned());
+        let node = RosterNode { name, address, is_voter: true, live_since: Some(FIRST) };
+        let roster = Roster::default().create_successor(vec![node], 1, 0);
+        group.state.apply_record(Record::SetRoster { group: GroupId::A, roster });
+        let version = group.consortium.get_latest().create_successor(SECOND);
+        let consortium = Arc::make_mut(&mut group.consortium);
+        consortium.append_version(TestConsortium::sign_configuration(version)).unwrap();
+
+        let start_millis = consortium.get_start_millis(SECOND);
+        group.apply_planned_records(start_millis.strict_add_signed(offset_millis));
+        group.apply_planned_records(start_millis + 11_000);
+        let mut open_epochs = group.state.get_open_epochs().clone();
+        let abort = Some(Ballot::Abort(AbortReason::LateConfiguration));
+        open_epochs.retain(|_, open| open.ballot == abort);
+        assert_eq!(Vec::from_iter(open_epochs.into_keys()), expected_epochs, "{offset_millis} ms");
+    }
 }
 
 fn replace_group_c(groups: &mut [Group; 3]) {
