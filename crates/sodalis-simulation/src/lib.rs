@@ -19,6 +19,8 @@ use crate::world::{RunReport, run_simulation};
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Scenario {
+    /// The standard sweep: the seed selects one of the whole-cluster scenarios.
+    Mixed,
     /// One Raft group by itself, under overlapping faults and membership changes.
     Raft,
     /// One node of each group is lost at any moment; every epoch must be complete.
@@ -46,9 +48,34 @@ pub enum Scenario {
     DayOutage,
 }
 
+/// The share of each scenario in 100 consecutive seeds of [`Scenario::Mixed`].
+const MIXED_PERCENTAGES: [(Scenario, usize); 9] = [
+    (Scenario::NodeLoss, 27),
+    (Scenario::Chaos, 15),
+    (Scenario::BadLinks, 15),
+    (Scenario::NodeDegradation, 13),
+    (Scenario::GatewayFaults, 10),
+    (Scenario::MajorityLoss, 10),
+    (Scenario::Stragglers, 6),
+    (Scenario::Blackout, 3),
+    (Scenario::Overload, 1),
+];
+
 impl Scenario {
+    /// Returns the scenario that runs `seed`.
+    pub fn select_scenario(self, seed: u64) -> Self {
+        if self != Self::Mixed {
+            return self;
+        }
+        let scenarios: Vec<_> = (MIXED_PERCENTAGES.into_iter())
+            .flat_map(|(scenario, percentage)| std::iter::repeat_n(scenario, percentage))
+            .collect();
+        scenarios[(seed % scenarios.len() as u64) as usize]
+    }
+
     pub fn run_seed(self, seed: u64) -> RunReport {
-        run_simulation(seed, async |world| match self {
+        run_simulation(seed, async |world| match self.select_scenario(seed) {
+            Self::Mixed => unreachable!("a mix consists of other scenarios"),
             Self::Raft => raft_group::run_raft_scenario(world).await,
             Self::NodeLoss => scenarios::run_node_faults(world, NODE_LOSSES).await,
             Self::NodeDegradation => scenarios::run_node_faults(world, NODE_DEGRADATIONS).await,

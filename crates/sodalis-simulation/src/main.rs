@@ -44,7 +44,8 @@ fn main() -> ExitCode {
     let reports = scenario.run_seeds(seed..seed + count);
     let failures: Vec<_> = reports.iter().filter(|report| !report.violations.is_empty()).collect();
     for report in &failures {
-        println!("seed {}: {}", report.seed, report.violations.join("; "));
+        let (seed, violations) = (report.seed, report.violations.join("; "));
+        println!("seed {seed} ({:?}): {violations}", scenario.select_scenario(seed));
     }
     print_event_counts(&reports);
     print_durations(&reports);

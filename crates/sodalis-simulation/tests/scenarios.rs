@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use sodalis_protocol::GroupId;
+use sodalis_protocol::testing::TestConsortium;
 use sodalis_simulation::Scenario;
 use sodalis_simulation::cluster::{Cluster, ClusterShape};
-use sodalis_simulation::world::run_simulation;
+use sodalis_simulation::world::{Machine, run_simulation};
 
 fn check_scenario(scenario: Scenario, seeds_per_core: u64) {
     let core_count = rayon::current_num_threads() as u64;
@@ -93,4 +94,19 @@ fn clock_jump_of_a_whole_group_spends_no_future_epoch() {
         cluster.check_promises(epoch..epoch + 2).await;
     });
     assert_eq!(report.violations, [""; 0]);
+}
+
+#[test]
+fn new_consortium_is_healthy_as_soon_as_its_last_group_starts() {
+    run_simulation(0, async |world| {
+        let shape = ClusterShape::SMALLEST;
+        let cluster =
+            Cluster::create(&world, shape, TestConsortium::new(shape.member_count).consortium);
+        let early_nodes = || cluster.nodes.a.iter().chain(&cluster.nodes.b);
+        early_nodes().for_each(Machine::start_process);
+        tokio::time::sleep(Duration::from_secs(30)).await;
+        assert!(early_nodes().all(|node| !node.is_ready()));
+        cluster.nodes.c.iter().for_each(Machine::start_process);
+        assert!(cluster.wait_for_group(GroupId::A).await < Duration::from_secs(2));
+    });
 }
