@@ -36,7 +36,7 @@ impl Shares {
     }
 
     /// Pulls the accepted shards for which this node ranks among the first two after a roster
-    /// change, or among the first three once an epoch has been open for long.
+    /// change, or among the first three once an epoch has been open for long, unless overload is why.
     pub(super) async fn repair_shares(self: Arc<Self>) {
         // When each epoch was first seen with a submission, and the roster generation before that.
         let mut first_observations = BTreeMap::new();
@@ -53,7 +53,7 @@ impl Shares {
                 let (time, generation) = *first_observations
                     .entry(epoch)
                     .or_insert((Instant::now(), previous_generation));
-                if time.elapsed() >= THIRD_COPY_DELAY {
+                if time.elapsed() >= THIRD_COPY_DELAY && !state.is_overloaded() {
                     self.pull_shards(epoch, &open.accepted, roster, 3).await;
                 } else if generation != roster.generation {
                     self.pull_shards(epoch, &open.accepted, roster, 2).await;

@@ -28,24 +28,35 @@ fn get_max_wait_millis(timing: &Timing) -> u64 {
     timing.vote_deadline_ms / 4
 }
 
+impl GroupState {
+    /// Returns whether a recent epoch failed from overload.
+    pub fn is_overloaded(&self) -> bool {
+        let abort = Some(Ballot::Abort(AbortReason::Overload));
+        let mut final_epochs =
+            self.get_final_epochs().values().rev().take(OVERLOAD_HISTORY_EPOCH_COUNT);
+        final_epochs.any(|last| last.entry.get_failure_reason() == Some(AbortReason::Overload))
+            || self.get_open_epochs().values().any(|open| open.ballot == abort)
+    }
+}
+
 impl Planner<'_> {
     /// Decides on a closed epoch that has no manifest yet.
     pub(super) fn decide_admission(&self, epoch: Epoch, state: &GroupState) -> Admission {
         let older_epochs = state.get_open_epochs().range(..epoch);
-        let running_count =
-            older_epochs.filter(|(epoch, open)| self.is_in_evaluation(**epoch, open)).count();
-        if running_count == 0 {
+        let mut running = older_epochs.filter(|(epoch, open)| self.is_in_evaluation(**epoch, open));
+        let Some((&oldest_epoch, _)) = running.next() else {
             return Admission::Admit;
-        }
+        };
         let timing = &self.consortium.get_configuration(epoch).timing;
         let max_wait_millis = get_max_wait_millis(timing);
         if self.is_overloaded(state) {
-            let is_overdue = self.get_millis_since_close(epoch) >= max_wait_millis;
+            // The whole queue is shed, and then each epoch at its close, which saves its uploads.
+            let is_overdue = self.get_millis_since_close(oldest_epoch + 1) >= max_wait_millis;
             return if is_overdue { Admission::Shed } else { Admission::Wait };
         }
         // Short epochs overlap even on idle cores, because of the round trips between the groups.
         let limit = MIN_CONCURRENT_EPOCH_COUNT.max(max_wait_millis / timing.get_epoch_millis());
-        if (running_count as u64) < limit { Admission::Admit } else { Admission::Wait }
+        if (running.count() as u64) + 1 < limit { Admission::Admit } else { Admission::Wait }
     }
 
     /// Returns why `epoch` missed its vote deadline. A fault stalls one evaluation, and a group
@@ -66,15 +77,11 @@ impl Planner<'_> {
             && self.list_abort_reasons(epoch).next().is_none()
     }
 
+    /// Also counts the other groups' votes that are not final yet.
     fn is_overloaded(&self, state: &GroupState) -> bool {
-        let final_epochs = state.get_final_epochs().values().rev();
-        let mut final_reasons = (final_epochs.take(OVERLOAD_HISTORY_EPOCH_COUNT))
-            .filter_map(|last| last.entry.get_failure_reason());
-        final_reasons.any(|reason| reason == AbortReason::Overload)
-            || state.get_open_epochs().iter().any(|(epoch, open)| {
-                open.ballot == Some(Ballot::Abort(AbortReason::Overload))
-                    || self.list_abort_reasons(*epoch).any(|reason| reason == AbortReason::Overload)
-            })
+        let mut reasons =
+            state.get_open_epochs().keys().flat_map(|epoch| self.list_abort_reasons(*epoch));
+        state.is_overloaded() || reasons.any(|reason| reason == AbortReason::Overload)
     }
 
     fn list_abort_reasons(&self, epoch: Epoch) -> impl Iterator<Item = AbortReason> {

@@ -3,10 +3,13 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::Context;
 use sodalis_aggregator::{NodeConfig, run_node};
-use sodalis_host::get_compute_thread_count;
+use sodalis_host::{get_compute_thread_count, start_compute_threads};
 use tokio::runtime::Builder;
 
+/// Raft and the transport then get three times the compute threads' share of a busy core.
+const COMPUTE_NICENESS: u8 = 5;
 const COMPUTE_THREADS_PER_IO_THREAD: usize = 8;
 /// Longer than an epoch, so that each epoch reuses the threads of the previous one.
 const DISK_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(120);
@@ -21,6 +24,8 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     crate::allocator::retain_freed_pages();
     let config = NodeConfig::read_file(&arguments.config)?;
+    start_compute_threads(COMPUTE_NICENESS)
+        .context("cannot lower the compute threads' priority")?;
     // Circuits and hashing have their own threads. One thread moves a gigabyte a second over TLS,
     // and each further one adds wake-ups to every small message.
     let thread_count = get_compute_thread_count().div_ceil(COMPUTE_THREADS_PER_IO_THREAD);

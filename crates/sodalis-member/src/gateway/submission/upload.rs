@@ -14,7 +14,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::member_api::{GetReceipt, Submit, SubmitResponse, UploadState};
-use sodalis_protocol::submission::{Receipt, find_explicit_component};
+use sodalis_protocol::submission::{Receipt, Verdict, find_explicit_component};
 use sodalis_protocol::{Consortium, Epoch, GroupId, Party, PerGroup, Signed};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -95,8 +95,9 @@ pub struct Uploader {
     /// A decaying maximum of the duration of each group's successful attempts. The hedging
     /// thresholds rise with it, so that an overloaded group does not get every upload twice.
     expected_durations: Arc<Mutex<PerGroup<Duration>>>,
-    /// Held while a submission is uploaded to the group. Waiters are served in order.
-    upload_locks: Arc<PerGroup<tokio::sync::Mutex<()>>>,
+    /// Held while a submission is uploaded to the group. Waiters are served in order. The value
+    /// is whether the group refused the last one, as it does while it sheds epochs.
+    upload_locks: Arc<PerGroup<tokio::sync::Mutex<bool>>>,
 }
 
 impl Uploader {
@@ -129,10 +130,20 @@ impl Uploader {
         group: GroupId,
     ) -> Option<Signed<Receipt>> {
         let lock = &self.upload_locks[group];
-        let (_guard, mut is_delayed) = match lock.try_lock() {
-            Ok(guard) => (guard, false),
-            Err(_) => (lock.lock().await, true),
-        };
+        let is_queued = lock.try_lock().is_err();
+        let mut was_refused = lock.lock().await;
+        let receipt = self.run_attempts(submission, group, is_queued || *was_refused).await;
+        *was_refused = receipt.as_ref().is_none_or(|receipt| receipt.verdict != Verdict::Accepted);
+        receipt
+    }
+
+    /// Every attempt after the first starts with a probe, and with `must_probe` the first one too.
+    async fn run_attempts(
+        &self,
+        submission: &Submission,
+        group: GroupId,
+        mut must_probe: bool,
+    ) -> Option<Signed<Receipt>> {
         let mut node_index = self.compute_rank(submission, group);
         let mut busy_peers = Vec::new();
         let mut attempts = FuturesUnordered::new();
@@ -156,10 +167,10 @@ impl Uploader {
                         continue;
                     };
                     // A hedge helps only if its node is not as slow as the stalled one.
-                    let probe_timeout = is_delayed.then(|| {
+                    let probe_timeout = must_probe.then(|| {
                         if busy_peers.is_empty() { SUBMIT_TIMEOUT } else { self.get_probe_timeout(group) }
                     });
-                    (node_index, is_delayed) = (node_index + 1, true);
+                    (node_index, must_probe) = (node_index + 1, true);
                     busy_peers.push(peer.clone());
                     next_attempt = self.wait_until_stalled(submission, group, busy_peers.clone()).boxed();
                     attempts.push(async move {
