@@ -19,6 +19,19 @@ impl SecretBits {
         Self { bit_count, components: (0..component_count).map(create_component).collect() }
     }
 
+    /// Returns `bit_count` bits, of which `write` computes each component from that of `self`.
+    pub fn map_components(
+        &self,
+        bit_count: usize,
+        mut write: impl FnMut(&[u64], &mut [u64]),
+    ) -> Self {
+        let mut result = Self::new_zeroed(self.components.len(), bit_count);
+        for (input, output) in self.components.iter().zip(&mut result.components) {
+            write(input, output);
+        }
+        result
+    }
+
     pub fn get_component(&self, component_index: usize) -> &[u64] {
         &self.components[component_index]
     }

@@ -111,6 +111,11 @@ impl Measure {
         self.get_thermometer().thresholds
     }
 
+    /// Returns this measure's bits in [`Attributes`]. In a valid value, each implies the lower ones.
+    pub fn get_bits(self) -> Range<usize> {
+        self.get_thermometer().get_bit_range()
+    }
+
     const fn get_thermometer(self) -> Thermometer {
         let (shift, thresholds): (usize, &[u64]) = match self {
             Self::Packets => (0, &POWERS_OF_TEN),
@@ -119,6 +124,17 @@ impl Measure {
             Self::FloodedDestinations => (20, &[1, 2, 4, 8]),
         };
         Thermometer { shift, thresholds }
+    }
+}
+
+impl Kind {
+    /// Returns the bits in [`Attributes`] that a result shows only for sources of this kind: the
+    /// services of a scan, or the vectors of a flood.
+    pub fn get_detail_bits(self) -> Range<usize> {
+        match self {
+            Self::Scan => SERVICE_SHIFT..64,
+            Self::Flood => VECTOR_SHIFT..SERVICE_SHIFT,
+        }
     }
 }
 
@@ -134,12 +150,8 @@ const _: () = assert!(SERVICE_SHIFT + Service::ALL.len() == 64);
 pub struct Attributes(u64);
 
 impl Attributes {
-    /// Returns the bits of each measure, in the order of [`Measure::ALL`], and then of each flag.
-    /// In a valid value, a set bit implies the lower bits of its field.
-    pub fn list_fields() -> Vec<Range<usize>> {
-        let measures = Measure::ALL.map(|measure| measure.get_thermometer().get_bit_range());
-        measures.into_iter().chain((KIND_SHIFT..64).map(|bit| bit..bit + 1)).collect()
-    }
+    /// The measures precede these bits, and the details of the kinds follow them.
+    pub const KIND_BITS: Range<usize> = KIND_SHIFT..VECTOR_SHIFT;
 
     pub fn from_bits(bits: u64) -> Self {
         Self(bits)

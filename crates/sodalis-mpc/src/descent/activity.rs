@@ -5,8 +5,8 @@ use zeroize::Zeroizing;
 
 use super::Descent;
 use super::bits::get_bit;
-use super::circuits::{add_masked_votes, fill_fields, list_columns};
-use super::plan::{PlanBuilder, evaluate_plans};
+use super::plan::{Input, PlanBuilder, evaluate_plans};
+use super::thermometer::fill_fields;
 use crate::{Backend, Goal, MpcError, SecretBits, Wire};
 
 const SUMMARY_SIZE: usize = size_of::<SummaryWords>();
@@ -20,19 +20,22 @@ impl<B: Backend> Descent<'_, B> {
     ) -> Result<(), MpcError> {
         let summaries: Vec<_> =
             self.members.iter().map(|readers| read_summary(layout, readers)).collect();
-        let masks = vec![Wire::ONE; summaries.len()];
         let fields = Activity::list_summary_fields();
+        let columns = fields.iter().cloned().flatten();
         let mut builder = PlanBuilder::new(1, Goal::FewestRounds);
         let add_threshold = |column| {
-            let votes = add_masked_votes(&mut builder, &summaries, &masks, column);
+            let votes: Vec<Wire> = summaries
+                .iter()
+                .map(|bits| builder.add_input(Input::Column(bits, column)))
+                .collect();
             builder.circuit.compare_count(&votes, self.min_reporters)
         };
-        let mut wires: Vec<Wire> = list_columns(&fields).map(add_threshold).collect();
+        let mut wires: Vec<Wire> = columns.clone().map(add_threshold).collect();
         fill_fields(&mut builder.circuit, &fields, &mut wires);
         let outputs = evaluate_plans(self.backend, &[builder.build(&wires)]).await?.remove(0);
         let opened = self.backend.open(&outputs.iter().collect::<Vec<_>>()).await?;
         let mut words = SummaryWords::default();
-        for (column, bits) in list_columns(&fields).zip(opened) {
+        for (column, bits) in columns.zip(opened) {
             words[column / 64] |= bits[0] << (column % 64);
         }
         let ports = port_cells.iter().map(|&cell| layout.get_port(cell)).collect();

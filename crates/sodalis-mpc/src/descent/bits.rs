@@ -1,5 +1,9 @@
 //! Linear operations on bit vectors. Indices are public; the bits may be secret.
 
+use std::ops::Range;
+
+use zeroize::Zeroizing;
+
 #[inline]
 pub(super) fn get_bit(bytes: &[u8], index: usize) -> u64 {
     u64::from(bytes[index / 8] >> (index % 8) & 1)
@@ -40,25 +44,36 @@ pub(super) fn repeat_bits(
     }
 }
 
-/// Turns `64 * n` rows of one word into 64 columns of `n` words.
-pub(super) fn transpose_rows(rows: &mut [u64], columns: &mut [u64]) {
-    let (blocks, _) = rows.as_chunks_mut::<64>();
-    let block_count = blocks.len();
-    for (block_index, block) in blocks.iter_mut().enumerate() {
-        swap_quadrants::<32>(block);
-        swap_quadrants::<16>(block);
-        swap_quadrants::<8>(block);
-        swap_quadrants::<4>(block);
-        swap_quadrants::<2>(block);
-        swap_quadrants::<1>(block);
-        for (column, &word) in block.iter().enumerate() {
-            columns[column * block_count + block_index] = word;
+/// Writes the words from `first_word` on of the endless repetition of `source`.
+pub(super) fn cycle_words(source: &[u64], first_word: usize, output: &mut [u64]) {
+    let offset = first_word % source.len();
+    let (head, rest) = output.split_at_mut(output.len().min(source.len() - offset));
+    head.copy_from_slice(&source[offset..][..head.len()]);
+    rest.chunks_mut(source.len()).for_each(|words| words.copy_from_slice(&source[..words.len()]));
+}
+
+/// Writes the bits `columns` of `rows`, which have one word each, as columns padded to whole words.
+#[inline(always)]
+pub(super) fn transpose_rows(rows: &[u64], columns: Range<usize>, output: &mut [u64]) {
+    let block_count = rows.len().div_ceil(64);
+    let mut block = Zeroizing::new([0; 64]);
+    for (block_index, rows) in rows.chunks(64).enumerate() {
+        block[rows.len()..].fill(0);
+        block[..rows.len()].copy_from_slice(rows);
+        swap_quadrants::<32>(&mut block);
+        swap_quadrants::<16>(&mut block);
+        swap_quadrants::<8>(&mut block);
+        swap_quadrants::<4>(&mut block);
+        swap_quadrants::<2>(&mut block);
+        swap_quadrants::<1>(&mut block);
+        for (column, &word) in block[columns.clone()].iter().enumerate() {
+            output[column * block_count + block_index] = word;
         }
     }
 }
 
 /// Swaps the off-diagonal `SIZE` × `SIZE` quadrants of every square of twice that size.
-#[inline]
+#[inline(always)]
 fn swap_quadrants<const SIZE: usize>(block: &mut [u64; 64]) {
     let mask = u64::MAX / ((1 << SIZE) + 1);
     for rows in block.chunks_exact_mut(2 * SIZE) {

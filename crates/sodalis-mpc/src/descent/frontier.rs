@@ -1,11 +1,12 @@
 //! The released prefixes of one level, and the circuits over their rows.
 
+use std::ops::Range;
+
 use sodalis_sketch::Level;
 
-use super::bits::gather_bits;
-use super::circuits::add_masked_votes;
+use super::bits::{gather_bits, transpose_rows};
 use super::plan::{Input, Plan, PlanBuilder};
-use crate::{Goal, SecretBits, Wire};
+use crate::{Goal, Kernel, SecretBits, Wire};
 
 /// A released prefix.
 #[derive(Clone, Copy)]
@@ -24,33 +25,75 @@ pub(super) struct Frontier {
     pub votes: Vec<SecretBits>,
     /// For each member, its presence bit for each node. Empty if a vote implies a row.
     pub presence: Vec<SecretBits>,
+    /// For each member, a word of attributes for each node. Empty until they are needed.
+    pub attributes: Vec<SecretBits>,
 }
 
 /// Returns the bits at `positions` of each member's vector.
-pub(super) fn select_bits(
-    vectors: &[SecretBits],
-    positions: &[usize],
-    component_count: usize,
-) -> Vec<SecretBits> {
-    let select_vector = |vector: &SecretBits| {
-        let mut selected = SecretBits::new_zeroed(component_count, positions.len());
-        for component in 0..component_count {
-            let source = bytemuck::cast_slice(vector.get_component(component));
-            gather_bits(source, positions, selected.get_component_mut(component));
-        }
-        selected
+pub(super) fn select_bits(vectors: &[SecretBits], positions: &[usize]) -> Vec<SecretBits> {
+    let gather = |words: &[u64], output: &mut [u64]| {
+        gather_bits(bytemuck::cast_slice(words), positions, output)
     };
-    vectors.iter().map(select_vector).collect()
+    vectors.iter().map(|vector| vector.map_components(positions.len(), gather)).collect()
+}
+
+/// Returns each member's bit in `rows`, ANDed with the member's wire in `masks`.
+fn add_masked_votes<'a>(
+    builder: &mut PlanBuilder<'a>,
+    rows: &'a [SecretBits],
+    masks: &[Wire],
+) -> Vec<Wire> {
+    let add_vote = |(row, &mask)| {
+        let bit = builder.add_input(Input::Column(row, 0));
+        builder.circuit.and(bit, mask)
+    };
+    rows.iter().zip(masks).map(add_vote).collect()
 }
 
 impl Frontier {
-    /// Returns for each member whether it stored the row of the node, where a node has
-    /// `cells_per_node` consecutive cells. A row that was not stored reads as arbitrary bits.
-    fn add_masks<'a>(&'a self, builder: &mut PlanBuilder<'a>, cells_per_node: usize) -> Vec<Wire> {
-        let create_input = |bits| match cells_per_node {
-            1 => Input::Column(bits, 0),
-            _ => Input::Repeated(bits, cells_per_node),
+    pub fn new(level: Level, nodes: Vec<Node>, votes: Vec<SecretBits>) -> Self {
+        Self { level, nodes, votes, presence: Vec::new(), attributes: Vec::new() }
+    }
+
+    /// Returns the frontier of the nodes at `positions`.
+    pub fn select_nodes(&self, positions: &[usize]) -> Self {
+        let gather = |words: &[u64], output: &mut [u64]| {
+            output.iter_mut().zip(positions).for_each(|(word, &position)| *word = words[position]);
         };
+        let select_words = |rows: &SecretBits| rows.map_components(64 * positions.len(), gather);
+        Self {
+            level: self.level,
+            nodes: positions.iter().map(|&position| self.nodes[position]).collect(),
+            votes: select_bits(&self.votes, positions),
+            presence: select_bits(&self.presence, positions),
+            attributes: self.attributes.iter().map(select_words).collect(),
+        }
+    }
+
+    /// Returns the source of each node, or nothing above the level of the sources.
+    pub fn list_sources(&self) -> Vec<usize> {
+        self.nodes.iter().filter_map(|node| node.source).collect()
+    }
+
+    /// Returns for each member a matrix of the attribute bits `columns`, with a row for each node.
+    pub fn transpose_attributes(&self, columns: Range<usize>) -> Vec<SecretBits> {
+        let bit_count = columns.len() * self.nodes.len().next_multiple_of(64);
+        let transpose = |rows: &[u64], output: &mut [u64]| {
+            Kernel::detect_fastest().run(
+                #[inline(always)]
+                || transpose_rows(rows, columns.clone(), output),
+            );
+        };
+        self.attributes.iter().map(|rows| rows.map_components(bit_count, transpose)).collect()
+    }
+
+    /// Returns for each member whether it stored the row of a cell's node. `create_input` maps the
+    /// nodes to the cells. A row that was not stored reads as arbitrary bits.
+    fn add_masks<'a>(
+        &'a self,
+        builder: &mut PlanBuilder<'a>,
+        create_input: impl Fn(&'a SecretBits) -> Input<'a>,
+    ) -> Vec<Wire> {
         let add_mask = |(member, votes)| {
             let vote = builder.add_input(create_input(votes));
             let presence = self.presence.get(member);
@@ -70,27 +113,30 @@ impl Frontier {
         builder.build(&outputs)
     }
 
-    /// The outputs tell whether each of the attribute bits `columns` has `min_reporters` votes.
-    /// `attributes` has a matrix for each member. It is not read for column 0, the lowest packet
-    /// level, for which a stored row itself is the vote.
+    /// The first output tells whether `min_reporters` members stored a node's row. Whether each
+    /// member did follows; that must stay secret.
+    pub fn plan_row_count(&self, min_reporters: usize, goal: Goal) -> Plan<'_> {
+        let mut builder = PlanBuilder::new(self.nodes.len(), goal);
+        let mut outputs = self.add_masks(&mut builder, |bits| Input::Column(bits, 0));
+        outputs.insert(0, builder.circuit.compare_count(&outputs, min_reporters));
+        builder.build(&outputs)
+    }
+
+    /// The cells are the bits of `matrices` from [`Self::transpose_attributes`], and the output is
+    /// set for those that have `min_reporters` votes.
     pub fn plan_attributes<'a>(
         &'a self,
-        attributes: &'a [SecretBits],
-        columns: &[usize],
+        matrices: &'a [SecretBits],
+        column_count: usize,
         min_reporters: usize,
         goal: Goal,
     ) -> Plan<'a> {
-        let mut builder = PlanBuilder::new(self.nodes.len(), goal);
-        let masks = self.add_masks(&mut builder, 1);
-        let add_threshold = |&column: &usize| {
-            let votes = match column {
-                0 => masks.clone(),
-                _ => add_masked_votes(&mut builder, attributes, &masks, column),
-            };
-            builder.circuit.compare_count(&votes, min_reporters)
-        };
-        let outputs: Vec<Wire> = columns.iter().map(add_threshold).collect();
-        builder.build(&outputs)
+        let mut builder =
+            PlanBuilder::new(column_count * self.nodes.len().next_multiple_of(64), goal);
+        let masks = self.add_masks(&mut builder, Input::Cycled);
+        let votes = add_masked_votes(&mut builder, matrices, &masks);
+        let output = builder.circuit.compare_count(&votes, min_reporters);
+        builder.build(&[output])
     }
 
     /// The cells are the children of the nodes. The first output is set for the released ones.
@@ -103,8 +149,8 @@ impl Frontier {
         goal: Goal,
     ) -> Plan<'a> {
         let mut builder = PlanBuilder::new(self.nodes.len() * child_count, goal);
-        let masks = self.add_masks(&mut builder, child_count);
-        let votes = add_masked_votes(&mut builder, rows, &masks, 0);
+        let masks = self.add_masks(&mut builder, |bits| Input::Repeated(bits, child_count));
+        let votes = add_masked_votes(&mut builder, rows, &masks);
         let mut outputs = vec![builder.circuit.compare_count(&votes, min_reporters)];
         if !self.level.get_child().is_some_and(Level::is_host) {
             outputs.extend(votes);

@@ -6,12 +6,13 @@
 
 mod activity;
 mod bits;
-mod circuits;
 mod frontier;
 mod levels;
 mod plan;
+mod query;
 mod root;
 mod sources;
+mod thermometer;
 
 use bytes::Bytes;
 use futures::FutureExt;

@@ -2,7 +2,7 @@
 
 use sodalis_sketch::ShardReader;
 
-use super::bits::repeat_bits;
+use super::bits::{cycle_words, repeat_bits};
 use crate::{Backend, Circuit, CircuitBuilder, Goal, InputRange, Job, MpcError, SecretBits, Wire};
 
 /// Wide gates send about half a bit more for each vote, and save three rounds or more. At this
@@ -23,6 +23,8 @@ pub(super) enum Input<'a> {
     Column(&'a SecretBits, usize),
     /// Each bit, repeated this many times.
     Repeated(&'a SecretBits, usize),
+    /// All words, repeated for as long as there are cells.
+    Cycled(&'a SecretBits),
 }
 
 pub(super) struct PlanBuilder<'a> {
@@ -72,6 +74,9 @@ impl Plan<'_> {
             }
             Input::Repeated(bits, repeat_count) => {
                 repeat_bits(bits.get_component(component_index), repeat_count, first_word, output);
+            }
+            Input::Cycled(bits) => {
+                cycle_words(bits.get_component(component_index), first_word, output)
             }
         }
     }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sodalis_sketch::{
-    Activity, Attributes, Findings, Flag, FlagSet, Flood, Level, Measure, Prefix, Report, Source,
-    Vector,
+    Activity, Attributes, Findings, Flag, FlagSet, Flood, Kind, Level, Measure, Prefix, Report,
+    Source, Vector,
 };
 
 /// Returns the votes of `report` whose ancestors all have votes too.
@@ -56,13 +56,21 @@ pub fn compute_findings(reports: &[Report], quorum: usize) -> Findings {
             };
             let is_band = |band: &usize| *band <= votes.len() && 2 * band <= reports.len();
             let band = [5, 10, 20, 40, 80, 160, 320].into_iter().rfind(is_band).unwrap_or(0);
+            let kinds = find_flags(votes.iter().map(|vote| vote.get_kinds()), quorum);
+            let list_details = |kind| votes.iter().filter(move |_| kinds.contains(kind));
             let source = Source {
                 prefix: network,
                 min_members: band.max(quorum) as u16,
-                kinds: find_flags(votes.iter().map(|vote| vote.get_kinds()), quorum),
+                kinds,
                 hosts: Vec::new(),
-                services: find_flags(votes.iter().map(|vote| vote.get_services()), quorum),
-                vectors: find_flags(votes.iter().map(|vote| vote.get_vectors()), quorum),
+                services: find_flags(
+                    list_details(Kind::Scan).map(|vote| vote.get_services()),
+                    quorum,
+                ),
+                vectors: find_flags(
+                    list_details(Kind::Flood).map(|vote| vote.get_vectors()),
+                    quorum,
+                ),
                 min_packets: find_measure(Measure::Packets).max(1),
                 min_destinations: find_measure(Measure::Destinations),
                 min_ports: find_measure(Measure::Ports),

@@ -1,23 +1,8 @@
-//! The circuits that the levels and the activity block share.
+//! The circuit for thermometer codes, which the attributes and the activity block share.
 
 use std::ops::Range;
 
-use super::plan::{Input, PlanBuilder};
-use crate::{CircuitBuilder, SecretBits, Wire};
-
-/// Returns `column` of each member's matrix in `rows`, ANDed with the member's wire in `masks`.
-pub(super) fn add_masked_votes<'a>(
-    builder: &mut PlanBuilder<'a>,
-    rows: &'a [SecretBits],
-    masks: &[Wire],
-    column: usize,
-) -> Vec<Wire> {
-    let add_vote = |(row, &mask)| {
-        let bit = builder.add_input(Input::Column(row, column));
-        builder.circuit.and(bit, mask)
-    };
-    rows.iter().zip(masks).map(add_vote).collect()
-}
+use crate::{CircuitBuilder, Wire};
 
 /// Makes each field a valid thermometer code, by ORing each of its bits into the lower ones.
 /// `wires` has the bits of `fields`, in order.
@@ -42,9 +27,4 @@ fn fill_lower_levels(circuit: &mut CircuitBuilder, levels: &mut [Wire]) {
         fill_lower_levels(circuit, upper_levels);
         lower_levels.iter_mut().for_each(|level| *level = circuit.or(*level, upper_levels[0]));
     }
-}
-
-/// Returns the bits of `fields`, in order.
-pub(super) fn list_columns(fields: &[Range<usize>]) -> impl Iterator<Item = usize> {
-    fields.iter().cloned().flatten()
 }
