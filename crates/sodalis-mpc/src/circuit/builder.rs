@@ -22,6 +22,8 @@ pub(super) struct Node {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Goal {
     FewestBits,
+    /// Saves up to two rounds for five more bits a cell.
+    Balanced,
     FewestRounds,
 }
 

@@ -10,27 +10,31 @@ const MAX_FAN_IN: usize = 4;
 impl CircuitBuilder {
     /// Returns whether any of `wires` is set.
     pub(super) fn or_all(&mut self, wires: &[Wire]) -> Wire {
-        match self.get_goal() {
-            Goal::FewestBits => self.or_pairs(wires),
-            Goal::FewestRounds => {
-                let negations = wires.iter().map(|&wire| self.not(wire)).collect();
-                let is_none_set = self.and_in_stages(negations);
-                self.not(is_none_set)
-            }
+        let max_term_count = match self.get_goal() {
+            Goal::FewestBits => 1,
+            Goal::Balanced => 3,
+            Goal::FewestRounds => usize::MAX,
+        };
+        let terms = self.or_pairs(wires, max_term_count);
+        if let [term] = *terms {
+            return term;
         }
+        let negations = terms.iter().map(|&term| self.not(term)).collect();
+        let is_none_set = self.and_in_stages(negations);
+        self.not(is_none_set)
     }
 
-    /// Builds a binary tree of the least depth.
-    fn or_pairs(&mut self, wires: &[Wire]) -> Wire {
+    /// ORs the two shallowest of `wires` until at most `max_count` are left.
+    fn or_pairs(&mut self, wires: &[Wire], max_count: usize) -> Vec<Wire> {
         let mut pending = VecDeque::from(wires.to_vec());
         pending.make_contiguous().sort_by_key(|&wire| self.get_depth(wire));
-        loop {
-            let first = pending.pop_front().unwrap_or(Wire::ZERO);
-            let Some(second) = pending.pop_front() else { return first };
-            let result = self.or(first, second);
+        while pending.len() > max_count {
+            let result = self.or(pending[0], pending[1]);
+            pending.drain(..2);
             let depth = self.get_depth(result);
             pending.insert(pending.partition_point(|&wire| self.get_depth(wire) <= depth), result);
         }
+        pending.into()
     }
 
     /// Builds the fewest stages, each with the narrowest gates that allow that.

@@ -26,7 +26,7 @@ fn generate_votes(vote_count: usize) -> (usize, Vec<Vec<u64>>) {
 #[test]
 fn threshold_circuits_equal_integer_comparison() {
     let vote_counts = (0..=41).chain([64, 400, 1024]);
-    let goals = [Goal::FewestBits, Goal::FewestRounds];
+    let goals = [Goal::FewestBits, Goal::Balanced, Goal::FewestRounds];
     for (vote_count, goal) in vote_counts.flat_map(|count| goals.map(|goal| (count, goal))) {
         let thresholds: Vec<usize> =
             (0..=vote_count.min(41) + 2).chain([vote_count / 2 + 1, vote_count, 513]).collect();

@@ -5,13 +5,13 @@ use sodalis_sketch::ShardReader;
 use super::bits::{cycle_words, repeat_bits};
 use crate::{Backend, Circuit, CircuitBuilder, Goal, InputRange, Job, MpcError, SecretBits, Wire};
 
-/// Wide gates send about half a bit more for each vote, and save three rounds or more. At this
-/// many votes the extra bytes take about one round on a link of 45 MB/s.
-const MAX_WIDE_VOTE_COUNT: usize = 1 << 23;
+/// [`Goal::FewestRounds`] sends about half a bit more for each vote than [`Goal::Balanced`], and saves
+/// one round or more. At this many votes those bits take a round on a link of 45 MB/s.
+const MAX_SMALL_VOTE_COUNT: usize = 1 << 23;
 
 /// Returns the goal for circuits that share their rounds and count `vote_count` votes together.
 pub(super) fn choose_goal(vote_count: usize) -> Goal {
-    if vote_count <= MAX_WIDE_VOTE_COUNT { Goal::FewestRounds } else { Goal::FewestBits }
+    if vote_count <= MAX_SMALL_VOTE_COUNT { Goal::FewestRounds } else { Goal::Balanced }
 }
 
 /// The bits of one circuit input, one for each cell.

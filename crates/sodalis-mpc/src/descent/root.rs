@@ -4,7 +4,7 @@ use sodalis_sketch::{InvalidShard, SecretBuffer, ShardReader};
 
 use super::Descent;
 use super::bits::{gather_bits, get_bit, list_set_bits};
-use super::plan::{Input, Plan, PlanBuilder, choose_goal, evaluate_plans};
+use super::plan::{Input, Plan, PlanBuilder, evaluate_plans};
 use crate::{Backend, Goal, MpcError, SecretBits};
 
 /// A shard is invalid if at least `limit` of `sample_count` sampled root cells are set.
@@ -18,7 +18,7 @@ impl DensityCheck {
     /// An honest member that has `vote_capacity` votes fails with a probability below 10^-13.
     fn new(cell_count: usize, vote_capacity: usize) -> Self {
         if vote_capacity * 256 <= cell_count {
-            // A sparse root needs fewer samples, which saves IPv6 four rounds.
+            // A sparse root needs fewer samples, which saves IPv6 three rounds.
             Self { sample_count: 256, limit: 16 }
         } else {
             Self { sample_count: 2048, limit: 256 }
@@ -119,7 +119,8 @@ fn plan_root<'a>(
     cell_count: usize,
     min_reporters: usize,
 ) -> Plan<'a> {
-    let mut builder = PlanBuilder::new(cell_count, choose_goal(cell_count * members.len()));
+    // The density check has about as many rounds, so a shallower root would wait for it.
+    let mut builder = PlanBuilder::new(cell_count, Goal::FewestBits);
     let votes: Vec<_> =
         members.iter().map(|readers| builder.add_input(Input::Root(readers))).collect();
     let is_released = builder.circuit.compare_count(&votes, min_reporters);
