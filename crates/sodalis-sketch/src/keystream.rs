@@ -3,7 +3,7 @@
 use aws_lc_rs::cipher::{AES_128, EncryptingKey, EncryptionContext, UnboundCipherKey};
 
 pub(crate) const SEED_SIZE: usize = 16;
-const BLOCK_SIZE: usize = 16;
+pub(crate) const BLOCK_SIZE: usize = 16;
 
 /// AES-128-CTR with a big-endian counter from 0. A seed is used for one component only.
 pub(crate) struct Keystream(EncryptingKey);

@@ -33,7 +33,7 @@ pub use layout::{ActivityLayout, FamilyLayout, Layout, ShardLayout};
 pub use parallel::Parallelism;
 pub use parameters::{LayoutError, LayoutParameters};
 pub use prefix::{Family, Level, Prefix};
-pub use reader::{Lookup, ShardReader};
+pub use reader::{Lookup, RowField, ShardReader};
 pub use report::{Report, Vote};
 pub use secret::SecretBuffer;
 pub use sharing::{

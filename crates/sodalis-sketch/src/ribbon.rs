@@ -29,24 +29,41 @@ impl Equation {
         }
     }
 
-    /// Reads from a table of one-bit slots.
-    #[inline]
-    pub fn read_bit(self, table: &[u8]) -> bool {
-        let (bytes, shift) = (&table[self.start / 8..], self.start % 8);
-        let low_bits = u128::from_le_bytes(*bytes.first_chunk().expect("start is in range"));
-        let high_bits = u128::from(bytes.get(16).copied().unwrap_or(0));
-        let window = low_bits >> shift | high_bits << 1 << (127 - shift);
-        get_parity(window & self.coefficients)
+    /// Returns this equation for a table of one-bit slots.
+    #[inline(always)]
+    pub fn align_to_words(self) -> BitEquation {
+        let shift = self.start % 64;
+        let (low_bits, high_bits) = (self.coefficients << shift, self.coefficients >> 64 << shift);
+        let masks = [low_bits as u64, (low_bits >> 64) as u64, (high_bits >> 64) as u64];
+        BitEquation { first_word: self.start / 64, masks }
     }
 
     /// Reads from a table of slots of `N` words.
-    #[inline]
+    #[inline(always)]
     pub fn read_words<const N: usize>(self, table: &[[u64; N]]) -> [u64; N] {
         let mut sum = [0; N];
-        visit_selected(&table[self.start..], self.coefficients, |slot| {
-            sum.iter_mut().zip(slot).for_each(|(total, word)| *total ^= word);
-        });
+        visit_selected(
+            &table[self.start..],
+            self.coefficients,
+            #[inline(always)]
+            |slot| sum.iter_mut().zip(slot).for_each(|(total, word)| *total ^= word),
+        );
         sum
+    }
+}
+
+/// Selects bits of three consecutive words.
+pub(crate) struct BitEquation {
+    first_word: usize,
+    masks: [u64; 3],
+}
+
+impl BitEquation {
+    /// `table` has `slot_count / 64 + 1` words.
+    #[inline(always)]
+    pub fn read_bit(&self, table: &[u64]) -> bool {
+        let (window, [first, second, third]) = (&table[self.first_word..][..3], self.masks);
+        (window[0] & first ^ window[1] & second ^ window[2] & third).count_ones() % 2 == 1
     }
 }
 
@@ -56,7 +73,7 @@ fn get_parity(bits: u128) -> bool {
 }
 
 /// Calls `visit` with each element of `window` that `coefficients` selects.
-#[inline]
+#[inline(always)]
 fn visit_selected<T>(window: &[T], coefficients: u128, mut visit: impl FnMut(&T)) {
     let (halves, _) = window[..RIBBON_WIDTH].as_chunks::<64>();
     for (half, mut bits) in halves.iter().zip([coefficients as u64, (coefficients >> 64) as u64]) {
@@ -164,10 +181,11 @@ mod tests {
         let mut solver = Solver::new(256);
         zero_keys.iter().for_each(|&key| _ = solver.insert(key, false));
         let inserted: Vec<_> = one_keys.iter().filter(|&&key| solver.insert(key, true)).collect();
-        let mut table = [0; 32];
-        solver.solve_bits(&mut table);
-        assert!(zero_keys.iter().all(|&key| !Equation::new(key, 256).read_bit(&table)));
+        let mut table = [0; 5];
+        solver.solve_bits(bytemuck::cast_slice_mut(&mut table[..4]));
+        let read_bit = |key| Equation::new(key, 256).align_to_words().read_bit(&table);
+        assert!(zero_keys.iter().all(|&key| !read_bit(key)));
         assert!(!inserted.is_empty());
-        assert!(inserted.iter().all(|&&key| Equation::new(key, 256).read_bit(&table)));
+        assert!(inserted.iter().all(|&&key| read_bit(key)));
     }
 }

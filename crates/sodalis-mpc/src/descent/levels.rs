@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use sodalis_sketch::{
-    Attributes, FamilyLayout, Lookup, Measure, Prefix, ShardReader, list_upper_bands,
+    Attributes, FamilyLayout, Lookup, Measure, Prefix, RowField, list_upper_bands,
 };
 
 use super::Descent;
@@ -11,7 +11,7 @@ use super::bits::list_set_bits;
 use super::frontier::{Frontier, Node, select_bits};
 use super::query::{DeferredWork, Query};
 use super::sources::OpenedSource;
-use crate::{Backend, MpcError, SecretBits};
+use crate::{Backend, Kernel, MpcError, SecretBits};
 
 /// The state of the descent through the levels of one shard.
 pub(super) struct LevelDescent<'a, 'b, B> {
@@ -77,8 +77,7 @@ impl<B: Backend> LevelDescent<'_, '_, B> {
     /// A large frontier is narrowed first, by opening the cheapest values early.
     async fn prepare_sources(&mut self) -> Result<Query, MpcError> {
         let Descent { contributor_count, min_reporters, .. } = *self.descent;
-        self.frontier.presence =
-            self.read_vectors(self.frontier.nodes.len(), Lookup::read_presence);
+        self.frontier.presence = self.read_field(RowField::Presence);
         for node in &mut self.frontier.nodes {
             node.source = Some(self.sources.len());
             let prefix = Prefix { level: self.frontier.level, index: node.index };
@@ -99,8 +98,7 @@ impl<B: Backend> LevelDescent<'_, '_, B> {
             let positions: Vec<usize> = (0..self.frontier.nodes.len()).filter(has_rows).collect();
             self.frontier = self.frontier.select_nodes(&positions);
         }
-        self.frontier.attributes =
-            self.read_vectors(64 * self.frontier.nodes.len(), Lookup::read_attributes);
+        self.frontier.attributes = self.read_field(RowField::Attributes);
         query.columns = 1..Attributes::KIND_BITS.end;
         if self.frontier.nodes.len() > max_node_count {
             query.columns.start = Measure::Packets.get_bits().end;
@@ -159,21 +157,21 @@ impl<B: Backend> LevelDescent<'_, '_, B> {
         }
     }
 
-    /// Returns for each member a vector of `bit_count` bits, which `read` fills for the frontier.
-    pub(super) fn read_vectors<'l>(
-        &'l self,
-        bit_count: usize,
-        read: impl Fn(&Lookup<'l>, &[&ShardReader], &mut [&mut [u64]]),
-    ) -> Vec<SecretBits> {
+    /// Returns each member's `field` of the frontier's nodes.
+    pub(super) fn read_field(&self, field: RowField) -> Vec<SecretBits> {
         let indices: Vec<u64> = self.frontier.nodes.iter().map(|node| node.index).collect();
         let lookup = Lookup::new(self.layout, self.frontier.level, &indices);
         let members = &self.descent.members;
-        let create_vector = |_| SecretBits::new_zeroed(B::COMPONENT_COUNT, bit_count);
+        let create_vector =
+            |_| SecretBits::new_zeroed(B::COMPONENT_COUNT, lookup.count_bits(field));
         let mut vectors: Vec<SecretBits> = members.iter().map(create_vector).collect();
         for component in 0..B::COMPONENT_COUNT {
             let readers: Vec<_> = members.iter().map(|readers| &readers[component]).collect();
             let outputs = vectors.iter_mut().map(|vector| vector.get_component_mut(component));
-            read(&lookup, &readers, &mut outputs.collect::<Vec<_>>());
+            Kernel::detect_fastest().run(
+                #[inline(always)]
+                || lookup.read_field(field, &readers, &mut outputs.collect::<Vec<_>>()),
+            );
         }
         vectors
     }

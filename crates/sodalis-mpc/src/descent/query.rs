@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use sodalis_sketch::{Attributes, Flag, Kind, Lookup};
+use sodalis_sketch::{Attributes, Flag, Kind, RowField};
 
 use super::bits::list_set_bits;
 use super::frontier::Frontier;
@@ -109,8 +109,7 @@ impl<B: Backend> LevelDescent<'_, '_, B> {
                 })
                 .collect();
         let child_count = usize::from(query.has_children) << self.layout.child_bits;
-        let child_rows = (query.has_children)
-            .then(|| self.read_vectors(frontier.nodes.len() * child_count, Lookup::read_children));
+        let child_rows = (query.has_children).then(|| self.read_field(RowField::Children));
 
         let attribute_cell_count: usize = attribute_queries
             .iter()

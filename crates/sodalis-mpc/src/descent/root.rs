@@ -84,7 +84,7 @@ impl<B: Backend> Descent<'_, B> {
     pub(super) fn read_cells(&self, cell_count: usize, cells: &[usize]) -> Vec<SecretBits> {
         let create_votes = |_| SecretBits::new_zeroed(B::COMPONENT_COUNT, cells.len());
         let mut votes: Vec<SecretBits> = (0..self.members.len()).map(create_votes).collect();
-        self.visit_roots(cell_count, |member, component, root| {
+        self.visit_cells(cell_count, cells, |member, component, root| {
             gather_bits(root, cells, votes[member].get_component_mut(component));
         });
         votes
@@ -94,7 +94,7 @@ impl<B: Backend> Descent<'_, B> {
     fn read_samples(&self, cell_count: usize, cells: &[usize]) -> SecretBits {
         let word_count = self.members.len().div_ceil(64);
         let mut samples = SecretBits::new_zeroed(B::COMPONENT_COUNT, cells.len() * word_count * 64);
-        self.visit_roots(cell_count, |member, component, root| {
+        self.visit_cells(cell_count, cells, |member, component, root| {
             let words = samples.get_component_mut(component)[member / 64..].iter_mut();
             for (word, &cell) in words.step_by(word_count).zip(cells) {
                 *word |= get_bit(root, cell) << (member % 64);
@@ -103,12 +103,18 @@ impl<B: Backend> Descent<'_, B> {
         samples
     }
 
-    /// Calls `visit` with each member index, component index and root.
-    fn visit_roots(&self, cell_count: usize, mut visit: impl FnMut(usize, usize, &[u8])) {
+    /// Calls `visit` with each member index, component index and root, in which only `cells` need be
+    /// valid.
+    fn visit_cells(
+        &self,
+        cell_count: usize,
+        cells: &[usize],
+        mut visit: impl FnMut(usize, usize, &[u8]),
+    ) {
         let mut scratch = SecretBuffer::new_zeroed(cell_count / 8);
         for (member, readers) in self.members.iter().enumerate() {
             for (component, reader) in readers.iter().enumerate() {
-                visit(member, component, reader.view_bytes(0..cell_count / 8, &mut scratch));
+                visit(member, component, reader.view_cells(cells, &mut scratch));
             }
         }
     }

@@ -30,18 +30,20 @@ impl Avx2Vpclmul {
 
 impl Avx2 {
     pub fn detect_support() -> Option<Self> {
-        let is_supported =
-            is_x86_feature_detected!("avx2") && is_x86_feature_detected!("pclmulqdq");
+        let is_supported = is_x86_feature_detected!("avx2")
+            && is_x86_feature_detected!("bmi1")
+            && is_x86_feature_detected!("popcnt")
+            && is_x86_feature_detected!("pclmulqdq");
         is_supported.then_some(Self(()))
     }
 }
 
-#[target_feature(enable = "avx2,pclmulqdq")]
+#[target_feature(enable = "avx2,bmi1,popcnt,pclmulqdq")]
 fn run_enabled<R>(body: impl FnOnce() -> R) -> R {
     body()
 }
 
-#[target_feature(enable = "avx2,vpclmulqdq")]
+#[target_feature(enable = "avx2,bmi1,popcnt,vpclmulqdq")]
 fn run_enabled_with_vpclmul<R>(body: impl FnOnce() -> R) -> R {
     body()
 }

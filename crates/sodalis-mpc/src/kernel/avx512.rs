@@ -15,13 +15,15 @@ impl Avx512 {
         let is_supported = is_x86_feature_detected!("avx512f")
             && is_x86_feature_detected!("avx512bw")
             && is_x86_feature_detected!("avx512vbmi")
+            && is_x86_feature_detected!("bmi1")
+            && is_x86_feature_detected!("popcnt")
             && is_x86_feature_detected!("gfni")
             && is_x86_feature_detected!("vpclmulqdq");
         is_supported.then_some(Self(()))
     }
 }
 
-#[target_feature(enable = "avx512f,avx512bw,avx512vbmi,gfni,vpclmulqdq")]
+#[target_feature(enable = "avx512f,avx512bw,avx512vbmi,bmi1,popcnt,gfni,vpclmulqdq")]
 fn run_enabled<R>(body: impl FnOnce() -> R) -> R {
     body()
 }
