@@ -2,8 +2,8 @@
 
 ## Problem
 
-A submission must be in the outbox 500 ms after the close, or its upload time reveals the member's
-load. On 3-core shared machines an outbreak took 549 ms on average and up to 734 ms. The goal was 150 ms
+A submission must be ready 475 ms after the close, or [its votes are an epoch late](upload-timing.md).
+On 3-core shared machines an outbreak took 549 ms on average and up to 734 ms. The goal was 150 ms
 on two idle cores, with the same reports and sketches and no more memory.
 
 All times here are from a 32-vCPU virtual machine at a load average of 60 to 190, where one binary's CPU
@@ -81,6 +81,6 @@ Past the memory limit, ties among the lightest sources follow partition order in
   in two runs. Their sockets dropped 18% and 20% of the records, so the results differed from the ground
   truth. One run of an earlier binary, under a higher load, took 1.1 to 3.4 s and dropped 43%.
 - Merging a flood takes 110 to 190 ns a record here, mostly on one thread. At 5M records a second that is
-  most of a core, and a backlog at the close adds to its time.
+  most of a core, and a backlog that outlasts half the offset goes into the next epoch.
 - A close can wait for a shrink at the memory limit, which costs 0.9 CPU-seconds in a heavy outbreak.
 - IPv6 has one partition, so it closes on one thread.

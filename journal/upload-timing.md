@@ -75,6 +75,20 @@ So the gateway's compute threads run at nice 19. Raising the other threads inste
 privilege. The cost is that any busy process in the same scheduling group takes nearly all their
 time, so local clusters, whose processes share cores, set `compute_niceness = 0`.
 
+## Arrival times
+
+One release-built gateway ran on two cores at the default priority, with 4 s epochs and an offset of
+150 ms, so that an outbreak makes it late. Nine nodes and the generator shared two other cores, on a
+machine with a load average of 80 to 180. The times are the nodes' `upload` stage, after the close.
+
+| Traffic | Late sketches | First upload received | Last upload received |
+|---|---|---|---|
+| None | 0 of 16 | 149 to 154 ms, median 152 | 225 to 234 ms, median 229 |
+| The generator's outbreak | 14 of 15 | 150 to 155 ms, median 152 | 226 to 241 ms, median 230 |
+
+The last upload's slower tail may come from the gateway, or from the generator beside the nodes. So
+few epochs cannot exclude a difference of a millisecond, which an operator with hours of data could find.
+
 ## Hedging
 
 A silent node must cost well under a second. A fixed hedge after 400 ms would fire in every healthy
