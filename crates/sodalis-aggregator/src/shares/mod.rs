@@ -6,6 +6,7 @@
 mod file;
 mod maintenance;
 mod part;
+mod reachability;
 mod retrieval;
 mod store;
 mod submit;
@@ -79,6 +80,8 @@ pub async fn start_shares(
     });
     router
         .add_route_with_attachments(&shares, |shares, _, request, _| shares.serve_gather(request));
+    router
+        .add_route_with_attachments(&shares, |shares, _, request, _| shares.serve_rebuild(request));
     shares.register_metrics(registry.sub_registry_with_prefix("shares"));
     tasks.spawn(shares.clone().delete_obsolete_shares());
     tasks.spawn(shares.clone().repair_shares());

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Shares;
 use super::part::{Part, PartDescriptor, ShardShares};
+use super::reachability::find_reachable_node;
 use crate::context::create_peer;
 use crate::placement::Placement;
 
@@ -56,6 +57,17 @@ pub struct GatherShares(ShardQuery);
 
 impl Rpc for GatherShares {
     const METHOD: &'static str = "shares.gather.v1";
+    const ACCESS: Access = Access::OwnParty;
+    const LANE: Lane = Lane::Bulk;
+    type Response = Vec<Arc<SubmissionHeader>>;
+}
+
+/// Like [`LookUpShares`], but the called node fetches the shares from the other groups.
+#[derive(Serialize, Deserialize)]
+pub struct RebuildShares(ShardQuery);
+
+impl Rpc for RebuildShares {
+    const METHOD: &'static str = "shares.rebuild.v1";
     const ACCESS: Access = Access::OwnParty;
     const LANE: Lane = Lane::Bulk;
     type Response = Vec<Arc<SubmissionHeader>>;
@@ -119,14 +131,11 @@ impl Shares {
         let query = ShardQuery { epoch, shard, submission_ids };
         let mut parts = PartsById::new();
         loop {
-            parts.extend(self.find_in_group(&query.retain_ids(|id| !parts.contains_key(id))).await);
-            parts.extend(
-                self.find_via_leader(&query.retain_ids(|id| !parts.contains_key(id))).await,
-            );
+            parts.extend(self.find_accepted(&query.retain_ids(|id| !parts.contains_key(id))).await);
             let missing = query.retain_ids(|id| !parts.contains_key(id));
             let mut is_answered = true;
             for fetched in
-                join_all(missing.split_batches().map(|batch| self.fetch_from_groups(batch))).await
+                join_all(missing.split_batches().map(|batch| self.rebuild_shares(batch))).await
             {
                 match fetched {
                     Ok(fetched) => parts.extend(fetched),
@@ -170,16 +179,31 @@ impl Shares {
         parts
     }
 
-    /// Reaches the holders to which this node's own links are down. The leader reaches every live
-    /// node, by the definition of liveness.
-    async fn find_via_leader(&self, query: &ShardQuery) -> PartsById {
+    /// Like [`Self::find_in_group`], and also reaches the holders to which this node's own links are
+    /// down. The leader reaches every live node, by the definition of liveness.
+    async fn find_accepted(&self, query: &ShardQuery) -> PartsById {
+        let mut parts = self.find_in_group(query).await;
         let (state, status) = (self.context.replica.get_state(), self.context.replica.get_status());
-        let Some(leader) = status.get_leader_node().filter(|_| !status.is_leader) else {
-            return PartsById::new();
-        };
-        let gather = |batch| self.query_node(&leader.address, batch, GatherShares);
-        let responses = join_all(query.retain_accepted(&state).split_batches().map(gather)).await;
-        responses.into_iter().flatten().flatten().collect()
+        if let Some(leader) = status.get_leader_node().filter(|_| !status.is_leader) {
+            let missing = query.retain_accepted(&state).retain_ids(|id| !parts.contains_key(id));
+            let gather = |batch| self.query_node(&leader.address, batch, GatherShares);
+            let responses = join_all(missing.split_batches().map(gather)).await;
+            parts.extend(responses.into_iter().flatten().flatten());
+        }
+        parts
+    }
+
+    /// Fetches from the other groups, through a peer if this node's own links to one are down.
+    async fn rebuild_shares(&self, query: ShardQuery) -> Result<PartsById, CallError> {
+        match self.fetch_from_groups(query.clone()).await {
+            Err(CallError::Timeout(_) | CallError::Connection(_)) => {}
+            fetched => return fetched,
+        }
+        let (group, state) = (self.context.group, self.context.replica.get_state());
+        let nodes = state.get_roster(group).list_live_nodes();
+        let peers = nodes.filter(|node| node.name != self.context.name).collect();
+        let peer = find_reachable_node(&self.context, group, peers).await?;
+        self.query_node(&peer.address, query, RebuildShares).await
     }
 
     async fn read_local_parts(&self, query: &ShardQuery) -> PartsById {
@@ -231,10 +255,8 @@ impl Shares {
     async fn fetch_from_group(&self, group: GroupId, request: &FetchCommonComponent) -> Reply {
         let ShardQuery { epoch, shard, .. } = request.0;
         let roster = self.context.replica.get_state().get_roster(group).clone();
-        let evaluator = (Placement::new(&roster, &self.context.create_layout(epoch), epoch)
-            .find_evaluator(shard))
-        .ok_or_else(|| CallError::Unavailable(format!("group {group} has no live node")))?;
-        let peer = create_peer(group, &evaluator.address);
+        let placement = Placement::new(&roster, &self.context.create_layout(epoch), epoch);
+        let peer = find_reachable_node(&self.context, group, placement.rank_nodes(shard)).await?;
         self.context.client.call_with_attachments(&peer, request, Vec::new(), FETCH_TIMEOUT).await
     }
 
@@ -270,6 +292,14 @@ impl Shares {
         Ok(create_reply(self.find_in_group(&query).await, &[0, 1]))
     }
 
+    pub(super) async fn serve_rebuild(
+        self: Arc<Self>,
+        RebuildShares(query): RebuildShares,
+    ) -> Reply {
+        query.check_size()?;
+        Ok(create_reply(self.fetch_from_groups(query).await?, &[0, 1]))
+    }
+
     pub(super) async fn serve_fetch(
         self: Arc<Self>,
         caller: Caller,
@@ -288,7 +318,7 @@ impl Shares {
             let cause = format!("submission {id} is not in the manifest of epoch {}", query.epoch);
             return Err(CallError::Unauthorized(cause));
         }
-        Ok(create_reply(self.find_in_group(&query).await, &[common_index]))
+        Ok(create_reply(self.find_accepted(&query).await, &[common_index]))
     }
 
     async fn wait_for_manifest(&self, epoch: Epoch) -> Result<Arc<Manifest>, CallError> {
