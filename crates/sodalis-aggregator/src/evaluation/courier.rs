@@ -3,7 +3,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -12,6 +11,7 @@ use sodalis_net::CallError;
 use sodalis_protocol::GroupId;
 use tokio::time::timeout;
 
+use super::hedging::{HedgePolicy, Winner};
 use super::messages::Hello;
 use super::relay::{CounterpartCall, Hop, call_along_path};
 use crate::context::NodeContext;
@@ -19,10 +19,6 @@ use crate::context::NodeContext;
 /// The relays that are tried in each group.
 const MAX_RELAY_COUNT: usize = 3;
 const ROUTE_COUNT: usize = (MAX_RELAY_COUNT + 1).pow(2);
-/// A call is repeated after this delay, plus the time that the node's unanswered bytes take at the
-/// rate below. So a large evaluation is not mistaken for a stalled one.
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(300);
-const MIN_BYTES_PER_SECOND: f64 = 4e6;
 
 /// One session's calls to its counterpart in `group`.
 pub struct Courier {
@@ -30,26 +26,12 @@ pub struct Courier {
     group: GroupId,
     /// The route that last delivered a message; see [`Self::find_path`].
     route_index: AtomicUsize,
-    /// Shared by all couriers of the node.
-    unanswered_bytes: Arc<AtomicUsize>,
-}
-
-/// Counts bytes as unanswered until it is dropped.
-struct UnansweredBytes<'a>(&'a AtomicUsize, usize);
-
-impl Drop for UnansweredBytes<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(self.1, Ordering::Relaxed);
-    }
+    hedge_policy: Arc<HedgePolicy>,
 }
 
 impl Courier {
-    pub fn new(
-        context: Arc<NodeContext>,
-        group: GroupId,
-        unanswered_bytes: Arc<AtomicUsize>,
-    ) -> Self {
-        Self { context, group, route_index: AtomicUsize::new(0), unanswered_bytes }
+    pub fn new(context: Arc<NodeContext>, group: GroupId, hedge_policy: Arc<HedgePolicy>) -> Self {
+        Self { context, group, route_index: AtomicUsize::new(0), hedge_policy }
     }
 
     /// Calls the counterpart at `address`, with `payload` as the only attachment.
@@ -59,9 +41,7 @@ impl Courier {
         call: CounterpartCall,
         payload: Option<Bytes>,
     ) -> Result<Option<Hello>, CallError> {
-        let size = payload.as_ref().map_or(0, Bytes::len);
-        self.unanswered_bytes.fetch_add(size, Ordering::Relaxed);
-        let _unanswered = UnansweredBytes(&self.unanswered_bytes, size);
+        let pending_call = self.hedge_policy.start_call(payload.as_ref().map_or(0, Bytes::len));
         let try_route = async |route_index: usize| {
             let (context, path) = (&self.context, self.find_path(route_index, address));
             let attachments = Vec::from_iter(payload.clone());
@@ -76,15 +56,14 @@ impl Courier {
         let mut last_error = CallError::unavailable("no route was tried");
         loop {
             calls.extend(route_indices.next().map(&try_route));
-            let bytes = self.unanswered_bytes.load(Ordering::Relaxed) as f64;
-            let hedge_delay =
-                MIN_HEDGE_DELAY + Duration::from_secs_f64(bytes / MIN_BYTES_PER_SECOND);
-            match timeout(hedge_delay, calls.next()).await {
+            match timeout(self.hedge_policy.compute_delay(), calls.next()).await {
                 Ok(Some((route_index, Ok(response)))) => {
-                    // A hello may be slow only because the counterpart has no manifest yet.
-                    if payload.is_some() {
-                        self.route_index.store(route_index, Ordering::Relaxed);
-                    }
+                    self.route_index.store(route_index, Ordering::Relaxed);
+                    pending_call.finish_call(if route_index == first_index {
+                        Winner::FirstAttempt { hedge_count: calls.len() }
+                    } else {
+                        Winner::Hedge
+                    });
                     return Ok(response);
                 }
                 // The counterpart itself has refused, so no other route would help.

@@ -18,8 +18,10 @@ use super::Evaluation;
 use super::rendezvous::Nonce;
 use super::session::Session;
 
-/// How long a handler waits for this node to reach the state that the caller is in.
-pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a message waits for this node to reach the state that the caller is in.
+const MESSAGE_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+/// A hello is refused before its sender takes the wait for a bad link.
+const HELLO_CATCH_UP_TIMEOUT: Duration = Duration::from_millis(100);
 /// Messages are acknowledged at multiples of this interval, so that many acknowledgements share one
 /// write and one wake-up. The circuit does not wait for them.
 const ACKNOWLEDGEMENT_INTERVAL_MILLIS: u64 = 50;
@@ -68,7 +70,7 @@ impl Evaluation {
         hello: Hello,
     ) -> Result<Hello, CallError> {
         let group = self.get_other_group(caller)?;
-        limit_waiting(hello.shard_id, async {
+        limit_waiting(hello.shard_id, HELLO_CATCH_UP_TIMEOUT, async {
             let session = self.wait_for_session(hello.shard_id).await;
             wait_for_value(&session.rendezvous, |rendezvous| {
                 rendezvous
@@ -91,7 +93,7 @@ impl Evaluation {
     ) -> Result<(), CallError> {
         let group = self.get_other_group(caller)?;
         let payload = get_only_attachment(attachments)?;
-        limit_waiting(request.shard_id, async {
+        limit_waiting(request.shard_id, MESSAGE_CATCH_UP_TIMEOUT, async {
             let session = self.wait_for_session(request.shard_id).await;
             let mailbox = wait_for_value(&session.mailboxes, |current| {
                 let (attempt_id, mailboxes) = current.as_ref()?;
@@ -119,9 +121,10 @@ impl Evaluation {
 
 async fn limit_waiting<T>(
     ShardId { epoch, shard }: ShardId,
+    duration: Duration,
     handler: impl Future<Output = Result<T, CallError>>,
 ) -> Result<T, CallError> {
-    timeout(CATCH_UP_TIMEOUT, handler).await.map_err(|_| {
+    timeout(duration, handler).await.map_err(|_| {
         CallError::Unavailable(format!("no matching attempt at shard {shard} of epoch {epoch}"))
     })?
 }

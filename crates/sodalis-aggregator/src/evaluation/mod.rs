@@ -6,6 +6,7 @@
 
 mod channel;
 mod courier;
+mod hedging;
 mod messages;
 mod relay;
 mod rendezvous;
@@ -14,7 +15,6 @@ mod session;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 
 use futures::TryFutureExt;
 use parking_lot::Mutex;
@@ -28,6 +28,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
+use hedging::HedgePolicy;
 pub use messages::{DeliverMessage, Hello, ShardId};
 pub use relay::RelayCall;
 use relay::RelayQuota;
@@ -48,8 +49,7 @@ struct Evaluation {
     collections: Mutex<BTreeMap<Epoch, Collection>>,
     /// Open epochs for which a session failed. This node takes no further part in them.
     failed_epochs: watch::Sender<BTreeSet<Epoch>>,
-    /// Sent to counterparts, and not acknowledged yet.
-    unanswered_bytes: Arc<AtomicUsize>,
+    hedge_policies: PerGroup<Arc<HedgePolicy>>,
     relay_quota: RelayQuota,
     stages: StageMetrics,
     attempts: Counter,
@@ -70,7 +70,7 @@ pub fn start_evaluation(
         sessions: watch::Sender::default(),
         collections: Mutex::default(),
         failed_epochs: watch::Sender::default(),
-        unanswered_bytes: Arc::default(),
+        hedge_policies: PerGroup::default(),
         relay_quota: RelayQuota::new(),
         stages,
         attempts: Counter::default(),

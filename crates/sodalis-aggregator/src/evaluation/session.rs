@@ -29,8 +29,9 @@ use crate::stages::StageTimer;
 
 /// Bounds the work that another group can cause, and its chances against the verification.
 const MAX_ATTEMPTS: usize = 32;
-/// A counterpart that starts later sends its own hello, so this delay is rarely waited for.
-const HELLO_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// A counterpart that starts later sends its own hello, so these delays are rarely waited for.
+const MIN_HELLO_RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_HELLO_RETRY_DELAY: Duration = Duration::from_millis(1600);
 
 pub struct Session {
     context: Arc<NodeContext>,
@@ -52,7 +53,7 @@ impl Session {
     pub fn new(evaluation: &Evaluation, manifest: Arc<Manifest>, shard: usize) -> Self {
         let context = evaluation.context.clone();
         let couriers = PerGroup::from_fn(|group| {
-            Courier::new(context.clone(), group, evaluation.unanswered_bytes.clone())
+            Courier::new(context.clone(), group, evaluation.hedge_policies[group].clone())
         });
         let rendezvous = Rendezvous::new(context.group, context.host.generate_public_random());
         Self {
@@ -141,6 +142,7 @@ impl Session {
             let greeting = wait_for_value(&self.rendezvous, find_greeting).await;
             let exchange_hellos = async {
                 let (name, address, _) = &greeting;
+                let mut retry_delay = MIN_HELLO_RETRY_DELAY;
                 loop {
                     let hello = self.create_hello();
                     match self.couriers[group]
@@ -150,8 +152,9 @@ impl Session {
                         Ok(Some(hello)) if hello.sender == *name => {
                             break self.receive_hello(group, &hello);
                         }
-                        _ => sleep(HELLO_RETRY_DELAY).await,
+                        _ => sleep(retry_delay).await,
                     }
+                    retry_delay = MAX_HELLO_RETRY_DELAY.min(2 * retry_delay);
                 }
                 wait_for_value(&self.rendezvous, |state| state.lacks_nonce(group).then_some(()))
                     .await
