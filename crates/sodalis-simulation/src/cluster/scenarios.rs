@@ -124,7 +124,7 @@ pub async fn run_stragglers(world: World) {
 }
 
 /// The nodes of one or all groups need longer than an epoch to evaluate one, for 100 s. Every result
-/// is on time, and from the 40th second on, every 25 s have a published epoch.
+/// is on time, and from the 40th second on, every 25 s, in whole epochs, have a published epoch.
 pub async fn run_overload(world: World) {
     let (epoch_seconds, compute_millis) =
         world.draw_item(&[(2, 1_200..=4_000), (10, 5_500..=6_500)]);

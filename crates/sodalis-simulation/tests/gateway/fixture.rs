@@ -250,6 +250,7 @@ impl Fixture {
             head,
             configuration_version: 1,
             epoch_to_announce: self.state.lock().epoch_to_announce,
+            is_overloaded: false,
         }
     }
 

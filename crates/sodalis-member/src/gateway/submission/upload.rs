@@ -14,7 +14,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::member_api::{GetReceipt, Submit, SubmitResponse, UploadState};
-use sodalis_protocol::submission::{Receipt, Verdict, find_explicit_component};
+use sodalis_protocol::submission::{Receipt, find_explicit_component};
 use sodalis_protocol::{Consortium, Epoch, GroupId, Party, PerGroup, Signed};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -95,9 +95,9 @@ pub struct Uploader {
     /// A decaying maximum of the duration of each group's successful attempts. The hedging
     /// thresholds rise with it, so that an overloaded group does not get every upload twice.
     expected_durations: Arc<Mutex<PerGroup<Duration>>>,
-    /// Held while a submission is uploaded to the group. Waiters are served in order. The value
-    /// is whether the group refused the last one, as it does while it sheds epochs.
-    upload_locks: Arc<PerGroup<tokio::sync::Mutex<bool>>>,
+    /// Held while a submission is uploaded to the group. Waiters are served in order.
+    upload_locks: Arc<PerGroup<tokio::sync::Mutex<()>>>,
+    overloaded_groups: Arc<Mutex<PerGroup<bool>>>,
 }
 
 impl Uploader {
@@ -112,7 +112,13 @@ impl Uploader {
             peers,
             expected_durations: Arc::default(),
             upload_locks: Arc::default(),
+            overloaded_groups: Arc::default(),
         }
+    }
+
+    /// An overloaded group is asked before each upload, because it may have shed the epoch.
+    pub fn set_overloaded(&self, group: GroupId, is_overloaded: bool) {
+        self.overloaded_groups.lock()[group] = is_overloaded;
     }
 
     /// Uploads until all three groups have answered. The caller sets the timeout.
@@ -131,19 +137,8 @@ impl Uploader {
     ) -> Option<Signed<Receipt>> {
         let lock = &self.upload_locks[group];
         let is_queued = lock.try_lock().is_err();
-        let mut was_refused = lock.lock().await;
-        let receipt = self.run_attempts(submission, group, is_queued || *was_refused).await;
-        *was_refused = receipt.as_ref().is_none_or(|receipt| receipt.verdict != Verdict::Accepted);
-        receipt
-    }
-
-    /// Every attempt after the first starts with a probe, and with `must_probe` the first one too.
-    async fn run_attempts(
-        &self,
-        submission: &Submission,
-        group: GroupId,
-        mut must_probe: bool,
-    ) -> Option<Signed<Receipt>> {
+        let _guard = lock.lock().await;
+        let mut must_probe = is_queued || self.overloaded_groups.lock()[group];
         let mut node_index = self.compute_rank(submission, group);
         let mut busy_peers = Vec::new();
         let mut attempts = FuturesUnordered::new();
