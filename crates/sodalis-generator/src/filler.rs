@@ -24,7 +24,7 @@ pub(crate) fn append_filler(
     output: &mut Vec<FlowRecord>,
 ) {
     let get_key = |index: usize| key.derive_key(index as u64);
-    if traffic.parameters.scenario == Scenario::SpoofedFlood {
+    if traffic.parameters.scenario.is_spoofed() {
         output.extend((0..count).map(|index| create_spoofed_syn(traffic, member, get_key(index))));
         return;
     }
@@ -42,7 +42,11 @@ fn create_spoofed_syn(traffic: &Traffic, member: &Member, key: Key) -> FlowRecor
     let index = first_index + key.draw_below(IPV4_PREFIX_COUNT - first_index);
     let source = Ipv4Addr::from(get_ipv4_network(traffic.address_key, index) | key.0 as u32 & 0xff);
     let src_port = (key.0 >> 8) as u16 | 0x400;
-    FlowRecord { src_port, ..Vector::Syn.create_record(source.into(), member) }
+    let mut record = FlowRecord { src_port, ..Vector::Syn.create_record(source.into(), member) };
+    if traffic.parameters.scenario == Scenario::SpoofedUnused {
+        record.dst_addr = member.addresses.get_own_unused_address();
+    }
+    record
 }
 
 /// Returns web, QUIC, DNS or connection set-up traffic to a random customer.

@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 
-use crate::{Format, Scenario, TrafficParameters};
+use crate::{Format, TrafficParameters};
 
 /// The members that the address plan can hold.
 pub const MAX_MEMBER_COUNT: usize = 1024;
@@ -49,8 +49,13 @@ impl AddressPlan {
     }
 
     pub fn get_unused_space(&self) -> Vec<IpNet> {
-        let own_network = Ipv4Addr::from(self.ipv4_network | 3 << 10);
-        vec![IpNet::new_assert(own_network.into(), 22), IPV4_DARKNET.into(), IPV6_DARKNET.into()]
+        let own_network = IpNet::new_assert(self.get_own_unused_address(), 22);
+        vec![own_network, IPV4_DARKNET.into(), IPV6_DARKNET.into()]
+    }
+
+    /// Returns the first address of the member's own unused /22, which no scanner probes.
+    pub(crate) fn get_own_unused_address(&self) -> IpAddr {
+        Ipv4Addr::from(self.ipv4_network | 3 << 10).into()
     }
 
     /// Returns an unused address. Consecutive indices give distinct /24s or /48s.
@@ -105,7 +110,7 @@ impl Member {
         let count = parameters.member_count;
         // At a mean of 3M records a second, the rates fall from about 5M to 2M. A spoofed flood
         // has the same rate everywhere.
-        let rate_range = if parameters.scenario == Scenario::SpoofedFlood { 0.0 } else { 3.0 };
+        let rate_range = if parameters.scenario.is_spoofed() { 0.0 } else { 3.0 };
         let get_rate_weight =
             |index: usize| 2.0 + rate_range * (1.0 - index as f64 / count as f64).powi(2);
         let mean_rate_weight = (0..count).map(get_rate_weight).sum::<f64>() / count as f64;

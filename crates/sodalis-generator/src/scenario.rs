@@ -21,11 +21,16 @@ pub enum Scenario {
     /// The typical traffic, with a randomly spoofed SYN flood instead of the ordinary records.
     /// Every member gets the same rate.
     SpoofedFlood,
+    /// The same flood on unused space, where each SYN is a probe too. Scanners send 50 probes or
+    /// more, because slower ones are within the noise.
+    SpoofedUnused,
 }
 
 impl fmt::Display for Scenario {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(["light", "typical", "outbreak", "spoofed-flood"][*self as usize])
+        formatter.pad(
+            ["light", "typical", "outbreak", "spoofed-flood", "spoofed-unused"][*self as usize],
+        )
     }
 }
 
@@ -33,11 +38,11 @@ impl FromStr for Scenario {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        [Self::Light, Self::Typical, Self::Outbreak, Self::SpoofedFlood]
+        [Self::Light, Self::Typical, Self::Outbreak, Self::SpoofedFlood, Self::SpoofedUnused]
             .into_iter()
             .find(|scenario| scenario.to_string().eq_ignore_ascii_case(text))
             .ok_or_else(|| {
-                format!("scenario {text:?} is not light, typical, outbreak or spoofed-flood")
+                format!("scenario {text:?} is not light, typical, outbreak, spoofed-flood or spoofed-unused")
             })
     }
 }
@@ -103,6 +108,10 @@ impl Scenario {
         ];
         cohorts.extend(ipv6_cohorts.map(|cohort| Cohort { is_ipv6: true, ..cohort }));
         cohorts
+    }
+
+    pub(crate) fn is_spoofed(self) -> bool {
+        matches!(self, Self::SpoofedFlood | Self::SpoofedUnused)
     }
 
     /// Returns the detail that a result with the default layout must have.

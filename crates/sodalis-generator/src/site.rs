@@ -1,5 +1,6 @@
 //! A source prefix, its hosts, and the records that it causes at a member.
 
+use std::iter::repeat_n;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use ipnet::IpNet;
@@ -105,6 +106,8 @@ pub(crate) struct Observation {
     /// Sampled packets from each host. Each probe is one record of one packet.
     pub packet_counts: [u32; MAX_HOST_COUNT],
     pub has_second_target: bool,
+    /// Whether each flood packet has a record of its own, like a spoofed one.
+    pub has_record_per_packet: bool,
 }
 
 impl Observation {
@@ -155,6 +158,9 @@ impl Site {
         let source = self.get_host(0);
         let packets = observation.get_packet_count();
         match self.behavior {
+            Behavior::Flooder(vector) if observation.has_record_per_packet => {
+                output.extend(repeat_n(vector.create_record(source, member), packets as usize));
+            }
             Behavior::Flooder(vector) => {
                 let epoch_count = member.active_timeout_epochs as u32;
                 output.push(FlowRecord {

@@ -12,6 +12,9 @@ use crate::{FlowRecord, Format, MAX_MEMBER_COUNT, Scenario, sources};
 pub(crate) const SCAN_MIN_PROBES: u32 = 5;
 /// The default flood threshold of a source, in sampled packets.
 pub(crate) const FLOOD_MIN_PACKETS: u32 = 10;
+/// The probes and the sampled flood packets from which a source stands out in a spoofed flood.
+const MIN_PROBES_IN_NOISE: u32 = 50;
+const MIN_PACKETS_IN_NOISE: u32 = 100;
 /// The default scan window.
 pub(crate) const SCAN_WINDOW_SECONDS: u32 = 600;
 /// The rate of an attack's private source: twice the default flood threshold of a destination.
@@ -86,10 +89,10 @@ impl Traffic {
         let mut next_indices = [0; 2];
         let cohorts =
             parameters.scenario.list_cohorts(members.iter().map(|member| member.visibility));
+        let has_slow_scanners =
+            !parameters.is_stateless && parameters.scenario != Scenario::SpoofedUnused;
         let populations = (cohorts.into_iter().zip(2..))
-            .filter(|(cohort, _)| {
-                !(parameters.is_stateless && cohort.behavior.depends_on_scan_window())
-            })
+            .filter(|(cohort, _)| has_slow_scanners || !cohort.behavior.depends_on_scan_window())
             .map(|(cohort, key_index)| {
                 let next_index = &mut next_indices[usize::from(cohort.is_ipv6)];
                 let first_index = std::mem::replace(next_index, *next_index + cohort.site_count);
@@ -156,6 +159,8 @@ impl Traffic {
             return None;
         }
         let draw = |index, bound| key.derive_key(index).draw_below(bound);
+        let has_noisy_probes = self.parameters.scenario == Scenario::SpoofedUnused;
+        let min_probes = if has_noisy_probes { MIN_PROBES_IN_NOISE } else { SCAN_MIN_PROBES };
         let mut observation = Observation::default();
         let counts = &mut observation.packet_counts;
         match behavior {
@@ -165,14 +170,16 @@ impl Traffic {
                 let is_vertical = site.get_target() == Target::PortRange;
                 let max_extra_probes =
                     if is_vertical { MAX_EXTRA_VERTICAL_PROBES } else { u32::MAX };
-                counts[0] = SCAN_MIN_PROBES + draw(0, 4) + max_extra_probes.min(intensity as u32);
+                counts[0] = min_probes + draw(0, 4) + max_extra_probes.min(intensity as u32);
+                // Several hosts with 50 ports each would exceed the sketch's capacity for ports.
+                let host_count = if is_vertical && has_noisy_probes { 1 } else { host_count };
                 for index in 1..host_count {
-                    counts[index as usize] = draw(index.into(), 2) * SCAN_MIN_PROBES;
+                    counts[index as usize] = draw(index.into(), 2) * min_probes;
                 }
                 observation.has_second_target =
                     !is_vertical && rank.is_multiple_of(8) && draw(3, 2) == 0;
             }
-            Behavior::Bot => counts[0] = SCAN_MIN_PROBES + draw(0, 2),
+            Behavior::Bot => counts[0] = min_probes + draw(0, 2),
             Behavior::SlowScanner => {
                 let host_count = 1 + rank as usize % MAX_HOST_COUNT;
                 (0..host_count).for_each(|index| counts[index] = draw(index as u64, 3));
@@ -186,12 +193,10 @@ impl Traffic {
             Behavior::BackscatterVictim => counts[0] = 4 * SCAN_MIN_PROBES + draw(0, 8),
             Behavior::ContentServer => counts[0] = 2 * self.parameters.epoch_seconds + draw(0, 8),
             Behavior::Flooder(vector) if self.is_under_attack(member, vector, epoch) => {
-                // Only sources well above the noise of a spoofed flood are certain to be reported.
-                let minimum = if self.parameters.scenario == Scenario::SpoofedFlood {
-                    100
-                } else {
-                    FLOOD_MIN_PACKETS
-                };
+                let is_spoofed = self.parameters.scenario.is_spoofed();
+                let minimum = if is_spoofed { MIN_PACKETS_IN_NOISE } else { FLOOD_MIN_PACKETS };
+                observation.has_record_per_packet =
+                    is_spoofed && vector == Vector::Syn && member.active_timeout_epochs == 1;
                 let is_subthreshold = draw(0, 8) == 0;
                 counts[0] = if is_subthreshold {
                     FLOOD_MIN_PACKETS - 1
@@ -217,7 +222,7 @@ impl Traffic {
     ) -> bool {
         let scenario = self.parameters.scenario;
         let key = self.attack_key.derive_key(member.index as u64).derive_key(vector as u64);
-        (scenario == Scenario::SpoofedFlood && vector == Vector::Syn)
+        (scenario.is_spoofed() && vector == Vector::Syn)
             || key
                 .derive_key(export_epoch / ATTACK_DURATION_EPOCHS)
                 .draw_bernoulli(scenario.get_attack_probability())

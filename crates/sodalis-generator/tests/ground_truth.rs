@@ -163,9 +163,12 @@ fn typical_traffic_equals_ground_truth_in_one_second_epochs() {
 }
 
 #[test]
-#[ignore = "sends 250M records"]
+#[ignore = "sends 1B records"]
 fn spoofed_flood_releases_only_real_sources() {
-    check_epochs(create_parameters(Scenario::SpoofedFlood, 5, 5_000_000), 1);
+    for scenario in [Scenario::SpoofedFlood, Scenario::SpoofedUnused] {
+        let findings = check_epochs(create_parameters(scenario, 5, 5_000_000), 2);
+        assert!(findings.sources.len() > 1_000, "only {} sources", findings.sources.len());
+    }
 }
 
 #[test]

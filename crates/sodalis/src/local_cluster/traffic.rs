@@ -15,7 +15,7 @@ pub struct TrafficArguments {
     /// Determines all traffic.
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub seed: u64,
-    /// light, typical, outbreak or spoofed-flood.
+    /// light, typical, outbreak, spoofed-flood or spoofed-unused.
     #[arg(long, default_value_t = Scenario::Typical)]
     pub scenario: Scenario,
     /// The mean record rate of a member. The scenario's hostile records are sent in any case.
