@@ -6,21 +6,26 @@ use crate::address::AddressFamily;
 use crate::destinations::FloodedPrefixes;
 use crate::row::Row;
 use crate::settings::Rules;
-use crate::table::{NoiseInterval, Table};
+use crate::table::{Detail, NoiseInterval, Table};
 use crate::window::Window;
 
 /// Returns the steps, least harmful first. Only the first preserves every vote.
-pub fn list_shrink_steps<F: AddressFamily>() -> [fn(RuleTables<F>); 7] {
+pub fn list_shrink_steps<F: AddressFamily>() -> [fn(RuleTables<F>); 8] {
     [
-        |rule| rule.fold_rows(true),
+        |rule| {
+            let detail = if rule.vector.is_none() { Detail::Ports } else { Detail::Spread };
+            rule.fold_rows(detail)
+        },
         |rule| rule.drop_noise(NoiseInterval::New),
         |rule| rule.drop_noise(NoiseInterval::Recorded),
+        // Loses the votes for probed ports beyond 16 of a host.
+        |rule| rule.fold_rows(Detail::Spread),
         // Loses the early packets of a flood that reaches its threshold later in the epoch.
         |rule| rule.drop_unflooded_rows(),
         // Loses what a source sends more slowly than one record between two shrinks.
         |rule| rule.drop_single_records(),
         // Loses distinct destinations, ports and services.
-        |rule| rule.fold_rows(false),
+        |rule| rule.fold_rows(Detail::Counts),
         |rule| Table::drop_lightest_sources(rule.tables, rule.max_row_count),
     ]
 }
@@ -39,9 +44,9 @@ pub struct RuleTables<'a, F: AddressFamily> {
 }
 
 impl<'a, F: AddressFamily> RuleTables<'a, F> {
-    fn fold_rows(self, keeps_spread: bool) {
+    fn fold_rows(self, detail: Detail) {
         let is_counted = self.create_counted_row_test();
-        self.update_tables(|table, _| table.fold_rows(keeps_spread, &is_counted));
+        self.update_tables(|table, _| table.fold_rows(detail, &is_counted));
     }
 
     fn drop_noise(self, interval: NoiseInterval) {

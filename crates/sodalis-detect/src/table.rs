@@ -32,6 +32,16 @@ pub enum NoiseInterval {
     Whole,
 }
 
+/// What [`Table::fold_rows`] preserves.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Detail {
+    Counts,
+    /// Also the [`Spread`] of each host, and so its attribute votes.
+    Spread,
+    /// Also each of its ports, and so the votes for probed ports.
+    Ports,
+}
+
 #[derive(Default)]
 pub struct Table<F: AddressFamily> {
     rows: Vec<Row<F>>,
@@ -163,11 +173,13 @@ impl<F: AddressFamily> Table<F> {
         });
     }
 
-    /// Folds rows of one host into one another, which preserves all counts. With `keeps_spread` it
-    /// preserves all votes too. Rows for which `is_counted` is false may yet be discarded by
-    /// destination prefix, so they are folded only within one.
-    pub fn fold_rows(&mut self, keeps_spread: bool, is_counted: impl Fn(&Row<F>) -> bool) {
-        self.has_lost_spread |= !keeps_spread;
+    /// Folds rows of one host into one another, which preserves all counts and `detail`. Rows for
+    /// which `is_counted` is false may yet be discarded by destination prefix, so they are folded
+    /// only within one.
+    pub fn fold_rows(&mut self, detail: Detail, is_counted: impl Fn(&Row<F>) -> bool) {
+        self.has_lost_spread |= detail == Detail::Counts;
+        let get_port =
+            |row: &Row<F>| (detail == Detail::Ports).then_some((row.get_protocol(), row.port));
         let get_group = |row: &Row<F>| {
             (row.get_shared_vector(), (!is_counted(row)).then(|| row.get_destination_prefix()))
         };
@@ -175,7 +187,7 @@ impl<F: AddressFamily> Table<F> {
             if rows.len() == 1 {
                 return 1;
             }
-            rows.sort_unstable_by_key(get_group);
+            rows.sort_unstable_by_key(|row| (get_group(row), get_port(row)));
             let (mut spread, mut prefixes) = (Spread::default(), SaturatingSet::default());
             let mut retained_count = 0;
             for index in 0..rows.len() {
@@ -185,9 +197,12 @@ impl<F: AddressFamily> Table<F> {
                 if starts_group {
                     (spread, prefixes) = Default::default();
                 }
-                let adds_spread = keeps_spread
+                let adds_spread = detail != Detail::Counts
                     && spread.add_row(&row) | prefixes.insert(row.get_destination_prefix());
-                if adds_spread || starts_group {
+                if adds_spread
+                    || starts_group
+                    || get_port(&row) != get_port(&rows[retained_count - 1])
+                {
                     rows[retained_count] = row;
                     retained_count += 1;
                 } else {

@@ -76,3 +76,15 @@ fn flood_survives_many_destinations_and_long_flows() {
     let sources: BTreeSet<_> = reports.iter().map(list_sources).collect();
     assert_eq!(sources, [vec!["2a02::/48".to_owned()]].into());
 }
+
+#[test]
+fn port_scan_keeps_its_ports_while_noise_is_dropped() {
+    let (range, mut rng) = (parse_prefix("45.0.0.0/8"), SeededRng::seed_from_u64(1));
+    let probe = create_probe(parse_address("64.1.2.3"), 1);
+    let scan = (1000..1100).map(|port| FlowRecord { dst_port: Some(port), ..probe });
+    let noise = (0..223_000).map(|_| create_probe(draw_address(range, &mut rng), 1));
+    let output = Member::with_memory_limit(8).run_epoch(scan.chain(noise));
+    assert!(has_memory_warning(&output));
+    let ports = output.report.activity.probed_ports.iter().map(|(port, _)| port.number);
+    assert_eq!(ports.filter(|port| (1000..1100).contains(port)).count(), 100);
+}
