@@ -54,9 +54,13 @@ impl Timeouts {
         self.proposal / 10
     }
 
-    /// A learner restarts after it has not heard from a leader for three times as long.
     pub(crate) fn get_learner_heartbeat_interval(&self) -> Duration {
         self.proposal / 3
+    }
+
+    /// Returns how long a learner may not hear from a leader before it restarts.
+    pub(crate) fn get_learner_contact_timeout(&self) -> Duration {
+        self.get_learner_heartbeat_interval() + self.proposal
     }
 
     /// Returns the timeout of a call whose answer waits for one fsync.

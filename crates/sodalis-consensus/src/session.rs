@@ -133,6 +133,7 @@ impl<S: StateMachine> Session<S> {
     /// Publishes the status until Raft fails.
     async fn monitor_raft(&self, node: &Node<S>) -> Result<Infallible, SessionError> {
         let timeouts = node.config.timeouts;
+        let contact_timeout = timeouts.get_learner_contact_timeout();
         let mut receiver = self.raft.metrics();
         let mut last_contact = Instant::now();
         let mut membership_log_id = None;
@@ -153,7 +154,7 @@ impl<S: StateMachine> Session<S> {
                 let is_voter = (metrics.membership_config.voter_ids())
                     .chain(metrics.committed_membership_config.voter_ids())
                     .any(|voter| voter == metrics.id);
-                if !is_voter && last_contact.elapsed() > timeouts.proposal {
+                if !is_voter && last_contact.elapsed() > contact_timeout {
                     return Err(SessionError::NoLeader);
                 }
                 (is_voter, metrics.state == ServerState::Leader)
@@ -165,7 +166,7 @@ impl<S: StateMachine> Session<S> {
             // Only a leader's status changes with time alone.
             let mut interval = timeouts.election;
             if !is_leader {
-                interval = interval.max(timeouts.proposal.saturating_sub(last_contact.elapsed()));
+                interval = interval.max(contact_timeout.saturating_sub(last_contact.elapsed()));
             }
             if let Ok(Err(_)) = tokio::time::timeout(interval, receiver.changed()).await {
                 receiver.borrow_watched().running_state.clone()?;

@@ -1,5 +1,7 @@
 //! What one Raft group tolerates, in virtual time.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -216,6 +218,47 @@ fn all_voters_are_replaced_without_a_failed_proposal() {
         assert_eq!(replica.get_status().members.len(), 3);
         let refusal = replica.set_voters(group.collect_names(2..5)).await;
         assert!(matches!(refusal, Err(ProposeError::Refused(_))), "{refusal:?}");
+    });
+}
+
+#[test]
+fn learner_gets_entries_that_are_not_urgent_in_few_calls_and_within_a_second() {
+    check_group(3, 1, async |group, leader| {
+        let (call_count, learner) = (Arc::new(AtomicUsize::new(0)), &group.machines[3]);
+        let (counter, address) = (call_count.clone(), learner.address.clone());
+        group.world.set_observer(move |exchange| {
+            counter.fetch_add(usize::from(exchange.server.address == address), Ordering::Relaxed);
+        });
+        let replica = group.get_replica(leader).unwrap();
+        for index in 0..100 {
+            replica.propose(vec![8 * index + 1]).await.unwrap();
+            sleep(Duration::from_millis(10)).await;
+        }
+        sleep(ONE_SECOND).await;
+        let get_last_record = || group.get_replica(3).unwrap().get_state().0.last().copied();
+        assert_eq!(get_last_record(), Some(793));
+        assert!(call_count.load(Ordering::Relaxed) < 12, "{call_count:?}");
+
+        replica.propose(vec![801]).await.unwrap();
+        replica.propose(vec![808]).await.unwrap();
+        sleep(Duration::from_millis(10)).await;
+        assert_eq!(get_last_record(), Some(808));
+    });
+}
+
+/// The learners acknowledge the record before they persist it.
+#[test]
+fn promoted_learners_keep_earlier_entries_through_a_power_loss() {
+    check_group(3, 3, async |group, leader| {
+        let replica = group.get_replica(leader).unwrap();
+        replica.propose(vec![8]).await.unwrap();
+        replica.set_voters(group.collect_names(3..6)).await.unwrap();
+        sleep(Duration::from_millis(200)).await;
+        group.machines.iter().for_each(|machine| machine.cut_power());
+        group.machines[3..].iter().for_each(|machine| machine.start_process());
+        sleep(ONE_SECOND * 10).await;
+        assert!(group.propose_record(4).await);
+        assert!(group.get_replica(4).unwrap().get_state().0.contains(&8));
     });
 }
 
