@@ -58,6 +58,13 @@ enum PollError {
     Removed,
 }
 
+impl PollError {
+    /// Such a response may have been expensive to decode, so the next poll is delayed.
+    fn is_invalid_response(&self) -> bool {
+        matches!(self, Self::Call(CallError::Invalid(_)) | Self::Ledger(_))
+    }
+}
+
 impl Ledger {
     /// Fetches and verifies every entry after the head, and every missing body, from `peers`,
     /// which are nodes of the aggregator groups.
@@ -103,6 +110,9 @@ impl Follower {
                         }
                         Err(error) => {
                             report_poll_error(&peer, &error);
+                            if error.is_invalid_response() {
+                                retry_delay = MAX_RETRY_DELAY;
+                            }
                             break;
                         }
                     }
@@ -133,6 +143,9 @@ impl Follower {
             let is_lagging = batch.next_epoch < first_epoch;
             return if is_lagging { Err(PollError::Lagging(first_epoch)) } else { Ok(false) };
         };
+        if first_entry.epoch < first_epoch {
+            return Err(CallError::invalid(format!("an entry precedes epoch {first_epoch}")).into());
+        }
         let gap_policy = self.choose_gap_policy(group, first_epoch, first_entry.epoch);
         self.record_offer(group, peer, &batch);
         self.import_batch(batch, attachments, gap_policy).await?;

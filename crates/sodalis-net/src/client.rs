@@ -8,9 +8,6 @@ use sodalis_protocol::rpc::{Access, Lane, Rpc, decode_value, encode_value};
 
 use crate::{CallError, Message, Peer};
 
-/// Limits a response that may come from another party, not counting its attachments. A decoded
-/// body can be many times larger, so one group could otherwise stall a chosen gateway.
-const MAX_FOREIGN_BODY_BYTES: usize = 4 << 20;
 /// A request with more goes on the bulk lane, whatever its procedure. This much fits in TCP's
 /// initial window, so it needs no extra round trip on a connection that was idle.
 const MAX_CONTROL_ATTACHMENT_BYTES: usize = 14_000;
@@ -69,10 +66,10 @@ impl Client {
         let response = tokio::time::timeout(timeout, call)
             .await
             .map_err(|_| CallError::Timeout(timeout.as_millis() as u64))??;
-        let length = response.body.len();
-        if R::ACCESS != Access::OwnParty && length > MAX_FOREIGN_BODY_BYTES {
+        let (length, limit) = (response.body.len(), R::MAX_FOREIGN_RESPONSE_BYTES);
+        if R::ACCESS != Access::OwnParty && length > limit {
             return Err(CallError::Invalid(format!(
-                "a response body of {length} bytes exceeds the limit of {MAX_FOREIGN_BODY_BYTES}"
+                "a response body of {length} bytes exceeds the limit of {limit}"
             )));
         }
         Ok((decode_value(&response.body).map_err(CallError::invalid)?, response.attachments))
@@ -98,7 +95,7 @@ mod tests {
             _: Message,
         ) -> Result<Message, CallError> {
             Ok(Message {
-                body: vec![0; MAX_FOREIGN_BODY_BYTES + 1].into(),
+                body: vec![0; GetGroupStatus::MAX_FOREIGN_RESPONSE_BYTES + 1].into(),
                 attachments: Vec::new(),
             })
         }

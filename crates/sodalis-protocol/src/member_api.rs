@@ -30,6 +30,7 @@ pub struct GroupStatus {
 impl Rpc for GetGroupStatus {
     const METHOD: &'static str = "group.status.v1";
     const ACCESS: Access = Access::Consortium;
+    const MAX_FOREIGN_RESPONSE_BYTES: usize = 128 << 10;
     type Response = GroupStatus;
 }
 

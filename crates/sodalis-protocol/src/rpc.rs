@@ -31,6 +31,9 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: &'static str;
     const ACCESS: Access;
     const LANE: Lane = Lane::Control;
+    /// Limits a response that may come from another party, not counting its attachments. A decoded
+    /// body can be many times larger, so one group could otherwise stall a chosen gateway.
+    const MAX_FOREIGN_RESPONSE_BYTES: usize = 4 << 20;
     type Response: Serialize + DeserializeOwned + Send + 'static;
 }
 

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::rpc::decode_value;
 use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::task::coop::consume_budget;
 
 use crate::{CallError, Message};
 
@@ -57,6 +58,7 @@ impl FrameHeader {
     }
 
     pub async fn read_from(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
+        consume_budget().await;
         let mut bytes = [0; HEADER_LENGTH];
         reader.read_exact(&mut bytes).await?;
         let mut fields = &bytes[..];
@@ -82,6 +84,8 @@ impl FrameHeader {
     ) -> io::Result<()> {
         let mut buffer = buffer.limit(self.length);
         while buffer.has_remaining_mut() {
+            // Bounds the duration of a poll, however small the buffered frames or TLS records are.
+            consume_budget().await;
             if reader.read_buf(&mut buffer).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }

@@ -15,6 +15,7 @@ use super::frame::{
     FrameHeader, FrameKind, HEADER_LENGTH, MAX_MESSAGE_BYTES, PartialMessage, Status,
     create_protocol_error,
 };
+use super::time_budget::{TimeBudget, run_within_budget};
 use super::writer::{Outgoing, write_messages};
 use crate::{CallError, Message, Peer};
 
@@ -70,11 +71,18 @@ struct ActivityTimes {
 
 impl Link {
     /// Starts a link, which ends when it is idle or the returned sender is dropped.
-    pub fn spawn(endpoint: Arc<Endpoint>, peer: Peer, lane: Lane) -> mpsc::UnboundedSender<Call> {
+    pub fn spawn(
+        endpoint: Arc<Endpoint>,
+        peer: Peer,
+        lane: Lane,
+        budget: Option<Arc<TimeBudget>>,
+    ) -> mpsc::UnboundedSender<Call> {
         let (sender, calls) = mpsc::unbounded_channel();
         let last_call_time = Instant::now();
         let link = Self { endpoint, peer, lane, calls, waiting_call: None, last_call_time };
-        tokio::spawn(link.maintain_connection());
+        tokio::spawn(async move {
+            run_within_budget(budget.as_deref(), link.maintain_connection()).await
+        });
         sender
     }
 

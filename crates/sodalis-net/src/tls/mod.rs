@@ -43,6 +43,7 @@ pub use credentials::Credentials;
 use endpoint::Endpoint;
 pub use limits::{PartyLimits, ServerLimits};
 use link::{Call, Link};
+use time_budget::TimeBudget;
 pub use trust::{TrustError, TrustStore};
 
 use crate::{CallError, Caller, Message, Peer, Router, Transport};
@@ -56,6 +57,8 @@ pub struct TlsTransport {
     identity: Caller,
     expiry_seconds: i64,
     links: Mutex<BTreeMap<(Peer, Lane), mpsc::UnboundedSender<Call>>>,
+    /// Shared by all links to one party.
+    time_budgets: Mutex<BTreeMap<Party, Arc<TimeBudget>>>,
 }
 
 impl TlsTransport {
@@ -66,7 +69,8 @@ impl TlsTransport {
             .map_err(|_| TrustError::InvalidCertificate(webpki::Error::BadDer))?;
         let expiry_seconds = certificate.validity().not_after.timestamp();
         let endpoint = Arc::new(Endpoint::new(credentials, trust));
-        Ok(Arc::new(Self { endpoint, identity, expiry_seconds, links: Mutex::default() }))
+        let (links, time_budgets) = Default::default();
+        Ok(Arc::new(Self { endpoint, identity, expiry_seconds, links, time_budgets }))
     }
 
     /// Reads the credentials in `key_directory`, and trusts the authorities of `consortium`.
@@ -128,7 +132,20 @@ impl TlsTransport {
         if links.keys().filter(|key| is_same_party(key)).count() >= MAX_LINKS_PER_PARTY {
             links.retain(|key, _| !is_same_party(key));
         }
-        links.entry(key).or_insert(Link::spawn(self.endpoint.clone(), peer.clone(), lane)).clone()
+        let budget = self.find_time_budget(&peer.party);
+        let link = Link::spawn(self.endpoint.clone(), peer.clone(), lane, budget);
+        links.entry(key).or_insert(link).clone()
+    }
+
+    /// This process's own party has no budget.
+    fn find_time_budget(&self, party: &Party) -> Option<Arc<TimeBudget>> {
+        let create_budget = || match self.identity.party {
+            Party::Member(_) => Arc::new(TimeBudget::create_for_gateway()),
+            Party::Group(_) => Arc::default(),
+        };
+        (*party != self.identity.party).then(|| {
+            self.time_budgets.lock().entry(party.clone()).or_insert_with(create_budget).clone()
+        })
     }
 }
 

@@ -1,21 +1,19 @@
-//! Limits the share of the server's I/O threads that another party can occupy.
+//! Limits the share of this process's I/O threads that another party can occupy.
 //!
 //! Rates of bytes and frames do not bound it, because a small request can be expensive. A group that
 //! kept another group's Raft log from running until the seal deadline would choose the contributors.
+//! A group that kept a gateway's compute threads from running would choose whose sketch is late.
 
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::ready;
 use std::time::Duration;
 
+use nix::time::ClockId;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep_until};
 
-/// A party gets the reciprocal of this as its share of the threads' time.
-const SHARE_DIVISOR: u32 = 2;
-/// A party that was idle may use its share of this duration at once.
-const BURST_DURATION: Duration = Duration::from_secs(2);
 /// Bounds what a pause of the whole process during one poll costs the party.
 const MAX_CHARGE: Duration = Duration::from_millis(500);
 
@@ -23,27 +21,54 @@ const MAX_CHARGE: Duration = Duration::from_millis(500);
 pub(super) struct TimeBudget {
     /// When the work so far would have finished at exactly the permitted share.
     due_time: Mutex<Instant>,
-    thread_count: u32,
+    /// The permitted share, in threads.
+    thread_share: f64,
+    /// A party that was idle may use its share of this duration at once.
+    burst_duration: Duration,
+    /// Whether to charge CPU time instead of elapsed time, for two system calls a poll.
+    is_cpu_time: bool,
 }
 
 impl Default for TimeBudget {
+    /// Returns a budget of half of the threads.
     fn default() -> Self {
-        let thread_count = Handle::current().metrics().num_workers() as u32;
-        Self { due_time: Mutex::new(Instant::now()), thread_count }
+        Self {
+            due_time: Mutex::new(Instant::now()),
+            thread_share: Handle::current().metrics().num_workers() as f64 / 2.0,
+            burst_duration: Duration::from_secs(2),
+            is_cpu_time: false,
+        }
     }
 }
 
 impl TimeBudget {
-    fn find_resume_time(&self, now: Instant) -> Option<Instant> {
-        let due_time = *self.due_time.lock();
-        (due_time > now + BURST_DURATION).then(|| due_time - BURST_DURATION)
+    /// Returns a group's budget on a gateway: 50 ms at once, far below the upload offset, and then
+    /// a quarter of one thread. Elapsed time would depend on the member's traffic.
+    pub fn create_for_gateway() -> Self {
+        let burst_duration = Duration::from_millis(200);
+        Self { thread_share: 0.25, burst_duration, is_cpu_time: true, ..Self::default() }
     }
 
-    fn charge_time_since(&self, start: Instant) {
-        let mut due_time = self.due_time.lock();
-        *due_time = start.max(*due_time)
-            + start.elapsed().min(MAX_CHARGE) * SHARE_DIVISOR / self.thread_count;
+    fn find_resume_time(&self, now: Instant) -> Option<Instant> {
+        let due_time = *self.due_time.lock();
+        (due_time > now + self.burst_duration).then(|| due_time - self.burst_duration)
     }
+
+    fn run_and_charge<T>(&self, step: impl FnOnce() -> T) -> T {
+        let (start, cpu_start) = (Instant::now(), self.is_cpu_time.then(get_thread_cpu_time));
+        let output = step();
+        let duration = match cpu_start {
+            Some(cpu_start) => get_thread_cpu_time().saturating_sub(cpu_start),
+            None => start.elapsed().min(MAX_CHARGE),
+        };
+        let mut due_time = self.due_time.lock();
+        *due_time = start.max(*due_time) + duration.div_f64(self.thread_share);
+        output
+    }
+}
+
+fn get_thread_cpu_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("every thread has a CPU clock").into()
 }
 
 /// Runs `work`, charges each poll to `budget`, and suspends it while the budget is exceeded.
@@ -55,14 +80,11 @@ pub(super) async fn run_within_budget<F: Future>(
     let Some(budget) = budget else { return work.await };
     let mut suspension = pin!(None);
     poll_fn(|task_context| {
-        let start = Instant::now();
-        suspension.set(budget.find_resume_time(start).map(sleep_until));
+        suspension.set(budget.find_resume_time(Instant::now()).map(sleep_until));
         if let Some(suspension) = suspension.as_mut().as_pin_mut() {
             ready!(suspension.poll(task_context));
         }
-        let progress = work.as_mut().poll(task_context);
-        budget.charge_time_since(start);
-        progress
+        budget.run_and_charge(|| work.as_mut().poll(task_context))
     })
     .await
 }
@@ -88,6 +110,18 @@ mod tests {
         let start = Instant::now();
         join_all((0..50).map(|_| run_within_budget(budget, handler()))).await;
         start.elapsed().as_secs_f64().round()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn group_gets_a_quarter_of_a_gateway_thread_after_50_ms_of_cpu_time() {
+        let (budget, start) = (TimeBudget::create_for_gateway(), Instant::now());
+        let work = async {
+            let cpu_start = get_thread_cpu_time();
+            while get_thread_cpu_time() - cpu_start < Duration::from_millis(100) {}
+            yield_now().await;
+        };
+        run_within_budget(Some(&budget), work).await;
+        assert!(start.elapsed() >= Duration::from_millis(200), "{:?}", start.elapsed());
     }
 
     #[tokio::test(start_paused = true)]
