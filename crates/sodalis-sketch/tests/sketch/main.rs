@@ -3,3 +3,4 @@
 mod findings;
 mod layout;
 mod sharing;
+mod union;
