@@ -14,13 +14,13 @@ use super::Session;
 use super::chunk::Chunk;
 use super::opening::{OpeningKinds, PendingOpening};
 use super::report::Report;
-use super::segment::{SEGMENT_WORD_COUNT, Segment, VectorPool};
+use super::segment::{SEGMENT_WORD_COUNT, Segment};
 use crate::message::Message;
 use crate::{Channel, Job, MessageKind, MpcError, SecretBits};
 
 /// Chunks are started while the started ones have fewer AND gates than this, times cells, left to
-/// send. That bounds memory, and lets about 6 MB be sent in each round.
-pub(super) const WINDOW_GATE_COUNT: usize = 3 << 25;
+/// send. That bounds memory, and lets about 2 MB be sent in each round.
+pub(super) const WINDOW_GATE_COUNT: usize = 1 << 25;
 
 /// Messages that this party has sent, and whose counterparts it has not received.
 enum Exchange<'a> {
@@ -53,7 +53,6 @@ pub(super) struct Pipeline<'a, 's, C> {
     open_segment: Option<Segment>,
     /// Segments whose proof has been sent, oldest first.
     proved_segments: VecDeque<Segment>,
-    pool: VectorPool,
     /// Oldest first, each with its round.
     exchanges: VecDeque<(usize, Exchange<'a>)>,
     /// The round of the latest exchange received.
@@ -75,7 +74,6 @@ impl<'a, 's, C: Channel> Pipeline<'a, 's, C> {
             unstarted_word_count: word_count,
             open_segment: None,
             proved_segments: VecDeque::new(),
-            pool: VectorPool::default(),
             exchanges: VecDeque::new(),
             received_round: 0,
             reports: Default::default(),
@@ -173,8 +171,7 @@ impl<'a, 's, C: Channel> Pipeline<'a, 's, C> {
     ) -> Result<Range<usize>, MpcError> {
         if word_count > 0 && self.open_segment.is_none() {
             let capacity = SEGMENT_WORD_COUNT.max(word_count).min(self.unsent_word_count);
-            self.open_segment =
-                Some(Segment::new(self.session.take_index(), capacity, &mut self.pool));
+            self.open_segment = Some(Segment::new(self.session.take_index(), capacity));
         }
         let start = self.open_segment.as_ref().map_or(0, Segment::count_words);
         let session = &mut *self.session;
@@ -202,7 +199,7 @@ impl<'a, 's, C: Channel> Pipeline<'a, 's, C> {
     }
 
     fn send_proof(&mut self) -> Result<(), MpcError> {
-        if let Some(mut segment) = self.open_segment.take() {
+        if let Some(segment) = self.open_segment.take() {
             let Session { kernel, prover, peers, sent_digest, .. } = self.session;
             segment.send_proof(*kernel, prover, peers, sent_digest)?;
             self.proved_segments.push_back(segment);
@@ -222,10 +219,8 @@ impl<'a, 's, C: Channel> Pipeline<'a, 's, C> {
             *received_digest = blake3::keyed_hash(received_digest, &payload).into();
             // Every earlier segment has been removed by the exchange of its proofs.
             let segment = self.proved_segments.front_mut().or(self.open_segment.as_mut());
-            [masks, received] =
-                segment.expect("gates have a segment").get_products_mut(words, &mut self.pool);
+            [masks, received] = segment.expect("gates have a segment").get_products_mut(words);
             bytemuck::cast_slice_mut(received).copy_from_slice(&payload);
-            masks.fill(0);
             peers.receive_keys().await?.masks.add_masks(index, bytemuck::cast_slice_mut(masks));
         }
         let padded_values = match opening {
@@ -248,9 +243,8 @@ impl<'a, 's, C: Channel> Pipeline<'a, 's, C> {
 
     async fn receive_proofs(&mut self) -> Result<(), MpcError> {
         let Session { kernel, peers, received_digest, .. } = self.session;
-        let mut segment = self.proved_segments.pop_front().expect("a proof was sent");
+        let segment = self.proved_segments.pop_front().expect("a proof was sent");
         segment.receive_proofs(*kernel, peers, received_digest, &mut self.reports).await?;
-        segment.release_vectors(&mut self.pool);
         if self.unsent_word_count == 0 && self.proved_segments.is_empty() {
             // The right verifier of the next party is the previous party, and vice versa.
             peers.links.send(peers.previous, self.reports[0].encode())?;

@@ -16,19 +16,7 @@ const GROUP_WORD_COUNT: usize = size_of::<Group>() / size_of::<u64>();
 /// A segment is proved once the next layer does not fit in this many words: one batch.
 pub(super) const SEGMENT_WORD_COUNT: usize = proof::MAX_BATCH_GROUP_COUNT * GROUP_WORD_COUNT;
 
-/// The vectors of verified segments. Reusing one saves zeroing it twice.
-#[derive(Default)]
-pub(super) struct VectorPool(Vec<SecretBuffer<Group>>);
-
-impl VectorPool {
-    /// Returns at least `group_count` groups, with arbitrary contents.
-    fn take_vector(&mut self, group_count: usize) -> SecretBuffer<Group> {
-        let vector = self.0.pop().filter(|vector| vector.len() >= group_count);
-        vector.unwrap_or_else(|| SecretBuffer::new_zeroed(group_count))
-    }
-}
-
-/// Each vector has one bit for each gate.
+/// Each vector has one bit for each gate, and is padded with zeros to whole groups.
 pub(super) struct Segment {
     /// Unique in the session. It selects the proof's keys.
     index: usize,
@@ -37,25 +25,17 @@ pub(super) struct Segment {
     /// The previous party's masks and the next party's gate messages, once the first has arrived.
     products: Option<[SecretBuffer<Group>; 2]>,
     word_count: usize,
-    group_capacity: usize,
 }
 
 fn select_words(groups: &mut [Group], words: Range<usize>) -> &mut [u64] {
     &mut bytemuck::cast_slice_mut(groups)[words]
 }
 
-/// Pads the first `word_count` words of each of `vectors` with zeros to whole groups.
-fn pad_vectors(vectors: &mut [SecretBuffer<Group>], word_count: usize) {
-    for vector in vectors {
-        select_words(vector, word_count..word_count.next_multiple_of(GROUP_WORD_COUNT)).fill(0);
-    }
-}
-
 impl Segment {
-    pub fn new(index: usize, word_capacity: usize, pool: &mut VectorPool) -> Self {
-        let group_capacity = word_capacity.div_ceil(GROUP_WORD_COUNT);
-        let operands = [(); 2].map(|()| [(); 2].map(|()| pool.take_vector(group_capacity)));
-        Self { index, operands, products: None, word_count: 0, group_capacity }
+    pub fn new(index: usize, word_capacity: usize) -> Self {
+        let allocate = |()| SecretBuffer::new_zeroed(word_capacity.div_ceil(GROUP_WORD_COUNT));
+        let operands = [(); 2].map(|()| [(); 2].map(allocate));
+        Self { index, operands, products: None, word_count: 0 }
     }
 
     pub fn count_words(&self) -> usize {
@@ -71,25 +51,20 @@ impl Segment {
     }
 
     /// Returns the record of the previous party's masks and of the next party's message for `words`.
-    pub fn get_products_mut(
-        &mut self,
-        words: Range<usize>,
-        pool: &mut VectorPool,
-    ) -> [&mut [u64]; 2] {
-        let allocate = |()| pool.take_vector(self.group_capacity);
+    pub fn get_products_mut(&mut self, words: Range<usize>) -> [&mut [u64]; 2] {
+        let allocate = |()| SecretBuffer::new_zeroed(self.operands[0][0].len());
         let products = self.products.get_or_insert_with(|| [(); 2].map(allocate));
         products.each_mut().map(|groups| select_words(groups, words.clone()))
     }
 
     /// `gate_digest` covers all gate messages sent so far.
     pub fn send_proof<C: Channel>(
-        &mut self,
+        &self,
         kernel: Kernel,
         prover: &mut Prover,
         peers: &mut Peers<C>,
         gate_digest: &[u8; 32],
     ) -> Result<(), MpcError> {
-        pad_vectors(self.operands.as_flattened_mut(), self.word_count);
         let keys = &peers.prover_keys;
         let operands = self.operands.each_ref();
         let proof = prover.prove_gates(
@@ -112,13 +87,12 @@ impl Segment {
     /// party and as the right verifier of the previous one. `gate_digest` covers all gate messages
     /// received so far.
     pub async fn receive_proofs<C: Channel>(
-        &mut self,
+        self,
         kernel: Kernel,
         peers: &mut Peers<C>,
         gate_digest: &[u8; 32],
         [left_report, right_report]: &mut [Report; 2],
     ) -> Result<(), MpcError> {
-        pad_vectors(self.products.as_mut_slice().as_flattened_mut(), self.word_count);
         let group_count = self.count_groups();
         let length = size_of::<Element>() * proof::count_proof_elements(group_count);
         let proof =
@@ -138,10 +112,6 @@ impl Segment {
         let input = self.get_shares(0, &pads, &challenges);
         right_report.add_proof(kernel, input, &key, &keys.right.right_commitment);
         Ok(())
-    }
-
-    pub fn release_vectors(self, pool: &mut VectorPool) {
-        pool.0.extend(self.operands.into_iter().chain(self.products).flatten());
     }
 
     /// Returns the shares of the peer with which this party holds `component`.
