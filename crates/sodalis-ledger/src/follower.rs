@@ -2,6 +2,7 @@
 //! group can delay an entry.
 
 use std::convert::Infallible;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -28,6 +29,8 @@ pub(crate) struct Follower {
     pub ledger: Ledger,
     pub client: Client,
     peers: watch::Receiver<Vec<Peer>>,
+    /// Determines this follower's order of the peers.
+    ranking_seed: u64,
     pub claims: watch::Sender<PerGroup<GroupClaims>>,
 }
 
@@ -54,8 +57,8 @@ enum PollError {
     Ledger(#[from] LedgerError),
     #[error("the peer's ledger ends before epoch {0}")]
     Lagging(Epoch),
-    #[error("the peer is no longer among the live nodes")]
-    Removed,
+    #[error("the live nodes have changed, and another peer is selected")]
+    Replaced,
 }
 
 impl PollError {
@@ -75,8 +78,8 @@ impl Ledger {
         client: Client,
         peers: watch::Receiver<Vec<Peer>>,
     ) -> Infallible {
-        let follower =
-            Follower { ledger: self.clone(), client, peers, claims: watch::Sender::default() };
+        let (ranking_seed, claims) = (self.host.generate_public_random(), watch::Sender::default());
+        let follower = Follower { ledger: self.clone(), client, peers, ranking_seed, claims };
         let polls = GroupId::ALL.map(|group| Box::pin(follower.follow_group(group)));
         tokio::select! {
             biased;
@@ -89,55 +92,69 @@ impl Ledger {
 impl Follower {
     /// Returns the peer of `group` at `index`, modulo the number of its peers.
     pub fn select_peer(&self, group: GroupId, index: u64) -> Option<Peer> {
-        let peers = self.peers.borrow();
-        let mut group_peers = peers.iter().filter(|peer| peer.party == Party::Group(group));
-        let index = index.checked_rem(group_peers.clone().count() as u64)?;
-        group_peers.nth(index as usize).cloned()
+        self.select_among(&self.peers.borrow(), group, index)
+    }
+
+    /// Rendezvous hashing spreads the followers over all nodes, and moves few when the nodes change.
+    fn select_among(&self, peers: &[Peer], group: GroupId, index: u64) -> Option<Peer> {
+        let mut ranking: Vec<_> =
+            peers.iter().filter(|peer| peer.party == Party::Group(group)).collect();
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        ranking.sort_by_cached_key(|peer| hasher.hash_one((self.ranking_seed, &peer.address)));
+        Some(ranking[index.checked_rem(ranking.len() as u64)? as usize].clone())
     }
 
     async fn follow_group(&self, group: GroupId) -> Infallible {
-        let mut peer_index = self.ledger.host.generate_public_random();
+        let mut peer_index = 0;
         let mut retry_delay = MIN_RETRY_DELAY;
         loop {
             let mut empty_poll_count = 0;
-            if let Some(peer) = self.select_peer(group, peer_index) {
-                while empty_poll_count < MAX_EMPTY_POLL_COUNT {
-                    match self.poll_peer(group, &peer).await {
-                        Ok(true) => (empty_poll_count, retry_delay) = (0, MIN_RETRY_DELAY),
-                        Ok(false) => {
-                            empty_poll_count += 1;
-                            sleep(MIN_RETRY_DELAY).await;
+            while empty_poll_count < MAX_EMPTY_POLL_COUNT
+                && let Some(peer) = self.select_peer(group, peer_index)
+            {
+                match self.poll_peer(group, &peer, peer_index).await {
+                    Ok(true) => (empty_poll_count, retry_delay) = (0, MIN_RETRY_DELAY),
+                    Ok(false) => {
+                        empty_poll_count += 1;
+                        sleep(MIN_RETRY_DELAY).await;
+                    }
+                    Err(PollError::Replaced) => {}
+                    Err(error) => {
+                        report_poll_error(&peer, &error);
+                        if error.is_invalid_response() {
+                            retry_delay = MAX_RETRY_DELAY;
                         }
-                        Err(error) => {
-                            report_poll_error(&peer, &error);
-                            if error.is_invalid_response() {
-                                retry_delay = MAX_RETRY_DELAY;
-                            }
-                            break;
-                        }
+                        break;
                     }
                 }
             }
-            peer_index = peer_index.wrapping_add(1);
+            peer_index += 1;
             sleep(retry_delay).await;
             retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
         }
     }
 
     /// Returns whether the peer delivered entries, and the head has advanced.
-    async fn poll_peer(&self, group: GroupId, peer: &Peer) -> Result<bool, PollError> {
+    async fn poll_peer(
+        &self,
+        group: GroupId,
+        peer: &Peer,
+        peer_index: u64,
+    ) -> Result<bool, PollError> {
         let first_epoch = self.ledger.get_head().next_epoch;
         let duration = self.compute_poll_duration(first_epoch);
         let request = GetEntries { first_epoch, wait_millis: duration.as_millis() as u64 };
         let timeout = duration + RESPONSE_TIMEOUT;
         let mut peers = self.peers.clone();
-        let removal = async { peers.wait_for(|peers| !peers.contains(peer)).await.is_ok() };
+        let is_replaced =
+            |peers: &Vec<Peer>| self.select_among(peers, group, peer_index).as_ref() != Some(peer);
+        let replacement = async { peers.wait_for(is_replaced).await.is_ok() };
         let (batch, attachments) = tokio::select! {
             biased;
             response = self.client.call_with_attachments(peer, &request, vec![], timeout) => {
                 response?
             }
-            true = removal => return Err(PollError::Removed),
+            true = replacement => return Err(PollError::Replaced),
         };
         let Some((first_entry, _)) = batch.entries.first() else {
             let is_lagging = batch.next_epoch < first_epoch;
@@ -217,7 +234,7 @@ fn report_poll_error(peer: &Peer, error: &PollError) {
         PollError::Ledger(LedgerError::Gap { .. })
         | PollError::Call(_)
         | PollError::Lagging(_)
-        | PollError::Removed => tracing::debug!(%party, address, %error, "ledger poll failed"),
+        | PollError::Replaced => tracing::debug!(%party, address, %error, "ledger poll failed"),
         PollError::Ledger(_) => tracing::warn!(%party, address, %error, "cannot append entries"),
     }
 }

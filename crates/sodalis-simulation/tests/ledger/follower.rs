@@ -10,6 +10,7 @@ use sodalis_ledger::{BodyOffer, EntryBatch, GetBody, GetEntries, Ledger, StoreBo
 use sodalis_net::{CallError, Peer};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::Rpc;
+use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{GroupId, Party};
 use sodalis_simulation::world::{Machine, Process, World, run_simulation};
 use tokio::sync::watch;
@@ -97,6 +98,33 @@ fn small_body_needs_no_download_and_large_body_needs_one() {
             }
         });
     }
+}
+
+/// A gateway starts with the configured endpoints, which are only a group's voters.
+#[test]
+fn followers_spread_over_nodes_that_they_learn_of_later() {
+    run_simulation(0, async |world| {
+        let nodes = start_nodes(&world).await;
+        let peers = watch::Sender::new(vec![get_peer(&nodes[0])]);
+        let mut followers = Vec::new();
+        for index in 0..40 {
+            let party = Party::Member(TestConsortium::get_member_name(0));
+            let machine = add_machine(&world, party, &format!("gateway{index}"));
+            let (process, ledger) = open_ledger(&machine).await;
+            let (follower, peers) = (ledger.clone(), peers.subscribe());
+            tokio::spawn(
+                async move { follower.follow_peers(process.create_client(), peers).await },
+            );
+            followers.push(ledger);
+        }
+        sleep(Duration::from_millis(100)).await;
+        peers.send_modify(|peers| peers.push(get_peer(&nodes[1])));
+        publish_entries(&Chain::new(&[1000]), &nodes[1..2], 1).await;
+        sleep(Duration::from_millis(100)).await;
+        let has_entry = |ledger: &&Ledger| ledger.get_head().next_epoch > FIRST_EPOCH;
+        let moved_count = followers.iter().filter(has_entry).count();
+        assert!((8..=32).contains(&moved_count), "moved_count={moved_count}");
+    });
 }
 
 #[test]
