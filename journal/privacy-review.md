@@ -2,7 +2,8 @@
 
 **This is a language model's review, not a cryptographer's.** The reviewer wrote none of the
 reviewed code or documents. It then wrote the fixes below, except that of finding 8. A
-[second review](#second-review) covers those fixes and later changes.
+[second review](#second-review) covers those fixes and later changes, and the
+[third](#third-review) has the latest verdict.
 
 ## Question and verdict
 
@@ -219,3 +220,99 @@ key. For 2, one doubt remains that I did not test: the last signer can release a
 takes effect, and serve it to chosen gateways a second or so before the second honest group does.
 
 **Uploads.** The new probes and backoff depend on the nodes' answers, not on the report.
+
+## Third review
+
+A third language model, which wrote none of the code, documents or fixes, read the whole path at
+`5a6eb4a` and each later change to it up to **`499e89f`**. That covers the gateway's scheduler, uploads
+and intake, the transport, the access rule of every procedure, share storage and fetch, relays, the
+epoch planner, the ledger's follower, and the engine's session, circuits and descent. It did not read
+the vector kernels, the field arithmetic and sumcheck internals, flow decoding, detection, Raft, or the
+configuration and handover code.
+
+**I found no open path to a member's votes, and no way to open a cell below the threshold, alter a
+computed result, or evaluate two member sets.** Finding 14 exposed votes and 15 exposed load, and
+both are fixed. Finding 10 is closed for the upload time. **One bit about a member's load still reaches the
+result: whether its sketch was late (17).** P7 holds only with that exception and the limits below.
+
+| | Severity | Who | Effect | State |
+| --- | --- | --- | --- | --- |
+| 14 | High | A group | Erases a chosen contributor's votes | Fixed in `2c38fe0` and `85109ef` |
+| 15 | Medium | A group | Times a gateway's compute threads | Fixed in `2c38fe0`; from reading only |
+| 16 | Low | A group | Cancels a slow group's seal extension | Documented, not fixed |
+| 17 | Low | A member that sends probes | Learns that a member is overloaded | Documented; the inference is not measured |
+
+14. **A starved gateway uploaded no votes.** A gateway read unsolicited frames without a limit, at a
+    higher priority than its compute threads. A group that sent them after the close made the timer
+    select the empty submission, and the member stayed acknowledged and listed. The group could thus
+    subtract a chosen member from a result, or leave the votes of only two, because empty submissions
+    count towards `min_contributors`. A late gateway now repeats its last report, and all links to one
+    group share a budget of 50 ms of CPU time and then a quarter of one thread.
+15. **A request waited for the compute threads.** They hashed each downloaded body. A group that
+    withholds its signature can give a gateway an entry without its body, answer each request wrongly,
+    and read the threads' load from the intervals.
+16. **A seal can be replaced.** A group does not extend its seal for members in both other seals. A
+    faulty group can copy the third group's seal, let the slow group seal at 3 s instead of 10, and then
+    send a seal without chosen members. No acknowledged submission is lost.
+17. **A late sketch shows in the result.** A member probes the target and one other member from a new
+    prefix in each epoch, and adds its own vote. A release that comes an epoch late shows that the
+    target's sketch was late, which depends on its traffic. Any fixed upload time defers some votes under
+    enough load, so only spare cores or a longer offset remove this. A group can still spend about
+    170 ms of CPU time before the selection, plus the decoding of responses, and so make a sketch late
+    that was near the limit. That delays votes and does not erase them.
+
+### Measurements
+
+Release builds ran on loopback, on a shared 32-core machine at a load average near 100. There were five
+members, and one gateway had two cores and the default niceness.
+
+For 14, a mock node sent that gateway heartbeat frames on two connections in 7 of 14 epochs of 4 s, with
+typical traffic. The other epochs had 2,838 to 3,369 sources, and one late sketch in all four runs. Every
+epoch was published with five contributors.
+
+| Commit | Frames sent, until 470 ms after the close | Late sketches | Results with about 1,900 sources |
+| --- | --- | --- | --- |
+| `5049dc1` | From the close, 47 to 67 MB | 5 of 7 | 4 of 7 |
+| `5125eab`, with the repeated report | From the middle of the epoch, 325 to 385 MB | 7 of 7 | 1 of 7 |
+| `3807721`, likewise | The same, 311 to 358 MB | 7 of 7 | 0 of 7 |
+| `85109ef`, with the budget too | The same, 71 to 87 MB | 0 of 7 | 0 of 7 |
+
+For 10, at `5125eab`, the gateway got a spoofed flood of 5M records a second in alternate periods. Its
+upload reached the group that gets only seeds at a median of 503 ms after the close, both in 28 epochs
+with the flood (501 to 512 ms) and in 24 without (500 to 509 ms). Four of the 28 sketches were late, and
+none of the 24. The run cannot exclude a shift of about a millisecond.
+
+### Arguments checked
+
+**Wide gates.** Each pad has its own stream, selected by the chunk's index in the session and the node's
+index in the circuit, and masks one opened value. The component that a cheater lacks comes from a key
+that only the honest parties hold. So a padded value is uniform whatever the cheater did to earlier
+gates, and may be opened before verification. Both honest parties compare its hash before they use it,
+so they get the same value or abort, and the cheater can predict which. The products of pads are
+ordinary gates, and are proved.
+
+**Streamed proofs.** Every gate lies in exactly one segment. A segment's challenges depend on the context,
+the prover's keys and all its gate messages so far, and nothing that the prover sends later changes the
+statement. Chunks, messages and segments draw their indices from one counter, so no mask or proof key
+repeats. An evaluation returns only after both reports, which cover all segments.
+
+**Descent.** Services and vectors are evaluated only for sources whose kind is published. The cells that
+pad an attribute column are cleared before the opening. Each member's stored-row bits stay secret.
+
+**Uploads.** One submission is selected for an epoch, and each build has fresh seeds and salts. A repeated
+report is the member's input to another epoch, as a steady source is. A receipt query names only its
+caller. A resumed upload uses the shares under the hash of a header that the caller signed, and checks
+them again.
+
+**Shares and overload.** The new look-ups are limited to the group's own nodes, and end in the same fetch of
+one component under a committed manifest. Admission and shedding only delay or fail an epoch, and
+depend on public state.
+
+### Limits that remain
+
+Those of the first two reviews, and:
+
+- A flood below the transport, or of flow records, can still starve a gateway. If it lasts from the middle
+  of an epoch until the offset, the member is a contributor without votes.
+- A gateway polls the ledger again after an fsync, which shares the disk with the scan window's file. I did
+  not measure whether that shows the window's size.
