@@ -17,8 +17,29 @@ requirements, the design notes, `docs/` and the binary's answers, without readin
   but the single-node phases never had two.
 - Wrong guess: most faults of run 1 were aimed at 0.4 to 1.6 s after the close, but results took
   about 3 s, so few hit the vote. Later runs use 0.4 to 3.2 s.
-- The planted violations are mutations of a recorded history. No bug was planted in the product for
-  this check; the simulation does that.
+
+## Planted bugs
+
+At first only mutations of a recorded history tested the checker. Six patches now plant the bugs in
+the product; [docs/checker.md](../docs/checker.md#planted-bugs) lists them. Their author had read the
+implementation, and also wrote the three new rounds and the `lost_shares` check. Those use only
+documented settings, metrics and answers.
+
+- Patches, not a Cargo feature or an environment variable, so that no build of the repository can
+  contain a bug. They go stale instead: one did within minutes, so CI checks that they apply.
+- An acknowledged submission is at risk only until its result, for under a second. The rounds kill a
+  gateway, for which the seal waits 10 s, and inject their faults in that time.
+- Unsynced shares fail the epoch, which P1 allows and an outage excuses, so no existing check applied.
+  P1 also says that the submission is durable, so `lost_shares` without a lost disk is now a violation.
+- Wrong guess: any voter could be the one that misses the receipts in `lost-copy`. When it was the
+  leader, the others advanced the term, and the bug later stopped that group on a debug assertion of
+  openraft. The checker reported `Recovery` and `Tolerance`, but no lost submission. The round now
+  chooses a follower. An election that load causes can still have that effect.
+
+Each bug was caught in 4 of 4 runs, with the expected promise, and all 24 runs without a bug passed:
+three passes at `59a9ab5` and one at `4b8fbf6`, on 3 cores of a loaded machine. One further run of
+`skipped-epoch` aborted because the machine's disk was full, and was repeated. The bugs were not tried
+in a single group.
 
 ## Separate machines
 
@@ -147,6 +168,7 @@ and its own NetFlow v5 records. Its scripts are not in the repository.
 | A constant upload time | [Privacy](../docs/privacy.md) states that it does not hold under heavy attack |
 | Most services and levels, the noise floor, the memory limit, recall, separate collectors, sFlow and the flow file formats | Only the project's own tests and ground truth cover them |
 | `include_prefixes`, `max_entries`, output commands, the own-source alert, the dashboard | Not tried |
-| Changing voters, rotating an authority, the systemd unit | Not tried |
+| Changing voters, rotating an authority | Not tried |
+| The systemd unit | Never run under systemd. `systemd-analyze verify` 252 accepts it for all three roles, and a traced `sodalis demo` made no system call outside its filter |
 | Retention, and a day's outage | They take days of real time. The simulation has the outage. |
 | The speed targets | See [performance](../docs/performance.md) |
