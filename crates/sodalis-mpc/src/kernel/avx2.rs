@@ -5,7 +5,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::{Zeroable, cast};
 
-use super::{FieldInstructions, InstructionSet, transpose_bytes};
+use super::{FieldInstructions, InstructionSet, bit_sliced, transpose_bytes};
 
 /// With PCLMULQDQ: Intel Haswell, AMD Zen and later.
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +56,7 @@ impl<I: HasAvx2> InstructionSet for I {
     type Matrix = [__m128i; 2];
 
     const ACCUMULATOR_COUNT: usize = 8;
+    const IS_BIT_SLICED: bool = true;
 
     #[inline(always)]
     fn prefetch_line<T>(self, address: *const T) {
@@ -100,29 +101,22 @@ impl<I: HasAvx2> InstructionSet for I {
         cast(transpose_bytes(self, images))
     }
 
-    /// Horner's rule over the 15 powers of `x`, so that all eight products share the reductions.
     #[inline(always)]
-    fn sum_products(self, left: &[__m256i; 8], right: &[__m256i; 8]) -> __m256i {
-        let zero = __m256i::zeroed();
-        let mut coefficients = [zero; 15];
-        // SAFETY: `self` implies AVX2.
-        unsafe {
-            for index in 0..8 {
-                let mut selector = left[index];
-                for bit in (0..8).rev() {
-                    let term = _mm256_blendv_epi8(zero, right[index], selector);
-                    coefficients[index + bit] = _mm256_xor_si256(coefficients[index + bit], term);
-                    selector = _mm256_add_epi8(selector, selector);
-                }
-            }
-            let mut sum = coefficients[14];
-            for power in (0..14).rev() {
-                let reduction = _mm256_blendv_epi8(zero, _mm256_set1_epi8(0x1b), sum);
-                let shifted = _mm256_xor_si256(_mm256_add_epi8(sum, sum), coefficients[power]);
-                sum = _mm256_xor_si256(shifted, reduction);
-            }
-            sum
-        }
+    fn accumulate_products(
+        self,
+        sums: &[__m256i; 8],
+        left: &[__m256i; 8],
+        right: &[__m256i; 8],
+    ) -> [__m256i; 8] {
+        bit_sliced::accumulate_products(
+            self,
+            sums,
+            left,
+            right,
+            #[inline(always)]
+            // SAFETY: `self` implies AVX2.
+            |left, right| unsafe { _mm256_and_si256(left, right) },
+        )
     }
 
     #[inline(always)]

@@ -46,6 +46,7 @@ impl InstructionSet for Avx512 {
     type Matrix = i64;
 
     const ACCUMULATOR_COUNT: usize = 16;
+    const IS_BIT_SLICED: bool = false;
 
     #[inline(always)]
     fn prefetch_line<T>(self, address: *const T) {
@@ -87,16 +88,21 @@ impl InstructionSet for Avx512 {
     }
 
     #[inline(always)]
-    fn sum_products(self, left: &[__m512i; 8], right: &[__m512i; 8]) -> __m512i {
-        // SAFETY: `self` implies AVX-512F and GFNI.
-        unsafe {
-            let mut sum = _mm512_gf2p8mul_epi8(left[0], right[0]);
-            for index in 1..8 {
-                let weighted = _mm512_gf2p8mul_epi8(left[index], _mm512_set1_epi8(1 << index));
-                sum = _mm512_xor_si512(sum, _mm512_gf2p8mul_epi8(weighted, right[index]));
-            }
-            sum
+    fn accumulate_products(
+        self,
+        sums: &[__m512i; 8],
+        left: &[__m512i; 8],
+        right: &[__m512i; 8],
+    ) -> [__m512i; 8] {
+        let mut result = *sums;
+        for index in 0..8 {
+            // SAFETY: `self` implies AVX-512F and GFNI.
+            result[index] = unsafe {
+                let shifted = _mm512_gf2p8mul_epi8(sums[index], _mm512_set1_epi8(2));
+                _mm512_xor_si512(shifted, _mm512_gf2p8mul_epi8(left[index], right[index]))
+            };
         }
+        result
     }
 
     #[inline(always)]

@@ -8,12 +8,14 @@
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+mod bit_sliced;
 mod portable;
 
 use std::fmt;
 
 use bytemuck::Pod;
 
+pub(crate) use bit_sliced::transpose_bits;
 pub(crate) use portable::Portable;
 
 /// A value of an implementing type is proof that the processor supports its instructions.
@@ -52,6 +54,8 @@ pub(crate) trait InstructionSet: FieldInstructions {
 
     /// The number of `Bytes` accumulators that fit in registers: a divisor of 16.
     const ACCUMULATOR_COUNT: usize;
+    /// Whether `accumulate_products` takes a vector for each bit, and not for each element.
+    const IS_BIT_SLICED: bool;
 
     /// Starts loading the cache line at `address`, which need not be valid.
     fn prefetch_line<T>(self, address: *const T);
@@ -65,8 +69,13 @@ pub(crate) trait InstructionSet: FieldInstructions {
     /// Returns 16 matrices, of which matrix `k` maps input bit `b` to `columns[b][k]`.
     fn build_matrices(self, columns: &[[u8; 16]; 8]) -> [Self::Matrix; 16];
 
-    /// Returns the sum of `x^k * left[k] * right[k]` over `k`, in the AES field GF(2^8).
-    fn sum_products(self, left: &[Self::Bytes; 8], right: &[Self::Bytes; 8]) -> Self::Bytes;
+    /// Returns `sums * x + left * right` for eight elements of the AES field GF(2^8) in each lane.
+    fn accumulate_products(
+        self,
+        sums: &[Self::Bytes; 8],
+        left: &[Self::Bytes; 8],
+        right: &[Self::Bytes; 8],
+    ) -> [Self::Bytes; 8];
 
     /// Alternates the bytes of both arguments within each 128-bit lane: first those of the
     /// lane's low half, then those of its high half.

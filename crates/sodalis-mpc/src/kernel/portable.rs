@@ -4,7 +4,7 @@ use std::array::from_fn;
 
 use bytemuck::cast;
 
-use super::{FieldInstructions, InstructionSet};
+use super::{FieldInstructions, InstructionSet, bit_sliced};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Portable;
@@ -42,6 +42,7 @@ impl InstructionSet for Portable {
     type Matrix = [u64; 8];
 
     const ACCUMULATOR_COUNT: usize = 16;
+    const IS_BIT_SLICED: bool = true;
 
     #[inline(always)]
     fn prefetch_line<T>(self, _address: *const T) {}
@@ -65,19 +66,15 @@ impl InstructionSet for Portable {
         from_fn(|index| from_fn(|bit| u64::from(columns[bit][index]) * LOW_BIT_OF_EACH_BYTE))
     }
 
-    fn sum_products(self, left: &[[u64; 2]; 8], right: &[[u64; 2]; 8]) -> [u64; 2] {
-        from_fn(|half| {
-            let mut coefficients = [0; 15];
-            for index in 0..8 {
-                for bit in 0..8 {
-                    coefficients[index + bit] ^=
-                        expand_bit(left[index][half], bit) & right[index][half];
-                }
-            }
-            coefficients.into_iter().rfold(0, |sum, coefficient| {
-                let reduction = expand_bit(sum, 7) & (0x1b * LOW_BIT_OF_EACH_BYTE);
-                (sum << 1 & !LOW_BIT_OF_EACH_BYTE) ^ reduction ^ coefficient
-            })
+    #[inline(always)]
+    fn accumulate_products(
+        self,
+        sums: &[[u64; 2]; 8],
+        left: &[[u64; 2]; 8],
+        right: &[[u64; 2]; 8],
+    ) -> [[u64; 2]; 8] {
+        bit_sliced::accumulate_products(self, sums, left, right, |left, right| {
+            [left[0] & right[0], left[1] & right[1]]
         })
     }
 

@@ -11,7 +11,7 @@ use super::field::{Row, compute_inner_product, multiply};
 use super::planes::{Group, Plane, add_groups, sum_weighted_planes};
 use super::points::{SUBFIELD_BASIS, invert_byte, multiply_bytes, multiply_points};
 use super::{GateWeights, ProverInput};
-use crate::kernel::InstructionSet;
+use crate::kernel::{InstructionSet, transpose_bits};
 
 /// `[term][bit][i % 8]`: the convolution's kernel after the transform of `sum_supersets`, as the
 /// argument of `build_matrices`.
@@ -49,11 +49,17 @@ fn sum_supersets<I: InstructionSet>(isa: I, values: &mut [I::Bytes; 8]) {
 }
 
 #[inline(always)]
-fn transform_block<I: InstructionSet>(isa: I, block: &[Plane; 8], part: usize) -> [I::Operand; 8] {
+fn read_parts<I: InstructionSet>(block: &[Plane; 8], part: usize) -> [I::Bytes; 8] {
     let mut values = [I::Bytes::zeroed(); 8];
     for index in 0..8 {
         values[index] = block[index].get_part::<I>(part);
     }
+    values
+}
+
+#[inline(always)]
+fn transform_block<I: InstructionSet>(isa: I, block: &[Plane; 8], part: usize) -> [I::Operand; 8] {
+    let mut values = read_parts::<I>(block, part);
     sum_supersets(isa, &mut values);
     let mut operands = [I::Operand::zeroed(); 8];
     for index in 0..8 {
@@ -62,25 +68,55 @@ fn transform_block<I: InstructionSet>(isa: I, block: &[Plane; 8], part: usize) -
     operands
 }
 
-/// Returns the values of a transformed block's words at the points `[64 + 8 * k + low_point]`.
+/// Returns the matrices of the convolution, as `[term][vector]`. Together, the eight vectors hold
+/// the values at eight consecutive points, in the layout of `accumulate_products`.
+#[inline(always)]
+fn build_kernel<I: InstructionSet>(isa: I) -> [[I::Matrix; 16]; 8] {
+    let mut kernel = [[I::Matrix::zeroed(); 16]; 8];
+    for (matrices, mut columns) in kernel.iter_mut().zip(KERNEL_COLUMNS) {
+        for column in columns.iter_mut().filter(|_| I::IS_BIT_SLICED) {
+            let mut vectors = std::array::from_fn(|point| [column[point].into()]);
+            transpose_bits(&mut vectors);
+            column[..8].copy_from_slice(&vectors.map(|[byte]| byte as u8));
+        }
+        *matrices = isa.build_matrices(&columns);
+    }
+    kernel
+}
+
+/// Returns for each `k` one vector of a transformed block's values at the eight points from
+/// `[64 + 8 * k]` on.
 #[inline(always)]
 fn extend_block<I: InstructionSet>(
     isa: I,
     block: &[I::Operand; 8],
     kernel: &[[I::Matrix; 16]; 8],
-    low_point: usize,
+    vector: usize,
 ) -> [I::Bytes; 8] {
     let mut values = [I::Bytes::zeroed(); 8];
     for index in 0..8 {
         for term in 0..8 {
             if index & term == 0 {
-                let image = isa.apply_matrix(&kernel[term][low_point], &block[index]);
+                let image = isa.apply_matrix(&kernel[term][vector], &block[index]);
                 values[index | term] = isa.xor_bytes(values[index | term], image);
             }
         }
     }
     sum_supersets(isa, &mut values);
     values
+}
+
+#[inline(always)]
+fn accumulate_part<I: InstructionSet>(
+    isa: I,
+    sums: &mut [Plane; 8],
+    part: usize,
+    [left, right]: [&[I::Bytes; 8]; 2],
+) {
+    let result = isa.accumulate_products(&read_parts::<I>(sums, part), left, right);
+    for index in 0..8 {
+        sums[index].set_part::<I>(part, result[index]);
+    }
 }
 
 /// Returns `Q([64])` to `Q([127])`. `products` is scratch space for 64 planes a group, plus 64.
@@ -96,44 +132,43 @@ pub(super) fn evaluate_product_polynomial<I: InstructionSet>(
     isa.run(
         #[inline(always)]
         || {
-            let mut kernel = [[I::Matrix::zeroed(); 16]; 8];
-            for (matrices, columns) in kernel.iter_mut().zip(&KERNEL_COLUMNS) {
-                *matrices = isa.build_matrices(columns);
-            }
+            let kernel = build_kernel(isa);
             let mut operands = [Group::zeroed(); 2];
-            let mut blocks = [[[I::Operand::zeroed(); 8]; 8]; 2];
             let mut values = [[[I::Bytes::zeroed(); 8]; 8]; 2];
             for group_index in 0..group_count {
                 for (side, operand) in operands.iter_mut().enumerate() {
                     add_groups(isa, input.get_components(side, group_index), operand);
                 }
-                for part in 0..Plane::count_parts::<I>() {
-                    for side in 0..2 {
-                        for block in 0..8 {
-                            blocks[side][block] =
-                                transform_block(isa, &operands[side][block], part);
-                        }
-                    }
-                    for low_point in 0..8 {
+                let mut sums = [[Plane::zeroed(); 8]; 8];
+                // Horner's rule gives block `b` the weight `ξ^b`.
+                for block in (0..8).rev() {
+                    for part in 0..Plane::count_parts::<I>() {
                         for side in 0..2 {
                             let next_group =
-                                input.get_components(side, (group_index + 1) % group_count);
-                            for block in 0..8 {
-                                isa.prefetch_line(&next_group[0][low_point][block]);
-                                isa.prefetch_line(&next_group[1][low_point][block]);
-                                let extended =
-                                    extend_block(isa, &blocks[side][block], &kernel, low_point);
+                                input.get_components(side, (group_index + 1).min(group_count - 1));
+                            let transformed = transform_block(isa, &operands[side][block], part);
+                            for vector in 0..8 {
+                                isa.prefetch_line(&next_group[0][7 - block][vector]);
+                                isa.prefetch_line(&next_group[1][7 - block][vector]);
+                                let extended = extend_block(isa, &transformed, &kernel, vector);
                                 for high_point in 0..8 {
-                                    values[side][high_point][block] = extended[high_point];
+                                    values[side][high_point][vector] = extended[high_point];
                                 }
                             }
                         }
-                        for high_point in 0..8 {
-                            let sum =
-                                isa.sum_products(&values[0][high_point], &values[1][high_point]);
-                            products[(8 * high_point + low_point) * stride + group_index]
-                                .set_part::<I>(part, sum);
+                        for (high_point, sums) in sums.iter_mut().enumerate() {
+                            let factors = [&values[0][high_point], &values[1][high_point]];
+                            accumulate_part(isa, sums, part, factors);
                         }
+                    }
+                }
+                for (high_point, sums) in sums.iter_mut().enumerate() {
+                    if I::IS_BIT_SLICED {
+                        transpose_bits::<8>(bytemuck::cast_mut(sums));
+                    }
+                    for low_point in 0..8 {
+                        products[(8 * high_point + low_point) * stride + group_index] =
+                            sums[low_point];
                     }
                 }
             }
