@@ -1,7 +1,7 @@
 //! A data directory whose writes become durable only when they are synced.
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::{self, IoSlice, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -101,16 +101,7 @@ impl Disk for SystemDisk {
 
     fn write_file(&self, path: &str, parts: &[&[u8]]) -> io::Result<()> {
         let mut file = self.open_private_file(path, true)?;
-        let nonempty_parts = parts.iter().filter(|part| !part.is_empty());
-        let mut slices: Vec<_> = nonempty_parts.map(|part| IoSlice::new(part)).collect();
-        let mut slices = &mut slices[..];
-        while !slices.is_empty() {
-            match file.write_vectored(slices)? {
-                0 => return Err(io::ErrorKind::WriteZero.into()),
-                length => IoSlice::advance_slices(&mut slices, length),
-            }
-        }
-        Ok(())
+        parts.iter().try_for_each(|part| file.write_all(part))
     }
 
     fn sync_path(&self, path: &str) -> io::Result<()> {
