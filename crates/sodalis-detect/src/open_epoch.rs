@@ -9,7 +9,7 @@ use crate::long_flows::EpochShare;
 use crate::partition::{count_rows, create_partitions, get_partition};
 use crate::row::{COUNT_SCALE, Row};
 use crate::settings::{Rules, Structure};
-use crate::shrink::{RuleTables, list_shrink_steps};
+use crate::shrink::{RuleTables, ShrinkStep, drop_new_noise, list_shrink_steps};
 use crate::table::Table;
 use crate::window::Window;
 
@@ -90,7 +90,7 @@ impl<F: AddressFamily> OpenEpoch<F> {
     }
 
     /// Sorts the tables that the close will read. If they have reached the memory limit in this
-    /// epoch, also makes room, so that the close does not have to wait for another shrink.
+    /// epoch, also shrinks them, so that the close has few rows and waits for no other shrink.
     pub fn prepare_close(
         &mut self,
         windows: &[Window<F>],
@@ -99,6 +99,8 @@ impl<F: AddressFamily> OpenEpoch<F> {
     ) {
         if self.has_shrunk && self.row_count > get_max_row_count::<F>(rules) / 2 {
             self.shrink_tables(windows, rules, parallelism);
+        } else if self.list_rules().any(|(_, tables)| tables.iter().any(Table::has_dropped_noise)) {
+            self.apply_step(drop_new_noise, false, windows, rules, parallelism);
         }
         let flooded = FloodedPrefixes::new(&self.destinations.list_floods::<F>(rules));
         for (vector, tables) in self.list_rules() {
@@ -119,33 +121,43 @@ impl<F: AddressFamily> OpenEpoch<F> {
     fn shrink_tables(&mut self, windows: &[Window<F>], rules: &Rules, parallelism: Parallelism) {
         self.has_shrunk = true;
         self.list_rules().flat_map(|(_, tables)| tables).for_each(Table::release_capacity);
-        let flooded = FloodedPrefixes::new(&self.destinations.list_floods::<F>(rules));
-        let target_row_count = get_max_row_count::<F>(rules) / 2;
         for (index, step) in list_shrink_steps::<F>().into_iter().enumerate() {
-            let (is_lossless, old_row_count) = (index == 0, self.row_count);
-            let shrink_rule = |(vector, tables): (_, &mut Vec<Table<F>>)| {
-                let row_count = count_rows(tables);
-                // A small rule would free little memory, so it stays exact.
-                if is_lossless || row_count >= target_row_count / 64 {
-                    step(RuleTables {
-                        tables,
-                        vector,
-                        max_row_count: row_count * target_row_count / old_row_count,
-                        flooded: &flooded,
-                        windows,
-                        rules,
-                        parallelism: parallelism.limit_to_elements(row_count),
-                    });
-                }
-                count_rows(tables)
-            };
-            self.row_count = self.list_rules().map(shrink_rule).sum();
-            if !is_lossless {
-                self.dropped_entry_count += old_row_count - self.row_count;
-            }
-            if self.row_count <= target_row_count {
+            self.apply_step(step, index == 0, windows, rules, parallelism);
+            if self.row_count <= get_max_row_count::<F>(rules) / 2 {
                 return;
             }
+        }
+    }
+
+    fn apply_step(
+        &mut self,
+        step: ShrinkStep<F>,
+        is_lossless: bool,
+        windows: &[Window<F>],
+        rules: &Rules,
+        parallelism: Parallelism,
+    ) {
+        let flooded = FloodedPrefixes::new(&self.destinations.list_floods::<F>(rules));
+        let (old_row_count, target_row_count) = (self.row_count, get_max_row_count::<F>(rules) / 2);
+        let shrink_rule = |(vector, tables): (_, &mut Vec<Table<F>>)| {
+            let row_count = count_rows(tables);
+            // A small rule would free little memory, so it stays exact.
+            if is_lossless || row_count >= target_row_count / 64 {
+                step(RuleTables {
+                    tables,
+                    vector,
+                    max_row_count: row_count * target_row_count / old_row_count,
+                    flooded: &flooded,
+                    windows,
+                    rules,
+                    parallelism: parallelism.limit_to_elements(row_count),
+                });
+            }
+            count_rows(tables)
+        };
+        self.row_count = self.list_rules().map(shrink_rule).sum();
+        if !is_lossless {
+            self.dropped_entry_count += old_row_count - self.row_count;
         }
     }
 }

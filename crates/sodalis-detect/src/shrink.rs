@@ -9,14 +9,16 @@ use crate::settings::Rules;
 use crate::table::{Detail, NoiseInterval, Table};
 use crate::window::Window;
 
+pub type ShrinkStep<F> = fn(RuleTables<F>);
+
 /// Returns the steps, least harmful first. Only the first preserves every vote.
-pub fn list_shrink_steps<F: AddressFamily>() -> [fn(RuleTables<F>); 8] {
+pub fn list_shrink_steps<F: AddressFamily>() -> [ShrinkStep<F>; 8] {
     [
         |rule| {
             let detail = if rule.vector.is_none() { Detail::Ports } else { Detail::Spread };
             rule.fold_rows(detail)
         },
-        |rule| rule.drop_noise(NoiseInterval::New),
+        drop_new_noise,
         |rule| rule.drop_noise(NoiseInterval::Recorded),
         // Loses the votes for probed ports beyond 16 of a host.
         |rule| rule.fold_rows(Detail::Spread),
@@ -28,6 +30,10 @@ pub fn list_shrink_steps<F: AddressFamily>() -> [fn(RuleTables<F>); 8] {
         |rule| rule.fold_rows(Detail::Counts),
         |rule| Table::drop_lightest_sources(rule.tables, rule.max_row_count),
     ]
+}
+
+pub fn drop_new_noise<F: AddressFamily>(rule: RuleTables<F>) {
+    rule.drop_noise(NoiseInterval::New);
 }
 
 /// The partitions of one rule, and what a step needs to know about them.

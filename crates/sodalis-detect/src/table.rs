@@ -183,9 +183,17 @@ impl<F: AddressFamily> Table<F> {
         let get_group = |row: &Row<F>| {
             (row.get_shared_vector(), (!is_counted(row)).then(|| row.get_destination_prefix()))
         };
-        self.rewrite_groups(count_host_rows, |rows| {
-            if rows.len() == 1 {
-                return 1;
+        // In a spoofed flood nearly every host has one row, so runs of those are skipped together.
+        let count_group_rows = |rows: &[Row<F>]| match rows
+            .windows(2)
+            .position(|pair| pair[0].get_host() == pair[1].get_host())
+        {
+            Some(0) => count_host_rows(rows),
+            single_count => single_count.or((!rows.is_empty()).then_some(rows.len())),
+        };
+        self.rewrite_groups(count_group_rows, |rows| {
+            if count_host_rows(rows) == Some(1) {
+                return rows.len();
             }
             rows.sort_unstable_by_key(|row| (get_group(row), get_port(row)));
             let (mut spread, mut prefixes) = (Spread::default(), SaturatingSet::default());

@@ -163,6 +163,9 @@ fn check_seed(seed: u64, max_record_count: usize, memory_limit_mib: u32) -> Vote
         epochs.push((0..record_count).map(|_| draw_record(&mut rng)).collect());
         for counts in split_records(&epochs[epoch_index], &mut rng) {
             member.detector.add_counts(&counts);
+            if rng.random_bool(0.1) {
+                member.detector.prepare_close();
+            }
         }
         let votes = collect_votes(&member.run_epoch([]).report);
         assert_eq!(votes, compute_expected_votes(&epochs), "seed={seed} epoch={epoch_index}");

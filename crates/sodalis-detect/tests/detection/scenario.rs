@@ -76,8 +76,11 @@ impl Scenario {
                 let create_noise = |rng: &mut SeededRng| {
                     self.create_flood_record(draw_address(self.spoofed_range, rng), rng)
                 };
-                let records =
+                let mut records =
                     mix_records([signal, &strays].concat(), noise_count, create_noise, rng);
+                // As in a gateway.
+                member.add_records(records.by_ref().take(noise_count as usize * 15 / 16));
+                member.detector.prepare_close();
                 list_votes(&member.run_epoch(records).report)
             };
             let votes: Vec<_> = members.par_iter_mut().enumerate().map(run_member).collect();
