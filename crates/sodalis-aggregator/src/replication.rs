@@ -36,7 +36,7 @@ struct HedgeTimer {
 }
 
 impl HedgeTimer {
-    fn start(min_delay: Duration) -> Self {
+    fn start_with_delay(min_delay: Duration) -> Self {
         let start = Instant::now();
         let deadline = start + MAX_HEDGE_DELAY_FACTOR * min_delay;
         Self { min_delay, start, deadline, started_count: 0, finished_count: 0 }
@@ -68,7 +68,7 @@ where
     let mut contacted_nodes = BTreeSet::new();
     let mut writes = FuturesUnordered::new();
     let mut last_error = CallError::unavailable("the group has no roster yet");
-    let mut timer = HedgeTimer::start(min_hedge_delay);
+    let mut timer = HedgeTimer::start_with_delay(min_hedge_delay);
     while items.iter().any(|item| item.missing_count > 0) {
         for (node, indices) in select_writes(&mut items).into_values() {
             contacted_nodes.insert(node.name.clone());
@@ -96,7 +96,7 @@ where
                 )));
             }
             Err(_) => {
-                timer = HedgeTimer::start(min_hedge_delay);
+                timer = HedgeTimer::start_with_delay(min_hedge_delay);
                 items.iter_mut().for_each(|item| item.timely_count = 0);
             }
         }

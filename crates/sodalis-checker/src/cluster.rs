@@ -35,7 +35,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn load(directory: &Path) -> Result<Self> {
+    pub fn load_directory(directory: &Path) -> Result<Self> {
         #[derive(Deserialize)]
         struct ProcessList {
             processes: Vec<Process>,

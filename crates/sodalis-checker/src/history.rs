@@ -179,7 +179,7 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn open(path: &Path) -> Result<Self> {
+    pub fn open_file(path: &Path) -> Result<Self> {
         let file = File::options().create(true).append(true).open(path);
         Ok(Self {
             file: Mutex::new(file.with_context(|| format!("cannot open {}", path.display()))?),

@@ -42,7 +42,7 @@ fn main() -> Result<ExitCode> {
     let events = match Command::parse() {
         Command::Run(options) => run_faults(&options)?,
         Command::Agent { dir, traffic, start_time, stop_file, output } => {
-            let recorder = Arc::new(Recorder::open(&output)?);
+            let recorder = Arc::new(Recorder::open_file(&output)?);
             run_agent(&dir, &traffic, start_time * 1000, &stop_file, recorder)?;
             return Ok(ExitCode::SUCCESS);
         }

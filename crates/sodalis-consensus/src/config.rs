@@ -85,7 +85,7 @@ pub(crate) fn check_voter_count(voter_count: usize) -> Result<(), ConfigError> {
 }
 
 impl ReplicaConfig {
-    pub fn validate(&self) -> Result<(), ConfigError> {
+    pub fn validate_fields(&self) -> Result<(), ConfigError> {
         if !(20..=60_000).contains(&self.timeouts.election.as_millis()) {
             return Err(ConfigError::ElectionTimeout(self.timeouts.election));
         }

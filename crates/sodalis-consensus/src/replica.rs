@@ -53,7 +53,7 @@ impl<S: StateMachine> Replica<S> {
         config: ReplicaConfig,
         initial_state: S,
     ) -> Result<Self, ConfigError> {
-        config.validate()?;
+        config.validate_fields()?;
         let (config, initial_state) = (Arc::new(config), Arc::new(initial_state));
         let applied = Arc::new(AppliedState::new(initial_state.clone()));
         let status = watch::Sender::default();

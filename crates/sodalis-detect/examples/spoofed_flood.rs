@@ -49,7 +49,7 @@ fn main() {
                 memory_limit_mib: MemberPolicy::default().memory_limit_mib,
                 seed: 1,
             };
-            let outcome = scenario.run();
+            let outcome = scenario.run_detection();
             println!(
                 "| {spoofed_range} | {real_range} | {target} | {} | {} of {} | {} |",
                 outcome.false_release_count,

@@ -158,7 +158,7 @@ impl<T: Copy + Ord + Into<u128>> RangeSet<T> {
     }
 
     #[inline]
-    pub fn contains(&self, value: T) -> bool {
+    pub fn contains_value(&self, value: T) -> bool {
         let index = (value.into() >> Self::TRAILING_BITS) as usize;
         let bits = self.coverage[index / 4] >> (index % 4 * 2);
         if bits & IS_PARTLY_COVERED == 0 {
@@ -193,7 +193,7 @@ mod tests {
             for address in [-1, 0, 1].map(|offset| convert(bound.wrapping_add_signed(offset))) {
                 let expected = prefixes.iter().any(|prefix| prefix.contains(&address));
                 assert_eq!(
-                    set.contains(F::from_ip_address(address).unwrap()),
+                    set.contains_value(F::from_ip_address(address).unwrap()),
                     expected,
                     "{address}"
                 );

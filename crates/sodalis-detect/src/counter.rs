@@ -75,7 +75,7 @@ pub struct Anomalies {
 }
 
 impl Anomalies {
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge_anomalies(&mut self, other: Self) {
         self.unused_source_count =
             self.unused_source_count.saturating_add(other.unused_source_count);
         self.unused_source = self.unused_source.max(other.unused_source);
@@ -85,10 +85,10 @@ impl Anomalies {
 }
 
 impl Counts {
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge_counts(&mut self, other: Self) {
         self.ipv4.extend(other.ipv4);
         self.ipv6.extend(other.ipv6);
-        self.anomalies.merge(other.anomalies);
+        self.anomalies.merge_anomalies(other.anomalies);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -128,8 +128,8 @@ impl Counter {
     pub fn add_records(&mut self, records: &[FlowRecord]) {
         let Counts { ipv4, ipv6, anomalies } = &mut self.counts;
         let has_unused_source = |record: &FlowRecord| match record.src_addr {
-            IpAddr::V4(source) => self.ipv4.unused.contains(source.to_bits()),
-            IpAddr::V6(source) => self.ipv6.unused.contains(source.to_bits()),
+            IpAddr::V4(source) => self.ipv4.unused.contains_value(source.to_bits()),
+            IpAddr::V6(source) => self.ipv6.unused.contains_value(source.to_bits()),
         };
         let is_candidate = |record: &_| has_unused_source(record) | !is_established(record);
         visit_matching_records(records, is_candidate, |record| match record.dst_addr {
@@ -180,9 +180,9 @@ impl<F: AddressFamily> Space<F> {
         else {
             return;
         };
-        if !self.all.contains(destination) {
+        if !self.all.contains_value(destination) {
             // An inbound record with such a source is merely spoofed.
-            if self.unused.contains(source) {
+            if self.unused.contains_value(source) {
                 anomalies.unused_source_count += 1;
                 anomalies.unused_source = anomalies.unused_source.max(Some(record.src_addr));
             }
@@ -192,7 +192,7 @@ impl<F: AddressFamily> Space<F> {
             u64::from(record.protocol == Some(TCP) && record.get_tcp_flags().is_none());
 
         let mut class = get_vector(record).map_or(0, |vector| HAS_VECTOR | vector as u8);
-        if self.unused.contains(destination) && is_probe(record) {
+        if self.unused.contains_value(destination) && is_probe(record) {
             class |= IS_PROBE;
         }
         if class == 0 {

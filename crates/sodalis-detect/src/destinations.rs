@@ -136,7 +136,7 @@ impl FloodedPrefixes {
     }
 
     #[inline]
-    pub fn contains<F: AddressFamily>(&self, vector: Vector, row: &Row<F>) -> bool {
+    pub fn contains_row<F: AddressFamily>(&self, vector: Vector, row: &Row<F>) -> bool {
         self.0[vector.get_index()].contains(&row.get_destination_prefix())
     }
 }

@@ -41,7 +41,7 @@ impl Detector {
         member: &MemberSettings,
         epoch_seconds: u32,
     ) -> Result<Self, SettingsError> {
-        member.validate(consortium)?;
+        member.validate_fields(consortium)?;
         if epoch_seconds == 0 {
             return Err(SettingsError::ZeroEpochLength);
         }
@@ -63,7 +63,7 @@ impl Detector {
     pub fn add_counts(&mut self, counts: &Counts) {
         self.ipv4.add_observations(&counts.ipv4, &self.rules);
         self.ipv6.add_observations(&counts.ipv6, &self.rules);
-        self.anomalies.merge(counts.anomalies);
+        self.anomalies.merge_anomalies(counts.anomalies);
     }
 
     /// Adds `counts` that belong to a closed epoch. Their probes count in the open epoch. Their
@@ -71,7 +71,7 @@ impl Detector {
     pub fn add_late_counts(&mut self, counts: &Counts) {
         self.ipv4.add_probes(&counts.ipv4, &self.rules);
         self.ipv6.add_probes(&counts.ipv6, &self.rules);
-        self.anomalies.merge(counts.anomalies);
+        self.anomalies.merge_anomalies(counts.anomalies);
     }
 
     /// Returns a lower bound on the probes that the /32 or /64 of `address` sent in the window of

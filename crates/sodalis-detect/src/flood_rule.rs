@@ -26,7 +26,7 @@ pub fn apply_flood_rule<F: AddressFamily>(
     let parallelism = parallelism.limit_to_elements(count_rows(&tables) + count_rows(probes));
     let has_shared_rows = probes.iter().any(|table| table.has_shared_rows(vector));
     let noise_counts = parallelism.map_tasks(tables.iter_mut().zip(probes), |(table, probes)| {
-        table.retain_rows(|row| flooded.contains(vector, row));
+        table.retain_rows(|row| flooded.contains_row(vector, row));
         table.sort_rows();
         if has_shared_rows {
             table.copy_shared_rows(probes, vector);
@@ -44,21 +44,21 @@ pub fn apply_flood_rule<F: AddressFamily>(
         for table in tables.iter_mut().map(std::mem::take) {
             table.visit_blocks(|rows, tallies| {
                 if is_noisy && let Some(noise) = table.estimate_noise(tallies) {
-                    zones.merge(noise.mark_noise::<F>(tallies, threshold, |_| false));
+                    zones.merge_zones(noise.mark_noise::<F>(tallies, threshold, |_| false));
                 }
                 voter.add_block(tallies, rows, &mut output);
             });
         }
-        (voter.finish(&mut output.report), zones, output)
+        (voter.finish_report(&mut output.report), zones, output)
     });
     let (mut light_source_count, mut zones) = (0, RaisedZones::default());
     for (task_source_count, task_zones, task_output) in results {
         light_source_count += task_source_count;
-        zones.merge(task_zones);
-        output.merge(task_output);
+        zones.merge_zones(task_zones);
+        output.merge_output(task_output);
     }
     if is_noisy || light_source_count >= MIN_SCATTERED_SOURCE_COUNT {
-        output.report.activity.spoofed_floods.insert(vector);
+        output.report.activity.spoofed_floods.insert_flag(vector);
     }
     output.evidence.add_noise_floor(Some(vector), zones);
 }

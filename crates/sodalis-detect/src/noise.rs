@@ -110,7 +110,7 @@ pub struct RaisedZones {
 }
 
 impl RaisedZones {
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge_zones(&mut self, other: Self) {
         self.source_count += other.source_count;
         self.record_count += other.record_count;
         self.max_floor = self.max_floor.max(other.max_floor);
@@ -120,7 +120,7 @@ impl RaisedZones {
 impl Noise {
     /// Estimates the noise among the `tallies` of one block, which are sorted by host. Hosts and
     /// sources that stand out from their neighbours are left out, so real sources do not add to it.
-    pub fn estimate<F: AddressFamily>(tallies: &[Tally]) -> Option<Self> {
+    pub fn estimate_from_tallies<F: AddressFamily>(tallies: &[Tally]) -> Option<Self> {
         if tallies.len() < MIN_BLOCK_HOST_COUNT {
             return None;
         }
@@ -168,7 +168,7 @@ impl Noise {
             if max_floor > threshold {
                 let source_count = (means.len() * SOURCES_PER_ZONE) as u64;
                 let record_count = f64::from(means[0] / self.record_weight) * source_count as f64;
-                zones.merge(RaisedZones { source_count, record_count, max_floor });
+                zones.merge_zones(RaisedZones { source_count, record_count, max_floor });
             }
         }
         zones

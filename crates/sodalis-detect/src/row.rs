@@ -102,7 +102,7 @@ pub struct SaturatingSet<T> {
 impl<T: Copy + Eq + Into<u128>> SaturatingSet<T> {
     /// Returns whether the set grew.
     #[inline]
-    pub fn insert(&mut self, value: T) -> bool {
+    pub fn insert_value(&mut self, value: T) -> bool {
         let bit = 1 << ((value.into() as u32).wrapping_mul(0x9e37_79b1) >> 26);
         let is_new = !self.is_saturated()
             && (self.filter & bit == 0 || !self.values[..self.length].contains(&value));
@@ -114,8 +114,8 @@ impl<T: Copy + Eq + Into<u128>> SaturatingSet<T> {
         is_new
     }
 
-    pub fn merge(&mut self, other: &Self) {
-        other.values[..other.length].iter().for_each(|&value| _ = self.insert(value));
+    pub fn merge_values(&mut self, other: &Self) {
+        other.values[..other.length].iter().for_each(|&value| _ = self.insert_value(value));
     }
 
     pub fn is_saturated(&self) -> bool {
@@ -140,13 +140,13 @@ impl<F: AddressFamily> Spread<F> {
     /// Returns whether `row` changed the spread.
     #[inline]
     pub fn add_row(&mut self, row: &Row<F>) -> bool {
-        let mut has_changed = self.destinations.insert(row.destination);
+        let mut has_changed = self.destinations.insert_value(row.destination);
         let port = u32::from(row.get_protocol()) << 16 | u32::from(row.port);
         if self.previous_port.replace(port) != Some(port) {
             let service = get_service(row.get_protocol(), row.port);
-            has_changed |= !self.services.contains(service);
-            has_changed |= row.has_port() && self.ports.insert(port);
-            self.services.insert(service);
+            has_changed |= !self.services.contains_flag(service);
+            has_changed |= row.has_port() && self.ports.insert_value(port);
+            self.services.insert_flag(service);
         }
         has_changed
     }

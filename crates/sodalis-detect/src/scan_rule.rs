@@ -33,7 +33,7 @@ impl ScanRule<'_> {
     /// enter the window, and the threshold is also applied to the epoch alone.
     ///
     /// It leaves in `tables` only the rows that a flood rule needs.
-    pub fn apply<F: AddressFamily>(
+    pub fn apply_to_tables<F: AddressFamily>(
         &self,
         tables: &mut [Table<F>],
         windows: &mut [Window<F>],
@@ -56,15 +56,15 @@ impl ScanRule<'_> {
         });
         let mut zones = ByInterval::<RaisedZones>::default();
         for (task_zones, task_output) in results {
-            zones.epoch.merge(task_zones.epoch);
-            zones.window.merge(task_zones.window);
-            output.merge(task_output);
+            zones.epoch.merge_zones(task_zones.epoch);
+            zones.window.merge_zones(task_zones.window);
+            output.merge_output(task_output);
         }
         if is_noisy.epoch || zones.window.record_count >= MIN_NOISE_RECORD_COUNT {
             *last_noisy_epoch = Some(self.epoch);
         }
         if is_noisy.window {
-            zones.epoch.merge(zones.window);
+            zones.epoch.merge_zones(zones.window);
             output.evidence.add_noise_floor(None, zones.epoch);
         }
     }
@@ -123,15 +123,15 @@ impl ScanRule<'_> {
                     let block_zones =
                         noise.mark_noise::<F>(epoch_tallies, threshold, &mut is_known_host);
                     if block_zones.source_count > 0 {
-                        zones.epoch.merge(block_zones);
+                        zones.epoch.merge_zones(block_zones);
                         epoch_voter.add_block(epoch_tallies, rows, &mut output);
                     }
                 }
                 let block = get_block::<F>(rows[0].get_host());
                 update.skip_to_block(block, |tally| window_voter.add_inactive_host(&tally));
                 update.add_block(rows, epoch_tallies, &mut window_tallies);
-                if let Some(noise) = Noise::estimate::<F>(&window_tallies) {
-                    zones.window.merge(match is_noisy.window {
+                if let Some(noise) = Noise::estimate_from_tallies::<F>(&window_tallies) {
+                    zones.window.merge_zones(match is_noisy.window {
                         true => noise.mark_noise::<F>(&mut window_tallies, threshold, |_| false),
                         false => noise.measure_raised_zones(threshold),
                     });
@@ -139,18 +139,19 @@ impl ScanRule<'_> {
                 window_voter.add_block(&window_tallies, rows, &mut output);
                 if let Some(flooded) = self.flooded {
                     flood_rows.extend(rows.iter().filter(|row| {
-                        row.get_shared_vector().is_some_and(|vector| flooded.contains(vector, row))
+                        row.get_shared_vector()
+                            .is_some_and(|vector| flooded.contains_row(vector, row))
                     }));
                 }
             });
             update.skip_to_block(u64::MAX, |tally| window_voter.add_inactive_host(&tally));
             drop(is_known_host);
-            *window = update.finish();
+            *window = update.finish_window();
             // The votes of the next partitions reuse the memory that this frees.
             table.replace_rows(flood_rows);
         }
-        epoch_voter.finish(&mut output.report);
-        window_voter.finish(&mut output.report);
+        epoch_voter.finish_report(&mut output.report);
+        window_voter.finish_report(&mut output.report);
         (zones, output)
     }
 }

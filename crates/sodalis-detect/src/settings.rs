@@ -75,8 +75,8 @@ pub enum SettingsError {
 
 impl MemberSettings {
     /// Checks these settings by themselves and against the `consortium`'s.
-    pub fn validate(&self, consortium: &DetectionSettings) -> Result<(), SettingsError> {
-        consortium.validate()?;
+    pub fn validate_fields(&self, consortium: &DetectionSettings) -> Result<(), SettingsError> {
+        consortium.validate_fields()?;
         let policy = &self.detection;
         if self.address_space.is_empty() {
             return Err(SettingsError::EmptyAddressSpace);
@@ -144,7 +144,7 @@ pub(crate) struct Rules {
 impl Rules {
     /// Takes the higher of the consortium's and the member's value of each threshold.
     pub fn new(consortium: &DetectionSettings, policy: &MemberPolicy, epoch_seconds: u32) -> Self {
-        fn raise<T: Ord + Default>(minimum: T, value: Option<T>) -> T {
+        fn raise_to_minimum<T: Ord + Default>(minimum: T, value: Option<T>) -> T {
             minimum.max(value.unwrap_or_default())
         }
         let min_rate = consortium.flood_min_packets_per_second;
@@ -155,14 +155,17 @@ impl Rules {
         Self {
             epoch_seconds,
             window_epochs: consortium.scan_window_seconds.div_ceil(epoch_seconds),
-            scan_min_probes: raise(consortium.scan_min_probes, policy.scan_min_probes),
-            flood_min_sampled_packets: raise(
+            scan_min_probes: raise_to_minimum(consortium.scan_min_probes, policy.scan_min_probes),
+            flood_min_sampled_packets: raise_to_minimum(
                 consortium.flood_min_sampled_packets,
                 policy.flood_min_sampled_packets,
             ),
             allowlist: [&consortium.allowlist[..], &policy.allowlist].concat(),
             memory_limit_bytes: (policy.memory_limit_mib as usize) << 20,
-            flood_min_packets_per_second: raise(min_rate, policy.flood_min_packets_per_second),
+            flood_min_packets_per_second: raise_to_minimum(
+                min_rate,
+                policy.flood_min_packets_per_second,
+            ),
             overrides,
         }
     }

@@ -88,7 +88,9 @@ impl<'a, F: AddressFamily> RuleTables<'a, F> {
     fn create_counted_row_test(&self) -> impl Fn(&Row<F>) -> bool + Sync + use<'a, F> {
         let (vector, flooded) = (self.vector, self.flooded);
         move |row| {
-            vector.or(row.get_shared_vector()).is_none_or(|vector| flooded.contains(vector, row))
+            vector
+                .or(row.get_shared_vector())
+                .is_none_or(|vector| flooded.contains_row(vector, row))
         }
     }
 

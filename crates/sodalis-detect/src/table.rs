@@ -98,7 +98,7 @@ impl<F: AddressFamily> Table<F> {
     /// Returns the noise in the block of `tallies` over the whole epoch.
     pub fn estimate_noise(&self, tallies: &[Tally]) -> Option<Noise> {
         let dropped_noise = self.dropped_noise.get(&get_block::<F>(tallies.first()?.host));
-        let mut noise = Noise::estimate::<F>(tallies);
+        let mut noise = Noise::estimate_from_tallies::<F>(tallies);
         if let Some(&dropped_noise) = dropped_noise {
             *noise.get_or_insert_default() += dropped_noise;
         }
@@ -114,7 +114,7 @@ impl<F: AddressFamily> Table<F> {
             && let Some(row_count) = tally_block(rows, &mut tallies)
         {
             if let Some(noise) = self.estimate_noise(&tallies) {
-                zones.merge(noise.measure_raised_zones(threshold));
+                zones.merge_zones(noise.measure_raised_zones(threshold));
             }
             rows = &rows[row_count..];
         }
@@ -206,7 +206,7 @@ impl<F: AddressFamily> Table<F> {
                     (spread, prefixes) = Default::default();
                 }
                 let adds_spread = detail != Detail::Counts
-                    && spread.add_row(&row) | prefixes.insert(row.get_destination_prefix());
+                    && spread.add_row(&row) | prefixes.insert_value(row.get_destination_prefix());
                 if adds_spread
                     || starts_group
                     || get_port(&row) != get_port(&rows[retained_count - 1])
@@ -235,7 +235,7 @@ impl<F: AddressFamily> Table<F> {
             let can_record = dropped_noise.len() < MAX_NOISY_BLOCK_COUNT;
             let mut noise = None;
             if interval != NoiseInterval::Recorded && can_record {
-                noise = Noise::estimate::<F>(&tallies);
+                noise = Noise::estimate_from_tallies::<F>(&tallies);
                 if let Some(noise) = noise {
                     *dropped_noise.entry(block).or_default() += noise;
                 }

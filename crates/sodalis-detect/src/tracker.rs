@@ -92,7 +92,7 @@ impl<F: AddressFamily> Tracker<F> {
         rules: &Rules,
     ) -> bool {
         let share = elapsed_epochs.and_then(|epochs| get_epoch_share(observation, epochs, rules));
-        let is_reportable = !self.excluded_hosts.contains(observation.host);
+        let is_reportable = !self.excluded_hosts.contains_value(observation.host);
         self.open_epoch.add_observation(
             observation,
             is_probe,
@@ -128,7 +128,12 @@ impl<F: AddressFamily> Tracker<F> {
         let has_flood_probes = closed.destinations.has_probes(&flooded);
         let scan_rule =
             ScanRule { epoch, rules, flooded: has_flood_probes.then_some(&flooded), parallelism };
-        scan_rule.apply(&mut closed.probes, &mut self.windows, &mut self.last_noisy_epoch, output);
+        scan_rule.apply_to_tables(
+            &mut closed.probes,
+            &mut self.windows,
+            &mut self.last_noisy_epoch,
+            output,
+        );
         for (&vector, tables) in Vector::ALL.iter().zip(closed.floods) {
             if flooded.has_vector(vector) {
                 apply_flood_rule(

@@ -30,14 +30,14 @@ pub struct Output {
 
 impl Output {
     /// Adds what the voters of other partitions wrote to `other`.
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge_output(&mut self, other: Self) {
         self.report.append_votes(other.report);
         self.evidence.sources.extend(other.evidence.sources);
         self.port_row_counts.resize(self.port_row_counts.len().max(other.port_row_counts.len()), 0);
         for (total, row_count) in self.port_row_counts.iter_mut().zip(other.port_row_counts) {
             *total += row_count;
         }
-        self.probed_addresses.merge(&other.probed_addresses);
+        self.probed_addresses.merge_values(&other.probed_addresses);
     }
 
     fn add_source_evidence(&mut self, source: SourceEvidence) {
@@ -52,7 +52,7 @@ impl Output {
 
     #[inline]
     fn add_probe<F: AddressFamily>(&mut self, row: &Row<F>) {
-        self.probed_addresses.insert({ row.destination }.into());
+        self.probed_addresses.insert_value({ row.destination }.into());
         if row.has_port() {
             if self.port_row_counts.is_empty() {
                 self.port_row_counts = vec![0; 2 << 16];
@@ -154,7 +154,7 @@ impl<F: AddressFamily> Voter<F> {
 
     /// Votes on the ancestors, and returns the number of sources below the threshold. Scattered
     /// sources add up in every ancestor, so then only those of reported sources get a vote.
-    pub fn finish(mut self, report: &mut Report) -> u64 {
+    pub fn finish_report(mut self, report: &mut Report) -> u64 {
         let is_scattered = self.is_scattered();
         self.reported_ancestors.append(&mut self.open_ancestors);
         for ancestor in &self.reported_ancestors {
@@ -227,7 +227,7 @@ impl<F: AddressFamily> Voter<F> {
                 estimated_packets += u64::from(row.estimated_packets);
                 match self.vector {
                     None => output.add_probe(row),
-                    Some(_) => _ = flooded_prefixes.insert(row.get_destination_prefix()),
+                    Some(_) => _ = flooded_prefixes.insert_value(row.get_destination_prefix()),
                 }
             }
         }

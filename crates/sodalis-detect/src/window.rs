@@ -179,7 +179,7 @@ impl<F: AddressFamily> WindowUpdate<'_, F> {
         self.copy_hosts(|host| get_block::<F>(host) < block, add_tally);
     }
 
-    pub fn finish(self) -> Window<F> {
+    pub fn finish_window(self) -> Window<F> {
         Window { entries: self.new_entries, epoch: self.epoch }
     }
 

@@ -32,21 +32,21 @@ impl<K: Hash + Eq, V> BoundedMap<K, V> {
         value
     }
 
-    pub fn insert(&mut self, key: K, value: V) {
-        self.remove(&key);
+    pub fn insert_entry(&mut self, key: K, value: V) {
+        self.remove_entry(&key);
         self.get_or_insert_with(key, || value);
     }
 
-    pub fn remove(&mut self, key: &K) {
+    pub fn remove_entry(&mut self, key: &K) {
         self.entries.remove(key);
     }
 
-    pub fn retain(&mut self, predicate: impl Fn(&K, &V) -> bool) {
+    pub fn retain_entries(&mut self, predicate: impl Fn(&K, &V) -> bool) {
         self.entries.retain(|key, (_, value)| predicate(key, value));
     }
 
     /// Iterates in an unspecified order.
-    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+    pub fn iter_entries(&self) -> impl Iterator<Item = (&K, &V)> {
         self.entries.iter().map(|(key, (_, value))| (key, value))
     }
 
@@ -66,9 +66,9 @@ mod tests {
     fn entry_in_use_survives_eviction() {
         let mut map = BoundedMap::new(16);
         for key in 0..1000 {
-            map.insert(key, key);
+            map.insert_entry(key, key);
             assert_eq!(map.get_mut(&0), Some(&mut 0));
-            assert!(map.iter().count() <= 16);
+            assert!(map.iter_entries().count() <= 16);
         }
         assert_eq!(map.get_mut(&999), Some(&mut 999));
     }

@@ -85,7 +85,8 @@ impl ExporterTable {
         let key = (source, address);
         if self.exporters.get_mut(&key).is_none() {
             let settings = self.policy.find_settings(source, address)?;
-            self.exporters.insert(key, Exporter { settings, health: ExporterHealth::new(address) });
+            self.exporters
+                .insert_entry(key, Exporter { settings, health: ExporterHealth::new(address) });
         }
         self.exporters.get_mut(&key)
     }
@@ -204,7 +205,7 @@ impl Decoder {
 
     /// Returns the accepted exporters, ordered by address.
     pub fn get_exporter_health(&self) -> Vec<ExporterHealth> {
-        let mut exporters: Vec<_> = self.table.exporters.iter().collect();
+        let mut exporters: Vec<_> = self.table.exporters.iter_entries().collect();
         exporters.sort_by_key(|((source, address), _)| (address, source));
         exporters.into_iter().map(|(_, exporter)| exporter.health.clone()).collect()
     }

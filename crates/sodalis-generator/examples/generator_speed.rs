@@ -39,7 +39,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             let traffic = create_traffic(40, format)?;
             let feed = Feed { member_index: 0, collector_index: 0, collector_count: 1 };
             let mut generator =
-                Generator::new(&traffic, feed, UdpSink::open(receiver.local_addr()?)?);
+                Generator::new(&traffic, feed, UdpSink::open_socket(receiver.local_addr()?)?);
             let start = get_cpu_time()?;
             let record_count =
                 generator.export_epoch(EPOCH, &mut LogicalClock)?.statistics.record_count;

@@ -32,11 +32,11 @@ impl Traffic {
                 let path_stem = member_directory.join(format!("collector-{}", collector_index + 1));
                 let feed = Feed { member_index: member.index, collector_index, collector_count };
                 let mut generator =
-                    Generator::new(self, feed, FileSink::create(&path_stem, member.format)?);
+                    Generator::new(self, feed, FileSink::create_file(&path_stem, member.format)?);
                 for epoch in epochs.clone() {
                     statistics += generator.export_epoch(epoch, &mut LogicalClock)?.statistics;
                 }
-                generator.into_sink().close()?;
+                generator.into_sink().close_file()?;
             }
             Ok(statistics)
         };

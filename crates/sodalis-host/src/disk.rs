@@ -66,7 +66,7 @@ pub struct SystemDisk {
 
 impl SystemDisk {
     /// Opens `root`, creating it if necessary.
-    pub fn open(root: &Path) -> io::Result<Self> {
+    pub fn open_directory(root: &Path) -> io::Result<Self> {
         let root = std::path::absolute(root)?;
         create_directory_durably(&root).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot create {}: {error}", root.display()))

@@ -128,7 +128,7 @@ pub(crate) struct BodyStore {
 }
 
 impl BodyStore {
-    pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+    pub fn open_on_disk(disk: Arc<dyn Disk>) -> io::Result<Self> {
         disk.create_directory(DIRECTORY)?;
         // A crash may have come between a rename and the sync that makes it durable.
         disk.sync_path(DIRECTORY)?;

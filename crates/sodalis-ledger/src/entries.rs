@@ -33,7 +33,10 @@ pub(crate) struct StoreSummary {
 
 impl EntryStore {
     /// Opens the database. A corrupt one is renamed, and replaced by an empty one.
-    pub fn open(disk: &dyn Disk, fingerprint: Digest) -> Result<(Self, StoreSummary), LedgerError> {
+    pub fn open_on_disk(
+        disk: &dyn Disk,
+        fingerprint: Digest,
+    ) -> Result<(Self, StoreSummary), LedgerError> {
         match Self::open_checked(disk, fingerprint) {
             Err(error) if error.is_corruption() => {
                 tracing::error!(%error, "moving the ledger to {CORRUPT_DATABASE_PATH} to refill it");

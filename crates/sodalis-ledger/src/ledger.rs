@@ -53,7 +53,8 @@ impl Ledger {
         consortium: watch::Receiver<Arc<Consortium>>,
     ) -> Result<Self, LedgerError> {
         let storage_host = host.clone();
-        let storage = host.run_blocking(move || Storage::open(storage_host, consortium)).await?;
+        let storage =
+            host.run_blocking(move || Storage::open_on_host(storage_host, consortium)).await?;
         Ok(Self { host, storage: Arc::new(storage) })
     }
 
@@ -164,11 +165,11 @@ impl Ledger {
 }
 
 impl Storage {
-    fn open(
+    fn open_on_host(
         host: Arc<dyn Host>,
         consortium: watch::Receiver<Arc<Consortium>>,
     ) -> Result<Self, LedgerError> {
-        let bodies = BodyStore::open(host.get_disk())?;
+        let bodies = BodyStore::open_on_disk(host.get_disk())?;
         let (entries, head) = (Mutex::default(), watch::Sender::default());
         let storage =
             Self { host, consortium, entries, head, last_entry: Mutex::default(), bodies };
@@ -195,7 +196,7 @@ impl Storage {
 
     fn open_store(&self) -> Result<EntryStore, LedgerError> {
         let genesis = self.consortium.borrow().get_genesis();
-        let (store, summary) = EntryStore::open(&*self.host.get_disk(), genesis.hash)?;
+        let (store, summary) = EntryStore::open_on_disk(&*self.host.get_disk(), genesis.hash)?;
         let body_ids = summary.body_hashes.into_iter().map(|(epoch, hash)| BodyId { epoch, hash });
         self.publish_head(summary.last_entry, body_ids);
         Ok(store)
@@ -233,7 +234,7 @@ impl Storage {
                 if received > expected {
                     return Err(LedgerError::Gap { expected, received });
                 }
-                head.advance(entry, &consortium)?;
+                head.advance_to_entry(entry, &consortium)?;
                 valid_count += 1;
                 Ok(())
             });

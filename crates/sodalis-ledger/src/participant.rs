@@ -39,8 +39,8 @@ impl Participant {
         let installed: Consortium = parse_file(consortium_path, str::parse)?;
         let keyring = watch::Sender::new(read_keyring(key_directory)?);
         let host = SystemHost::open(data_directory)?;
-        let versions =
-            VersionStore::open(host.clone(), party.clone(), installed).with_context(|| {
+        let versions = VersionStore::open_on_host(host.clone(), party.clone(), installed)
+            .with_context(|| {
                 format!(
                     "cannot use {} with {}",
                     consortium_path.display(),

@@ -67,7 +67,11 @@ pub(crate) struct VersionStore {
 
 impl VersionStore {
     /// Opens the stored history. On the first start, that is `installed`.
-    pub fn open(host: Arc<dyn Host>, party: Party, installed: Consortium) -> anyhow::Result<Self> {
+    pub fn open_on_host(
+        host: Arc<dyn Host>,
+        party: Party,
+        installed: Consortium,
+    ) -> anyhow::Result<Self> {
         let disk = host.get_disk();
         let stored = match disk.read_file(STORED_CONSORTIUM_FILE) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,

@@ -121,7 +121,10 @@ impl ActivityVotes {
             let rate = self.flood_rates.entry(vector).or_default();
             *rate = other_rate.max(*rate);
         }
-        other.spoofed_floods.iter().for_each(|vector| self.spoofed_floods.insert(vector));
+        other
+            .spoofed_floods
+            .iter_flags()
+            .for_each(|vector| self.spoofed_floods.insert_flag(vector));
         self.flooded_destination_count =
             self.flooded_destination_count.max(other.flooded_destination_count);
         self.probed_port_count = self.probed_port_count.max(other.probed_port_count);
@@ -132,12 +135,12 @@ impl ActivityVotes {
         let mut words = SummaryWords::default();
         for (&vector, &rate) in &self.flood_rates {
             let (word_index, thermometer) = get_rate_thermometer(vector);
-            words[word_index] |= thermometer.encode(rate);
+            words[word_index] |= thermometer.encode_value(rate);
         }
         words[2] = self.spoofed_floods.to_bits()
-            | FLOODED_DESTINATIONS.encode(self.flooded_destination_count)
-            | PROBED_PORTS.encode(self.probed_port_count)
-            | PROBED_ADDRESSES.encode(self.probed_address_count);
+            | FLOODED_DESTINATIONS.encode_value(self.flooded_destination_count)
+            | PROBED_PORTS.encode_value(self.probed_port_count)
+            | PROBED_ADDRESSES.encode_value(self.probed_address_count);
         words
     }
 }
@@ -159,15 +162,15 @@ impl Activity {
     pub fn from_summary(words: SummaryWords, probed_ports: Vec<Port>) -> Self {
         let floods = Vector::ALL.iter().map(|&vector| {
             let (word_index, thermometer) = get_rate_thermometer(vector);
-            Flood { vector, min_packets_per_second: thermometer.decode(words[word_index]) }
+            Flood { vector, min_packets_per_second: thermometer.decode_value(words[word_index]) }
         });
         Self {
             probed_ports,
             floods: floods.filter(|flood| flood.min_packets_per_second > 0).collect(),
             spoofed_floods: FlagSet::from_bits(words[2]),
-            min_flooded_destinations: FLOODED_DESTINATIONS.decode(words[2]),
-            min_probed_ports: PROBED_PORTS.decode(words[2]),
-            min_probed_addresses: PROBED_ADDRESSES.decode(words[2]),
+            min_flooded_destinations: FLOODED_DESTINATIONS.decode_value(words[2]),
+            min_probed_ports: PROBED_PORTS.decode_value(words[2]),
+            min_probed_addresses: PROBED_ADDRESSES.decode_value(words[2]),
         }
     }
 

@@ -77,13 +77,13 @@ impl Thermometer {
         self.shift..self.shift + self.thresholds.len()
     }
 
-    pub fn encode(self, value: u64) -> u64 {
+    pub fn encode_value(self, value: u64) -> u64 {
         let level = self.thresholds.partition_point(|&threshold| threshold <= value);
         ((1 << level) - 1) << self.shift
     }
 
     /// Returns the highest threshold whose bit is set in `bits`, or 0.
-    pub fn decode(self, bits: u64) -> u64 {
+    pub fn decode_value(self, bits: u64) -> u64 {
         let field = bits >> self.shift & ((1 << self.thresholds.len()) - 1);
         field.checked_ilog2().map_or(0, |level| self.thresholds[level as usize])
     }
@@ -184,7 +184,7 @@ impl Attributes {
     /// Adds a vote for every threshold of `measure` that is at most `value`.
     #[must_use]
     pub fn with_measure(self, measure: Measure, value: u64) -> Self {
-        Self(self.0 | measure.get_thermometer().encode(value))
+        Self(self.0 | measure.get_thermometer().encode_value(value))
     }
 
     pub fn get_kinds(self) -> FlagSet<Kind> {
@@ -201,7 +201,7 @@ impl Attributes {
 
     /// Returns the highest threshold of `measure` that has a vote, or 0.
     pub fn get_measure(self, measure: Measure) -> u64 {
-        measure.get_thermometer().decode(self.0)
+        measure.get_thermometer().decode_value(self.0)
     }
 }
 

@@ -115,7 +115,7 @@ impl Candidate {
         u64::from(!self.weight) << 32 | self.key & u64::from(u32::MAX)
     }
 
-    fn merge(&mut self, duplicate: Self) {
+    fn merge_duplicate(&mut self, duplicate: Self) {
         self.attributes |= duplicate.attributes;
         self.weight = self.weight.max(duplicate.weight);
     }
@@ -165,11 +165,11 @@ fn merge_duplicates(candidates: &mut Vec<Candidate>, cell_count: usize) {
         |candidate: &mut Candidate| !set_bit(&mut seen_cells, candidate.cell as usize);
     let mut duplicates = HashMap::default();
     for duplicate in candidates.extract_if(.., is_repeated) {
-        duplicates.entry(duplicate.cell).or_insert(duplicate).merge(duplicate);
+        duplicates.entry(duplicate.cell).or_insert(duplicate).merge_duplicate(duplicate);
     }
     for candidate in candidates {
         if let Some(&duplicate) = duplicates.get(&candidate.cell) {
-            candidate.merge(duplicate);
+            candidate.merge_duplicate(duplicate);
         }
     }
 }
@@ -227,7 +227,7 @@ struct Row {
 
 impl Row {
     /// Returns the votes for `children_size * 8` children, the attributes, and zeros.
-    fn encode(&self, children_size: usize) -> [u8; 3 * size_of::<u128>()] {
+    fn encode_bytes(&self, children_size: usize) -> [u8; 3 * size_of::<u128>()] {
         let mut value = [0; _];
         value[..MAX_CHILDREN_SIZE].copy_from_slice(&self.children);
         value[children_size..][..ATTRIBUTE_SIZE]
@@ -297,7 +297,7 @@ impl<'a> ShardBuilder<'a> {
         let mut row_count = 0;
         for index in 0..selected_count {
             let Candidate { key, attributes, cell, .. } = candidates[index];
-            if solver.insert(key, false) {
+            if solver.insert_equation(key, false) {
                 let (cell, child_bits) = (cell as usize, self.layout.child_bits);
                 let prefix = match level.get_parent() {
                     None => Prefix { level, index: self.layout.get_root_index(self.index, cell) },
@@ -343,9 +343,10 @@ impl<'a> ShardBuilder<'a> {
         let mut solver = Solver::new(layout.presence.slot_count);
         // The solution does not depend on their order, and ascending slots stay in the cache.
         radsort::sort_by_key(&mut self.absent_keys, |key| (key >> 56) as u8);
-        self.absent_keys.iter().for_each(|&key| _ = solver.insert(key, false));
+        self.absent_keys.iter().for_each(|&key| _ = solver.insert_equation(key, false));
         let rows = self.rows.iter().filter(|row| row.prefix.level.is_source());
-        self.overflow.dropped_row_count += rows.filter(|row| !solver.insert(row.key, true)).count();
+        self.overflow.dropped_row_count +=
+            rows.filter(|row| !solver.insert_equation(row.key, true)).count();
         solver.solve_bits(&mut self.bytes[layout.presence.get_range()]);
         self.overflow
     }
@@ -358,8 +359,8 @@ fn write_row_table(layout: &FamilyLayout, table: &TableLayout, rows: &[&Row], by
         let columns = start..slot_size.min(start + size_of::<u128>());
         let mut solver = Solver::new(table.slot_count);
         for row in rows {
-            let word = row.encode(layout.get_children_size()).as_chunks().0[word_index];
-            let is_inserted = solver.insert(row.key, u128::from_le_bytes(word));
+            let word = row.encode_bytes(layout.get_children_size()).as_chunks().0[word_index];
+            let is_inserted = solver.insert_equation(row.key, u128::from_le_bytes(word));
             assert!(is_inserted, "add_rows kept only linearly independent keys");
         }
         for (slot, solution) in bytes.chunks_exact_mut(slot_size).zip(solver.solve_words()) {

@@ -65,11 +65,11 @@ impl<F: Flag> FlagSet<F> {
         self.0.into()
     }
 
-    pub fn insert(&mut self, flag: F) {
+    pub fn insert_flag(&mut self, flag: F) {
         self.0 |= 1 << flag.get_index();
     }
 
-    pub fn contains(self, flag: F) -> bool {
+    pub fn contains_flag(self, flag: F) -> bool {
         self.0 >> flag.get_index() & 1 == 1
     }
 
@@ -77,8 +77,8 @@ impl<F: Flag> FlagSet<F> {
         self.0 == 0
     }
 
-    pub fn iter(self) -> impl Iterator<Item = F> {
-        F::ALL.iter().copied().filter(move |&flag| self.contains(flag))
+    pub fn iter_flags(self) -> impl Iterator<Item = F> {
+        F::ALL.iter().copied().filter(move |&flag| self.contains_flag(flag))
     }
 }
 
@@ -91,20 +91,20 @@ impl<F> Default for FlagSet<F> {
 impl<F: Flag> FromIterator<F> for FlagSet<F> {
     fn from_iter<I: IntoIterator<Item = F>>(flags: I) -> Self {
         let mut set = Self::default();
-        flags.into_iter().for_each(|flag| set.insert(flag));
+        flags.into_iter().for_each(|flag| set.insert_flag(flag));
         set
     }
 }
 
 impl<F: Flag> fmt::Debug for FlagSet<F> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_set().entries(self.iter()).finish()
+        formatter.debug_set().entries(self.iter_flags()).finish()
     }
 }
 
 impl<F: Flag> Serialize for FlagSet<F> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.iter().collect::<Vec<F>>())
+        serializer.collect_seq(self.iter_flags().collect::<Vec<F>>())
     }
 }
 

@@ -37,9 +37,9 @@ impl Layout {
     ///
     /// # Panics
     ///
-    /// If `parameters` fails [`LayoutParameters::validate`].
+    /// If `parameters` fails [`LayoutParameters::validate_fields`].
     pub fn new(parameters: &LayoutParameters, layout_key: &[u8; 32], epoch: u64) -> Self {
-        parameters.validate().expect("layout parameters must be validated before use");
+        parameters.validate_fields().expect("layout parameters must be validated before use");
         let create_family = |family| FamilyLayout::new(family, parameters, layout_key, epoch);
         Self {
             families: [Family::Ipv4, Family::Ipv6].map(create_family),

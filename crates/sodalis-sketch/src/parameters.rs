@@ -82,7 +82,7 @@ impl LayoutParameters {
         self.ipv4_shard_count + self.ipv6_shard_count + 1
     }
 
-    pub fn validate(&self) -> Result<(), LayoutError> {
+    pub fn validate_fields(&self) -> Result<(), LayoutError> {
         let (ipv4_scope, ipv6_scope) = (self.ipv4_scope, self.ipv6_scope);
         if ipv4_scope != ipv4_scope.trunc()
             || ipv4_scope.prefix_len() > 16

@@ -99,7 +99,7 @@ impl<V: Copy + Default + BitXorAssign> Solver<V> {
     /// Returns `false` and changes nothing if the equation of `key` depends on earlier ones. The
     /// outcome does not depend on the values.
     #[inline]
-    pub fn insert(&mut self, key: u64, mut value: V) -> bool {
+    pub fn insert_equation(&mut self, key: u64, mut value: V) -> bool {
         let Equation { mut start, mut coefficients } = Equation::new(key, self.pivots.len());
         while self.pivots[start] != 0 {
             coefficients ^= self.pivots[start];
@@ -158,7 +158,8 @@ mod tests {
     fn default_row_table_holds_its_capacity() {
         for seed in 0..100 {
             let mut solver = Solver::new(4352);
-            let is_complete = list_keys(seed, 4096).iter().all(|&key| solver.insert(key, false));
+            let is_complete =
+                list_keys(seed, 4096).iter().all(|&key| solver.insert_equation(key, false));
             assert!(is_complete, "seed={seed}");
         }
     }
@@ -167,7 +168,7 @@ mod tests {
     fn overfull_table_returns_every_inserted_value() {
         let mut solver = Solver::new(256);
         let mut keys = list_keys(1, 400);
-        keys.retain(|&key| solver.insert(key, key.into()));
+        keys.retain(|&key| solver.insert_equation(key, key.into()));
         assert!((240..=256).contains(&keys.len()), "inserted {}", keys.len());
 
         let table: Vec<_> = solver.solve_words().iter().map(|&slot| [slot as u64]).collect();
@@ -179,8 +180,9 @@ mod tests {
         let keys = list_keys(2, 600);
         let (zero_keys, one_keys) = keys.split_at(230);
         let mut solver = Solver::new(256);
-        zero_keys.iter().for_each(|&key| _ = solver.insert(key, false));
-        let inserted: Vec<_> = one_keys.iter().filter(|&&key| solver.insert(key, true)).collect();
+        zero_keys.iter().for_each(|&key| _ = solver.insert_equation(key, false));
+        let inserted: Vec<_> =
+            one_keys.iter().filter(|&&key| solver.insert_equation(key, true)).collect();
         let mut table = [0; 5];
         solver.solve_bits(bytemuck::cast_slice_mut(&mut table[..4]));
         let read_bit = |key| Equation::new(key, 256).align_to_words().read_bit(&table);

@@ -230,7 +230,7 @@ impl Session {
         let (engine, outcome) = async move {
             match evaluate_shard(channel, party, &layout, shard, &parameters, &inputs).await {
                 Ok(findings) => {
-                    let _ = session.findings.set(findings.encode().into());
+                    let _ = session.findings.set(findings.encode_bytes().into());
                     timer.finish_stage("evaluate");
                 }
                 Err(error) if error.is_retryable() => return Err(error.to_string()),

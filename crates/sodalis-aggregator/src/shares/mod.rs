@@ -59,7 +59,7 @@ pub async fn start_shares(
     let (host, consortium) = (context.host.clone(), context.get_consortium());
     let shares = Arc::new(Shares {
         context: context.clone(),
-        store: ShareStore::open(host, context.group, consortium, MAX_CACHED_BYTES).await?,
+        store: ShareStore::open_on_host(host, context.group, consortium, MAX_CACHED_BYTES).await?,
         stages: stages.clone(),
         resumption_times: Mutex::default(),
         stored_submissions: Gauge::default(),

@@ -64,7 +64,7 @@ struct StoredShard {
 
 impl ShareStore {
     /// Loads the intact shards in the files of an earlier run, and deletes the files without any.
-    pub async fn open(
+    pub async fn open_on_host(
         host: Arc<dyn Host>,
         group: GroupId,
         consortium: Arc<Consortium>,

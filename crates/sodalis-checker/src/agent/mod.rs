@@ -49,7 +49,7 @@ pub fn run_agent(
     stop_file: &Path,
     recorder: Arc<Recorder>,
 ) -> Result<()> {
-    let cluster = Cluster::load(cluster_directory)?;
+    let cluster = Cluster::load_directory(cluster_directory)?;
     let member_count = cluster.members.len();
     ensure!(
         (3..=MAX_MEMBER_COUNT).contains(&member_count),
@@ -73,7 +73,7 @@ pub fn run_agent(
     let mut threads = Vec::new();
     for gateway in cluster.list_gateways() {
         let mut sender = Sender::new(agent.clone(), gateway, options.records_per_second)?;
-        let observer = Observer::start(agent.clone(), gateway);
+        let observer = Observer::start_threads(agent.clone(), gateway);
         threads.push(thread::spawn(move || observer.finish_run(sender.send_epochs()?)));
     }
     threads.into_iter().try_for_each(|thread| thread.join().expect("agent thread panicked"))

@@ -28,7 +28,7 @@ pub struct Observer {
 
 impl Observer {
     /// Starts the threads that follow the stream and poll the submissions.
-    pub fn start(agent: Arc<Agent>, gateway: &Process) -> Arc<Self> {
+    pub fn start_threads(agent: Arc<Agent>, gateway: &Process) -> Arc<Self> {
         let observer = Arc::new(Self {
             member: gateway.name.clone(),
             client: HttpClient::new(&gateway.http_addr),

@@ -61,7 +61,7 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
     );
     fs::create_dir(&options.dir)?;
     let sync_recorder = (options.sync_recorder.as_deref())
-        .map(|library| SyncRecorder::create(library, &options.dir.join("synced")))
+        .map(|library| SyncRecorder::create_in_directory(library, &options.dir.join("synced")))
         .transpose()?;
     let cluster_directory = options.dir.join("cluster");
     let mut command = Command::new(&options.sodalis);
@@ -75,14 +75,14 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
         wait_until(|| cluster_directory.join("cluster.json").exists()),
         "the cluster did not start"
     );
-    let cluster = Cluster::load(&cluster_directory)?;
+    let cluster = Cluster::load_directory(&cluster_directory)?;
     let history_path = options.dir.join("history.jsonl");
-    let recorder = Arc::new(Recorder::open(&history_path)?);
+    let recorder = Arc::new(Recorder::open_file(&history_path)?);
     let mut driver = Driver {
         processes: cluster
             .processes
             .iter()
-            .map(|process| ManagedProcess::adopt(process.clone(), sync_recorder.clone()))
+            .map(|process| ManagedProcess::adopt_process(process.clone(), sync_recorder.clone()))
             .collect::<Result<_>>()?,
         recorder: recorder.clone(),
         random: StdRng::seed_from_u64(options.traffic.seed),

@@ -21,7 +21,7 @@ pub struct SyncRecorder {
 }
 
 impl SyncRecorder {
-    pub(super) fn create(library: &Path, directory: &Path) -> Result<Self> {
+    pub(super) fn create_in_directory(library: &Path, directory: &Path) -> Result<Self> {
         let library = fs::canonicalize(library)
             .with_context(|| format!("cannot find {}", library.display()))?;
         fs::create_dir(directory)?;

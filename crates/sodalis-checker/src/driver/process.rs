@@ -51,7 +51,7 @@ pub struct ManagedProcess {
 
 impl ManagedProcess {
     /// Saves the data directory, as the old disk of later faults.
-    pub fn adopt(process: Process, sync_recorder: Option<SyncRecorder>) -> Result<Self> {
+    pub fn adopt_process(process: Process, sync_recorder: Option<SyncRecorder>) -> Result<Self> {
         let managed = Self {
             client: HttpClient::new(&process.http_addr),
             process,

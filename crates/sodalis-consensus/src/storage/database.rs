@@ -26,7 +26,7 @@ pub struct Database(redb::Database);
 impl Database {
     /// Opens or creates the database and reads all of it. A corrupt file is renamed, which leaves
     /// an empty database.
-    pub fn open(disk: &dyn Disk) -> io::Result<(Self, Contents)> {
+    pub fn open_on_disk(disk: &dyn Disk) -> io::Result<(Self, Contents)> {
         disk.create_directory(DIRECTORY)?;
         let result = match Self::load_contents(disk) {
             Err(error) if is_corruption(&error) => {

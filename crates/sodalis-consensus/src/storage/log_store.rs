@@ -41,9 +41,13 @@ pub struct LogStore {
 
 impl LogStore {
     /// Returns the store and its writer task, which ends when the database file is closed.
-    pub async fn open(host: Arc<dyn Host>, node_id: NodeId) -> io::Result<(Self, JoinHandle<()>)> {
+    pub async fn open_on_host(
+        host: Arc<dyn Host>,
+        node_id: NodeId,
+    ) -> io::Result<(Self, JoinHandle<()>)> {
         let disk = host.get_disk();
-        let (database, contents) = host.run_blocking(move || Database::open(&*disk)).await?;
+        let (database, contents) =
+            host.run_blocking(move || Database::open_on_disk(&*disk)).await?;
         let (writer, requests) = mpsc::unbounded_channel();
         let writer_task = tokio::spawn(run_writer(host, Arc::new(database), requests));
         Ok((Self { node_id, contents: Arc::new(Mutex::new(contents)), writer }, writer_task))

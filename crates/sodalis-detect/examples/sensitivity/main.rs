@@ -52,7 +52,7 @@ fn measure_rates() -> Vec<(Scan, Releases)> {
         for interval in SAMPLING_INTERVALS {
             let scans = (RATE_STEPS.into_par_iter())
                 .map(|step| create_scan(10f64.powf(f64::from(step) / 4.0), interval, length));
-            let runs: Vec<_> = scans.map(|scan| (scan.clone(), scan.run())).collect();
+            let runs: Vec<_> = scans.map(|scan| (scan.clone(), scan.run_trials())).collect();
             let format_min_rate = |is_met: fn(&Releases) -> bool| {
                 let run = runs.iter().find(|(_, releases)| is_met(releases));
                 run.map_or("none".into(), |(scan, _)| format!("{:.1e}", scan.packets_per_second))
@@ -79,7 +79,7 @@ fn measure_timeouts() {
     };
     for rate in [1e6, 1e8] {
         print_row(format!("Scan at {rate:e} packets/s"), 1000, &|timeout_seconds| {
-            let releases = Scan { timeout_seconds, ..create_scan(rate, 1000, 16) }.run();
+            let releases = Scan { timeout_seconds, ..create_scan(rate, 1000, 16) }.run_trials();
             format!("{}, recall {:.0}%", format_delay(&releases), 100.0 * releases.get_recall())
         });
     }
@@ -88,7 +88,8 @@ fn measure_timeouts() {
     {
         let attack = format!("Reflector at {packets_per_second} packets/s");
         print_row(attack, sampling_interval, &|timeout_seconds| {
-            let releases = Flood { packets_per_second, sampling_interval, timeout_seconds }.run();
+            let releases =
+                Flood { packets_per_second, sampling_interval, timeout_seconds }.run_trials();
             let coverage = 100.0 * releases.get_flood_coverage();
             format!("{}, in {coverage:.0}% of epochs", format_delay(&releases))
         });
@@ -111,7 +112,8 @@ fn measure_settings() {
     {
         let settings =
             DetectionSettings { scan_window_seconds, scan_min_probes, ..Default::default() };
-        let run_scan = |rate| Scan { settings: settings.clone(), ..create_scan(rate, 1, 16) }.run();
+        let run_scan =
+            |rate| Scan { settings: settings.clone(), ..create_scan(rate, 1, 16) }.run_trials();
         let runs: Vec<_> = RATES.into_par_iter().map(run_scan).collect();
         let recalls = runs.iter().map(|releases| format!("{:.0}%", 100.0 * releases.get_recall()));
         println!(

@@ -116,7 +116,7 @@ pub struct Scan {
 }
 
 impl Scan {
-    pub fn run(&self) -> Releases {
+    pub fn run_trials(&self) -> Releases {
         let rng = &mut SeededRng::seed_from_u64(1);
         let hit_rate = self.packets_per_second / 2f64.powi(self.unused_prefix_length.into());
         let sources: Vec<_> = (0..ATTACKER_COUNT + INNOCENT_COUNT)
@@ -164,7 +164,7 @@ pub struct Flood {
 }
 
 impl Flood {
-    pub fn run(&self) -> Releases {
+    pub fn run_trials(&self) -> Releases {
         let rng = &mut SeededRng::seed_from_u64(1);
         let sampled_rate = self.packets_per_second / f64::from(self.sampling_interval);
         let timeout_seconds = f64::from(self.timeout_seconds);

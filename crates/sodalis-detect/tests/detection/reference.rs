@@ -145,7 +145,7 @@ fn split_records(records: &[LabelledRecord], rng: &mut SeededRng) -> Vec<Counts>
     counts.shuffle(rng);
     if counts.len() > 2 {
         let last = counts.pop().unwrap();
-        counts[0].merge(last);
+        counts[0].merge_counts(last);
     }
     counts
 }
@@ -181,7 +181,10 @@ fn votes_equal_the_reference_however_records_are_split() {
         assert!(votes.iter().any(|(prefix, _)| prefix.level == level), "no vote at {level:?}");
     }
     for vector in [Vector::Syn, Vector::Ntp] {
-        assert!(votes.iter().any(|(_, vote)| vote.get_vectors().contains(vector)), "no {vector}");
+        assert!(
+            votes.iter().any(|(_, vote)| vote.get_vectors().contains_flag(vector)),
+            "no {vector}"
+        );
     }
 }
 

@@ -52,7 +52,7 @@ struct RealSource {
 impl Scenario {
     /// Runs the flood and one more epoch. In that one, 1,000 innocent hosts of the spoofed range
     /// send one probe to every member, and real scanners send five.
-    pub fn run(&self) -> Outcome {
+    pub fn run_detection(&self) -> Outcome {
         let mut rng = SeededRng::seed_from_u64(self.seed);
         let mut members: Vec<_> = (0..self.member_count)
             .map(|_| {

@@ -5,7 +5,7 @@ use crate::traffic::*;
 
 fn get_error(text: &str) -> String {
     let settings: MemberSettings = toml::from_str(text).unwrap();
-    settings.validate(&DetectionSettings::default()).unwrap_err().to_string()
+    settings.validate_fields(&DetectionSettings::default()).unwrap_err().to_string()
 }
 
 #[test]

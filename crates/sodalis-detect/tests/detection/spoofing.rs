@@ -28,7 +28,7 @@ fn check_scenario(
             memory_limit_mib,
             seed: 1,
         };
-        let outcome = scenario.run();
+        let outcome = scenario.run_detection();
         let context = format!("{spoofed_range} floods_unused_space={floods_unused_space}");
         assert_eq!((outcome.false_release_count, outcome.miss_count), (0, 0), "{context}");
         assert!(outcome.max_false_vote_count <= 3, "{context}: {outcome:?}");
@@ -83,7 +83,7 @@ fn known_scanner_stays_reported_during_a_flood() {
         let output =
             member.run_epoch([scanner].into_iter().chain(create_spoofed_probes(223_000, &mut rng)));
         assert_eq!(list_sources(&output.report), ["45.1.2.0/24"]);
-        assert!(output.report.activity.spoofed_floods.contains(Vector::Syn));
+        assert!(output.report.activity.spoofed_floods.contains_flag(Vector::Syn));
         let threshold = output.evidence.noise_floors[0].max_threshold;
         assert!((15..25).contains(&threshold), "threshold={threshold}");
     }

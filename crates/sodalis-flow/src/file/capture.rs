@@ -21,9 +21,9 @@ pub(super) struct CaptureSource {
 }
 
 impl CaptureSource {
-    pub fn open(input: Input) -> Result<Self, String> {
+    pub fn open_input(input: Input) -> Result<Self, String> {
         Ok(Self {
-            reader: FrameReader::open(input).map_err(|error| error.to_string())?,
+            reader: FrameReader::open_input(input).map_err(|error| error.to_string())?,
             reassembler: Reassembler::new(),
             packet_count: 0,
             has_export_datagram: false,

@@ -55,7 +55,7 @@ impl FileFormat {
     }
 }
 
-/// Returns whether [`FlowFile::open`] recognizes the extension of `path`.
+/// Returns whether [`FlowFile::open_path`] recognizes the extension of `path`.
 pub fn is_flow_file(path: &Path) -> bool {
     FileFormat::identify_path(path).is_some()
 }
@@ -103,7 +103,7 @@ pub struct FlowFile {
 impl FlowFile {
     /// Opens a file, which may be bzip2, gzip or zstd compressed. `policy` supplies the settings of the
     /// exporters that it lists; others are accepted too.
-    pub fn open(path: &Path, policy: ExporterPolicy) -> Result<Self, FileError> {
+    pub fn open_path(path: &Path, policy: ExporterPolicy) -> Result<Self, FileError> {
         let create_error = |cause| FileError { path: path.into(), cause };
         let (length, file) = File::open(path)
             .and_then(|file| Ok((file.metadata()?.len(), file)))
@@ -133,7 +133,7 @@ impl FlowFile {
         let source: Box<dyn RecordSource> = match format {
             FileFormat::Ipfix => Box::new(ipfix::IpfixSource::new(input)),
             FileFormat::Capture => {
-                Box::new(capture::CaptureSource::open(input).map_err(create_error)?)
+                Box::new(capture::CaptureSource::open_input(input).map_err(create_error)?)
             }
             FileFormat::NfdumpCsv => Box::new(nfdump::NfdumpSource::new(input)),
             FileFormat::Goflow2Json => Box::new(goflow2::Goflow2Source::new(input)),

@@ -63,7 +63,7 @@ pub(super) struct FrameReader {
 }
 
 impl FrameReader {
-    pub fn open(input: Input) -> Result<Self, Box<dyn Error>> {
+    pub fn open_input(input: Input) -> Result<Self, Box<dyn Error>> {
         let mut reader = Self {
             input,
             block: Vec::new(),

@@ -35,7 +35,7 @@ impl Reassembler {
         }
         let stored_length: usize = datagram.fragments.values().map(Vec::len).sum();
         if datagram.fragments.len() > MAX_FRAGMENTS || stored_length > MAX_DATAGRAM_LENGTH {
-            self.0.remove(&key);
+            self.0.remove_entry(&key);
             return None;
         }
         if datagram.length != Some(stored_length) {
@@ -46,7 +46,7 @@ impl Reassembler {
             payload.extend_from_slice(fragment.1);
             is_contiguous.then_some(payload)
         });
-        self.0.remove(&key);
+        self.0.remove_entry(&key);
         payload
     }
 }

@@ -212,12 +212,12 @@ impl TemplatedDecoder {
                 continue;
             }
             // Data of a rejected redefinition must not be decoded with the old template.
-            self.templates.remove(&key);
+            self.templates.remove_entry(&key);
             let definition = definition.ok_or(DatagramError::Truncated("template record"))?;
             match Template::compile_definition(template_id, definition) {
-                Ok(template) => {
-                    self.templates.insert(key, CachedTemplate { template, refresh_unix_millis })
-                }
+                Ok(template) => self
+                    .templates
+                    .insert_entry(key, CachedTemplate { template, refresh_unix_millis }),
                 Err(error) => result = result.and(Err(error)),
             }
         }
@@ -226,9 +226,9 @@ impl TemplatedDecoder {
 
     /// Removes the template `key`, or with `is_all` every template of its domain and kind.
     fn withdraw_templates(&mut self, key: TemplateKey, is_all: bool, is_options: bool) {
-        self.templates.remove(&key);
+        self.templates.remove_entry(&key);
         if is_all {
-            self.templates.retain(|other, cached| {
+            self.templates.retain_entries(|other, cached| {
                 other.domain != key.domain || cached.template.definition.is_options() != is_options
             });
         }
@@ -273,9 +273,11 @@ impl TemplatedDecoder {
     }
 
     pub fn save_templates(&self) -> SavedTemplates {
-        let templates =
-            self.templates.iter().map(|(key, cached)| (*key, cached.template.definition.clone()));
-        let domains = self.domains.iter().map(|(key, options)| (*key, options.clone()));
+        let templates = self
+            .templates
+            .iter_entries()
+            .map(|(key, cached)| (*key, cached.template.definition.clone()));
+        let domains = self.domains.iter_entries().map(|(key, options)| (*key, options.clone()));
         let mut saved =
             SavedTemplates { templates: templates.collect(), domains: domains.collect() };
         saved.templates.sort_by_key(|(key, _)| *key);
@@ -286,10 +288,14 @@ impl TemplatedDecoder {
     pub fn restore_templates(&mut self, saved: SavedTemplates) {
         for (key, definition) in saved.templates {
             if let Ok(template) = Template::compile_definition(key.template_id, definition) {
-                self.templates.insert(key, CachedTemplate { template, refresh_unix_millis: None });
+                self.templates
+                    .insert_entry(key, CachedTemplate { template, refresh_unix_millis: None });
             }
         }
-        saved.domains.into_iter().for_each(|(key, options)| self.domains.insert(key, options));
+        saved
+            .domains
+            .into_iter()
+            .for_each(|(key, options)| self.domains.insert_entry(key, options));
     }
 }
 

@@ -19,7 +19,7 @@ fn vendor_captures_decode_to_expected_records() {
     let captures: Vec<_> = paths.filter(|path| path.extension() == Some("pcap".as_ref())).collect();
     assert!(!captures.is_empty(), "no capture in {}", directory.display());
     for path in captures {
-        let mut file = FlowFile::open(&path, ExporterPolicy::default()).unwrap();
+        let mut file = FlowFile::open_path(&path, ExporterPolicy::default()).unwrap();
         let decoded: Vec<Value> =
             file.by_ref().map(|record| serde_json::to_value(record.unwrap()).unwrap()).collect();
         let expected = std::fs::read_to_string(path.with_extension("expected.jsonl")).unwrap();

@@ -71,7 +71,9 @@ fn read_with_policy(
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join(name);
     std::fs::write(&path, bytes).unwrap();
-    FlowFile::open(&path, policy).and_then(Iterator::collect).map_err(|error| error.to_string())
+    FlowFile::open_path(&path, policy)
+        .and_then(Iterator::collect)
+        .map_err(|error| error.to_string())
 }
 
 fn read_file(name: &str, bytes: impl AsRef<[u8]>) -> Result<Vec<FlowRecord>, String> {

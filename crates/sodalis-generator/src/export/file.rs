@@ -25,7 +25,7 @@ pub struct FileSink {
 
 impl FileSink {
     /// Creates `path_stem` with the extension `ipfix` or `pcap`.
-    pub fn create(path_stem: &Path, format: Format) -> io::Result<Self> {
+    pub fn create_file(path_stem: &Path, format: Format) -> io::Result<Self> {
         let extension = if format == Format::Ipfix { "ipfix" } else { "pcap" };
         let mut writer = BufWriter::new(File::create(path_stem.with_extension(extension))?);
         if format != Format::Ipfix {
@@ -34,7 +34,7 @@ impl FileSink {
         Ok(Self { writer, format })
     }
 
-    pub fn close(mut self) -> io::Result<()> {
+    pub fn close_file(mut self) -> io::Result<()> {
         self.writer.flush()
     }
 

@@ -16,7 +16,7 @@ pub struct UdpSink {
 }
 
 impl UdpSink {
-    pub fn open(collector_addr: SocketAddr) -> io::Result<Self> {
+    pub fn open_socket(collector_addr: SocketAddr) -> io::Result<Self> {
         let local_ip: IpAddr = match collector_addr.ip() {
             IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
             IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),

@@ -49,7 +49,7 @@ async fn check_acceptance(
     let data_directory = tempfile::tempdir().unwrap();
     let host = SystemHost::open(data_directory.path()).unwrap();
     let party = Party::Member(TestConsortium::get_member_name(0));
-    let store = VersionStore::open(host.clone(), party, consortium).unwrap();
+    let store = VersionStore::open_on_host(host.clone(), party, consortium).unwrap();
     let ledger = Ledger::open(host, store.watch_consortium()).await.unwrap();
     let client = Client::new(groups.clone());
     tokio::select! {

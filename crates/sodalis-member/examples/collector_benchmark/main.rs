@@ -96,7 +96,7 @@ fn measure_run(
     format: Format,
     kind: ReceiverKind,
 ) -> anyhow::Result<()> {
-    let Some(receiver) = Receiver::start(kind, format, &arguments.cpus)? else {
+    let Some(receiver) = Receiver::start_receiving(kind, format, &arguments.cpus)? else {
         eprintln!("skipped {kind}: it is not installed");
         return Ok(());
     };
@@ -114,7 +114,7 @@ fn measure_run(
     let sent = send_traffic(arguments, &traffic, receiver.address)?;
     // Includes the close of the last epoch.
     thread::sleep(Duration::from_secs(2));
-    let usage = receiver.stop(sent)?;
+    let usage = receiver.stop_receiving(sent)?;
 
     let duration_seconds = (arguments.epochs * u64::from(EPOCH_SECONDS)) as f64;
     let (sent_count, received_count) = (sent.record_count as f64, usage.record_count as f64);
@@ -139,7 +139,7 @@ fn send_traffic(
     let first_epoch = traffic.get_parameters().first_epoch;
     let send_feed = |collector_index| -> std::io::Result<ExportStatistics> {
         let feed = Feed { member_index: 0, collector_index, collector_count: arguments.exporters };
-        let sink = Sender(UdpSink::open(address)?, arguments.segmentation_offload);
+        let sink = Sender(UdpSink::open_socket(address)?, arguments.segmentation_offload);
         let mut generator = Generator::new(traffic, feed, sink);
         (first_epoch..first_epoch + arguments.epochs)
             .map(|epoch| Ok(generator.export_epoch(epoch, &mut SystemClock)?.statistics))

@@ -53,7 +53,7 @@ pub struct Receiver {
 
 impl Receiver {
     /// Returns `None` if the program is not installed.
-    pub fn start(
+    pub fn start_receiving(
         kind: ReceiverKind,
         format: Format,
         cpus: &[usize],
@@ -82,7 +82,7 @@ impl Receiver {
         Ok(Some(Self { address, kind, child, _output_directory: output_directory }))
     }
 
-    pub fn stop(self, sent: ExportStatistics) -> anyhow::Result<Usage> {
+    pub fn stop_receiving(self, sent: ExportStatistics) -> anyhow::Result<Usage> {
         let directory = Path::new("/proc").join(self.child.id().to_string());
         let status = fs::read_to_string(directory.join("status"))?;
         let mut usage = Usage {

@@ -29,13 +29,13 @@ pub struct CollectorConfig {
 impl CollectorConfig {
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
         let mut config: Self = sodalis_host::read_toml_file(path)?;
-        config.validate().with_context(|| format!("invalid {}", path.display()))?;
+        config.validate_fields().with_context(|| format!("invalid {}", path.display()))?;
         let paths = [&mut config.consortium, &mut config.key_directory, &mut config.data_directory];
         sodalis_host::resolve_paths(path, paths);
         Ok(config)
     }
 
-    fn validate(&self) -> anyhow::Result<()> {
+    fn validate_fields(&self) -> anyhow::Result<()> {
         ensure!(is_network_address(&self.gateway), "gateway = {:?} is not host:port", self.gateway);
         ensure!(
             self.http_listen.ip().is_loopback(),
@@ -43,7 +43,7 @@ impl CollectorConfig {
              collector's metrics, behind its api_token_file",
             self.http_listen
         );
-        self.collector.validate()
+        self.collector.validate_fields()
     }
 }
 
@@ -81,7 +81,7 @@ impl CollectorSettings {
         usize::from(self.receive_buffer_mib) << 20
     }
 
-    pub fn validate(&self) -> anyhow::Result<()> {
+    pub fn validate_fields(&self) -> anyhow::Result<()> {
         ensure!(!self.listen.is_empty(), "collector.listen is empty");
         ensure!(
             (1..=1023).contains(&self.receive_buffer_mib),

@@ -51,11 +51,11 @@ impl Collector {
         host: Arc<dyn Host>,
         sink: Arc<dyn CountSink>,
     ) -> anyhow::Result<Self> {
-        settings.validate()?;
+        settings.validate_fields()?;
         let mut addresses = Vec::new();
         let mut supervisors = JoinSet::new();
         for &address in &settings.listen {
-            let socket = FlowSocket::bind(address, settings.get_receive_buffer_bytes())
+            let socket = FlowSocket::bind_address(address, settings.get_receive_buffer_bytes())
                 .with_context(|| format!("cannot listen for flows on UDP {address}"))?;
             let health = ListenerHealth::new(&socket, settings.get_receive_buffer_bytes());
             addresses.push(health.address);

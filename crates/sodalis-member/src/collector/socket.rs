@@ -71,7 +71,7 @@ impl ReceiveBuffers {
 }
 
 impl FlowSocket {
-    pub fn bind(address: SocketAddr, receive_buffer_bytes: usize) -> io::Result<Self> {
+    pub fn bind_address(address: SocketAddr, receive_buffer_bytes: usize) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
         // With CAP_NET_ADMIN, net.core.rmem_max does not apply.
         if setsockopt(&socket, sockopt::RcvBufForce, &receive_buffer_bytes).is_err() {

@@ -113,7 +113,7 @@ impl GatewayConfig {
             "http_listen = {} is not a loopback address, so api_token_file is required",
             self.http_listen
         );
-        self.blocklist.validate()
+        self.blocklist.validate_fields()
     }
 
     pub fn get_member_settings(&self) -> MemberSettings {

@@ -58,15 +58,20 @@ pub(super) struct OwnSource {
 }
 
 impl Frontend {
-    pub async fn open(
+    pub async fn open_for_gateway(
         gateway: Arc<Gateway>,
         intake: Intake,
         config: &GatewayConfig,
         registry: &mut Registry,
     ) -> anyhow::Result<Arc<Self>> {
         let (member, settings) = (config.get_member_settings(), config.blocklist.clone());
-        let blocklist =
-            BlocklistService::open(gateway.clone(), intake.clone(), member, settings, registry);
+        let blocklist = BlocklistService::open_for_gateway(
+            gateway.clone(),
+            intake.clone(),
+            member,
+            settings,
+            registry,
+        );
         Ok(Arc::new(Self {
             blocklist: blocklist.await?,
             gateway,
@@ -171,7 +176,7 @@ impl EpochStatistics {
 /// Returns how many of `sets` contain each flag, without the zeros.
 fn count_flags<F: Flag>(sets: impl Iterator<Item = FlagSet<F>>) -> BTreeMap<&'static str, usize> {
     let mut counts = vec![0; F::ALL.len()];
-    for flag in sets.filter(|set| !set.is_empty()).flat_map(FlagSet::iter) {
+    for flag in sets.filter(|set| !set.is_empty()).flat_map(FlagSet::iter_flags) {
         counts[flag.get_index()] += 1;
     }
     let named_counts = F::ALL.iter().map(|flag| flag.get_name()).zip(counts);

@@ -100,7 +100,7 @@ impl Gateway {
         let ledger = Ledger::open(host.clone(), consortium.clone()).await?;
         let disk = host.get_disk();
         let open_outbox = move || -> std::io::Result<_> {
-            let outbox = Outbox::open(disk)?;
+            let outbox = Outbox::open_on_disk(disk)?;
             Ok((outbox.list_open_epochs()?, outbox.read_alarms()?, outbox))
         };
         let (open_epochs, alarms, outbox) = host.run_blocking(open_outbox).await?;

@@ -33,7 +33,7 @@ pub struct Alarm {
 pub(super) struct Outbox(Arc<dyn Disk>);
 
 impl Outbox {
-    pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+    pub fn open_on_disk(disk: Arc<dyn Disk>) -> io::Result<Self> {
         for directory in [OUTBOX_DIRECTORY, ARCHIVE_DIRECTORY, ALARM_DIRECTORY] {
             disk.create_directory(directory)?;
         }
@@ -62,7 +62,7 @@ impl Outbox {
     ) -> anyhow::Result<Option<Submission>> {
         let bytes = ignore_not_found(self.0.read_file(&get_shares_path(epoch)))?;
         let bytes = bytes.map(|bytes| Bytes::from_owner(Zeroizing::new(bytes)));
-        bytes.map(|bytes| Submission::decode(bytes, consortium)).transpose()
+        bytes.map(|bytes| Submission::decode_bytes(bytes, consortium)).transpose()
     }
 
     pub fn remove_shares(&self, epoch: Epoch) -> io::Result<()> {

@@ -66,7 +66,8 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     let intake = Intake::start(parameters, &mut router)?;
     intake.restore_window().await;
     let frontend =
-        Frontend::open(gateway.clone(), intake.clone(), &config, prefixed_registry).await?;
+        Frontend::open_for_gateway(gateway.clone(), intake.clone(), &config, prefixed_registry)
+            .await?;
     intake.register_metrics(&mut registry);
     let _collector = (config.collector.as_ref())
         .map(|settings| Collector::start(settings, host, Arc::new(intake.clone())))

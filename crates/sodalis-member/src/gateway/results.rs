@@ -178,7 +178,7 @@ impl Gateway {
         let (entry, consortium, evicted) = (entry.clone(), self.get_consortium(), cached.take());
         let decode = move || {
             drop(evicted);
-            let findings = body.as_deref().map(Findings::decode).transpose();
+            let findings = body.as_deref().map(Findings::decode_bytes).transpose();
             let findings = findings.map_err(|error| ResultError::Findings(entry.epoch, error));
             findings
                 .map(|findings| EpochResult::new(&entry, findings.unwrap_or_default(), &consortium))

@@ -126,7 +126,7 @@ impl Gateway {
         let empty_sketch = Sketch::new(&consortium.get_configuration(epoch).create_layout(epoch));
         let keyring = self.keyring.borrow().clone();
         let empty_submission =
-            Submission::create(&consortium, &keyring, &self.member, epoch, &empty_sketch);
+            Submission::from_sketch(&consortium, &keyring, &self.member, epoch, &empty_sketch);
         let start_time = self.wait_for_selection(epoch).await;
 
         let configuration_hash = self.get_consortium().get_configuration_hash(epoch);
@@ -275,7 +275,8 @@ impl Gateway {
         let reports: Vec<_> = reports.iter().map(|(_, report)| &**report).collect();
         let (sketch, overflow) = build_sketch_in_parallel(&layout, &reports, parallelism);
         let keyring = self.keyring.borrow().clone();
-        let submission = Submission::create(&consortium, &keyring, &self.member, epoch, &sketch)?;
+        let submission =
+            Submission::from_sketch(&consortium, &keyring, &self.member, epoch, &sketch)?;
         Ok(Candidate { submission, last_report_epoch, overflow })
     }
 }

@@ -173,7 +173,7 @@ impl Intake {
     pub fn update_policy(&self, policy: MemberPolicy) -> Result<(), SettingsError> {
         let mut member = self.shared.member.lock();
         let updated = MemberSettings { detection: policy, ..member.clone() };
-        updated.validate(&self.shared.consortium.borrow().get_latest().detection)?;
+        updated.validate_fields(&self.shared.consortium.borrow().get_latest().detection)?;
         *member = updated;
         Ok(())
     }

@@ -154,7 +154,7 @@ async fn restarted_gateway_gets_only_counts_that_its_predecessor_cannot_have() {
     let (uplink, _task) = gateway.connect_uplink().await;
     deliver_without_response(&gateway, &uplink).await;
     uplink.push_counts(FIRST_EPOCH, count_probes(SCANNER, 7));
-    gateway.restart();
+    gateway.restart_gateway();
     *gateway.link.loses_responses.lock() = false;
     wait_for_delivery(&gateway, &uplink).await;
     assert_eq!(gateway.close_epoch(FIRST_EPOCH).await, expect_reported(7));
@@ -165,7 +165,7 @@ async fn restarted_gateway_gets_only_counts_that_its_predecessor_cannot_have() {
 async fn first_request_after_an_unnoticed_restart_is_sent_again() {
     let mut gateway = TestGateway::start();
     let (uplink, _task) = gateway.connect_uplink().await;
-    gateway.restart();
+    gateway.restart_gateway();
     uplink.push_counts(FIRST_EPOCH, count_probes(SCANNER, 5));
     wait_for_delivery(&gateway, &uplink).await;
     assert_eq!(gateway.close_epoch(FIRST_EPOCH).await, expect_reported(5));

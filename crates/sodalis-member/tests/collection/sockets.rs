@@ -29,7 +29,7 @@ fn start_embedded(gateway: &TestGateway, settings: &CollectorSettings) -> (Colle
 }
 
 fn create_exporter(address: SocketAddr, format: Format) -> Exporter<UdpSink> {
-    Exporter::new(UdpSink::open(address).unwrap(), format, 100)
+    Exporter::new(UdpSink::open_socket(address).unwrap(), format, 100)
 }
 
 /// With a constant time, an exporter sends its templates only once.
@@ -202,7 +202,8 @@ fn invalid_settings_name_their_cause() {
         ("listen = ['0.0.0.0:1']\nforward = [{destination = '127.0.0.1:1'}]", "would loop"),
         ("listen = ['[::1]:1']\nexporters = [{address = '::1'}, {address = '::1/128'}]", "twice"),
     ] {
-        let error = toml::from_str::<CollectorSettings>(text).unwrap().validate().unwrap_err();
+        let error =
+            toml::from_str::<CollectorSettings>(text).unwrap().validate_fields().unwrap_err();
         assert!(error.to_string().contains(expected), "expected {expected:?}, got {error}");
     }
 }
@@ -233,7 +234,7 @@ fn documented_configurations_are_valid() {
     for block in blocks {
         let mut table: toml::Table = block.split("```").next().unwrap().parse().unwrap();
         if table.contains_key("gateway") {
-            table.try_into::<CollectorConfig>().unwrap().collector.validate().unwrap();
+            table.try_into::<CollectorConfig>().unwrap().collector.validate_fields().unwrap();
         } else {
             let settings: CollectorSettings =
                 table.remove("collector").unwrap().try_into().unwrap();

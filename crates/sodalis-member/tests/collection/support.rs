@@ -116,7 +116,7 @@ impl TestGateway {
         Self { intake, host, link, merge_timeout, epoch, _directory: directory }
     }
 
-    pub fn restart(&mut self) {
+    pub fn restart_gateway(&mut self) {
         self.intake = start_intake(&self.host, &self.link, &self.epoch);
     }
 

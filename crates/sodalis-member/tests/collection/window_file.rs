@@ -22,7 +22,7 @@ async fn saved_window_keeps_closed_epochs_and_repeats_no_probe() {
         gateway.intake.push_counts(FIRST_EPOCH + 1, count_probes(SCANNER, 100));
         for _ in 0..2 {
             gateway.intake.save_window().await;
-            gateway.restart();
+            gateway.restart_gateway();
             gateway.intake.restore_window().await;
         }
         gateway.intake.push_counts(FIRST_EPOCH + 1, count_probes(SCANNER, new_probe_count));
@@ -57,7 +57,7 @@ async fn saved_window_is_used_only_if_it_is_intact_and_recent() {
 async fn count_restored_probes(gateway: &mut TestGateway, bytes: &[u8], epoch: Epoch) -> u32 {
     gateway.host.get_disk().write_file(WINDOW_FILE, &[bytes]).unwrap();
     gateway.set_epoch(epoch);
-    gateway.restart();
+    gateway.restart_gateway();
     gateway.intake.restore_window().await;
     gateway.close_epoch(epoch).await;
     gateway.intake.count_window_probes(SCANNER.parse().unwrap()).await

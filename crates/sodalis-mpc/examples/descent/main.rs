@@ -34,7 +34,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let layout_parameters: LayoutParameters =
         serde_json::from_str(layout_json.first().map_or("{}", String::as_str))?;
-    layout_parameters.validate()?;
+    layout_parameters.validate_fields()?;
     let layout = Layout::new(&layout_parameters, &[7; 32], seed);
     let parameters = EvaluationParameters { min_reporters: 3, manifest_hash: [9; 32] };
 
@@ -58,7 +58,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     // A running node has a warm heap, so the first evaluation is not measured.
     metering::evaluate_epoch(&layout, &parameters, &shares);
     let (findings, costs) = metering::evaluate_epoch(&layout, &parameters, &shares);
-    let (findings, merge_time) = measure_time(|| Findings::merge(findings));
+    let (findings, merge_time) = measure_time(|| Findings::merge_shards(findings));
     assert!(findings == merge_plaintext(&layout, &sketches, &parameters), "the merges differ");
     let (ipv4_costs, other_costs) = costs.split_at(layout_parameters.ipv4_shard_count);
     let (ipv6_costs, activity_costs) = other_costs.split_at(layout_parameters.ipv6_shard_count);
@@ -76,8 +76,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         );
     }
 
-    let (bytes, encode_time) = measure_time(|| findings.encode());
-    let (decoded, decode_time) = measure_time(|| Findings::decode(&bytes));
+    let (bytes, encode_time) = measure_time(|| findings.encode_bytes());
+    let (decoded, decode_time) = measure_time(|| Findings::decode_bytes(&bytes));
     let sources = decoded?.sources;
     println!(
         "findings: {} sources, {} with hosts, {} B, merge {merge_time:.1?}, \

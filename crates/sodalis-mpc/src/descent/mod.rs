@@ -75,7 +75,7 @@ pub fn merge_plaintext(
             merge_shard(&mut backend, layout, shard, parameters, members.collect()).now_or_never();
         outcome.and_then(Result::ok).expect("the plaintext backend never waits or fails")
     };
-    Findings::merge((0..layout.get_shard_count()).map(evaluate_plaintext).collect())
+    Findings::merge_shards((0..layout.get_shard_count()).map(evaluate_plaintext).collect())
 }
 
 /// Merges `shard` on any backend. `members` holds [`Backend::COMPONENT_COUNT`] readers for each

@@ -86,7 +86,7 @@ impl<B: Backend> LevelDescent<'_, '_, B> {
     fn defer_details(&mut self, sources: &[usize]) {
         for &kind in Kind::ALL {
             let has_kind = |&position: &usize| {
-                self.sources[sources[position]].attributes.get_kinds().contains(kind)
+                self.sources[sources[position]].attributes.get_kinds().contains_flag(kind)
             };
             let positions: Vec<usize> = (0..sources.len()).filter(has_kind).collect();
             if !positions.is_empty() {

@@ -45,7 +45,7 @@ fn record_merge(consortium: &Consortium, reports: &[Report]) -> (Findings, Vec<E
             sketches.iter().map(|sketch| vec![ShardReader::from_bytes(sketch.get_shard(shard))]);
         block_on(merge_shard(&mut backend, layout, shard, parameters, members.collect())).unwrap()
     });
-    (Findings::merge(findings.collect()), backend.0)
+    (Findings::merge_shards(findings.collect()), backend.0)
 }
 
 /// Returns reports that are built from `findings` alone, and that yield them.

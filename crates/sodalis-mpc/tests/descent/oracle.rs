@@ -34,7 +34,8 @@ fn find_flags<F: Flag>(
     sets: impl Iterator<Item = FlagSet<F>> + Clone,
     quorum: usize,
 ) -> FlagSet<F> {
-    let is_reached = |flag: &F| sets.clone().filter(|set| set.contains(*flag)).count() >= quorum;
+    let is_reached =
+        |flag: &F| sets.clone().filter(|set| set.contains_flag(*flag)).count() >= quorum;
     F::ALL.iter().copied().filter(is_reached).collect()
 }
 
@@ -57,7 +58,7 @@ pub fn compute_findings(reports: &[Report], quorum: usize) -> Findings {
             let is_band = |band: &usize| *band <= votes.len() && 2 * band <= reports.len();
             let band = [5, 10, 20, 40, 80, 160, 320].into_iter().rfind(is_band).unwrap_or(0);
             let kinds = find_flags(votes.iter().map(|vote| vote.get_kinds()), quorum);
-            let list_details = |kind| votes.iter().filter(move |_| kinds.contains(kind));
+            let list_details = |kind| votes.iter().filter(move |_| kinds.contains_flag(kind));
             let source = Source {
                 prefix: network,
                 min_members: band.max(quorum) as u16,

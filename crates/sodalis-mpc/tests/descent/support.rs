@@ -41,7 +41,7 @@ impl Consortium {
 
     pub fn merge_plaintext(&self, sketches: &[Sketch]) -> Findings {
         let findings = merge_plaintext(&self.layout, sketches, &self.parameters);
-        assert_eq!(Findings::decode(&findings.encode()).as_ref(), Ok(&findings));
+        assert_eq!(Findings::decode_bytes(&findings.encode_bytes()).as_ref(), Ok(&findings));
         findings
     }
 
@@ -64,7 +64,7 @@ impl Consortium {
         }
         let expected = self.merge_plaintext(sketches);
         for findings in party_findings {
-            assert_eq!(Findings::merge(findings), expected);
+            assert_eq!(Findings::merge_shards(findings), expected);
         }
         expected
     }
@@ -142,9 +142,9 @@ pub fn assert_contained(smaller: &Findings, larger: &Findings, context: &str) {
         let position = larger.sources.binary_search_by_key(&source.prefix, |other| other.prefix);
         let other = &larger.sources[position.unwrap_or_else(|_| panic!("{context}: {source:?}"))];
         let is_contained = source.hosts.iter().all(|host| other.hosts.contains(host))
-            && source.kinds.iter().all(|kind| other.kinds.contains(kind))
-            && source.services.iter().all(|service| other.services.contains(service))
-            && source.vectors.iter().all(|vector| other.vectors.contains(vector))
+            && source.kinds.iter_flags().all(|kind| other.kinds.contains_flag(kind))
+            && source.services.iter_flags().all(|service| other.services.contains_flag(service))
+            && source.vectors.iter_flags().all(|vector| other.vectors.contains_flag(vector))
             && source.min_packets <= other.min_packets
             && source.min_destinations <= other.min_destinations
             && source.min_ports <= other.min_ports

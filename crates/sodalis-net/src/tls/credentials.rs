@@ -20,7 +20,7 @@ impl Credentials {
     pub const KEY_FILE: &str = "tls.key";
 
     /// Reads `tls.pem` and `tls.key`. Fails if other users have access to the key.
-    pub fn load(key_directory: &Path) -> anyhow::Result<Self> {
+    pub fn load_directory(key_directory: &Path) -> anyhow::Result<Self> {
         let certificate = parse_file(&key_directory.join(Self::CERTIFICATE_FILE), |text| {
             CertificateDer::from_pem_slice(text.as_bytes())
         })?;

@@ -51,7 +51,7 @@ pub fn create_protocol_error(cause: impl ToString) -> io::Error {
 }
 
 impl FrameHeader {
-    pub fn encode(&self, output: &mut impl BufMut) {
+    pub fn encode_into(&self, output: &mut impl BufMut) {
         output.put_u8(self.kind as u8);
         output.put_u64(self.call_id);
         output.put_u32(self.length as u32);

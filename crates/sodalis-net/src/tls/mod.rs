@@ -79,8 +79,11 @@ impl TlsTransport {
         consortium: watch::Receiver<Arc<Consortium>>,
     ) -> anyhow::Result<Arc<Self>> {
         let path = key_directory.join(Credentials::CERTIFICATE_FILE);
-        Self::new(&Credentials::load(key_directory)?, TrustStore::follow_consortium(consortium))
-            .with_context(|| format!("cannot use {}", path.display()))
+        Self::new(
+            &Credentials::load_directory(key_directory)?,
+            TrustStore::follow_consortium(consortium),
+        )
+        .with_context(|| format!("cannot use {}", path.display()))
     }
 
     /// Limits the sending rate of each connection that is opened from now on. The first limit stands.

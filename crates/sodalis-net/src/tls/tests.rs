@@ -269,7 +269,7 @@ async fn malformed_frames_close_only_their_connection() {
     let fixture = Fixture::start(|_| {}).await;
     let encode_frame = |kind, length, payload: &[u8]| {
         let mut bytes = Vec::new();
-        FrameHeader { kind, call_id: 1, length }.encode(&mut bytes);
+        FrameHeader { kind, call_id: 1, length }.encode_into(&mut bytes);
         [&bytes, payload].concat()
     };
     let head = frame::Head { subject: Echo::METHOD, part_lengths: vec![0, 2] };
@@ -353,11 +353,11 @@ fn key_files_must_be_private_and_match() {
     let issued = issue_certificate(&authority.key_pem, &"a1".parse().unwrap()).unwrap();
     write_file("tls.pem", &issued.certificate_pem, 0o644);
     write_file("tls.key", &issued.key_pem, 0o640);
-    assert_error_contains(Credentials::load(directory.path()), "mode 640");
+    assert_error_contains(Credentials::load_directory(directory.path()), "mode 640");
     write_file("tls.key", &authority.key_pem, 0o600);
-    assert_error_contains(Credentials::load(directory.path()), "does not belong");
+    assert_error_contains(Credentials::load_directory(directory.path()), "does not belong");
     write_file("tls.key", &issued.key_pem, 0o600);
-    Credentials::load(directory.path()).unwrap();
+    Credentials::load_directory(directory.path()).unwrap();
 
     assert_error_contains(crate::read_keyring(directory.path()), "no signing*.key");
     let key = SigningKey::generate();

@@ -98,7 +98,7 @@ struct Batch {
 
 impl Batch {
     fn push_header(&mut self, header: FrameHeader) {
-        header.encode(&mut self.headers);
+        header.encode_into(&mut self.headers);
         self.slices.push(self.headers.split().freeze());
         self.length += HEADER_LENGTH + header.length;
     }

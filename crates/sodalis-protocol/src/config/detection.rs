@@ -50,7 +50,7 @@ pub enum DetectionSettingsError {
 }
 
 impl DetectionSettings {
-    pub fn validate(&self) -> Result<(), DetectionSettingsError> {
+    pub fn validate_fields(&self) -> Result<(), DetectionSettingsError> {
         let settings = [
             ("scan_window_seconds", self.scan_window_seconds.into()),
             ("scan_min_probes", self.scan_min_probes.into()),
@@ -88,7 +88,7 @@ mod tests {
     use super::*;
 
     fn validate_toml(text: &str) -> Result<(), DetectionSettingsError> {
-        toml::from_str::<DetectionSettings>(text).unwrap().validate()
+        toml::from_str::<DetectionSettings>(text).unwrap().validate_fields()
     }
 
     #[test]

@@ -236,9 +236,9 @@ impl Configuration {
                 return Err(format!("{name} = {value} must be {minimum} to {MAX_MEMBER_COUNT}"));
             }
         }
-        self.timing.validate()?;
-        self.layout.validate().map_err(|error| format!("layout: {error}"))?;
-        self.detection.validate().map_err(|error| format!("detection: {error}"))
+        self.timing.validate_fields()?;
+        self.layout.validate_fields().map_err(|error| format!("layout: {error}"))?;
+        self.detection.validate_fields().map_err(|error| format!("detection: {error}"))
     }
 
     fn check_parties(&self) -> Result<(), String> {

@@ -73,7 +73,7 @@ impl Timing {
         self.get_start_millis(epoch + 1)
     }
 
-    pub(super) fn validate(&self) -> Result<(), String> {
+    pub(super) fn validate_fields(&self) -> Result<(), String> {
         if !(1..=3600).contains(&self.epoch_seconds) {
             return Err(format!("epoch_seconds = {} must be 1 to 3600", self.epoch_seconds));
         }

@@ -134,7 +134,11 @@ impl ChainHead {
     }
 
     /// Verifies `entry` as the next one, and moves the head past it.
-    pub fn advance(&mut self, entry: &Entry, consortium: &Consortium) -> Result<(), EntryError> {
+    pub fn advance_to_entry(
+        &mut self,
+        entry: &Entry,
+        consortium: &Consortium,
+    ) -> Result<(), EntryError> {
         self.check_successor(entry)?;
         entry.verify(consortium)?;
         *self = entry.get_head();

@@ -112,16 +112,17 @@ impl EpochResult {
             activity: self.activity,
             truncated: self.truncated,
         };
-        findings.validate().map_err(|error| error.to_string())?;
+        findings.validate_fields().map_err(|error| error.to_string())?;
         let manifest = Arc::new(Manifest {
             epoch: self.epoch,
             configuration_hash: consortium.get_configuration_hash(self.epoch),
             contributors: self.contributors.into_iter().zip(self.submission_ids).collect(),
         });
         let outcome = match self.status {
-            Status::Published => {
-                Outcome::Published { manifest, body_hash: compute_body_hash(&findings.encode()) }
-            }
+            Status::Published => Outcome::Published {
+                manifest,
+                body_hash: compute_body_hash(&findings.encode_bytes()),
+            },
             status if findings != Findings::default() => {
                 return Err(format!("a {status} result cannot have findings"));
             }

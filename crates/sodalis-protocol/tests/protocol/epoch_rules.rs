@@ -188,7 +188,7 @@ fn two_groups_fail_a_long_outage_in_few_rounds() {
     let mut head = consortium.get_genesis();
     for state in groups[0].state.get_final_epochs().values() {
         assert_eq!(state.entry.outcome.get_status(), Status::Failed);
-        head.advance(&state.entry, &consortium).unwrap();
+        head.advance_to_entry(&state.entry, &consortium).unwrap();
     }
     assert_eq!(head.next_epoch, FIRST + epoch_count);
     assert_eq!(head, groups[1].state.get_head());
@@ -289,7 +289,7 @@ fn hand_over_open_epoch(is_vote_delivered: bool) -> Status {
 
     assert!(groups.iter().all(|group| group.state.get_head() == groups[0].state.get_head()));
     let entry = &groups[2].state.get_final_epochs()[&FIRST].entry;
-    consortium.get_genesis().advance(entry, &consortium).unwrap();
+    consortium.get_genesis().advance_to_entry(entry, &consortium).unwrap();
     entry.outcome.get_status()
 }
 

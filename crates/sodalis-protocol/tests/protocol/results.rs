@@ -23,7 +23,7 @@ fn is_valid(test: &TestConsortium, value: &Value) -> bool {
     let result = serde_json::from_value::<EpochResult>(value.clone()).ok();
     let entry = result.and_then(|result| result.into_entry(&test.consortium).ok());
     entry.is_some_and(|entry| {
-        test.consortium.get_genesis().advance(&entry, &test.consortium).is_ok()
+        test.consortium.get_genesis().advance_to_entry(&entry, &test.consortium).is_ok()
     })
 }
 
@@ -66,7 +66,7 @@ fn list_mutations(value: &Value) -> Vec<Value> {
 fn result_of_each_status_verifies_and_every_mutation_is_rejected() {
     let test = TestConsortium::new(5);
     let manifest = test.create_manifest(TestConsortium::FIRST_EPOCH);
-    let body_hash = compute_body_hash(&create_findings().encode());
+    let body_hash = compute_body_hash(&create_findings().encode_bytes());
     for (outcome, findings) in [
         (Outcome::Published { manifest: manifest.clone(), body_hash }, create_findings()),
         (Outcome::Withheld { manifest }, Findings::default()),

@@ -108,7 +108,7 @@ async fn record_deliveries(process: &Process, ledger: &Ledger, shared: &SharedSt
                 Some(id) => ledger.wait_for_body(id).await,
                 None => None,
             };
-            let findings = body.and_then(|body| Findings::decode(&body).ok());
+            let findings = body.and_then(|body| Findings::decode_bytes(&body).ok());
             tracing::debug!(epoch = entry.epoch.0, status = %entry.outcome.get_status(), "delivered");
             let delivery =
                 Delivery { entry, findings, unix_millis: machine.world.get_unix_millis() };

@@ -168,7 +168,7 @@ impl Cluster {
         let member = TestConsortium::get_member_name(member_index);
         let keyring = TestConsortium::get_keyring(&Party::Member(member.clone()));
         let sketch = self.build_member_sketch(member_index, epoch);
-        Submission::create(&self.consortium, &keyring, &member, epoch, &sketch).unwrap()
+        Submission::from_sketch(&self.consortium, &keyring, &member, epoch, &sketch).unwrap()
     }
 
     pub fn create_submissions(&self) -> Vec<Submission> {
@@ -237,7 +237,7 @@ impl Cluster {
         let request = GetBody(body_id);
         let response =
             self.call_machine("m01", server.identity.name.as_str(), &request, Vec::new());
-        assert_eq!(Findings::decode(&response.await.unwrap().1[0]).unwrap(), expected);
+        assert_eq!(Findings::decode_bytes(&response.await.unwrap().1[0]).unwrap(), expected);
         duration
     }
 }

@@ -154,7 +154,7 @@ fn explicit_components_are_spread_evenly_over_the_nodes() {
             let keyring = TestConsortium::get_keyring(&Party::Member(member.clone()));
             let (consortium, sketch) = (&uploader.consortium, Sketch::new(&layout));
             let submission =
-                Submission::create(consortium, &keyring, &member, FIRST_EPOCH, &sketch);
+                Submission::from_sketch(consortium, &keyring, &member, FIRST_EPOCH, &sketch);
             uploader.upload_submission(&submission.unwrap()).await;
         }
         let explicit_size = get_component_size(&layout, 0, true);

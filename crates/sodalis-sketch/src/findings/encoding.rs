@@ -23,8 +23,8 @@ struct Columns {
 
 impl Findings {
     /// Returns the bytes that are hashed, stored and sent. The encoding is injective on the values
-    /// that pass [`Findings::validate`].
-    pub fn encode(&self) -> Vec<u8> {
+    /// that pass [`Findings::validate_fields`].
+    pub fn encode_bytes(&self) -> Vec<u8> {
         let ports = self.activity.probed_ports.iter();
         let mut columns = Columns {
             sources: (self.sources.iter())
@@ -45,14 +45,14 @@ impl Findings {
             let previous_index = std::mem::replace(&mut previous_indices[level as usize], index);
             columns.index_deltas[level as usize].push(index.wrapping_sub(previous_index));
         }
-        columns.encode()
+        columns.encode_bytes()
     }
 
-    /// Accepts exactly the byte strings that [`Findings::encode`] returns for valid findings.
-    pub fn decode(bytes: &[u8]) -> Result<Self, FindingsError> {
-        let findings = Columns::decode(bytes)?.into_findings();
-        findings.validate()?;
-        if findings.encode() != bytes {
+    /// Accepts exactly the byte strings that [`Findings::encode_bytes`] returns for valid findings.
+    pub fn decode_bytes(bytes: &[u8]) -> Result<Self, FindingsError> {
+        let findings = Columns::decode_bytes(bytes)?.into_findings();
+        findings.validate_fields()?;
+        if findings.encode_bytes() != bytes {
             return Err(FindingsError::NotCanonical);
         }
         Ok(findings)
@@ -61,7 +61,7 @@ impl Findings {
     /// Returns the source that contains `host` in valid encoded findings, without expanding the
     /// others. Its `hosts` are `host`, or none.
     pub fn find_encoded_source(bytes: &[u8], host: IpNet) -> Result<Option<Source>, FindingsError> {
-        let columns = Columns::decode(bytes)?;
+        let columns = Columns::decode_bytes(bytes)?;
         let mut sources = columns.list_networks(Level::is_source).zip(&columns.sources);
         let source = sources.find(|(prefix, _)| prefix.contains(&host));
         Ok(source.map(|(prefix, &(min_members, bits))| Source {
@@ -72,8 +72,10 @@ impl Findings {
 
     /// Combines the encoded findings of distinct shards, in any order, without expanding them.
     pub fn merge_encoded(shards: &[impl AsRef<[u8]>]) -> Result<Vec<u8>, FindingsError> {
-        let shards: Vec<_> =
-            shards.iter().map(|bytes| Columns::decode(bytes.as_ref())).collect::<Result<_, _>>()?;
+        let shards: Vec<_> = shards
+            .iter()
+            .map(|bytes| Columns::decode_bytes(bytes.as_ref()))
+            .collect::<Result<_, _>>()?;
         let mut merged = Columns::default();
         let mut source_columns: Vec<_> = shards.iter().map(|shard| shard.sources.iter()).collect();
         for level in Level::ALL {
@@ -103,16 +105,16 @@ impl Findings {
             merged.invalid_shards.extend(shard.invalid_shards);
         }
         merged.invalid_shards.sort();
-        Ok(merged.encode())
+        Ok(merged.encode_bytes())
     }
 }
 
 impl Columns {
-    fn encode(&self) -> Vec<u8> {
+    fn encode_bytes(&self) -> Vec<u8> {
         postcard::to_extend(self, vec![VERSION]).expect("a Vec accepts any number of bytes")
     }
 
-    fn decode(bytes: &[u8]) -> Result<Self, FindingsError> {
+    fn decode_bytes(bytes: &[u8]) -> Result<Self, FindingsError> {
         match postcard::take_from_bytes(bytes)? {
             (VERSION, body) => Ok(postcard::from_bytes(body)?),
             (version, _) => Err(FindingsError::UnknownVersion(version)),

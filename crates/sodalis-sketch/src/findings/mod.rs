@@ -63,7 +63,7 @@ impl Source {
             })
     }
 
-    fn validate(&self) -> Result<(), FindingsError> {
+    fn validate_fields(&self) -> Result<(), FindingsError> {
         let prefix = self.prefix;
         check_prefix("sources", prefix, |source| source.level.is_source())?;
         check_order("hosts", &self.hosts, |&host| host)?;
@@ -142,16 +142,17 @@ pub enum FindingsError {
 
 impl Findings {
     /// Combines the findings of distinct shards, in any order.
-    pub fn merge(shards: Vec<Self>) -> Self {
-        let encoded_shards: Vec<_> = shards.iter().map(Self::encode).collect();
-        let merged = Self::merge_encoded(&encoded_shards).and_then(|bytes| Self::decode(&bytes));
+    pub fn merge_shards(shards: Vec<Self>) -> Self {
+        let encoded_shards: Vec<_> = shards.iter().map(Self::encode_bytes).collect();
+        let merged =
+            Self::merge_encoded(&encoded_shards).and_then(|bytes| Self::decode_bytes(&bytes));
         merged.expect("the findings are valid, and of distinct shards")
     }
 
     /// Checks that `self` is canonical, so that no other valid value has the same encoding.
-    pub fn validate(&self) -> Result<(), FindingsError> {
+    pub fn validate_fields(&self) -> Result<(), FindingsError> {
         check_order("sources", &self.sources, |source| source.prefix)?;
-        self.sources.iter().try_for_each(Source::validate)?;
+        self.sources.iter().try_for_each(Source::validate_fields)?;
         check_order("intermediate_prefixes", &self.intermediate_prefixes, |&prefix| prefix)?;
         for &network in &self.intermediate_prefixes {
             check_prefix("intermediate_prefixes", network, |prefix| {

@@ -33,20 +33,20 @@ fn parse_findings(json: &Value) -> Result<Findings, Box<dyn std::error::Error>> 
         truncated: true,
         invalid_shards: vec![InvalidShard { contributor_index: 300, shard: 2 }],
     };
-    findings.validate()?;
+    findings.validate_fields()?;
     Ok(findings)
 }
 
 #[test]
 fn json_survives_the_binary_encoding() {
     let json = create_json();
-    let bytes = parse_findings(&json).unwrap().encode();
+    let bytes = parse_findings(&json).unwrap().encode_bytes();
     assert_eq!(
         &blake3::hash(&bytes).to_hex()[..16],
         "f76a60368432bdb6",
         "the format needs a new version"
     );
-    let decoded = Findings::decode(&bytes).unwrap();
+    let decoded = Findings::decode_bytes(&bytes).unwrap();
     assert_eq!(json!(decoded.sources), json["sources"]);
     assert_eq!(json!(decoded.intermediate_prefixes), json["intermediate_prefixes"]);
     assert_eq!(json!(decoded.activity), json["activity"]);
@@ -66,7 +66,11 @@ fn one_source_is_found_in_the_encoding() {
         let hosts = Vec::from_iter(is_released.then_some(host));
         let expected =
             source_index.map(|index: usize| Source { hosts, ..findings.sources[index].clone() });
-        assert_eq!(Findings::find_encoded_source(&findings.encode(), host), Ok(expected), "{host}");
+        assert_eq!(
+            Findings::find_encoded_source(&findings.encode_bytes(), host),
+            Ok(expected),
+            "{host}"
+        );
     }
 }
 
@@ -97,11 +101,14 @@ fn json_that_is_not_canonical_is_rejected_with_its_cause() {
 
 #[test]
 fn truncated_extended_or_newer_encoding_is_rejected() {
-    let bytes = parse_findings(&create_json()).unwrap().encode();
-    assert!((0..bytes.len()).all(|length| Findings::decode(&bytes[..length]).is_err()));
-    assert_eq!(Findings::decode(&[&bytes[..], &[0]].concat()), Err(FindingsError::NotCanonical));
+    let bytes = parse_findings(&create_json()).unwrap().encode_bytes();
+    assert!((0..bytes.len()).all(|length| Findings::decode_bytes(&bytes[..length]).is_err()));
     assert_eq!(
-        Findings::decode(&[&[2], &bytes[1..]].concat()),
+        Findings::decode_bytes(&[&bytes[..], &[0]].concat()),
+        Err(FindingsError::NotCanonical)
+    );
+    assert_eq!(
+        Findings::decode_bytes(&[&[2], &bytes[1..]].concat()),
         Err(FindingsError::UnknownVersion(2))
     );
 }
@@ -126,8 +133,8 @@ proptest! {
     #[test]
     fn altered_encoding_never_decodes_to_the_same_findings(index: prop::sample::Index, mask in 1u8..) {
         let findings = parse_findings(&create_json()).unwrap();
-        let mut bytes = findings.encode();
+        let mut bytes = findings.encode_bytes();
         *index.get_mut(&mut bytes) ^= mask;
-        prop_assert_ne!(Findings::decode(&bytes), Ok(findings));
+        prop_assert_ne!(Findings::decode_bytes(&bytes), Ok(findings));
     }
 }

@@ -27,7 +27,7 @@ fn invalid_parameter_is_named() {
         (r#"{"max_probed_port": 1000}"#, "max_probed_port is 1000"),
     ] {
         let parameters: LayoutParameters = serde_json::from_str(json).unwrap();
-        let message = parameters.validate().unwrap_err().to_string();
+        let message = parameters.validate_fields().unwrap_err().to_string();
         assert!(message.contains(expected), "{json}: {message}");
     }
 }

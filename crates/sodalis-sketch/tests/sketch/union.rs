@@ -17,7 +17,7 @@ fn sketch_of_two_reports_has_the_votes_and_highest_levels_of_both() {
                 report.add_host(host.parse().unwrap(), 1, Attributes::default().with_kind(kind));
             }
             report.activity.probed_ports.push((port.parse().unwrap(), 1));
-            report.activity.spoofed_floods.insert(vector);
+            report.activity.spoofed_floods.insert_flag(vector);
         }
     }
     // Each sum would reach the next level.

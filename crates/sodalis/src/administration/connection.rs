@@ -65,7 +65,7 @@ pub struct Connection {
 
 impl Connection {
     /// Uses the process's installed history, or the one in its data directory if that is longer.
-    pub fn open(config_path: &Path) -> anyhow::Result<Self> {
+    pub fn open_with_config(config_path: &Path) -> anyhow::Result<Self> {
         let config: CommonConfig = read_toml_file(config_path)?;
         let mut consortium: Consortium =
             parse_file(&config_path.with_file_name(config.consortium), str::parse)?;

@@ -101,7 +101,7 @@ pub fn measure_host(
             sample_processes(processes, running)
         });
         let subtract =
-            |later: Option<Usage>, earlier: Option<Usage>| Some(later?.subtract(&earlier?));
+            |later: Option<Usage>, earlier: Option<Usage>| Some(later?.subtract_earlier(&earlier?));
         (processes.iter().zip(tasks).enumerate())
             .map(|(index, (process, (sender, observer)))| {
                 Ok(ProcessMeasurement {
@@ -151,8 +151,12 @@ fn observe_stream(http_addr: SocketAddr, epochs: Range<u64>, epoch_millis: u64) 
     let mut next_epoch = epochs.start;
     let mut read_stream = |timeout: Duration| {
         let agent = create_http_agent(timeout);
-        let mut stream =
-            ResultStream::open(&agent, http_addr, "/v1/stream?summary=true", next_epoch)?;
+        let mut stream = ResultStream::open_connection(
+            &agent,
+            http_addr,
+            "/v1/stream?summary=true",
+            next_epoch,
+        )?;
         while next_epoch < epochs.end {
             let json = stream.read_result()?;
             let now_millis = get_unix_millis();

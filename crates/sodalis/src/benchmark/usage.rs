@@ -49,7 +49,7 @@ impl Usage {
         })
     }
 
-    pub fn subtract(&self, earlier: &Self) -> Self {
+    pub fn subtract_earlier(&self, earlier: &Self) -> Self {
         Self {
             cpu_seconds: self.cpu_seconds - earlier.cpu_seconds,
             sent_bytes: self.sent_bytes - earlier.sent_bytes,

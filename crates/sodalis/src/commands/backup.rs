@@ -31,7 +31,7 @@ pub struct Arguments {
 /// cannot contain a share.
 #[tokio::main]
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let connection = Connection::open(&arguments.connection.find_config_path()?)?;
+    let connection = Connection::open_with_config(&arguments.connection.find_config_path()?)?;
     let answers = join_all(GroupId::ALL.map(|group| connection.query_group(group))).await;
     let (peers, statuses): (Vec<Peer>, Vec<_>) = answers.into_iter().flatten().unzip();
     let mut heads: Vec<_> = statuses.iter().map(|status| status.head.next_epoch).collect();

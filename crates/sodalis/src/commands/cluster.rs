@@ -50,13 +50,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 arguments.check_existing(cluster.get_specification())?;
                 cluster
             } else {
-                ClusterDirectory::create(
+                ClusterDirectory::create_at_path(
                     &dir,
                     arguments.create_specification()?,
                     &Hosts::create_loopback(),
                 )?
             };
-            let mut supervisor = Supervisor::start(cluster, host.as_ref())?;
+            let mut supervisor = Supervisor::start_processes(cluster, host.as_ref())?;
             supervisor.wait_until_healthy(&shutdown)?;
             tracing::info!(
                 "the cluster is healthy; {} lists its processes",
@@ -66,7 +66,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         Action::Init { dir, hosts, mut cluster } => {
             cluster.base_port.get_or_insert(DEFAULT_BASE_PORT);
-            ClusterDirectory::create(
+            ClusterDirectory::create_at_path(
                 &dir,
                 cluster.create_specification()?,
                 &sodalis_host::read_toml_file(&hosts)?,

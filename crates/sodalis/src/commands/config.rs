@@ -27,11 +27,11 @@ pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result
     let table: toml::Table = sodalis_host::read_toml_file(&file)?;
     let (role, connection) = if table.contains_key("group") || table.contains_key("voters") {
         let config = NodeConfig::read_file(&file)?;
-        config.create_replica_config().validate()?;
+        config.create_replica_config().validate_fields()?;
         ("node", check_keys(&file, Party::Group(config.group), &config.key_directory)?)
     } else if table.contains_key("gateway") {
         CollectorConfig::read_file(&file)?;
-        ("collector", Connection::open(&file)?)
+        ("collector", Connection::open_with_config(&file)?)
     } else {
         let config = GatewayConfig::read_file(&file)?;
         let connection =
@@ -42,7 +42,7 @@ pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result
             &config.get_member_settings(),
             latest.timing.epoch_seconds as u32,
         )?;
-        config.collector.iter().try_for_each(|collector| collector.validate())?;
+        config.collector.iter().try_for_each(|collector| collector.validate_fields())?;
         ("gateway", connection)
     };
     let latest = connection.consortium.get_latest();
@@ -60,7 +60,7 @@ fn check_keys(
     party: Party,
     key_directory: &Path,
 ) -> anyhow::Result<Connection> {
-    let connection = Connection::open(config_path)?;
+    let connection = Connection::open_with_config(config_path)?;
     connection.transport.check_party(&party)?;
     let latest = connection.consortium.get_latest();
     let public_key = latest.find_signing_key(&party);

@@ -13,7 +13,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let mut file = FlowFile::open(&arguments.file, ExporterPolicy::default())?;
+    let mut file = FlowFile::open_path(&arguments.file, ExporterPolicy::default())?;
     let result = print_records(&mut file);
     let io_error = result.as_ref().err().and_then(|error| error.downcast_ref::<io::Error>());
     if io_error.is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {

@@ -111,8 +111,12 @@ fn print_results(
     let parameters = traffic.get_parameters();
     let epoch_length = Duration::from_secs(parameters.epoch_seconds.into());
     let agent = create_http_agent(epoch_length * epoch_count + epoch_length + RESULT_TIMEOUT);
-    let mut stream =
-        ResultStream::open(&agent, gateway.get_http_addr(), "/v1/stream", parameters.first_epoch)?;
+    let mut stream = ResultStream::open_connection(
+        &agent,
+        gateway.get_http_addr(),
+        "/v1/stream",
+        parameters.first_epoch,
+    )?;
     for _ in 0..epoch_count {
         let json = stream.read_result()?;
         let result: EpochResult = serde_json::from_str(&json)?;
@@ -183,8 +187,8 @@ fn write_result(
 }
 
 fn describe_activity(source: &Source) -> String {
-    let words = (source.services.iter().map(|service| service.to_string()))
-        .chain(source.vectors.iter().map(|vector| vector.to_string()))
-        .chain(source.kinds.iter().map(|kind| kind.to_string()));
+    let words = (source.services.iter_flags().map(|service| service.to_string()))
+        .chain(source.vectors.iter_flags().map(|vector| vector.to_string()))
+        .chain(source.kinds.iter_flags().map(|kind| kind.to_string()));
     words.collect::<Vec<_>>().join(" ")
 }

@@ -51,7 +51,7 @@ struct Summary {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let detection = read_detection_settings(arguments.detection.as_deref())?;
-    let members = [MemberDirectory::open(&arguments.dir, &detection)?];
+    let members = [MemberDirectory::open_path(&arguments.dir, &detection)?];
     let mut detector = members[0].create_detector(&detection)?;
     let recording = Recording::read_files(&members, arguments.range, &env::temp_dir())?;
     let create_file = |path: &PathBuf| {
@@ -60,7 +60,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut output = arguments.output.as_ref().map(create_file).transpose()?.map(BufWriter::new);
 
     let (mut summary, epochs) = (Summary::default(), recording.list_active_epochs());
-    let progress = Progress::start("Applying the detection rules", epochs.len() as u64);
+    let progress = Progress::start_phase("Applying the detection rules", epochs.len() as u64);
     for epoch in epochs {
         if let Some(report) = recording.detect_epoch(0, epoch, &mut detector)? {
             summary.add_epoch(epoch, &report);
@@ -139,9 +139,9 @@ impl Summary {
         sources.sort_unstable_by_key(|&(prefix, (epoch_count, _))| (Reverse(epoch_count), prefix));
         writeln!(output, "\nSources that this member would report: {}", sources.len())?;
         write_rows(output, &sources, |&(prefix, &(epoch_count, attributes))| {
-            let words = (attributes.get_kinds().iter().map(|kind| kind.to_string()))
-                .chain(attributes.get_services().iter().map(|service| service.to_string()))
-                .chain(attributes.get_vectors().iter().map(|vector| vector.to_string()));
+            let words = (attributes.get_kinds().iter_flags().map(|kind| kind.to_string()))
+                .chain(attributes.get_services().iter_flags().map(|service| service.to_string()))
+                .chain(attributes.get_vectors().iter_flags().map(|vector| vector.to_string()));
             let (prefix, words) =
                 (prefix.to_network().to_string(), Vec::from_iter(words).join(" "));
             format!("{prefix:<22} in {epoch_count:>5} epochs  {words}")

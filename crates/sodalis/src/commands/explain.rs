@@ -89,9 +89,9 @@ fn print_releases(Explanation { releases, searched_epoch_count, .. }: &Explanati
     }
     for Release { epoch, start, hash, signed_by, source } in &releases[omitted_count..] {
         let prefix = source.hosts.first().unwrap_or(&source.prefix);
-        let labels: Vec<_> = (source.services.iter().map(|service| service.to_string()))
-            .chain(source.vectors.iter().map(|vector| vector.to_string()))
-            .chain(source.kinds.iter().map(|kind| kind.to_string()))
+        let labels: Vec<_> = (source.services.iter_flags().map(|service| service.to_string()))
+            .chain(source.vectors.iter_flags().map(|vector| vector.to_string()))
+            .chain(source.kinds.iter_flags().map(|kind| kind.to_string()))
             .collect();
         let signers: Vec<_> = signed_by.iter().map(ToString::to_string).collect();
         println!(

@@ -33,7 +33,7 @@ enum Action {
 
 #[tokio::main]
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let connection = Connection::open(&arguments.connection.find_config_path()?)?;
+    let connection = Connection::open_with_config(&arguments.connection.find_config_path()?)?;
     let Party::Group(group) = connection.transport.get_identity().party else {
         bail!("this command needs the configuration file of an aggregator node");
     };

@@ -80,7 +80,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
 
     let runtime = tokio::runtime::Runtime::new()?;
-    let replay = runtime.block_on(Replay::open(supervisor.get_cluster()))?;
+    let replay = runtime.block_on(Replay::open_for_cluster(supervisor.get_cluster()))?;
     let task = thread::spawn(move || {
         runtime.block_on(replay.play_recording(recording, detectors, output))
     });
@@ -109,7 +109,7 @@ fn open_members(
     let open_member = |path: &PathBuf| {
         let name = path.file_name().unwrap_or_default().to_string_lossy().parse::<Name>();
         let name = name.with_context(|| format!("{} does not name a member", path.display()))?;
-        Ok((name, MemberDirectory::open(path, detection)?))
+        Ok((name, MemberDirectory::open_path(path, detection)?))
     };
     paths.iter().map(open_member).collect()
 }

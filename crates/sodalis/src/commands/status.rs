@@ -14,7 +14,7 @@ pub type Arguments = ConnectionArguments;
 /// Exits with an error unless every group has a leader and no epoch is overdue.
 #[tokio::main]
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let connection = Connection::open(&arguments.find_config_path()?)?;
+    let connection = Connection::open_with_config(&arguments.find_config_path()?)?;
     let Connection { consortium, client, .. } = &connection;
     let answers = join_all(GroupId::ALL.map(|group| connection.query_group(group))).await;
     let mut is_healthy = true;

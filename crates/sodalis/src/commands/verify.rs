@@ -72,6 +72,6 @@ fn verify_result(
         entry.epoch
     );
     let mut head = head.unwrap_or(ChainHead { next_epoch: first_epoch, hash: entry.previous_hash });
-    head.advance(&entry, consortium)?;
+    head.advance_to_entry(&entry, consortium)?;
     Ok(head)
 }

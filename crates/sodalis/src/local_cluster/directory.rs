@@ -45,7 +45,7 @@ pub struct ClusterDirectory {
 
 impl ClusterDirectory {
     /// Creates the keys, the signed `consortium.toml` and every configuration file in `path`.
-    pub fn create(
+    pub fn create_at_path(
         path: &Path,
         specification: ClusterSpecification,
         hosts: &Hosts,
@@ -128,7 +128,7 @@ impl ClusterDirectory {
         let parties = (GroupId::ALL.into_iter().map(Party::Group))
             .chain(specification.members.iter().cloned().map(Party::Member));
         let keys: BTreeMap<Party, PartyKeys> = parties
-            .map(|party| Ok((party, PartyKeys::generate()?)))
+            .map(|party| Ok((party, PartyKeys::generate_random()?)))
             .collect::<anyhow::Result<_>>()?;
         let consortium = self.create_consortium(&keys)?;
 

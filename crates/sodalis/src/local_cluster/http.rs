@@ -31,7 +31,7 @@ pub struct ResultStream(BufReader<BodyReader<'static>>);
 
 impl ResultStream {
     /// Opens `path` at `first_epoch`. The stream ends with the timeout of `agent`.
-    pub fn open(
+    pub fn open_connection(
         agent: &Agent,
         http_addr: SocketAddr,
         path: &str,

@@ -15,7 +15,7 @@ pub(super) struct PartyKeys {
 }
 
 impl PartyKeys {
-    pub fn generate() -> anyhow::Result<Self> {
+    pub fn generate_random() -> anyhow::Result<Self> {
         Ok(Self { signing_key: SigningKey::generate(), authority: create_authority()? })
     }
 

@@ -1,6 +1,6 @@
 //! Test clusters, in which one directory holds the keys of every party.
 //!
-//! [`ClusterDirectory::create`] writes a cluster's files. [`Supervisor::start`] runs the processes
+//! [`ClusterDirectory::create_at_path`] writes a cluster's files. [`Supervisor::start_processes`] runs the processes
 //! of one machine.
 
 mod arguments;

@@ -111,18 +111,22 @@ impl Supervisor {
         let (path, temporary_directory) = match directory {
             Some(path) => (path.to_owned(), None),
             None => {
-                let temporary = TemporaryDirectory::create()?;
+                let temporary = TemporaryDirectory::create_unique()?;
                 (temporary.get_path().to_owned(), Some(temporary))
             }
         };
-        let cluster = ClusterDirectory::create(&path, specification, &Hosts::create_loopback())?;
-        let mut supervisor = Self::start(cluster, None)?;
+        let cluster =
+            ClusterDirectory::create_at_path(&path, specification, &Hosts::create_loopback())?;
+        let mut supervisor = Self::start_processes(cluster, None)?;
         supervisor.temporary_directory = temporary_directory;
         Ok(supervisor)
     }
 
     /// Starts the processes on `host`. They are killed when the calling thread ends.
-    pub fn start(mut cluster: ClusterDirectory, host: Option<&Name>) -> anyhow::Result<Self> {
+    pub fn start_processes(
+        mut cluster: ClusterDirectory,
+        host: Option<&Name>,
+    ) -> anyhow::Result<Self> {
         let processes = cluster.list_processes(host)?;
         let lock = File::open(cluster.get_path())?;
         lock.try_lock().with_context(|| {

@@ -16,7 +16,7 @@ pub struct TemporaryDirectory {
 }
 
 impl TemporaryDirectory {
-    pub fn create() -> anyhow::Result<Self> {
+    pub fn create_unique() -> anyhow::Result<Self> {
         let directory = tempfile::Builder::new().prefix("sodalis-").tempdir()?;
         let remover = Command::new("/bin/sh")
             .args(["-c", REMOVAL_SCRIPT])

@@ -58,7 +58,7 @@ pub fn send_feed(
     epochs: Range<u64>,
 ) -> anyhow::Result<Vec<EpochExport>> {
     let send_epochs = || {
-        let mut generator = Generator::new(traffic, feed, UdpSink::open(flow_addr)?);
+        let mut generator = Generator::new(traffic, feed, UdpSink::open_socket(flow_addr)?);
         epochs
             .map(|epoch| generator.export_epoch(epoch, &mut SystemClock))
             .collect::<std::io::Result<_>>()

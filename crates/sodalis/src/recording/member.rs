@@ -35,13 +35,13 @@ pub struct MemberDirectory {
 impl MemberDirectory {
     /// Reads the settings and checks them against `detection`. Warns about each other entry of
     /// `path` that is not a flow file.
-    pub fn open(path: &Path, detection: &DetectionSettings) -> anyhow::Result<Self> {
+    pub fn open_path(path: &Path, detection: &DetectionSettings) -> anyhow::Result<Self> {
         let settings_path = path.join(SETTINGS_FILE);
         let SettingsFile { address_space, unused_space, detection: policy, exporters } =
             read_toml_file(&settings_path)?;
         let settings = MemberSettings { address_space, unused_space, detection: policy };
         settings
-            .validate(detection)
+            .validate_fields(detection)
             .with_context(|| format!("invalid {}", settings_path.display()))?;
 
         let (flow_files, others): (Vec<_>, _) =
@@ -67,7 +67,7 @@ impl MemberDirectory {
 pub fn read_detection_settings(path: Option<&Path>) -> anyhow::Result<DetectionSettings> {
     let Some(path) = path else { return Ok(DetectionSettings::default()) };
     let settings: DetectionSettings = read_toml_file(path)?;
-    settings.validate().with_context(|| format!("invalid {}", path.display()))?;
+    settings.validate_fields().with_context(|| format!("invalid {}", path.display()))?;
     Ok(settings)
 }
 

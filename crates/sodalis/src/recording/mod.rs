@@ -41,7 +41,7 @@ pub struct TimeRange {
 }
 
 impl TimeRange {
-    fn contains(&self, record: &FlowRecord) -> bool {
+    fn contains_record(&self, record: &FlowRecord) -> bool {
         let millis = i128::from(record.end_unix_millis);
         self.from.is_none_or(|from| millis >= from.as_millisecond().into())
             && self.until.is_none_or(|until| millis < until.as_millisecond().into())
@@ -90,9 +90,9 @@ impl Recording {
         let byte_count = paths.filter_map(|path| path.metadata().ok()).map(|data| data.len()).sum();
         let reader = Reader {
             range,
-            spill: SpillFile::create(spill_directory)?,
+            spill: SpillFile::create_in_directory(spill_directory)?,
             span: Mutex::default(),
-            progress: Progress::start("Reading flow files", byte_count),
+            progress: Progress::start_phase("Reading flow files", byte_count),
         };
         let read_member = |member: &MemberDirectory| -> anyhow::Result<Vec<_>> {
             member.flow_files.par_iter().map(|path| reader.read_file(member, path)).collect()
@@ -157,7 +157,7 @@ struct Reader {
 
 impl Reader {
     fn read_file(&self, member: &MemberDirectory, path: &Path) -> anyhow::Result<RecordedFile> {
-        let mut file = FlowFile::open(path, ExporterPolicy::new(member.exporters.clone()))?;
+        let mut file = FlowFile::open_path(path, ExporterPolicy::new(member.exporters.clone()))?;
         let settings = &member.settings;
         let mut counter = Counter::new(&settings.address_space, &settings.unused_space);
         let timing = Timing::default();
@@ -166,7 +166,7 @@ impl Reader {
         let (mut record_count, mut buffered_byte_count, mut read_byte_count) = (0, 0, 0);
         let mut records = Vec::new();
         while file.read_batch(&mut records)? {
-            records.retain(|record| self.range.contains(record));
+            records.retain(|record| self.range.contains_record(record));
             record_count += records.len() as u64;
             for records in records.chunk_by(|a, b| get_epoch(a) == get_epoch(b)) {
                 let epoch = get_epoch(&records[0]);
@@ -175,7 +175,7 @@ impl Reader {
                 }
                 counter.add_records(records);
                 buffered_byte_count += counter.get_byte_count();
-                buffered.entry(epoch).or_default().merge(counter.take_counts());
+                buffered.entry(epoch).or_default().merge_counts(counter.take_counts());
             }
             if buffered_byte_count >= MAX_BUFFERED_BYTES {
                 self.spill_counts(std::mem::take(&mut buffered), &mut epochs)?;

@@ -16,7 +16,7 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub fn start(phase: &'static str, total: u64) -> Self {
+    pub fn start_phase(phase: &'static str, total: u64) -> Self {
         eprintln!("{phase}");
         let style = ProgressStyle::with_template("{wide_bar} {percent}% {eta}");
         let bar = ProgressBar::new(total)

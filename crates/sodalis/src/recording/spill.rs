@@ -22,7 +22,7 @@ pub struct SpillFile {
 }
 
 impl SpillFile {
-    pub fn create(directory: &Path) -> anyhow::Result<Self> {
+    pub fn create_in_directory(directory: &Path) -> anyhow::Result<Self> {
         let file = tempfile::tempfile_in(directory).with_context(|| {
             format!("cannot create a temporary file in {}", directory.display())
         })?;

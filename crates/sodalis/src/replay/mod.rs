@@ -38,7 +38,7 @@ pub struct Replay {
 
 impl Replay {
     /// Loads the keys of the members of `cluster`.
-    pub async fn open(cluster: &ClusterDirectory) -> anyhow::Result<Self> {
+    pub async fn open_for_cluster(cluster: &ClusterDirectory) -> anyhow::Result<Self> {
         let consortium: Arc<Consortium> =
             Arc::new(parse_file(&cluster.get_consortium_path(), str::parse)?);
         let (_, consortium_receiver) = watch::channel(consortium.clone());

@@ -28,7 +28,8 @@ impl Replay {
         output: File,
     ) -> anyhow::Result<StatusCounts> {
         let epoch_numbers = epochs.start().0..epochs.end().0 + 1;
-        let progress = Progress::start("Replaying epochs", epoch_numbers.end - epoch_numbers.start);
+        let progress =
+            Progress::start_phase("Replaying epochs", epoch_numbers.end - epoch_numbers.start);
         let mut output = BufWriter::with_capacity(1 << 16, output);
         let mut counts = StatusCounts::default();
         for epoch in epoch_numbers.map(Epoch) {
@@ -52,9 +53,9 @@ impl Replay {
         self.ledger.wait_for_epoch(epoch).await;
         let entry = self.ledger.read_entry(epoch).await?.with_context(describe_loss)?;
         let findings = match BodyId::from_entry(&entry) {
-            Some(id) => {
-                Findings::decode(&self.ledger.wait_for_body(id).await.with_context(describe_loss)?)?
-            }
+            Some(id) => Findings::decode_bytes(
+                &self.ledger.wait_for_body(id).await.with_context(describe_loss)?,
+            )?,
             None => Findings::default(),
         };
         Ok(EpochResult::new(&entry, findings, &self.consortium))

@@ -53,7 +53,13 @@ impl Replay {
                     }
                     let (sketch, _) = build_sketch(&layout, &report);
                     let (keyring, name) = (&member.keyring, &member.name);
-                    Ok(Some(Submission::create(&self.consortium, keyring, name, epoch, &sketch)?))
+                    Ok(Some(Submission::from_sketch(
+                        &self.consortium,
+                        keyring,
+                        name,
+                        epoch,
+                        &sketch,
+                    )?))
                 });
             sender.blocking_send((epoch, submissions.collect::<anyhow::Result<_>>()?))?;
         }

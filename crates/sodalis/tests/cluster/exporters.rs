@@ -78,7 +78,7 @@ fn check_exports(
     });
     assert_eq!(list_prefixes(&result), ["11.0.1.0/24", "11.0.2.0/24", "11.0.6.0/24"]);
     assert_eq!(format_all(&result.sources[0].hosts), ["11.0.1.7/32"]);
-    assert_eq!(format_all(result.sources[0].services.iter()), ["telnet"]);
+    assert_eq!(format_all(result.sources[0].services.iter_flags()), ["telnet"]);
 }
 
 #[test]

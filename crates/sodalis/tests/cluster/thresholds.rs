@@ -34,8 +34,8 @@ fn a_source_needs_three_members_at_the_count_threshold() {
     assert_eq!(list_prefixes(&result), ["11.0.3.0/24", "11.1.3.0/24", "2a00:3::/48"]);
     let hosts = result.sources.iter().flat_map(|source| &source.hosts);
     assert_eq!(format_all(hosts), ["11.0.3.7/32", "11.1.3.7/32", "2a00:3::/64"]);
-    assert_eq!(format_all(result.sources[0].services.iter()), ["telnet"]);
-    assert_eq!(format_all(result.sources[1].vectors.iter()), ["ntp"]);
+    assert_eq!(format_all(result.sources[0].services.iter_flags()), ["telnet"]);
+    assert_eq!(format_all(result.sources[1].vectors.iter_flags()), ["ntp"]);
 }
 
 #[test]

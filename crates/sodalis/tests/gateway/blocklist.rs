@@ -123,7 +123,7 @@ fn entries_expire_unless_renewed_and_survive_a_restart() {
     gateway.publish_sources(Vec::new());
     assert_eq!(gateway.list_blocked(), ["11.0.1.1/32"]);
 
-    let gateway = gateway.restart(settings);
+    let gateway = gateway.restart_gateway(settings);
     let response = wait_until("the ledger has been read", || {
         Some(gateway.fetch_response("/v1/blocklist?format=text"))
             .filter(|(status, _)| *status != 503)
@@ -140,7 +140,7 @@ fn allowlist_applies_at_once_is_durable_and_expires() {
     gateway.run_command("allowlist add 11.0.1.0/24 --reason audit --expires 5m").unwrap();
     assert_eq!(gateway.list_blocked(), ["11.0.2.1/32"]);
 
-    let gateway = gateway.restart("");
+    let gateway = gateway.restart_gateway("");
     let listing = gateway.run_command("allowlist list").unwrap();
     assert_contains(
         &listing,

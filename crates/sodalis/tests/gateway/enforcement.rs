@@ -32,8 +32,8 @@ struct Link {
 }
 
 impl Link {
-    fn create() -> Option<Self> {
-        let (sender, receiver) = (Namespace::create()?, Namespace::create()?);
+    fn create_namespaces() -> Option<Self> {
+        let (sender, receiver) = (Namespace::create_isolated()?, Namespace::create_isolated()?);
         sender.run_command(&format!(
             "ip link add wire type veth peer name wire netns {}",
             receiver.get_path()
@@ -74,7 +74,8 @@ impl Link {
 
 #[test]
 fn nftables_drops_a_listed_host_only_when_enforced() {
-    let Some(link) = find_program("nft").and(find_program("nsenter")).and_then(|_| Link::create())
+    let Some(link) =
+        find_program("nft").and(find_program("nsenter")).and_then(|_| Link::create_namespaces())
     else {
         return;
     };
@@ -93,7 +94,7 @@ fn nftables_drops_a_listed_host_only_when_enforced() {
     assert_eq!(link.count_delivered(SCANNER, 4000), 20);
     link.wait_for_ruleset(|rules| rules.contains("@blocked_v4 counter packets 20 "));
 
-    let gateway = gateway.restart(&format!("blocklist.enforce = true\n{settings}"));
+    let gateway = gateway.restart_gateway(&format!("blocklist.enforce = true\n{settings}"));
     link.wait_for_ruleset(|rules| rules.contains("drop") && rules.contains("2a00:1::/64 timeout"));
     assert_eq!(link.count_delivered(SCANNER, 4000), 0);
     assert_eq!(link.count_delivered(REFLECTOR, 4000), 20);
@@ -108,7 +109,7 @@ fn nftables_drops_a_listed_host_only_when_enforced() {
 struct Bird(Child);
 
 impl Bird {
-    fn start(namespace: &Namespace, directory: &Path, number: u16, prelude: &str) -> Self {
+    fn start_daemon(namespace: &Namespace, directory: &Path, number: u16, prelude: &str) -> Self {
         let other = 3 - number;
         let channels = [
             ("ipv4", "blackhole4"),
@@ -157,7 +158,9 @@ impl Drop for Bird {
 
 #[test]
 fn bird_announces_and_withdraws_routes() {
-    let Some(namespace) = find_program("bird").and_then(|_| Namespace::create()) else { return };
+    let Some(namespace) = find_program("bird").and_then(|_| Namespace::create_isolated()) else {
+        return;
+    };
     let directory = Arc::new(TempDir::new().unwrap());
     let path = directory.path().display().to_string();
     let settings = ["bird", "flowspec"].map(|format| {
@@ -175,7 +178,7 @@ fn bird_announces_and_withdraws_routes() {
     let tables = "ipv4 table sodalis_blackhole4; ipv6 table sodalis_blackhole6;
         flow4 table sodalis_flow4; flow6 table sodalis_flow6;";
     let _routers = [(1, &*includes), (2, tables)]
-        .map(|(number, prelude)| Bird::start(&namespace, directory.path(), number, prelude));
+        .map(|(number, prelude)| Bird::start_daemon(&namespace, directory.path(), number, prelude));
     let show_routes = |number: u16, options: &str| {
         let (socket, query) =
             (format!("{path}/{number}.ctl"), format!("show route table all {options}"));
@@ -194,7 +197,8 @@ fn bird_announces_and_withdraws_routes() {
     });
     assert!(!show_routes(1, "").contains(SCANNER));
 
-    let gateway = gateway.restart(&format!("blocklist.enforce = true\n{}", settings.concat()));
+    let gateway =
+        gateway.restart_gateway(&format!("blocklist.enforce = true\n{}", settings.concat()));
     let routes = wait_for_routes(8);
     for expected in [
         "\n11.0.1.1/32 ",
@@ -214,7 +218,8 @@ fn bird_announces_and_withdraws_routes() {
     gateway.set_time(FIRST_EPOCH, 600);
     wait_for_routes(0);
 
-    let gateway = gateway.restart(&format!("blocklist.enforce = true\n{}", settings.concat()));
+    let gateway =
+        gateway.restart_gateway(&format!("blocklist.enforce = true\n{}", settings.concat()));
     wait_for_routes(6);
     let config_path = gateway.get_path("gateway.toml");
     drop(gateway);

@@ -13,7 +13,7 @@ use crate::support::capture_output;
 pub struct Namespace(File);
 
 impl Namespace {
-    pub fn create() -> Option<Self> {
+    pub fn create_isolated() -> Option<Self> {
         find_program("ip")?;
         let create_file = || {
             unshare(CloneFlags::CLONE_NEWNET).ok()?;

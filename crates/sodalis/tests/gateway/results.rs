@@ -22,7 +22,7 @@ fn served_results_form_the_signed_chain() {
     let (lines, mut head) = (Vec::from_iter(text.split_inclusive('\n')), consortium.get_genesis());
     for line in &lines {
         let result: EpochResult = serde_json::from_str(line).unwrap();
-        head.advance(&result.into_entry(consortium).unwrap(), consortium).unwrap();
+        head.advance_to_entry(&result.into_entry(consortium).unwrap(), consortium).unwrap();
     }
     assert_eq!(head.next_epoch, last_epoch + 1);
     assert_eq!(gateway.fetch_text("/v1/epochs/latest"), lines[2]);

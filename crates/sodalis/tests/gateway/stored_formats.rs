@@ -82,7 +82,7 @@ fn commands_read_the_fixture_of_every_release() {
                 let text = fs::read_to_string(path.join(name)).unwrap();
                 fs::write(path.join(name), text.replace('\n', line_ending)).unwrap();
             }
-            Credentials::load(&path.join("a/aggregator/keys")).unwrap();
+            Credentials::load_directory(&path.join("a/aggregator/keys")).unwrap();
             let output = run_script(path, CHECK_DEPLOYMENT);
             for expected in ["node of group a", "gateway of member m1", "collector of member m1"] {
                 assert_contains(&output, expected);

@@ -105,7 +105,7 @@ impl TestGateway {
     }
 
     /// Starts again on the same files, at the start of the first epoch without an entry.
-    pub fn restart(self, settings: &str) -> Self {
+    pub fn restart_gateway(self, settings: &str) -> Self {
         let directory = self.directory.clone();
         drop(self);
         Self::start_in(directory, settings)
@@ -151,7 +151,7 @@ impl TestGateway {
     pub fn publish_sources(&self, mut sources: Vec<Source>) -> Epoch {
         sources.sort_by_key(|source| source.prefix);
         let (ledger, body) =
-            (self.gateway.get_ledger(), Findings { sources, ..Findings::default() }.encode());
+            (self.gateway.get_ledger(), Findings { sources, ..Findings::default() }.encode_bytes());
         let epoch = ledger.get_head().next_epoch;
         let body_hash = self.runtime.block_on(ledger.store_body(epoch, body.into())).unwrap().hash;
         self.append_outcome(Outcome::Published {
@@ -186,7 +186,7 @@ impl TestGateway {
     }
 
     pub fn send_records(&self, records: &[FlowRecord]) {
-        let sink = UdpSink::open(self.collector.get_addresses()[0]).unwrap();
+        let sink = UdpSink::open_socket(self.collector.get_addresses()[0]).unwrap();
         let mut exporter = Exporter::new(sink, Format::Ipfix, SAMPLING_INTERVAL);
         exporter.export_records(records, self.gateway.get_clock().get_unix_millis()).unwrap();
     }
@@ -292,7 +292,9 @@ async fn start_tasks(
         Collector::start(config.collector.as_ref().unwrap(), host, Arc::new(intake.clone()))
             .unwrap();
     let frontend =
-        Frontend::open(gateway.clone(), intake.clone(), config, &mut registry).await.unwrap();
+        Frontend::open_for_gateway(gateway.clone(), intake.clone(), config, &mut registry)
+            .await
+            .unwrap();
     let token = config.api_token_file.as_ref().map(|path| ApiToken::read_file(path).unwrap());
     let monitoring = create_monitoring_router(registry, || Ok(()));
     tokio::spawn(serve_api(listener, frontend.clone(), monitoring, token));

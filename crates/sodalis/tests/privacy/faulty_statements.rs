@@ -256,7 +256,7 @@ fn an_entry_that_only_one_group_signed_is_never_adopted() {
 fn a_valid_entry_that_omits_an_acknowledged_submission_raises_an_alarm() {
     let mut cluster = TestCluster::start("");
     let group = ProxiedGroup::replace_processes(&mut cluster, C);
-    let signers = GroupId::ALL.map(|group| Signer::open(&cluster, group));
+    let signers = GroupId::ALL.map(|group| Signer::load_keys(&cluster, group));
     let signers: Vec<_> = GroupId::ALL.into_iter().zip(&signers).collect();
     let fetch_json = |path: &str| -> Option<serde_json::Value> {
         serde_json::from_str(&cluster.fetch_text("m01", path)?).ok()

@@ -45,7 +45,7 @@ pub fn parse_prefix(text: &str) -> anyhow::Result<IpNet> {
 }
 
 impl AllowlistEntry {
-    pub(super) fn create(request: AllowlistRequest, now: Timestamp) -> anyhow::Result<Self> {
+    pub(super) fn from_request(request: AllowlistRequest, now: Timestamp) -> anyhow::Result<Self> {
         let reason = request.reason.trim().to_owned();
         ensure!(
             (1..=MAX_REASON_LENGTH).contains(&reason.chars().count())

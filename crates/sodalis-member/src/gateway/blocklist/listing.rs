@@ -45,8 +45,8 @@ impl Listing {
     }
 
     pub fn get_action(&self) -> Action {
-        let has_unnamed_flood = self.kinds.contains(Kind::Flood) && self.vectors.is_empty();
-        if self.vectors.iter().any(is_reflection) {
+        let has_unnamed_flood = self.kinds.contains_flag(Kind::Flood) && self.vectors.is_empty();
+        if self.vectors.iter_flags().any(is_reflection) {
             Action::RateLimit
         } else if self.kinds.is_empty() || has_unnamed_flood {
             Action::Monitor

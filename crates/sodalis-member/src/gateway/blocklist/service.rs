@@ -68,7 +68,7 @@ struct State {
 }
 
 impl BlocklistService {
-    pub async fn open(
+    pub async fn open_for_gateway(
         gateway: Arc<Gateway>,
         intake: Intake,
         member: MemberSettings,
@@ -154,7 +154,7 @@ impl BlocklistService {
         &self,
         request: AllowlistRequest,
     ) -> Result<AllowlistEntry, AllowlistError> {
-        let entry = AllowlistEntry::create(request, self.gateway.get_time());
+        let entry = AllowlistEntry::from_request(request, self.gateway.get_time());
         let entry = entry.map_err(AllowlistError::Invalid)?;
         let state = self.lock_state().await;
         let mut entries = self.list_active_entries(&state);
@@ -242,7 +242,7 @@ impl BlocklistService {
             };
             let listings = state.listings.entries.iter().map(|l| (l, get_expiry(l.last_epoch)));
             let listings = listings.filter(|&(_, expires)| now < expires);
-            let blocklist = Blocklist::create(summary, listings.clone(), &protected);
+            let blocklist = Blocklist::from_listings(summary, listings.clone(), &protected);
             let next_change = (listings.map(|(_, expires)| expires))
                 .chain(allowlist.iter().filter_map(|entry| entry.expires))
                 .chain(overdue_time.filter(|&time| now < time))

@@ -56,7 +56,7 @@ pub struct OutputSettings {
 }
 
 impl BlocklistSettings {
-    pub fn validate(&self) -> anyhow::Result<()> {
+    pub fn validate_fields(&self) -> anyhow::Result<()> {
         let Self { expiry_seconds, max_entries, .. } = self;
         ensure!(
             (1..=MAX_EXPIRY_SECONDS).contains(expiry_seconds),

@@ -81,7 +81,7 @@ pub struct Blocklist {
 impl Blocklist {
     /// Takes listings with their expiry. Drops those that overlap `protected`, and the hosts of a
     /// prefix that remains.
-    pub(super) fn create<'a>(
+    pub(super) fn from_listings<'a>(
         mut summary: BlocklistSummary,
         listings: impl Iterator<Item = (&'a Listing, Timestamp)>,
         protected: &PrefixSet,

@@ -55,7 +55,8 @@ impl From<AllowlistError> for ApiError {
 
 fn get_loaded_blocklist(frontend: &Frontend) -> ApiResult<Arc<Blocklist>> {
     let blocklist = frontend.blocklist.get_blocklist();
-    blocklist.ok_or_else(|| ApiError::unavailable("the gateway is still reading its ledger"))
+    blocklist
+        .ok_or_else(|| ApiError::from_unavailability("the gateway is still reading its ledger"))
 }
 
 pub async fn get_blocklist(
@@ -64,7 +65,9 @@ pub async fn get_blocklist(
 ) -> ApiResult<Response> {
     let blocklist = get_loaded_blocklist(&frontend)?;
     if blocklist.is_unknown() {
-        return Err(ApiError::unavailable("the newest epoch is failed, withheld or overdue"));
+        return Err(ApiError::from_unavailability(
+            "the newest epoch is failed, withheld or overdue",
+        ));
     }
     let headers = [("sodalis-stale", blocklist.summary.stale.to_string())];
     let (settings, now) = (frontend.blocklist.settings.clone(), frontend.gateway.get_time());
@@ -91,7 +94,10 @@ pub async fn stream_decisions(
     let now = frontend.gateway.get_time();
     Ok(stream_response("application/json", |body| async move {
         let write = move |writer: &mut _| {
-            Ok(serde_json::to_writer(writer, &DecisionStream::create(&previous, &current, now))?)
+            Ok(serde_json::to_writer(
+                writer,
+                &DecisionStream::from_difference(&previous, &current, now),
+            )?)
         };
         Ok(body.send_output(write).await?)
     }))
@@ -126,6 +132,6 @@ pub async fn remove_from_allowlist(
     State(frontend): State<Arc<Frontend>>,
     Path(prefix): Path<String>,
 ) -> ApiResult<Json<AllowlistEntry>> {
-    let prefix = parse_prefix(&prefix).map_err(ApiError::invalid)?;
+    let prefix = parse_prefix(&prefix).map_err(ApiError::from_invalid_request)?;
     Ok(Json(frontend.blocklist.remove_from_allowlist(prefix).await?))
 }

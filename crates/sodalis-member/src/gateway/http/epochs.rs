@@ -55,7 +55,7 @@ impl Document {
     }
 
     /// Sends `prefix`, the document on one line, and `suffix`.
-    async fn send(
+    async fn send_to_body(
         self,
         body: &BodySender,
         prefix: String,
@@ -75,16 +75,20 @@ pub async fn find_entry(gateway: &Gateway, selector: &str) -> ApiResult<Entry> {
     let (catch_up, ledger) = (gateway.check_catch_up(), gateway.get_ledger());
     let epoch = match selector {
         "latest" => {
-            catch_up.as_ref().map_err(ApiError::unavailable)?;
+            catch_up.as_ref().map_err(ApiError::from_unavailability)?;
             ledger.get_head().next_epoch.get_previous().unwrap_or_default()
         }
         number => Epoch(number.parse().map_err(|_| {
-            ApiError::invalid(format!("epoch {number:?} is neither a number nor \"latest\""))
+            ApiError::from_invalid_request(format!(
+                "epoch {number:?} is neither a number nor \"latest\""
+            ))
         })?),
     };
     ledger.read_entry(epoch).await?.ok_or_else(|| match catch_up {
-        Ok(()) => ApiError::not_found(format!("no verified result for epoch {selector}")),
-        Err(cause) => ApiError::unavailable(cause),
+        Ok(()) => {
+            ApiError::from_missing_resource(format!("no verified result for epoch {selector}"))
+        }
+        Err(cause) => ApiError::from_unavailability(cause),
     })
 }
 
@@ -96,7 +100,7 @@ pub async fn get_epoch(
     let entry = find_entry(&gateway, &selector).await?;
     let document = Document::load_entry(&gateway, &entry, query.summary).await?;
     Ok(stream_response("application/json", |body| async move {
-        document.send(&body, String::new(), "\n").await
+        document.send_to_body(&body, String::new(), "\n").await
     }))
 }
 
@@ -114,7 +118,7 @@ pub async fn list_epochs(
             && let Some(entry) = cursor.read_next().await?
         {
             let document = Document::load_entry(&gateway, &entry, query.summary).await?;
-            document.send(&body, String::new(), "\n").await?;
+            document.send_to_body(&body, String::new(), "\n").await?;
             remaining_count -= 1;
         }
         Ok(())
@@ -128,7 +132,9 @@ pub async fn stream_epochs(
 ) -> ApiResult<Response> {
     let last_event_id = headers.get("last-event-id").map(|value| {
         let epoch = value.to_str().ok().and_then(|text| text.trim().parse().ok());
-        epoch.map(Epoch).ok_or_else(|| ApiError::invalid("Last-Event-ID is not an epoch number"))
+        epoch
+            .map(Epoch)
+            .ok_or_else(|| ApiError::from_invalid_request("Last-Event-ID is not an epoch number"))
     });
     let ledger = gateway.get_ledger();
     let after = last_event_id.transpose()?.or(query.after);
@@ -143,7 +149,7 @@ pub async fn stream_epochs(
                 }
             };
             let document = Document::load_entry(&gateway, &entry, query.summary).await?;
-            document.send(&body, format!("id: {}\ndata: ", entry.epoch), "\n\n").await?;
+            document.send_to_body(&body, format!("id: {}\ndata: ", entry.epoch), "\n\n").await?;
         }
         Ok(())
     }))

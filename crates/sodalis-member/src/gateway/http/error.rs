@@ -12,28 +12,28 @@ pub struct ApiError(pub StatusCode, pub String);
 pub type ApiResult<T> = Result<T, ApiError>;
 
 impl ApiError {
-    pub fn not_found(cause: String) -> Self {
+    pub fn from_missing_resource(cause: String) -> Self {
         Self(StatusCode::NOT_FOUND, cause)
     }
 
-    pub fn unavailable(cause: impl std::fmt::Display) -> Self {
+    pub fn from_unavailability(cause: impl std::fmt::Display) -> Self {
         Self(StatusCode::SERVICE_UNAVAILABLE, cause.to_string())
     }
 
-    pub fn invalid(cause: impl std::fmt::Display) -> Self {
+    pub fn from_invalid_request(cause: impl std::fmt::Display) -> Self {
         Self(StatusCode::BAD_REQUEST, cause.to_string())
     }
 }
 
 impl From<ResultError> for ApiError {
     fn from(error: ResultError) -> Self {
-        Self::unavailable(error)
+        Self::from_unavailability(error)
     }
 }
 
 impl From<LedgerError> for ApiError {
     fn from(error: LedgerError) -> Self {
-        Self::unavailable(error)
+        Self::from_unavailability(error)
     }
 }
 

@@ -84,7 +84,9 @@ pub async fn explain_address(
     let host = IpNet::new_assert(address, if address.is_ipv4() { 32 } else { 64 }).trunc();
     let epoch_count = query.epochs.unwrap_or(frontend.blocklist.get_window_epoch_count());
     if epoch_count > MAX_EPOCH_COUNT {
-        return Err(ApiError::invalid(format!("epochs = {epoch_count} exceeds {MAX_EPOCH_COUNT}")));
+        return Err(ApiError::from_invalid_request(format!(
+            "epochs = {epoch_count} exceeds {MAX_EPOCH_COUNT}"
+        )));
     }
     let ledger = frontend.gateway.get_ledger();
     let end_epoch = ledger.get_head().next_epoch;

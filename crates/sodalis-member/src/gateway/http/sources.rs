@@ -57,9 +57,12 @@ pub async fn search_sources(
 ) -> ApiResult<Json<SourcePage>> {
     let (search, limit) = (query.search.trim(), query.limit.unwrap_or(DEFAULT_PAGE_LENGTH));
     if limit > MAX_PAGE_LENGTH {
-        return Err(ApiError::invalid(format!("limit = {limit} exceeds {MAX_PAGE_LENGTH}")));
+        return Err(ApiError::from_invalid_request(format!(
+            "limit = {limit} exceeds {MAX_PAGE_LENGTH}"
+        )));
     }
-    let invalid_search = || ApiError::invalid(format!("{search:?} is not an address or prefix"));
+    let invalid_search =
+        || ApiError::from_invalid_request(format!("{search:?} is not an address or prefix"));
     let range = (!search.is_empty()).then(|| parse_search(search).ok_or_else(invalid_search));
     let range = range.transpose()?;
     let result = gateway.load_result(&find_entry(&gateway, &selector).await?).await?;
@@ -96,9 +99,9 @@ fn select_page(
     }
     let is_match = |source: &Source| {
         source.min_members >= query.min_members
-            && query.kind.is_none_or(|kind| source.kinds.contains(kind))
-            && query.service.is_none_or(|service| source.services.contains(service))
-            && query.vector.is_none_or(|vector| source.vectors.contains(vector))
+            && query.kind.is_none_or(|kind| source.kinds.contains_flag(kind))
+            && query.service.is_none_or(|service| source.services.contains_flag(service))
+            && query.vector.is_none_or(|vector| source.vectors.contains_flag(vector))
     };
     let get_sort_key = |(index, source): (usize, &Source)| match query.order {
         Order::Address => (Reverse((0, 0)), index),

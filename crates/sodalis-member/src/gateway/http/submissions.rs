@@ -22,9 +22,10 @@ pub async fn get_submission(
     State(gateway): State<Arc<Gateway>>,
     Path(epoch): Path<Epoch>,
 ) -> ApiResult<Json<SubmissionView>> {
-    let record = gateway.find_submission(epoch).await.map_err(ApiError::unavailable)?;
-    let record =
-        record.ok_or_else(|| ApiError::not_found(format!("no submission for epoch {epoch}")))?;
+    let record = gateway.find_submission(epoch).await.map_err(ApiError::from_unavailability)?;
+    let record = record.ok_or_else(|| {
+        ApiError::from_missing_resource(format!("no submission for epoch {epoch}"))
+    })?;
     Ok(Json(SubmissionView { state: record.get_state(), record }))
 }
 

@@ -39,7 +39,7 @@ impl fmt::Debug for Submission {
 impl Submission {
     /// Splits `sketch`, which has the layout of `epoch`, into fresh shares and signs their
     /// commitments. Fails if `member` or its key is not in the configuration of `epoch`.
-    pub fn create(
+    pub fn from_sketch(
         consortium: &Consortium,
         keyring: &Keyring,
         member: &Name,
@@ -82,7 +82,7 @@ impl Submission {
     }
 
     /// Decodes the stored form, and checks the signature and every commitment.
-    pub(super) fn decode(mut bytes: Bytes, consortium: &Consortium) -> anyhow::Result<Self> {
+    pub(super) fn decode_bytes(mut bytes: Bytes, consortium: &Consortium) -> anyhow::Result<Self> {
         let mut take_bytes = |length: usize| {
             anyhow::ensure!(length <= bytes.len(), "the file is truncated");
             Ok(bytes.split_to(length))

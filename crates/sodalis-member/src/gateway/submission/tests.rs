@@ -58,7 +58,8 @@ async fn count_uploads(probe_answer: Answer, upload_answer: Answer) -> usize {
     let member = TestConsortium::get_member_name(0);
     let keyring = TestConsortium::get_keyring(&Party::Member(member.clone()));
     let sketch = Sketch::new(&consortium.get_latest().create_layout(epoch));
-    let submission = Submission::create(&consortium, &keyring, &member, epoch, &sketch).unwrap();
+    let submission =
+        Submission::from_sketch(&consortium, &keyring, &member, epoch, &sketch).unwrap();
     let group = Arc::new(MockGroup { probe_answer, upload_answer, uploads: Mutex::default() });
     let peers = watch::channel(list_configured_peers(&consortium)).1;
     let uploader = Uploader::new(Client::new(group.clone()), consortium, peers);

@@ -141,7 +141,7 @@ impl Deployment {
             while receiver.recv_timeout(Duration::from_millis(100))
                 == Err(RecvTimeoutError::Timeout)
             {
-                let sink = UdpSink::open(format!("{host}:2055").parse().unwrap()).unwrap();
+                let sink = UdpSink::open_socket(format!("{host}:2055").parse().unwrap()).unwrap();
                 // The gateway may not be listening yet.
                 let _ = Exporter::new(sink, Format::Ipfix, 1000)
                     .export_records(&probes, get_unix_millis());

@@ -59,7 +59,7 @@ impl TestMember {
     /// Returns fresh shares of `sketch`.
     pub fn share_sketch(&self, epoch: Epoch, sketch: &Sketch) -> Submission {
         let consortium = &self.uploader.consortium;
-        Submission::create(consortium, &self.keyring, &self.name, epoch, sketch).unwrap()
+        Submission::from_sketch(consortium, &self.keyring, &self.name, epoch, sketch).unwrap()
     }
 
     /// Returns fresh shares of a sketch that reports `hosts` as scanners.

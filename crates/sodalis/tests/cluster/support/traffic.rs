@@ -99,7 +99,7 @@ impl TestCluster {
 
     /// Sends `records` as IPFIX to the gateway or collector `name`.
     pub fn send_records(&self, name: &str, records: &[FlowRecord]) {
-        let sink = UdpSink::open(self.get_process(name).flow_addr.unwrap()).unwrap();
+        let sink = UdpSink::open_socket(self.get_process(name).flow_addr.unwrap()).unwrap();
         Exporter::new(sink, Format::Ipfix, SAMPLING_INTERVAL)
             .export_records(records, get_unix_millis())
             .unwrap();

@@ -31,7 +31,7 @@ struct Policy {
 impl Policy {
     const DEFAULT: Self = Self { total: Total::Band, min_reporters: 3, drop_probability: 0.0 };
 
-    fn publish(
+    fn publish_result(
         self,
         members: &[VoteSet],
         absent: Option<usize>,
@@ -59,12 +59,13 @@ impl Policy {
 }
 
 fn score_policy(policy: Policy, history: &[&[VoteSet]], current: &[VoteSet]) -> String {
-    let publish_all = |(index, members): (usize, &&[VoteSet])| policy.publish(members, None, index);
+    let publish_all =
+        |(index, members): (usize, &&[VoteSet])| policy.publish_result(members, None, index);
     let results: Vec<_> = history.iter().enumerate().map(publish_all).collect();
     let mut steady = results[0].clone();
     steady.retain(|prefix, value| results.iter().all(|result| result.get(prefix) == Some(value)));
     let score_member = |&absent: &usize| {
-        let result = policy.publish(current, Some(absent), HISTORY_LENGTH);
+        let result = policy.publish_result(current, Some(absent), HISTORY_LENGTH);
         let has_fallen =
             |(prefix, value): &(&u32, &usize)| result.get(prefix).unwrap_or(&0) < value;
         let is_reported =

@@ -51,7 +51,8 @@ pub fn write_flowspec_routes(
                 ReflectedTraffic::UdpSourcePort(port) => format!("{udp}; sport = {port};"),
                 ReflectedTraffic::Fragments => format!("{udp}; fragment is_fragment;"),
             };
-            let entries = blocklist.entries.iter().filter(|entry| entry.vectors.contains(vector));
+            let entries =
+                blocklist.entries.iter().filter(|entry| entry.vectors.contains_flag(vector));
             for entry in entries.filter(|entry| version.matches_prefix(entry.prefix)) {
                 let prefix = entry.prefix;
                 writeln!(output, "\troute {channel} {{ src {prefix}; {condition} }} {limit};")?;

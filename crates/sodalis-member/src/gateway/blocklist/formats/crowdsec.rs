@@ -38,7 +38,7 @@ impl Decision {
         // Stable for a prefix, and exact in clients that parse numbers as doubles.
         let digest = Digest::hash_value("sodalis decision id v1", &prefix);
         let id = digest.0[..6].iter().fold(0, |id, &byte| id << 8 | u64::from(byte));
-        let is_flood = entry.kinds.contains(Kind::Flood);
+        let is_flood = entry.kinds.contains_flag(Kind::Flood);
         Self {
             id,
             origin: "sodalis",
@@ -54,7 +54,7 @@ impl Decision {
 impl DecisionStream {
     /// Returns the changes for a bouncer that last received `previous`. A ban that was extended is
     /// sent again.
-    pub fn create(previous: &Blocklist, current: &Blocklist, now: Timestamp) -> Self {
+    pub fn from_difference(previous: &Blocklist, current: &Blocklist, now: Timestamp) -> Self {
         let mut removed = collect_bans(previous);
         let changed = collect_bans(current).into_values().filter(|entry| {
             removed.remove(&entry.prefix).is_none_or(|old| old.expires != entry.expires)

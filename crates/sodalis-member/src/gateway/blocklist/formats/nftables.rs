@@ -33,7 +33,8 @@ pub fn write_script(
         rules.push(format!("{header} saddr @{name} {verdict}"));
         for (vector, traffic) in list_reflected_traffic() {
             let entries = blocklist.entries.iter().filter(has_version);
-            let mut reflectors = entries.filter(|entry| entry.vectors.contains(vector)).peekable();
+            let mut reflectors =
+                entries.filter(|entry| entry.vectors.contains_flag(vector)).peekable();
             if reflectors.peek().is_none() {
                 continue;
             }
