@@ -30,12 +30,12 @@ pub(super) struct TimeBudget {
 }
 
 impl Default for TimeBudget {
-    /// Returns a budget of half of the threads.
+    /// Returns a budget of half of the threads, with a burst that is too short to cause an election.
     fn default() -> Self {
         Self {
             due_time: Mutex::new(Instant::now()),
             thread_share: Handle::current().metrics().num_workers() as f64 / 2.0,
-            burst_duration: Duration::from_secs(2),
+            burst_duration: Duration::from_millis(400),
             is_cpu_time: false,
         }
     }
@@ -98,7 +98,7 @@ mod tests {
 
     use super::*;
 
-    /// Returns the seconds in which 50 concurrent handlers do `step_count` steps of 10 ms each.
+    /// Returns the tenths of a second in which 50 concurrent handlers do `step_count` steps of 10 ms each.
     async fn measure_handlers(budget: Option<&TimeBudget>, step_count: usize) -> f64 {
         let handler = async || {
             for _ in 0..step_count {
@@ -109,7 +109,7 @@ mod tests {
         };
         let start = Instant::now();
         join_all((0..50).map(|_| run_within_budget(budget, handler()))).await;
-        start.elapsed().as_secs_f64().round()
+        (start.elapsed().as_secs_f64() * 10.0).round()
     }
 
     #[tokio::test(start_paused = true)]
@@ -126,8 +126,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn party_gets_half_of_the_time_after_its_burst() {
-        assert_eq!(measure_handlers(None, 20).await, 10.0);
-        assert_eq!(measure_handlers(Some(&TimeBudget::default()), 2).await, 1.0);
-        assert_eq!(measure_handlers(Some(&TimeBudget::default()), 20).await, 18.0);
+        assert_eq!(measure_handlers(None, 20).await, 100.0);
+        assert_eq!(measure_handlers(Some(&TimeBudget::default()), 1).await, 6.0);
+        assert_eq!(measure_handlers(Some(&TimeBudget::default()), 20).await, 196.0);
     }
 }
