@@ -47,7 +47,10 @@ const NODE_METHODS: &[(&str, &[&str])] = &[
     ("raft.transfer_leader.v1", OWN_GROUP),
     ("raft.vote.v1", OWN_GROUP),
     ("shares.fetch_common_component.v1", GROUPS),
+    ("shares.gather.v1", OWN_GROUP),
+    ("shares.get_receipt.v1", MEMBERS),
     ("shares.look_up.v1", OWN_GROUP),
+    ("shares.rebuild.v1", OWN_GROUP),
     ("shares.store.v1", OWN_GROUP),
     ("shares.submit.v1", MEMBERS),
 ];
