@@ -11,7 +11,7 @@ use sodalis_protocol::ledger::Contributors;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Shares;
-use super::retrieval::ShardQuery;
+use super::queries::ShardQuery;
 use crate::placement::Placement;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);

@@ -6,6 +6,8 @@
 mod file;
 mod maintenance;
 mod part;
+mod queries;
+mod query_handlers;
 mod reachability;
 mod retrieval;
 mod store;
@@ -28,7 +30,7 @@ use tokio::time::Instant;
 
 pub use part::ShardShares;
 use part::{Part, PartDescriptor};
-pub use retrieval::{FetchCommonComponent, LookUpShares, ShardQuery};
+pub use queries::{FetchCommonComponent, LookUpShares, ShardQuery};
 use store::{ShareStore, StoreError};
 pub use submit::StorePart;
 

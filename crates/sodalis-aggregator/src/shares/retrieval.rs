@@ -1,6 +1,5 @@
 //! Gathering one shard of many submissions: from this node, its group, and the other groups.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,115 +7,34 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{join_all, try_join};
 use futures::stream::FuturesUnordered;
-use serde::{Deserialize, Serialize};
-use sodalis_net::{CallError, Caller};
-use sodalis_protocol::epoch::GroupState;
+use sodalis_net::CallError;
+use sodalis_protocol::GroupId;
 use sodalis_protocol::ledger::Manifest;
-use sodalis_protocol::rpc::{Access, Lane, Rpc};
+use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::SubmissionHeader;
-use sodalis_protocol::{Digest, Epoch, GroupId, Party};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::Shares;
-use super::part::{Part, PartDescriptor, ShardShares};
+use super::part::{PartDescriptor, ShardShares};
+use super::queries::{
+    FetchCommonComponent, GatherShares, LookUpShares, MAX_IDS_PER_QUERY, PartsById, RebuildShares,
+    Reply, ShardQuery,
+};
 use super::reachability::find_reachable_node;
 use crate::context::create_peer;
 use crate::placement::Placement;
 
-/// Keeps a response below the transport's limit even if the layout has one IPv4 shard.
-const MAX_IDS_PER_QUERY: usize = 32;
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a request waits for this group to commit the manifest that the caller's group has.
-const MANIFEST_TIMEOUT: Duration = Duration::from_secs(2);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(6);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Missing shares count as lost only after this long, because a restarting node may have them.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(5);
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct ShardQuery {
-    pub epoch: Epoch,
-    pub shard: usize,
-    pub submission_ids: Vec<Digest>,
-}
-
-/// Returns the header of each submission that the node has, and both its components.
-#[derive(Serialize, Deserialize)]
-pub struct LookUpShares(pub ShardQuery);
-
-impl Rpc for LookUpShares {
-    const METHOD: &'static str = "shares.look_up.v1";
-    const ACCESS: Access = Access::OwnParty;
-    const LANE: Lane = Lane::Bulk;
-    type Response = Vec<Arc<SubmissionHeader>>;
-}
-
-/// Like [`LookUpShares`], but the called node also asks its peers.
-#[derive(Serialize, Deserialize)]
-pub struct GatherShares(ShardQuery);
-
-impl Rpc for GatherShares {
-    const METHOD: &'static str = "shares.gather.v1";
-    const ACCESS: Access = Access::OwnParty;
-    const LANE: Lane = Lane::Bulk;
-    type Response = Vec<Arc<SubmissionHeader>>;
-}
-
-/// Like [`LookUpShares`], but the called node fetches the shares from the other groups.
-#[derive(Serialize, Deserialize)]
-pub struct RebuildShares(ShardQuery);
-
-impl Rpc for RebuildShares {
-    const METHOD: &'static str = "shares.rebuild.v1";
-    const ACCESS: Access = Access::OwnParty;
-    const LANE: Lane = Lane::Bulk;
-    type Response = Vec<Arc<SubmissionHeader>>;
-}
-
-/// Returns the header of each contributor's submission that the group has, and the one component
-/// that the caller's group is also entitled to. The caller cannot name a component.
-#[derive(Serialize, Deserialize)]
-pub struct FetchCommonComponent(pub ShardQuery);
-
-impl Rpc for FetchCommonComponent {
-    const METHOD: &'static str = "shares.fetch_common_component.v1";
-    const ACCESS: Access = Access::Groups;
-    const LANE: Lane = Lane::Bulk;
-    type Response = Vec<Arc<SubmissionHeader>>;
-}
-
-type Reply = Result<(Vec<Arc<SubmissionHeader>>, Vec<Bytes>), CallError>;
-type PartsById = BTreeMap<Digest, Part>;
 
 #[derive(Debug, thiserror::Error)]
 #[error("no group supplies shard {shard} of {missing_count} contributors")]
 pub struct LostShares {
     shard: usize,
     missing_count: usize,
-}
-
-impl ShardQuery {
-    fn retain_ids(&self, predicate: impl Fn(&Digest) -> bool) -> Self {
-        let submission_ids = self.submission_ids.iter().copied().filter(predicate).collect();
-        Self { submission_ids, ..*self }
-    }
-
-    fn retain_accepted(&self, state: &GroupState) -> Self {
-        let accepted = state.find_accepted(self.epoch).into_iter().flat_map(BTreeMap::values);
-        self.retain_ids(|id| accepted.clone().any(|other| other == id))
-    }
-
-    fn split_batches(&self) -> impl Iterator<Item = Self> {
-        let batches = self.submission_ids.chunks(MAX_IDS_PER_QUERY);
-        batches.map(|ids| Self { submission_ids: ids.to_vec(), ..*self })
-    }
-
-    fn check_size(&self) -> Result<(), CallError> {
-        match self.submission_ids.len() {
-            0..=MAX_IDS_PER_QUERY => Ok(()),
-            count => Err(CallError::Invalid(format!("{count} ids exceed {MAX_IDS_PER_QUERY}"))),
-        }
-    }
 }
 
 impl Shares {
@@ -181,7 +99,7 @@ impl Shares {
 
     /// Like [`Self::find_in_group`], and also reaches the holders to which this node's own links are
     /// down. The leader reaches every live node, by the definition of liveness.
-    async fn find_accepted(&self, query: &ShardQuery) -> PartsById {
+    pub(super) async fn find_accepted(&self, query: &ShardQuery) -> PartsById {
         let mut parts = self.find_in_group(query).await;
         let (state, status) = (self.context.replica.get_state(), self.context.replica.get_status());
         if let Some(leader) = status.get_leader_node().filter(|_| !status.is_leader) {
@@ -206,7 +124,7 @@ impl Shares {
         self.query_node(&peer.address, query, RebuildShares).await
     }
 
-    async fn read_local_parts(&self, query: &ShardQuery) -> PartsById {
+    pub(super) async fn read_local_parts(&self, query: &ShardQuery) -> PartsById {
         let consortium = self.context.get_consortium();
         let mut parts = PartsById::new();
         for &id in &query.submission_ids {
@@ -234,7 +152,10 @@ impl Shares {
     }
 
     /// Rebuilds this group's shares from the other holder of each of its two components.
-    async fn fetch_from_groups(&self, query: ShardQuery) -> Result<PartsById, CallError> {
+    pub(super) async fn fetch_from_groups(
+        &self,
+        query: ShardQuery,
+    ) -> Result<PartsById, CallError> {
         let (group, request) = (self.context.group, FetchCommonComponent(query));
         let ((first_headers, first_blobs), (second_headers, second_blobs)) = try_join(
             self.fetch_from_group(group.get_previous(), &request),
@@ -281,61 +202,4 @@ impl Shares {
         }
         parts
     }
-
-    pub(super) async fn serve_look_up(self: Arc<Self>, LookUpShares(query): LookUpShares) -> Reply {
-        query.check_size()?;
-        Ok(create_reply(self.read_local_parts(&query).await, &[0, 1]))
-    }
-
-    pub(super) async fn serve_gather(self: Arc<Self>, GatherShares(query): GatherShares) -> Reply {
-        query.check_size()?;
-        Ok(create_reply(self.find_in_group(&query).await, &[0, 1]))
-    }
-
-    pub(super) async fn serve_rebuild(
-        self: Arc<Self>,
-        RebuildShares(query): RebuildShares,
-    ) -> Reply {
-        query.check_size()?;
-        Ok(create_reply(self.fetch_from_groups(query).await?, &[0, 1]))
-    }
-
-    pub(super) async fn serve_fetch(
-        self: Arc<Self>,
-        caller: Caller,
-        FetchCommonComponent(query): FetchCommonComponent,
-    ) -> Reply {
-        query.check_size()?;
-        let own_group = self.context.group;
-        let common_index = match caller.party {
-            Party::Group(group) if group == own_group.get_previous() => 0,
-            Party::Group(group) if group == own_group.get_next() => 1,
-            party => return Err(CallError::Unauthorized(format!("{party} is not another group"))),
-        };
-        let manifest = self.wait_for_manifest(query.epoch).await?;
-        let is_contributor = |id| manifest.contributors.values().any(|listed| listed == id);
-        if let Some(id) = query.submission_ids.iter().find(|id| !is_contributor(*id)) {
-            let cause = format!("submission {id} is not in the manifest of epoch {}", query.epoch);
-            return Err(CallError::Unauthorized(cause));
-        }
-        Ok(create_reply(self.find_accepted(&query).await, &[common_index]))
-    }
-
-    async fn wait_for_manifest(&self, epoch: Epoch) -> Result<Arc<Manifest>, CallError> {
-        let find_manifest =
-            |state: &GroupState| state.get_open_epochs().get(&epoch)?.manifest.clone();
-        let mut states = self.context.replica.watch_state();
-        let committed =
-            timeout(MANIFEST_TIMEOUT, states.wait_for(|state| find_manifest(state).is_some()));
-        (committed.await.ok().and_then(|state| find_manifest(state.as_ref().ok()?)))
-            .ok_or_else(|| CallError::Unavailable(format!("epoch {epoch} has no manifest")))
-    }
-}
-
-/// Lists the headers of `parts`, and of their shares the components at `indices`.
-fn create_reply(parts: PartsById, indices: &[usize]) -> (Vec<Arc<SubmissionHeader>>, Vec<Bytes>) {
-    let shares = parts.values().flat_map(|part| part.shards.values());
-    let blobs =
-        shares.flat_map(|shares| indices.iter().map(|&index| shares[index].clone())).collect();
-    (parts.into_values().map(|part| part.header).collect(), blobs)
 }

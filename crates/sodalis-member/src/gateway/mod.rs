@@ -6,6 +6,7 @@
 //! adds the sockets and configuration files of a real process.
 
 pub mod blocklist;
+mod candidates;
 mod clock;
 mod config;
 mod delivery;
