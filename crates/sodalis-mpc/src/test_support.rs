@@ -11,6 +11,8 @@ use rand::{Rng, SeedableRng};
 
 pub const CONTEXT: [u8; 32] = [7; 32];
 
+pub const GOALS: [Goal; 4] = [Goal::FewestBits, Goal::FewBits, Goal::FewRounds, Goal::FewestRounds];
+
 pub fn build_threshold_circuit(vote_count: usize, threshold: usize, goal: Goal) -> Circuit {
     let mut builder = CircuitBuilder::new(goal);
     let votes = builder.add_inputs(vote_count);

@@ -2,6 +2,9 @@
 
 use super::{Circuit, Operation, schedule};
 
+/// A pad is drawn this many rounds before it is used, which suffices for products of eight pads.
+const PAD_PRODUCT_DEPTH: usize = 3;
+
 /// One bit of a cell. It is valid only in the builder that returned it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Wire(usize);
@@ -18,12 +21,17 @@ pub(super) struct Node {
     pub depth: usize,
 }
 
-/// What the threshold circuits minimize.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What the threshold circuits minimize. The figures are for "at least 3 of 40" products, with
+/// the products and the verification.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Goal {
+    /// 79 bits a cell, in 8 rounds.
     FewestBits,
-    /// Saves up to two rounds for five more bits a cell.
-    Balanced,
+    /// 84 bits in 6 rounds.
+    FewBits,
+    /// 101 bits in 5 rounds.
+    FewRounds,
+    /// 175 bits in 4 rounds.
     FewestRounds,
 }
 
@@ -102,17 +110,31 @@ impl CircuitBuilder {
         self.add_node(Operation::AndXor([left.0, right.0, addend.0]))
     }
 
-    /// Returns `wire` XOR a fresh secret pad, which all parties learn, and that pad.
+    /// Returns `wire` XOR a fresh secret pad, which all parties learn, and that pad. A constant
+    /// needs none.
     pub(super) fn open_padded(&mut self, wire: Wire) -> (Wire, Wire) {
+        if matches!(wire, Wire::ZERO | Wire::ONE) {
+            return (wire, Wire::ZERO);
+        }
         let pad = self.add_node(Operation::Random(self.nodes.len()));
+        self.nodes[pad.0].depth = self.get_depth(wire).saturating_sub(PAD_PRODUCT_DEPTH);
         (self.add_node(Operation::OpenXor([wire.0, pad.0])), pad)
     }
 
-    /// `public` must be a padded value from [`Self::open_padded`].
+    /// `public` must be a function of padded values from [`Self::open_padded`].
     pub(super) fn and_public(&mut self, wire: Wire, public: Wire) -> Wire {
-        match wire {
-            Wire::ONE => public,
+        match (wire, public) {
+            (Wire::ZERO | Wire::ONE, _) | (_, Wire::ZERO | Wire::ONE) => self.and(wire, public),
             _ => self.add_node(Operation::AndPublic([wire.0, public.0])),
+        }
+    }
+
+    /// Returns the factors and the addend of `wire`, if it is the result of an AND gate.
+    pub(super) fn get_gate_operands(&self, wire: Wire) -> Option<[Wire; 3]> {
+        match self.nodes[wire.0].operation {
+            Operation::And([left, right]) => Some([Wire(left), Wire(right), Wire::ZERO]),
+            Operation::AndXor(operands) => Some(operands.map(Wire)),
+            _ => None,
         }
     }
 
@@ -126,9 +148,7 @@ impl CircuitBuilder {
 
     fn add_node(&mut self, operation: Operation) -> Wire {
         let operand_depths = operation.get_operands().iter().map(|&index| self.nodes[index].depth);
-        // Random bits need a peer's key, which arrives in the first round of a session.
-        let takes_round = operation.is_interactive() || matches!(operation, Operation::Random(_));
-        let depth = operand_depths.max().unwrap_or(0) + usize::from(takes_round);
+        let depth = operand_depths.max().unwrap_or(0) + usize::from(operation.is_interactive());
         self.nodes.push(Node { operation, depth });
         Wire(self.nodes.len() - 1)
     }

@@ -31,7 +31,7 @@ impl CircuitBuilder {
     /// Returns [`Self::compare_count`] for each of `thresholds`. One population count for all
     /// takes the fewest bits.
     pub fn compare_counts(&mut self, votes: &[Wire], thresholds: &[usize]) -> Vec<Wire> {
-        if self.get_goal() == Goal::FewestRounds {
+        if self.get_goal() >= Goal::FewRounds {
             return thresholds
                 .iter()
                 .map(|&threshold| self.compare_count(votes, threshold))

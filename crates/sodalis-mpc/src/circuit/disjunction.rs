@@ -7,21 +7,51 @@ use super::{CircuitBuilder, Goal, Wire};
 /// A wide gate of `n` inputs takes `2^n - n - 1` AND gates on its pads.
 const MAX_FAN_IN: usize = 4;
 
+/// Returns the number of stages of [`CircuitBuilder::and_in_stages`].
+fn count_stages(input_count: usize, last_fan_in: usize) -> u32 {
+    match input_count {
+        0 | 1 => 0,
+        _ => {
+            1 + (input_count.div_ceil(last_fan_in) - 1)
+                .checked_ilog(MAX_FAN_IN)
+                .map_or(0, |log| log + 1)
+        }
+    }
+}
+
 impl CircuitBuilder {
     /// Returns whether any of `wires` is set.
-    pub(super) fn or_all(&mut self, wires: &[Wire]) -> Wire {
-        let max_term_count = match self.get_goal() {
-            Goal::FewestBits => 1,
-            Goal::Balanced => 3,
-            Goal::FewestRounds => usize::MAX,
+    pub fn or_all(&mut self, wires: &[Wire]) -> Wire {
+        let terms = match self.get_goal() {
+            Goal::FewestBits => self.or_pairs(wires, 1),
+            Goal::FewBits => self.or_pairs(wires, 3),
+            Goal::FewRounds | Goal::FewestRounds => wires.to_vec(),
         };
-        let terms = self.or_pairs(wires, max_term_count);
+        if self.get_goal() == Goal::FewestRounds
+            && let Some(result) = self.or_merged_gates(&terms)
+        {
+            return result;
+        }
         if let [term] = *terms {
             return term;
         }
         let negations = terms.iter().map(|&term| self.not(term)).collect();
-        let is_none_set = self.and_in_stages(negations);
+        let is_none_set = self.and_in_stages(negations, MAX_FAN_IN);
         self.not(is_none_set)
+    }
+
+    /// Evaluates the AND gates that yield `terms` in pairs, each with the OR of its results. Returns
+    /// `None` if that saves no round. For one term it saves the round of the reports.
+    fn or_merged_gates(&mut self, terms: &[Wire]) -> Option<Wire> {
+        let gates: Vec<_> =
+            terms.iter().map(|&term| self.get_gate_operands(term)).collect::<Option<_>>()?;
+        let stage_count = count_stages(gates.len(), MAX_FAN_IN).max(1);
+        let saves_stage =
+            |&fan_in: &usize| count_stages(gates.len().div_ceil(2), fan_in) < stage_count;
+        let last_fan_in = [MAX_FAN_IN, MAX_FAN_IN + 1].into_iter().find(saves_stage)?;
+        let negations = gates.chunks(2).map(|pair| self.nor_padded_gates(pair)).collect();
+        let is_none_set = self.and_in_stages(negations, last_fan_in);
+        Some(self.not(is_none_set))
     }
 
     /// ORs the two shallowest of `wires` until at most `max_count` are left.
@@ -41,9 +71,10 @@ impl CircuitBuilder {
     ///
     /// The last stage is a wide gate even for two inputs, since it can share the round in which the
     /// AND gates are verified.
-    fn and_in_stages(&mut self, mut wires: Vec<Wire>) -> Wire {
-        while wires.len() > MAX_FAN_IN {
-            let max_group_count = MAX_FAN_IN.pow((wires.len() - 1).ilog(MAX_FAN_IN));
+    fn and_in_stages(&mut self, mut wires: Vec<Wire>, last_fan_in: usize) -> Wire {
+        while wires.len() > last_fan_in {
+            let max_group_count =
+                last_fan_in * MAX_FAN_IN.pow(count_stages(wires.len(), last_fan_in) - 2);
             let group_count = max_group_count.min(wires.len().div_ceil(2));
             let get_start = |group| group * wires.len() / group_count;
             let and_group = |group| match wires[get_start(group)..get_start(group + 1)] {
@@ -53,40 +84,5 @@ impl CircuitBuilder {
             wires = (0..group_count).map(and_group).collect();
         }
         self.and_wide(&wires)
-    }
-
-    /// Returns the product of `factors` one round after them.
-    ///
-    /// Each factor is opened under a one-time pad. The product of the terms `opened + pad` is then
-    /// linear in the products of the pads, which earlier rounds have computed.
-    fn and_wide(&mut self, factors: &[Wire]) -> Wire {
-        if factors.len() < 2 {
-            return factors.first().copied().unwrap_or(Wire::ONE);
-        }
-        let (padded_factors, pads): (Vec<Wire>, Vec<Wire>) =
-            factors.iter().map(|&factor| self.open_padded(factor)).unzip();
-        let mut terms = self.multiply_subsets(&pads);
-        for &padded_factor in padded_factors.iter().rev() {
-            let terms_with_pad = terms.split_off(terms.len() / 2);
-            for (term, term_with_pad) in terms.iter_mut().zip(terms_with_pad) {
-                let product = self.and_public(*term, padded_factor);
-                *term = self.xor(product, term_with_pad);
-            }
-        }
-        terms[0]
-    }
-
-    /// Element `i` of the result is the product of the `wires` at the set bits of `i`.
-    fn multiply_subsets(&mut self, wires: &[Wire]) -> Vec<Wire> {
-        if let [wire] = *wires {
-            return vec![Wire::ONE, wire];
-        }
-        let (low_wires, high_wires) = wires.split_at(wires.len() / 2);
-        let low_products = self.multiply_subsets(low_wires);
-        let mut products = Vec::new();
-        for high_product in self.multiply_subsets(high_wires) {
-            products.extend(low_products.iter().map(|&low| self.and(low, high_product)));
-        }
-        products
     }
 }

@@ -7,6 +7,7 @@ mod registers;
 mod schedule;
 #[cfg(test)]
 mod tests;
+mod wide_gates;
 
 pub use builder::{CircuitBuilder, Goal, Wire};
 pub(crate) use registers::{GateOperands, Registers};
@@ -50,7 +51,7 @@ enum Operation {
     AndXor([usize; 3]),
     /// An XOR whose result all parties learn. Each of its components is then the value itself.
     OpenXor([usize; 2]),
-    /// An AND whose second operand is an `OpenXor`.
+    /// An AND whose second operand is public.
     AndPublic([usize; 2]),
 }
 
@@ -80,6 +81,12 @@ impl Circuit {
     /// Returns the number of rounds, without verification.
     pub fn get_depth(&self) -> usize {
         self.layers.len() - 1
+    }
+
+    pub(crate) fn starts_with_random_bits(&self) -> bool {
+        let is_random =
+            |instruction: &Instruction| matches!(instruction.operation, Operation::Random(_));
+        self.layers[0].instructions.iter().any(is_random)
     }
 
     pub(crate) fn get_opened_registers(&self, layer_index: usize) -> &[usize] {

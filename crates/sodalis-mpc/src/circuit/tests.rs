@@ -5,7 +5,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
 
-use crate::test_support::{Workload, build_threshold_circuit, evaluate_plaintext, read_bit};
+use crate::test_support::{GOALS, Workload, build_threshold_circuit, evaluate_plaintext, read_bit};
 
 /// Returns the cell count and inputs: every assignment of few votes, or every count of many.
 fn generate_votes(vote_count: usize) -> (usize, Vec<Vec<u64>>) {
@@ -26,8 +26,7 @@ fn generate_votes(vote_count: usize) -> (usize, Vec<Vec<u64>>) {
 #[test]
 fn threshold_circuits_equal_integer_comparison() {
     let vote_counts = (0..=41).chain([64, 400, 1024]);
-    let goals = [Goal::FewestBits, Goal::Balanced, Goal::FewestRounds];
-    for (vote_count, goal) in vote_counts.flat_map(|count| goals.map(|goal| (count, goal))) {
+    for (vote_count, goal) in vote_counts.flat_map(|count| GOALS.map(|goal| (count, goal))) {
         let thresholds: Vec<usize> =
             (0..=vote_count.min(41) + 2).chain([vote_count / 2 + 1, vote_count, 513]).collect();
         let mut builder = CircuitBuilder::new(goal);

@@ -22,7 +22,7 @@ impl<B: Backend> Descent<'_, B> {
             self.members.iter().map(|readers| read_summary(layout, readers)).collect();
         let fields = Activity::list_summary_fields();
         let columns = fields.iter().cloned().flatten();
-        let mut builder = PlanBuilder::new(1, Goal::FewestRounds);
+        let mut builder = PlanBuilder::new(1, Goal::FewRounds);
         let add_threshold = |column| {
             let votes: Vec<Wire> = summaries
                 .iter()

@@ -5,13 +5,16 @@ use sodalis_sketch::ShardReader;
 use super::bits::{cycle_words, repeat_bits};
 use crate::{Backend, Circuit, CircuitBuilder, Goal, InputRange, Job, MpcError, SecretBits, Wire};
 
-/// [`Goal::FewestRounds`] sends about half a bit more for each vote than [`Goal::Balanced`], and saves
-/// one round or more. At this many votes those bits take a round on a link of 45 MB/s.
-const MAX_SMALL_VOTE_COUNT: usize = 1 << 23;
-
 /// Returns the goal for circuits that share their rounds and count `vote_count` votes together.
+///
+/// Below each limit, the bits that the goal adds take less time on a link of 45 MB/s than the rounds
+/// of 10 ms that it saves.
 pub(super) fn choose_goal(vote_count: usize) -> Goal {
-    if vote_count <= MAX_SMALL_VOTE_COUNT { Goal::FewestRounds } else { Goal::Balanced }
+    match vote_count {
+        ..0x10_0000 => Goal::FewestRounds,
+        0x10_0000..0x80_0000 => Goal::FewRounds,
+        _ => Goal::FewBits,
+    }
 }
 
 /// The bits of one circuit input, one for each cell.

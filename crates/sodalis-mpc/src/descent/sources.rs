@@ -52,7 +52,7 @@ impl AttributeBits {
 
     /// The outputs are the levels of the measures after [`fill_fields`], ready to be opened.
     pub fn plan_filling(&self) -> Plan<'_> {
-        let mut builder = PlanBuilder::new(self.sources.len(), Goal::FewestBits);
+        let mut builder = PlanBuilder::new(self.sources.len(), Goal::FewRounds);
         let add_input = |bits| builder.add_input(Input::Column(bits, 0));
         let mut wires: Vec<Wire> = self.thresholds.iter().map(add_input).collect();
         let clamp_column =

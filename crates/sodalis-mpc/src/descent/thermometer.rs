@@ -16,15 +16,8 @@ pub(super) fn fill_fields(
 ) {
     for field in fields {
         let levels = wires.split_off_mut(..field.len()).expect("each bit has a wire");
-        fill_lower_levels(circuit, levels);
-    }
-}
-
-fn fill_lower_levels(circuit: &mut CircuitBuilder, levels: &mut [Wire]) {
-    if levels.len() > 1 {
-        let (lower_levels, upper_levels) = levels.split_at_mut(levels.len() / 2);
-        fill_lower_levels(circuit, lower_levels);
-        fill_lower_levels(circuit, upper_levels);
-        lower_levels.iter_mut().for_each(|level| *level = circuit.or(*level, upper_levels[0]));
+        for index in 0..levels.len() {
+            levels[index] = circuit.or_all(&levels[index..]);
+        }
     }
 }

@@ -63,7 +63,7 @@ impl<'a> Chunk<'a> {
         self.registers.run_layer(
             self.layer_index,
             |stream_index, register| {
-                let pads = pads.expect("the first layer has no random bits");
+                let pads = pads.expect("random bits wait for the keys");
                 for (pads, component) in pads.into_iter().zip(register.chunks_mut(length)) {
                     let bytes = bytemuck::cast_slice_mut(component);
                     pads.add_masks(chunk_index << u32::BITS | stream_index, bytes);

@@ -85,6 +85,9 @@ impl<'a, 's, C: Channel> Pipeline<'a, 's, C> {
         mut self,
         jobs: &[Job<'a>],
     ) -> Result<Vec<Vec<SecretBits>>, MpcError> {
+        if jobs.iter().any(|job| job.circuit.starts_with_random_bits()) {
+            self.session.peers.receive_keys().await?;
+        }
         for (job_index, &job) in jobs.iter().enumerate() {
             for words in job.split_chunks() {
                 while self.unsent_word_count - self.unstarted_word_count >= WINDOW_GATE_COUNT / 64 {

@@ -150,7 +150,8 @@ fn a_consistently_altered_share_fails_the_epoch_before_it_affects_an_opening() {
             EngineFault::Inputs,
             randomize_range,
             [opening_count; 2],
-            &[INVALID_PROOF],
+            // The altered share can reach a padded opening before the proof is checked.
+            &[INVALID_PROOF, OPENING_MISMATCH],
         );
     }
     scenario.stepped.publish_honest_epoch();

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::session::pipeline::WINDOW_GATE_COUNT;
 use crate::test_support::{
-    CONTEXT, InterceptedChannel, Workload, build_threshold_circuit, evaluate_and_open,
+    CONTEXT, GOALS, InterceptedChannel, Workload, build_threshold_circuit, evaluate_and_open,
     evaluate_plaintext, run_session,
 };
 use crate::testing::run_parties;
@@ -34,10 +34,17 @@ fn jobs_of_different_shapes_equal_plaintext() {
 
 #[test]
 fn wide_gates_equal_plaintext() {
-    let workloads = (3..=70).chain([400]).map(|votes| Workload::generate_shallow(votes, 3000, 1));
-    let workloads: Vec<_> = workloads.collect();
-    assert_secure_equals_plaintext(&workloads);
-    workloads.chunks(1).for_each(assert_secure_equals_plaintext);
+    for goal in GOALS {
+        let create_workload = |(vote_count, threshold)| Workload {
+            circuit: build_threshold_circuit(vote_count, threshold, goal),
+            ..Workload::generate(vote_count, 1000, 1)
+        };
+        let shapes =
+            (3..=45).flat_map(|vote_count| [1, 3, 5].map(|threshold| (vote_count, threshold)));
+        let workloads: Vec<_> = shapes.chain([(400, 50)]).map(create_workload).collect();
+        assert_secure_equals_plaintext(&workloads);
+        workloads.chunks(1).for_each(assert_secure_equals_plaintext);
+    }
 }
 
 #[test]
@@ -139,10 +146,23 @@ fn a_level_takes_two_rounds_more_than_its_depth() {
 }
 
 #[test]
-fn wide_gates_share_the_round_of_the_reports() {
-    for (vote_count, expected) in [(40, 5), (64, 5), (400, 7)] {
-        assert_eq!(count_rounds(&[Workload::generate_shallow(vote_count, 100, 1)]), [expected; 3]);
-    }
+fn each_goal_has_its_documented_bits_and_rounds() {
+    let costs = GOALS.map(|goal| {
+        let mut builder = CircuitBuilder::new(goal);
+        let inputs = builder.add_inputs(80);
+        let votes: Vec<_> = inputs.chunks(2).map(|pair| builder.and(pair[0], pair[1])).collect();
+        let output = builder.compare_count(&votes, 3);
+        let circuit = builder.build(&[output]);
+        let padded_counts =
+            (0..circuit.get_depth()).map(|layer| circuit.get_opened_registers(layer).len());
+        let bit_count = circuit.count_gates() + padded_counts.sum::<usize>();
+        // Only a session's first evaluation waits for the keys.
+        let other_round_count = 1 + usize::from(circuit.starts_with_random_bits());
+        let [round_count, ..] =
+            count_rounds(&[Workload { circuit, ..Workload::generate(80, 100, 1) }]);
+        (bit_count, round_count - other_round_count)
+    });
+    assert_eq!(costs, [(79, 8), (84, 6), (101, 5), (175, 4)]);
 }
 
 #[test]

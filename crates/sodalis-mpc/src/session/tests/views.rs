@@ -35,8 +35,8 @@ fn create_workloads(observer: PartyIndex, has_votes: bool) -> [Workload; 5] {
 }
 
 /// Returns the payloads that `observer` receives after the setup and before the opening, ordered
-/// by sender, and then each word that is opened under a pad. The opening is a function of these and
-/// of the result.
+/// by sender, and then each word that is opened under a pad, in place of its component. The opening
+/// is a function of these and of the result.
 ///
 /// `is_varied` says whether the key that a party gives to a peer is random.
 fn record_view(
@@ -51,8 +51,7 @@ fn record_view(
             let kind = MessageKind::parse_header(message).unwrap();
             if kind == MessageKind::PaddedOpening {
                 padded_component.extend_from_slice(&message[1..]);
-            }
-            if to == observer && (MessageKind::Gate..MessageKind::Opening).contains(&kind) {
+            } else if to == observer && (MessageKind::Gate..MessageKind::Opening).contains(&kind) {
                 payloads[party.to_usize()].lock().unwrap().push(message[1..].to_vec());
             }
         };
