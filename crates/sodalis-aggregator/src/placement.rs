@@ -5,8 +5,8 @@
 
 use std::cmp::Reverse;
 
-use sodalis_protocol::Epoch;
 use sodalis_protocol::epoch::{Roster, RosterNode};
+use sodalis_protocol::{Epoch, GroupId};
 use sodalis_sketch::Layout;
 
 pub struct Placement<'a> {
@@ -20,7 +20,10 @@ impl<'a> Placement<'a> {
     ///
     /// A node that returned after the close of `epoch` counts as dead, unless all do. Taking its
     /// shards back would restart their evaluation.
-    pub fn new(roster: &'a Roster, layout: &Layout, epoch: Epoch) -> Self {
+    ///
+    /// Each group starts at another node in odd epochs, so that consecutive epochs' gates take
+    /// different paths; see [`Epoch::get_path_index`].
+    pub fn new(group: GroupId, roster: &'a Roster, layout: &Layout, epoch: Epoch) -> Self {
         let earliest_return = roster.nodes.iter().filter_map(|node| node.live_since).min();
         let latest_return = earliest_return.map_or(epoch, |earliest| earliest.max(epoch));
         let is_eligible = |index: usize| {
@@ -28,9 +31,12 @@ impl<'a> Placement<'a> {
         };
         let mut shards: Vec<_> = (0..layout.get_shard_count()).collect();
         shards.sort_by_key(|&shard| Reverse(layout.get_shard_size(shard)));
-        let mut loads = vec![0; roster.nodes.len()];
+        let node_count = roster.nodes.len();
+        let first_index = epoch.get_path_index() * group.get_index();
+        let mut loads = vec![0; node_count];
         let mut assign_shard = |shard, must_be_live: bool| {
-            let index = (0..loads.len())
+            let index = (first_index..first_index + node_count)
+                .map(|index| index % node_count)
                 .filter(|&index| is_eligible(index) || !must_be_live)
                 .min_by_key(|&index| loads[index])?;
             loads[index] += layout.get_shard_size(shard);
@@ -73,6 +79,7 @@ pub(crate) mod tests {
 
     use super::*;
 
+    const GROUP: GroupId = GroupId::ALL[0];
     const EPOCH: Epoch = Epoch(7);
 
     pub fn create_roster(node_count: usize, dead_indices: &[usize]) -> Roster {
@@ -98,7 +105,7 @@ pub(crate) mod tests {
             [(3, &[][..]), (3, &[0]), (8, &[]), (8, &[0, 5]), (40, &[1])]
         {
             let roster = create_roster(node_count, dead_indices);
-            let placement = Placement::new(&roster, &layout, EPOCH);
+            let placement = Placement::new(GROUP, &roster, &layout, EPOCH);
             let loads = roster.list_live_nodes().map(|node| {
                 let owned =
                     shards.clone().filter(|&shard| placement.find_evaluator(shard) == Some(node));
@@ -112,10 +119,10 @@ pub(crate) mod tests {
     #[test]
     fn node_failure_moves_only_its_own_shards() {
         let (layout, healthy_roster) = (create_layout(), create_roster(8, &[]));
-        let healthy = Placement::new(&healthy_roster, &layout, EPOCH);
+        let healthy = Placement::new(GROUP, &healthy_roster, &layout, EPOCH);
         for dead_index in 0..8 {
             let roster = create_roster(8, &[dead_index]);
-            let degraded = Placement::new(&roster, &layout, EPOCH);
+            let degraded = Placement::new(GROUP, &roster, &layout, EPOCH);
             for shard in 0..layout.get_shard_count() {
                 let has_moved = healthy.evaluators[shard] != degraded.evaluators[shard];
                 assert_eq!(has_moved, healthy.evaluators[shard] == Some(dead_index));
@@ -130,7 +137,7 @@ pub(crate) mod tests {
     fn returning_node_takes_its_shards_back_only_in_epochs_that_close_later() {
         let (layout, mut roster) = (create_layout(), create_roster(3, &[0]));
         let list_evaluators =
-            |roster: &Roster, epoch| Placement::new(roster, &layout, epoch).evaluators;
+            |roster: &Roster, epoch| Placement::new(GROUP, roster, &layout, epoch).evaluators;
         let degraded = list_evaluators(&roster, EPOCH);
         roster.nodes[0].live_since = Some(EPOCH + 1);
         assert_eq!(list_evaluators(&roster, EPOCH), degraded);
@@ -142,9 +149,32 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn consecutive_epochs_connect_different_pairs_of_nodes() {
+        for node_count in [3, 8, 64] {
+            let (layout, roster) = (create_layout(), create_roster(node_count, &[]));
+            let list_pairs = |epoch| {
+                let evaluators = GroupId::ALL
+                    .map(|group| Placement::new(group, &roster, &layout, epoch).evaluators);
+                let find_pair = |(shard, group): (usize, usize)| {
+                    (group, evaluators[group][shard], evaluators[(group + 1) % 3][shard])
+                };
+                let shards = 0..layout.get_shard_count();
+                Vec::from_iter(
+                    shards.flat_map(|shard| [0, 1, 2].map(|group| find_pair((shard, group)))),
+                )
+            };
+            let next_pairs = list_pairs(EPOCH + 1);
+            assert!(list_pairs(EPOCH).iter().all(|pair| !next_pairs.contains(pair)));
+        }
+    }
+
+    #[test]
     fn roster_without_live_nodes_has_no_evaluator() {
         for roster in [create_roster(0, &[]), create_roster(1, &[0])] {
-            assert_eq!(Placement::new(&roster, &create_layout(), EPOCH).find_evaluator(0), None);
+            assert_eq!(
+                Placement::new(GROUP, &roster, &create_layout(), EPOCH).find_evaluator(0),
+                None
+            );
         }
     }
 }

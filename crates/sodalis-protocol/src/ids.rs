@@ -18,6 +18,14 @@ impl Epoch {
     pub fn get_previous(self) -> Option<Self> {
         self.0.checked_sub(1).map(Self)
     }
+
+    /// Returns which of two network paths carries this epoch's uploads and gates.
+    ///
+    /// BBR, on a host or in a tunnel, throttles a connection 10 s after its lowest round-trip time.
+    /// On a path that has a burst every 10 s, that is during the next burst.
+    pub fn get_path_index(self) -> usize {
+        (self.0 % 2) as usize
+    }
 }
 
 impl Add<u64> for Epoch {

@@ -140,7 +140,7 @@ impl Evaluation {
             }
             let layout = self.context.create_layout(manifest.epoch);
             let placements = PerGroup::from_fn(|group| {
-                Placement::new(state.get_roster(group), &layout, manifest.epoch)
+                Placement::new(group, state.get_roster(group), &layout, manifest.epoch)
             });
             for shard in 0..layout.get_shard_count() {
                 let evaluator = placements[own_group].find_evaluator(shard);

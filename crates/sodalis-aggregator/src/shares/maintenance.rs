@@ -76,7 +76,7 @@ impl Shares {
         copy_count: usize,
     ) {
         let layout = self.context.create_layout(epoch);
-        let placement = Placement::new(roster, &layout, epoch);
+        let placement = Placement::new(self.context.group, roster, &layout, epoch);
         for shard in 0..layout.get_shard_count() {
             let mut holders = placement.rank_nodes(shard).into_iter().take(copy_count);
             if !holders.any(|node| node.name == self.context.name) {

@@ -176,7 +176,7 @@ impl Shares {
     async fn fetch_from_group(&self, group: GroupId, request: &FetchCommonComponent) -> Reply {
         let ShardQuery { epoch, shard, .. } = request.0;
         let roster = self.context.replica.get_state().get_roster(group).clone();
-        let placement = Placement::new(&roster, &self.context.create_layout(epoch), epoch);
+        let placement = Placement::new(group, &roster, &self.context.create_layout(epoch), epoch);
         let peer = find_reachable_node(&self.context, group, placement.rank_nodes(shard)).await?;
         self.context.client.call_with_attachments(&peer, request, Vec::new(), FETCH_TIMEOUT).await
     }

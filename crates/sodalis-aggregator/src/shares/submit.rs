@@ -162,7 +162,8 @@ impl Shares {
         roster: &Roster,
     ) -> Result<(), CallError> {
         let epoch = part.header.epoch;
-        let placement = Placement::new(roster, &self.context.create_layout(epoch), epoch);
+        let placement =
+            Placement::new(self.context.group, roster, &self.context.create_layout(epoch), epoch);
         let rank_nodes = |&shard| {
             let mut nodes = placement.rank_nodes(shard);
             nodes.sort_by_key(|node| node.name != self.context.name);

@@ -139,7 +139,8 @@ impl Uploader {
         let is_queued = lock.try_lock().is_err();
         let _guard = lock.lock().await;
         let mut must_probe = is_queued || self.overloaded_groups.lock()[group];
-        let mut node_index = self.compute_rank(submission, group);
+        let mut node_index =
+            self.compute_rank(submission, group) + submission.header.epoch.get_path_index();
         let mut busy_peers = Vec::new();
         let mut attempts = FuturesUnordered::new();
         let mut backoff = Backoff::default();
