@@ -23,6 +23,11 @@ pub enum Event {
     },
     Traffic(Traffic),
     Submission(Submission),
+    /// The gateway's metrics say that this epoch's sketch missed the upload offset.
+    LateSketch {
+        member: String,
+        epoch: u64,
+    },
     Observation(Observation),
     /// The content behind the `digest` of observations.
     Entry {

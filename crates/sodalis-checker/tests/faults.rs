@@ -67,7 +67,7 @@ fn locate_binary() -> PathBuf {
 }
 
 /// The history without the faults that could excuse a violation, and an epoch in it that has the
-/// confirmed input of all members.
+/// confirmed and timely input of all members.
 struct Mutation {
     events: Vec<Event>,
     epoch: u64,
@@ -80,6 +80,7 @@ impl Mutation {
         let is_complete = |epoch| {
             let confirmed = events.iter().filter(|event| matches!(event, Event::Traffic(traffic) if traffic.epoch == epoch && traffic.is_confirmed));
             confirmed.count() == MEMBER_COUNT
+                && !events.iter().any(|event| matches!(event, Event::LateSketch { epoch: late_epoch, .. } if *late_epoch == epoch))
                 && events.iter().any(|event| matches!(event, Event::Entry { entry, .. } if entry.epoch == epoch && entry.contributors.len() == MEMBER_COUNT))
         };
         let Event::Start { first_epoch, .. } = events[0] else { panic!("no start event") };
@@ -120,6 +121,13 @@ impl Mutation {
             kinds: vec!["scan".into()],
             hosts: vec![],
         });
+    }
+
+    /// Records a late sketch of every member in the epoch.
+    fn add_late_sketches(&mut self) {
+        for member in self.get_workload().members.clone() {
+            self.events.push(Event::LateSketch { member, epoch: self.epoch });
+        }
     }
 
     fn assert_violation(&self, promise: Promise, expected_text: &str) {
@@ -197,6 +205,28 @@ fn check_detects_contribution_in_another_epoch() {
     mutation.epoch -= 1;
     mutation.get_entry().sources = sources;
     mutation.assert_violation(Promise::Threshold, "released");
+}
+
+#[test]
+fn check_detects_late_votes_missing_from_next_epoch() {
+    let mut mutation = Mutation::new();
+    mutation.add_late_sketches();
+    mutation.epoch += 1;
+    mutation.assert_violation(Promise::Contributors, "omitted");
+}
+
+#[test]
+fn check_accepts_repeated_votes_only_after_late_sketch() {
+    let mut mutation = Mutation::new();
+    let previous_entry = mutation.get_entry().clone();
+    mutation.epoch += 1;
+    mutation.get_entry().sources = previous_entry.sources;
+    mutation.get_entry().intermediate_prefixes = previous_entry.intermediate_prefixes;
+    mutation.assert_violation(Promise::Threshold, "released");
+    mutation.add_late_sketches();
+    let report = check_history(&mutation.events).unwrap();
+    let mut violations = report.violations.iter().filter(|found| found.epoch == mutation.epoch);
+    assert!(violations.all(|violation| violation.promise != Promise::Threshold), "{report}");
 }
 
 #[test]

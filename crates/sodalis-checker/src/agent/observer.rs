@@ -17,12 +17,14 @@ use crate::http::HttpClient;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long after its close an epoch's submission is polled, and the last result is awaited.
 const RESULT_TIMEOUT_MS: u64 = 40_000;
+const LATE_SKETCH_COUNTER_NAME: &str = "sodalis_gateway_late_sketches_total";
 
 pub struct Observer {
     agent: Arc<Agent>,
     member: String,
     client: HttpClient,
     last_streamed_epoch: AtomicU64,
+    late_sketch_count: AtomicU64,
     is_finished: AtomicBool,
 }
 
@@ -33,6 +35,7 @@ impl Observer {
             member: gateway.name.clone(),
             client: HttpClient::new(&gateway.http_addr),
             last_streamed_epoch: AtomicU64::new(agent.first_epoch - 1),
+            late_sketch_count: AtomicU64::new(0),
             is_finished: AtomicBool::new(false),
             agent,
         });
@@ -127,12 +130,29 @@ impl Observer {
         let epoch_ms = self.agent.workload.epoch_ms;
         let last_streamed_epoch = self.last_streamed_epoch.load(Ordering::Relaxed);
         let oldest_epoch = last_streamed_epoch.max((time_ms - RESULT_TIMEOUT_MS) / epoch_ms);
+        let mut is_changed = false;
         for epoch in oldest_epoch..time_ms / epoch_ms {
             if let Some(submission) = self.fetch_submission(epoch)?
                 && answers.insert(epoch, submission.clone()).as_ref() != Some(&submission)
             {
                 self.record_submission(submission)?;
+                is_changed = true;
             }
+        }
+        match answers.last_key_value() {
+            Some((&newest_epoch, _)) if is_changed => self.poll_late_sketches(newest_epoch),
+            _ => Ok(()),
+        }
+    }
+
+    /// Attributes a new late sketch to `epoch`. A restart resets the gateway's counter.
+    fn poll_late_sketches(&self, epoch: u64) -> Result<()> {
+        if let Ok([count]) = self.client.fetch_metrics([LATE_SKETCH_COUNTER_NAME])
+            && self.late_sketch_count.swap(count, Ordering::Relaxed) != count
+            && count > 0
+        {
+            let member = self.member.clone();
+            self.agent.recorder.record_event(&Event::LateSketch { member, epoch })?;
         }
         Ok(())
     }

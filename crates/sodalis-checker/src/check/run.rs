@@ -1,6 +1,6 @@
 //! A history, indexed for the checks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
@@ -20,6 +20,8 @@ pub struct Run<'a> {
     /// By epoch and member, in the order of time.
     pub submissions: BTreeMap<(u64, &'a str), Vec<&'a Submission>>,
     pub traffic: BTreeMap<(u64, &'a str), &'a Traffic>,
+    /// The epochs and members whose sketches missed the upload offset.
+    pub late_sketches: BTreeSet<(u64, &'a str)>,
     /// By epoch and member, when the result first appeared on the stream.
     pub arrival_times_ms: BTreeMap<(u64, &'a str), u64>,
 }
@@ -43,6 +45,7 @@ impl<'a> Run<'a> {
             observations: BTreeMap::new(),
             submissions: BTreeMap::new(),
             traffic: BTreeMap::new(),
+            late_sketches: BTreeSet::new(),
             arrival_times_ms: BTreeMap::new(),
         };
         let mut last_epochs = BTreeMap::new();
@@ -69,6 +72,9 @@ impl<'a> Run<'a> {
                 }
                 Event::Traffic(traffic) => {
                     run.traffic.insert((traffic.epoch, &traffic.member), traffic);
+                }
+                Event::LateSketch { member, epoch } => {
+                    run.late_sketches.insert((*epoch, member));
                 }
                 Event::End { member, last_epoch } => {
                     last_epochs.insert(member, *last_epoch);
@@ -114,7 +120,7 @@ impl<'a> Run<'a> {
         self.schedule.list_gateway_faults(member, self.get_lifetime_ms(epoch)).next().is_none()
     }
 
-    /// Whether a submission of `member` for `epoch` must hold exactly the workload's reports.
+    /// Whether the sketch of `member` for `epoch` must hold the workload's reports.
     pub fn is_input_certain(&self, member: &str, epoch: u64) -> bool {
         // The sketch is final at the upload offset, 500 ms after the close.
         let interval_ms = epoch * self.workload.epoch_ms..=self.get_close_ms(epoch) + 500;

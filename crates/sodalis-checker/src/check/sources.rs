@@ -40,11 +40,12 @@ fn compute_votes(run: &Run, entry: &Entry) -> HashMap<IpNet, Votes> {
         members.filter(|(_, member)| predicate(member)).map(|(index, _)| 1 << index).sum()
     };
     let select_certain = |epoch| select_members(&|member| run.is_input_certain(member, epoch));
+    let select_late =
+        |epoch| select_members(&|member| run.late_sketches.contains(&(epoch, member.as_str())));
     let mut votes: HashMap<IpNet, Votes> = HashMap::new();
     let mut epoch = entry.epoch;
     let mut possible = select_members(&|member| entry.contributors.contains(member));
-    let mut certain = possible & select_certain(epoch);
-    // Unconfirmed records of the preceding epochs may have arrived in this one.
+    let mut certain = possible & select_certain(epoch) & !select_late(epoch);
     while possible != 0 && epoch >= *run.epochs.start() {
         let certain_before = select_certain(epoch - 1);
         for sighting in run.workload.list_sightings(epoch) {
@@ -61,7 +62,11 @@ fn compute_votes(run: &Run, entry: &Entry) -> HashMap<IpNet, Votes> {
                 votes.kind = kind;
             }
         }
-        (epoch, possible, certain) = (epoch - 1, possible & !certain_before, 0);
+        // A late gateway may repeat the preceding epoch's votes. That epoch's unconfirmed records
+        // may have arrived in this one, and its late votes must be in the next timely sketch.
+        possible &= select_late(epoch) | !certain_before | select_late(epoch - 1);
+        certain &= if epoch == entry.epoch { certain_before & select_late(epoch - 1) } else { 0 };
+        epoch -= 1;
     }
     votes
 }

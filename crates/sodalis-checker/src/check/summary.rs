@@ -60,6 +60,7 @@ pub fn summarize_run(run: &Run) -> String {
     }
     let record_count: u64 = run.traffic.values().map(|traffic| traffic.record_count).sum();
     lines.push(format!("epochs {:?}: {status_counts:?}", run.epochs));
+    lines.push(format!("late sketches: {}", run.late_sketches.len()));
     lines.push(format!("records sent: {record_count}"));
     lines.push(format!(
         "healthy members outside group outages: {healthy_count} member-epochs, {included_count} included, {certain_count} with confirmed input"
