@@ -42,11 +42,15 @@ tolerate a lying group.
 
 ## Storage
 
-The whole log, at most about 600 entries, is kept in memory, and redb is written behind it. One
+The whole log, at most about 750 entries, is kept in memory, and redb is written behind it. One
 task persists everything that is queued in one transaction: with 20 ms fsyncs, 100 concurrent
 proposals all return within 120 ms of virtual time. redb's integrity check runs at every open,
 because redb may otherwise panic on a damaged page. A test damages the header and each used page.
 Only a corruption error sets the file aside. A full or failing disk keeps it, and the node retries.
+
+A learner acknowledges ordinary entries before they are durable, and [gets them late](control-traffic.md).
+No commit counts on it until a membership entry promotes it, and that entry is written after all
+earlier ones before it is acknowledged.
 
 Any storage error stops Raft and restarts it within the process, through the same recovery. That
 also covers a failed fsync, after which the page cache cannot be trusted.

@@ -41,7 +41,7 @@ between epochs, where only polls, probes and heartbeats run.
 
 Each node had four I/O threads, because it counted the machine's cores instead of its own share.
 `17a7982` fixes that, and changes nothing on a machine of up to eight cores. Longer poll and heartbeat
-intervals were not tried, because they change failure detection.
+intervals came [later](control-traffic.md).
 
 ## The root circuit
 

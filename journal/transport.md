@@ -10,8 +10,8 @@ heartbeats to 3.5 MB uploads, and an evaluation is 34 to 57 sequential rounds at
 | Who is the peer? | The party whose authority issued the certificate. The client compares that party, not a host name. | One consortium authority: its holder could issue any identity. Host names: rosters change at run time, and a name says nothing about the party. |
 | Clock jumps | Validity starts two days before creation. | Ignoring validity: a certificate would never expire. |
 | Session resumption | Off. | A resumed handshake skips the trust store, and connections are long-lived anyway. |
-| Head-of-line blocking | A control and a bulk connection per peer. Messages are cut into 64 KiB frames, and the message with the fewest remaining bytes goes first. `TCP_NOTSENT_LOWAT` keeps the backlog out of the kernel, where nothing can overtake. | Whole length-delimited messages: a 100-byte gate message would wait 39 ms behind one 3.5 MB message at 90 MB/s (computed). |
-| Silent peers | Heartbeats while calls are pending; the connection fails after four unanswered ones, 500 ms apart. Silence is counted in ticks, so a paused process does not blame its peers. | Constant fast heartbeats: idle cost grows with members times nodes. Failover does not wait for this timeout; it follows the roster. |
+| Head-of-line blocking | A control, a bulk and a long-poll connection per peer. Messages are cut into 64 KiB frames, and the message with the fewest remaining bytes goes first. `TCP_NOTSENT_LOWAT` keeps the backlog out of the kernel, where nothing can overtake. | Whole length-delimited messages: a 100-byte gate message would wait 39 ms behind one 3.5 MB message at 90 MB/s (computed). |
+| Silent peers | Heartbeats once a call has waited 750 ms, or a long poll was abandoned; the connection fails after four unanswered ones, 500 ms apart. Heartbeats are counted, not timed, so a paused process does not blame its peers. | Constant fast heartbeats: idle cost grows with members times nodes. Failover does not wait for this timeout; it follows the roster. |
 | A party over its limits | Sizes and counts are refused with an error, before any allocation. Rates are enforced by pausing reads. | Pausing reads for in-flight limits: a handler that waits for a later call on the same connection would deadlock. |
 | Unauthenticated connections | When 512 handshakes are pending, the source with the most loses its oldest. | A fixed limit per address: a local cluster or a NAT has many members behind one. |
 
@@ -25,7 +25,6 @@ about 10%. Encryption is not the cost that it was expected to be.
 
 ## Not tried
 
-- Batching an evaluation's small messages, and dropping their acknowledgements, to save wake-ups.
 - Connections idle for most of an epoch, so `net.ipv4.tcp_slow_start_after_idle` may add round
   trips on a wide-area link. Loopback cannot show this.
 - Cancelling a partly sent request. An abandoned upload is still sent to its end.
