@@ -52,7 +52,7 @@ pub trait Backend: Send {
 const CHUNK_BIT_COUNT: usize = 1 << 20;
 
 /// Narrower chunks would spend their time in instruction dispatch and in `read_input` calls.
-const MIN_CHUNK_WORD_COUNT: usize = 32;
+const MIN_CHUNK_WORD_COUNT: usize = 128;
 
 impl Job<'_> {
     /// Splits the job's words into chunks of nearly equal size, which are evaluated independently.

@@ -62,9 +62,9 @@ fn record_view(
             });
         let channel = InterceptedChannel { inner, intercept };
         let mut session = Session::start_with_keys(channel, party, &CONTEXT, keys).unwrap();
-        // The first level has one layer, so its messages depend on few keys. The others show a key
-        // that is repeated between chunks or between levels.
-        for level in [&workloads[1..2], workloads, &workloads[..2]] {
+        // A level of one layer has a predictable proof, and messages that depend on few keys. The
+        // repetitions show a key or stream that is used twice.
+        for level in [&workloads[1..2], &workloads[1..2], workloads, &workloads[..2]] {
             evaluate_and_open(&mut session, Some(party), level).await.unwrap();
         }
         drop(session);
