@@ -21,7 +21,7 @@ pub fn list_shrink_steps<F: AddressFamily>() -> [ShrinkStep<F>; 8] {
         drop_new_noise,
         |rule| rule.drop_noise(NoiseInterval::Recorded),
         // Loses the votes for probed ports beyond 16 of a host.
-        |rule| rule.fold_rows(Detail::Spread),
+        |rule| rule.fold_port_rows(),
         // Loses the early packets of a flood that reaches its threshold later in the epoch.
         |rule| rule.drop_unflooded_rows(),
         // Loses what a source sends more slowly than one record between two shrinks.
@@ -53,6 +53,15 @@ impl<'a, F: AddressFamily> RuleTables<'a, F> {
     fn fold_rows(self, detail: Detail) {
         let is_counted = self.create_counted_row_test();
         self.update_tables(|table, _| table.fold_rows(detail, &is_counted));
+    }
+
+    fn fold_port_rows(self) {
+        let is_counted = self.create_counted_row_test();
+        self.update_tables(|table, _| {
+            if table.has_port_rows {
+                table.fold_rows(Detail::Spread, &is_counted);
+            }
+        });
     }
 
     fn drop_noise(self, interval: NoiseInterval) {

@@ -53,6 +53,8 @@ pub struct Table<F: AddressFamily> {
     pub dropped_source_count: u64,
     /// Whether rows were folded beyond what preserves their [`Spread`].
     has_lost_spread: bool,
+    /// Whether the latest fold kept a row only for its port.
+    pub has_port_rows: bool,
 }
 
 impl<F: AddressFamily> Table<F> {
@@ -191,6 +193,7 @@ impl<F: AddressFamily> Table<F> {
             Some(0) => count_host_rows(rows),
             single_count => single_count.or((!rows.is_empty()).then_some(rows.len())),
         };
+        let mut has_port_rows = false;
         self.rewrite_groups(count_group_rows, |rows| {
             if count_host_rows(rows) == Some(1) {
                 return rows.len();
@@ -211,6 +214,7 @@ impl<F: AddressFamily> Table<F> {
                     || starts_group
                     || get_port(&row) != get_port(&rows[retained_count - 1])
                 {
+                    has_port_rows |= !adds_spread && !starts_group;
                     rows[retained_count] = row;
                     retained_count += 1;
                 } else {
@@ -219,6 +223,7 @@ impl<F: AddressFamily> Table<F> {
             }
             retained_count
         });
+        self.has_port_rows = has_port_rows;
     }
 
     /// Drops the rows that the noise of `interval` explains.
