@@ -59,17 +59,17 @@ offset of 1.5 s:
 
 The write calls fell by 10%. The CPU time fell by more than they explain, because the load differed.
 **The target is missed on this machine.** Of those 2.5 s, the I/O thread has 47%, the compute threads
-42% and the disk threads 11%.
+42% and the disk threads 11%. With 3 nodes, the same build took 2.32, 2.20 and 1.93 s.
 
 ## What failed, or was not built
 
 | Attempt | Result |
 | --- | --- |
-| One vectored write for a share file | Worse, and reverted. The disk threads took 0.68 to 0.77 s in five of six epochs, against 0.18 to 0.28 in six. Larger page cache folios are the suspected cause. |
+| One vectored write for a share file | Worse, and reverted. The disk threads took 0.68 to 0.77 s in five of six epochs, against 0.18 to 0.28 in six. An earlier run had 0.24 s, and the two builds differed in more than this. Larger page cache folios are the suspected cause. Three of the six runs had wrong answers, presumably from late sketches at the default offset; their logs were not kept. |
 | glibc's allocator below 32 KiB | No gain: allocation was 5.0% of the samples against 5.7%, one run each. |
 | rustls's unbuffered API, and not zeroing gate messages | Not built. The guess that copies dominate was wrong: `memmove` and `memset` on the I/O thread are 2% to 4% of the samples, and rustls 2%. |
 | Slower heartbeats between voters while idle | Not built. They are about half of the remaining idle calls, but openraft's election timeout is fixed at the start. |
-| Sealing in the entry of the last `Accept`, and serving an entry before its fsync | Not built. Each saves one fsync. By reading, the control path has no timer but the 5 ms of a batch. |
+| Sealing in the entry of the last `Accept`, and serving an entry before its fsync | Not built. Each saves one fsync. By reading, the control path has no timer but the 5 ms of a batch, and 15 ms before a gateway downloads a body that was not attached. |
 | 200 members and 16 nodes a group on 8 cores | Void. The cores were saturated and the groups lost their leaders. No function that grows with the square of the members stood out in the profile. |
 
 What still grows as members times nodes is `shares.store`: 2,600 calls at 40 members and 64 nodes.
