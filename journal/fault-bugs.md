@@ -27,10 +27,29 @@ a weaker demand. That was the wrong response, and the scenario again demands tha
 | A stalled call is repeated through another node of the own group; a returning node stays out of closed epochs | 4 of 200 |
 | Also through a node of the counterpart's group, since all own nodes may be cut off from the counterpart | 3 of 600 |
 | Followers send the bulletin too while an epoch is overdue. In all three seeds a leader was cut off from every voter of one group, which so kept an old roster. | 3 of 800 |
+| An evaluator looks up shares through its leader | 0 of 1,500 |
+| Later changes, among them a seal that no longer waits for members in both other seals | 2 of 400 |
+| A fetch from another group goes to a node that answers a probe, or through a peer | 0 of 1,500, and 1 of 1,500 at `8971373` |
+| The leader repeats a probe once after a reset | 0 of 1,500 |
 
-Seeds 455, 617 and 627 still fail one epoch each, and are not diagnosed. No promise is broken: the
-epoch is published as failed. Evicting the node was rejected on paper: both ends of a bad link see
-it, so healthy nodes would be evicted as often as the bad one.
+The 3 of 800 and the 2 of 400 have one cause: evaluation messages had other routes, and shares had none.
+
+- Seeds 455 and 617 of `5cb4d2a`, and 62 of `f083e22`: in a group of 5, the evaluator's links to both
+  holders of a shard were down. Its fallback, a fetch from the other groups, asked one fixed node of
+  each, and one of those links was down too. Seed 627 was also on record, but passes at `5cb4d2a`.
+- The 2 of 400: the group had refused a late member, so only that fetch could supply its shares. The
+  first fix had left it alone, on the wrong guess that this needs a second fault.
+
+In seed 908 of `8971373`, lossy nodes kept leaving and rejoining the rosters, and one shard restarted
+over and over. One reset of a probe was enough to count a node as dead. The slowest result of the last
+sweep took 16.3 s, so heavy loss in several groups at once can probably still reach the deadline.
+
+Evicting the node was rejected on paper: both ends of a bad link see it, so healthy nodes would be
+evicted as often as the bad one.
+
+## Overload
+
+[Overload](overload.md) has the bugs that only a starved cluster showed.
 
 ## Planted bugs
 

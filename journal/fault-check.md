@@ -103,7 +103,7 @@ median was 3.0 s, and the maximum 10.6 s.
    2 s epochs and lowered priority, 136 of 177 epochs failed with `timeout` (`d11984f`). Once 20 s
    behind, the cluster stayed there for up to 91 epochs, and some results took longer than 30 s. No
    answer was wrong. The logs of a similar run show four epochs in evaluation at once, and repeated
-   elections. The cause was not confirmed.
+   elections. See [overload](overload.md) for the causes and fixes.
 3. **The short test can fail in the same way.** Pinned to 2 cores of that machine at a load average
    above 130, one run had two `timeout` epochs. The test was not changed for it. A later run on newer
    code, on 2 cores shared with two busy loops, passed in 53 s.
@@ -117,7 +117,9 @@ median was 3.0 s, and the maximum 10.6 s.
    the leader and a follower were killed, it still printed that leader and "3 of 3 nodes live", and
    the survivor's `/healthz` was 200. At `867b15a` both failed within 2 s.
 7. **Nodes of two groups stayed unhealthy until the third group first started** (run 4), for up to
-   32 s, although their own group had a leader. The cause was not investigated.
+   32 s, although their own group had a leader. That is intended: a node that knows no roster of
+   another group cannot evaluate, and `cluster up` waits for this check. Rosters are replicated, so it
+   happens only before a group's first start. The manual now says so, and a simulation test holds it.
 
 ## Further promises in the documentation
 

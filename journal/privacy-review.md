@@ -202,6 +202,18 @@ parts, and that no hardware is known to suffice.
     prevent one. No acknowledged submission is lost, but the design's "cannot choose the
     contributors" holds only while both honest groups are available. `docs/privacy.md` now says so.
 
+    Later narrowed, from reading and without an attack run. Rates did not bound a node's work: one
+    bulletin can cost 1,536 signature checks, again after each new roster generation, and every follower
+    relayed it to the leader under the group's own quota. A request body of 256 MB was decoded in one
+    step. Now each other party gets half of the I/O threads' time, its relayed bulletins an eighth of a
+    thread, and a body at most 32 MiB. **What remains** is a flood of the network link or of
+    unauthenticated handshakes, disk reads for ledger requests, and the leader's time to decode relayed
+    bulletins. No limit inside a process stops the first.
+
+    A protocol rule was rejected on paper: abort if the manifest omits more than a tenth of the group's
+    own seal. It bounds the choice, but gateways that crash between their three uploads would fail the
+    epoch, and so would an overload, in which the uploads that carry only seeds arrive first.
+
 ### Arguments checked
 
 **Relays.** A call from another group must name that group as its sender, and has at most one further
@@ -218,6 +230,10 @@ approval with its absence. Followers sign nothing about inherited epochs.
 stale and current bulletins; a successor's abort vote is never evidence, because it lacks the original
 key. For 2, one doubt remains that I did not test: the last signer can release a version just as it
 takes effect, and serve it to chosen gateways a second or so before the second honest group does.
+That doubt was right, by a later reading: with the close inside that second, only the chosen gateways
+submit under the new version, and the others are refused. A deadline at the gateways would only move
+that second. A group now aborts every epoch that started before it knew the version, so a published
+epoch's version was available to all gateways for a whole epoch.
 
 **Uploads.** The new probes and backoff depend on the nodes' answers, not on the report.
 

@@ -74,9 +74,9 @@ final entry took 0.38 to 1.45 s after a process crash, and 1.08 to 1.65 s after 
 
 On real processes, one node of every group was killed or stopped in every second epoch, on a
 machine so loaded that evaluating 8 members took up to 8 s. No result was wrong, but 3 of 34 epochs
-reached the vote deadline. A restarted node takes its shards back at once, so an epoch that is still
-open redoes them a second time. Keeping a returning node out of the epochs that are already open
-would avoid that; it needs the time of its return in the roster.
+reached the vote deadline. A restarted node took its shards back at once, so an epoch that was still
+open redid them a second time. Keeping a returning node out of the epochs that are already open
+avoids that, and was added later: the roster has the epoch of each node's return.
 
 A second run had 5 members, load average about 190, and a fault in every second epoch. Two or three
 group leaders got the signal when they first logged the stage. All 17 epochs were published with

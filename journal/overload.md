@@ -1,0 +1,75 @@
+# Overload
+
+## Problem
+
+A starved cluster stayed 20 s behind, failed most epochs and missed the 30 s of P8
+([fault check](fault-check.md#findings), finding 2). To reproduce it, 9 nodes, the gateways and the
+generator share one core:
+
+```sh
+taskset -c 15 sodalis benchmark --members 10 --scenario light --records-per-second 1000 \
+    --epoch-seconds 2 --epochs 40
+```
+
+The machine's load average was 30 to 430, from other work, so single runs show only large effects.
+
+## Causes
+
+The first guess was concurrent evaluations alone. They were one cause of five.
+
+| Cause | Evidence | Fix |
+| --- | --- | --- |
+| Gateways repeated slow uploads, and sent later epochs beside them | 12 members: up to 113 uploads an epoch for 36, and no accepted submission in the 13 epochs examined | One submission at a time for each group; a delayed upload asks first |
+| Every open epoch was evaluated at once | 6 members: the shards of three epochs took 13 to 33 s at the median | [Admission](../docs/fault-tolerance.md#overload) |
+| Slow evaluation calls were repeated through relays every 300 ms | 2,006 relayed calls for 978 direct ones | The delay doubles while hedges lose; a waiting hello is refused after 100 ms |
+| Every epoch that was open for 5 s got a third copy | 684 look-ups beside 816 stores | None under overload |
+| A leader that lost its majority for a moment forgot the other groups' clocks, and planned nothing until it had polled them | From reading | It keeps them |
+
+## Admission
+
+The manifest record already gates an evaluation, so delaying it needs no new record and no agreement.
+
+| Option | Verdict |
+| --- | --- |
+| Oldest first, and nothing else | On paper: each epoch starts so late that it times out. |
+| Newest first | On paper: fails epochs after a mere stall. |
+| Predict from the last evaluation's duration | On paper: a new leader has no history, and one fault spoils the estimate. |
+| Always one at a time | On paper: lossy links make an evaluation take over 10 s on idle cores. |
+| Two at a time; one, with shedding, after two are overdue together | Chosen. Any timeout as the trigger would shed the backlog after a group's outage. |
+
+The cost: overload is recognized only at a vote deadline, and the queue of that moment is shed, up to
+10 epochs of 2 s. If round trips alone make an evaluation longer than an epoch, shedding never ends.
+If the uploads alone exceed the cores, epochs are withheld or lack members instead.
+
+## Measurements
+
+Against `f083e22`, at the same time on neighbouring cores. `8971373` also has the other changes of
+that hour, among them cheaper circuits and a quieter control plane.
+
+| Members | Commit | Published of 40, in three runs | Slowest result, s | Upload, MB a member and epoch |
+| --- | --- | --- | --- | --- |
+| 10 | `f083e22` | 0, 0, 0 | No result before the benchmark gave up | 16.4, 16.5, 20.4 |
+| 10 | `8971373` | 5, 9, 9 | 24.5, 20.7, 22.9 | 4.1, 4.3, 4.9 |
+| 6 | `f083e22` | 40, 21, 0 | 19.6, 49.2, 41.6 | 7.1, 10.7, 12.3 |
+| 6 | `8971373` | 30, 40, 30 | 20.6, 15.9, 20.6 | 7.0, 7.2, 6.7 |
+
+Three more runs of `8971373` with 10 members published 14, 15 and 7, within 21 s. The starved gateways'
+sketches were often late, so up to 8 results a run differ from the ground truth, each in or directly
+after an epoch with a late sketch; see [upload timing](upload-timing.md). In the simulation's `overload`, 9 of 9 seeds fail without admission,
+and 0 of 30 with it.
+
+| Single change, 10 members, one run of 30 epochs each | Starts of a leadership | Published |
+| --- | ---: | ---: |
+| Uploads and admission only | 46 | 1 |
+| Compute threads at nice 10 | 29 | 3 |
+| A yield after each large frame | 50 | 2 |
+| `election_timeout_ms = 2000` | 12 | 3 |
+| All three | 3 | 3 |
+
+Nice 5 was kept, although two later pairs of runs showed little: 37 and 28 starts against 37 and 49.
+**Leaders still flap** on such a core, 22 to 50 times in the runs above. Before the hedging and copy
+fixes, results took up to 44 s at a load average of 250; that load was not repeated afterwards. Shedding
+at the close, the hedging delay and the third copies were not measured singly.
+
+One fix was itself a bug: asking before every upload that follows a refusal delayed a straggler past
+the next seal (`stragglers`, 5 of 12 seeds). The group's status now says when to ask.
