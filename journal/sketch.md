@@ -84,3 +84,22 @@ Three runs each, old and new alternately or side by side, median member.
 The fastest build of a million /24s, with their /28s and /32s, took 101 ms, and 89 ms with mimalloc; sharing takes 2 to 3 ms. Under similar load the prototype took 136 ms for a million /24s. Hash-map probes for parent rows and presence insertions take the most time.
 
 Table reads interleave up to 32 members' slots into 64-byte lanes, and expand a seed only where it is read. They were not compared with a simpler version.
+
+## The outbreak's bytes
+
+`descent outbreak 40`, IPv4 shards, per group. [Verification](verification.md#wide-gates) has the rounds, which replace those in the section above.
+
+| Change | Sent, seed 7 |
+| --- | ---: |
+| Before, with wide gates | 380.0 MB |
+| Services and vectors only for sources whose kind is released, in the rounds of the next level; each row's mask computed once; attribute rows read once | 307.7 MB |
+| One wide gate at the end of each large circuit | 319.7 MB |
+
+Wide gates in the level filling then added about 6 MB. By gate count, the skipped vectors are 41 MB of the first gain and the masks most of the rest. On an idle Zen 3 machine, alternately, these changes with the engine's took the CPU time from 5.41, 5.61 and 5.69 s to 4.08, 4.08 and 4.11 s, on seed 4241. For `typical 40`, IPv4 went from 0.95, 0.92 and 0.91 s to 0.75, 0.84 and 0.85 s.
+
+**Wrong guess: table reads are limited by instructions.** They were a third of the outbreak's evaluation, and were compiled without AVX2 or POPCNT. Enabling both changed nothing that we could measure under load; the profile points at cache misses. Expanding seeds only at the released root cells was not timed by itself.
+
+**The IPv6 root** is 10.6 of that shard's 13.8 MB. In the benchmark's model, the shard takes 743, 465 and 420 ms as 1, 4 and 8 shards. The model gives each shard its own link, and on separate machines 8 shards showed no gain, so the default stays 1. Not built:
+
+- A root of /16s removes those bytes for six more rounds. But it publishes another level, and a cheap density check would allow only about 170 votes, which a spoofed flood could fill.
+- A root of only the allocated /12s is 16 times smaller and adds no round, but drops sources in space that is allocated later.

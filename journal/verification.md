@@ -125,3 +125,68 @@ Each check was disabled in turn in a copy of the crate, and the unit tests were 
 Several of the transcript mutations fail only because the test expects a particular error. No test forges a proof against the weakened transcript.
 
 The view test holds the observer's components and keys constant. With random shares and keys, a mask that the observer knows would still look uniform. Its first version reported 64 biased bits. That was no leak: the opening is a function of the last gate message and the result, so the test now leaves it out.
+
+## Wide gates
+
+On separate machines the evaluation was the largest stage, with 34 rounds for IPv4 and 57 for IPv6. The section on rounds above calls 6 layers the minimum. That holds for two-input gates only, and four of the six are an OR of ten bits. Opening a gate's inputs under one-time pads allows any fan-in in a round, and leaves nothing to prove in it.
+
+`descent typical 40 4241`; rounds and bytes are deterministic.
+
+| Change | IPv4 rounds | IPv6 rounds | MB a group |
+| --- | ---: | ---: | ---: |
+| Before | 34 | 57 | 93.0 |
+| Wide gates for the OR, the first in the round of the reports; 2,048 density samples in place of 4,096 | 25 | 40 | 94.8 |
+| The last adders merged into the wide gates, in levels under 2^20 votes | 22 | 40; 35 in 4 or 8 shards | 96.9; 99.6 in 8 |
+
+The smaller window below adds one IPv6 round, during the root's transfer. The aims of 20 and 30 are missed. IPv4 now takes 11 for the density check and the two openings, 6 for the /24s and 5 for the /28s. One IPv6 shard takes 10, and then 6 for each level and 7 for the /48s.
+
+In an outbreak the levels are too large for 28% more bits. One three-input wide gate at the end took IPv4 from 59 to 52 rounds, for 12 MB on 308 (seed 7).
+
+Considered and not built:
+
+| Option | Gain | Why not |
+| --- | --- | --- |
+| Open a padded product in the round of its gate, and compare the hash a round later | A round a level | A cheater can then give the honest parties different values. The next hash that it receives depends on the pad component that it lacks, so it can test guesses. Keying the hash seems to repair two stages but not three. |
+| Open the OR as a random permutation of each holder's sum | Several rounds | A sender can shift its value and test the count against a guess, by whether the descent continues. |
+| Test blocks of root cells with BCH syndromes and inner-product gates | About 11 bits a cell in place of 39 | We estimated 30,000 local XORs a cell, and it needs another proof. |
+| More cores for a shard | Small in ordinary traffic | An IPv4 shard computes for about 50 ms and transfers for 110, and the two now overlap. An outbreak's shard computes for 250 ms, so it would gain. |
+
+## Segments and kernels
+
+Each chunk used to have its own messages and one proof at its end, so all proofs of a root waited until its last layer. Layers of many chunks now share a message, and a proof follows every 2^21 gates. The IPv4 shards' messages fell from 3,600 to 1,660; with the later changes there are 1,836.
+
+The root benchmark, in CPU-seconds per party, on an idle Zen 3 machine. The versions ran alternately, three times. Rows 4 to 8 each change one thing in row 3.
+
+| | Version | Runs | Kept |
+| --- | --- | --- | --- |
+| 1 | Before, `f083e22` | 0.758, 0.825, 0.805 | |
+| 2 | Segments, reused vectors, and an adder's XOR in the round of its gate (`f221bb8`) | 0.748, 0.764, 0.713 | |
+| 3 | The same with 256-bit VPCLMULQDQ | 0.686, 0.694, 0.656 | Yes |
+| 4 | Without reused vectors | 0.666, 0.630, 0.656 | Yes: the reuse was removed |
+| 5 | Without that and without the early XOR | 0.640, 0.704, 0.680 | No: within the noise, but the XOR frees registers |
+| 6 | A window of 2^25 gates in place of 3·2^25 | 0.628, 0.633, 0.677 | Yes |
+| 7 | Chunks of 2^19 gates | 0.683, 0.708, 0.620 | No |
+| 8 | Segments of 2^20 gates | 0.657, 0.666, 0.675 | No: more messages |
+
+The later changes ran on the loaded Zen 5 machine, both versions at once on one core.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Bit-sliced products in GF(2^8), `avx2-vpclmul`, a quarter of the root, one comparison | 0.273 | 0.239 |
+| The same restructured loop, `avx512` | 0.117 | 0.117 |
+| Chunks of at least 128 words in place of 32, two IPv4 shards of 400 members | 0.432, 0.440, 0.394 | 0.369, 0.398, 0.349 |
+| All changes, `avx512` | 0.608, 0.481, 0.654 | 0.534, 0.445, 0.610 |
+| All changes, `avx2` before and `avx2-vpclmul` after | 0.994, 0.892, 1.014 | 0.858, 0.706, 0.798 |
+
+With `avx512`, three alternating runs of the whole root showed no gain while the load drifted: 0.302, 0.477 and 0.550 before, and 0.412, 0.486 and 0.580 after. In three series of 20 short alternating runs of one shard, scaled to 16, the medians were 0.356, 0.386 and 0.366 before, and 0.341, 0.350 and 0.333 after. That kernel has not been timed on an idle machine since.
+
+The rooflines of the AVX2 kernels still count the products before bit-slicing.
+
+Wrong guesses:
+
+- I expected proofs that run while their gates are in the cache to save a quarter. Rows 1 and 2 show 7%. The gain in modelled time was within the noise too, since the link was already the limit.
+- Zeroing took 13% of a profile, so I expected reused vectors to pay. They did not.
+- The compiler had turned each byte blend of the AVX2 product into a comparison and an AND, and kept the sums in memory. That product cost more than the extension that feeds it. The extension's matrices can yield bit-sliced values for nothing.
+- Smaller chunks were free at 40 members and cost a tenth at 400, where a wire shrank to 41 words.
+
+Eight more mutations were run against the unit tests: no pads, pads repeated within a chunk or between chunks, one mask stream, only the last segment's equations or challenges in a report, an unchecked padded opening, and unchecked reports. Each failed a test. A ninth, one proof key for all segments, passed. The view test now repeats a predictable proof, and fails with it.
