@@ -87,14 +87,14 @@ impl NodeContext {
     /// Fails if this node is cut off from a majority of its voters, so its state may be stale.
     pub fn check_majority(&self) -> Result<(), CallError> {
         if self.probes.is_majority_down(&self.replica.get_status()) {
-            return Err(CallError::unavailable("a majority of the voters does not answer"));
+            return Err(CallError::from_unavailability("a majority of the voters does not answer"));
         }
         Ok(())
     }
 
     /// Commits `record`, and returns a state that includes it.
     pub async fn commit_record(&self, record: Record) -> Result<Arc<ReplicatedState>, CallError> {
-        self.replica.propose(vec![record]).await.map_err(CallError::unavailable)
+        self.replica.propose_records(vec![record]).await.map_err(CallError::from_unavailability)
     }
 
     /// Returns the Unix time in milliseconds that a majority of the voters' clocks has passed.
@@ -102,7 +102,9 @@ impl NodeContext {
         let consortium = self.get_consortium();
         match consortium.get_latest().timing.clock {
             ClockKind::System => (self.probes.compute_majority_millis(&self.replica.get_status()))
-                .ok_or_else(|| CallError::unavailable("a majority of voters has not answered")),
+                .ok_or_else(|| {
+                    CallError::from_unavailability("a majority of voters has not answered")
+                }),
             ClockKind::Logical => {
                 let start_millis = consortium.get_start_millis(consortium.get_genesis().next_epoch);
                 Ok(self.replica.get_state().get_logical_millis().max(start_millis))

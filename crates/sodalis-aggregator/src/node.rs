@@ -38,7 +38,7 @@ pub struct Node {
 
 impl Node {
     /// Adds the node's procedures to `router` and its metrics to `registry`, and starts it.
-    pub async fn start(
+    pub async fn start_services(
         parameters: NodeParameters,
         router: &mut Router,
         registry: &mut Registry,
@@ -48,10 +48,11 @@ impl Node {
             anyhow::bail!("{} is not an aggregator group", replica.party);
         };
         let (name, address) = (replica.name.clone(), replica.address.clone());
-        let ledger = Ledger::open(host.clone(), consortium.clone()).await?;
+        let ledger = Ledger::open_on_host(host.clone(), consortium.clone()).await?;
         ledger.add_routes(router);
         let initial_state = ReplicatedState(GroupState::new(consortium.borrow().get_genesis()));
-        let replica = Replica::start(host.clone(), client.clone(), router, replica, initial_state)?;
+        let replica =
+            Replica::start_raft(host.clone(), client.clone(), router, replica, initial_state)?;
         let context = Arc::new(NodeContext {
             group,
             name,
@@ -93,11 +94,13 @@ impl Node {
         context.get_group_millis()?;
         context.check_majority()?;
         if context.replica.get_status().leader.is_none() {
-            return Err(CallError::unavailable("the group has no leader"));
+            return Err(CallError::from_unavailability("the group has no leader"));
         }
         if !state.get_roster(context.group).list_live_nodes().any(|node| node.name == context.name)
         {
-            return Err(CallError::unavailable("the leader does not count this node as live"));
+            return Err(CallError::from_unavailability(
+                "the leader does not count this node as live",
+            ));
         }
         let is_unknown = |group: &GroupId| state.get_roster(*group).list_live_nodes().count() == 0;
         match context.group.get_others().into_iter().find(is_unknown) {

@@ -67,7 +67,7 @@ where
     let mut items: Vec<_> = rankings.into_iter().map(Progress::new).collect();
     let mut contacted_nodes = BTreeSet::new();
     let mut writes = FuturesUnordered::new();
-    let mut last_error = CallError::unavailable("the group has no roster yet");
+    let mut last_error = CallError::from_unavailability("the group has no roster yet");
     let mut timer = HedgeTimer::start_with_delay(min_hedge_delay);
     while items.iter().any(|item| item.missing_count > 0) {
         for (node, indices) in select_writes(&mut items).into_values() {
@@ -82,7 +82,8 @@ where
                 if is_timely && result.as_ref().is_ok_and(Result::is_ok) {
                     timer.record_finished_write();
                 }
-                let result = result.unwrap_or_else(|error| Err(CallError::unavailable(error)));
+                let result =
+                    result.unwrap_or_else(|error| Err(CallError::from_unavailability(error)));
                 for index in indices {
                     let item = &mut items[index];
                     item.timely_count -= usize::from(is_timely);
@@ -141,7 +142,7 @@ mod tests {
             async move {
                 let (Ok(millis) | Err(millis)) = outcome;
                 tokio::time::sleep(Duration::from_millis(millis)).await;
-                outcome.map(drop).map_err(|_| CallError::unavailable("disk full"))
+                outcome.map(drop).map_err(|_| CallError::from_unavailability("disk full"))
             }
         });
         Ok((contacted_nodes.await?.len(), start.elapsed().as_millis()))

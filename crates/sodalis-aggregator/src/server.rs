@@ -14,7 +14,7 @@ use crate::{Node, NodeConfig, NodeParameters};
 
 pub async fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     let party = Party::Group(config.group);
-    let participant = Participant::open(
+    let participant = Participant::open_for_party(
         &party,
         &config.consortium,
         &config.key_directory,
@@ -34,7 +34,7 @@ pub async fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     let (mut router, mut registry) = (Router::new(party), Registry::with_prefix("sodalis"));
     participant.register_metrics(&mut registry);
     participant.add_routes(&mut router);
-    let node = Arc::new(Node::start(parameters, &mut router, &mut registry).await?);
+    let node = Arc::new(Node::start_services(parameters, &mut router, &mut registry).await?);
     let monitored_node = node.clone();
     let monitoring = create_monitoring_router(registry, move || {
         monitored_node.check_health().map_err(|error| error.to_string())

@@ -24,7 +24,7 @@ pub struct QueuedProposal<S: StateMachine> {
 
 impl<S: StateMachine> Session<S> {
     pub async fn commit_records(&self, records: EncodedRecords) -> Result<LogId, CallError> {
-        Ok(self.raft.client_write(records).await.map_err(CallError::unavailable)?.log_id)
+        Ok(self.raft.client_write(records).await.map_err(CallError::from_unavailability)?.log_id)
     }
 
     /// Commits `records` in one entry with the proposals that arrive at about the same time.
@@ -32,7 +32,7 @@ impl<S: StateMachine> Session<S> {
         let (reply, response) = oneshot::channel();
         // If the session has ended, the proposal is dropped and `response` reports it.
         let _ = self.proposal_queue.send(QueuedProposal { records, reply });
-        response.await.map_err(|_| CallError::unavailable("the replica is restarting"))?
+        response.await.map_err(|_| CallError::from_unavailability("the replica is restarting"))?
     }
 
     pub async fn commit_batches(

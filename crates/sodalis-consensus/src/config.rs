@@ -34,7 +34,7 @@ pub struct Timeouts {
     /// How long a leader may go without hearing from a majority. Its followers start an election
     /// after 1.5 to 2 times as long, and heartbeats are sent 4 times as often.
     pub election: Duration,
-    /// The time after which [`Replica::propose`](crate::Replica::propose) gives up.
+    /// The time after which [`Replica::propose_records`](crate::Replica::propose) gives up.
     pub proposal: Duration,
 }
 

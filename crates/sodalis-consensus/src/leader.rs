@@ -33,7 +33,7 @@ pub async fn submit_command<S: StateMachine>(
         };
         let attempt = async {
             let result = match leader {
-                None => Err(CallError::unavailable("no leader is known")),
+                None => Err(CallError::from_unavailability("no leader is known")),
                 Some(leader) if leader.name == node.config.name => {
                     execute_command(node, command.clone()).await
                 }
@@ -106,7 +106,7 @@ pub async fn execute_command<S: StateMachine>(
 impl<S: StateMachine> Session<S> {
     /// Success proves that this node led, with the current membership, after the call began.
     async fn commit_blank_entry(&self) -> Result<LogId, CallError> {
-        Ok(self.raft.write_blank().await.map_err(CallError::unavailable)?.log_id)
+        Ok(self.raft.write_blank().await.map_err(CallError::from_unavailability)?.log_id)
     }
 
     async fn change_membership(
@@ -114,7 +114,7 @@ impl<S: StateMachine> Session<S> {
         change: ChangeMembers<NodeId, String>,
     ) -> Result<LogId, CallError> {
         let response = self.raft.change_membership(change, true).await;
-        Ok(response.map_err(CallError::unavailable)?.log_id)
+        Ok(response.map_err(CallError::from_unavailability)?.log_id)
     }
 
     async fn admit_node(

@@ -83,7 +83,7 @@ impl NodeClient {
         Addressed<R>: Rpc,
     {
         let request = Addressed { recipient: self.node_id.clone(), request };
-        self.client.call(&self.peer, &request, timeout).await
+        self.client.call_rpc(&self.peer, &request, timeout).await
     }
 
     async fn request_vote(

@@ -46,7 +46,7 @@ impl<S: StateMachine> Replica<S> {
     /// Adds the replica's procedures to `router`, and starts it in the background.
     ///
     /// `initial_state` precedes the first record, and must be the same on every node.
-    pub fn start(
+    pub fn start_raft(
         host: Arc<dyn Host>,
         client: Client,
         router: &mut Router,
@@ -78,7 +78,7 @@ impl<S: StateMachine> Replica<S> {
 
     /// Commits `records` in order, and returns a state that includes them. They are then durable
     /// on a majority of the voters.
-    pub async fn propose(&self, records: Vec<S::Record>) -> Result<Arc<S>, ProposeError> {
+    pub async fn propose_records(&self, records: Vec<S::Record>) -> Result<Arc<S>, ProposeError> {
         let records = EncodedRecords(encode_value(&records).into());
         let proposer = self.node.config.get_node_id();
         self.commit_command(Command::Propose { proposer, records }).await?;

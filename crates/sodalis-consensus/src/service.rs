@@ -45,7 +45,7 @@ async fn append_entries<S: StateMachine>(
     request: AppendEntriesRequest<RaftTypes>,
 ) -> Result<StreamAppendResult<RaftTypes>, CallError> {
     let result = node.get_session()?.raft.append_entries(request).await;
-    Ok(result.map_err(CallError::unavailable)?.map_err(Into::into))
+    Ok(result.map_err(CallError::from_unavailability)?.map_err(Into::into))
 }
 
 async fn request_vote<S: StateMachine>(
@@ -58,7 +58,7 @@ async fn request_vote<S: StateMachine>(
         true => session.raft.pre_vote(request).await,
         false => session.raft.vote(request).await,
     };
-    response.map_err(CallError::unavailable)
+    response.map_err(CallError::from_unavailability)
 }
 
 async fn install_snapshot<S: StateMachine>(
@@ -66,7 +66,11 @@ async fn install_snapshot<S: StateMachine>(
     InstallSnapshot { vote, snapshot }: InstallSnapshot,
 ) -> Result<SnapshotResponse<RaftTypes>, CallError> {
     let session = node.get_session()?;
-    session.raft.install_full_snapshot(vote, snapshot.into()).await.map_err(CallError::unavailable)
+    session
+        .raft
+        .install_full_snapshot(vote, snapshot.into())
+        .await
+        .map_err(CallError::from_unavailability)
 }
 
 async fn transfer_leader<S: StateMachine>(
@@ -76,7 +80,7 @@ async fn transfer_leader<S: StateMachine>(
     let session = node.get_session()?;
     // The target of a transfer votes for itself, with at least this log.
     session.check_candidate_log(request.last_log_id())?;
-    session.raft.handle_transfer_leader(request).await.map_err(CallError::unavailable)
+    session.raft.handle_transfer_leader(request).await.map_err(CallError::from_unavailability)
 }
 
 async fn query_log<S: StateMachine>(
@@ -84,6 +88,7 @@ async fn query_log<S: StateMachine>(
     _: QueryLog,
 ) -> Result<LogReport, CallError> {
     let log_store = node.log_store.lock().clone();
-    let log_store = log_store.ok_or_else(|| CallError::unavailable("the log is not open"))?;
+    let log_store =
+        log_store.ok_or_else(|| CallError::from_unavailability("the log is not open"))?;
     Ok(node.create_log_report(&log_store))
 }

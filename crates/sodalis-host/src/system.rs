@@ -43,7 +43,7 @@ pub struct SystemHost {
 
 impl SystemHost {
     /// Opens `data_directory`, creating it if necessary.
-    pub fn open(data_directory: &Path) -> io::Result<Arc<dyn Host>> {
+    pub fn open_directory(data_directory: &Path) -> io::Result<Arc<dyn Host>> {
         Ok(Arc::new(Self { disk: Arc::new(SystemDisk::open_directory(data_directory)?) }))
     }
 }

@@ -87,7 +87,9 @@ impl Follower {
     async fn download_body(&self, id: BodyId, age: Age) -> Option<Bytes> {
         if age == Age::Recent {
             let has_all_offers = |claims: &PerGroup<GroupClaims>| {
-                claims.iter().all(|(_, claims)| claims.offer.as_ref().is_some_and(|o| o.id == id))
+                claims
+                    .iter_by_group()
+                    .all(|(_, claims)| claims.offer.as_ref().is_some_and(|o| o.id == id))
             };
             drop(
                 timeout(OFFER_WAIT_DURATION, self.claims.subscribe().wait_for(has_all_offers))
@@ -142,7 +144,7 @@ impl Follower {
         let check = self.ledger.host.run_blocking(move || id.matches_body(&body).then_some(body));
         check.await.ok_or_else(|| {
             tracing::warn!(party = %peer.party, epoch = id.epoch.0, "received a wrong result body");
-            CallError::invalid("the body does not match its hash")
+            CallError::from_invalid_request("the body does not match its hash")
         })
     }
 }

@@ -161,7 +161,10 @@ impl Follower {
             return if is_lagging { Err(PollError::Lagging(first_epoch)) } else { Ok(false) };
         };
         if first_entry.epoch < first_epoch {
-            return Err(CallError::invalid(format!("an entry precedes epoch {first_epoch}")).into());
+            return Err(CallError::from_invalid_request(format!(
+                "an entry precedes epoch {first_epoch}"
+            ))
+            .into());
         }
         let gap_policy = self.choose_gap_policy(group, first_epoch, first_entry.epoch);
         self.record_offer(group, peer, &batch);

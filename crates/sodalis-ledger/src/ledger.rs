@@ -48,7 +48,7 @@ pub(crate) enum GapPolicy {
 impl Ledger {
     /// Opens `ledger/` on the host's disk. A corrupt database is set aside, and the ledger is
     /// empty until [`Self::follow_peers`] refills it.
-    pub async fn open(
+    pub async fn open_on_host(
         host: Arc<dyn Host>,
         consortium: watch::Receiver<Arc<Consortium>>,
     ) -> Result<Self, LedgerError> {

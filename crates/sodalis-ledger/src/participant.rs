@@ -30,7 +30,7 @@ pub struct Participant {
 
 impl Participant {
     /// Fails unless the certificate in `key_directory` belongs to `party`.
-    pub fn open(
+    pub fn open_for_party(
         party: &Party,
         consortium_path: &Path,
         key_directory: &Path,
@@ -38,7 +38,7 @@ impl Participant {
     ) -> anyhow::Result<Self> {
         let installed: Consortium = parse_file(consortium_path, str::parse)?;
         let keyring = watch::Sender::new(read_keyring(key_directory)?);
-        let host = SystemHost::open(data_directory)?;
+        let host = SystemHost::open_directory(data_directory)?;
         let versions = VersionStore::open_on_host(host.clone(), party.clone(), installed)
             .with_context(|| {
                 format!(
@@ -47,7 +47,7 @@ impl Participant {
                     data_directory.display()
                 )
             })?;
-        let transport = TlsTransport::open(key_directory, versions.watch_consortium())?;
+        let transport = TlsTransport::open_with_keys(key_directory, versions.watch_consortium())?;
         transport.check_party(party)?;
         let (consortium_path, key_directory) = (consortium_path.into(), key_directory.into());
         Ok(Self { host, transport, keyring, versions, consortium_path, key_directory })

@@ -86,7 +86,7 @@ pub async fn fetch_entries(
     first_epoch: Epoch,
     timeout: Duration,
 ) -> Result<Vec<Entry>, CallError> {
-    let batch = client.call(peer, &GetEntries { first_epoch, wait_millis: 0 }, timeout).await?;
+    let batch = client.call_rpc(peer, &GetEntries { first_epoch, wait_millis: 0 }, timeout).await?;
     Ok(batch.entries.into_iter().take(MAX_ENTRY_COUNT).map(|(entry, _)| entry).collect())
 }
 
@@ -116,7 +116,7 @@ async fn serve_entries(ledger: Ledger, caller: Caller, request: GetEntries) -> R
         Err(_) => Ok(Vec::new()),
     };
     let mut attachments = Vec::new();
-    let entries = entries.map_err(CallError::unavailable)?.into_iter().map(|entry| {
+    let entries = entries.map_err(CallError::from_unavailability)?.into_iter().map(|entry| {
         let offer = match BodyId::from_entry(&entry).and_then(|id| ledger.get_cached_body(id)) {
             Some(body) if body.len() <= remaining_bytes => {
                 remaining_bytes -= body.len();
@@ -153,6 +153,7 @@ async fn store_attached_body(
     let [body] = <[Bytes; 1]>::try_from(attachments).map_err(|attachments| {
         CallError::Invalid(format!("expected 1 attachment, received {}", attachments.len()))
     })?;
-    let id = ledger.store_body(request.epoch, body).await.map_err(CallError::unavailable)?;
+    let id =
+        ledger.store_body(request.epoch, body).await.map_err(CallError::from_unavailability)?;
     Ok((id, Vec::new()))
 }

@@ -167,7 +167,7 @@ impl VersionStore {
             let address = endpoints[endpoint_index % endpoints.len()].clone();
             let peer = Peer { party: Party::Group(group), address };
             let request = GetConfiguration { version: consortium.get_latest().version + 1 };
-            let is_accepted = match client.call(&peer, &request, POLL_TIMEOUT).await {
+            let is_accepted = match client.call_rpc(&peer, &request, POLL_TIMEOUT).await {
                 Ok(Some(version)) => {
                     self.record_served_version(group, &version)
                         && self.offer_version(version, Source::Peer, ledger).await
@@ -241,7 +241,7 @@ impl VersionStore {
             _ => {}
         }
         for entry in ledger.read_entries(first_epoch, 256).await? {
-            entry.verify(&extended).context("the ledger has continued without it")?;
+            entry.verify_signatures(&extended).context("the ledger has continued without it")?;
         }
         let (disk, text) = (self.host.get_disk(), extended.encode_file());
         let write = move || write_durably(&*disk, STORED_CONSORTIUM_FILE, &[text.as_bytes()]);

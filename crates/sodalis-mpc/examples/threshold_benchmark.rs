@@ -58,14 +58,14 @@ fn evaluate_shard(shard: &Shard, cell_count: usize, kernel: Kernel) {
         let mut builder = CircuitBuilder::default();
         let votes = builder.add_inputs(shard.components.len());
         let output = builder.compare_count(&votes, 3);
-        let circuit = builder.build(&[output]);
+        let circuit = builder.build_circuit(&[output]);
         let read_input = |range: InputRange, words: &mut [u64]| {
             let component = (party.to_usize() + range.component_index) % 3;
             let source = &shard.components[range.input_index][component];
             words.copy_from_slice(&source[range.first_word..][..words.len()]);
         };
         let job = Job { circuit: &circuit, cell_count, read_input: &read_input };
-        let mut session = Session::start(channel, party, &[0; 32])?.with_kernel(kernel);
+        let mut session = Session::start_on_channel(channel, party, &[0; 32])?.with_kernel(kernel);
         let outputs = session.evaluate(&[job]).await?;
         session.open(&[&outputs[0][0]]).await
     });

@@ -9,7 +9,7 @@ pub(crate) const KEY_LENGTH: usize = 32;
 pub(crate) struct Key(Zeroizing<[u8; KEY_LENGTH]>);
 
 impl Key {
-    pub fn generate() -> Self {
+    pub fn generate_random() -> Self {
         let mut key = Self(Zeroizing::default());
         aws_lc_rs::rand::fill(&mut *key.0).expect("the system random number generator failed");
         key

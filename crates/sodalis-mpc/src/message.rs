@@ -80,7 +80,7 @@ pub(crate) fn decode_values<T: Pod>(bytes: &[u8]) -> Vec<T> {
 pub(crate) struct Links<C>(pub C);
 
 impl<C: Channel> Links<C> {
-    pub fn send(&mut self, peer: PartyIndex, message: Message) -> Result<(), MpcError> {
+    pub fn send_message(&mut self, peer: PartyIndex, message: Message) -> Result<(), MpcError> {
         // Only a setup message holds keys. Every other payload is masked or about to be public.
         let bytes = match MessageKind::parse_header(&message.0) {
             Some(MessageKind::Setup) => Bytes::from_owner(Zeroizing::new(message.0)),
@@ -90,7 +90,7 @@ impl<C: Channel> Links<C> {
     }
 
     /// Returns the payload of the next message from `peer`, which has exactly `length` bytes.
-    pub async fn receive(
+    pub async fn receive_message(
         &mut self,
         peer: PartyIndex,
         kind: MessageKind,

@@ -17,7 +17,7 @@ pub fn build_threshold_circuit(vote_count: usize, threshold: usize, goal: Goal) 
     let mut builder = CircuitBuilder::new(goal);
     let votes = builder.add_inputs(vote_count);
     let output = builder.compare_count(&votes, threshold);
-    builder.build(&[output])
+    builder.build_circuit(&[output])
 }
 
 /// A circuit with its inputs.
@@ -35,7 +35,7 @@ impl Workload {
     }
 
     /// Returns "at least 3 of `vote_count`" on votes that are set with probability 1/8.
-    pub fn generate(vote_count: usize, cell_count: usize, seed: u64) -> Self {
+    pub fn generate_random(vote_count: usize, cell_count: usize, seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut generate_word = || rng.random::<u64>() & rng.random::<u64>() & rng.random::<u64>();
         let inputs = (0..vote_count)
@@ -44,10 +44,10 @@ impl Workload {
         Self::new(build_threshold_circuit(vote_count, 3, Goal::FewestBits), cell_count, inputs)
     }
 
-    /// Returns the same function as [`Self::generate`], with wide gates.
+    /// Returns the same function as [`Self::generate_random`], with wide gates.
     pub fn generate_shallow(vote_count: usize, cell_count: usize, seed: u64) -> Self {
         let circuit = build_threshold_circuit(vote_count, 3, Goal::FewestRounds);
-        Self { circuit, ..Self::generate(vote_count, cell_count, seed) }
+        Self { circuit, ..Self::generate_random(vote_count, cell_count, seed) }
     }
 
     pub fn count_votes(&self, cell: usize) -> usize {
@@ -101,7 +101,12 @@ pub async fn run_session(
     channel: impl Channel,
     workloads: &[Workload],
 ) -> Result<Vec<Vec<u64>>, MpcError> {
-    evaluate_and_open(&mut Session::start(channel, party, &CONTEXT)?, Some(party), workloads).await
+    evaluate_and_open(
+        &mut Session::start_on_channel(channel, party, &CONTEXT)?,
+        Some(party),
+        workloads,
+    )
+    .await
 }
 
 /// Passes each outgoing message, with its recipient, to `intercept`.

@@ -52,7 +52,7 @@ pub fn run_parties<T>(run_party: impl AsyncFn(PartyIndex, MemoryChannel) -> T) -
 pub fn split_words(words: &[u64]) -> [Vec<u64>; 3] {
     let mut components = [words.to_vec(), vec![0; words.len()], vec![0; words.len()]];
     for index in [1, 2] {
-        let stream = MaskGenerator::new(&Key::generate());
+        let stream = MaskGenerator::new(&Key::generate_random());
         stream.add_masks(0, bytemuck::cast_slice_mut(&mut components[0]));
         stream.add_masks(0, bytemuck::cast_slice_mut(&mut components[index]));
     }

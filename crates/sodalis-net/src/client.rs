@@ -43,7 +43,7 @@ impl Client {
         self.0.prepare_connection(peer, lane);
     }
 
-    pub async fn call<R: Rpc>(
+    pub async fn call_rpc<R: Rpc>(
         &self,
         peer: &Peer,
         request: &R,
@@ -72,7 +72,10 @@ impl Client {
                 "a response body of {length} bytes exceeds the limit of {limit}"
             )));
         }
-        Ok((decode_value(&response.body).map_err(CallError::invalid)?, response.attachments))
+        Ok((
+            decode_value(&response.body).map_err(CallError::from_invalid_request)?,
+            response.attachments,
+        ))
     }
 }
 
@@ -105,7 +108,8 @@ mod tests {
     async fn oversized_response_body_is_rejected_before_decoding() {
         let peer = Peer { party: Party::Group(GroupId::A), address: "a.invalid:7400".to_owned() };
         let client = Client::new(Arc::new(OversizedResponder));
-        let error = client.call(&peer, &GetGroupStatus, Duration::from_secs(60)).await.unwrap_err();
+        let error =
+            client.call_rpc(&peer, &GetGroupStatus, Duration::from_secs(60)).await.unwrap_err();
         assert!(error.to_string().contains("exceeds the limit"), "{error}");
     }
 }

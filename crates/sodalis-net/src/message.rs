@@ -50,11 +50,11 @@ pub enum CallError {
 }
 
 impl CallError {
-    pub fn invalid(cause: impl fmt::Display) -> Self {
+    pub fn from_invalid_request(cause: impl fmt::Display) -> Self {
         Self::Invalid(cause.to_string())
     }
 
-    pub fn unavailable(cause: impl fmt::Display) -> Self {
+    pub fn from_unavailability(cause: impl fmt::Display) -> Self {
         Self::Unavailable(cause.to_string())
     }
 

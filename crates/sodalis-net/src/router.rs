@@ -62,7 +62,7 @@ impl Router {
                     attachments,
                 })
                 .boxed(),
-            Err(error) => ready(Err(CallError::invalid(error))).boxed(),
+            Err(error) => ready(Err(CallError::from_invalid_request(error))).boxed(),
         });
         let replaced = self.routes.insert(R::METHOD, (R::ACCESS, handler));
         assert!(replaced.is_none(), "method {} has two handlers", R::METHOD);

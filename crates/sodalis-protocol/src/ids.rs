@@ -103,7 +103,7 @@ impl<T> PerGroup<T> {
         Self { a: create(GroupId::A), b: create(GroupId::B), c: create(GroupId::C) }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (GroupId, &T)> + Clone {
+    pub fn iter_by_group(&self) -> impl Iterator<Item = (GroupId, &T)> + Clone {
         GroupId::ALL.into_iter().map(|group| (group, &self[group]))
     }
 }
@@ -207,7 +207,7 @@ pub struct Digest(#[serde(with = "hex_array")] pub [u8; 32]);
 
 impl Digest {
     /// Returns 32 bytes from the system's secure random generator.
-    pub fn generate() -> Self {
+    pub fn generate_random() -> Self {
         Self(crate::signing::generate_random_bytes())
     }
 

@@ -55,7 +55,7 @@ pub struct SigningKey {
 pub struct KeyError;
 
 impl SigningKey {
-    pub fn generate() -> Self {
+    pub fn generate_random() -> Self {
         Self::from_seed(generate_random_bytes())
     }
 
@@ -117,7 +117,7 @@ pub trait Statement: Serialize + Sized {
     }
 }
 
-/// A statement with a signature, which is unchecked until [`Signed::verify`] succeeds.
+/// A statement with a signature, which is unchecked until [`Signed::verify_signature`] succeeds.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Signed<T> {
@@ -137,7 +137,7 @@ pub enum SignatureError {
 
 impl<T: Statement> Signed<T> {
     /// Checks the signature with the signer's key in the statement's epoch.
-    pub fn verify(&self, consortium: &Consortium) -> Result<(), SignatureError> {
+    pub fn verify_signature(&self, consortium: &Consortium) -> Result<(), SignatureError> {
         let digest = self.compute_digest(consortium);
         let keys = list_public_keys(&self.statement, consortium)?;
         if !keys.iter().any(|key| key.is_valid_signature(digest, &self.signature)) {
@@ -179,7 +179,7 @@ impl Keyring {
     }
 
     /// Signs with the key that the configuration of the statement's epoch names.
-    pub fn sign<T: Statement>(
+    pub fn sign_statement<T: Statement>(
         &self,
         statement: T,
         consortium: &Consortium,

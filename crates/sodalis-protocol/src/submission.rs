@@ -39,7 +39,7 @@ pub enum HeaderError {
 
 impl Signed<SubmissionHeader> {
     /// Checks the signature, configuration and shard count, and returns the submission id.
-    pub fn validate(&self, consortium: &Consortium) -> Result<Digest, HeaderError> {
+    pub fn validate_header(&self, consortium: &Consortium) -> Result<Digest, HeaderError> {
         let (epoch, received) = (self.epoch, self.configuration_hash);
         let expected = consortium.get_configuration_hash(epoch);
         if received != expected {
@@ -49,7 +49,7 @@ impl Signed<SubmissionHeader> {
         if self.commitments.len() != expected {
             return Err(HeaderError::ShardCount { expected, received: self.commitments.len() });
         }
-        self.verify(consortium)?;
+        self.verify_signature(consortium)?;
         Ok(self.compute_digest(consortium))
     }
 }

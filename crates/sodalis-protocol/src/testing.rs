@@ -42,7 +42,7 @@ impl TestConsortium {
         let mut configuration = Configuration {
             consortium_id: Digest([1; 32]),
             layout_key: LayoutKey([2; 32]),
-            layout: LayoutParameters::minimal(),
+            layout: LayoutParameters::new_minimal(),
             ..Configuration::create_initial(Self::FIRST_EPOCH, groups, members.collect())
         };
         change(&mut configuration);
@@ -84,11 +84,12 @@ impl TestConsortium {
         for group in GroupId::ALL.into_iter().take(outcome.get_signature_count()) {
             let keyring = Self::get_keyring(&Party::Group(group));
             let approval = EntryApproval { epoch, group, entry_hash: hash };
-            let signed = keyring.sign(approval, &self.consortium).expect("the key is configured");
+            let signed =
+                keyring.sign_statement(approval, &self.consortium).expect("the key is configured");
             signatures.insert(group, signed.signature);
             if outcome == Outcome::Failed && votes.is_empty() {
                 let vote = Vote { epoch, group, decision: Decision::Abort(AbortReason::Timeout) };
-                votes.extend(keyring.sign(vote, &self.consortium));
+                votes.extend(keyring.sign_statement(vote, &self.consortium));
             }
         }
         Entry { epoch, previous_hash, outcome, hash, signatures, votes }

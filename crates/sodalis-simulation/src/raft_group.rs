@@ -98,7 +98,7 @@ impl RaftGroup {
     pub async fn propose_record(&self, index: usize) -> bool {
         let record = self.world.draw_number(0..=u64::MAX);
         let Some(replica) = self.get_replica(index) else { return false };
-        let Ok(history) = replica.propose(vec![record]).await else { return false };
+        let Ok(history) = replica.propose_records(vec![record]).await else { return false };
         if !history.0.iter().rev().any(|&committed| committed == record) {
             self.world.report_violation("read-your-writes", format_args!("{record} is missing"));
         }
@@ -179,7 +179,7 @@ async fn run_replica(
     let config = create_replica_config(machine, voters);
     let length_at_start = observed.longest_history.lock().0.len();
     let mut router = process.create_router();
-    let replica = Replica::start(
+    let replica = Replica::start_raft(
         process.clone(),
         process.create_client(),
         &mut router,

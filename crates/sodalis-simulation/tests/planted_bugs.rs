@@ -25,7 +25,7 @@ async fn check_first_epoch(cluster: &Cluster) {
 #[test]
 fn acknowledgement_before_fsync_is_caught() {
     expect_violation("P1", async |world| {
-        let cluster = Cluster::start(&world, ClusterShape::SMALLEST);
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
         sleep(Duration::from_secs(5)).await;
         let nodes = &cluster.nodes[GroupId::A];
         nodes.iter().for_each(|node| node.file_system.lock().ignores_sync = true);
@@ -41,7 +41,7 @@ fn acknowledgement_before_fsync_is_caught() {
 #[test]
 fn second_seal_is_caught() {
     expect_violation("P5", async |world| {
-        let cluster = Cluster::start(&world, ClusterShape::SMALLEST);
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
         sleep(Duration::from_secs(5)).await;
         let nodes = &cluster.nodes[GroupId::A];
         let backups: Vec<_> =
@@ -61,7 +61,7 @@ fn second_seal_is_caught() {
 fn double_count_is_caught() {
     for promise in ["P2", "P3"] {
         expect_violation(promise, async |world| {
-            let cluster = Cluster::start(&world, ClusterShape::SMALLEST);
+            let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
             cluster.plant_double_count();
             check_first_epoch(&cluster).await;
         });

@@ -231,7 +231,7 @@ fn learner_gets_entries_that_are_not_urgent_in_few_calls_and_within_a_second() {
         });
         let replica = group.get_replica(leader).unwrap();
         for index in 0..100 {
-            replica.propose(vec![8 * index + 1]).await.unwrap();
+            replica.propose_records(vec![8 * index + 1]).await.unwrap();
             sleep(Duration::from_millis(10)).await;
         }
         sleep(ONE_SECOND).await;
@@ -239,8 +239,8 @@ fn learner_gets_entries_that_are_not_urgent_in_few_calls_and_within_a_second() {
         assert_eq!(get_last_record(), Some(793));
         assert!(call_count.load(Ordering::Relaxed) < 12, "{call_count:?}");
 
-        replica.propose(vec![801]).await.unwrap();
-        replica.propose(vec![808]).await.unwrap();
+        replica.propose_records(vec![801]).await.unwrap();
+        replica.propose_records(vec![808]).await.unwrap();
         sleep(Duration::from_millis(10)).await;
         assert_eq!(get_last_record(), Some(808));
     });
@@ -251,7 +251,7 @@ fn learner_gets_entries_that_are_not_urgent_in_few_calls_and_within_a_second() {
 fn promoted_learners_keep_earlier_entries_through_a_power_loss() {
     check_group(3, 3, async |group, leader| {
         let replica = group.get_replica(leader).unwrap();
-        replica.propose(vec![8]).await.unwrap();
+        replica.propose_records(vec![8]).await.unwrap();
         replica.set_voters(group.collect_names(3..6)).await.unwrap();
         sleep(Duration::from_millis(200)).await;
         group.machines.iter().for_each(|machine| machine.cut_power());

@@ -82,7 +82,7 @@ fn seed_reproduces_a_run_exactly() {
 #[test]
 fn clock_jump_of_a_whole_group_spends_no_future_epoch() {
     let report = run_simulation(0, async |world| {
-        let cluster = Cluster::start(&world, ClusterShape::SMALLEST);
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
         for offset_millis in [3_600_000, 0] {
             tokio::time::sleep(Duration::from_secs(3)).await;
             for node in &cluster.nodes[GroupId::A] {
@@ -100,8 +100,11 @@ fn clock_jump_of_a_whole_group_spends_no_future_epoch() {
 fn new_consortium_is_healthy_as_soon_as_its_last_group_starts() {
     run_simulation(0, async |world| {
         let shape = ClusterShape::SMALLEST;
-        let cluster =
-            Cluster::create(&world, shape, TestConsortium::new(shape.member_count).consortium);
+        let cluster = Cluster::create_machines(
+            &world,
+            shape,
+            TestConsortium::new(shape.member_count).consortium,
+        );
         let early_nodes = || cluster.nodes.a.iter().chain(&cluster.nodes.b);
         early_nodes().for_each(Machine::start_process);
         tokio::time::sleep(Duration::from_secs(30)).await;

@@ -52,7 +52,7 @@ async fn resume_cluster(world: &World, directory: &Path) {
         .map(|line| serde_json::from_str(line).unwrap())
         .collect();
     let open_epoch = expected.last().unwrap().epoch;
-    let cluster = Cluster::create(world, ClusterShape::SMALLEST, consortium.clone());
+    let cluster = Cluster::create_machines(world, ClusterShape::SMALLEST, consortium.clone());
     read_disks(world, &directory.join("disks.tar.zst"));
     let copy_millis = consortium.get_close_millis(open_epoch) + COPY_OFFSET_MILLIS;
     sleep(Duration::from_millis(copy_millis - world.get_unix_millis())).await;
@@ -86,11 +86,12 @@ async fn check_receipts(machine: &Arc<Machine>, consortium: Arc<Consortium>, epo
         settings: SubmissionSettings::default(),
         retention: Duration::MAX,
     };
-    let gateway = Gateway::open(parameters, &mut Registry::default()).await.unwrap();
+    let gateway =
+        Gateway::open_with_parameters(parameters, &mut Registry::default()).await.unwrap();
     let record = gateway.find_submission(epoch).await.unwrap().unwrap();
     assert_eq!(record.get_state(), SubmissionState::Acknowledged);
     assert_eq!(record.inclusion, Some(Inclusion::Included));
-    record.receipts.values().for_each(|receipt| receipt.verify(&consortium).unwrap());
+    record.receipts.values().for_each(|receipt| receipt.verify_signature(&consortium).unwrap());
 }
 
 fn read_disks(world: &World, path: &Path) {
@@ -138,7 +139,7 @@ fn write_fixture() {
 }
 
 async fn record_cluster(world: &World, directory: &Path) {
-    let cluster = Cluster::start(world, ClusterShape::SMALLEST);
+    let cluster = Cluster::start_machines(world, ClusterShape::SMALLEST);
     let [first_gateway, .., last_gateway] = &cluster.gateways[..] else { unreachable!() };
     sleep(Duration::from_secs(25)).await;
     let outages = (cluster.nodes[GroupId::C].iter())
@@ -153,7 +154,7 @@ async fn record_cluster(world: &World, directory: &Path) {
     let open_epoch = cluster.get_current_epoch();
     let isolation = Duration::from_millis(100 + COPY_OFFSET_MILLIS);
     Fault::Isolation.inject_into(last_gateway, isolation).await;
-    let nodes = cluster.nodes.iter().flat_map(|(_, nodes)| nodes);
+    let nodes = cluster.nodes.iter_by_group().flat_map(|(_, nodes)| nodes);
     write_disks(nodes.chain([last_gateway]), &directory.join("disks.tar.zst"));
 
     cluster.wait_for_result(open_epoch).await;

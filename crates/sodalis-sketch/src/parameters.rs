@@ -64,7 +64,7 @@ impl LayoutError {
 impl LayoutParameters {
     /// Returns a layout of about 12 KB for simulations. It covers 11.0.0.0/12, 2a00::/12 and the
     /// ports below 1024, with 32 rows a table.
-    pub fn minimal() -> Self {
+    pub fn new_minimal() -> Self {
         Self {
             ipv4_scope: Ipv4Net::new_assert(Ipv4Addr::new(11, 0, 0, 0), 12),
             ipv6_scope: Ipv6Net::new_assert(Ipv6Addr::from_bits(0x2a00 << 112), 12),

@@ -36,6 +36,6 @@ pub async fn change_nodes(
     };
     changed.map_err(|error| match error {
         ProposeError::Refused(reason) => CallError::Invalid(reason),
-        ProposeError::Timeout { .. } => CallError::unavailable(error),
+        ProposeError::Timeout { .. } => CallError::from_unavailability(error),
     })
 }

@@ -64,7 +64,8 @@ pub async fn receive_body(
     BroadcastBody { epoch, addresses }: BroadcastBody,
     mut attachments: Vec<Bytes>,
 ) -> Result<((), Vec<Bytes>), CallError> {
-    let body = attachments.pop().ok_or_else(|| CallError::invalid("no body is attached"))?;
+    let body =
+        attachments.pop().ok_or_else(|| CallError::from_invalid_request("no body is attached"))?;
     tokio::spawn(broadcast_body(context.clone(), epoch, body.clone(), addresses));
     tokio::spawn(async move {
         if let Err(error) = context.ledger.store_body(epoch, body).await {

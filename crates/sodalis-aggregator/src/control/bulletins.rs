@@ -86,7 +86,7 @@ fn start_calls(
         for address in list_voter_addresses(context, group) {
             let (client, bulletin) = (context.client.clone(), bulletin.clone());
             let peer = create_peer(group, address);
-            calls.spawn(async move { client.call(&peer, &*bulletin, CALL_TIMEOUT).await });
+            calls.spawn(async move { client.call_rpc(&peer, &*bulletin, CALL_TIMEOUT).await });
         }
     }
 }
@@ -135,9 +135,9 @@ pub async fn receive_bulletin(
     match status.get_leader_node().filter(|leader| has_news && leader.name != context.name) {
         Some(leader) => {
             let _permit =
-                limits.free_calls[sender].try_acquire().map_err(CallError::unavailable)?;
+                limits.free_calls[sender].try_acquire().map_err(CallError::from_unavailability)?;
             let peer = create_peer(context.group, &leader.address);
-            context.client.call(&peer, &RelayBulletin { sender, bulletin }, CALL_TIMEOUT).await
+            context.client.call_rpc(&peer, &RelayBulletin { sender, bulletin }, CALL_TIMEOUT).await
         }
         None => Ok(()),
     }
@@ -182,5 +182,5 @@ fn store_bulletin(
     inbox.send_modify(|inbox| {
         received = inbox.receive_bulletin(sender, bulletin, &state, &consortium);
     });
-    received.map_err(CallError::invalid)
+    received.map_err(CallError::from_invalid_request)
 }

@@ -33,9 +33,10 @@ impl ClockLimit {
             return own_millis;
         }
         let samples = *self.0.lock();
-        let limits = samples.iter().filter_map(|(_, sample)| *sample).map(|(millis, time)| {
-            millis.saturating_add(time.elapsed().as_millis() as u64 + MAX_LEAD_MILLIS)
-        });
+        let limits =
+            samples.iter_by_group().filter_map(|(_, sample)| *sample).map(|(millis, time)| {
+                millis.saturating_add(time.elapsed().as_millis() as u64 + MAX_LEAD_MILLIS)
+            });
         own_millis.min(limits.max().unwrap_or(0))
     }
 
@@ -56,7 +57,8 @@ impl ClockLimit {
     async fn poll_group(&self, context: &NodeContext, group: GroupId) {
         let poll_node = async |address: String| {
             let peer = create_peer(group, address);
-            if let Ok(status) = context.client.call(&peer, &GetGroupStatus, POLL_INTERVAL).await {
+            if let Ok(status) = context.client.call_rpc(&peer, &GetGroupStatus, POLL_INTERVAL).await
+            {
                 self.0.lock()[group] = Some((status.unix_millis, Instant::now()));
             }
         };

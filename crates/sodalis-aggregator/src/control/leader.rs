@@ -87,7 +87,7 @@ async fn propose_records(
             inbox_changes.mark_unchanged();
         }
         if !records.is_empty()
-            && let Err(error) = context.replica.propose(records).await
+            && let Err(error) = context.replica.propose_records(records).await
         {
             tracing::warn!("cannot commit the next epoch records: {error}");
         }

@@ -55,7 +55,7 @@ pub async fn adopt_stored_entries(context: &NodeContext) {
                 context.ledger.read_entries(next_epoch, EPOCH_WINDOW as usize).await?.into_iter();
             let first = entries.next().context("the ledger has no entry at its head")?;
             let records = [Record::Resume(first)].into_iter().chain(entries.map(Record::Adopt));
-            let state = context.replica.propose(records.collect()).await?;
+            let state = context.replica.propose_records(records.collect()).await?;
             ensure!(state.get_head().next_epoch > next_epoch, "they belong to another chain");
             Ok(())
         };

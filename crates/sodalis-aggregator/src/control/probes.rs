@@ -206,8 +206,9 @@ async fn probe_node(
         let response = if node.name == context.name {
             Some(create_response(context, Probe { delay }).await)
         } else {
-            let send_probe =
-                async |delay| context.client.call(&peer, &Probe { delay }, delay + timeout).await;
+            let send_probe = async |delay| {
+                context.client.call_rpc(&peer, &Probe { delay }, delay + timeout).await
+            };
             match send_probe(delay).await {
                 // One reset on a lossy link must not move shards. A crashed node refuses at once.
                 Err(CallError::Connection(_)) => send_probe(Duration::ZERO).await.ok(),

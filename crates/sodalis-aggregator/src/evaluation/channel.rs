@@ -73,8 +73,9 @@ impl Mailbox {
             return Err(CallError::Invalid(format!("{size} bytes exceed {MAX_QUEUED_BYTES}")));
         }
         let permit = self.free_bytes.clone().acquire_many_owned(size as u32).await;
-        let _ =
-            self.sender.send((sequence_number, (payload, permit.map_err(CallError::unavailable)?)));
+        let _ = self
+            .sender
+            .send((sequence_number, (payload, permit.map_err(CallError::from_unavailability)?)));
         Ok(())
     }
 }

@@ -53,7 +53,7 @@ impl Courier {
         let first_index = self.route_index.load(Ordering::Relaxed);
         let mut route_indices = (first_index..ROUTE_COUNT).chain(0..first_index);
         let mut calls = FuturesUnordered::new();
-        let mut last_error = CallError::unavailable("no route was tried");
+        let mut last_error = CallError::from_unavailability("no route was tried");
         loop {
             calls.extend(route_indices.next().map(&try_route));
             match timeout(self.hedge_policy.compute_delay(), calls.next()).await {

@@ -92,7 +92,7 @@ pub async fn call_along_path(
     let peer = create_peer(*group, address);
     match call {
         CounterpartCall::Hello(hello) => {
-            client.call(&peer, &hello, CHANNEL_TIMEOUT).await.map(Some)
+            client.call_rpc(&peer, &hello, CHANNEL_TIMEOUT).await.map(Some)
         }
         CounterpartCall::Message(message) => {
             client.call_with_attachments(&peer, &message, attachments, CHANNEL_TIMEOUT).await?;

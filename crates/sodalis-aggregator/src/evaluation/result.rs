@@ -178,8 +178,8 @@ impl Evaluation {
 }
 
 fn merge_findings(findings: &BTreeMap<usize, Bytes>) -> Result<(Bytes, Digest), CallError> {
-    let body =
-        Findings::merge_encoded(&Vec::from_iter(findings.values())).map_err(CallError::invalid)?;
+    let body = Findings::merge_encoded(&Vec::from_iter(findings.values()))
+        .map_err(CallError::from_invalid_request)?;
     let body_hash = compute_body_hash(&body);
     Ok((body.into(), body_hash))
 }
@@ -192,7 +192,10 @@ async fn store_body(
 ) -> Result<(), CallError> {
     if node.name == context.name {
         let write = timeout(STORE_TIMEOUT, context.ledger.store_body(epoch, body)).await;
-        return write.map_err(CallError::unavailable)?.map(drop).map_err(CallError::unavailable);
+        return write
+            .map_err(CallError::from_unavailability)?
+            .map(drop)
+            .map_err(CallError::from_unavailability);
     }
     let (peer, request) = (create_peer(context.group, node.address), StoreBody { epoch });
     context.client.call_with_attachments(&peer, &request, vec![body], STORE_TIMEOUT).await.map(drop)

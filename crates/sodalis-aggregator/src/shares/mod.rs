@@ -106,7 +106,7 @@ impl Shares {
     ) -> Result<Part, CallError> {
         let (consortium, group) = (self.context.get_consortium(), self.context.group);
         let check = move || Part::check_blobs(&consortium, group, descriptor, &blobs);
-        self.context.host.run_compute(check).await.map_err(CallError::invalid)
+        self.context.host.run_compute(check).await.map_err(CallError::from_invalid_request)
     }
 
     /// Makes `part` durable on this node.
@@ -119,7 +119,7 @@ impl Shares {
                 self.write_errors.inc();
                 tracing::warn!(%epoch, %error, "the shares are in memory only");
             }
-            CallError::unavailable(error)
+            CallError::from_unavailability(error)
         })
     }
 }

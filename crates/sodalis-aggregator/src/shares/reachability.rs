@@ -30,7 +30,7 @@ pub async fn find_reachable_node(
     let probes = peers.into_iter().zip(0..).map(|(peer, index)| {
         Box::pin(async move {
             sleep(STAGGER_DELAY * index).await;
-            context.client.call(&peer, &GetGroupStatus, PROBE_TIMEOUT).await.map(|_| peer)
+            context.client.call_rpc(&peer, &GetGroupStatus, PROBE_TIMEOUT).await.map(|_| peer)
         })
     });
     Ok(select_ok(probes).await?.0)

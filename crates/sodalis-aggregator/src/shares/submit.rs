@@ -113,10 +113,10 @@ impl Shares {
     }
 
     fn validate_header(&self, header: &Signed<SubmissionHeader>) -> Result<Digest, CallError> {
-        header.validate(&self.context.get_consortium()).map_err(|error| match error {
+        header.validate_header(&self.context.get_consortium()).map_err(|error| match error {
             // This node may be the one that lacks a configuration version.
-            HeaderError::Configuration { .. } => CallError::unavailable(error),
-            _ => CallError::invalid(error),
+            HeaderError::Configuration { .. } => CallError::from_unavailability(error),
+            _ => CallError::from_invalid_request(error),
         })
     }
 
@@ -133,8 +133,9 @@ impl Shares {
         };
         let (group, member) = (self.context.group, member.clone());
         let receipt = Receipt { epoch, group, member, submission_id, verdict };
-        let signed = self.context.get_keyring().sign(receipt, &self.context.get_consortium());
-        Ok(Some(SubmitResponse::Receipt(signed.map_err(CallError::unavailable)?)))
+        let signed =
+            self.context.get_keyring().sign_statement(receipt, &self.context.get_consortium());
+        Ok(Some(SubmitResponse::Receipt(signed.map_err(CallError::from_unavailability)?)))
     }
 
     /// Bounds the number of epochs for which a member can have shares stored. Returns the time
@@ -179,7 +180,9 @@ impl Shares {
     async fn store_on_node(self: Arc<Self>, node: RosterNode, part: Part) -> Result<(), CallError> {
         if node.name == self.context.name {
             let write = tokio::time::timeout(STORE_TIMEOUT, self.write_part(part));
-            return write.await.map_err(|_| CallError::unavailable("the disk did not respond"))?;
+            return write
+                .await
+                .map_err(|_| CallError::from_unavailability("the disk did not respond"))?;
         }
         let (peer, (descriptor, blobs)) =
             (create_peer(self.context.group, node.address), part.into_blobs());

@@ -35,7 +35,7 @@ impl StoreBuilder<RaftTypes, LogStore, StateStore<EmptyState>, TempDir> for Temp
         &self,
     ) -> Result<(TempDir, LogStore, StateStore<EmptyState>), StorageError<RaftTypes>> {
         let directory = TempDir::new().unwrap();
-        let host = SystemHost::open(directory.path()).unwrap();
+        let host = SystemHost::open_directory(directory.path()).unwrap();
         let (log_store, _) = LogStore::open_on_host(host, 0.into()).await.unwrap();
         let applied = Arc::new(AppliedState::new(Arc::new(EmptyState)));
         let state_store = StateStore::new(Arc::new(EmptyState), log_store.clone(), applied);

@@ -47,10 +47,10 @@ async fn check_acceptance(
     let groups = Arc::new(MockGroups { version, serving_groups, responses: Semaphore::new(0) });
 
     let data_directory = tempfile::tempdir().unwrap();
-    let host = SystemHost::open(data_directory.path()).unwrap();
+    let host = SystemHost::open_directory(data_directory.path()).unwrap();
     let party = Party::Member(TestConsortium::get_member_name(0));
     let store = VersionStore::open_on_host(host.clone(), party, consortium).unwrap();
-    let ledger = Ledger::open(host, store.watch_consortium()).await.unwrap();
+    let ledger = Ledger::open_on_host(host, store.watch_consortium()).await.unwrap();
     let client = Client::new(groups.clone());
     tokio::select! {
         never = store.follow_groups(&client, &ledger) => match never {},

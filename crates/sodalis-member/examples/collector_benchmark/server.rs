@@ -39,7 +39,7 @@ fn list_blocked_prefixes() -> Vec<IpNet> {
 #[tokio::main]
 pub async fn serve_until_end_of_input(kind: ReceiverKind) -> anyhow::Result<()> {
     let directory = tempfile::tempdir()?;
-    let host = SystemHost::open(directory.path())?;
+    let host = SystemHost::open_directory(directory.path())?;
     let consortium = TestConsortium::new(5).consortium;
     let (addresses, clock_host) = (AddressPlan::new(0), host.clone());
     let parameters = IntakeParameters {
@@ -53,7 +53,7 @@ pub async fn serve_until_end_of_input(kind: ReceiverKind) -> anyhow::Result<()> 
         clock: Arc::new(move || clock_host.get_unix_millis()),
     };
     let mut router = Router::new(Party::Member(TestConsortium::get_member_name(0)));
-    let intake = Intake::start(parameters, &mut router)?;
+    let intake = Intake::start_with_parameters(parameters, &mut router)?;
     intake.set_watched_sources(list_blocked_prefixes()).await;
     let accepted = if kind == ReceiverKind::Socket { "192.0.2.1/32" } else { "127.0.0.0/8" };
     let settings = CollectorSettings {
@@ -61,7 +61,7 @@ pub async fn serve_until_end_of_input(kind: ReceiverKind) -> anyhow::Result<()> 
         exporters: vec![ExporterSettings { address: accepted.parse()?, ..Default::default() }],
         ..CollectorSettings::default()
     };
-    let collector = Collector::start(&settings, host.clone(), Arc::new(intake.clone()))?;
+    let collector = Collector::start_listeners(&settings, host.clone(), Arc::new(intake.clone()))?;
     println!("{}", collector.get_addresses()[0]);
 
     let mut max_close_millis = 0;

@@ -46,7 +46,7 @@ pub struct Collector {
 
 impl Collector {
     /// Binds the sockets and starts their threads. Must be called inside a Tokio runtime.
-    pub fn start(
+    pub fn start_listeners(
         settings: &CollectorSettings,
         host: Arc<dyn Host>,
         sink: Arc<dyn CountSink>,

@@ -17,7 +17,7 @@ use super::{Collector, CollectorConfig, Uplink, register_health_metrics};
 pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
     let consortium: Consortium = parse_file(&config.consortium, str::parse)?;
     let (_consortium_sender, consortium) = watch::channel(Arc::new(consortium));
-    let transport = TlsTransport::open(&config.key_directory, consortium)?;
+    let transport = TlsTransport::open_with_keys(&config.key_directory, consortium)?;
     let Caller { party, name } = transport.get_identity().clone();
     ensure!(
         matches!(party, Party::Member(_)),
@@ -26,9 +26,9 @@ pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
     );
 
     let http_listener = bind_listener("http_listen", config.http_listen).await?;
-    let host = SystemHost::open(&config.data_directory)?;
+    let host = SystemHost::open_directory(&config.data_directory)?;
     let uplink = Uplink::new(&*host);
-    let collector = Collector::start(&config.collector, host, uplink.clone())?;
+    let collector = Collector::start_listeners(&config.collector, host, uplink.clone())?;
 
     let mut registry = Registry::default();
     transport.register_metrics(&mut registry);

@@ -115,7 +115,7 @@ mod tests {
         if !directory.exists() {
             let mut decoder = Decoder::new(ExporterPolicy::default());
             decode_sets(&mut decoder, &[TEMPLATE_SET, OPTIONS_SETS].concat());
-            let host = SystemHost::open(&directory).unwrap();
+            let host = SystemHost::open_directory(&directory).unwrap();
             let mut file = TemplateFile::new(host, ([127, 0, 0, 1], 2055).into());
             file.save_templates(decoder.save_templates()).await;
         }

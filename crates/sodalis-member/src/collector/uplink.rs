@@ -165,9 +165,9 @@ impl Uplink {
     ) -> Result<u64, CallError> {
         let start = Instant::now();
         let GatewayState { incarnation, unix_millis, assignment } =
-            client.call(gateway, request, CALL_TIMEOUT).await?;
+            client.call_rpc(gateway, request, CALL_TIMEOUT).await?;
         if assignment.as_ref().is_some_and(|assignment| assignment.timing.epoch_seconds == 0) {
-            return Err(CallError::invalid("epoch_seconds is 0"));
+            return Err(CallError::from_invalid_request("epoch_seconds is 0"));
         }
         let mut state = self.state.lock();
         let (previous_assignment, previous_clock) = state.gateway.take().unzip();

@@ -53,7 +53,7 @@ impl ConsortiumClock {
 
     /// Returns whether two groups have reported their time, so that they outvote the wall clock.
     pub fn is_synchronized(&self) -> bool {
-        self.samples.borrow().iter().filter(|(_, sample)| sample.is_some()).count() >= 2
+        self.samples.borrow().iter_by_group().filter(|(_, sample)| sample.is_some()).count() >= 2
     }
 
     /// Records that `group` has just answered a request from `sent_at` with `unix_millis`.

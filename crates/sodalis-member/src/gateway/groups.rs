@@ -53,7 +53,7 @@ impl Gateway {
             candidates.retain(|peer| peer.party == Party::Group(group));
             let result = match node_index.checked_rem(candidates.len()) {
                 Some(index) => self.query_node(group, &candidates[index]).await,
-                None => Err(CallError::unavailable("the group has no known node")),
+                None => Err(CallError::from_unavailability("the group has no known node")),
             };
             let Err(error) = result else {
                 failure_count = 0;
@@ -95,9 +95,9 @@ impl Gateway {
 
     async fn query_node(&self, group: GroupId, peer: &Peer) -> Result<(), CallError> {
         let sent_at = Instant::now();
-        let status = self.client.call(peer, &GetGroupStatus, STATUS_TIMEOUT).await?;
+        let status = self.client.call_rpc(peer, &GetGroupStatus, STATUS_TIMEOUT).await?;
         if !status.roster.is_well_formed() {
-            return Err(CallError::invalid("the roster is malformed"));
+            return Err(CallError::from_invalid_request("the roster is malformed"));
         }
         self.clock.add_sample(group, status.unix_millis, sent_at);
         self.first_reported_heads.lock()[group].get_or_insert(status.head.next_epoch);
@@ -128,7 +128,7 @@ impl Gateway {
             has_changed
         });
         if let Some(epoch) = status.epoch_to_announce {
-            self.client.call(peer, &Announce { epoch }, STATUS_TIMEOUT).await?;
+            self.client.call_rpc(peer, &Announce { epoch }, STATUS_TIMEOUT).await?;
         }
         Ok(())
     }

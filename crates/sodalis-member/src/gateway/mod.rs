@@ -91,14 +91,14 @@ pub struct Gateway {
 
 impl Gateway {
     /// Opens the gateway's files and registers its metrics. It is idle until [`Self::run_tasks`].
-    pub async fn open(
+    pub async fn open_with_parameters(
         parameters: GatewayParameters,
         registry: &mut Registry,
     ) -> anyhow::Result<Arc<Self>> {
         let GatewayParameters { host, client, member, keyring, consortium, settings, retention } =
             parameters;
         // The database's lock also keeps a second gateway out of the data directory.
-        let ledger = Ledger::open(host.clone(), consortium.clone()).await?;
+        let ledger = Ledger::open_on_host(host.clone(), consortium.clone()).await?;
         let disk = host.get_disk();
         let open_outbox = move || -> std::io::Result<_> {
             let outbox = Outbox::open_on_disk(disk)?;
@@ -151,7 +151,7 @@ impl Gateway {
     /// are reachable.
     pub fn check_health(&self) -> Result<(), String> {
         let health = self.group_health.lock();
-        let unreachable = health.iter().filter(|(_, health)| !health.is_reachable);
+        let unreachable = health.iter_by_group().filter(|(_, health)| !health.is_reachable);
         let names: Vec<_> = unreachable.map(|(group, _)| group.to_string()).collect();
         if names.len() > 1 {
             return Err(format!("groups {} are unreachable", names.join(", ")));
@@ -165,7 +165,7 @@ impl Gateway {
         let (own_head, heads) = (self.ledger.get_head(), *self.first_reported_heads.lock());
         let is_reached =
             |head: &Option<Epoch>| head.is_some_and(|head| head <= own_head.next_epoch);
-        if heads.iter().filter(|(_, head)| is_reached(head)).count() < 2 {
+        if heads.iter_by_group().filter(|(_, head)| is_reached(head)).count() < 2 {
             return Err("the ledger has not caught up with two groups since the start".to_owned());
         }
         Ok(())

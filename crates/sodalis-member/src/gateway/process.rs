@@ -28,7 +28,7 @@ impl ReportSource for Intake {
 pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     start_compute_threads(config.compute_niceness).context("cannot apply compute_niceness")?;
     let party = Party::Member(config.member.clone());
-    let participant = Participant::open(
+    let participant = Participant::open_for_party(
         &party,
         &config.consortium,
         &config.key_directory,
@@ -55,7 +55,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         settings: config.submission,
         retention: config.get_retention(),
     };
-    let gateway = Gateway::open(parameters, prefixed_registry).await?;
+    let gateway = Gateway::open_with_parameters(parameters, prefixed_registry).await?;
     let clock = gateway.get_clock().clone();
     let parameters = IntakeParameters {
         host: host.clone(),
@@ -63,14 +63,14 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         member: config.get_member_settings(),
         clock: Arc::new(move || clock.get_unix_millis()),
     };
-    let intake = Intake::start(parameters, &mut router)?;
+    let intake = Intake::start_with_parameters(parameters, &mut router)?;
     intake.restore_window().await;
     let frontend =
         Frontend::open_for_gateway(gateway.clone(), intake.clone(), &config, prefixed_registry)
             .await?;
     intake.register_metrics(&mut registry);
     let _collector = (config.collector.as_ref())
-        .map(|settings| Collector::start(settings, host, Arc::new(intake.clone())))
+        .map(|settings| Collector::start_listeners(settings, host, Arc::new(intake.clone())))
         .transpose()?;
 
     let monitored_gateway = gateway.clone();

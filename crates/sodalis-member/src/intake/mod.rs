@@ -100,7 +100,10 @@ pub struct Intake {
 
 impl Intake {
     /// Starts merging, and serves the member's collector processes on `router`.
-    pub fn start(parameters: IntakeParameters, router: &mut Router) -> Result<Self, SettingsError> {
+    pub fn start_with_parameters(
+        parameters: IntakeParameters,
+        router: &mut Router,
+    ) -> Result<Self, SettingsError> {
         let IntakeParameters { host, consortium, member, clock } = parameters;
         let history = consortium.borrow().clone();
         let (epoch, timing) = (history.get_epoch_at(clock()), history.get_latest().timing);

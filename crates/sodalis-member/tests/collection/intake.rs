@@ -30,7 +30,7 @@ async fn wait_for_delivery(gateway: &TestGateway, uplink: &Uplink) {
 
 #[tokio::test]
 async fn counts_of_the_next_epoch_wait_for_it() {
-    let gateway = TestGateway::start();
+    let gateway = TestGateway::start_gateway();
     gateway.set_epoch(FIRST_EPOCH + 1);
     gateway.intake.push_counts(FIRST_EPOCH + 1, count_probes(SCANNER, 2));
     gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 3));
@@ -40,7 +40,7 @@ async fn counts_of_the_next_epoch_wait_for_it() {
 
 #[tokio::test]
 async fn late_probes_count_in_the_next_epoch_and_late_floods_do_not() {
-    let gateway = TestGateway::start();
+    let gateway = TestGateway::start_gateway();
     let count_flood = || count_syns("11.0.9.1", "10.0.0.1", 100, 1_000_000);
     gateway.intake.push_counts(FIRST_EPOCH, count_flood());
     assert_eq!(gateway.close_epoch(FIRST_EPOCH).await, (0, vec!["11.0.9.0/24".into()]));
@@ -55,7 +55,7 @@ async fn late_probes_count_in_the_next_epoch_and_late_floods_do_not() {
 
 #[tokio::test]
 async fn skipped_epochs_reach_only_the_window() {
-    let gateway = TestGateway::start();
+    let gateway = TestGateway::start_gateway();
     for (offset, probe_count) in [(0, 2), (1, 2), (3, 1)] {
         gateway.set_epoch(FIRST_EPOCH + offset);
         gateway.intake.push_counts(FIRST_EPOCH + offset, count_probes(SCANNER, probe_count));
@@ -65,7 +65,7 @@ async fn skipped_epochs_reach_only_the_window() {
 
 #[tokio::test]
 async fn epoch_before_the_start_is_empty_and_a_corrected_clock_loses_nothing() {
-    let gateway = TestGateway::start();
+    let gateway = TestGateway::start_gateway();
     gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 5));
     assert_eq!(gateway.close_epoch(Epoch(FIRST_EPOCH.0 - 1)).await, (0, vec![]));
     assert_eq!(gateway.close_epoch(FIRST_EPOCH).await, expect_reported(5));
@@ -78,7 +78,7 @@ async fn epoch_before_the_start_is_empty_and_a_corrected_clock_loses_nothing() {
 
 #[tokio::test]
 async fn close_waits_for_the_last_counts_of_every_collector() {
-    let gateway = TestGateway::start();
+    let gateway = TestGateway::start_gateway();
     let (uplink, _task) = gateway.connect_uplink().await;
     let sinks: [&dyn CountSink; 2] = [&gateway.intake, &*uplink];
     sinks.iter().for_each(|sink| sink.advance_watermark(LISTENER, FIRST_EPOCH));
@@ -96,7 +96,7 @@ async fn close_waits_for_the_last_counts_of_every_collector() {
 
 #[tokio::test]
 async fn lost_collector_costs_only_its_own_counts() {
-    let mut gateway = TestGateway::start();
+    let mut gateway = TestGateway::start_gateway();
     gateway.merge_timeout = Duration::from_millis(10);
     let (uplink, task) = gateway.connect_uplink().await;
     uplink.advance_watermark(LISTENER, FIRST_EPOCH);
@@ -111,7 +111,7 @@ async fn lost_collector_costs_only_its_own_counts() {
 #[tokio::test]
 async fn backlog_at_the_merge_timeout_counts_in_the_next_epoch() {
     const BATCH_COUNT: u64 = 3000;
-    let mut gateway = TestGateway::start();
+    let mut gateway = TestGateway::start_gateway();
     // The batches of an epoch wait in the queue until the previous epoch is closed.
     gateway.set_epoch(FIRST_EPOCH + 1);
     for _ in 0..BATCH_COUNT {
@@ -138,7 +138,7 @@ async fn deliver_without_response(gateway: &TestGateway, uplink: &Uplink) {
 
 #[tokio::test]
 async fn retried_request_counts_once() {
-    let gateway = TestGateway::start();
+    let gateway = TestGateway::start_gateway();
     let (uplink, _task) = gateway.connect_uplink().await;
     deliver_without_response(&gateway, &uplink).await;
     assert!(uplink.check_connection().is_err());
@@ -150,7 +150,7 @@ async fn retried_request_counts_once() {
 
 #[tokio::test]
 async fn restarted_gateway_gets_only_counts_that_its_predecessor_cannot_have() {
-    let mut gateway = TestGateway::start();
+    let mut gateway = TestGateway::start_gateway();
     let (uplink, _task) = gateway.connect_uplink().await;
     deliver_without_response(&gateway, &uplink).await;
     uplink.push_counts(FIRST_EPOCH, count_probes(SCANNER, 7));
@@ -163,7 +163,7 @@ async fn restarted_gateway_gets_only_counts_that_its_predecessor_cannot_have() {
 
 #[tokio::test]
 async fn first_request_after_an_unnoticed_restart_is_sent_again() {
-    let mut gateway = TestGateway::start();
+    let mut gateway = TestGateway::start_gateway();
     let (uplink, _task) = gateway.connect_uplink().await;
     gateway.restart_gateway();
     uplink.push_counts(FIRST_EPOCH, count_probes(SCANNER, 5));
@@ -173,7 +173,7 @@ async fn first_request_after_an_unnoticed_restart_is_sent_again() {
 
 #[tokio::test]
 async fn collector_follows_the_clock_of_its_gateway() {
-    let gateway = TestGateway::start();
+    let gateway = TestGateway::start_gateway();
     let (uplink, _task) = gateway.connect_uplink().await;
     for epoch in [FIRST_EPOCH + 6, FIRST_EPOCH] {
         gateway.set_epoch(epoch);

@@ -23,7 +23,7 @@ fn create_settings() -> CollectorSettings {
 
 fn start_embedded(gateway: &TestGateway, settings: &CollectorSettings) -> (Collector, SocketAddr) {
     let sink = Arc::new(gateway.intake.clone());
-    let collector = Collector::start(settings, gateway.host.clone(), sink).unwrap();
+    let collector = Collector::start_listeners(settings, gateway.host.clone(), sink).unwrap();
     let address = collector.get_addresses()[0];
     (collector, address)
 }
@@ -54,7 +54,7 @@ async fn wait_for_records(gateway: &TestGateway, expected: u64) {
 
 #[tokio::test]
 async fn all_protocols_on_one_listener_add_up_in_their_epoch_of_arrival() {
-    let gateway = TestGateway::start();
+    let gateway = TestGateway::start_gateway();
     let (_collector, address) = start_embedded(&gateway, &create_settings());
     for format in Format::ALL {
         send_probes(&mut create_exporter(address, format), "11.0.0.7", 2);
@@ -76,7 +76,7 @@ async fn all_protocols_on_one_listener_add_up_in_their_epoch_of_arrival() {
 
 #[tokio::test]
 async fn restarted_collector_remembers_templates() {
-    let gateway = TestGateway::start();
+    let gateway = TestGateway::start_gateway();
     let (collector, address) = start_embedded(&gateway, &create_settings());
     let mut exporter = create_exporter(address, Format::Ipfix);
     send_probes(&mut exporter, "11.0.0.7", 1);
@@ -94,7 +94,7 @@ async fn restarted_collector_remembers_templates() {
 
 #[tokio::test]
 async fn only_accepted_datagrams_are_forwarded_each_exporter_from_its_own_port() {
-    let gateway = TestGateway::start();
+    let gateway = TestGateway::start_gateway();
     let destination = UdpSocket::bind("127.0.0.1:0").unwrap();
     destination.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
     let listed =
@@ -149,10 +149,11 @@ impl CountSink for StallingSink {
 #[tokio::test]
 async fn every_datagram_is_counted_as_received_or_dropped() {
     const DATAGRAM_COUNT: u64 = 5000;
-    let gateway = TestGateway::start();
+    let gateway = TestGateway::start_gateway();
     let sink = Arc::new(StallingSink(Default::default(), gateway.intake.clone()));
     let settings = CollectorSettings { receive_buffer_mib: 1, ..create_settings() };
-    let collector = Collector::start(&settings, gateway.host.clone(), sink.clone()).unwrap();
+    let collector =
+        Collector::start_listeners(&settings, gateway.host.clone(), sink.clone()).unwrap();
     {
         let (_stall, sender) = (sink.0.lock(), UdpSocket::bind("127.0.0.1:0").unwrap());
         for _ in 0..DATAGRAM_COUNT {
@@ -172,14 +173,15 @@ async fn every_datagram_is_counted_as_received_or_dropped() {
 
 #[tokio::test]
 async fn collector_process_measures_the_traffic_of_watched_sources() {
-    let gateway = TestGateway::start();
+    let gateway = TestGateway::start_gateway();
     let (uplink, _task) = gateway.connect_uplink().await;
     gateway.intake.set_watched_sources(vec!["11.0.0.7/32".parse().unwrap()]).await;
     wait_until("the collector has the new assignment", || {
         uplink.get_assignment().unwrap().0.watched_sources.is_some()
     })
     .await;
-    let collector = Collector::start(&create_settings(), gateway.host.clone(), uplink).unwrap();
+    let collector =
+        Collector::start_listeners(&create_settings(), gateway.host.clone(), uplink).unwrap();
     let mut exporter = create_exporter(collector.get_addresses()[0], Format::Netflow9);
     send_probes(&mut exporter, "11.0.0.7", 2);
     send_probes(&mut exporter, "11.0.0.8", 3);

@@ -107,9 +107,9 @@ pub struct TestGateway {
 
 impl TestGateway {
     /// Starts a gateway whose close waits for its collectors for longer than any test takes.
-    pub fn start() -> Self {
+    pub fn start_gateway() -> Self {
         let directory = TempDir::new().unwrap();
-        let host = SystemHost::open(directory.path()).unwrap();
+        let host = SystemHost::open_directory(directory.path()).unwrap();
         let (link, epoch) = (Arc::default(), Arc::new(AtomicU64::new(FIRST_EPOCH.0)));
         let intake = start_intake(&host, &link, &epoch);
         let merge_timeout = Duration::from_secs(200);
@@ -159,7 +159,7 @@ fn start_intake(host: &Arc<dyn Host>, link: &Link, epoch: &Arc<AtomicU64>) -> In
         clock: Arc::new(move || (epoch.load(Ordering::SeqCst) * 2 + 1) * EPOCH_SECONDS * 500),
     };
     let mut router = Router::new(get_party());
-    let intake = Intake::start(parameters, &mut router).unwrap();
+    let intake = Intake::start_with_parameters(parameters, &mut router).unwrap();
     *link.router.lock() = Some(Arc::new(router));
     intake
 }

@@ -16,7 +16,7 @@ const SCANNER: &str = "11.0.0.7";
 async fn saved_window_keeps_closed_epochs_and_repeats_no_probe() {
     // The threshold is 5 probes, and the saved epoch has 3.
     for (new_probe_count, is_reported) in [(1, false), (2, true)] {
-        let mut gateway = TestGateway::start();
+        let mut gateway = TestGateway::start_gateway();
         gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 3));
         gateway.close_epoch(FIRST_EPOCH).await;
         gateway.intake.push_counts(FIRST_EPOCH + 1, count_probes(SCANNER, 100));
@@ -42,7 +42,7 @@ async fn saved_window_is_used_only_if_it_is_intact_and_recent() {
         (|bytes| bytes[40] ^= 1, 1, 0),
     ];
     for (index, (damage, epoch_offset, expected)) in cases.into_iter().enumerate() {
-        let mut gateway = TestGateway::start();
+        let mut gateway = TestGateway::start_gateway();
         gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 3));
         gateway.close_epoch(FIRST_EPOCH).await;
         gateway.intake.save_window().await;
@@ -71,7 +71,7 @@ async fn window_fixture_of_every_release_is_restored() {
     for release in releases {
         let bytes = fs::read(release.join("intake").join(WINDOW_FILE)).unwrap();
         let probe_count =
-            count_restored_probes(&mut TestGateway::start(), &bytes, FIRST_EPOCH + 1).await;
+            count_restored_probes(&mut TestGateway::start_gateway(), &bytes, FIRST_EPOCH + 1).await;
         assert_eq!(probe_count, 3, "{release:?}");
     }
 }
@@ -81,7 +81,7 @@ async fn window_fixture_of_every_release_is_restored() {
 async fn write_fixture() {
     let directory = Path::new(FIXTURES).join(env!("CARGO_PKG_VERSION")).join("intake");
     if !directory.exists() {
-        let gateway = TestGateway::start();
+        let gateway = TestGateway::start_gateway();
         gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 3));
         gateway.close_epoch(FIRST_EPOCH).await;
         gateway.intake.save_window().await;

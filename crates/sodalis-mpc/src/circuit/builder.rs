@@ -65,7 +65,7 @@ impl CircuitBuilder {
         (0..input_count).map(|_| self.add_input()).collect()
     }
 
-    pub fn xor(&mut self, left: Wire, right: Wire) -> Wire {
+    pub fn xor_wires(&mut self, left: Wire, right: Wire) -> Wire {
         match (left, right) {
             (Wire::ZERO, other) | (other, Wire::ZERO) => other,
             _ if left == right => Wire::ZERO,
@@ -73,7 +73,7 @@ impl CircuitBuilder {
         }
     }
 
-    pub fn and(&mut self, left: Wire, right: Wire) -> Wire {
+    pub fn and_wires(&mut self, left: Wire, right: Wire) -> Wire {
         match (left, right) {
             (Wire::ZERO, _) | (_, Wire::ZERO) => Wire::ZERO,
             (Wire::ONE, other) | (other, Wire::ONE) => other,
@@ -82,20 +82,20 @@ impl CircuitBuilder {
         }
     }
 
-    pub fn or(&mut self, left: Wire, right: Wire) -> Wire {
+    pub fn or_wires(&mut self, left: Wire, right: Wire) -> Wire {
         if left == Wire::ONE || right == Wire::ONE {
             return Wire::ONE;
         }
-        let sum = self.xor(left, right);
+        let sum = self.xor_wires(left, right);
         self.and_xor(left, right, sum)
     }
 
-    pub fn not(&mut self, wire: Wire) -> Wire {
-        self.xor(wire, Wire::ONE)
+    pub fn negate_wire(&mut self, wire: Wire) -> Wire {
+        self.xor_wires(wire, Wire::ONE)
     }
 
     /// Compiles the operations on which `outputs` depend. Other inputs are never read.
-    pub fn build(self, outputs: &[Wire]) -> Circuit {
+    pub fn build_circuit(self, outputs: &[Wire]) -> Circuit {
         let output_nodes: Vec<usize> = outputs.iter().map(|wire| wire.0).collect();
         schedule::compile_circuit(&self.nodes, &output_nodes)
     }
@@ -104,8 +104,8 @@ impl CircuitBuilder {
     pub(super) fn and_xor(&mut self, left: Wire, right: Wire, addend: Wire) -> Wire {
         let is_constant = |wire| matches!(wire, Wire::ZERO | Wire::ONE);
         if is_constant(left) || is_constant(right) || left == right || addend == Wire::ZERO {
-            let product = self.and(left, right);
-            return self.xor(product, addend);
+            let product = self.and_wires(left, right);
+            return self.xor_wires(product, addend);
         }
         self.add_node(Operation::AndXor([left.0, right.0, addend.0]))
     }
@@ -124,7 +124,9 @@ impl CircuitBuilder {
     /// `public` must be a function of padded values from [`Self::open_padded`].
     pub(super) fn and_public(&mut self, wire: Wire, public: Wire) -> Wire {
         match (wire, public) {
-            (Wire::ZERO | Wire::ONE, _) | (_, Wire::ZERO | Wire::ONE) => self.and(wire, public),
+            (Wire::ZERO | Wire::ONE, _) | (_, Wire::ZERO | Wire::ONE) => {
+                self.and_wires(wire, public)
+            }
             _ => self.add_node(Operation::AndPublic([wire.0, public.0])),
         }
     }

@@ -55,10 +55,10 @@ impl CircuitBuilder {
         for pair in rest.chunks(2) {
             let (left, right) = (pair[0], pair.get(1).copied().unwrap_or(Wire::ZERO));
             // majority(sum, left, right) = (sum + right)(left + right) + right
-            let sum_difference = self.xor(sum, right);
-            let left_difference = self.xor(left, right);
+            let sum_difference = self.xor_wires(sum, right);
+            let left_difference = self.xor_wires(left, right);
             carries.push(self.and_xor(sum_difference, left_difference, right));
-            sum = self.xor(sum_difference, left);
+            sum = self.xor_wires(sum_difference, left);
         }
         (sum, carries)
     }
@@ -70,9 +70,9 @@ impl CircuitBuilder {
         }
         bits.iter().enumerate().fold(Wire::ONE, |is_low_part_reached, (bit_index, &bit)| {
             if threshold >> bit_index & 1 == 1 {
-                self.and(bit, is_low_part_reached)
+                self.and_wires(bit, is_low_part_reached)
             } else {
-                self.or(bit, is_low_part_reached)
+                self.or_wires(bit, is_low_part_reached)
             }
         })
     }

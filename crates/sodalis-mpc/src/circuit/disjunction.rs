@@ -35,9 +35,9 @@ impl CircuitBuilder {
         if let [term] = *terms {
             return term;
         }
-        let negations = terms.iter().map(|&term| self.not(term)).collect();
+        let negations = terms.iter().map(|&term| self.negate_wire(term)).collect();
         let is_none_set = self.and_in_stages(negations, MAX_FAN_IN);
-        self.not(is_none_set)
+        self.negate_wire(is_none_set)
     }
 
     /// Evaluates the AND gates that yield `terms` in pairs, each with the OR of its results. Returns
@@ -51,7 +51,7 @@ impl CircuitBuilder {
         let last_fan_in = [MAX_FAN_IN, MAX_FAN_IN + 1].into_iter().find(saves_stage)?;
         let negations = gates.chunks(2).map(|pair| self.nor_padded_gates(pair)).collect();
         let is_none_set = self.and_in_stages(negations, last_fan_in);
-        Some(self.not(is_none_set))
+        Some(self.negate_wire(is_none_set))
     }
 
     /// ORs the two shallowest of `wires` until at most `max_count` are left.
@@ -59,7 +59,7 @@ impl CircuitBuilder {
         let mut pending = VecDeque::from(wires.to_vec());
         pending.make_contiguous().sort_by_key(|&wire| self.get_depth(wire));
         while pending.len() > max_count {
-            let result = self.or(pending[0], pending[1]);
+            let result = self.or_wires(pending[0], pending[1]);
             pending.drain(..2);
             let depth = self.get_depth(result);
             pending.insert(pending.partition_point(|&wire| self.get_depth(wire) <= depth), result);
@@ -78,7 +78,7 @@ impl CircuitBuilder {
             let group_count = max_group_count.min(wires.len().div_ceil(2));
             let get_start = |group| group * wires.len() / group_count;
             let and_group = |group| match wires[get_start(group)..get_start(group + 1)] {
-                [left, right] => self.and(left, right),
+                [left, right] => self.and_wires(left, right),
                 ref factors => self.and_wide(factors),
             };
             wires = (0..group_count).map(and_group).collect();

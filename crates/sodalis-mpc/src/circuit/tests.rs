@@ -35,7 +35,7 @@ fn threshold_circuits_equal_integer_comparison() {
         outputs
             .extend(thresholds.iter().map(|&threshold| builder.compare_count(&votes, threshold)));
         let (cell_count, inputs) = generate_votes(vote_count);
-        let workloads = [Workload::new(builder.build(&outputs), cell_count, inputs)];
+        let workloads = [Workload::new(builder.build_circuit(&outputs), cell_count, inputs)];
         let opened = evaluate_plaintext(&workloads);
         assert_eq!(opened.len(), 2 * thresholds.len());
         for cell in 0..cell_count {
@@ -65,6 +65,6 @@ fn unused_gates_are_removed() {
     let mut builder = CircuitBuilder::default();
     let votes = builder.add_inputs(8);
     builder.compare_count(&votes, 3);
-    let output = builder.and(votes[0], votes[1]);
-    assert_eq!(builder.build(&[output]).count_gates(), 1);
+    let output = builder.and_wires(votes[0], votes[1]);
+    assert_eq!(builder.build_circuit(&[output]).count_gates(), 1);
 }

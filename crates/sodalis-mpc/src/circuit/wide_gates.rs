@@ -18,9 +18,9 @@ impl CircuitBuilder {
         let [(left, left_pad), (right, right_pad), (addend, addend_pad)] =
             operands.map(|operand| self.open_padded(operand));
         let product = self.and_public(left, right);
-        let sum = self.xor(product, addend);
-        let (public_term, pad_term) = (self.not(sum), self.and(left_pad, right_pad));
-        let pad_term = self.xor(pad_term, addend_pad);
+        let sum = self.xor_wires(product, addend);
+        let (public_term, pad_term) = (self.negate_wire(sum), self.and_wires(left_pad, right_pad));
+        let pad_term = self.xor_wires(pad_term, addend_pad);
         [(public_term, Wire::ONE), (left, right_pad), (right, left_pad), (Wire::ONE, pad_term)]
     }
 
@@ -28,10 +28,10 @@ impl CircuitBuilder {
     fn multiply_sums(&mut self, factor: Wire, sums: &[[(Wire, Wire); 4]]) -> Wire {
         let Some((terms, other_sums)) = sums.split_first() else { return factor };
         terms.iter().fold(Wire::ZERO, |result, &(public, pad)| {
-            let factor = self.and(factor, pad);
+            let factor = self.and_wires(factor, pad);
             let product = self.multiply_sums(factor, other_sums);
             let term = self.and_public(product, public);
-            self.xor(result, term)
+            self.xor_wires(result, term)
         })
     }
 
@@ -47,7 +47,7 @@ impl CircuitBuilder {
             let terms_with_pad = terms.split_off(terms.len() / 2);
             for (term, term_with_pad) in terms.iter_mut().zip(terms_with_pad) {
                 let product = self.and_public(*term, padded_factor);
-                *term = self.xor(product, term_with_pad);
+                *term = self.xor_wires(product, term_with_pad);
             }
         }
         terms[0]
@@ -62,7 +62,7 @@ impl CircuitBuilder {
         let low_products = self.multiply_subsets(low_wires);
         let mut products = Vec::new();
         for high_product in self.multiply_subsets(high_wires) {
-            products.extend(low_products.iter().map(|&low| self.and(low, high_product)));
+            products.extend(low_products.iter().map(|&low| self.and_wires(low, high_product)));
         }
         products
     }

@@ -32,7 +32,7 @@ impl<B: Backend> Descent<'_, B> {
         };
         let mut wires: Vec<Wire> = columns.clone().map(add_threshold).collect();
         fill_fields(&mut builder.circuit, &fields, &mut wires);
-        let outputs = evaluate_plans(self.backend, &[builder.build(&wires)]).await?.remove(0);
+        let outputs = evaluate_plans(self.backend, &[builder.build_plan(&wires)]).await?.remove(0);
         let opened = self.backend.open(&outputs.iter().collect::<Vec<_>>()).await?;
         let mut words = SummaryWords::default();
         for (column, bits) in columns.zip(opened) {

@@ -45,7 +45,7 @@ fn add_masked_votes<'a>(
 ) -> Vec<Wire> {
     let add_vote = |(row, &mask)| {
         let bit = builder.add_input(Input::Column(row, 0));
-        builder.circuit.and(bit, mask)
+        builder.circuit.and_wires(bit, mask)
     };
     rows.iter().zip(masks).map(add_vote).collect()
 }
@@ -79,7 +79,7 @@ impl Frontier {
     pub fn transpose_attributes(&self, columns: Range<usize>) -> Vec<SecretBits> {
         let bit_count = columns.len() * self.nodes.len().next_multiple_of(64);
         let transpose = |rows: &[u64], output: &mut [u64]| {
-            Kernel::detect_fastest().run(
+            Kernel::detect_fastest().run_with_features(
                 #[inline(always)]
                 || transpose_rows(rows, columns.clone(), output),
             );
@@ -99,7 +99,7 @@ impl Frontier {
             let presence = self.presence.get(member);
             let is_present =
                 presence.map_or(Wire::ONE, |bits| builder.add_input(create_input(bits)));
-            builder.circuit.and(vote, is_present)
+            builder.circuit.and_wires(vote, is_present)
         };
         self.votes.iter().enumerate().map(add_mask).collect()
     }
@@ -110,7 +110,7 @@ impl Frontier {
         let votes: Vec<Wire> =
             self.votes.iter().map(|bits| builder.add_input(Input::Column(bits, 0))).collect();
         let outputs = builder.circuit.compare_counts(&votes, bands);
-        builder.build(&outputs)
+        builder.build_plan(&outputs)
     }
 
     /// The first output tells whether `min_reporters` members stored a node's row. Whether each
@@ -119,7 +119,7 @@ impl Frontier {
         let mut builder = PlanBuilder::new(self.nodes.len(), goal);
         let mut outputs = self.add_masks(&mut builder, |bits| Input::Column(bits, 0));
         outputs.insert(0, builder.circuit.compare_count(&outputs, min_reporters));
-        builder.build(&outputs)
+        builder.build_plan(&outputs)
     }
 
     /// The cells are the bits of `matrices` from [`Self::transpose_attributes`], and the output is
@@ -136,7 +136,7 @@ impl Frontier {
         let masks = self.add_masks(&mut builder, Input::Cycled);
         let votes = add_masked_votes(&mut builder, matrices, &masks);
         let output = builder.circuit.compare_count(&votes, min_reporters);
-        builder.build(&[output])
+        builder.build_plan(&[output])
     }
 
     /// The cells are the children of the nodes. The first output is set for the released ones.
@@ -155,6 +155,6 @@ impl Frontier {
         if !self.level.get_child().is_some_and(Level::is_host) {
             outputs.extend(votes);
         }
-        builder.build(&outputs)
+        builder.build_plan(&outputs)
     }
 }

@@ -168,7 +168,7 @@ impl<B: Backend> LevelDescent<'_, '_, B> {
         for component in 0..B::COMPONENT_COUNT {
             let readers: Vec<_> = members.iter().map(|readers| &readers[component]).collect();
             let outputs = vectors.iter_mut().map(|vector| vector.get_component_mut(component));
-            Kernel::detect_fastest().run(
+            Kernel::detect_fastest().run_with_features(
                 #[inline(always)]
                 || lookup.read_field(field, &readers, &mut outputs.collect::<Vec<_>>()),
             );

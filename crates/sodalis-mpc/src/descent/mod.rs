@@ -47,7 +47,7 @@ pub async fn evaluate_shard(
     for value in [shard, parameters.min_reporters, contributors.len()] {
         context.update(&(value as u64).to_le_bytes());
     }
-    let mut session = Session::start(channel, party, context.finalize().as_bytes())?;
+    let mut session = Session::start_on_channel(channel, party, context.finalize().as_bytes())?;
     let open_blobs = |blobs| open_components(layout, shard, blobs);
     let members = contributors.iter().map(open_blobs).collect::<Result<_, _>>()?;
     merge_shard(&mut session, layout, shard, parameters, members).await

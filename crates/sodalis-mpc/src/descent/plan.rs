@@ -46,9 +46,9 @@ impl<'a> PlanBuilder<'a> {
         self.circuit.add_input()
     }
 
-    pub fn build(self, outputs: &[Wire]) -> Plan<'a> {
+    pub fn build_plan(self, outputs: &[Wire]) -> Plan<'a> {
         Plan {
-            circuit: self.circuit.build(outputs),
+            circuit: self.circuit.build_circuit(outputs),
             inputs: self.inputs,
             cell_count: self.cell_count,
         }

@@ -43,7 +43,7 @@ impl DensityCheck {
         let add_sample = |column| builder.add_input(Input::Column(samples, column));
         let votes: Vec<_> = (0..self.sample_count).map(add_sample).collect();
         let is_invalid = builder.circuit.compare_count(&votes, self.limit);
-        builder.build(&[is_invalid])
+        builder.build_plan(&[is_invalid])
     }
 }
 
@@ -130,5 +130,5 @@ fn plan_root<'a>(
     let votes: Vec<_> =
         members.iter().map(|readers| builder.add_input(Input::Root(readers))).collect();
     let is_released = builder.circuit.compare_count(&votes, min_reporters);
-    builder.build(&[is_released])
+    builder.build_plan(&[is_released])
 }

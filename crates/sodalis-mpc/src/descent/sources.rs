@@ -61,7 +61,7 @@ impl AttributeBits {
             .map(Measure::get_bits)
             .map(|bits| clamp_column(bits.start)..clamp_column(bits.end));
         fill_fields(&mut builder.circuit, &fields, &mut wires);
-        builder.build(&wires)
+        builder.build_plan(&wires)
     }
 
     /// Takes a vector from `opened` for each of `thresholds`.

@@ -118,7 +118,7 @@ impl Kernel {
 
     /// Calls `body` with the instructions enabled, so that the compiler can vectorize its loops.
     #[inline(always)]
-    pub(crate) fn run<R>(self, body: impl FnOnce() -> R) -> R {
+    pub(crate) fn run_with_features<R>(self, body: impl FnOnce() -> R) -> R {
         dispatch!(self, |isa| isa.run(body))
     }
 }

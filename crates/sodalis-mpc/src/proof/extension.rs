@@ -7,7 +7,7 @@
 
 use bytemuck::Zeroable;
 
-use super::field::{Row, compute_inner_product, multiply};
+use super::field::{Row, compute_inner_product, multiply_elements};
 use super::planes::{Group, Plane, add_groups, sum_weighted_planes};
 use super::points::{SUBFIELD_BASIS, invert_byte, multiply_bytes, multiply_points};
 use super::{GateWeights, ProverInput};
@@ -181,7 +181,7 @@ pub(super) fn evaluate_product_polynomial<I: InstructionSet>(
             for &weight in &weights.groups.0[..group_count] {
                 let mut columns = SUBFIELD_BASIS;
                 for column in &mut columns {
-                    *column = multiply(isa, *column, weight);
+                    *column = multiply_elements(isa, *column, weight);
                 }
                 group_weights.push(isa.build_matrices(bytemuck::cast_ref(&columns)));
             }

@@ -129,7 +129,11 @@ impl<I: InstructionSet> Multiplier<I> {
 }
 
 #[inline(always)]
-pub(super) fn multiply<I: InstructionSet>(isa: I, left: Element, right: Element) -> Element {
+pub(super) fn multiply_elements<I: InstructionSet>(
+    isa: I,
+    left: Element,
+    right: Element,
+) -> Element {
     isa.run(
         #[inline(always)]
         || {
@@ -194,8 +198,8 @@ pub(super) fn expand_tensor<I: InstructionSet>(isa: I, factors: &[[Element; 2]])
             row.0[0] = Element::ONE;
             for (bit, &[if_clear, if_set]) in factors.iter().enumerate() {
                 for index in 0..1 << bit {
-                    row.0[(1 << bit) + index] = multiply(isa, row.0[index], if_set);
-                    row.0[index] = multiply(isa, row.0[index], if_clear);
+                    row.0[(1 << bit) + index] = multiply_elements(isa, row.0[index], if_set);
+                    row.0[index] = multiply_elements(isa, row.0[index], if_clear);
                 }
             }
             row
@@ -212,9 +216,9 @@ pub(super) fn compute_powers<I: InstructionSet>(isa: I, base: Element) -> Row {
             let mut square = base;
             for bit in 0..6 {
                 for index in 0..1 << bit {
-                    row.0[(1 << bit) + index] = multiply(isa, row.0[index], square);
+                    row.0[(1 << bit) + index] = multiply_elements(isa, row.0[index], square);
                 }
-                square = multiply(isa, square, square);
+                square = multiply_elements(isa, square, square);
             }
             row
         },

@@ -30,7 +30,7 @@ pub(crate) use verifier::{EquationShare, VerifierInput, check_equations, compute
 
 use crate::kernel::InstructionSet;
 use crate::keys::Key;
-use field::{Row, compute_powers, multiply};
+use field::{Row, compute_powers, multiply_elements};
 
 /// The group weights of a batch fill at most one row, and its vectors at most 1 MiB.
 pub(crate) const MAX_BATCH_GROUP_COUNT: usize = 64;
@@ -87,6 +87,6 @@ struct GateWeights {
 impl GateWeights {
     fn new<I: InstructionSet>(isa: I, gamma: Element) -> Self {
         let lanes = compute_powers(isa, gamma);
-        Self { groups: compute_powers(isa, multiply(isa, lanes.0[63], gamma)), lanes }
+        Self { groups: compute_powers(isa, multiply_elements(isa, lanes.0[63], gamma)), lanes }
     }
 }

@@ -6,7 +6,7 @@
 
 use bytemuck::Zeroable;
 
-use super::field::{Element, Row, multiply, multiply_rows, scale_row};
+use super::field::{Element, Row, multiply_elements, multiply_rows, scale_row};
 use crate::kernel::InstructionSet;
 
 /// `ξ^0` to `ξ^7`, where `ξ` is a root of the AES polynomial `x^8 + x^4 + x^3 + x + 1`.
@@ -89,8 +89,8 @@ impl LagrangeBasis {
         Self {
             word: scale_row(isa, &low, word_scale),
             product: [
-                scale_row(isa, &low, multiply(isa, high_product, product_scale)),
-                scale_row(isa, &high, multiply(isa, low_product, product_scale)),
+                scale_row(isa, &low, multiply_elements(isa, high_product, product_scale)),
+                scale_row(isa, &high, multiply_elements(isa, low_product, product_scale)),
             ],
         }
     }
@@ -106,8 +106,8 @@ fn compute_numerators<I: InstructionSet>(isa: I, argument: Element) -> (Row, Ele
             for index in 0..64 {
                 prefixes.0[index] = prefix;
                 suffixes.0[63 - index] = suffix;
-                prefix = multiply(isa, prefix, argument + WORD_POINTS[index]);
-                suffix = multiply(isa, suffix, argument + WORD_POINTS[63 - index]);
+                prefix = multiply_elements(isa, prefix, argument + WORD_POINTS[index]);
+                suffix = multiply_elements(isa, suffix, argument + WORD_POINTS[63 - index]);
             }
             (multiply_rows(isa, &prefixes, &suffixes), prefix)
         },
@@ -123,7 +123,7 @@ mod tests {
     fn embedding_preserves_multiplication() {
         for left in 0..=255 {
             for right in 0..=255 {
-                let product = multiply(Portable, embed_byte(left), embed_byte(right));
+                let product = multiply_elements(Portable, embed_byte(left), embed_byte(right));
                 assert!(product == embed_byte(multiply_bytes(left, right)), "{left} * {right}");
             }
         }

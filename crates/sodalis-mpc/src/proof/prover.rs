@@ -6,7 +6,7 @@ use bytemuck::Zeroable;
 use sodalis_sketch::SecretBuffer;
 
 use super::extension::evaluate_product_polynomial;
-use super::field::{Element, multiply};
+use super::field::{Element, multiply_elements};
 use super::planes::{Group, add_groups, build_weights, set_block_weights, sum_weighted_planes};
 use super::points::{LagrangeBasis, SUBFIELD_BASIS};
 use super::sumcheck::{RowPair, fold_vectors};
@@ -93,8 +93,8 @@ fn prove_batch<I: InstructionSet>(
     let basis = LagrangeBasis::new(isa, send_message(&evaluations.0));
     evaluate_words(isa, input, &weights, &basis, rows);
     let [u, v] = fold_vectors(isa, rows, &weights.lanes, &mut send_message);
-    let cross_term = multiply(isa, u, v_mask) + multiply(isa, u_mask, v);
-    send_message(&[cross_term, multiply(isa, u_mask, v_mask)]);
+    let cross_term = multiply_elements(isa, u, v_mask) + multiply_elements(isa, u_mask, v);
+    send_message(&[cross_term, multiply_elements(isa, u_mask, v_mask)]);
 }
 
 /// Evaluates every word's polynomial with `basis`. Group weights go into `u` and block weights

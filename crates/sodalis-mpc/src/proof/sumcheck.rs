@@ -2,7 +2,7 @@
 
 use bytemuck::Zeroable;
 
-use super::field::{Element, Multiplier, ProductSum, Row, multiply, multiply_rows};
+use super::field::{Element, Multiplier, ProductSum, Row, multiply_elements, multiply_rows};
 use crate::kernel::InstructionSet;
 
 /// One row of `u` and the same row of `v`.
@@ -99,8 +99,8 @@ fn compute_lane_message<I: InstructionSet>(
             for (&[u0, u1], &[v0, v1]) in
                 u.as_chunks().0.iter().zip(v.as_chunks().0).take(pair_count)
             {
-                constant = constant + multiply(isa, u0, v0);
-                quadratic = quadratic + multiply(isa, u0 + u1, v0 + v1);
+                constant = constant + multiply_elements(isa, u0, v0);
+                quadratic = quadratic + multiply_elements(isa, u0 + u1, v0 + v1);
             }
             [constant, quadratic]
         },
@@ -119,7 +119,7 @@ fn fold_lanes<I: InstructionSet>(
             for lanes in vectors {
                 for index in 0..pair_count {
                     let (even, odd) = (lanes[2 * index], lanes[2 * index + 1]);
-                    lanes[index] = even + multiply(isa, challenge, even + odd);
+                    lanes[index] = even + multiply_elements(isa, challenge, even + odd);
                 }
             }
         },

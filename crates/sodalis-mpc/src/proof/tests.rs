@@ -21,7 +21,7 @@ fn get_bytes(groups: &[Group]) -> &[u8] {
 }
 
 impl Statement {
-    fn generate(group_count: usize, rng: &mut StdRng) -> Self {
+    fn generate_random(group_count: usize, rng: &mut StdRng) -> Self {
         let mut generate_share = || {
             let mut share = SecretBuffer::new_zeroed(group_count);
             rng.fill_bytes(bytemuck::cast_slice_mut(&mut share));
@@ -76,7 +76,7 @@ fn every_kernel_accepts_correct_gates_with_the_portable_messages() {
     let mut rng = StdRng::seed_from_u64(1);
     let portable = Kernel::list_supported().last().unwrap();
     for group_count in [1, 2, 3, 5, 8, 37, 64, 65, 131] {
-        let statement = Statement::generate(group_count, &mut rng);
+        let statement = Statement::generate_random(group_count, &mut rng);
         let expected = statement.run_proof(portable);
         assert!(expected.0, "group_count={group_count}");
         for kernel in Kernel::list_supported() {
@@ -89,7 +89,7 @@ fn every_kernel_accepts_correct_gates_with_the_portable_messages() {
 fn one_wrong_product_is_rejected_at_any_index() {
     let mut rng = StdRng::seed_from_u64(2);
     for (group_count, trial_count) in [(1, 200), (3, 50), (67, 20)] {
-        let mut statement = Statement::generate(group_count, &mut rng);
+        let mut statement = Statement::generate_random(group_count, &mut rng);
         let gate_count = group_count * GROUP_BIT_COUNT;
         let random_gates = (0..trial_count).map(|_| rng.random_range(0..gate_count));
         for gate in random_gates.chain([0, gate_count - 1]) {
@@ -103,7 +103,7 @@ fn one_wrong_product_is_rejected_at_any_index() {
 /// Two errors would cancel if a bit, lane, plane, block or group index did not affect the weight.
 #[test]
 fn two_wrong_products_do_not_cancel() {
-    let mut statement = Statement::generate(65, &mut StdRng::seed_from_u64(3));
+    let mut statement = Statement::generate_random(65, &mut StdRng::seed_from_u64(3));
     statement.flip_product(0);
     for gate in (0..=(64 * GROUP_BIT_COUNT).ilog2()).map(|bit| 1 << bit) {
         statement.flip_product(gate);
@@ -128,7 +128,7 @@ fn challenges_depend_on_every_input_of_the_transcript() {
 
 #[test]
 fn no_pad_or_mask_is_used_twice() {
-    let key = Key::generate();
+    let key = Key::generate_random();
     let mut elements = generate_pads(&key, 3 * MAX_BATCH_GROUP_COUNT).to_vec();
     elements.extend((0..3).flat_map(|batch_index| generate_masks(&key, batch_index)));
     let distinct: BTreeSet<_> = elements.iter().map(|element| element.0).collect();

@@ -2,7 +2,9 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::field::{Element, Row, compute_inner_product, expand_tensor, multiply, multiply_rows};
+use super::field::{
+    Element, Row, compute_inner_product, expand_tensor, multiply_elements, multiply_rows,
+};
 use super::planes::{Group, build_weights, sum_weighted_planes};
 use super::points::{LagrangeBasis, SUBFIELD_BASIS};
 use super::{GateWeights, generate_masks, list_batches};
@@ -55,7 +57,8 @@ pub(crate) fn compute_equation_shares(
 /// Returns whether the final equation of every batch holds.
 pub(crate) fn check_equations(kernel: Kernel, shares: [&[EquationShare]; 2]) -> bool {
     shares[0].iter().zip(shares[1]).all(|(left, right)| {
-        let product = dispatch!(kernel, |isa| multiply(isa, left.u + right.u, left.v + right.v));
+        let product =
+            dispatch!(kernel, |isa| multiply_elements(isa, left.u + right.u, left.v + right.v));
         product == left.product + right.product
     })
 }
@@ -90,7 +93,8 @@ fn evaluate_batch<I: InstructionSet>(
     let mut claim = sum_bits(isa, input.products, &product_coefficients)
         + compute_inner_product(isa, &Row(*evaluations), &basis.product[1]);
     let evaluate_quadratic = |[constant, linear, quadratic]: [Element; 3], argument| {
-        constant + multiply(isa, argument, linear + multiply(isa, argument, quadratic))
+        constant
+            + multiply_elements(isa, argument, linear + multiply_elements(isa, argument, quadratic))
     };
     let (&[cross_term, mask_product], rounds) = messages.as_chunks().0.split_last().expect("masks");
     for (&[constant, quadratic], &challenge) in rounds.iter().zip(round_challenges) {
@@ -109,14 +113,15 @@ fn evaluate_batch<I: InstructionSet>(
         lanes: &multiply_rows(isa, &lanes, &weights.lanes),
         bits: &basis.word,
     };
-    let v_blocks: [_; 8] = std::array::from_fn(|b| multiply(isa, blocks.0[b], SUBFIELD_BASIS[b]));
+    let v_blocks: [_; 8] =
+        std::array::from_fn(|b| multiply_elements(isa, blocks.0[b], SUBFIELD_BASIS[b]));
     let v_coefficients =
         BitCoefficients { groups: &groups, blocks: &v_blocks, lanes: &lanes, bits: &basis.word };
     EquationShare {
         u: sum_bits(isa, input.operands[0], &u_coefficients)
-            + multiply(isa, mask_challenge, u_mask),
+            + multiply_elements(isa, mask_challenge, u_mask),
         v: sum_bits(isa, input.operands[1], &v_coefficients)
-            + multiply(isa, mask_challenge, v_mask),
+            + multiply_elements(isa, mask_challenge, v_mask),
         product: evaluate_quadratic([claim, cross_term, mask_product], mask_challenge),
     }
 }

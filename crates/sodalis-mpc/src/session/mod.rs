@@ -36,8 +36,17 @@ impl<C: Channel> Session<C> {
     /// Sends fresh keys to both peers, without waiting for theirs.
     ///
     /// `context` identifies the inputs and the computation, and must be equal at all parties.
-    pub fn start(channel: C, party: PartyIndex, context: &[u8; 32]) -> Result<Self, MpcError> {
-        Self::start_with_keys(channel, party, context, [Key::generate(), Key::generate()])
+    pub fn start_on_channel(
+        channel: C,
+        party: PartyIndex,
+        context: &[u8; 32],
+    ) -> Result<Self, MpcError> {
+        Self::start_with_keys(
+            channel,
+            party,
+            context,
+            [Key::generate_random(), Key::generate_random()],
+        )
     }
 
     fn start_with_keys(

@@ -30,9 +30,11 @@ impl PendingOpening {
         [mut first, second]: [Zeroizing<Vec<u64>>; 2],
     ) -> Result<Self, MpcError> {
         let opening = Message::concatenate_parts(kinds.0, &[bytemuck::cast_slice(&second)]);
-        peers.links.send(peers.previous, opening)?;
+        peers.links.send_message(peers.previous, opening)?;
         let digest = blake3::hash(bytemuck::cast_slice(&first));
-        peers.links.send(peers.next, Message::concatenate_parts(kinds.1, &[digest.as_bytes()]))?;
+        peers
+            .links
+            .send_message(peers.next, Message::concatenate_parts(kinds.1, &[digest.as_bytes()]))?;
         first.iter_mut().zip(second.iter()).for_each(|(first, second)| *first ^= second);
         Ok(Self { kinds, partial_sum: first })
     }
@@ -42,8 +44,9 @@ impl PendingOpening {
         peers: &mut Peers<C>,
     ) -> Result<Vec<u64>, MpcError> {
         let Self { kinds, partial_sum } = self;
-        let third = peers.links.receive(peers.next, kinds.0, 8 * partial_sum.len()).await?;
-        let expected_digest = peers.links.receive(peers.previous, kinds.1, blake3::OUT_LEN).await?;
+        let third = peers.links.receive_message(peers.next, kinds.0, 8 * partial_sum.len()).await?;
+        let expected_digest =
+            peers.links.receive_message(peers.previous, kinds.1, blake3::OUT_LEN).await?;
         if blake3::hash(&third) != expected_digest[..] {
             return Err(MpcError::OpeningMismatch);
         }

@@ -64,9 +64,10 @@ impl<C: Channel> Peers<C> {
         let (next, previous) = (party.get_next(), party.get_previous());
         let mut links = Links(channel);
         let left_setup = [&context_digest[..], left.key.expose_bytes(), &left.right_commitment];
-        links.send(previous, Message::concatenate_parts(MessageKind::Setup, &left_setup))?;
+        links
+            .send_message(previous, Message::concatenate_parts(MessageKind::Setup, &left_setup))?;
         let right_setup = [&context_digest[..], right.key.expose_bytes()];
-        links.send(next, Message::concatenate_parts(MessageKind::Setup, &right_setup))?;
+        links.send_message(next, Message::concatenate_parts(MessageKind::Setup, &right_setup))?;
         let prover_keys = KeyPair::new(left, right);
         Ok(Self { links, next, previous, prover_keys, verifier_keys: None, context_digest })
     }
@@ -97,7 +98,7 @@ impl<C: Channel> Peers<C> {
 
     /// Returns the `length` bytes that follow the context digest.
     async fn receive_setup(&mut self, peer: PartyIndex, length: usize) -> Result<Bytes, MpcError> {
-        let mut payload = self.links.receive(peer, MessageKind::Setup, 32 + length).await?;
+        let mut payload = self.links.receive_message(peer, MessageKind::Setup, 32 + length).await?;
         if payload.split_to(32) != self.context_digest[..] {
             return Err(MpcError::ContextMismatch { peer });
         }

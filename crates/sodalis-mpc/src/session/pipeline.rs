@@ -186,7 +186,7 @@ impl<'a, 's, C: Channel> Pipeline<'a, 's, C> {
             let rows = rows.split_off_mut(..length).expect("the message has every chunk's gates");
             let record = self.open_segment.as_mut().map(|segment| segment.extend_operands(length));
             let pads = session.peers.get_pad_generators();
-            session.kernel.run(
+            session.kernel.run_with_features(
                 #[inline(always)]
                 || chunk.compute_layer(pads, rows, record.unwrap_or_default()),
             );
@@ -196,7 +196,7 @@ impl<'a, 's, C: Channel> Pipeline<'a, 's, C> {
         if word_count > 0 {
             session.sent_digest =
                 blake3::keyed_hash(&session.sent_digest, message.get_payload()).into();
-            session.peers.links.send(session.peers.previous, message)?;
+            session.peers.links.send_message(session.peers.previous, message)?;
         }
         Ok(start..start + word_count)
     }
@@ -218,7 +218,7 @@ impl<'a, 's, C: Channel> Pipeline<'a, 's, C> {
         let [mut masks, mut received]: [&mut [u64]; 2] = Default::default();
         if !words.is_empty() {
             let payload =
-                peers.links.receive(peers.next, MessageKind::Gate, 8 * words.len()).await?;
+                peers.links.receive_message(peers.next, MessageKind::Gate, 8 * words.len()).await?;
             *received_digest = blake3::keyed_hash(received_digest, &payload).into();
             // Every earlier segment has been removed by the exchange of its proofs.
             let segment = self.proved_segments.front_mut().or(self.open_segment.as_mut());
@@ -236,7 +236,7 @@ impl<'a, 's, C: Channel> Pipeline<'a, 's, C> {
                 (&masks[gate_offset..], &received[gate_offset..], &padded_values[padded_offset..]);
             gate_offset += chunk.count_gate_words();
             padded_offset += chunk.count_padded_words();
-            kernel.run(
+            kernel.run_with_features(
                 #[inline(always)]
                 || chunk.complete_layer(terms.0, terms.1, terms.2),
             );
@@ -250,8 +250,8 @@ impl<'a, 's, C: Channel> Pipeline<'a, 's, C> {
         segment.receive_proofs(*kernel, peers, received_digest, &mut self.reports).await?;
         if self.unsent_word_count == 0 && self.proved_segments.is_empty() {
             // The right verifier of the next party is the previous party, and vice versa.
-            peers.links.send(peers.previous, self.reports[0].encode())?;
-            peers.links.send(peers.next, self.reports[1].encode())?;
+            peers.links.send_message(peers.previous, self.reports[0].encode_message())?;
+            peers.links.send_message(peers.next, self.reports[1].encode_message())?;
             self.add_exchange(Exchange::Reports);
         }
         Ok(())

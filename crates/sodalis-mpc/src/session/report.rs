@@ -30,7 +30,7 @@ impl Report {
         self.shares.extend(proof::compute_equation_shares(kernel, input, key));
     }
 
-    pub fn encode(&self) -> Message {
+    pub fn encode_message(&self) -> Message {
         let parts = [&self.transcript_digest, bytemuck::cast_slice(&self.shares)];
         Message::concatenate_parts(MessageKind::Report, &parts)
     }
@@ -44,7 +44,7 @@ impl Report {
         prover: PartyIndex,
     ) -> Result<(), MpcError> {
         let length = self.transcript_digest.len() + size_of_val(&*self.shares);
-        let payload = links.receive(verifier, MessageKind::Report, length).await?;
+        let payload = links.receive_message(verifier, MessageKind::Report, length).await?;
         let (transcript_digest, shares) = payload.split_at(self.transcript_digest.len());
         if transcript_digest != self.transcript_digest {
             return Err(MpcError::TranscriptMismatch { prover });

@@ -77,10 +77,13 @@ impl Segment {
         );
         let encode_elements =
             |kind, elements| Message::concatenate_parts(kind, &[bytemuck::cast_slice(elements)]);
+        peers.links.send_message(
+            peers.previous,
+            encode_elements(MessageKind::Proof, &proof.padded_messages),
+        )?;
         peers
             .links
-            .send(peers.previous, encode_elements(MessageKind::Proof, &proof.padded_messages))?;
-        peers.links.send(peers.next, encode_elements(MessageKind::Challenges, &proof.challenges))
+            .send_message(peers.next, encode_elements(MessageKind::Challenges, &proof.challenges))
     }
 
     /// Receives both peers' proofs, and adds to this party's reports as the left verifier of the next
@@ -95,10 +98,12 @@ impl Segment {
     ) -> Result<(), MpcError> {
         let group_count = self.count_groups();
         let length = size_of::<Element>() * proof::count_proof_elements(group_count);
-        let proof =
-            decode_values(&peers.links.receive(peers.next, MessageKind::Proof, length).await?);
+        let proof = decode_values(
+            &peers.links.receive_message(peers.next, MessageKind::Proof, length).await?,
+        );
         let length = size_of::<Element>() * proof::count_challenges(group_count);
-        let payload = peers.links.receive(peers.previous, MessageKind::Challenges, length).await?;
+        let payload =
+            peers.links.receive_message(peers.previous, MessageKind::Challenges, length).await?;
         let keys = peers.receive_keys().await?;
 
         let challenges =

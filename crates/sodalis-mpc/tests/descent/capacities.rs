@@ -25,7 +25,7 @@ fn full_tables_lose_no_ipv4_source_and_add_nothing() {
             ipv4_row_capacity: rng.random_range(2..24),
             ipv6_row_capacity: rng.random_range(1..60),
             max_expanded_prefixes: rng.random_range(2..24),
-            ..LayoutParameters::minimal()
+            ..LayoutParameters::new_minimal()
         };
         let consortium = Consortium::new(&parameters, 3, seed);
         let reports = draw_reports(20, seed);
@@ -55,7 +55,7 @@ fn create_skewed_reports() -> Vec<Report> {
 
 #[test]
 fn row_capacity_keeps_the_heaviest_rows() {
-    let consortium = Consortium::new(&LayoutParameters::minimal(), 3, 0);
+    let consortium = Consortium::new(&LayoutParameters::new_minimal(), 3, 0);
     let reports = create_skewed_reports();
     assert_eq!(build_sketch(&consortium.layout, &reports[0]).1.dropped_row_count, 200 - 64);
     let findings = consortium.merge_both_ways(&consortium.build_sketches(&reports));
@@ -70,7 +70,7 @@ fn max_expanded_prefixes_keeps_the_highest_packet_levels() {
     let parameters = LayoutParameters {
         ipv4_row_capacity: 256,
         max_expanded_prefixes: 16,
-        ..LayoutParameters::minimal()
+        ..LayoutParameters::new_minimal()
     };
     let consortium = Consortium::new(&parameters, 3, 0);
     let reports = create_skewed_reports();
@@ -83,7 +83,7 @@ fn max_expanded_prefixes_keeps_the_highest_packet_levels() {
 
 #[test]
 fn source_without_enough_rows_has_no_detail() {
-    let consortium = Consortium::new(&LayoutParameters::minimal(), 3, 0);
+    let consortium = Consortium::new(&LayoutParameters::new_minimal(), 3, 0);
     let create_report = |member: u32| {
         let mut report = Report::default();
         for offset in 0..250 {
@@ -107,7 +107,7 @@ fn member_that_reports_every_prefix_passes_the_density_check() {
         report.add_host(get_ipv4_host(offset, 1), offset.into(), Attributes::default())
     });
     for seed in 0..20 {
-        let consortium = Consortium::new(&LayoutParameters::minimal(), 3, seed);
+        let consortium = Consortium::new(&LayoutParameters::new_minimal(), 3, seed);
         let findings =
             consortium.merge_plaintext(&consortium.build_sketches(&vec![report.clone(); 5]));
         assert_eq!(findings.invalid_shards, []);
@@ -147,7 +147,7 @@ fn scattered_ipv6_sources_do_not_displace_the_heaviest() {
         report.add_host(host.into(), 1000 - u64::from(index), Attributes::default());
     }
     let reports = vec![report; 5];
-    let consortium = Consortium::new(&LayoutParameters::minimal(), 3, 0);
+    let consortium = Consortium::new(&LayoutParameters::new_minimal(), 3, 0);
     let findings = consortium.merge_plaintext(&consortium.build_sketches(&reports));
     assert!(findings.sources.len() >= 8, "{} sources from 32 rows", findings.sources.len());
     assert_eq!(findings.sources[..2], compute_findings(&reports, 3).sources[..2]);

@@ -51,7 +51,7 @@ fn default_layout_covers_the_first_and_last_address_in_scope() {
 
 #[test]
 fn two_reporters_release_nothing_and_three_release_the_host() {
-    let consortium = Consortium::new(&LayoutParameters::minimal(), 3, 0);
+    let consortium = Consortium::new(&LayoutParameters::new_minimal(), 3, 0);
     let mut reports = vec![Report::default(); 5];
     let host = "11.2.3.4".parse().unwrap();
     for member in [0, 0, 4] {
@@ -71,7 +71,7 @@ fn two_reporters_release_nothing_and_three_release_the_host() {
 
 #[test]
 fn malformed_blob_is_an_error_on_another_thread() {
-    let Consortium { layout, parameters } = Consortium::new(&LayoutParameters::minimal(), 3, 0);
+    let Consortium { layout, parameters } = Consortium::new(&LayoutParameters::new_minimal(), 3, 0);
     let [channel, ..] = connect_parties();
     let blobs = [[Bytes::from_static(b"short"), Bytes::new()]];
     let future = evaluate_shard(channel, PartyIndex::ALL[0], &layout, 1, &parameters, &blobs);

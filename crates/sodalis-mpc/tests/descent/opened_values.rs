@@ -82,7 +82,7 @@ fn transcript_can_be_simulated_from_the_findings() {
 
 #[test]
 fn vote_for_a_level_without_the_lower_ones_opens_no_gap() {
-    let consortium = Consortium::new(&LayoutParameters::minimal(), 3, 0);
+    let consortium = Consortium::new(&LayoutParameters::new_minimal(), 3, 0);
     let valid_code = Attributes::default().with_measure(Measure::Packets, 1_000_000);
     let highest_bit = Attributes::from_bits(1 << valid_code.to_bits().ilog2());
     let [valid_record, gapped_record] = [valid_code, highest_bit].map(|third_vote| {
@@ -97,7 +97,7 @@ fn vote_for_a_level_without_the_lower_ones_opens_no_gap() {
 
 #[test]
 fn empty_root_ends_the_descent() {
-    let consortium = Consortium::new(&LayoutParameters::minimal(), 3, 0);
+    let consortium = Consortium::new(&LayoutParameters::new_minimal(), 3, 0);
     let (_, events) = record_merge(&consortium, &vec![Report::default(); 5]);
     let opening_count = events.iter().filter(|event| matches!(event, Event::Opened(_))).count();
     // The density check and the root of each shard, and the activity summary.

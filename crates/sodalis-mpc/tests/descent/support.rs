@@ -30,7 +30,7 @@ impl Consortium {
             ipv4_row_capacity: 256,
             ipv6_row_capacity: 512,
             ipv6_shard_count: 1 + seed as usize % 2,
-            ..LayoutParameters::minimal()
+            ..LayoutParameters::new_minimal()
         };
         Self::new(&parameters, min_reporters, seed)
     }

@@ -71,7 +71,7 @@ struct ActivityTimes {
 
 impl Link {
     /// Starts a link, which ends when it is idle or the returned sender is dropped.
-    pub fn spawn(
+    pub fn spawn_task(
         endpoint: Arc<Endpoint>,
         peer: Peer,
         lane: Lane,

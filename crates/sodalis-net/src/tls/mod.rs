@@ -74,7 +74,7 @@ impl TlsTransport {
     }
 
     /// Reads the credentials in `key_directory`, and trusts the authorities of `consortium`.
-    pub fn open(
+    pub fn open_with_keys(
         key_directory: &Path,
         consortium: watch::Receiver<Arc<Consortium>>,
     ) -> anyhow::Result<Arc<Self>> {
@@ -136,7 +136,7 @@ impl TlsTransport {
             links.retain(|key, _| !is_same_party(key));
         }
         let budget = self.find_time_budget(&peer.party);
-        let link = Link::spawn(self.endpoint.clone(), peer.clone(), lane, budget);
+        let link = Link::spawn_task(self.endpoint.clone(), peer.clone(), lane, budget);
         links.entry(key).or_insert(link).clone()
     }
 

@@ -64,7 +64,7 @@ struct Fixture {
 }
 
 impl Fixture {
-    async fn start(change_limits: impl FnOnce(&mut ServerLimits)) -> Self {
+    async fn start_servers(change_limits: impl FnOnce(&mut ServerLimits)) -> Self {
         let parties = [SERVER, get_member(0), get_member(1)];
         let authorities = BTreeMap::from(parties.map(|party| (party, create_authority().unwrap())));
         let consortium = TestConsortium::with_changes(2, |configuration| {
@@ -147,7 +147,7 @@ fn assert_error_contains<T>(result: Result<T, impl std::fmt::Display>, expected:
 
 #[tokio::test]
 async fn concurrent_calls_keep_their_attachments_and_caller() {
-    let fixture = Fixture::start(|_| {}).await;
+    let fixture = Fixture::start_servers(|_| {}).await;
     let transport = fixture.create_transport(&get_member(1));
     let (client, peer) = (&Client::new(transport.clone()), &fixture.peer);
     let length = frame::MAX_PAYLOAD_LENGTH;
@@ -167,15 +167,15 @@ async fn concurrent_calls_keep_their_attachments_and_caller() {
 
 #[tokio::test]
 async fn client_refuses_a_server_of_another_party() {
-    let fixture = Fixture::start(|_| {}).await;
+    let fixture = Fixture::start_servers(|_| {}).await;
     let peer = Peer { party: Party::Group(GroupId::B), ..fixture.peer.clone() };
-    let result = fixture.create_client(0).call(&peer, &Echo, TIMEOUT).await;
+    let result = fixture.create_client(0).call_rpc(&peer, &Echo, TIMEOUT).await;
     assert_error_contains(result, "belongs to group a, expected group b");
 }
 
 #[tokio::test]
 async fn certificates_of_unknown_authorities_are_refused_by_both_ends() {
-    let mut fixture = Fixture::start(|_| {}).await;
+    let mut fixture = Fixture::start_servers(|_| {}).await;
     fixture.authorities.insert(get_member(0), create_authority().unwrap());
     let result = fixture.call_echo(&fixture.create_client(0), 0).await;
     assert!(matches!(result, Err(CallError::Connection(_))), "{result:?}");
@@ -186,14 +186,14 @@ async fn certificates_of_unknown_authorities_are_refused_by_both_ends() {
 
 #[tokio::test]
 async fn method_is_refused_to_a_party_without_access() {
-    let fixture = Fixture::start(|_| {}).await;
+    let fixture = Fixture::start_servers(|_| {}).await;
     let client = Client::new(fixture.create_transport(&SERVER));
-    assert_error_contains(client.call(&fixture.peer, &Block, TIMEOUT).await, "not authorized");
+    assert_error_contains(client.call_rpc(&fixture.peer, &Block, TIMEOUT).await, "not authorized");
 }
 
 #[tokio::test]
 async fn removing_a_member_closes_its_connections_only() {
-    let fixture = Fixture::start(|_| {}).await;
+    let fixture = Fixture::start_servers(|_| {}).await;
     let clients = [0, 1].map(|index| fixture.create_client(index));
     let removed_call = fixture.start_blocked_call(&clients[0], 0).await;
     let remaining_call = fixture.start_blocked_call(&clients[1], 0).await;
@@ -216,7 +216,7 @@ async fn removing_a_member_closes_its_connections_only() {
 
 #[tokio::test]
 async fn oversized_request_is_refused_and_the_connection_stays_usable() {
-    let fixture = Fixture::start(|limits| limits.member.max_request_bytes = 100_000).await;
+    let fixture = Fixture::start_servers(|limits| limits.member.max_request_bytes = 100_000).await;
     let client = fixture.create_client(0);
     let pending_call = fixture.start_blocked_call(&client, 0).await;
     assert_error_contains(fixture.call_echo(&client, 100_001).await, "limit of 100000");
@@ -227,7 +227,7 @@ async fn oversized_request_is_refused_and_the_connection_stays_usable() {
 
 #[tokio::test]
 async fn in_flight_limits_span_the_connections_of_one_party_only() {
-    let fixture = Fixture::start(|limits| {
+    let fixture = Fixture::start_servers(|limits| {
         limits.member.max_in_flight_requests = 2;
         limits.member.max_in_flight_bytes = 1000;
     })
@@ -246,7 +246,7 @@ async fn in_flight_limits_span_the_connections_of_one_party_only() {
 
 #[tokio::test]
 async fn connection_limit_applies_per_party() {
-    let fixture = Fixture::start(|limits| limits.member.max_connections = 1).await;
+    let fixture = Fixture::start_servers(|limits| limits.member.max_connections = 1).await;
     let [first, second, other_member] = [0, 0, 1].map(|index| fixture.create_client(index));
     fixture.call_echo(&first, 0).await.unwrap();
     assert_error_contains(fixture.call_echo(&second, 0).await, "connection failed");
@@ -255,7 +255,7 @@ async fn connection_limit_applies_per_party() {
 
 #[tokio::test]
 async fn idle_unauthenticated_connections_do_not_block_a_member() {
-    let fixture = Fixture::start(|limits| limits.max_handshakes = 4).await;
+    let fixture = Fixture::start_servers(|limits| limits.max_handshakes = 4).await;
     let mut sockets = Vec::new();
     for _ in 0..20 {
         sockets.push(TcpStream::connect(&fixture.peer.address).await.unwrap());
@@ -266,7 +266,7 @@ async fn idle_unauthenticated_connections_do_not_block_a_member() {
 
 #[tokio::test]
 async fn malformed_frames_close_only_their_connection() {
-    let fixture = Fixture::start(|_| {}).await;
+    let fixture = Fixture::start_servers(|_| {}).await;
     let encode_frame = |kind, length, payload: &[u8]| {
         let mut bytes = Vec::new();
         FrameHeader { kind, call_id: 1, length }.encode_into(&mut bytes);
@@ -295,7 +295,7 @@ async fn malformed_frames_close_only_their_connection() {
 
 #[tokio::test]
 async fn client_reconnects_after_a_server_restart() {
-    let mut fixture = Fixture::start(|_| {}).await;
+    let mut fixture = Fixture::start_servers(|_| {}).await;
     let client = fixture.create_client(0);
     let call = fixture.start_blocked_call(&client, 0).await;
     fixture.server.take().unwrap().abort();
@@ -306,7 +306,7 @@ async fn client_reconnects_after_a_server_restart() {
 
 #[tokio::test]
 async fn silent_server_is_detected_and_a_slow_handler_is_not() {
-    let fixture = Fixture::start(|_| {}).await;
+    let fixture = Fixture::start_servers(|_| {}).await;
     let client = fixture.create_client(0);
     let slow_call = fixture.start_blocked_call(&client, 0).await;
 
@@ -314,7 +314,7 @@ async fn silent_server_is_detected_and_a_slow_handler_is_not() {
     let peer = Peer { party: SERVER, address: listener.local_addr().unwrap().to_string() };
     let server = fixture.create_transport(&SERVER);
     let accept = async { server.endpoint.accept_client(listener.accept().await?.0).await };
-    let (_connection, result) = tokio::join!(accept, client.call(&peer, &Echo, TIMEOUT));
+    let (_connection, result) = tokio::join!(accept, client.call_rpc(&peer, &Echo, TIMEOUT));
     assert_error_contains(result, "no answer to heartbeats");
 
     fixture.releases.add_permits(1);
@@ -323,7 +323,7 @@ async fn silent_server_is_detected_and_a_slow_handler_is_not() {
 
 #[tokio::test]
 async fn silent_server_is_detected_after_an_abandoned_long_poll() {
-    let fixture = Fixture::start(|_| {}).await;
+    let fixture = Fixture::start_servers(|_| {}).await;
     let transport = fixture.create_transport(&get_member(0));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let peer = Peer { party: SERVER, address: listener.local_addr().unwrap().to_string() };
@@ -360,7 +360,7 @@ fn key_files_must_be_private_and_match() {
     Credentials::load_directory(directory.path()).unwrap();
 
     assert_error_contains(crate::read_keyring(directory.path()), "no signing*.key");
-    let key = SigningKey::generate();
+    let key = SigningKey::generate_random();
     write_file("signing-2.key", &key.encode_file(), 0o604);
     assert_error_contains(crate::read_keyring(directory.path()), "mode 604");
     write_file("signing-2.key", &key.encode_file(), 0o600);
@@ -371,7 +371,7 @@ fn key_files_must_be_private_and_match() {
 
 #[tokio::test]
 async fn links_to_one_party_are_bounded_without_affecting_other_parties() {
-    let fixture = Fixture::start(|_| {}).await;
+    let fixture = Fixture::start_servers(|_| {}).await;
     let transport = fixture.create_transport(&get_member(0));
     let kept_link = transport.get_link(&fixture.peer, Lane::Control);
     for index in 0..2 * MAX_LINKS_PER_PARTY {

@@ -142,7 +142,7 @@ impl Authorities {
                 matches!(party, Party::Group(group)
                     if consortium.list_later_handovers(*group, first_epoch).next().is_some())
             };
-            for (id, group) in version.configuration.groups.iter() {
+            for (id, group) in version.configuration.groups.iter_by_group() {
                 if !is_replaced(&Party::Group(id)) {
                     authorities.networks.entry(id).or_default().extend(&group.networks);
                 }

@@ -60,7 +60,7 @@ impl Consortium {
         let previous = self.versions.last().map(|previous| &previous.configuration);
         configuration.check_successor_of(previous)?;
         let hash = configuration.compute_hash();
-        for (id, signature) in version.signatures.iter() {
+        for (id, signature) in version.signatures.iter_by_group() {
             if !configuration.get_approving_key(id, previous).is_valid_signature(hash, signature) {
                 return Err(configuration.create_error(format!(
                     "the signature of group {id} is invalid; was the file edited after signing?"

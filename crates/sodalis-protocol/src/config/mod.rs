@@ -114,7 +114,7 @@ impl Configuration {
         members: BTreeMap<Name, MemberConfiguration>,
     ) -> Self {
         Self {
-            consortium_id: Digest::generate(),
+            consortium_id: Digest::generate_random(),
             version: 1,
             previous_hash: Digest::default(),
             first_epoch,
@@ -180,7 +180,8 @@ impl Configuration {
 
     /// Returns every certificate authority, in PEM, with its party.
     pub fn list_authorities(&self) -> impl Iterator<Item = (Party, &str)> {
-        let groups = self.groups.iter().map(|(id, group)| (Party::Group(id), &group.authorities));
+        let groups =
+            self.groups.iter_by_group().map(|(id, group)| (Party::Group(id), &group.authorities));
         let members = self.members.iter();
         groups
             .chain(members.map(|(name, member)| (Party::Member(name.clone()), &member.authorities)))
@@ -246,14 +247,16 @@ impl Configuration {
             let member_count = self.members.len();
             return Err(format!("{member_count} members exceed the limit of {MAX_MEMBER_COUNT}"));
         }
-        if let Some((id, _)) = self.groups.iter().find(|(_, group)| group.endpoints.is_empty()) {
+        if let Some((id, _)) =
+            self.groups.iter_by_group().find(|(_, group)| group.endpoints.is_empty())
+        {
             return Err(format!("group {id} has no endpoints"));
         }
-        let mut endpoints = self.groups.iter().flat_map(|(_, group)| &group.endpoints);
+        let mut endpoints = self.groups.iter_by_group().flat_map(|(_, group)| &group.endpoints);
         if let Some(endpoint) = endpoints.find(|endpoint| !is_network_address(endpoint)) {
             return Err(format!("the endpoint {endpoint:?} is not host:port"));
         }
-        for (id, GroupConfiguration { endpoints, networks, .. }) in self.groups.iter() {
+        for (id, GroupConfiguration { endpoints, networks, .. }) in self.groups.iter_by_group() {
             let is_outside = |address: SocketAddr| {
                 !networks.iter().any(|network| network.contains(&address.ip()))
             };

@@ -83,7 +83,7 @@ impl Bulletin {
 
 impl EpochStatements {
     /// Checks that `sender` signed these statements about `epoch`, and all relayed votes.
-    pub fn verify(
+    pub fn verify_signatures(
         &self,
         sender: GroupId,
         epoch: Epoch,
@@ -101,9 +101,9 @@ impl EpochStatements {
         {
             return Err(BulletinError::Misplaced(epoch));
         }
-        self.seal.iter().try_for_each(|seal| seal.verify(consortium))?;
-        self.approval.iter().try_for_each(|approval| approval.verify(consortium))?;
-        Ok(self.list_votes().try_for_each(|vote| vote.verify(consortium))?)
+        self.seal.iter().try_for_each(|seal| seal.verify_signature(consortium))?;
+        self.approval.iter().try_for_each(|approval| approval.verify_signature(consortium))?;
+        Ok(self.list_votes().try_for_each(|vote| vote.verify_signature(consortium))?)
     }
 
     pub(super) fn list_votes(&self) -> impl Iterator<Item = &Signed<Vote>> {
@@ -171,9 +171,11 @@ impl BulletinWriter {
         let approval =
             draft.map(|draft| EntryApproval { epoch, group, entry_hash: draft.compute_hash() });
         Ok(EpochStatements {
-            seal: seal.map(|seal| keyring.sign(seal, consortium)).transpose()?,
-            vote: vote.map(|vote| keyring.sign(vote, consortium)).transpose()?,
-            approval: approval.map(|approval| keyring.sign(approval, consortium)).transpose()?,
+            seal: seal.map(|seal| keyring.sign_statement(seal, consortium)).transpose()?,
+            vote: vote.map(|vote| keyring.sign_statement(vote, consortium)).transpose()?,
+            approval: approval
+                .map(|approval| keyring.sign_statement(approval, consortium))
+                .transpose()?,
             relayed_votes: draft.map(|draft| draft.votes.clone()).unwrap_or_default(),
         })
     }

@@ -33,9 +33,9 @@ impl Bulletin {
                 entry_hash,
             });
             let statements = EpochStatements {
-                vote: vote.map(|vote| keyring.sign(vote, consortium)).transpose()?,
+                vote: vote.map(|vote| keyring.sign_statement(vote, consortium)).transpose()?,
                 approval: approval
-                    .map(|approval| keyring.sign(approval, consortium))
+                    .map(|approval| keyring.sign_statement(approval, consortium))
                     .transpose()?,
                 ..EpochStatements::default()
             };

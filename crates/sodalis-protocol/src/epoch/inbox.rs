@@ -41,13 +41,13 @@ impl Inbox {
         if let Some(entry) = &bulletin.last_entry
             && state.get_window().contains(&entry.epoch)
             && !self.entries.contains_key(&entry.epoch)
-            && entry.verify(consortium).is_ok()
+            && entry.verify_signatures(consortium).is_ok()
         {
             self.entries.insert(entry.epoch, entry.clone());
         }
         for (&epoch, statements) in bulletin.epochs.range(state.get_window()) {
             if self.statements.get(&epoch).is_none_or(|known| known[sender] != *statements) {
-                statements.verify(sender, epoch, consortium)?;
+                statements.verify_signatures(sender, epoch, consortium)?;
                 self.insert_statements(sender, epoch, statements);
             }
         }
@@ -129,7 +129,7 @@ impl Inbox {
     }
 
     fn list_statements(&self, epoch: Epoch) -> impl Iterator<Item = &EpochStatements> {
-        let groups = self.statements.get(&epoch).into_iter().flat_map(PerGroup::iter);
+        let groups = self.statements.get(&epoch).into_iter().flat_map(PerGroup::iter_by_group);
         groups.map(|(_, statements)| statements.as_ref())
     }
 }

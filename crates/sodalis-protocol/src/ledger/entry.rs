@@ -69,7 +69,7 @@ pub enum EntryError {
 
 impl Entry {
     /// Checks everything except the entry's position in the chain.
-    pub fn verify(&self, consortium: &Consortium) -> Result<(), EntryError> {
+    pub fn verify_signatures(&self, consortium: &Consortium) -> Result<(), EntryError> {
         let (epoch, status) = (self.epoch, self.outcome.get_status());
         if self.hash != compute_entry_hash(epoch, self.previous_hash, &self.outcome) {
             return Err(EntryError::Hash { epoch });
@@ -85,7 +85,7 @@ impl Entry {
         }
         for (&group, &signature) in &self.signatures {
             let statement = EntryApproval { epoch, group, entry_hash: self.hash };
-            Signed { statement, signature }.verify(consortium)?;
+            Signed { statement, signature }.verify_signature(consortium)?;
         }
         let is_justified = match self.outcome {
             Outcome::Failed => find_failure_votes(&self.votes).as_ref() == Some(&self.votes),
@@ -94,7 +94,7 @@ impl Entry {
         if !is_justified || self.votes.iter().any(|vote| vote.epoch != epoch) {
             return Err(EntryError::Votes { epoch, status });
         }
-        Ok(self.votes.iter().try_for_each(|vote| vote.verify(consortium))?)
+        Ok(self.votes.iter().try_for_each(|vote| vote.verify_signature(consortium))?)
     }
 
     /// Returns why the epoch failed, if it did.
@@ -140,7 +140,7 @@ impl ChainHead {
         consortium: &Consortium,
     ) -> Result<(), EntryError> {
         self.check_successor(entry)?;
-        entry.verify(consortium)?;
+        entry.verify_signatures(consortium)?;
         *self = entry.get_head();
         Ok(())
     }

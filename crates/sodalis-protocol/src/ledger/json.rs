@@ -80,7 +80,7 @@ impl EpochResult {
     }
 
     /// Rebuilds the entry, with the body hash recomputed from the findings, for
-    /// [`Entry::verify`]. Fails on any content that the entry would not cover.
+    /// [`Entry::verify_signatures`]. Fails on any content that the entry would not cover.
     pub fn into_entry(self, consortium: &Consortium) -> Result<Entry, ResultError> {
         let epoch = self.epoch;
         self.rebuild_entry(consortium).map_err(|cause| ResultError { epoch, cause })

@@ -62,9 +62,10 @@ fn successor_cannot_weaken_promises_or_sign_itself() {
             consortium.append_version(TestConsortium::sign_configuration(successor)).unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
     }
-    let keys = PerGroup::from_fn(|_| SigningKey::generate());
+    let keys = PerGroup::from_fn(|_| SigningKey::generate_random());
     let mut takeover = valid;
-    keys.iter().for_each(|(group, key)| takeover.groups[group].signing_key = key.get_public_key());
+    keys.iter_by_group()
+        .for_each(|(group, key)| takeover.groups[group].signing_key = key.get_public_key());
     let signed =
         SignedConfiguration::sign_locally(takeover, PerGroup::from_fn(|group| &keys[group]));
     assert!(consortium.append_version(signed).is_err());
@@ -72,7 +73,7 @@ fn successor_cannot_weaken_promises_or_sign_itself() {
 
 #[test]
 fn signing_key_file_round_trips_and_debug_is_redacted() {
-    let key = SigningKey::generate();
+    let key = SigningKey::generate_random();
     let parsed: SigningKey = key.encode_file().parse().unwrap();
     assert_eq!(parsed.get_public_key(), key.get_public_key());
     assert_eq!(format!("{key:?}"), "SigningKey(<redacted>)");

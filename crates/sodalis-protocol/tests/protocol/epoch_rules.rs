@@ -262,7 +262,7 @@ fn group_aborts_the_epochs_that_started_before_it_knew_their_version() {
 
 fn replace_group_c(groups: &mut [Group; 3]) {
     let mut consortium = (*groups[0].consortium).clone();
-    let successor_key = SigningKey::generate();
+    let successor_key = SigningKey::generate_random();
     let mut handover = consortium.get_latest().create_successor(FIRST + 5);
     handover.replaced_group = Some(GroupId::C);
     handover.groups.c.signing_key = successor_key.get_public_key();
@@ -313,7 +313,7 @@ fn hand_over_disputed_epoch(aborting_group: GroupId, is_signed_by_successor: boo
     let keyring = if is_signed_by_successor { &groups[2].keyring } else { &original_keyring };
     let decision = Decision::Abort(AbortReason::Timeout);
     let vote = Vote { epoch: FIRST, group: aborting_group, decision };
-    let votes = vec![keyring.sign(vote, &groups[1].consortium).unwrap()];
+    let votes = vec![keyring.sign_statement(vote, &groups[1].consortium).unwrap()];
     let previous_hash = unsigned_state.get_head().hash;
     let draft = Draft { epoch: FIRST, previous_hash, outcome: Outcome::Failed, votes };
     groups[1].state = unsigned_state;

@@ -63,16 +63,20 @@ struct SharedState {
 
 impl Cluster {
     /// Starts every process at the start of the consortium's first epoch.
-    pub fn start(world: &World, shape: ClusterShape) -> Self {
+    pub fn start_machines(world: &World, shape: ClusterShape) -> Self {
         tracing::warn!(?shape, "starting the cluster");
         let cluster =
-            Self::create(world, shape, TestConsortium::new(shape.member_count).consortium);
+            Self::create_machines(world, shape, TestConsortium::new(shape.member_count).consortium);
         world.list_machines().iter().for_each(Machine::start_process);
         cluster
     }
 
     /// Adds the machines, without starting them. `consortium` has the keys of [`TestConsortium`].
-    pub fn create(world: &World, shape: ClusterShape, consortium: Arc<Consortium>) -> Self {
+    pub fn create_machines(
+        world: &World,
+        shape: ClusterShape,
+        consortium: Arc<Consortium>,
+    ) -> Self {
         let shared = Arc::new(SharedState {
             consortium,
             history: Mutex::default(),

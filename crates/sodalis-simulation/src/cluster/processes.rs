@@ -43,7 +43,7 @@ pub async fn run_node(
             retention: RETENTION,
         };
         let mut router = process.create_router();
-        match Node::start(parameters, &mut router, &mut Registry::default()).await {
+        match Node::start_services(parameters, &mut router, &mut Registry::default()).await {
             Ok(node) => {
                 process.serve_requests(router);
                 break Arc::new(node);
@@ -74,7 +74,7 @@ pub async fn run_gateway(process: Arc<Process>, shared: Arc<SharedState>) {
             settings: SubmissionSettings::default(),
             retention: RETENTION,
         };
-        match Gateway::open(parameters, &mut Registry::default()).await {
+        match Gateway::open_with_parameters(parameters, &mut Registry::default()).await {
             Ok(gateway) => break gateway,
             Err(error) => tracing::warn!("cannot start the gateway: {error:#}"),
         }

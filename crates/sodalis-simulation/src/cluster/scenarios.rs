@@ -37,7 +37,7 @@ pub const BAD_LINKS: &[Fault] = &[Fault::PartialPartition, Fault::LossyNetwork];
 
 /// Starts a cluster of a random shape, and waits until it is healthy.
 async fn start_cluster(world: &World) -> Cluster {
-    let cluster = Cluster::start(world, ClusterShape::draw_shape(world));
+    let cluster = Cluster::start_machines(world, ClusterShape::draw_shape(world));
     join_all(GroupId::ALL.map(|group| cluster.wait_for_group(group))).await;
     cluster
 }
@@ -134,7 +134,7 @@ pub async fn run_overload(world: World) {
         configuration.timing.epoch_seconds = epoch_seconds;
         configuration.first_epoch = configuration.timing.get_epoch_at(world.get_unix_millis());
     });
-    let cluster = Cluster::create(&world, shape, consortium.consortium);
+    let cluster = Cluster::create_machines(&world, shape, consortium.consortium);
     world.list_machines().iter().for_each(Machine::start_process);
     let groups = &GroupId::ALL[..world.draw_item(&[1, 3])];
     let set_compute_time = |compute_time| {
@@ -181,7 +181,7 @@ pub async fn run_outage(world: World, duration: Duration) {
 
 /// Overlapping faults on every machine. Only safety is demanded until they end.
 pub async fn run_chaos(world: World) {
-    let cluster = Cluster::start(&world, ClusterShape::draw_shape(&world));
+    let cluster = Cluster::start_machines(&world, ClusterShape::draw_shape(&world));
     let duration = Duration::from_secs(45);
     let disrupt_group =
         |group| inject_random_faults(&cluster.nodes[group], 1, duration, &[15, 60, 200]);

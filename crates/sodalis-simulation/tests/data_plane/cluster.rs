@@ -109,7 +109,7 @@ impl Cluster {
             retention: Duration::from_secs(3600),
         };
         let mut router = process.create_router();
-        let node = Node::start(parameters, &mut router, &mut Registry::default()).await;
+        let node = Node::start_services(parameters, &mut router, &mut Registry::default()).await;
         let node = Arc::new(node.unwrap());
         self.nodes.lock().push((process.clone(), Arc::downgrade(&node)));
         process.serve_requests(router);

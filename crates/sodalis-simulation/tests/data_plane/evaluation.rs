@@ -48,7 +48,7 @@ fn node_failure_at_any_stage_delays_the_result_by_about_a_second() {
                 } else {
                     machine.kill_process()
                 }
-                Err(CallError::unavailable("the sender has failed"))
+                Err(CallError::from_unavailability("the sender has failed"))
             });
             submit_all_members(&cluster).await;
             let duration = cluster.expect_correct_result().await;
@@ -71,7 +71,7 @@ fn channel_failure_redoes_only_its_shard() {
                 if (shard_id.shard, sequence_number) == (1, 20)
                     && !std::mem::replace(&mut has_failed, true)
                 {
-                    return Err(CallError::unavailable("overloaded"));
+                    return Err(CallError::from_unavailability("overloaded"));
                 }
             }
             Ok(())

@@ -30,7 +30,7 @@ fn count_files_of_group_a(cluster: &Cluster) -> usize {
 
 fn block_evaluation(cluster: &Cluster) {
     cluster.set_interceptor(|_, method, _| match method {
-        Hello::METHOD => Err(CallError::unavailable("blocked")),
+        Hello::METHOD => Err(CallError::from_unavailability("blocked")),
         _ => Ok(()),
     });
 }
@@ -57,7 +57,7 @@ fn failed_upload_resumes_without_its_shares_only_on_the_node_that_has_them() {
         let request = Submit { header: submission.header.clone() };
         let resume = async |node| cluster.call_machine("m01", node, &request, Vec::new()).await;
         cluster.set_interceptor(|_, method, _| match method {
-            StorePart::METHOD => Err(CallError::unavailable("blocked")),
+            StorePart::METHOD => Err(CallError::from_unavailability("blocked")),
             _ => Ok(()),
         });
         assert_error_contains(cluster.submit_to_node(&submission, "a1").await, "too few durable");

@@ -121,7 +121,7 @@ impl ReportSource for Fixture {
 
 impl Fixture {
     /// Starts all machines at the start of `FIRST_EPOCH`. `configure` runs before that.
-    pub fn start(world: &World, configure: impl FnOnce(&Self)) -> Arc<Self> {
+    pub fn start_servers(world: &World, configure: impl FnOnce(&Self)) -> Arc<Self> {
         let keys = TestConsortium::new(5);
         let fixture = Arc::new(Self { world: world.clone(), keys, state: Mutex::default() });
         for group in GroupId::ALL {
@@ -205,14 +205,15 @@ impl Fixture {
             settings: SubmissionSettings::default(),
             retention: Duration::from_secs(86_400),
         };
-        let gateway = Gateway::open(parameters, &mut Registry::default()).await.unwrap();
+        let gateway =
+            Gateway::open_with_parameters(parameters, &mut Registry::default()).await.unwrap();
         self.state.lock().gateway = Some(gateway.clone());
         gateway.run_tasks(self).await;
     }
 
     async fn run_node(self: Arc<Self>, process: Arc<Process>, group: GroupId) {
         let consortium = watch::channel(self.keys.consortium.clone()).1;
-        let ledger = Ledger::open(process.clone(), consortium).await.unwrap();
+        let ledger = Ledger::open_on_host(process.clone(), consortium).await.unwrap();
         let mut router = process.create_router();
         ledger.add_routes(&mut router);
         self.state.lock().ledgers.push(ledger);
@@ -262,7 +263,7 @@ impl Fixture {
         components: Vec<Bytes>,
     ) -> Result<SubmitResponse, CallError> {
         let (consortium, node) = (&self.keys.consortium, machine.identity.name.clone());
-        let (epoch, submission_id) = (header.epoch, header.validate(consortium).unwrap());
+        let (epoch, submission_id) = (header.epoch, header.validate_header(consortium).unwrap());
         let offset_millis =
             self.world.get_unix_millis() as i64 - consortium.get_close_millis(epoch) as i64;
         let behavior = {
@@ -290,7 +291,7 @@ impl Fixture {
         let member = header.member.clone();
         let receipt = Receipt { epoch, group: signer, member, submission_id, verdict };
         let keyring = TestConsortium::get_keyring(&Party::Group(signer));
-        let mut receipt = keyring.sign(receipt, consortium).unwrap();
+        let mut receipt = keyring.sign_statement(receipt, consortium).unwrap();
         receipt.statement.group = group;
         Ok(SubmitResponse::Receipt(receipt))
     }

@@ -55,7 +55,8 @@ fn slow_reports_delay_their_votes_and_never_an_upload() {
             let delays = (0..).zip(delays_millis);
             let delays =
                 delays.map(|(index, &ms)| (FIRST_EPOCH + index, Duration::from_millis(ms)));
-            let fixture = Fixture::start(&world, |f| f.state.lock().report_delays.extend(delays));
+            let fixture =
+                Fixture::start_servers(&world, |f| f.state.lock().report_delays.extend(delays));
             for (epoch, expected) in (0..).map(|index| FIRST_EPOCH + index).zip(expected) {
                 fixture.sleep_until(epoch, 9000).await;
                 fixture.assert_uploaded_at(epoch, ON_TIME_MILLIS);
@@ -72,7 +73,7 @@ fn uploads_start_on_time_while_no_compute_job_runs() {
     let stalled_runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     run_simulation(0, async |world| {
         let handle = Some(stalled_runtime.handle().clone());
-        let fixture = Fixture::start(&world, |f| f.state.lock().compute_runtime = handle);
+        let fixture = Fixture::start_servers(&world, |f| f.state.lock().compute_runtime = handle);
         for epoch in (0..5).map(|index| FIRST_EPOCH + index) {
             fixture.sleep_until(epoch, 1000).await;
             fixture.assert_uploaded_at(epoch, ON_TIME_MILLIS);
@@ -84,7 +85,7 @@ fn uploads_start_on_time_while_no_compute_job_runs() {
 #[test]
 fn slow_disk_delays_neither_the_upload_nor_the_votes() {
     run_simulation(0, async |world| {
-        let fixture = Fixture::start(&world, |_| {});
+        let fixture = Fixture::start_servers(&world, |_| {});
         fixture.sleep_until(FIRST_EPOCH, 0).await;
         let conditions = &fixture.get_machine("m01").conditions;
         conditions.send_modify(|conditions| conditions.disk_delay = Duration::from_secs(3));
@@ -99,7 +100,8 @@ fn gateway_that_was_suspended_past_the_offset_takes_a_fixed_time() {
     for (delay_millis, expected) in [(0, &[0][..]), (400, &[0]), (900, &[])] {
         run_simulation(0, async |world| {
             let delays = [(FIRST_EPOCH, Duration::from_millis(delay_millis))];
-            let fixture = Fixture::start(&world, |f| f.state.lock().report_delays.extend(delays));
+            let fixture =
+                Fixture::start_servers(&world, |f| f.state.lock().report_delays.extend(delays));
             tokio::time::sleep(Duration::from_millis(9900)).await;
             // No timer fires during the jump.
             tokio::time::advance(Duration::from_millis(1100)).await;
@@ -117,7 +119,8 @@ fn crash_at_any_time_lets_one_submission_leave() {
         run_simulation(seed, async |world| {
             // The submission of the second epoch holds the first epoch's votes, and not its own.
             let delays = [FIRST_EPOCH, FIRST_EPOCH + 1].map(|e| (e, Duration::from_millis(600)));
-            let fixture = Fixture::start(&world, |f| f.state.lock().report_delays.extend(delays));
+            let fixture =
+                Fixture::start_servers(&world, |f| f.state.lock().report_delays.extend(delays));
             fixture.sleep_until(FIRST_EPOCH + 1, crash_millis).await;
             fixture.get_machine("m01").cut_power();
             fixture.get_machine("m01").start_process();

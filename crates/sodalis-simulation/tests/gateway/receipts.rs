@@ -22,7 +22,8 @@ fn state_needs_three_valid_acceptances_or_two_refusals() {
     ] {
         run_simulation(0, async |world| {
             let behaviors = behaviors.iter().copied();
-            let fixture = Fixture::start(&world, |f| f.state.lock().behaviors.extend(behaviors));
+            let fixture =
+                Fixture::start_servers(&world, |f| f.state.lock().behaviors.extend(behaviors));
             fixture.sleep_until(FIRST_EPOCH, 3000).await;
             let record = fixture.get_record(FIRST_EPOCH).await;
             assert_eq!(
@@ -30,7 +31,7 @@ fn state_needs_three_valid_acceptances_or_two_refusals() {
                 (expected_state, expected_count)
             );
             for receipt in record.receipts.values() {
-                receipt.verify(&fixture.keys.consortium).unwrap();
+                receipt.verify_signature(&fixture.keys.consortium).unwrap();
             }
         });
     }
@@ -39,7 +40,7 @@ fn state_needs_three_valid_acceptances_or_two_refusals() {
 #[test]
 fn finalization_deletes_the_shares_and_keeps_the_receipts() {
     run_simulation(0, async |world| {
-        let fixture = Fixture::start(&world, |_| {});
+        let fixture = Fixture::start_servers(&world, |_| {});
         fixture.sleep_until(FIRST_EPOCH, 1000).await;
         assert!(fixture.has_shares(FIRST_EPOCH));
         fixture.finalize_epoch(Some(fixture.get_record(FIRST_EPOCH).await.submission_id)).await;
@@ -61,7 +62,7 @@ fn finalization_deletes_the_shares_and_keeps_the_receipts() {
 fn outage_does_not_accumulate_shares_or_uploads() {
     run_simulation(0, async |world| {
         let stall = [("a", Behavior::Stall)];
-        let fixture = Fixture::start(&world, |f| f.state.lock().behaviors.extend(stall));
+        let fixture = Fixture::start_servers(&world, |f| f.state.lock().behaviors.extend(stall));
         fixture.sleep_until(FIRST_EPOCH + 9, 5000).await;
         let epochs = (0..10).filter(|&index| fixture.has_shares(FIRST_EPOCH + index));
         assert_eq!(epochs.collect::<Vec<_>>(), [8, 9]);
@@ -83,7 +84,8 @@ fn contradicting_entry_raises_a_durable_alarm_with_evidence() {
     ] {
         run_simulation(0, async |world| {
             let behaviors = behaviors.iter().copied();
-            let fixture = Fixture::start(&world, |f| f.state.lock().behaviors.extend(behaviors));
+            let fixture =
+                Fixture::start_servers(&world, |f| f.state.lock().behaviors.extend(behaviors));
             fixture.sleep_until(FIRST_EPOCH, 1000).await;
             let submission_id = fixture.get_record(FIRST_EPOCH).await.submission_id;
             let machine = fixture.get_machine("m01");
@@ -96,9 +98,9 @@ fn contradicting_entry_raises_a_durable_alarm_with_evidence() {
                 let alarm = fixture.get_gateway().list_alarms().pop();
                 assert_eq!(alarm.as_ref().map(|alarm| alarm.violation), expected);
                 if let Some(alarm) = alarm {
-                    alarm.entry.verify(&fixture.keys.consortium).unwrap();
+                    alarm.entry.verify_signatures(&fixture.keys.consortium).unwrap();
                     alarm.submission.receipts[&GroupId::A]
-                        .verify(&fixture.keys.consortium)
+                        .verify_signature(&fixture.keys.consortium)
                         .unwrap();
                 }
             }
@@ -109,7 +111,7 @@ fn contradicting_entry_raises_a_durable_alarm_with_evidence() {
 #[test]
 fn gateway_with_an_old_disk_is_not_current_until_it_has_caught_up() {
     run_simulation(0, async |world| {
-        let fixture = Fixture::start(&world, |_| {});
+        let fixture = Fixture::start_servers(&world, |_| {});
         fixture.sleep_until(FIRST_EPOCH, 1000).await;
         let machine = fixture.get_machine("m01");
         let backup = machine.file_system.lock().take_backup();

@@ -26,7 +26,8 @@ fn wrong_clock_of_the_gateway_or_of_one_group_changes_nothing() {
                         machine.conditions.send_modify(|c| c.clock_offset_millis = offset_millis);
                     }
                 };
-                let fixture = Fixture::start(&world, |fixture| set_offset(fixture, offset_millis));
+                let fixture =
+                    Fixture::start_servers(&world, |fixture| set_offset(fixture, offset_millis));
                 fixture.sleep_until(FIRST_EPOCH, 5000).await;
                 set_offset(&fixture, -offset_millis);
                 fixture.sleep_until(FIRST_EPOCH + 1, 5000).await;
@@ -48,7 +49,7 @@ fn failed_node_costs_a_bounded_delay() {
     ];
     for (inject_fault, max_delay_millis) in faults {
         run_simulation(0, async |world| {
-            let fixture = Fixture::start(&world, |_| {});
+            let fixture = Fixture::start_servers(&world, |_| {});
             fixture.sleep_until(FIRST_EPOCH, 1000).await;
             assert!(fixture.list_uploads(FIRST_EPOCH).iter().any(|u| u.node.as_str() == "a1"));
 
@@ -64,7 +65,7 @@ fn failed_node_costs_a_bounded_delay() {
 #[test]
 fn uniformly_slow_group_does_not_get_uploads_twice() {
     run_simulation(0, async |world| {
-        let fixture = Fixture::start(&world, |fixture| {
+        let fixture = Fixture::start_servers(&world, |fixture| {
             fixture.state.lock().behaviors.extend([("a", Behavior::Delay(Duration::from_secs(1)))]);
             for machine in ["a1", "a2", "a3"].map(|name| fixture.get_machine(name)) {
                 machine.conditions.send_modify(|c| c.network_delay = Duration::from_millis(400));
@@ -82,7 +83,8 @@ fn crashed_gateway_resends_the_same_bytes() {
     for seed in 0..10 {
         run_simulation(seed, async |world| {
             let stall = [("c", Behavior::Stall)];
-            let fixture = Fixture::start(&world, |f| f.state.lock().behaviors.extend(stall));
+            let fixture =
+                Fixture::start_servers(&world, |f| f.state.lock().behaviors.extend(stall));
             fixture.sleep_until(FIRST_EPOCH, 600).await;
             fixture.get_machine("m01").cut_power();
             fixture.state.lock().behaviors.clear();
@@ -103,7 +105,7 @@ fn crashed_gateway_resends_the_same_bytes() {
 #[test]
 fn gateway_with_a_lost_disk_and_a_slow_clock_does_not_submit_twice() {
     run_simulation(0, async |world| {
-        let fixture = Fixture::start(&world, |_| {});
+        let fixture = Fixture::start_servers(&world, |_| {});
         fixture.sleep_until(FIRST_EPOCH, 600).await;
         let machine = fixture.get_machine("m01");
         machine.cut_power();
@@ -119,7 +121,7 @@ fn gateway_with_a_lost_disk_and_a_slow_clock_does_not_submit_twice() {
 #[test]
 fn full_disk_does_not_stop_the_upload() {
     run_simulation(0, async |world| {
-        let fixture = Fixture::start(&world, |_| {});
+        let fixture = Fixture::start_servers(&world, |_| {});
         fixture.sleep_until(FIRST_EPOCH, 0).await;
         fixture.get_machine("m01").file_system.lock().is_full = true;
         fixture.sleep_until(FIRST_EPOCH + 1, 1000).await;
@@ -130,7 +132,7 @@ fn full_disk_does_not_stop_the_upload() {
 #[test]
 fn gateway_announces_itself_when_asked() {
     run_simulation(0, async |world| {
-        let fixture = Fixture::start(&world, |_| {});
+        let fixture = Fixture::start_servers(&world, |_| {});
         fixture.sleep_until(FIRST_EPOCH, 5000).await;
         assert_eq!(fixture.state.lock().announcements, []);
         fixture.state.lock().epoch_to_announce = Some(FIRST_EPOCH + 1);
@@ -143,7 +145,7 @@ fn gateway_announces_itself_when_asked() {
 #[test]
 fn explicit_components_are_spread_evenly_over_the_nodes() {
     run_simulation(0, async |world| {
-        let fixture = Fixture::start(&world, |_| {});
+        let fixture = Fixture::start_servers(&world, |_| {});
         let consortium = fixture.keys.consortium.clone();
         let layout = consortium.get_latest().create_layout(FIRST_EPOCH);
         let peers = list_configured_peers(&consortium);

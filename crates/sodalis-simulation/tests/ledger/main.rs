@@ -84,5 +84,5 @@ async fn open_ledger(machine: &Arc<Machine>) -> (Arc<Process>, Ledger) {
     machine.start_process();
     let process = machine.get_process().unwrap();
     let consortium = watch::channel(TestConsortium::new(5).consortium).1;
-    (process.clone(), Ledger::open(process, consortium).await.unwrap())
+    (process.clone(), Ledger::open_on_host(process, consortium).await.unwrap())
 }

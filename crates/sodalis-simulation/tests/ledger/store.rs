@@ -98,7 +98,7 @@ fn ledger_of_another_consortium_is_refused() {
     run_simulation(0, async |world| {
         let (process, _) = open_ledger(&add_member_machine(&world)).await;
         let other_consortium = watch::channel(TestConsortium::new(6).consortium).1;
-        let error = Ledger::open(process, other_consortium).await.err();
+        let error = Ledger::open_on_host(process, other_consortium).await.err();
         assert!(matches!(error, Some(LedgerError::OtherConsortium { .. })), "{error:?}");
     });
 }

@@ -33,7 +33,7 @@ fn invalid_parameter_is_named() {
 }
 
 fn hash_sketch(layout_key: u8, epoch: u64) -> String {
-    let layout = Layout::new(&LayoutParameters::minimal(), &[layout_key; 32], epoch);
+    let layout = Layout::new(&LayoutParameters::new_minimal(), &[layout_key; 32], epoch);
     let mut report = Report::default();
     for (weight, host) in (0..).zip((0..100).map(|octet| format!("11.2.{octet}.4"))) {
         report.add_host(host.parse().unwrap(), weight, Attributes::default().with_kind(Kind::Scan));

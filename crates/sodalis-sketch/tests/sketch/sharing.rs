@@ -8,7 +8,7 @@ use sodalis_sketch::{
 const CONTEXT: [u8; 32] = [5; 32];
 
 fn create_sketch() -> (Layout, Sketch) {
-    let layout = Layout::new(&LayoutParameters::minimal(), &[0; 32], 0);
+    let layout = Layout::new(&LayoutParameters::new_minimal(), &[0; 32], 0);
     let mut sketch = Sketch::new(&layout);
     for shard in 0..layout.get_shard_count() {
         sketch.get_shard_mut(shard).iter_mut().step_by(7).for_each(|byte| *byte = 1 + shard as u8);

@@ -30,7 +30,7 @@ fn sketch_of_two_reports_has_the_votes_and_highest_levels_of_both() {
         activity.probed_port_count = count;
     }
 
-    let layout = Layout::new(&LayoutParameters::minimal(), &[7; 32], 1);
+    let layout = Layout::new(&LayoutParameters::new_minimal(), &[7; 32], 1);
     let actual = build_sketch_in_parallel(&layout, &[&first, &second], Parallelism::SEQUENTIAL).0;
     let expected = build_sketch(&layout, &union).0;
     for shard in 0..layout.get_shard_count() {

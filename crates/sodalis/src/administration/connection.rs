@@ -81,7 +81,8 @@ impl Connection {
         }
         let consortium = Arc::new(consortium);
         let key_directory = config_path.with_file_name(config.key_directory);
-        let transport = TlsTransport::open(&key_directory, watch::channel(consortium.clone()).1)?;
+        let transport =
+            TlsTransport::open_with_keys(&key_directory, watch::channel(consortium.clone()).1)?;
         Ok(Self { consortium, client: Client::new(transport.clone()), transport })
     }
 
@@ -90,7 +91,7 @@ impl Connection {
         let queries = self.consortium.get_latest().groups[group].endpoints.iter().map(|address| {
             let peer = Peer { party: Party::Group(group), address: address.clone() };
             async move {
-                let status = self.client.call(&peer, &GetGroupStatus, CALL_TIMEOUT).await?;
+                let status = self.client.call_rpc(&peer, &GetGroupStatus, CALL_TIMEOUT).await?;
                 Ok((peer, status))
             }
             .boxed()

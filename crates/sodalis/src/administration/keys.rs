@@ -83,7 +83,7 @@ impl KeyDirectory {
     }
 
     pub fn add_signing_key(&self) -> anyhow::Result<PublicKey> {
-        let key = SigningKey::generate();
+        let key = SigningKey::generate_random();
         self.add_key("signing", &key.encode_file())?;
         Ok(key.get_public_key())
     }

@@ -39,8 +39,9 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     // The median, so that no single group decides where the backup ends.
     let end_epoch = *heads.get(heads.len().saturating_sub(1) / 2).context("no group answers")?;
 
-    let host = SystemHost::open(&arguments.output)?;
-    let ledger = Ledger::open(host, watch::channel(connection.consortium.clone()).1).await?;
+    let host = SystemHost::open_directory(&arguments.output)?;
+    let ledger =
+        Ledger::open_on_host(host, watch::channel(connection.consortium.clone()).1).await?;
     let history = connection.consortium.encode_file();
     write_private_file(
         &arguments.output.join(STORED_CONSORTIUM_FILE),

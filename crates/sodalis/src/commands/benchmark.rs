@@ -74,7 +74,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 arguments.cluster.create_specification()?,
             )?;
             supervisor.wait_until_healthy(&shutdown)?;
-            let cluster = ClusterDirectory::open(supervisor.get_cluster().get_path())?;
+            let cluster = ClusterDirectory::open_path(supervisor.get_cluster().get_path())?;
             let task = thread::spawn(move || measure_cluster(&cluster, None, None, &arguments.run));
             let measurement = supervisor.join_task(task, &shutdown)?;
             drop(supervisor);
@@ -82,8 +82,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         Some(Step::Measure { dir, host, start_time, output, run }) => {
             ensure!(host.is_none() || start_time.is_some(), "--host requires --start-time");
-            let measurement =
-                measure_cluster(&ClusterDirectory::open(&dir)?, host.as_ref(), start_time, &run)?;
+            let measurement = measure_cluster(
+                &ClusterDirectory::open_path(&dir)?,
+                host.as_ref(),
+                start_time,
+                &run,
+            )?;
             fs::write(&output, serde_json::to_vec(&measurement)?)
                 .with_context(|| format!("cannot write {}", output.display()))
         }

@@ -46,7 +46,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Action::Up { dir, host, cluster: arguments } => {
             let shutdown = ShutdownSignal::register_handlers()?;
             let cluster = if ClusterDirectory::is_cluster(&dir) || host.is_some() {
-                let cluster = ClusterDirectory::open(&dir)?;
+                let cluster = ClusterDirectory::open_path(&dir)?;
                 arguments.check_existing(cluster.get_specification())?;
                 cluster
             } else {

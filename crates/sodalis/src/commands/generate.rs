@@ -52,7 +52,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut destinations = Vec::new();
     let (mut member_count, mut epoch_seconds) = (arguments.members, REPLAY_EPOCH_SECONDS);
     if let Some(directory) = &arguments.cluster {
-        let cluster = ClusterDirectory::open(directory)?;
+        let cluster = ClusterDirectory::open_path(directory)?;
         let specification = cluster.get_specification();
         (member_count, epoch_seconds) =
             (specification.members.len(), specification.settings.timing.epoch_seconds);

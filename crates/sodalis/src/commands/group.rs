@@ -54,5 +54,5 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             return Ok(());
         }
     };
-    Ok(connection.client.call(&peer, &request, CALL_TIMEOUT).await?)
+    Ok(connection.client.call_rpc(&peer, &request, CALL_TIMEOUT).await?)
 }

@@ -27,7 +27,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let consortium: Consortium = parse_file(&arguments.consortium, str::parse)?;
     let seed_path = arguments.keys.join("sample.key");
     if !seed_path.exists() {
-        write_private_file(&seed_path, &format!("{}\n", Digest::generate()), IfExists::Fail)?;
+        write_private_file(
+            &seed_path,
+            &format!("{}\n", Digest::generate_random()),
+            IfExists::Fail,
+        )?;
     }
     let seed = parse_private_file(&seed_path, |text| {
         text.trim().parse().map_err(std::io::Error::other::<String>)

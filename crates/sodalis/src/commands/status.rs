@@ -61,7 +61,7 @@ fn print_group(group: GroupId, status: &GroupStatus, consortium: &Consortium) ->
 }
 
 fn print_entry(entry: &Entry, consortium: &Consortium) -> anyhow::Result<()> {
-    entry.verify(consortium)?;
+    entry.verify_signatures(consortium)?;
     print!("epoch {}: {}", entry.epoch, entry.outcome.get_status());
     if let Some(reason) = entry.get_failure_reason() {
         print!(" ({reason})");

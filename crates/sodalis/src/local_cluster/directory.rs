@@ -69,7 +69,7 @@ impl ClusterDirectory {
         path.join(TOPOLOGY_FILE).exists()
     }
 
-    pub fn open(path: &Path) -> anyhow::Result<Self> {
+    pub fn open_path(path: &Path) -> anyhow::Result<Self> {
         let topology: Topology =
             sodalis_host::parse_file(&path.join(TOPOLOGY_FILE), |text| serde_json::from_str(text))?;
         ensure!(

@@ -16,7 +16,7 @@ pub(super) struct PartyKeys {
 
 impl PartyKeys {
     pub fn generate_random() -> anyhow::Result<Self> {
-        Ok(Self { signing_key: SigningKey::generate(), authority: create_authority()? })
+        Ok(Self { signing_key: SigningKey::generate_random(), authority: create_authority()? })
     }
 
     /// Writes the key directory of the process `name`, with a new certificate.

@@ -46,16 +46,22 @@ impl Replay {
         let mut submitters = Vec::new();
         for name in &cluster.get_specification().members {
             let key_directory = cluster.get_process_directory(Role::Gateway, name).join("keys");
-            let client =
-                Client::new(TlsTransport::open(&key_directory, consortium_receiver.clone())?);
+            let client = Client::new(TlsTransport::open_with_keys(
+                &key_directory,
+                consortium_receiver.clone(),
+            )?);
             submitters.push(Submitter {
                 name: name.clone(),
                 keyring: read_keyring(&key_directory)?,
                 uploader: Uploader::new(client, consortium.clone(), peers.clone()),
             });
         }
-        let host = SystemHost::open(&cluster.get_path().join("replay"))?;
-        Ok(Self { consortium, submitters, ledger: Ledger::open(host, consortium_receiver).await? })
+        let host = SystemHost::open_directory(&cluster.get_path().join("replay"))?;
+        Ok(Self {
+            consortium,
+            submitters,
+            ledger: Ledger::open_on_host(host, consortium_receiver).await?,
+        })
     }
 
     /// Submits every epoch of `recording`, and writes the verified results to `output`.

@@ -105,7 +105,7 @@ impl Replay {
             (&self.submitters[0].uploader.client, list_configured_peers(&self.consortium));
         let advance_group = async |group| {
             for peer in peers.iter().filter(|peer| peer.party == Party::Group(group)).cycle() {
-                match client.call(peer, &request, CLOCK_TIMEOUT).await {
+                match client.call_rpc(peer, &request, CLOCK_TIMEOUT).await {
                     Ok(()) => return,
                     Err(error) => tracing::debug!(%error, peer.address, "cannot advance the clock"),
                 }

@@ -13,7 +13,7 @@ fn list_metric_names(text: &str) -> impl Iterator<Item = &str> {
 
 #[test]
 fn every_metric_in_the_alert_rules_has_a_sample() {
-    let cluster = TestCluster::start("");
+    let cluster = TestCluster::start_processes("");
     cluster.publish_records(&[0, 1, 2].map(|index| create_probes(index, "11.0.3.7", 5)));
     let mut missing_names: BTreeSet<_> = list_metric_names(RULES).collect();
     assert!(missing_names.contains("sodalis_gateway_alarms"), "{missing_names:?}");

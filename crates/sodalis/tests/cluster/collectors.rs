@@ -25,7 +25,7 @@ fn publish_split_probes(cluster: &TestCluster, source_count: usize) -> Vec<Strin
 
 #[test]
 fn counts_of_all_collectors_add_up_across_losses_and_restarts() {
-    let mut cluster = TestCluster::start("--collectors-per-member 3");
+    let mut cluster = TestCluster::start_processes("--collectors-per-member 3");
     assert_eq!(publish_split_probes(&cluster, 2), ["11.0.1.0/24", "11.0.3.0/24"]);
 
     cluster.kill_process("m01-c1");
@@ -42,7 +42,7 @@ fn counts_of_all_collectors_add_up_across_losses_and_restarts() {
 
 #[test]
 fn backlog_of_a_paused_collector_is_no_flood() {
-    let cluster = TestCluster::start("--collectors-per-member 2");
+    let cluster = TestCluster::start_processes("--collectors-per-member 2");
     let collectors = ["m01-c1", "m02-c1", "m03-c1"];
     let signal_all = |signal| {
         collectors.iter().for_each(|name| send_signal(cluster.get_process(name).pid, signal));

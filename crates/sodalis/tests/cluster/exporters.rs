@@ -64,7 +64,7 @@ fn check_exports(
     prepare: impl Fn(&Path),
     create_command_line: impl Fn(u8, SocketAddr) -> String,
 ) {
-    let cluster = TestCluster::start("");
+    let cluster = TestCluster::start_processes("");
     let members = ["m01", "m02", "m03"];
     for (index, member) in members.into_iter().enumerate() {
         write_packets(&cluster.get_path().join(member), index);

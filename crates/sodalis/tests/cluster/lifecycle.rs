@@ -6,7 +6,7 @@ use crate::support::{TestCluster, create_command, create_probes, list_prefixes, 
 
 #[test]
 fn node_without_a_majority_reports_that_it_is_unhealthy() {
-    let mut cluster = TestCluster::start("");
+    let mut cluster = TestCluster::start_processes("");
     cluster.kill_process("a2");
     cluster.kill_process("a3");
     wait_until("a1 is unhealthy", || cluster.fetch_text("a1", "/healthz").is_none().then_some(()));
@@ -18,7 +18,7 @@ fn node_without_a_majority_reports_that_it_is_unhealthy() {
 
 #[test]
 fn a_killed_cluster_restarts_with_its_ledger() {
-    let mut cluster = TestCluster::start("--nodes-per-group 4");
+    let mut cluster = TestCluster::start_processes("--nodes-per-group 4");
     let records = [0, 1, 2].map(|index| create_probes(index, "11.0.3.7", 5));
     let epoch = cluster.publish_records(&records).epoch;
     let result = cluster.wait_for_result(epoch);
@@ -39,7 +39,7 @@ fn a_killed_cluster_restarts_with_its_ledger() {
 
 #[test]
 fn cluster_does_not_start_on_the_ports_of_another() {
-    let cluster = TestCluster::start("");
+    let cluster = TestCluster::start_processes("");
     let http_addr = cluster.get_process("a1").http_addr;
     let arguments = format!("cluster up --dir second --base-port {}", http_addr.port() - 1);
     let output = create_command(&arguments).current_dir(cluster.get_path()).output().unwrap();

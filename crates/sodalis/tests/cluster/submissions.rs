@@ -16,7 +16,7 @@ const REPORTED_HOSTS: [&[&str]; 5] =
 
 /// Returns a cluster in which only m01 still has its gateway, and the other members.
 fn start_with_test_members(member_count: usize) -> (TestCluster, Vec<TestMember>) {
-    let mut cluster = TestCluster::start(&format!("--members {member_count}"));
+    let mut cluster = TestCluster::start_processes(&format!("--members {member_count}"));
     let members = (2..=member_count)
         .map(|number| TestMember::replace_gateway(&mut cluster, &format!("m{number:02}")))
         .collect();
@@ -88,7 +88,7 @@ fn a_submission_after_publication_is_refused_and_changes_nothing() {
 
 #[test]
 fn a_late_gateway_is_refused_and_its_votes_are_not_counted() {
-    let mut cluster = TestCluster::start("--members 6");
+    let mut cluster = TestCluster::start_processes("--members 6");
     cluster.kill_process("m06");
     let config_path = cluster.get_process_path("m06", "config.toml");
     let mut config = std::fs::File::options().append(true).open(config_path).unwrap();
@@ -116,7 +116,7 @@ fn a_late_gateway_is_refused_and_its_votes_are_not_counted() {
 fn only_the_compute_threads_of_a_gateway_have_the_lowest_priority() {
     /// The index of the nice value in `/proc/PID/stat`.
     const NICE_FIELD: usize = 18;
-    let mut cluster = TestCluster::start("");
+    let mut cluster = TestCluster::start_processes("");
     cluster.kill_process("m01");
     let config_path = cluster.get_process_path("m01", "config.toml");
     let config = std::fs::read_to_string(&config_path).unwrap();

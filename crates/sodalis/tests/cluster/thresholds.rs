@@ -6,7 +6,7 @@ use crate::support::{TestCluster, create_flood, create_probes, format_all, list_
 
 #[test]
 fn a_source_needs_three_members_at_the_count_threshold() {
-    let cluster = TestCluster::start("");
+    let cluster = TestCluster::start_processes("");
     // The counts of each source at m01 to m05.
     let probe_counts = [
         ("11.0.2.7", [50, 50, 0, 0, 0]),
@@ -40,7 +40,7 @@ fn a_source_needs_three_members_at_the_count_threshold() {
 
 #[test]
 fn four_contributors_are_withheld_and_five_are_published() {
-    let mut cluster = TestCluster::start("");
+    let mut cluster = TestCluster::start_processes("");
     let records: Vec<_> = (0..4).map(|index| create_probes(index, "11.0.3.7", 5)).collect();
     cluster.kill_process("m05");
 

@@ -41,7 +41,7 @@ fn alter_scalar(value: &mut Value) {
 
 #[test]
 fn verify_rejects_any_altered_removed_or_reordered_entry() {
-    let mut cluster = TestCluster::start("");
+    let mut cluster = TestCluster::start_processes("");
     let records = [0, 1, 2].map(|index| create_probes(index, "11.0.3.7", 5));
     let epoch = cluster.publish_records(&records).epoch;
     let (first_epoch, last_epoch) = (cluster.consortium.get_genesis().next_epoch, epoch + 2);

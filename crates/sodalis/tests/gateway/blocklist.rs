@@ -27,7 +27,7 @@ fn report_probes(gateway: &TestGateway, sources: &[&str]) -> usize {
 
 #[test]
 fn defaults_list_hosts_and_protect_infrastructure() {
-    let gateway = TestGateway::start("detection.allowlist = [\"12.0.0.0/8\"]");
+    let gateway = TestGateway::start_gateway("detection.allowlist = [\"12.0.0.0/8\"]");
     let protected = ["45.0.3.4", "12.1.1.1", "8.8.8.8", "198.41.0.4", "2001:500:2::1", "10.1.1.1"];
     let mut sources = Vec::from_iter(protected.map(create_scanner));
     sources.extend(["11.0.0.1", "2a00:1::1"].map(create_scanner));
@@ -45,14 +45,14 @@ fn defaults_list_hosts_and_protect_infrastructure() {
 
 #[test]
 fn prefixes_are_opt_in_and_never_cover_a_protected_address() {
-    let gateway = TestGateway::start("blocklist.include_prefixes = true");
+    let gateway = TestGateway::start_gateway("blocklist.include_prefixes = true");
     gateway.publish_sources(["11.0.0.1", "198.41.0.5"].map(create_scanner).into());
     assert_eq!(gateway.list_blocked(), ["11.0.0.0/24", "198.41.0.5/32"]);
 }
 
 #[test]
 fn reflectors_and_unclassified_sources_are_never_blocked() {
-    let gateway = TestGateway::start("");
+    let gateway = TestGateway::start_gateway("");
     gateway.publish_sources(vec![
         create_flooder("11.0.0.1", &[Vector::Syn]),
         create_flooder("11.0.1.1", &[Vector::Syn, Vector::Ntp]),
@@ -75,7 +75,7 @@ fn reflectors_and_unclassified_sources_are_never_blocked() {
 
 #[test]
 fn size_limit_keeps_the_sources_with_the_most_members() {
-    let gateway = TestGateway::start("blocklist.max_entries = 2");
+    let gateway = TestGateway::start_gateway("blocklist.max_entries = 2");
     let strong = Source { min_members: 10, ..create_scanner("11.0.9.1") };
     gateway.publish_sources(vec![create_scanner("11.0.0.1"), strong]);
     gateway.publish_sources(vec![create_scanner("11.0.1.1")]);
@@ -85,7 +85,7 @@ fn size_limit_keeps_the_sources_with_the_most_members() {
 
 #[test]
 fn failed_withheld_or_overdue_epoch_never_reads_as_an_empty_list() {
-    let gateway = TestGateway::start("");
+    let gateway = TestGateway::start_gateway("");
     let assert_unknown = || {
         for format in ["text", "json", "nftables", "bird", "flowspec"] {
             assert_eq!(gateway.fetch_response(&format!("/v1/blocklist?format={format}")).0, 503);
@@ -115,7 +115,7 @@ fn failed_withheld_or_overdue_epoch_never_reads_as_an_empty_list() {
 #[test]
 fn entries_expire_unless_renewed_and_survive_a_restart() {
     let settings = "blocklist.expiry_seconds = 100";
-    let gateway = TestGateway::start(settings);
+    let gateway = TestGateway::start_gateway(settings);
     gateway.publish_sources(["11.0.0.1", "11.0.1.1"].map(create_scanner).into());
     for _ in 0..10 {
         gateway.publish_sources(vec![create_scanner("11.0.1.1")]);
@@ -133,7 +133,7 @@ fn entries_expire_unless_renewed_and_survive_a_restart() {
 
 #[test]
 fn allowlist_applies_at_once_is_durable_and_expires() {
-    let gateway = TestGateway::start("api_token_file = \"token\"");
+    let gateway = TestGateway::start_gateway("api_token_file = \"token\"");
     let epoch =
         gateway.publish_sources(["11.0.0.1", "11.0.1.1", "11.0.2.1"].map(create_scanner).into());
     gateway.run_command("allowlist add 11.0.0.1 --reason monitoring").unwrap();
@@ -169,7 +169,7 @@ fn allowlist_applies_at_once_is_durable_and_expires() {
 
 #[test]
 fn allowlisted_source_is_not_reported_from_the_next_epoch_on() {
-    let gateway = TestGateway::start("");
+    let gateway = TestGateway::start_gateway("");
     assert_eq!(report_probes(&gateway, &["11.0.0.1", "11.0.1.1"]), 2);
     gateway.run_command("allowlist add 11.0.0.0/24 --reason partner").unwrap();
     gateway.close_own_epoch();
@@ -178,7 +178,7 @@ fn allowlisted_source_is_not_reported_from_the_next_epoch_on() {
 
 #[test]
 fn explain_shows_epochs_own_evidence_and_policy() {
-    let gateway = TestGateway::start("");
+    let gateway = TestGateway::start_gateway("");
     gateway.publish_sources(["11.0.0.1", "8.8.8.8"].map(create_scanner).into());
     gateway.publish_sources(Vec::new());
     report_probes(&gateway, &["11.0.0.1"]);
@@ -205,7 +205,7 @@ fn explain_shows_epochs_own_evidence_and_policy() {
 
 #[test]
 fn dry_run_measures_own_traffic_from_blocked_sources() {
-    let gateway = TestGateway::start("");
+    let gateway = TestGateway::start_gateway("");
     gateway.publish_sources(vec![
         create_scanner("11.0.0.1"),
         create_flooder("11.0.1.1", &[Vector::Ntp]),
@@ -230,7 +230,7 @@ fn dry_run_measures_own_traffic_from_blocked_sources() {
 
 #[test]
 fn decision_stream_sends_changes_to_each_bouncer() {
-    let gateway = TestGateway::start("blocklist.enforce = true");
+    let gateway = TestGateway::start_gateway("blocklist.enforce = true");
     let fetch_values = |user_agent, query| {
         let path = format!("/v1/decisions/stream?{query}");
         let mut response = gateway.send_request(&path, &[("User-Agent", user_agent)]);
@@ -259,7 +259,7 @@ fn decision_stream_sends_changes_to_each_bouncer() {
 
 #[test]
 fn output_file_follows_the_list_and_failures_are_reported() {
-    let gateway = TestGateway::start(
+    let gateway = TestGateway::start_gateway(
         r#"blocklist.outputs = [{ format = "text", path = "list.txt", command = ["false"] }]"#,
     );
     gateway.publish_sources(vec![create_scanner("11.0.0.1")]);

@@ -20,7 +20,7 @@ fn dashboard_works_in_a_browser_while_cut_off() {
         .and_then(|_| find_program("chromium"));
     let Some(browser) = browser else { return };
 
-    let gateway = TestGateway::start("api_token_file = \"token\"");
+    let gateway = TestGateway::start_gateway("api_token_file = \"token\"");
     gateway.fail_epoch();
     let scanner = Source { hosts: Vec::new(), ..create_scanner("11.0.0.1") };
     let scanners = (1..1_000_000).map(|index| {

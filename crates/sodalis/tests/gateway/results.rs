@@ -11,7 +11,7 @@ use crate::support::*;
 
 #[test]
 fn served_results_form_the_signed_chain() {
-    let gateway = TestGateway::start("");
+    let gateway = TestGateway::start_gateway("");
     assert_eq!(gateway.fetch_response("/v1/epochs/latest").0, 404);
     assert_eq!(gateway.fetch_text("/v1/epochs"), "");
     gateway.publish_sources(vec![create_scanner("11.0.0.1")]);
@@ -35,7 +35,7 @@ fn served_results_form_the_signed_chain() {
 
 #[test]
 fn stream_resumes_after_the_last_event_and_stays_live() {
-    let gateway = TestGateway::start("");
+    let gateway = TestGateway::start_gateway("");
     gateway.fail_epoch();
     gateway.publish_sources(vec![create_scanner("11.0.0.1")]);
     let open_stream = |path, headers| {
@@ -56,7 +56,7 @@ fn stream_resumes_after_the_last_event_and_stays_live() {
 
 #[test]
 fn sources_are_filtered_ordered_and_paged() {
-    let gateway = TestGateway::start("");
+    let gateway = TestGateway::start_gateway("");
     gateway.publish_sources(vec![
         create_scanner("11.0.0.1"),
         Source { min_members: 5, ..create_scanner("11.0.1.1") },
@@ -85,7 +85,7 @@ fn sources_are_filtered_ordered_and_paged() {
 
 #[test]
 fn token_guards_every_documented_path_except_health() {
-    let gateway = TestGateway::start("api_token_file = \"token\"");
+    let gateway = TestGateway::start_gateway("api_token_file = \"token\"");
     let description =
         gateway.send_request("/openapi.yaml", &[]).into_body().read_to_string().unwrap();
     let paths = description.lines().filter_map(|line| line.strip_prefix("  /")?.strip_suffix(':'));
@@ -107,7 +107,7 @@ fn token_guards_every_documented_path_except_health() {
 
 #[test]
 fn api_without_a_token_is_for_loopback_only() {
-    let gateway = TestGateway::start("");
+    let gateway = TestGateway::start_gateway("");
     for (host, expected) in [("localhost:80", 200), ("[::1]:80", 200), ("rebound.example", 403)] {
         assert_eq!(gateway.send_request("/v1/status", &[("Host", host)]).status(), expected);
     }

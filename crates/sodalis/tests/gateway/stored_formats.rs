@@ -122,7 +122,7 @@ fn write_fixture() {
 }
 
 fn write_gateway_fixture(directory: &Path) {
-    let gateway = TestGateway::start("");
+    let gateway = TestGateway::start_gateway("");
     gateway.run_command("allowlist add 11.0.0.7 --reason partner").unwrap();
     gateway.run_command("allowlist add 2a00:1::/48 --reason audit --expires 7d").unwrap();
     fs::create_dir_all(directory.join("alarms-v1")).unwrap();

@@ -66,7 +66,7 @@ impl Transport for Disconnected {
         if method != GetGroupStatus::METHOD
             || !self.answered_parties.lock().unwrap().insert(peer.party.clone())
         {
-            return Err(CallError::unavailable("<img src=x onerror=alert(1)>"));
+            return Err(CallError::from_unavailability("<img src=x onerror=alert(1)>"));
         }
         let status = GroupStatus {
             unix_millis: 0,
@@ -100,7 +100,7 @@ pub struct TestGateway {
 
 impl TestGateway {
     /// `settings` is further text for `gateway.toml`. The file `token` contains [`TOKEN`].
-    pub fn start(settings: &str) -> Self {
+    pub fn start_gateway(settings: &str) -> Self {
         Self::start_in(Arc::new(TempDir::new().unwrap()), settings)
     }
 
@@ -255,8 +255,10 @@ async fn start_tasks(
     keys: &TestConsortium,
     listener: TcpListener,
 ) -> (Arc<Gateway>, Intake, Collector) {
-    let (host, party) =
-        (SystemHost::open(&config.data_directory).unwrap(), Party::Member(config.member.clone()));
+    let (host, party) = (
+        SystemHost::open_directory(&config.data_directory).unwrap(),
+        Party::Member(config.member.clone()),
+    );
     let (consortium, mut registry) =
         (watch::channel(keys.consortium.clone()).1, Registry::with_prefix("sodalis"));
     let disconnected = Arc::new(Disconnected::default());
@@ -269,7 +271,7 @@ async fn start_tasks(
         settings: config.submission,
         retention: config.get_retention(),
     };
-    let gateway = Gateway::open(parameters, &mut registry).await.unwrap();
+    let gateway = Gateway::open_with_parameters(parameters, &mut registry).await.unwrap();
     tokio::spawn(gateway.clone().run_tasks(disconnected.clone()));
     // The groups' answers must not move the clock after the test has set it.
     wait_until("every group has answered", || {
@@ -287,10 +289,13 @@ async fn start_tasks(
         member: config.get_member_settings(),
         clock: Arc::new(move || clock.get_unix_millis()),
     };
-    let intake = Intake::start(parameters, &mut Router::new(party)).unwrap();
-    let collector =
-        Collector::start(config.collector.as_ref().unwrap(), host, Arc::new(intake.clone()))
-            .unwrap();
+    let intake = Intake::start_with_parameters(parameters, &mut Router::new(party)).unwrap();
+    let collector = Collector::start_listeners(
+        config.collector.as_ref().unwrap(),
+        host,
+        Arc::new(intake.clone()),
+    )
+    .unwrap();
     let frontend =
         Frontend::open_for_gateway(gateway.clone(), intake.clone(), config, &mut registry)
             .await

@@ -73,7 +73,7 @@ fn create_stranger(consortium: &Consortium) -> Arc<TlsTransport> {
 
 #[test]
 fn each_method_admits_exactly_its_callers() {
-    let cluster = TestCluster::start("--collectors-per-member 2");
+    let cluster = TestCluster::start_processes("--collectors-per-member 2");
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let _context = runtime.enter();
     let callers = CALLERS.map(|name| (name, open_transport(&cluster, name)));
@@ -117,7 +117,7 @@ fn each_method_admits_exactly_its_callers() {
 
     let client = Client::new(callers[3].1.clone());
     let error = wait_until("the node answers", || {
-        let call = client.call(&node, &AdvanceClock { unix_millis: u64::MAX }, TIMEOUT);
+        let call = client.call_rpc(&node, &AdvanceClock { unix_millis: u64::MAX }, TIMEOUT);
         Some(runtime.block_on(call).unwrap_err())
             .filter(|error| !matches!(error, CallError::Connection(_)))
     });
@@ -126,7 +126,7 @@ fn each_method_admits_exactly_its_callers() {
 
 #[test]
 fn a_group_fetches_only_its_own_components_of_a_committed_manifest() {
-    let mut stepped = SteppedCluster::start();
+    let mut stepped = SteppedCluster::start_processes();
     let group = ProxiedGroup::replace_processes(&mut stepped.cluster, GroupId::C);
     let (epoch, submissions) = (stepped.epoch, stepped.submit_honest_reports());
     let excluded = stepped.get_extra_member().create_submission(epoch, &[]);

@@ -34,8 +34,8 @@ struct Scenario {
 }
 
 impl Scenario {
-    fn start() -> Self {
-        let mut stepped = SteppedCluster::start();
+    fn start_cluster() -> Self {
+        let mut stepped = SteppedCluster::start_processes();
         Self { group: ProxiedGroup::replace_processes(&mut stepped.cluster, GroupId::C), stepped }
     }
 
@@ -55,7 +55,7 @@ impl Scenario {
         alter_inputs(&mut inputs);
         let (consortium, shard_id) =
             (&self.stepped.cluster.consortium, ShardId { epoch, shard: IPV4_SHARD });
-        let _engine = FaultyEngine::start(&self.group, consortium, shard_id, inputs, fault);
+        let _engine = FaultyEngine::start_session(&self.group, consortium, shard_id, inputs, fault);
 
         self.stepped.close_epoch();
 
@@ -82,7 +82,7 @@ impl Scenario {
 
 #[test]
 fn an_altered_gate_or_proof_fails_the_epoch_before_any_further_opening() {
-    let mut scenario = Scenario::start();
+    let mut scenario = Scenario::start_cluster();
     for opening_count in [0, LOWER_OPENING_INDEX] {
         for (kind, max_opening_counts, causes) in [
             // A wrong gate can reach a padded opening before its proof is checked.
@@ -113,7 +113,7 @@ fn an_altered_gate_or_proof_fails_the_epoch_before_any_further_opening() {
 /// The other honest group has the right value, and may send the opening that directly follows.
 #[test]
 fn an_altered_opening_stops_its_recipient() {
-    let mut scenario = Scenario::start();
+    let mut scenario = Scenario::start_cluster();
     for index in [0, ROOT_OPENING_INDEX, LOWER_OPENING_INDEX] {
         for (kind, max_opening_counts) in [
             (MessageKind::Opening, [index + 2, index + 1]),
@@ -129,7 +129,7 @@ fn an_altered_opening_stops_its_recipient() {
 /// The faulty group skips its own commitment check, and proves its gates on the altered share.
 #[test]
 fn a_consistently_altered_share_fails_the_epoch_before_it_affects_an_opening() {
-    let mut scenario = Scenario::start();
+    let mut scenario = Scenario::start_cluster();
     let epoch = scenario.stepped.epoch;
     let layout = scenario.stepped.cluster.consortium.get_configuration(epoch).create_layout(epoch);
     let ShardLayout::Prefixes(family, _) = layout.get_shard_layout(IPV4_SHARD) else {
@@ -159,14 +159,14 @@ fn a_consistently_altered_share_fails_the_epoch_before_it_affects_an_opening() {
 
 #[test]
 fn an_evaluation_for_another_manifest_opens_nothing() {
-    let mut scenario = Scenario::start();
+    let mut scenario = Scenario::start_cluster();
     scenario.run_faulty_epoch(EngineFault::Manifest, |_| {}, [0, 0], &[CONTEXT_MISMATCH]);
     scenario.stepped.publish_honest_epoch();
 }
 
 #[test]
 fn shares_altered_on_disk_are_replaced_from_the_other_groups() {
-    let mut stepped = SteppedCluster::start();
+    let mut stepped = SteppedCluster::start_processes();
     let submissions = stepped.submit_honest_reports();
     let names = list_node_names(GroupId::C);
     names.iter().for_each(|name| stepped.cluster.kill_process(name));
@@ -186,14 +186,14 @@ fn shares_altered_on_disk_are_replaced_from_the_other_groups() {
     }
     assert!(altered_count >= 2 * submissions.len(), "altered only {altered_count} copies");
 
-    let _group = ProxiedGroup::start(&stepped.cluster, GroupId::C);
+    let _group = ProxiedGroup::start_proxy(&stepped.cluster, GroupId::C);
 
     assert_published(&stepped.finish_epoch(), &submissions, &[]);
 }
 
 #[test]
 fn an_altered_component_for_a_group_that_lacks_it_is_never_evaluated() {
-    let Scenario { group, stepped } = &mut Scenario::start();
+    let Scenario { group, stepped } = &mut Scenario::start_cluster();
     let submit_without_group_a = |stepped: &SteppedCluster| {
         let mut submissions = stepped.submit_honest_reports();
         let extra =

@@ -70,7 +70,7 @@ fn publish_with_one_vote(stepped: &mut SteppedCluster, counted: Submission) {
 
 #[test]
 fn all_ones_and_random_bytes_are_named_and_count_as_no_votes() {
-    let mut stepped = SteppedCluster::start();
+    let mut stepped = SteppedCluster::start_processes();
     let fillers: [fn(&mut [u8]); 2] = [|shard| shard.fill(0xff), |shard| rand::rng().fill(shard)];
     for fill_shard in fillers {
         let (member, shard_count) = (stepped.get_extra_member(), 3);
@@ -93,7 +93,7 @@ fn all_ones_and_random_bytes_are_named_and_count_as_no_votes() {
 
 #[test]
 fn different_submissions_count_at_most_once() {
-    let mut stepped = SteppedCluster::start();
+    let mut stepped = SteppedCluster::start_processes();
     for group in GroupId::ALL {
         stepped.upload_to_groups(&create_probing_submission(&stepped), &[group]);
     }
@@ -110,7 +110,7 @@ fn different_submissions_count_at_most_once() {
 
 #[test]
 fn components_that_do_not_match_their_commitments_are_never_evaluated() {
-    let mut stepped = SteppedCluster::start();
+    let mut stepped = SteppedCluster::start_processes();
     let cause = "does not match its commitment";
 
     // Group c alone gets a wrong component, and fetches the committed one from the other groups.
@@ -132,7 +132,7 @@ fn components_that_do_not_match_their_commitments_are_never_evaluated() {
 
 #[test]
 fn a_submission_of_another_epoch_or_member_or_size_is_refused() {
-    let mut stepped = SteppedCluster::start();
+    let mut stepped = SteppedCluster::start_processes();
     let mut old_submission = create_probing_submission(&stepped);
     stepped.publish_honest_epoch();
     let (member, epoch) = (stepped.get_extra_member(), stepped.epoch);
@@ -168,7 +168,7 @@ fn a_submission_of_another_epoch_or_member_or_size_is_refused() {
 #[test]
 fn a_member_beyond_its_limits_does_not_block_the_others() {
     const REQUESTS_PER_CONNECTION: usize = 5;
-    let mut stepped = SteppedCluster::start();
+    let mut stepped = SteppedCluster::start_processes();
     let limits = ServerLimits::default().member;
     let peers: Vec<_> =
         GroupId::ALL.into_iter().flat_map(|group| stepped.list_peers(group)).collect();
@@ -182,7 +182,7 @@ fn a_member_beyond_its_limits_does_not_block_the_others() {
             let request = GetEntries { first_epoch: Epoch(u64::MAX), wait_millis: 2000 };
             callers.spawn(async move {
                 loop {
-                    if let Err(error) = client.call(&peer, &request, TIMEOUT).await {
+                    if let Err(error) = client.call_rpc(&peer, &request, TIMEOUT).await {
                         if error.to_string().contains("requests in flight exceed") {
                             refusals.lock().insert(peer.clone());
                         }

@@ -23,7 +23,7 @@ use crate::fixtures::{ProxiedGroup, Signer, SteppedCluster, TWO_REPORTER_HOST, a
 use crate::support::{TIMEOUT, TestCluster, wait_until};
 
 fn start_with_faulty_group() -> (SteppedCluster, ProxiedGroup) {
-    let mut stepped = SteppedCluster::start();
+    let mut stepped = SteppedCluster::start_processes();
     let group = ProxiedGroup::replace_processes(&mut stepped.cluster, C);
     (stepped, group)
 }
@@ -202,7 +202,10 @@ fn a_statement_without_a_valid_signature_is_refused() {
 
     let own_node = &stepped.list_peers(C)[0];
     let fetch_roster = || {
-        stepped.retry_call(|| group.client.call(own_node, &GetGroupStatus, TIMEOUT)).unwrap().roster
+        stepped
+            .retry_call(|| group.client.call_rpc(own_node, &GetGroupStatus, TIMEOUT))
+            .unwrap()
+            .roster
     };
     for (index, statements) in forgeries.into_iter().enumerate() {
         let epochs = BTreeMap::from([(epoch, Arc::new(statements))]);
@@ -211,7 +214,8 @@ fn a_statement_without_a_valid_signature_is_refused() {
             let answer = wait_until("the roster is stable during the call", || {
                 let roster = Arc::new(fetch_roster());
                 let bulletin = Bulletin { roster, epochs: epochs.clone(), last_entry: None };
-                let answer = stepped.retry_call(|| group.client.call(&peer, &bulletin, TIMEOUT));
+                let answer =
+                    stepped.retry_call(|| group.client.call_rpc(&peer, &bulletin, TIMEOUT));
                 (fetch_roster() == *bulletin.roster).then_some(answer)
             });
             assert!(matches!(answer, Err(CallError::Invalid(_))), "forgery {index}: {answer:?}");
@@ -254,7 +258,7 @@ fn an_entry_that_only_one_group_signed_is_never_adopted() {
 /// All three groups collude here, since no fewer can sign such an entry.
 #[test]
 fn a_valid_entry_that_omits_an_acknowledged_submission_raises_an_alarm() {
-    let mut cluster = TestCluster::start("");
+    let mut cluster = TestCluster::start_processes("");
     let group = ProxiedGroup::replace_processes(&mut cluster, C);
     let signers = GroupId::ALL.map(|group| Signer::load_keys(&cluster, group));
     let signers: Vec<_> = GroupId::ALL.into_iter().zip(&signers).collect();
@@ -290,10 +294,10 @@ fn a_valid_entry_that_omits_an_acknowledged_submission_raises_an_alarm() {
     let alarm: Alarm = serde_json::from_value(alarm).unwrap();
     assert_eq!(alarm.violation, Violation::AcknowledgedButExcluded);
     assert_eq!(alarm.entry, entry);
-    assert_eq!(alarm.entry.verify(&cluster.consortium), Ok(()));
+    assert_eq!(alarm.entry.verify_signatures(&cluster.consortium), Ok(()));
     assert_eq!(alarm.submission.receipts.len(), 3);
     for receipt in alarm.submission.receipts.values() {
-        assert_eq!(receipt.verify(&cluster.consortium), Ok(()));
+        assert_eq!(receipt.verify_signature(&cluster.consortium), Ok(()));
         assert_eq!((receipt.epoch, receipt.member.as_str()), (entry.epoch, "m01"));
         assert_eq!(receipt.verdict, Verdict::Accepted);
     }

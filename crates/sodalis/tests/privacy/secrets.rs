@@ -34,7 +34,7 @@ fn list_stored_components(
 
 #[test]
 fn a_group_stores_two_components_and_deletes_them_when_the_epoch_is_final() {
-    let mut stepped = SteppedCluster::start();
+    let mut stepped = SteppedCluster::start_processes();
     let faulty_group = ProxiedGroup::replace_processes(&mut stepped.cluster, GroupId::C);
     for is_failing in [false, true] {
         let mut submissions = stepped.submit_honest_reports();
@@ -64,7 +64,7 @@ fn a_group_stores_two_components_and_deletes_them_when_the_epoch_is_final() {
 
 #[test]
 fn a_gateway_deletes_its_outbox_entry_and_keeps_its_files_private() {
-    let cluster = TestCluster::start("");
+    let cluster = TestCluster::start_processes("");
     let data_directory = &cluster.get_process("m01").data_dir;
     let (epoch, shares) = wait_until("the outbox holds shares", || {
         let epoch = cluster.get_current_epoch().get_previous()?;

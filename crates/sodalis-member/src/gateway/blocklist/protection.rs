@@ -97,7 +97,7 @@ pub fn list_protections(
     let parse_all = |texts: &[&str]| -> Vec<IpNet> {
         texts.iter().map(|text| text.parse().expect("a valid constant")).collect()
     };
-    let endpoints = configuration.groups.iter().flat_map(|(_, group)| &group.endpoints);
+    let endpoints = configuration.groups.iter_by_group().flat_map(|(_, group)| &group.endpoints);
     let node_addresses = endpoints.filter_map(|text| text.parse::<SocketAddr>().ok());
     let configured = [&member.detection.allowlist[..], &configuration.detection.allowlist];
     [

@@ -60,7 +60,7 @@ impl Submission {
         };
         Ok(Self {
             id: header.compute_digest(consortium),
-            header: keyring.sign(header, consortium)?,
+            header: keyring.sign_statement(header, consortium)?,
             components: (shards.into_iter())
                 .map(|shard| shard.map(|component| component.blob))
                 .collect(),
@@ -89,7 +89,7 @@ impl Submission {
         };
         let header_length = u32::from_le_bytes(take_bytes(4)?[..].try_into()?);
         let header: Signed<SubmissionHeader> = decode_value(&take_bytes(header_length as usize)?)?;
-        let id = header.validate(consortium)?;
+        let id = header.validate_header(consortium)?;
         let (epoch, member) = (header.epoch, &header.member);
         let layout = consortium.get_configuration(epoch).create_layout(epoch);
         let explicit_component = find_explicit_component(consortium, epoch, member).unwrap_or(0);

@@ -47,7 +47,7 @@ impl Transport for MockGroup {
         };
         let (Ok(delay_millis) | Err(delay_millis)) = answer;
         sleep(Duration::from_millis(delay_millis)).await;
-        answer.map_err(|_| CallError::unavailable("the node is catching up"))?;
+        answer.map_err(|_| CallError::from_unavailability("the node is catching up"))?;
         Ok(Message { body: body.into(), attachments: Vec::new() })
     }
 }

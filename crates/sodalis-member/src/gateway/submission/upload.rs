@@ -78,7 +78,7 @@ impl Backoff {
 
 /// Returns the endpoints that the newest configuration lists for the three groups.
 pub fn list_configured_peers(consortium: &Consortium) -> Vec<Peer> {
-    let groups = consortium.get_latest().groups.iter();
+    let groups = consortium.get_latest().groups.iter_by_group();
     let endpoints = groups.flat_map(|(id, group)| group.endpoints.iter().map(move |e| (id, e)));
     endpoints
         .map(|(id, address)| Peer { party: Party::Group(id), address: address.clone() })
@@ -239,7 +239,7 @@ impl Uploader {
         timeout: Duration,
     ) -> Result<UploadState, CallError> {
         let request = GetReceipt { epoch: submission.header.epoch, submission_id: submission.id };
-        self.client.call(peer, &request, timeout).await
+        self.client.call_rpc(peer, &request, timeout).await
     }
 
     /// Uploads to `peer`. With `probe_timeout`, it is first asked whether it needs the shares.
@@ -299,9 +299,11 @@ impl Uploader {
             verdict: receipt.verdict,
         };
         if receipt.statement != expected {
-            return Err(CallError::invalid("the receipt is for another submission or group"));
+            return Err(CallError::from_invalid_request(
+                "the receipt is for another submission or group",
+            ));
         }
-        receipt.verify(&self.consortium).map_err(CallError::invalid)?;
+        receipt.verify_signature(&self.consortium).map_err(CallError::from_invalid_request)?;
         Ok(Some(receipt))
     }
 }

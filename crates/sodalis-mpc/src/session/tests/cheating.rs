@@ -21,8 +21,8 @@ async fn run_until_abort(
 fn both_verifiers_reject_a_flipped_gate_with_an_honest_proof() {
     let bit_selectors: [fn(usize) -> usize; 3] = [|_| 0, |count| count / 3, |count| count - 1];
     for workload in [
-        Workload::generate(3, 1, 1),
-        Workload::generate(40, 120_000, 2),
+        Workload::generate_random(3, 1, 1),
+        Workload::generate_random(40, 120_000, 2),
         Workload::generate_shallow(40, 100, 3),
     ] {
         let workloads = [workload];
@@ -36,7 +36,8 @@ fn both_verifiers_reject_a_flipped_gate_with_an_honest_proof() {
                             let error = run_until_abort(party, channel, &workloads).await;
                             return assert_eq!(error, MpcError::InvalidProof { prover: cheater });
                         }
-                        let mut session = Session::start(channel, party, &CONTEXT).unwrap();
+                        let mut session =
+                            Session::start_on_channel(channel, party, &CONTEXT).unwrap();
                         session.gate_fault = Some((layer_index, select_bit));
                         // The honest parties' proofs hold, so the cheater's state is consistent.
                         let result = evaluate_and_open(&mut session, Some(party), &workloads).await;
@@ -50,9 +51,9 @@ fn both_verifiers_reject_a_flipped_gate_with_an_honest_proof() {
 
 #[test]
 fn a_party_that_alters_its_input_components_is_rejected() {
-    let workloads = [Workload::generate(8, 1000, 1)];
+    let workloads = [Workload::generate_random(8, 1000, 1)];
     for cheater in PartyIndex::ALL {
-        let mut altered = [Workload::generate(8, 1000, 1)];
+        let mut altered = [Workload::generate_random(8, 1000, 1)];
         altered[0].components.clone_from(&workloads[0].components);
         altered[0].components[5][cheater.to_usize()][3] ^= 1;
         run_parties(async |party, channel| {
@@ -68,7 +69,7 @@ fn a_party_that_alters_its_input_components_is_rejected() {
 
 #[test]
 fn challenges_depend_on_the_context_for_equal_keys_and_gate_messages() {
-    let workloads = [Workload::generate(3, 1, 1)];
+    let workloads = [Workload::generate_random(3, 1, 1)];
     let record_messages = |context: [u8; 32], kind: MessageKind| {
         run_parties(async |party, inner| {
             let mut messages = Vec::new();

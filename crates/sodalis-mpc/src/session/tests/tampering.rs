@@ -129,7 +129,7 @@ fn a_flipped_bit_in_any_message_is_detected() {
 fn a_flipped_bit_in_any_segment_is_detected() {
     // Two segments, and a second job of another depth.
     assert_flips_are_detected(
-        &[Workload::generate(8, 320_000, 1), Workload::generate_shallow(8, 9, 2)],
+        &[Workload::generate_random(8, 320_000, 1), Workload::generate_shallow(8, 9, 2)],
         3,
     );
 }

@@ -57,7 +57,7 @@ fn record_view(
         };
         let keys =
             [party.get_previous(), party.get_next()].map(|peer| match is_varied(party, peer) {
-                true => Key::generate(),
+                true => Key::generate_random(),
                 false => Key::copy_from(&[(3 * party.to_usize() + peer.to_usize()) as u8; 32]),
             });
         let channel = InterceptedChannel { inner, intercept };
@@ -132,7 +132,8 @@ fn every_session_has_fresh_keys() {
         let sent_keys = run_parties(async |party, inner| {
             let mut keys = Vec::new();
             let intercept = |_, setup: &mut Vec<u8>| keys.push(setup[33..65].to_vec());
-            Session::start(InterceptedChannel { inner, intercept }, party, &CONTEXT).unwrap();
+            Session::start_on_channel(InterceptedChannel { inner, intercept }, party, &CONTEXT)
+                .unwrap();
             keys
         });
         keys.extend(sent_keys.concat());

@@ -180,7 +180,7 @@ impl Deployment {
         })
     }
 
-    fn start() -> Self {
+    fn start_processes() -> Self {
         let operators = [("first", "a", 10), ("second", "b", 20), ("third", "c", 30)]
             .map(|(directory, group, machine_base)| Operator { directory, group, machine_base });
         let mut deployment =
@@ -190,7 +190,7 @@ impl Deployment {
         }
         let members = ["m1", "m2", "m3", "m4", "m5"];
         members.into_iter().for_each(|member| deployment.create_member(member));
-        let layout = toml::to_string(&LayoutParameters::minimal()).unwrap();
+        let layout = toml::to_string(&LayoutParameters::new_minimal()).unwrap();
         fs::write(
             deployment.guide.get_path("first/settings.toml"),
             format!("{SETTINGS}[layout]\n{layout}"),
@@ -289,7 +289,7 @@ impl Deployment {
 #[test]
 fn guide_deploys_and_changes_a_consortium_without_losing_an_epoch() {
     let _permit = acquire_cluster_permit();
-    let mut deployment = Deployment::start();
+    let mut deployment = Deployment::start_processes();
     let first_epoch =
         deployment.wait_for_all_members(deployment.read_consortium().get_genesis().next_epoch);
     let status = deployment.guide.run_block("m2", ("Set up a gateway", 1), &[]);

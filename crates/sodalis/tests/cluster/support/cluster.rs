@@ -58,8 +58,8 @@ pub struct TestCluster {
 
 impl TestCluster {
     /// Starts a healthy cluster. `arguments` are further options of `cluster up`.
-    pub fn start(arguments: &str) -> Self {
-        Self::start_with_settings(SETTINGS, &LayoutParameters::minimal(), arguments)
+    pub fn start_processes(arguments: &str) -> Self {
+        Self::start_with_settings(SETTINGS, &LayoutParameters::new_minimal(), arguments)
     }
 
     /// `settings` holds the TOML tables other than `[layout]`.

@@ -36,7 +36,8 @@ impl TestMember {
         let key_directory = cluster.get_process_path(name, "keys");
         let consortium = Arc::new(cluster.consortium.clone());
         let transport =
-            TlsTransport::open(&key_directory, watch::channel(Arc::clone(&consortium)).1).unwrap();
+            TlsTransport::open_with_keys(&key_directory, watch::channel(Arc::clone(&consortium)).1)
+                .unwrap();
         let peers = watch::channel(list_configured_peers(&consortium)).1;
         Self {
             name: name.parse().unwrap(),
@@ -80,7 +81,7 @@ impl TestMember {
         let peers = list_configured_peers(&self.uploader.consortium);
         wait_until("the group has a leader", || {
             peers.iter().filter(|peer| peer.party == Party::Group(group)).find_map(|peer| {
-                let status = self.runtime.block_on(self.uploader.client.call(
+                let status = self.runtime.block_on(self.uploader.client.call_rpc(
                     peer,
                     &GetGroupStatus,
                     TIMEOUT,

@@ -76,7 +76,7 @@ fn publish_input(stepped: &mut SteppedCluster, submissions: &[Submission]) -> St
 
 #[test]
 fn received_bytes_show_only_the_planted_leaks() {
-    let mut stepped = SteppedCluster::start();
+    let mut stepped = SteppedCluster::start_processes();
     let groups =
         GroupId::ALL.map(|group| ProxiedGroup::replace_processes(&mut stepped.cluster, group));
     let (mut views, mut results) = (<[ReceivedView; 3]>::default(), BTreeSet::new());
@@ -104,7 +104,7 @@ fn received_bytes_show_only_the_planted_leaks() {
 
 #[test]
 fn disks_logs_and_metrics_show_only_the_planted_leak() {
-    let mut stepped = SteppedCluster::start();
+    let mut stepped = SteppedCluster::start_processes();
     let mut inputs = [false, true].repeat(EPOCHS_PER_INPUT);
     inputs.shuffle(&mut rand::rng());
     let (mut features, mut results) = ([Vec::new(), Vec::new()], BTreeSet::new());
@@ -126,7 +126,7 @@ fn disks_logs_and_metrics_show_only_the_planted_leak() {
 /// Load can only delay an upload, so this test asserts no upper bound on its start.
 #[test]
 fn gateways_upload_the_same_sizes_and_never_early_whatever_their_traffic() {
-    let mut cluster = TestCluster::start("");
+    let mut cluster = TestCluster::start_processes("");
     let group = ProxiedGroup::replace_processes(&mut cluster, GroupId::C);
     let mut sizes = BTreeMap::<_, BTreeSet<_>>::new();
     for source_count in [0, 50] {
