@@ -37,7 +37,7 @@ sFlow was changed to fill each record in its final position instead of returning
 In the listener thread's profile after option 3, decoding is about 26%, classification 18%, and most
 of the rest is the kernel, chiefly copying datagrams.
 
-Not tried: `UDP_GRO`. On loopback the generator's segmentation offload would turn 44 datagrams into
+Not tried then ([later it was](collector-speed.md)): `UDP_GRO`. On loopback the generator's segmentation offload would turn 44 datagrams into
 one read, which would improve the benchmark more than any real network. `SO_REUSEPORT` does not help
 one large exporter; several listeners do the same job explicitly.
 
@@ -53,6 +53,9 @@ one large exporter; several listeners do the same job explicitly.
 - **pcap framing is ours.** The first version used pcap-parser 0.17. Fuzzing found an arithmetic
   overflow in it after 33 CPU-seconds (a pcapng block shorter than its header), and it replaced every
   read error, such as a truncated gzip stream, with one without a cause.
+- **Mixed samplers in nfdump's CSV** were later found to be misread: 1,000 and 512 gave an interval of 8.
+  Intervals are now inferred for each input interface, and rows that still look multiplied are an error.
+  1,000 and 2,000 on one interface cannot be told from flows of two equal packets.
 
 ## Checks
 
