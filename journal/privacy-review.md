@@ -3,7 +3,7 @@
 **This is a language model's review, not a cryptographer's.** The reviewer wrote none of the
 reviewed code or documents. It then wrote the fixes below, except that of finding 8. A
 [second review](#second-review) covers those fixes and later changes, and the
-[third](#third-review) has the latest verdict.
+[third](#third-review) covers more. The [fourth](#fourth-review) has the latest verdict.
 
 ## Question and verdict
 
@@ -332,3 +332,128 @@ Those of the first two reviews, and:
   of an epoch until the offset, the member is a contributor without votes.
 - A gateway polls the ledger again after an fsync, which shares the disk with the scan window's file. I did
   not measure whether that shows the window's size.
+
+## Fourth review
+
+A fourth language model, which wrote none of the code, documents or fixes, read every code change from
+`499e89f` to **`bc2f7ed`** outside the checker. It also read the engine's circuits, scheduler, session,
+prover, verifier and transcript, most of the descent, the gateway's scheduler, the ledger's follower, the
+seal rule, and the detection rules in `docs/detection.md`. It did not read the field arithmetic, the
+sumcheck's folding, Raft, flow decoding, or the configuration and handover code. It relies on the earlier
+reviews for authorization and share storage, and ran no attack against a cluster.
+
+**The new code adds no leak. I found no way to open a cell with fewer than `min_reporters` votes, to learn
+more from the evaluation than its result, or to alter a result. P3 holds as worded.**
+
+**But I cannot say that no path to a leak is open. P7 does not hold against a member that sends probes
+(17, 18), and a group that can flood a network link chooses contributors (13).** All three disclose
+through the published result. The design accepts that a prober finds monitored addresses, and that an
+absence hints at the absent member's sources. It does not list a member's load or flooded destinations,
+and it says that a group cannot choose the contributors.
+
+| | Severity | Effect | P3 | P7 | Cheap fix |
+| --- | --- | --- | --- | --- | --- |
+| 18, new | Medium | A member learns whether a chosen /24 of another is flooded, and its rate of one vector | Holds | **Leak** | None |
+| 17 | Low | A member learns that a chosen gateway's sketch was late | Holds | **Leak** | None; a longer offset narrows it |
+| 13 | Medium | A group that floods a group or gateway chooses who is absent | Holds | **An accepted leak, but on demand** | None; a higher `min_contributors` narrows it |
+| 16 | Low | The same, after 3 s of delay instead of 10 | Holds | Nothing beyond 13 | Yes |
+| The repeated report | | Votes count in a later epoch | Holds as worded | Nothing beyond 17 | Keep it |
+
+### 18. The flood rule reveals other traffic
+
+A member votes for a flood source only if the destination's total, from all sources, reaches the
+threshold. So the vote for the prober's prefix depends on traffic that the prober did not send.
+
+1. A member sends 10 sampled packets of one vector from its own prefix to a /24 of the target. That is
+   1,000 packets a second at 1:1000 sampling.
+2. It scans any second member from that prefix, and adds its own vote. A root vote has no kind.
+3. The prefix is released exactly if that /24 is flooded with that vector in that epoch.
+
+By raising its rate towards the threshold, the prober measures the /24's rate of that vector. For `syn`,
+that includes ordinary connections. It needs no forged address, faulty group or late sketch, only one of
+the second member's monitored addresses. The target's private view shows the prober's prefix when it votes.
+
+I gave the real detector, with default settings, SYN records at 1:1000 for one /24:
+
+| Other sources, packets a second | Lowest rate at which the prober gets a vote |
+| ---: | ---: |
+| 0 | 100,000 |
+| 10,000 | 90,000 |
+| 37,000 | 63,000 |
+| 80,000 | 20,000 |
+| 100,000 or 200,000 | 1,000 |
+
+The records were exact counts. Real sampling adds an error of about 3,000 packets a second to each test.
+The release that follows from the three votes is from reading.
+
+The same holds for every rule that makes one prefix's vote depend on other traffic. Noise floors show
+a spoofed flood and its density, and the memory limit and the row and vote capacities show that a member
+has many sources. I did not measure those.
+
+No check in the protocol can remove this, because the result is correct. A higher `min_reporters` only
+makes the prober scan more members. Only a flood rule that ignores other sources would, and it would report
+busy clients. At `bc2f7ed`, `docs/privacy.md` says that a member learns neither another's destinations nor,
+without delayed votes, that it is under attack. Both statements are wrong for a member that sends probes.
+
+### The earlier residuals
+
+**17 is a leak under P7.** The design prescribes that late counts go into the next epoch, but does not
+list what that reveals. It is also more than one bit: a prober that varies its own load on the gateway
+can search for the headroom. A group has that control through its 170 ms of CPU time, and through the
+hash of a false result body of up to 256 MiB, which runs at normal priority outside its budget. I
+measured neither. An offset of 2 s would make lateness rare, and add 1.5 s to every result. Always
+uploading the previous epoch's report would leave only stalls of a whole epoch, and add 10 s.
+
+**13 departs from the threat model.** The disclosure itself is the accepted one, the comparison of results
+with and without a member. But the attacker selects the member and the epoch, can repeat it, and can reduce
+an epoch to itself and four chosen members. It takes a flood below the transport, and the contributor list
+shows the exclusions. A `min_contributors` near the member count withholds such a small epoch. It does not
+prevent the exclusion of one member.
+
+**16 only makes 13 cheaper,** or exploits a group that is slow anyway. Removing the `is_contributor` filter
+from `is_seal_due` removes it, and a slow group then waits up to 10 s again. Keeping a sender's first seal in
+`Inbox::insert_statements` would keep the speed and turn the attack into a failed epoch, except across a
+leader change. I tried neither.
+
+**The repeated report is not a leak of its own.** A member still has one vote a cell, and three distinct
+members did report each released source. P3 names no epoch; under the stricter reading "in the same epoch",
+it does not hold for a late gateway. The result is then not the exact one for its epoch, and does not say
+so. The alternatives disclose more: an empty submission subtracts the member, and a missing one shows its
+load to everyone. A gateway that is starved from the middle of an epoch still counts towards
+`min_contributors` without votes, so five contributors are not always five reports.
+
+### Arguments checked
+
+**Merged wide gates.** `nor_padded_gates` opens all three operands of a gate, each under its own pad, also
+where two gates share an operand. I re-derived its expansion. Every product of two secrets in it is an
+ordinary, proved gate, and `AndPublic` gets only opened values as its second operand. A wrong product of
+pads reaches only later padded openings before the reports reject it.
+
+**Padded openings.** The component of a pad that a cheater lacks comes from the next party's right key.
+Its stream is selected by the chunk and the node, under a key that gate masks do not use. The honest parties
+share only the component that the cheater lacks, and no message of the cheater makes their copies differ.
+So the component and the hash that it receives agree, and it can predict each comparison. A circuit whose
+first layer draws pads waits for the keys, and thus for the context comparison.
+
+**Proof keys and segments.** Salts, proof pads and final masks derive from the segment's index, and the
+masks also from the batch's. Both sides hash the same gate messages before a proof, because exchanges are
+received in the order sent. With the wider chunks, a layer for 400 members exceeds 2^21 gates, and its
+segment has several batches. Each is checked.
+
+**The argument in `docs/verification.md`** matches the code, and I re-derived its bounds. It leaves one
+step implicit: "the share of `c` follows from `U·V = c`" needs an honest prover's statement to stay true
+after a cheater's wrong gates. That holds; see "Altered earlier gates" above.
+
+**Kernels.** The bit-sliced product has no branch or index that depends on data. Only the prover uses it,
+so an error in it could not admit a false proof. Every kernel's proofs pass, with equal messages.
+
+**The rest.** Placement and the upload's node depend on the epoch's parity, the group and the roster, and
+never on a report. The repeated probe stays inside a group. The skipped second fold and the earlier removal
+of noise are in the detector, and add no message; their effect on votes belongs to 18. A comparison of
+tokens shows that the two renaming commits change only identifiers, punctuation and layout, and one of
+lines that the split of three files only moves code. I checked those three commits in no other way.
+
+**Runs.** The 48 tests of `sodalis-mpc` pass. Two temporary checks also passed. In 4,736 compiled threshold
+circuits of all four goals, each of 92,637 padded openings had a pad that was drawn once and opened once,
+and every second operand of `AndPublic` was public. For 400 votes, wide gates and 16,384 cells, both
+honest parties rejected a flipped gate in each layer before any result was opened.
