@@ -109,8 +109,9 @@ median was 3.0 s, and the maximum 10.6 s.
    code, on 2 cores shared with two busy loops, passed in 53 s.
 4. **5 of 40 gateways cut off from one group delay an epoch to 12.5 s.** They are more than a tenth,
    so that group waits for the 10 s deadline, although the other two seals already include them.
-   This breaks no promise. Members in both other seals no longer count towards the tenth, so that
-   group now seals at 3 s. Sealing at once would refuse uploads that are merely slower than the others.
+   This breaks no promise. Not counting the members in both other seals made that group seal at
+   3 s. That was reverted, because a false seal could then cancel the extension
+   ([finding 16](privacy-review.md)).
 5. **A node's `/healthz` stayed 200 while it was cut off** for 7 to 14 s, so recovery from a partition
    shows only in the results' latency. The fix of finding 6 applies to it.
 6. **`sodalis status` exited 0 for a group without a majority** (`5cb4d2a`, one machine). 25 s after

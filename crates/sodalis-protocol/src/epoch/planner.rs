@@ -154,24 +154,16 @@ impl Planner<'_> {
         let configuration = self.consortium.get_configuration(epoch);
         let members = configuration.members.keys();
         let expected: Vec<_> = members.filter(|name| self.state.is_expected(epoch, name)).collect();
-        let missing: Vec<_> = expected.iter().filter(|name| !accepted.contains_key(name)).collect();
+        let missing_count = expected.iter().filter(|name| !accepted.contains_key(name)).count();
         // After a start or an outage, absence from the previous epoch says nothing about a member.
         let is_expectation_reliable = (self.state.find_accepted(previous))
             .is_some_and(|previous| previous.len() >= configuration.min_contributors);
         if accepted.len() == configuration.members.len()
-            || (is_expectation_reliable && missing.is_empty())
+            || (is_expectation_reliable && missing_count == 0)
         {
             return true;
         }
         let timing = configuration.timing;
-        // A member in both other seals is a contributor whatever this group accepts.
-        let seals = [self.group.get_next(), self.group.get_next().get_next()]
-            .map(|group| self.inbox.find_seal(epoch, group));
-        let is_contributor = |name| {
-            let [first_id, second_id] = seals.map(|seal| seal?.get(name));
-            first_id.is_some() && first_id == second_id
-        };
-        let missing_count = missing.iter().filter(|name| !is_contributor(**name)).count();
         // Uploads that a leader change interrupted need time to be retried.
         let is_extended = self.leadership_millis < timing.seal_deadline_ms / 2
             || missing_count * 10 > expected.len();

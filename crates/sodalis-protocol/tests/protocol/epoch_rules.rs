@@ -128,21 +128,6 @@ fn seal_is_extended_while_more_than_a_tenth_of_the_members_is_missing() {
 }
 
 #[test]
-fn seal_is_not_extended_for_members_in_both_other_seals() {
-    let mut group = Group::with_first_seal(0..20);
-    group.accept_members(SECOND, 0..15);
-    for (id, expected_offset) in [(GroupId::B, 10_000), (GroupId::C, 3_000)] {
-        let mut other = Group::new(id);
-        for epoch in [FIRST, SECOND] {
-            other.accept_members(epoch, 0..20);
-            other.state.apply_record(Record::Seal { epoch });
-        }
-        group.receive_bulletin(id, &other.write_bulletin()).unwrap();
-        assert_eq!(group.find_seal_offset(-60_000), expected_offset, "with the seal of {id}");
-    }
-}
-
-#[test]
 fn seal_after_an_outage_waits_for_unannounced_members() {
     let mut group = Group::with_first_seal(0..0);
     group.accept_members(SECOND, 0..6);
