@@ -457,3 +457,18 @@ lines that the split of three files only moves code. I checked those three commi
 circuits of all four goals, each of 92,637 padded openings had a pad that was drawn once and opened once,
 and every second operand of `AndPublic` was public. For 400 votes, wide gates and 16,384 cells, both
 honest parties rejected a flipped gate in each layer before any result was opened.
+
+## After the fourth review
+
+Finding 16 is fixed: a seal's extension no longer depends on the other groups' seals.
+
+Findings 13, 17 and 18 are open. These changes for 18 were considered, and none was built:
+
+| Option | Why not |
+| --- | --- |
+| Vote for a flood source by its own rate alone | It reports busy clients, and misses the sources of a distributed flood. |
+| A secret factor on each destination's threshold | It hides the absolute rate, and neither a flood nor a change in the rate. Floods near the threshold are missed. |
+| Require a flood vote at three members, not a vote of any kind | The prober sends flood packets to a second member instead, at that member's full threshold. It raises the cost only, and loses sources that scan some members and flood others. |
+
+The vote depends on the destination's total by the definition of a flood. So either that rule or P7 has to
+change, which is a decision for the consortium.
