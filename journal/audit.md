@@ -92,3 +92,14 @@ discloses that a member is over capacity. The documentation now says that false 
 `a_killed_cluster_restarts_with_its_ledger` failed once under load: six restarted nodes found their
 addresses in use. The likely cause is that a killed process leaves the process list before its last
 thread has closed its sockets. A process now waits up to 3 s for an address.
+
+## Names and file boundaries
+
+About 150 functions had one-word names, such as `validate`, `merge` and `open`, and now have a verb and a
+noun. Marking each definition `#[deprecated]` made the compiler list its 770 uses, which a search by name
+could not tell apart. Trait methods, `new`, `len` and the names that serde and libc require are unchanged.
+
+Three files had gained a second job, and were split: share retrieval into queries, their handlers and
+their client; the gateway's scheduler into the timer and the building of candidates; and the intake into
+its interface and its merge tasks. A search for runs of six equal lines in the changes since `f083e22`
+found only declarations of the same shape, such as `Rpc` implementations.
