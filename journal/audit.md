@@ -103,3 +103,15 @@ Three files had gained a second job, and were split: share retrieval into querie
 their client; the gateway's scheduler into the timer and the building of candidates; and the intake into
 its interface and its merge tasks. A search for runs of six equal lines in the changes since `f083e22`
 found only declarations of the same shape, such as `Rpc` implementations.
+
+## A configuration version spread slowly
+
+`guide_deploys_and_changes_a_consortium_without_losing_an_epoch` failed once on two cores, with
+`late_configuration`. The cause was not the load. Each process polled one random endpoint of each group,
+and the poll's duration had risen from 5 s to 20 s to save idle traffic. In that run a version reached most
+nodes 11 to 12 s after its installation, twice, each time when their polls ended. The guide allowed an
+installation one epoch ahead.
+
+A node now also polls every endpoint of its own group. So all endpoints of a group have the version at
+once, and with them every other process's poll of that group. Returning to 5 s would have left up to 12 s.
+The guide now says to install on an endpoint, because no process polls another node.

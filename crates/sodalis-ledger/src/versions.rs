@@ -153,18 +153,34 @@ impl VersionStore {
     }
 
     /// Waits for new versions at each group's endpoints, one endpoint at a time.
+    ///
+    /// A node also waits at every endpoint of its own group. A version that is installed on one
+    /// endpoint thus reaches all of them at once, and so every other process's current poll.
     pub async fn follow_groups(&self, client: &Client, ledger: &Ledger) -> Infallible {
-        select_all(GroupId::ALL.map(|group| Box::pin(self.follow_group(group, client, ledger))))
-            .await
-            .0
+        let mut targets = Vec::from(GroupId::ALL.map(|group| (group, None)));
+        if let Party::Group(group) = self.party {
+            let endpoint_count =
+                self.consortium.borrow().get_latest().groups[group].endpoints.len();
+            targets.extend((0..endpoint_count).map(|index| (group, Some(index))));
+        }
+        let follow = |(group, index)| Box::pin(self.follow_group(group, index, client, ledger));
+        select_all(targets.into_iter().map(follow)).await.0
     }
 
-    async fn follow_group(&self, group: GroupId, client: &Client, ledger: &Ledger) -> Infallible {
+    /// Polls the endpoint at `fixed_index`, or else moves to the next one after each empty poll.
+    async fn follow_group(
+        &self,
+        group: GroupId,
+        fixed_index: Option<usize>,
+        client: &Client,
+        ledger: &Ledger,
+    ) -> Infallible {
         let mut endpoint_index = self.host.generate_public_random() as usize;
         loop {
             let consortium = self.consortium.borrow().clone();
             let endpoints = &consortium.get_latest().groups[group].endpoints;
-            let address = endpoints[endpoint_index % endpoints.len()].clone();
+            let address =
+                endpoints[fixed_index.unwrap_or(endpoint_index) % endpoints.len()].clone();
             let peer = Peer { party: Party::Group(group), address };
             let request = GetConfiguration { version: consortium.get_latest().version + 1 };
             let is_accepted = match client.call_rpc(&peer, &request, POLL_TIMEOUT).await {

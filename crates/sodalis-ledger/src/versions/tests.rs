@@ -1,4 +1,4 @@
-//! Which versions a gateway accepts from the groups.
+//! Which versions a gateway or node accepts from the groups.
 
 use sodalis_host::SystemHost;
 use sodalis_net::{CallError, Message, Transport};
@@ -73,5 +73,54 @@ async fn gateway_refuses_a_new_authority_for_its_own_member_only() {
             member.unwrap().authorities.push("another authority".to_owned());
         };
         assert_eq!(check_acceptance(&GroupId::ALL, add_authority).await, is_accepted);
+    }
+}
+
+/// Serves `version` at `address`, and holds every other poll.
+struct MockEndpoint {
+    version: SignedConfiguration,
+    address: String,
+}
+
+#[async_trait::async_trait]
+impl Transport for MockEndpoint {
+    async fn send_request(
+        &self,
+        peer: &Peer,
+        _: Lane,
+        _: &'static str,
+        _: Message,
+    ) -> Result<Message, CallError> {
+        tokio::task::yield_now().await;
+        if peer.address != self.address {
+            std::future::pending::<()>().await;
+        }
+        Ok(Message { body: encode_value(&Some(&self.version)).into(), attachments: Vec::new() })
+    }
+}
+
+#[tokio::test]
+async fn node_learns_a_version_from_any_endpoint_of_its_group_before_a_poll_ends() {
+    let addresses = ["127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"].map(str::to_owned);
+    let mut consortium = (*TestConsortium::new(5).consortium).clone();
+    let mut second = consortium.get_latest().create_successor(TestConsortium::FIRST_EPOCH + 10);
+    second.groups[GroupId::A].endpoints = addresses.to_vec();
+    let third = second.create_successor(TestConsortium::FIRST_EPOCH + 20);
+    consortium.append_version(TestConsortium::sign_configuration(second)).unwrap();
+    let version = TestConsortium::sign_configuration(third);
+
+    for address in addresses {
+        let data_directory = tempfile::tempdir().unwrap();
+        let host = SystemHost::open_directory(data_directory.path()).unwrap();
+        let party = Party::Group(GroupId::A);
+        let store = VersionStore::open_on_host(host.clone(), party, consortium.clone()).unwrap();
+        let ledger = Ledger::open_on_host(host, store.watch_consortium()).await.unwrap();
+        let client = Client::new(Arc::new(MockEndpoint { version: version.clone(), address }));
+        let mut changes = store.watch_consortium();
+        tokio::select! {
+            never = store.follow_groups(&client, &ledger) => match never {},
+            _ = timeout(POLL_DURATION, changes.changed()) => {}
+        }
+        assert_eq!(changes.borrow().get_latest().version, 3);
     }
 }
