@@ -18,7 +18,7 @@ use clap::Parser;
 use nix::sys::resource::{Resource, setrlimit};
 use tracing_subscriber::EnvFilter;
 
-/// Publishes the sources that scan or flood several members, and reveals nothing else.
+/// Publishes the sources that scan or flood several members, from their secret-shared reports.
 #[derive(Parser)]
 #[command(name = "sodalis", version)]
 struct CommandLine {
