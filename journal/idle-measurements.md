@@ -4,7 +4,41 @@
 from virtual machines that ran nothing else: 32 vCPUs of an AMD EPYC (Zen 3, without AVX-512) and
 125 GiB. Their hosts had other tenants. Versions alternated, and values are in the order of the runs.
 
-## The whole cluster
+## The baseline against `bc2f7ed`
+
+```sh
+sodalis benchmark --members 40 --epochs 6 --seed SEED --records-per-second 500000
+```
+
+Seeds 7301 to 7304 had not been used before. Each ran once on each commit, with no warm-up, and no run
+was discarded. Nine aggregators, 40 gateways and their generators shared the machine, at 20M records a
+second over loopback. The vCPUs waited for the host for 0.6 to 9.9 s in a run of 80 s.
+
+| Measure | `baseline` | `bc2f7ed` | Medians |
+| --- | --- | --- | --- |
+| Close to result, p50, ms | 1483, 1420, 1428, 1345 | 1308, 1301, 1281, 1290 | 1424 to 1296, -9% |
+| Close to result, p99, ms | 1578, 1490, 1562, 1420 | 1392, 1440, 1364, 1381 | 1526 to 1387, -9% |
+| Aggregator CPU-seconds per group and epoch | 4.84, 4.49, 4.40, 4.16 | 3.24, 3.12, 2.84, 3.02 | 4.44 to 3.07, -31% |
+| Gateway CPU-seconds per epoch, with its collector | 0.87, 0.89, 0.89, 0.84 | 0.69, 0.63, 0.59, 0.61 | 0.88 to 0.62, -30% |
+| Largest aggregator's peak, MB | 468, 448, 449, 443 | 389, 382, 389, 389 | 449 to 389, -13% |
+| Largest gateway's peak, MB | 79, 83, 92, 85 | 180, 194, 197, 202 | 84 to 196, **2.3 times** |
+| Sent by a group per epoch, MB | 198, 198, 199, 198 | 205, 204, 204, 204 | +3% |
+| Upload per member and epoch, MB | 6.98 in each | 6.98 in each | |
+| Members included | 100% in each | 100% in each | |
+| Epochs that differ from the ground truth | 0 of 24 | 0 of 24 | |
+| Records dropped, of 1.4B a run | 0 | 0 | |
+| Late sketches | Not reported | 0 | |
+
+The CPU savings exceed the spread of the runs, but **the target of 2 CPU-seconds is still missed**.
+Latency was lower with every seed, and the ranges of p50 do not overlap. The gain is small, though:
+128 ms at p50 and 140 ms at p99, where the baseline's own runs span 138 and 158 ms. With 240 samples a
+run, p99 is in effect the worst epoch.
+
+The baseline already verified gates, so both sides pay for the proofs. `bc2f7ed` paces an upload over
+78 ms, which loopback does not need; a run without pacing was not measured. Loopback also hides any
+gain from fewer rounds. The outbreak was not compared.
+
+## Earlier comparisons of the whole cluster
 
 `sodalis benchmark --members 40 --epochs 3`: nine aggregators, the gateways and the generators on one
 machine. In all 21 runs below, every epoch was published with all members and equal to the ground
@@ -55,6 +89,41 @@ At `dccd53c`, in CPU-seconds per party, each a median of three:
 
 No idle machine with AVX-512 was available for this comparison. On Zen 5 at a load average of 50, that
 kernel took 0.56, 0.45 and 0.49.
+
+Later, `f083e22` and `bc2f7ed` alternated with `MIMALLOC_PURGE_DELAY=-1` and
+`threshold_benchmark --kernel KERNEL --runs 3`: 40 members, new random votes in each invocation, and
+every opened bit checked. The Zen 5 machine was **not idle**. Its load average was 24 to 32 on 32 vCPUs,
+and each series was pinned to one of them.
+
+| Machine | Kernel | `f083e22` | `bc2f7ed` | Medians |
+| --- | --- | --- | --- | --- |
+| Zen 3, idle | `avx2` | 0.714, 0.762, 0.888, 0.757, 0.708 | 0.650, 0.701, 0.727, 0.627, 0.622 | 0.757 to 0.650 |
+| | `avx2-vpclmul`, which this machine selects | Not implemented | 0.572, 0.599, 0.688, 0.621, 0.569 | 0.599 |
+| Zen 5, loaded | `avx512` | 0.415, 0.368, 0.286, 0.332, 0.404 | 0.279, 0.288, 0.401, 0.280, 0.250 | 0.368 to 0.280 |
+| | `avx512`, second series | 0.358, 0.239, 0.332, 0.343, 0.338 | 0.276, 0.209, 0.325, 0.317, 0.331 | 0.338 to 0.317 |
+
+On Zen 3 the selected kernel takes 21% less, and its slowest invocation beats the fastest earlier one.
+It misses the target of 0.35. On Zen 5 the median of all ten invocations went from 0.34 to 0.28, and nine
+of them meet the target. The ranges overlap widely, so the size of that gain is not established.
+
+## Commands and HTTP API
+
+`scripts/measure-interfaces.sh` ran three times at each size on `bc2f7ed`, with no other version
+between the runs. [The manual](../docs/interface-speed.md) has the method and all medians. In CPU
+milliseconds, by the number of sources:
+
+| | 100 | 10,000 | 100,000 | 1,000,000 |
+| --- | --- | --- | --- | --- |
+| `decode` | Below 10 | 60, 70, 50 | 590, 500, 540 | 4490, 4550, 4550 |
+| `replay` | 6120, 2310, 2730 | 2730, 2780, 3200 | 5520, 4840, 5650 | 21310, 19840, 17440 |
+| `verify` | Below 10 | 10, 10, below 10 | 70, 70, 70 | 570, 540, 550 |
+| `/v1/epochs/latest` | 0.8, 0.8, 0.9 | 10, 15, 15 | 138, 87, 121 | 731, 811, 650 |
+| `/v1/stream?after=0&limit=1` | 0.9, 1.1, 0.8 | 15, 17, 16 | 119, 97, 142 | 664, 973, 638 |
+
+Nothing grows faster than its input. Ten times the sources multiply a median CPU time by at most 9.0,
+over all commands and requests. The blocklist stops at 65,536 entries, so its growth beyond that is not
+measured. The first `replay` on the new machine took over twice the CPU time of the next two; the cause
+was not examined.
 
 ## The collector
 
