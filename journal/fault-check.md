@@ -58,6 +58,8 @@ each group at once, for 0.2 to 14 s. A fault of a machine with 5 gateways counts
 | 2 | `5fc2ade`, 102 | 89 | 0 | 72, 0, 0 | 2,835 of 2,835 | 3.3 s, 12.6 s | 0 |
 | 3 | `e9106cd`, 103 | 103 | 5 | 41, 1, 2 | 1,323 of 1,323 | 2.9 s, 12.0 s | 0 |
 | 4 | `867b15a`, 104 | 308 | 6 | 77, 2, 8 | 2,426 of 2,426 | 4.4 s, 7.4 s | 0 |
+| 5 | `bc2f7ed`, 106 | 232 | 4 | 60, 0, 3 | 1,965 of 1,965 | 3.2 s, 6.7 s | 0 |
+| 6 | `a4dde56`, 107 | 364 | 6 | 114, 1, 2 | 3,860 of 3,860 | 3.1 s, 11.4 s | 1: finding 8 |
 
 The members and latencies are those outside group outages. Every failed epoch was in one. Each
 withheld epoch followed a power loss of all 21 machines.
@@ -66,8 +68,7 @@ Run 4 had 199 faults on nodes and 109 on gateways, in 14 minutes. Three outages 
 and two were power losses of all machines, which count as 42 faults. No machine was destroyed. Gateway
 faults overlapped more than before, so the bounds differed for 11% of the prefixes. The sixth outage was
 a mistake: two sites were set up 14 and 42 s after the start. It was entered in the history before any
-result was checked, failed two epochs, and is not counted as a fault. The six real faults within it are
-left out of [the recovery times of run 4](../docs/fault-tolerance.md#recovery-times); see finding 7.
+result was checked, failed two epochs, and is not counted as a fault. See finding 7.
 
 The same commit also ran 40 members on one 32-core machine (`sodalis-checker run --seed 105 --cycles 4`):
 55 node faults, 152 gateway faults (144 of them in 4 mass kills), 4 majority losses, and no violation.
@@ -93,6 +94,44 @@ Recovery is the time from the repair until `/healthz` succeeds, here over runs 1
 
 From a majority's return to the next published result took at most 4.5 s in run 1. In run 3 the
 median was 3.0 s, and the maximum 10.6 s.
+
+### Runs 5 and 6
+
+Both applied `deploy/60-sodalis.conf`. Run 5 ended after 10 minutes, before its power losses,
+partitions, slow disks and replacements, because a newer commit replaced the one under test. Run 6 is
+the last complete check, and took 20 minutes; [the manual](../docs/fault-tolerance.md#on-separate-machines)
+has its recovery times. Two later code changes were in no run: `82e486b`, which changes how nodes poll
+for configuration versions, and the help text in `c40dca0`.
+
+| Fault in run 6 | On nodes | On gateways |
+| --- | ---: | ---: |
+| Kill, and kill of the leader | 14, 30 | 26 |
+| Pause | 10 | 14 |
+| Old, empty and corrupt disk | 11, 13, 12 | 7, 9, 15 |
+| Full disk | 12 | 13 |
+| Slow disk | 12 | 3 |
+| Power loss | 66 | 22 |
+| Destroyed and replaced | 3 | 0 |
+| Clock jump of an hour | 7 | 20 |
+| Two-way and one-way partition | 12, 30 | 0 |
+| Cut off from one group | 0 | 3 |
+| Total | 232 | 132 |
+
+- Three outages were majority losses, one in each group. One was a power loss of a whole site, and two
+  were power losses of all machines. Those three count as 48 faults.
+- One voter of each group was destroyed within 3 s, and they were away for 41 to 115 s.
+- The second power loss of all machines came 1 to 2.6 s after a close. That epoch was published with all
+  40 members, 13.8 s after its close.
+- Of the 27 rounds of power losses and partitions of single nodes, 18 began 2.3 to 4.6 s after the close,
+  later than planned. An undisturbed result takes about 2.3 s, so most of those missed the evaluation.
+- 4.5M prefixes had to be released and were, and 4.2M had to stay secret and did. The bounds differed for
+  another 0.6M, 6.5% of all.
+- Afterwards `sodalis verify` accepted the whole ledger of each of the 40 gateways, and none had an alarm.
+- Two gateways kept the default `compute_niceness`, and busy loops ran beside them around some closes.
+  That made 26 sketches late in run 5 and 17 in run 6, and is not counted as a fault. The checker required
+  the late votes in the next epoch, and allowed repeated ones only where the gateway's counter had risen.
+  On one machine with a 40 ms offset, a history with 28 late sketches passed, and had 18 violations once
+  those events were removed.
 
 ## Findings
 
@@ -121,15 +160,27 @@ median was 3.0 s, and the maximum 10.6 s.
    32 s, although their own group had a leader. That is intended: a node that knows no roster of
    another group cannot evaluate, and `cluster up` waits for this check. Rosters are replicated, so it
    happens only before a group's first start. The manual now says so, and a simulation test holds it.
+8. **An acknowledged submission became `pending` again** (run 6, reported as `Durability`). Its gateway was
+   killed 520 ms after the close, and the injector copied the data directory then. The gateway restarted,
+   got three receipts, and was counted once. An old-disk fault restored that copy 571 s later. The final
+   read then showed the same id without receipts, as `pending` and `included`. P1 held, and the manual
+   said that receipts cannot be replaced, so the checker's rule is stricter than the promise. Neither the
+   product nor the checker was changed. The cause is inferred from the history, and was not reproduced.
+9. **The late-sketch fallback departs from the required detection rules**, by which a record belongs to the
+   epoch in which it arrives. Votes count in two epochs, or one epoch late, and the result does not show
+   it. A submission is still counted once, and three distinct members still reported each source. Runs 5 and
+   6 were judged by [the documented behaviour](../docs/fault-tolerance.md#late-sketches); by the required
+   rules, the epochs with and after a late sketch would be wrong.
 
 ## Further promises in the documentation
 
 | Promise | Checked |
 | --- | --- |
 | Three receipts acknowledge, two refusals refuse, and two seals include a submission | Yes, without verifying the receipts' signatures |
-| Three signatures on a result, two on a failure, and a hash chain | Counts and links everywhere; `sodalis verify` only in one-machine runs |
+| Three signatures on a result, two on a failure, and a hash chain | Counts and links everywhere; `sodalis verify` in run 6 and on one machine |
 | The stream resumes with `Last-Event-ID`, and a returning gateway has no gaps | Yes |
 | `inclusion` agrees with the result | Yes, from run 2 on |
+| A late sketch's votes count in the next epoch, and its member stays a contributor | Yes, in runs 5 and 6 |
 | A restarted gateway resends the same submission | Yes: no id changed |
 | Scan threshold and window, SYN flood threshold, backscatter, bands, hosts, kinds, intermediate prefixes, probed ports | Yes |
 | Restart with any disk and the same command line; a wrong clock has no effect; a member cut off from one group contributes | Yes |
@@ -137,8 +188,9 @@ median was 3.0 s, and the maximum 10.6 s.
 ### On one machine
 
 The fault runs do not exercise the following. A second check, also written without reading the
-implementation, ran at `867b15a`: the release binary, 6 members, epochs of 2 or 4 s,
-and its own NetFlow v5 records. Its scripts are not in the repository.
+implementation, ran at `867b15a` and again at `a4dde56`: the release binary, 6 members, epochs of 2 or
+4 s, and its own NetFlow v5 records. The examples of `replay` and `evaluate` and the README's demo were
+not repeated. Its scripts are not in the repository.
 
 | Promise | Observed |
 | --- | --- |
@@ -153,8 +205,9 @@ and its own NetFlow v5 records. Its scripts are not in the repository.
 | The API token and the `Host` check | 12 paths answered 401 without the token or with a wrong one, and a foreign `Host` got 403 |
 | Unknown keys, lowered thresholds, a public API without a token and a readable private key are refused | Held |
 | Shares and outboxes are deleted, data files are private, core dumps are off | Held |
-| The upload's size does not depend on traffic | 6.981 MB in each of 3 idle and 3 `typical` epochs, status polls included |
-| A leader hands over on `SIGTERM` | A new leader after 23 to 24 ms, against 621 to 737 ms after `SIGKILL`; 3 of each |
+| The upload's size does not depend on traffic | 6.980 to 6.981 MB in 3 idle and 3 `typical` epochs, status polls included |
+| The scan window survives a restart (`a4dde56` only) | Held after `SIGTERM`, and after `SIGKILL` 35 s after the probes: 3 earlier and 2 new probes were reported, and 2 and 2 were not. A corrupt or deleted file was ignored. |
+| A leader hands over on `SIGTERM` | A new leader after 22 to 23 ms, against 655 to 781 ms after `SIGKILL`; 3 of each |
 | A new member and a group's new key take effect without a missed epoch | Held |
 | A lost group is replaced, and the ledger verifies across the handover | Held. The successor needs the current `consortium.toml` to sign, which the manual did not say. |
 | A backup restores into an empty data directory | The gateway started and served the same hashes |
@@ -166,9 +219,10 @@ and its own NetFlow v5 records. Its scripts are not in the repository.
 
 | Promise | Why not |
 | --- | --- |
-| P7, a malicious group or member, alarms, the limits on a member | They need a client of the internal protocol. The privacy tests have one. |
+| P7, a malicious group or member, alarms, the limits on a member | They need a client of the internal protocol. The privacy tests have one. The [review](privacy-review.md) found that P7 does not hold against a member that sends probes. |
 | The receipts' signatures | No command verifies them, and the manual does not give the signed bytes |
-| A constant upload time | [Privacy](../docs/privacy.md) states that it does not hold under heavy attack |
+| A constant upload time | A client does not see when uploads start; see [upload timing](upload-timing.md) |
+| Shedding under overload, and `late_configuration` | No run caused either. The checker treats them like any failure: as a violation outside a group outage. |
 | Most services and levels, the noise floor, the memory limit, recall, separate collectors, sFlow and the flow file formats | Only the project's own tests and ground truth cover them |
 | `include_prefixes`, `max_entries`, output commands, the own-source alert, the dashboard | Not tried |
 | Changing voters, rotating an authority | Not tried |
