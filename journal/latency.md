@@ -3,7 +3,7 @@
 **Problem.** A result must reach every gateway within 2 s of the close at the 99th percentile, with
 40 members, 120M records a second and 3 groups of 8 four-core machines.
 [Performance](../docs/performance.md) has the machines, the rooflines and the current figures. This
-page lists every speed run on separate machines, and what each change gained.
+page lists the speed runs on separate machines, and what each change gained.
 
 The machines were virtual, on hosts whose other load rose during the two hours of these runs. Runs
 that follow each other therefore differ by more than most changes do. No comparison here alternated
@@ -37,6 +37,35 @@ ground truth. CPU is in seconds per group and epoch. Runs 1 to 11 used the seed 
 
 Two more runs did not start, because their start time had passed when the files reached the machines.
 One was the repeat of run 11, so the spoofed flood has no run on separate machines with the parallel close.
+
+## Later runs
+
+These followed the work on [network stalls](network-stalls.md), [rounds](verification.md) and
+[control traffic](control-traffic.md), which have each change's own gain and the runs in between. All
+members were included and every result was right, unless a row says otherwise.
+
+| Run | Commit | Variant | Epochs | p50, ms | p99, ms | CPU | Remarks |
+| ---: | --- | --- | ---: | ---: | ---: | ---: | --- |
+| 18 | `48baab1` | 16, 8 and 3 two-core nodes a group, 40M records a second | 9, 9, 14 | 1,708; 1,737; 2,386 | 2,014; 1,891; 2,564 | 3.30, 2.59, 2.28 | Median steal time 3% |
+| 19 | The same | 10 and 80 members on 8 such nodes | 9, 8 | 1,160; 2,424 | 1,247; 2,654 | 1.15, 4.37 | |
+| 20 | `bc2f7ed` | Reference machines, 1 IPv6 shard | 7 | 1,966 | 2,559 | 2.84 | |
+| 21 | The same | 4 IPv6 shards | 7 | 1,717 | 1,808 | 2.83 | Chosen for the next runs |
+| 22 | The same | The reference run | 100 | 1,895 | 2,630 | 2.84 | Slower from epoch 50 on |
+| 23 | The same | `spoofed-unused`, 24 members | 6 | 1,754 | 2,349 | 2.34 | One late sketch; **2 epochs wrong**, with 434 and 373 differences |
+| 24 | The same | A member late, a leader killed every epoch | 15 | 4,135 | 4,970 | | 39 of 40 included |
+| 25 | The same | `light` | 5 | 2,019 | 2,164 | 2.73 | |
+| 26 | The same | `outbreak` | 8 | 4,376 | 5,089 | 7.98 | |
+| 27 | The same | Run 23 on the machines with the least steal time, 3 nodes a group | 8 | 1,790 | 1,921 | 1.73 | |
+| 28 | `ec1bc85` | 400 members on 840 machines, of which 68 nodes were stopped at the start | 12 | 5,665 | 20,118 | 49.65 | **4 epochs failed**; the other 8 had p99 5,895 |
+
+Short runs flatter the tail: runs 18 and 21 met the target, and 100 epochs on the machines of run 21 did
+not. Choosing machines by a 12-second probe did not last either; three of those nodes later had steal
+times over 100%.
+
+Run 28 had no socket drops and no wrong result, which supports the guess that drops caused those of run 16.
+Distributing its files took 90 s instead of the 30 planned, so the processes had 10 s to start. The driver
+took the resulting refusal to measure for the end of the run, and stopped those nodes. The machine time did
+not allow a second attempt, so a cold start of 73 nodes a group, and their full speed, remain unmeasured.
 
 ## Changes
 
@@ -73,4 +102,4 @@ One was the repeat of run 11, so the spoofed flood has no run on separate machin
 | Evaluating the root before the seal | The links are full of uploads until then. |
 | Uploads straight to the shards' evaluators | A node receives [the same bytes](share-storage.md). |
 | Weighting shards by a node's speed | Not attempted. It addresses the largest gap between the roofline and the tail. |
-| Wider or fewer IPv6 levels | Not attempted. Their 57 rounds are 570 ms of the roofline. |
+| Wider or fewer IPv6 levels | Not attempted. [Wide gates](verification.md) cut their 57 rounds to 41 instead. |

@@ -60,7 +60,8 @@ each group starts its shard placement at another node, so that other pairs excha
 
 The first two rows share their machines, and so do the last two. Each is one run, and each of the last two
 had another slow machine, so only the upload column is established: it was 1,186 to 1,313 in five runs with
-one path, and 666 to 820 in the seven runs with alternating paths that followed, at 40 or 80 members.
+one path, and 666 to 881 in the runs with alternating paths that followed, at 40 or 80 members. It was 1,028
+in one run under a spoofed flood, and 899 in one earlier run with one path.
 
 The copies inside a group use every pair of nodes in every epoch, so they still stall: the median takes
 about 60 ms and the slowest about 290.
