@@ -59,7 +59,7 @@ each group at once, for 0.2 to 14 s. A fault of a machine with 5 gateways counts
 | 3 | `e9106cd`, 103 | 103 | 5 | 41, 1, 2 | 1,323 of 1,323 | 2.9 s, 12.0 s | 0 |
 | 4 | `867b15a`, 104 | 308 | 6 | 77, 2, 8 | 2,426 of 2,426 | 4.4 s, 7.4 s | 0 |
 | 5 | `bc2f7ed`, 106 | 232 | 4 | 60, 0, 3 | 1,965 of 1,965 | 3.2 s, 6.7 s | 0 |
-| 6 | `a4dde56`, 107 | 364 | 6 | 114, 1, 2 | 3,860 of 3,860 | 3.1 s, 11.4 s | 1: finding 8 |
+| 6 | `a4dde56`, 107 | 364 | 6 | 114, 1, 2 | 3,860 of 3,860 | 3.1 s, 11.4 s | 1: finding 8; 0 by [the replaced rule](#the-replaced-rule) |
 
 The members and latencies are those outside group outages. Every failed epoch was in one. Each
 withheld epoch followed a power loss of all 21 machines.
@@ -164,13 +164,43 @@ for configuration versions, and the help text in `c40dca0`.
    killed 520 ms after the close, and the injector copied the data directory then. The gateway restarted,
    got three receipts, and was counted once. An old-disk fault restored that copy 571 s later. The final
    read then showed the same id without receipts, as `pending` and `included`. P1 held, and the manual
-   said that receipts cannot be replaced, so the checker's rule is stricter than the promise. Neither the
-   product nor the checker was changed. The cause is inferred from the history, and was not reproduced.
+   said that receipts cannot be replaced, so the checker's rule is stricter than the promise. The product
+   was not changed, and the rule was [replaced](#the-replaced-rule). The cause is inferred from the history,
+   and was not reproduced. **Unfixed:** the restored gateway's answer is misleading. It says `pending`
+   although the submission is included, with a false "not acknowledged" warning.
 9. **The late-sketch fallback departs from the required detection rules**, by which a record belongs to the
    epoch in which it arrives. Votes count in two epochs, or one epoch late, and the result does not show
    it. A submission is still counted once, and three distinct members still reported each source. Runs 5 and
    6 were judged by [the documented behaviour](../docs/fault-tolerance.md#late-sketches); by the required
    rules, the epochs with and after a late sketch would be wrong.
+
+## The replaced rule
+
+Run 6 originally reported:
+
+```text
+VIOLATION Durability, epoch 179923797: the submission of m35 went from acknowledged to pending
+```
+
+The rule was that a submission never leaves the state `acknowledged`. No gateway can meet it after its
+disk is restored from before the receipts, and P1 does not promise it. The new rule excuses only the
+change to `pending`, and only if that gateway's disk was restored between the two observations, from a
+copy that was complete before the acknowledgement was first observed. The submission must still be
+counted once, keep its id and never be refused. An acknowledgement is observed up to one poll after the
+gateway has it, so a copy from within that interval is excused too.
+
+The old check also had a gap: an acknowledged submission that was missing from the final read went
+unreported. That is now a violation unless the gateway's own disk was lost, or restored in the same way.
+
+The faults of runs 5 and 6 did not record when a copy was made, so `copy_ms` was derived afterwards, in
+copies of the histories. The injector copied each data directory 5 s after the start and during each kill
+of that process. The derived times are the first close, or the restart after the last kill. For m35 that
+restart was 381 ms before the acknowledgement was observed. Runs 1 to 4 were not checked again.
+
+| Violations | Old rule | New rule, with `copy_ms` | New rule, without it |
+| --- | ---: | ---: | --- |
+| Run 5 | 0 | 0 | 268 missing answers |
+| Run 6 | 1 | 0 | The original one, and 49 missing answers |
 
 ## Further promises in the documentation
 

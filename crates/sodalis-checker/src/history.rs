@@ -154,6 +154,10 @@ pub struct Fault {
     pub repair_ms: u64,
     /// When `/healthz` succeeded again, if it did.
     pub healthy_ms: Option<u64>,
+    /// For `OldDisk`, a time at which the restored copy was complete. Without it, the fault excuses
+    /// no lost receipt.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -82,7 +82,9 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
         processes: cluster
             .processes
             .iter()
-            .map(|process| ManagedProcess::adopt_process(process.clone(), sync_recorder.clone()))
+            .map(|process| {
+                ManagedProcess::adopt_process(process.clone(), sync_recorder.clone(), &recorder)
+            })
             .collect::<Result<_>>()?,
         recorder: recorder.clone(),
         random: StdRng::seed_from_u64(options.traffic.seed),

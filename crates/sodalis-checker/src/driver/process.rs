@@ -47,19 +47,27 @@ pub struct ManagedProcess {
     /// Set once the driver, not `cluster up`, is the parent.
     child: Option<ChildGuard>,
     sync_recorder: Option<SyncRecorder>,
+    /// When the copy for `OldDisk` faults was complete.
+    copy_ms: Option<u64>,
 }
 
 impl ManagedProcess {
     /// Saves the data directory, as the old disk of later faults.
-    pub fn adopt_process(process: Process, sync_recorder: Option<SyncRecorder>) -> Result<Self> {
-        let managed = Self {
+    pub fn adopt_process(
+        process: Process,
+        sync_recorder: Option<SyncRecorder>,
+        recorder: &Recorder,
+    ) -> Result<Self> {
+        let mut managed = Self {
             client: HttpClient::new(&process.http_addr),
             process,
             child: None,
             sync_recorder,
+            copy_ms: None,
         };
         managed.send_signal(Signal::SIGSTOP)?;
         let result = copy_directory(&managed.process.data_dir, &managed.get_old_disk_path());
+        managed.copy_ms = Some(recorder.get_time_ms());
         managed.send_signal(Signal::SIGCONT)?;
         result.map(|()| managed)
     }
@@ -96,6 +104,7 @@ impl ManagedProcess {
             start_ms,
             repair_ms,
             healthy_ms,
+            copy_ms: self.copy_ms.filter(|_| kind == FaultKind::OldDisk),
         }))
     }
 

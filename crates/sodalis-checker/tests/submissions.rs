@@ -1,0 +1,143 @@
+//! Which disk faults excuse a gateway's lost receipts, in synthetic histories of one submission.
+
+use serde_json::{Value, json};
+use sodalis_checker::check::{Promise, check_history};
+use sodalis_checker::history::Event;
+
+const ACKNOWLEDGEMENT_MS: u64 = 21_000;
+const SECOND_ANSWER_MS: u64 = 23_000;
+const FAULT_MS: u64 = 30_000;
+const FINAL_READ_MS: u64 = 40_000;
+const EARLY_COPY_MS: Option<u64> = Some(ACKNOWLEDGEMENT_MS - 1);
+
+fn create_answer(state: &str, time_ms: u64) -> Value {
+    let create_receipt = |group| {
+        json!({"statement": {"epoch": 1, "group": group, "member": "m01", "submission_id": "id",
+            "verdict": "accepted"}})
+    };
+    let receipts = match state {
+        "acknowledged" => {
+            json!({"a": create_receipt("a"), "b": create_receipt("b"), "c": create_receipt("c")})
+        }
+        _ => json!({}),
+    };
+    json!({"event": "submission", "time_ms": time_ms, "member": "m01", "epoch": 1, "state": state,
+        "submission_id": "id", "receipts": receipts})
+}
+
+fn create_fault(kind: &str, process: &str, time_ms: u64, copy_ms: Option<u64>) -> Value {
+    json!({"event": "fault", "kind": kind, "process": process, "start_ms": time_ms,
+        "repair_ms": time_ms + 100, "healthy_ms": time_ms + 200, "copy_ms": copy_ms})
+}
+
+fn create_rollback() -> Value {
+    create_fault("old_disk", "m01", FAULT_MS, EARLY_COPY_MS)
+}
+
+/// Returns faults that excuse neither a `pending` nor a missing final answer.
+fn list_unrelated_faults() -> Vec<Value> {
+    vec![
+        create_fault("old_disk", "m01", FAULT_MS, None),
+        create_fault("old_disk", "m01", FAULT_MS, Some(ACKNOWLEDGEMENT_MS)),
+        create_fault("old_disk", "m01", FAULT_MS, Some(SECOND_ANSWER_MS - 1)),
+        create_fault("old_disk", "m01", FAULT_MS, Some(SECOND_ANSWER_MS + 1)),
+        create_fault("old_disk", "m02", FAULT_MS, EARLY_COPY_MS),
+        create_fault("old_disk", "a1", FAULT_MS, EARLY_COPY_MS),
+        create_fault("old_disk", "m01", SECOND_ANSWER_MS - 1000, EARLY_COPY_MS),
+        create_fault("old_disk", "m01", FINAL_READ_MS + 1000, EARLY_COPY_MS),
+        create_fault("empty_disk", "m02", FAULT_MS, None),
+        create_fault("empty_disk", "m01", ACKNOWLEDGEMENT_MS - 1000, None),
+        create_fault("kill", "m01", FAULT_MS, EARLY_COPY_MS),
+        create_fault("power_loss", "m01", FAULT_MS, EARLY_COPY_MS),
+        create_fault("full_disk", "m01", FAULT_MS, EARLY_COPY_MS),
+    ]
+}
+
+/// Returns the `Durability` violations of a submission that was observed twice as acknowledged
+/// before `later_events`. The result lists it if `is_counted`.
+fn list_violations(is_counted: bool, later_events: &[Value]) -> Vec<String> {
+    let contributor = if is_counted { "m01" } else { "m02" };
+    let events = [
+        json!({"event": "start", "first_epoch": 1, "workload":
+            {"seed": 107, "members": ["m01", "m02"], "epoch_ms": 10000, "bulk_source_count": 10}}),
+        json!({"event": "entry", "digest": "digest", "entry": {"epoch": 1, "status": "withheld",
+            "contributors": [contributor], "submission_ids": ["id"], "sources": [],
+            "previous_hash": "", "hash": "", "signatures": {}}}),
+        create_answer("acknowledged", ACKNOWLEDGEMENT_MS),
+        create_answer("acknowledged", SECOND_ANSWER_MS),
+        json!({"event": "observation", "time_ms": FINAL_READ_MS, "member": "m01",
+            "endpoint": "list", "epoch": 1, "digest": "digest"}),
+        json!({"event": "end", "member": "m01", "last_epoch": 1}),
+        json!({"event": "end", "member": "m02", "last_epoch": 1}),
+    ];
+    let parse_event = |event: &Value| serde_json::from_value(event.clone()).unwrap();
+    let events: Vec<Event> = events.iter().chain(later_events).map(parse_event).collect();
+    let violations = check_history(&events).unwrap().violations.into_iter();
+    violations
+        .filter(|violation| violation.promise == Promise::Durability)
+        .map(|violation| violation.description)
+        .collect()
+}
+
+fn assert_no_violation(later_events: &[Value]) {
+    assert_eq!(list_violations(true, later_events), [""; 0], "{later_events:?}");
+}
+
+fn assert_violation(later_events: &[Value], expected_text: &str) {
+    let violations = list_violations(true, later_events);
+    assert!(
+        violations.iter().any(|violation| violation.contains(expected_text)),
+        "expected {expected_text:?} after {later_events:?}, got {violations:?}"
+    );
+}
+
+#[test]
+fn check_accepts_pending_after_restore_of_earlier_copy() {
+    assert_no_violation(&[create_rollback(), create_answer("pending", FINAL_READ_MS)]);
+}
+
+#[test]
+fn check_detects_pending_after_any_other_fault() {
+    let answer = create_answer("pending", FINAL_READ_MS);
+    let disk_losses = ["empty_disk", "corrupt_disk", "replacement"]
+        .map(|kind| create_fault(kind, "m01", FAULT_MS, EARLY_COPY_MS));
+    for fault in list_unrelated_faults().into_iter().chain(disk_losses) {
+        assert_violation(&[fault, answer.clone()], "from acknowledged to pending");
+    }
+    assert_violation(&[answer], "from acknowledged to pending");
+}
+
+#[test]
+fn check_detects_refusal_and_changed_id_after_restore() {
+    let refusal = create_answer("refused", FINAL_READ_MS + 1);
+    let mut pending = create_answer("pending", FINAL_READ_MS);
+    assert_violation(&[create_rollback(), refusal.clone()], "from acknowledged to refused");
+    assert_violation(&[create_rollback(), pending.clone(), refusal], "acknowledged and refused");
+    pending["submission_id"] = "other".into();
+    assert_violation(&[create_rollback(), pending], "changed its id");
+}
+
+#[test]
+fn check_detects_uncounted_submission_after_restore() {
+    assert_eq!(
+        list_violations(false, &[create_rollback(), create_answer("pending", FINAL_READ_MS)]),
+        ["the submission of m01 was acknowledged, but not counted"]
+    );
+}
+
+#[test]
+fn check_detects_missing_final_answer_on_intact_disk() {
+    assert_no_violation(&[create_answer("acknowledged", FINAL_READ_MS)]);
+    assert_violation(&[], "missing from the final read");
+    for fault in list_unrelated_faults() {
+        assert_violation(&[fault], "missing from the final read");
+    }
+}
+
+#[test]
+fn check_accepts_missing_final_answer_after_disk_loss() {
+    assert_no_violation(&[create_rollback()]);
+    for kind in ["empty_disk", "corrupt_disk", "replacement"] {
+        assert_no_violation(&[create_fault(kind, "m01", FAULT_MS, None)]);
+    }
+}
