@@ -142,3 +142,15 @@ as ranges over three runs each of IPFIX and v9. These two ran on separate machin
 The earlier loss was caused by the load. The flood's cost is the merge, which the partitions did not
 reduce measurably. nfcapd reached 1.7 to 4.6 when it wrote to disk and 2.2 to 4.1 when it wrote to
 memory, and its first run on each machine was the slowest.
+
+## The baseline against the last code commit
+
+`977e31b` has two small fixes more than `bc2f7ed`. The same command, with 4 epochs and seeds 8811 to 8813,
+alternately; every epoch was right and had all members.
+
+| Measure | `baseline` | `977e31b` |
+| --- | --- | --- |
+| Close to result, p50, ms | 1502, 1426, 1399 | 1292, 1307, 1350 |
+| Close to result, p99, ms | 1571, 1472, 1451 | 1363, 1348, 1482 |
+| Aggregator CPU-seconds per group and epoch | 4.52, 4.43, 4.37 | 3.13, 2.99, 3.02 |
+| Gateway CPU-seconds per epoch | 0.88, 0.89, 0.87 | 0.66, 0.61, 0.61 |
