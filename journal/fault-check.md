@@ -259,3 +259,15 @@ not repeated. Its scripts are not in the repository.
 | The systemd unit | Never run under systemd. `systemd-analyze verify` 252 accepts it for all three roles, and a traced `sodalis demo` made no system call outside its filter |
 | Retention, and a day's outage | They take days of real time. The simulation has the outage. |
 | The speed targets | See [performance](../docs/performance.md) |
+
+## Review of the replaced rule
+
+A second model checked `99a6fec`. The added copy times follow from the injector, nothing else in the
+history changed, and five further mutations were reported. It found two weaknesses, neither fixed:
+
+- The rule compares the copy with the first *observed* acknowledgement, however late that observation is.
+  A history in which it was moved past the copy passes, and the old rule rejected it. The rule should also
+  require an unacknowledged observation near the copy's time.
+- m35's records of epochs 179923794 to 179923796 are missing from its final read, although they precede the
+  restored copy. Only a `corrupt_disk` fault that the restore overwrote excuses them. The likely cause,
+  unverified, is that the copy was not synced before a power loss. All three submissions were counted.
