@@ -1,8 +1,8 @@
 //! An upper limit for the rate at which the kernel sends a connection's packets.
 //!
 //! A connection is idle for most of an epoch, so its congestion control never finds the path's
-//! rate and sends each upload as one burst. A burst that overflows a queue loses its last packets,
-//! which only a timeout of 200 ms or more recovers. See `journal/latency.md`.
+//! rate and sends each upload as one burst, which can overflow a queue. Pacing halves the
+//! retransmissions; by itself it has shown no gain in latency. See `journal/network-stalls.md`.
 
 use std::io;
 use std::num::NonZeroU32;
