@@ -271,3 +271,10 @@ history changed, and five further mutations were reported. It found two weakness
 - m35's records of epochs 179923794 to 179923796 are missing from its final read, although they precede the
   restored copy. Only a `corrupt_disk` fault that the restore overwrote excuses them. The likely cause,
   unverified, is that the copy was not synced before a power loss. All three submissions were counted.
+
+## The planted bugs on the last code
+
+One more run of `planted-bugs/run.sh`, on `2fa4168` and beside a test run, **did not catch the second seal**:
+its 19 epochs had no violation. It caught the double count and both missing fsyncs. The second seal needs an
+upload between the seal and the finalization. The likely cause, unverified, is that the faster evaluation now
+ends before the paused gateways upload, so the schedule no longer triggers the bug.
