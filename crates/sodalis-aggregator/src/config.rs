@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sodalis_consensus::{ReplicaConfig, Timeouts};
+use sodalis_ledger::Retention;
 use sodalis_protocol::{GroupId, Name, Party, is_network_address};
 
 /// Relative paths are relative to the file.
@@ -27,8 +28,8 @@ pub struct NodeConfig {
     pub key_directory: PathBuf,
     pub data_directory: PathBuf,
     /// How long results are kept.
-    #[serde(default = "NodeConfig::get_default_retention_days")]
-    pub retention_days: u32,
+    #[serde(default)]
+    pub retention: Retention,
     /// The least time without a message from the group's leader before an election.
     #[serde(default = "NodeConfig::get_default_election_timeout_ms")]
     pub election_timeout_ms: u32,
@@ -38,10 +39,6 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
-    fn get_default_retention_days() -> u32 {
-        7
-    }
-
     fn get_default_election_timeout_ms() -> u32 {
         Timeouts::default().election.as_millis() as u32
     }
@@ -49,9 +46,10 @@ impl NodeConfig {
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
         let mut config: Self = sodalis_host::read_toml_file(path)?;
         anyhow::ensure!(
-            config.retention_days >= 1 && config.election_timeout_ms >= 50,
-            "invalid {}: retention_days must be at least 1, and election_timeout_ms at least 50",
-            path.display()
+            config.election_timeout_ms >= 50,
+            "invalid {}: election_timeout_ms is {}, expected at least 50",
+            path.display(),
+            config.election_timeout_ms
         );
         let mut addresses = config.voters.values().chain(Some(&config.address));
         if let Some(address) = addresses.find(|address| !is_network_address(address)) {
@@ -60,10 +58,6 @@ impl NodeConfig {
         let paths = [&mut config.consortium, &mut config.key_directory, &mut config.data_directory];
         sodalis_host::resolve_paths(path, paths);
         Ok(config)
-    }
-
-    pub fn get_retention(&self) -> Duration {
-        Duration::from_secs(u64::from(self.retention_days) * 86_400)
     }
 
     pub fn create_replica_config(&self) -> ReplicaConfig {

@@ -29,7 +29,7 @@ pub async fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         keyring: participant.watch_keyring(),
         consortium: participant.watch_consortium(),
         replica: config.create_replica_config(),
-        retention: config.get_retention(),
+        retention: config.retention.get_duration(),
     };
     let (mut router, mut registry) = (Router::new(party), Registry::with_prefix("sodalis"));
     participant.register_metrics(&mut registry);

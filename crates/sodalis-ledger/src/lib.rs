@@ -11,6 +11,7 @@ mod error;
 mod follower;
 mod ledger;
 mod participant;
+mod retention;
 mod service;
 mod versions;
 
@@ -18,5 +19,6 @@ pub use bodies::BodyId;
 pub use error::LedgerError;
 pub use ledger::Ledger;
 pub use participant::Participant;
+pub use retention::{InvalidRetention, Retention};
 pub use service::{BodyOffer, EntryBatch, GetBody, GetEntries, StoreBody, fetch_entries};
 pub use versions::STORED_CONSORTIUM_FILE;

@@ -3,12 +3,12 @@
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::Context;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_detect::{MemberPolicy, MemberSettings};
+use sodalis_ledger::Retention;
 use sodalis_protocol::Name;
 use sodalis_protocol::config::deserialize_prefixes;
 
@@ -34,8 +34,8 @@ pub struct GatewayConfig {
     /// The socket for the member's separate collectors.
     pub collector_listen: Option<SocketAddr>,
     /// How long results and receipts are kept.
-    #[serde(default = "get_default_retention_days")]
-    pub retention_days: NonZeroU32,
+    #[serde(default)]
+    pub retention: Retention,
     /// Added to the nice value of the threads that merge counts and build sketches. Below 19 they
     /// delay uploads by milliseconds, which shows their load; see `journal/upload-timing.md`.
     #[serde(default = "get_default_compute_niceness")]
@@ -61,10 +61,6 @@ fn get_default_http_listen() -> SocketAddr {
     ([127, 0, 0, 1], 7480).into()
 }
 
-fn get_default_retention_days() -> NonZeroU32 {
-    const { NonZeroU32::new(7).unwrap() }
-}
-
 fn get_default_compute_niceness() -> u8 {
     19
 }
@@ -85,7 +81,7 @@ impl GatewayConfig {
             http_listen: get_default_http_listen(),
             api_token_file: None,
             collector_listen: None,
-            retention_days: get_default_retention_days(),
+            retention: Retention::default(),
             compute_niceness: get_default_compute_niceness(),
             upload_mbit_per_second: get_default_upload_rate(),
             address_space: settings.address_space,
@@ -113,7 +109,14 @@ impl GatewayConfig {
             "http_listen = {} is not a loopback address, so api_token_file is required",
             self.http_listen
         );
-        self.blocklist.validate_fields()
+        self.blocklist.validate_fields()?;
+        let (retention, expiry_seconds) = (self.retention, self.blocklist.expiry_seconds);
+        anyhow::ensure!(
+            retention.get_duration().as_secs() >= expiry_seconds,
+            "retention is {retention}, expected at least blocklist.expiry_seconds = \
+             {expiry_seconds}, because a restart rebuilds the blocklist from the stored results"
+        );
+        Ok(())
     }
 
     pub fn get_member_settings(&self) -> MemberSettings {
@@ -122,9 +125,5 @@ impl GatewayConfig {
             unused_space: self.unused_space.clone(),
             detection: self.detection.clone(),
         }
-    }
-
-    pub fn get_retention(&self) -> Duration {
-        Duration::from_secs(u64::from(self.retention_days.get()) * 86_400)
     }
 }

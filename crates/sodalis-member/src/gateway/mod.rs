@@ -48,7 +48,7 @@ use results::ResultSlot;
 pub use scheduler::{ReportSource, SubmissionSettings};
 use submission::{SubmissionRecord, Uploader, list_configured_peers};
 
-const RECORD_RETENTION_INTERVAL: Duration = Duration::from_secs(3600);
+const MAX_RECORD_REMOVAL_INTERVAL: Duration = Duration::from_secs(3600);
 
 pub struct GatewayParameters {
     pub host: Arc<dyn Host>,
@@ -217,7 +217,7 @@ impl Gateway {
             let retained_count = self.retention.as_secs() / epoch_seconds;
             let epoch = Epoch(self.ledger.get_head().next_epoch.0.saturating_sub(retained_count));
             self.update_outbox(epoch, move |outbox| outbox.remove_records_before(epoch)).await;
-            tokio::time::sleep(RECORD_RETENTION_INTERVAL).await;
+            tokio::time::sleep(MAX_RECORD_REMOVAL_INTERVAL.min(self.retention / 10)).await;
         }
     }
 }

@@ -53,7 +53,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         keyring: participant.watch_keyring(),
         consortium: participant.watch_consortium(),
         settings: config.submission,
-        retention: config.get_retention(),
+        retention: config.retention.get_duration(),
     };
     let gateway = Gateway::open_with_parameters(parameters, prefixed_registry).await?;
     let clock = gateway.get_clock().clone();

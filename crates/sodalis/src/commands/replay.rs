@@ -64,6 +64,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         voters_per_group: NODES_PER_GROUP,
         collectors_per_member: 0,
         base_port: None,
+        retention: None,
         first_epoch,
         settings: Settings { timing: Timing::create_logical(), detection, ..Settings::default() },
     };

@@ -7,6 +7,7 @@ use clap::builder::RangedU64ValueParser;
 use serde::{Deserialize, Serialize};
 use sodalis_generator::get_member_name;
 use sodalis_host::get_unix_millis;
+use sodalis_ledger::Retention;
 use sodalis_protocol::config::{MAX_MEMBER_COUNT, Timing};
 use sodalis_protocol::{DetectionSettings, Epoch, Name};
 use sodalis_sketch::LayoutParameters;
@@ -38,6 +39,9 @@ pub struct ClusterArguments {
     /// A TOML file with the consortium's `[timing]`, `[layout]` and `[detection]` tables.
     #[arg(long, value_name = "FILE")]
     pub settings: Option<PathBuf>,
+    /// How long nodes and gateways keep results, such as 10m [default: 7d].
+    #[arg(long, value_name = "DURATION")]
+    pub retention: Option<Retention>,
     /// The first of the consecutive ports to use [default: a free range].
     #[arg(long, value_name = "P", value_parser = clap::value_parser!(u16).range(1..))]
     pub base_port: Option<u16>,
@@ -62,6 +66,7 @@ pub struct ClusterSpecification {
     /// With 0, the members have keys but no processes.
     pub collectors_per_member: usize,
     pub base_port: Option<u16>,
+    pub retention: Option<Retention>,
     pub first_epoch: Epoch,
     pub settings: Settings,
 }
@@ -96,6 +101,7 @@ impl ClusterArguments {
             voters_per_group,
             collectors_per_member,
             base_port,
+            retention: self.retention,
             first_epoch: timing.get_epoch_at(get_unix_millis()),
             settings,
         })
@@ -127,6 +133,10 @@ impl ClusterArguments {
                 "--{option} is {requested}, but the existing cluster has {existing}"
             );
         }
+        ensure!(
+            self.retention.is_none() || self.retention == existing.retention,
+            "--retention differs from the retention of the existing cluster"
+        );
         ensure!(
             self.settings.is_none() || requested.settings == existing.settings,
             "--settings differs from the settings of the existing cluster"

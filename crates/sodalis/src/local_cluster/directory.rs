@@ -14,6 +14,7 @@ use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_generator::AddressPlan;
+use sodalis_member::gateway::blocklist::BlocklistSettings;
 use sodalis_protocol::config::{GroupConfiguration, MemberConfiguration, SignedConfiguration};
 use sodalis_protocol::{Configuration, Consortium, GroupId, Name, Party, PerGroup};
 use toml::{Table, Value};
@@ -239,6 +240,15 @@ impl ClusterDirectory {
                 voters = (Value::try_from(self.list_voters(&process.party))?)
             }),
             (Party::Member(member), None) => anyhow::bail!("a process of {member} has no feed"),
+        }
+        if let Some(retention) = self.get_specification().retention {
+            config.insert("retention".into(), retention.to_string().into());
+            let seconds = retention.get_duration().as_secs();
+            if process.role == Role::Gateway
+                && seconds < BlocklistSettings::default().expiry_seconds
+            {
+                config.extend(toml::toml! { blocklist = { expiry_seconds = (seconds as i64) } });
+            }
         }
         Ok(config)
     }

@@ -269,7 +269,7 @@ async fn start_tasks(
         keyring: watch::channel(TestConsortium::get_keyring(&party)).1,
         consortium: consortium.clone(),
         settings: config.submission,
-        retention: config.get_retention(),
+        retention: config.retention.get_duration(),
     };
     let gateway = Gateway::open_with_parameters(parameters, &mut registry).await.unwrap();
     tokio::spawn(gateway.clone().run_tasks(disconnected.clone()));
