@@ -1,14 +1,15 @@
 //! The files that `sodalis cluster up` writes.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use ipnet::IpNet;
-use serde::Deserialize;
+use nix::sched::{CloneFlags, setns};
+use serde::{Deserialize, Serialize};
 
 /// One entry of `cluster.json`.
-#[derive(Clone, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Process {
     pub role: String,
     pub name: String,
@@ -22,6 +23,17 @@ pub struct Process {
     pub address_space: Vec<IpNet>,
     #[serde(default)]
     pub unused_space: Vec<IpNet>,
+    /// The namespace whose loopback interface has `http_addr` and `flow_addr`, if not the caller's.
+    pub network_namespace: Option<PathBuf>,
+}
+
+impl Process {
+    /// Makes the calling thread's new sockets and child processes use `network_namespace`.
+    pub fn enter_namespace(&self) -> Result<()> {
+        let Some(path) = &self.network_namespace else { return Ok(()) };
+        setns(File::open(path)?, CloneFlags::CLONE_NEWNET)
+            .with_context(|| format!("cannot enter {}", path.display()))
+    }
 }
 
 pub struct Cluster {

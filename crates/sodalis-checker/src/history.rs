@@ -176,6 +176,7 @@ pub enum FaultKind {
     ClockJump,
     Partition,
     OneWayPartition,
+    PacketLoss,
     /// A gateway cannot reach one group.
     GroupPartition,
 }

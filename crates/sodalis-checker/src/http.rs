@@ -4,32 +4,35 @@ use std::io::{BufRead, BufReader};
 use std::time::Duration;
 
 use anyhow::Result;
+use ureq::RequestBuilder;
+use ureq::typestate::WithoutBody;
+
+use crate::cluster::Process;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const STREAM_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct HttpClient {
     agent: ureq::Agent,
-    address: String,
+    process: Process,
 }
 
 impl HttpClient {
-    pub fn new(address: &str) -> Self {
+    pub fn new(process: &Process) -> Self {
         let config = ureq::Agent::config_builder().proxy(None);
         let agent = config.timeout_global(Some(REQUEST_TIMEOUT)).build().into();
-        Self { agent, address: address.to_owned() }
+        Self { agent, process: process.clone() }
     }
 
     /// Fails unless the status is a success.
     pub fn fetch_text(&self, path: &str) -> Result<String> {
-        let response = self.agent.get(format!("http://{}{path}", self.address)).call()?;
+        let response = self.create_request(path)?.call()?;
         Ok(std::io::read_to_string(response.into_body().into_reader())?)
     }
 
     /// Opens a long response. Reading fails after `STREAM_TIMEOUT`.
     pub fn open_stream(&self, path: &str, last_event_id: u64) -> Result<impl BufRead + use<>> {
-        let request = self.agent.get(format!("http://{}{path}", self.address));
-        let request = request.header("Last-Event-ID", last_event_id.to_string());
+        let request = self.create_request(path)?.header("Last-Event-ID", last_event_id.to_string());
         let response = request.config().timeout_global(Some(STREAM_TIMEOUT)).build().call()?;
         Ok(BufReader::new(response.into_body().into_reader()))
     }
@@ -43,5 +46,10 @@ impl HttpClient {
                 .filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok())
                 .sum::<f64>() as u64
         }))
+    }
+
+    fn create_request(&self, path: &str) -> Result<RequestBuilder<WithoutBody>> {
+        self.process.enter_namespace()?;
+        Ok(self.agent.get(format!("http://{}{path}", self.process.http_addr)))
     }
 }

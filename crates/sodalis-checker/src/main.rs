@@ -6,6 +6,7 @@ use anyhow::Result;
 use clap::Parser;
 use sodalis_checker::agent::{TrafficOptions, run_agent};
 use sodalis_checker::check::check_history;
+use sodalis_checker::driver::namespaces::{is_isolated, rerun_isolated};
 use sodalis_checker::driver::{RunOptions, run_faults};
 use sodalis_checker::history::{Recorder, load_events};
 
@@ -40,6 +41,9 @@ enum Command {
 
 fn main() -> Result<ExitCode> {
     let events = match Command::parse() {
+        Command::Run(options) if options.namespaces && !is_isolated() => {
+            return Ok(ExitCode::from(u8::from(!rerun_isolated()?.success())));
+        }
         Command::Run(options) => run_faults(&options)?,
         Command::Agent { dir, traffic, start_time, stop_file, output } => {
             let recorder = Arc::new(Recorder::open_file(&output)?);

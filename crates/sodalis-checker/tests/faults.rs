@@ -47,6 +47,8 @@ static HISTORY: LazyLock<Vec<Event>> = LazyLock::new(|| {
         ],
         cycles: 1,
         max_downtime_ms: 1000,
+        max_offset_ms: 1200,
+        namespaces: false,
         sync_recorder: None,
         cluster_arguments: cluster_arguments.map(String::from).to_vec(),
     })

@@ -33,7 +33,7 @@ impl Observer {
     pub fn start_threads(agent: Arc<Agent>, gateway: &Process) -> Arc<Self> {
         let observer = Arc::new(Self {
             member: gateway.name.clone(),
-            client: HttpClient::new(&gateway.http_addr),
+            client: HttpClient::new(gateway),
             last_streamed_epoch: AtomicU64::new(agent.first_epoch - 1),
             late_sketch_count: AtomicU64::new(0),
             is_finished: AtomicBool::new(false),

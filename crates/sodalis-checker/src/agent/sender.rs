@@ -56,10 +56,11 @@ impl Sender {
             })
             .collect();
         let member_index = agent.workload.members.iter().position(|name| *name == gateway.name);
+        gateway.enter_namespace()?;
         Ok(Self {
             member: gateway.name.clone(),
             member_index: member_index.context("gateway is not a member")?,
-            client: HttpClient::new(&gateway.http_addr),
+            client: HttpClient::new(gateway),
             socket: UdpSocket::bind("0.0.0.0:0")?,
             flow_address: flow_address.to_socket_addrs()?.next().context("unknown flow_addr")?,
             used_address,

@@ -25,6 +25,11 @@ pub fn summarize_run(run: &Run) -> String {
         }
         lines.push(format!("{role} faults: {}", faults.len()));
     }
+    let in_flight_faults = run.schedule.node_faults.iter().filter(|fault| {
+        let epoch = fault.start_ms / run.workload.epoch_ms - 1;
+        fault.start_ms < *run.get_lifetime_ms(epoch).end()
+    });
+    lines.push(format!("node faults between a close and its result: {}", in_flight_faults.count()));
     let resumption_times_ms = run.schedule.outages.iter().filter_map(|outage| {
         let published = run.list_entries().filter(|entry| entry.status == Status::Published);
         let mut arrivals_ms = published.map(|entry| *run.get_lifetime_ms(entry.epoch).end());

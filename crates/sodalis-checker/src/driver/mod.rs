@@ -1,11 +1,14 @@
 //! Runs a local cluster, an agent and a seeded sequence of faults.
 
+mod machine;
+mod machine_rounds;
+pub mod namespaces;
 pub mod power_loss;
 mod process;
 mod rounds;
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::thread;
@@ -23,6 +26,10 @@ use process::{ChildGuard, ManagedProcess, wait_until};
 use rounds::Driver;
 pub use rounds::Round;
 
+const NAMESPACE_ROUNDS: &str = "node-machines,all-machines,node-machines,all-machines,leaders,\
+    all-machines,node-machines,all-machines,majority,node-machines,all-machines,node-machines,\
+    all-machines,site,node-machines,all-machines,node-machines,all-machines,blackout";
+
 #[derive(clap::Args)]
 pub struct RunOptions {
     /// The binary to test
@@ -37,7 +44,8 @@ pub struct RunOptions {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "leaders,nodes,gateway,leaders,nodes,gateway,most-gateways,majority"
+        default_value = "leaders,nodes,gateway,leaders,nodes,gateway,most-gateways,majority",
+        default_value_if("namespaces", "true", NAMESPACE_ROUNDS)
     )]
     pub rounds: Vec<Round>,
     #[arg(long, default_value_t = 5)]
@@ -45,10 +53,16 @@ pub struct RunOptions {
     /// The longest time from a fault to its repair; six times as long in a `majority` round
     #[arg(long, default_value_t = 6000)]
     pub max_downtime_ms: u64,
-    /// The library of the example `sync_recorder`, which a `power-loss` round needs
+    /// Three in four faults start between 450 ms and this time after a close
+    #[arg(long, default_value_t = 1200, value_parser = clap::value_parser!(u64).range(451..))]
+    pub max_offset_ms: u64,
+    /// Give each process its own network namespace, disk and clock, and use the rounds for those by default. Needs root
     #[arg(long)]
+    pub namespaces: bool,
+    /// The library of the example `sync_recorder`, which a `power-loss` round needs
+    #[arg(long, conflicts_with = "namespaces")]
     pub sync_recorder: Option<PathBuf>,
-    /// Options for `sodalis cluster up`
+    /// Options for `sodalis cluster up`, or for `cluster init` with `--namespaces`
     #[arg(last = true)]
     pub cluster_arguments: Vec<String>,
 }
@@ -56,41 +70,35 @@ pub struct RunOptions {
 /// Returns the history, after `sodalis verify` has accepted a gateway's ledger.
 pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
     ensure!(
-        options.sync_recorder.is_some() || !options.rounds.contains(&Round::PowerLoss),
-        "a power-loss round needs --sync-recorder"
+        options.namespaces || !options.rounds.iter().any(|round| round.needs_namespaces()),
+        "the rounds node-machines, all-machines, site and blackout need --namespaces"
+    );
+    ensure!(
+        options.namespaces
+            || options.sync_recorder.is_some()
+            || !options.rounds.contains(&Round::PowerLoss),
+        "a power-loss round needs --sync-recorder or --namespaces"
     );
     fs::create_dir(&options.dir)?;
-    let sync_recorder = (options.sync_recorder.as_deref())
-        .map(|library| SyncRecorder::create_in_directory(library, &options.dir.join("synced")))
-        .transpose()?;
     let cluster_directory = options.dir.join("cluster");
-    let mut command = Command::new(&options.sodalis);
-    command
-        .args(["cluster", "up", "--dir"])
-        .arg(&cluster_directory)
-        .args(&options.cluster_arguments)
-        .envs(sync_recorder.iter().flat_map(SyncRecorder::get_environment));
-    let _supervisor = ChildGuard(command.stdout(File::create(options.dir.join("log"))?).spawn()?);
-    ensure!(
-        wait_until(|| cluster_directory.join("cluster.json").exists()),
-        "the cluster did not start"
-    );
+    let (_supervisor, mut processes) = if options.namespaces {
+        (None, namespaces::start_cluster(options, &cluster_directory)?)
+    } else {
+        let (supervisor, processes) = start_local_cluster(options, &cluster_directory)?;
+        (Some(supervisor), processes)
+    };
     let cluster = Cluster::load_directory(&cluster_directory)?;
     let history_path = options.dir.join("history.jsonl");
     let recorder = Arc::new(Recorder::open_file(&history_path)?);
+    processes.iter_mut().try_for_each(|process| process.save_initial_disk(&recorder))?;
     let mut driver = Driver {
-        processes: cluster
-            .processes
-            .iter()
-            .map(|process| {
-                ManagedProcess::adopt_process(process.clone(), sync_recorder.clone(), &recorder)
-            })
-            .collect::<Result<_>>()?,
+        processes,
         recorder: recorder.clone(),
         random: StdRng::seed_from_u64(options.traffic.seed),
         epoch_ms: cluster.epoch_ms,
         max_seal_deadline_ms: cluster.max_seal_deadline_ms,
         max_downtime_ms: options.max_downtime_ms,
+        max_offset_ms: options.max_offset_ms,
         node_fault_count: 0,
     };
     let stop_file = options.dir.join("stop");
@@ -113,8 +121,7 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
 
     let ledger_path = options.dir.join("ledger.jsonl");
     for gateway in cluster.list_gateways() {
-        let mut ledger =
-            HttpClient::new(&gateway.http_addr).open_stream("/v1/epochs?after=0", 0)?;
+        let mut ledger = HttpClient::new(gateway).open_stream("/v1/epochs?after=0", 0)?;
         std::io::copy(&mut ledger, &mut File::create(&ledger_path)?)?;
         let mut command = Command::new(&options.sodalis);
         command
@@ -126,4 +133,27 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
         ensure!(output.status.success(), "the ledger of {} is invalid: {output:?}", gateway.name);
     }
     load_events(&history_path)
+}
+
+/// Returns the running `cluster up` and its processes.
+fn start_local_cluster(
+    options: &RunOptions,
+    directory: &Path,
+) -> Result<(ChildGuard, Vec<ManagedProcess>)> {
+    let sync_recorder = (options.sync_recorder.as_deref())
+        .map(|library| SyncRecorder::create_in_directory(library, &options.dir.join("synced")))
+        .transpose()?;
+    let mut command = Command::new(&options.sodalis);
+    command
+        .args(["cluster", "up", "--dir"])
+        .arg(directory)
+        .args(&options.cluster_arguments)
+        .envs(sync_recorder.iter().flat_map(SyncRecorder::get_environment));
+    let supervisor = ChildGuard(command.stdout(File::create(options.dir.join("log"))?).spawn()?);
+    ensure!(wait_until(|| directory.join("cluster.json").exists()), "the cluster did not start");
+    let processes = Cluster::load_directory(directory)?.processes.into_iter().map(|process| {
+        let process_directory = process.data_dir.with_file_name("");
+        ManagedProcess::new(process, process_directory, None, sync_recorder.clone())
+    });
+    Ok((supervisor, processes.collect()))
 }

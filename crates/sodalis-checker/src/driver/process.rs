@@ -1,7 +1,7 @@
 //! Stops, damages and restarts one process of a local cluster.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::thread;
@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
+use super::machine::{Machine, run_command};
 use super::power_loss::SyncRecorder;
 use crate::cluster::Process;
 use crate::history::{Event, Fault, FaultKind, Recorder};
@@ -43,33 +44,37 @@ pub fn wait_until(mut condition: impl FnMut() -> bool) -> bool {
 
 pub struct ManagedProcess {
     pub process: Process,
+    /// Holds the log and the copy for `OldDisk` faults.
+    directory: PathBuf,
     client: HttpClient,
     /// Set once the driver, not `cluster up`, is the parent.
     child: Option<ChildGuard>,
+    machine: Option<Machine>,
     sync_recorder: Option<SyncRecorder>,
     /// When the copy for `OldDisk` faults was complete.
     copy_ms: Option<u64>,
 }
 
 impl ManagedProcess {
-    /// Saves the data directory, as the old disk of later faults.
-    pub fn adopt_process(
+    pub fn new(
         process: Process,
+        directory: PathBuf,
+        machine: Option<Machine>,
         sync_recorder: Option<SyncRecorder>,
-        recorder: &Recorder,
-    ) -> Result<Self> {
-        let mut managed = Self {
-            client: HttpClient::new(&process.http_addr),
-            process,
-            child: None,
-            sync_recorder,
-            copy_ms: None,
-        };
-        managed.send_signal(Signal::SIGSTOP)?;
-        let result = copy_directory(&managed.process.data_dir, &managed.get_old_disk_path());
-        managed.copy_ms = Some(recorder.get_time_ms());
-        managed.send_signal(Signal::SIGCONT)?;
-        result.map(|()| managed)
+    ) -> Self {
+        let client = HttpClient::new(&process);
+        Self { process, directory, client, child: None, machine, sync_recorder, copy_ms: None }
+    }
+
+    /// Saves the running process's data directory, as the old disk of later faults.
+    pub fn save_initial_disk(&mut self, recorder: &Recorder) -> Result<()> {
+        self.send_signal(Signal::SIGSTOP)?;
+        let result = self.save_old_disk(recorder);
+        self.send_signal(Signal::SIGCONT).and(result)
+    }
+
+    pub fn wait_until_healthy(&self) -> bool {
+        wait_until(|| self.client.fetch_text("/healthz").is_ok())
     }
 
     pub fn is_leader(&self) -> bool {
@@ -84,19 +89,10 @@ impl ManagedProcess {
         recorder: &Recorder,
     ) -> Result<()> {
         let start_ms = recorder.get_time_ms();
-        if kind == FaultKind::Pause {
-            self.send_signal(Signal::SIGSTOP)?;
-            recorder.sleep_until(repair_ms);
-            self.send_signal(Signal::SIGCONT)?;
-        } else {
-            self.kill_process()?;
-            self.damage_disk(kind)?;
-            recorder.sleep_until(repair_ms);
-            self.start_process()?;
-        }
+        self.apply_fault(kind, repair_ms, recorder)
+            .with_context(|| format!("cannot inject {kind:?} into {}", self.process.name))?;
         let repair_ms = recorder.get_time_ms();
-        let is_healthy = wait_until(|| self.client.fetch_text("/healthz").is_ok());
-        let healthy_ms = is_healthy.then(|| recorder.get_time_ms());
+        let healthy_ms = self.wait_until_healthy().then(|| recorder.get_time_ms());
         let process = self.process.name.clone();
         recorder.record_event(&Event::Fault(Fault {
             kind,
@@ -108,8 +104,52 @@ impl ManagedProcess {
         }))
     }
 
+    fn apply_fault(&mut self, kind: FaultKind, repair_ms: u64, recorder: &Recorder) -> Result<()> {
+        use FaultKind::{
+            CorruptDisk, EmptyDisk, Kill, LeaderKill, OldDisk, Pause, PowerLoss, Replacement,
+        };
+        match (kind, &mut self.machine) {
+            (Pause, _) => {
+                self.send_signal(Signal::SIGSTOP)?;
+                recorder.sleep_until(repair_ms);
+                self.send_signal(Signal::SIGCONT)
+            }
+            (Kill | LeaderKill | OldDisk | EmptyDisk | CorruptDisk, _) | (_, None) => {
+                self.kill_process()?;
+                self.damage_disk(kind)?;
+                if self.machine.is_some() && matches!(kind, Kill | LeaderKill) {
+                    self.save_old_disk(recorder)?;
+                }
+                recorder.sleep_until(repair_ms);
+                self.start_process()
+            }
+            (PowerLoss | Replacement, Some(machine)) => {
+                // The process stops at once, although the link takes milliseconds to cut.
+                kill(Pid::from_raw(self.process.pid), Signal::SIGSTOP)?;
+                machine.cut_power(kind == Replacement, self.child.take())?;
+                recorder.sleep_until(repair_ms);
+                machine.restore_link()?;
+                self.start_process()
+            }
+            (_, Some(machine)) => {
+                let parameters = machine.apply_fault(kind, repair_ms, recorder)?;
+                Ok(writeln!(self.open_log()?, "sodalis-checker: end of {kind:?}: {parameters}")?)
+            }
+        }
+    }
+
+    fn save_old_disk(&mut self, recorder: &Recorder) -> Result<()> {
+        replace_directory(&self.process.data_dir, &self.get_old_disk_path())?;
+        self.copy_ms = Some(recorder.get_time_ms());
+        Ok(())
+    }
+
     fn get_old_disk_path(&self) -> PathBuf {
-        self.process.data_dir.with_file_name("old-data")
+        self.directory.join("old-data")
+    }
+
+    fn open_log(&self) -> io::Result<File> {
+        File::options().create(true).append(true).open(self.directory.join("log"))
     }
 
     fn send_signal(&self, signal: Signal) -> Result<()> {
@@ -128,12 +168,14 @@ impl ManagedProcess {
         Ok(())
     }
 
-    fn start_process(&mut self) -> Result<()> {
-        let log = File::options().append(true).open(self.process.data_dir.with_file_name("log"))?;
+    pub fn start_process(&mut self) -> Result<()> {
+        let log = self.open_log()?;
+        self.process.enter_namespace()?;
         let child = Command::new(&self.process.command[0])
             .args(&self.process.command[1..])
             .env("TOKIO_WORKER_THREADS", "4")
             .envs(self.sync_recorder.iter().flat_map(SyncRecorder::get_environment))
+            .envs(self.machine.iter().flat_map(Machine::get_environment))
             .stdout(log.try_clone()?)
             .stderr(log)
             .spawn()?;
@@ -145,28 +187,31 @@ impl ManagedProcess {
     fn damage_disk(&self, kind: FaultKind) -> Result<()> {
         let data_directory = &self.process.data_dir;
         match kind {
-            FaultKind::EmptyDisk => return Ok(fs::remove_dir_all(data_directory)?),
-            FaultKind::OldDisk => {
-                fs::remove_dir_all(data_directory)?;
-                copy_directory(&self.get_old_disk_path(), data_directory)?;
-            }
+            FaultKind::EmptyDisk => fs::remove_dir_all(data_directory)?,
+            FaultKind::OldDisk => replace_directory(&self.get_old_disk_path(), data_directory)?,
             FaultKind::CorruptDisk => visit_files(data_directory, &corrupt_file)?,
             FaultKind::PowerLoss => {}
             _ => return Ok(()),
         }
-        let Some(recorder) = &self.sync_recorder else { return Ok(()) };
+        // A later power loss must not undo the damage.
+        if let Some(machine) = &self.machine {
+            return machine.sync_disk();
+        }
+        let Some(recorder) = self.sync_recorder.as_ref().filter(|_| data_directory.exists()) else {
+            return Ok(());
+        };
         visit_files(data_directory, &|path| match kind {
             FaultKind::PowerLoss => recorder.restore_contents(path),
-            // A later power loss must not undo the damage.
             _ => recorder.save_contents(path),
         })
     }
 }
 
-fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
-    let status = Command::new("cp").arg("-a").args([source, destination]).status()?;
-    ensure!(status.success(), "cannot copy {}: {status}", source.display());
-    Ok(())
+fn replace_directory(source: &Path, destination: &Path) -> Result<()> {
+    if destination.exists() {
+        fs::remove_dir_all(destination)?;
+    }
+    run_command(Command::new("cp").arg("-a").args([source, destination]))
 }
 
 /// Calls `visit` for each file below `directory`.

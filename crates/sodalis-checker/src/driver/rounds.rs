@@ -13,7 +13,7 @@ use super::process::ManagedProcess;
 use crate::history::{FaultKind, Recorder};
 
 const GROUPS: [&str; 3] = ["a", "b", "c"];
-const PROCESS_FAULTS: [FaultKind; 5] = [
+pub const PROCESS_FAULTS: [FaultKind; 5] = [
     FaultKind::Kill,
     FaultKind::OldDisk,
     FaultKind::Pause,
@@ -43,11 +43,25 @@ pub enum Round {
     /// In each group, one follower misses the receipts, a second loses its disk, and the leader
     /// restarts last
     LostCopy,
+    /// Any fault of the process, disk, power, network or clock of one node in each group
+    NodeMachines,
+    /// The same, and for one to five gateways
+    AllMachines,
+    /// Cuts the power of a group, and replaces one of its nodes
+    Site,
+    /// Cuts the power of all nodes and gateways
+    Blackout,
 }
 
-struct PlannedFault {
+impl Round {
+    pub fn needs_namespaces(self) -> bool {
+        matches!(self, Self::NodeMachines | Self::AllMachines | Self::Site | Self::Blackout)
+    }
+}
+
+pub struct PlannedFault {
     process_index: usize,
-    kind: FaultKind,
+    pub kind: FaultKind,
     /// From the start until the repair.
     interval_ms: Range<u64>,
 }
@@ -59,6 +73,7 @@ pub struct Driver {
     pub epoch_ms: u64,
     pub max_seal_deadline_ms: u64,
     pub max_downtime_ms: u64,
+    pub max_offset_ms: u64,
     pub node_fault_count: usize,
 }
 
@@ -121,6 +136,25 @@ impl Driver {
                 let kind = kinds.into_iter().choose_multiple(&mut self.random, 1);
                 create_faults(nodes, &kind, interval_ms)
             }
+            Round::NodeMachines => {
+                let interval_ms = self.choose_interval(round, close_ms);
+                self.plan_node_machines(&groups, interval_ms)
+            }
+            Round::AllMachines => {
+                let interval_ms = self.choose_interval(round, close_ms);
+                let mut faults = self.plan_node_machines(&groups, interval_ms);
+                let interval_ms = self.choose_interval(round, close_ms);
+                faults.extend(self.plan_gateway_machines(gateways, interval_ms));
+                faults
+            }
+            Round::Site => {
+                let interval_ms = self.choose_interval(round, close_ms);
+                self.plan_site(&groups, interval_ms)
+            }
+            Round::Blackout => {
+                let interval_ms = self.choose_interval(round, close_ms);
+                create_faults(0..self.processes.len(), &[FaultKind::PowerLoss], interval_ms)
+            }
             // These rounds skip two closes, so that the groups expect every member again.
             Round::Stragglers => self.plan_stragglers(close_ms + 2 * self.epoch_ms, &gateways),
             Round::PowerLoss | Round::LostCopy => {
@@ -132,7 +166,7 @@ impl Driver {
     /// Most faults hit the upload, the seal, the evaluation or the vote, which follow the close.
     fn choose_interval(&mut self, round: Round, close_ms: u64) -> Range<u64> {
         let offset_range_ms =
-            if self.random.random_ratio(3, 4) { 450..1200 } else { 0..self.epoch_ms };
+            if self.random.random_ratio(3, 4) { 450..self.max_offset_ms } else { 0..self.epoch_ms };
         let start_ms = close_ms + self.random.random_range(offset_range_ms);
         let downtime_ms = match round {
             Round::MostGateways => 2 * self.epoch_ms,
@@ -194,7 +228,7 @@ impl Driver {
 }
 
 /// Assigns `kinds` to the processes in rotation.
-fn create_faults(
+pub fn create_faults(
     process_indices: impl IntoIterator<Item = usize>,
     kinds: &[FaultKind],
     interval_ms: Range<u64>,

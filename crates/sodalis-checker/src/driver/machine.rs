@@ -1,0 +1,227 @@
+//! One emulated machine: a network namespace, a file system and a wall clock for one process.
+//!
+//! All machines are on one bridge, which drops packets for the network faults. Every path here is
+//! in the private mount namespace that [`super::namespaces`] creates.
+
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result, bail, ensure};
+use nix::errno::Errno;
+use nix::fcntl::posix_fallocate;
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use super::process::ChildGuard;
+use crate::history::{FaultKind, Recorder};
+
+const BRIDGE_NAMESPACE: &str = "bridge";
+/// The rate of a machine in the reference cluster, in each direction.
+const LINK_SHAPER: &str = "root tbf rate 700mbit burst 256kb latency 50ms";
+const DISK_BYTES: i64 = 1 << 30;
+/// How often a full disk is filled again, because the process deletes files.
+const REFILL_INTERVAL_MS: u64 = 20;
+/// The dynamic linker expands `$LIB`.
+pub const CLOCK_LIBRARY: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
+
+pub struct Machine {
+    pub name: String,
+    /// From [`get_address`].
+    pub address: Ipv4Addr,
+    /// The disk's mount point.
+    pub disk_directory: PathBuf,
+    /// Chooses the parameters of each fault.
+    pub random: StdRng,
+}
+
+/// Subnets 0 to 2 hold the groups, and subnet 3 the gateways.
+pub fn get_address(subnet_index: u8, host_number: u8) -> Ipv4Addr {
+    Ipv4Addr::new(192, 168, subnet_index, host_number)
+}
+
+pub fn get_namespace_path(name: &str) -> PathBuf {
+    format!("/run/netns/{name}").into()
+}
+
+pub fn create_bridge() -> Result<()> {
+    run_command(Command::new("ip").args(["netns", "add", BRIDGE_NAMESPACE]))?;
+    run_in_namespace(BRIDGE_NAMESPACE, "ip link add br0 up type bridge")
+}
+
+impl Machine {
+    pub fn create_devices(&self) -> Result<()> {
+        let Self { name, address, .. } = self;
+        run_command(Command::new("ip").args(["netns", "add", name]))?;
+        for command_line in [
+            format!("ip link add name {name} up master br0 type veth peer eth0 netns {name}"),
+            format!("tc qdisc add dev {name} {LINK_SHAPER}"),
+        ] {
+            run_in_namespace(BRIDGE_NAMESPACE, &command_line)?;
+        }
+        for command_line in [
+            "ip link set lo up",
+            "ip link set eth0 up",
+            &format!("ip address add {address}/16 dev eth0"),
+            &format!("tc qdisc add dev eth0 {LINK_SHAPER}"),
+            "sysctl net.ipv4.tcp_slow_start_after_idle=0",
+        ] {
+            run_in_namespace(name, command_line)?;
+        }
+        self.set_clock_offset(0)?;
+        fs::create_dir(&self.disk_directory)?;
+        self.format_disk()?;
+        self.mount_disk()
+    }
+
+    /// Returns the variables with which libfaketime shifts only the wall clock.
+    pub fn get_environment(&self) -> [(&'static str, String); 5] {
+        [
+            ("LD_PRELOAD", CLOCK_LIBRARY.into()),
+            ("FAKETIME_TIMESTAMP_FILE", self.get_state_path("clock")),
+            ("FAKETIME_NO_CACHE", "1".into()),
+            ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
+            ("NO_FAKE_STAT", "1".into()),
+        ]
+    }
+
+    /// Applies a fault during which the process keeps running, and returns its parameters.
+    pub fn apply_fault(
+        &mut self,
+        kind: FaultKind,
+        repair_ms: u64,
+        recorder: &Recorder,
+    ) -> Result<String> {
+        match kind {
+            FaultKind::FullDisk => {
+                self.fill_disk(repair_ms, recorder)?;
+                Ok(format!("{DISK_BYTES} bytes"))
+            }
+            FaultKind::ClockJump => {
+                let offset_seconds = if self.random.random() { 3600 } else { -3600 };
+                self.set_clock_offset(offset_seconds)?;
+                recorder.sleep_until(repair_ms);
+                self.set_clock_offset(0)?;
+                Ok(format!("{offset_seconds} s"))
+            }
+            _ => {
+                let filters = self.choose_filters(kind)?;
+                self.drop_packets(&filters)?;
+                recorder.sleep_until(repair_ms);
+                self.restore_link()?;
+                Ok(filters.join(", "))
+            }
+        }
+    }
+
+    /// Kills `child` without a packet to its peers, and drops its unsynced writes, renames and
+    /// deletions. The link stays cut until [`Self::restore_link`].
+    pub fn cut_power(&self, is_disk_replaced: bool, child: Option<ChildGuard>) -> Result<()> {
+        self.drop_packets(&self.create_filters(None))?;
+        drop(child);
+        // This ioctl stops ext4 too, without a commit of its journal.
+        run_command(Command::new("xfs_io").args(["-xc", "shutdown"]).arg(&self.disk_directory))?;
+        run_command(Command::new("umount").arg(&self.disk_directory))?;
+        // The kernel would retransmit each connection's data and FIN after the repair.
+        run_in_namespace(&self.name, "ss --kill --tcp state connected")?;
+        if is_disk_replaced {
+            self.format_disk()?;
+        }
+        self.mount_disk()
+    }
+
+    pub fn restore_link(&self) -> Result<()> {
+        run_in_namespace(BRIDGE_NAMESPACE, &format!("nft delete table bridge {}", self.name))
+    }
+
+    pub fn sync_disk(&self) -> Result<()> {
+        Ok(nix::unistd::syncfs(File::open(&self.disk_directory)?)?)
+    }
+
+    /// Returns the nftables expressions for the packets that a network fault drops.
+    fn choose_filters(&mut self, kind: FaultKind) -> Result<Vec<String>> {
+        let subnet = format!("{}/24", get_address(self.random.random_range(0..3), 0));
+        // A third of these faults affect only the links to one group, which may be the node's own.
+        let is_partial = kind == FaultKind::GroupPartition || self.random.random_ratio(1, 3);
+        let mut filters = self.create_filters(is_partial.then_some(&subnet));
+        match kind {
+            FaultKind::Partition | FaultKind::GroupPartition => {}
+            FaultKind::OneWayPartition => drop(filters.remove(self.random.random_range(0..2))),
+            FaultKind::PacketLoss => {
+                let percent = self.random.random_range(2..=40);
+                let sampler = format!(" numgen random mod 100 < {percent}");
+                filters.iter_mut().for_each(|filter| filter.push_str(&sampler));
+            }
+            _ => bail!("{kind:?} is not a network fault"),
+        }
+        Ok(filters)
+    }
+
+    /// Matches each direction between this machine and `subnet`, or else all machines.
+    fn create_filters(&self, subnet: Option<&str>) -> Vec<String> {
+        let (address, peers) = (self.address, subnet.unwrap_or("0.0.0.0/0"));
+        vec![
+            format!("ip saddr {address} ip daddr {peers}"),
+            format!("ip saddr {peers} ip daddr {address}"),
+        ]
+    }
+
+    fn drop_packets(&self, filters: &[String]) -> Result<()> {
+        let rules: String = filters.iter().map(|filter| format!("{filter} drop; ")).collect();
+        let chain = format!("chain faults {{ type filter hook forward priority 0; {rules}}}");
+        let command_line = format!("nft table bridge {} {{ {chain}; }}", self.name);
+        run_in_namespace(BRIDGE_NAMESPACE, &command_line)
+    }
+
+    fn set_clock_offset(&self, offset_seconds: i32) -> Result<()> {
+        let temporary_path = self.get_state_path("new-clock");
+        fs::write(&temporary_path, format!("{offset_seconds:+}\n"))?;
+        Ok(fs::rename(temporary_path, self.get_state_path("clock"))?)
+    }
+
+    fn fill_disk(&self, repair_ms: u64, recorder: &Recorder) -> Result<()> {
+        let path = self.disk_directory.join("filler");
+        let file = File::create(&path)?;
+        while recorder.get_time_ms() < repair_ms {
+            // ext4 keeps the blocks of a partial allocation.
+            let result = posix_fallocate(&file, 0, DISK_BYTES);
+            ensure!(result == Err(Errno::ENOSPC), "{} is not full: {result:?}", path.display());
+            recorder.sleep_until(repair_ms.min(recorder.get_time_ms() + REFILL_INTERVAL_MS));
+        }
+        drop(file);
+        fs::remove_file(path)?;
+        // A later power loss must not restore the file.
+        self.sync_disk()
+    }
+
+    fn format_disk(&self) -> Result<()> {
+        let image_path = self.get_state_path("image");
+        File::create(&image_path)?.set_len(DISK_BYTES.cast_unsigned())?;
+        run_command(Command::new("mkfs.ext4").args(["-m0", &image_path]))
+    }
+
+    /// The image is in memory, and `discard` frees the memory of deleted files.
+    fn mount_disk(&self) -> Result<()> {
+        let arguments = ["-o", "loop,discard", &self.get_state_path("image")];
+        run_command(Command::new("mount").args(arguments).arg(&self.disk_directory))
+    }
+
+    fn get_state_path(&self, extension: &str) -> String {
+        format!("/run/{}.{extension}", self.name)
+    }
+}
+
+/// `ip netns exec` would copy all mounts, and so keep a disk in use after its `umount`.
+fn run_in_namespace(name: &str, command_line: &str) -> Result<()> {
+    let option = format!("--net={}", get_namespace_path(name).display());
+    run_command(Command::new("nsenter").arg(option).args(command_line.split(' ')))
+}
+
+/// Fails with the command's error output unless it exits with status 0.
+pub fn run_command(command: &mut Command) -> Result<()> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    let message = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{command:?} failed with {}: {message}", output.status);
+    Ok(())
+}

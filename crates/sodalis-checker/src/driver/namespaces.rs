@@ -1,0 +1,149 @@
+//! Starts a cluster in which each process has an emulated [`Machine`].
+
+use std::os::unix::process::parent_id;
+use std::path::Path;
+use std::process::{Command, ExitStatus};
+use std::{env, fs};
+
+use anyhow::{Context, Result, ensure};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use serde_json::json;
+use toml::{Table, Value};
+
+use super::RunOptions;
+use super::machine::{
+    CLOCK_LIBRARY, Machine, create_bridge, get_address, get_namespace_path, run_command,
+};
+use super::process::ManagedProcess;
+use crate::cluster::Process;
+
+const ISOLATION_VARIABLE: &str = "SODALIS_CHECKER_IS_ISOLATED";
+/// Each group's name, node count and voter count.
+const GROUP_SIZES: [(&str, u8, u8); 3] = [("a", 5, 3), ("b", 3, 3), ("c", 5, 5)];
+const MAX_NODE_COUNT: u8 = 5;
+const GATEWAY_SUBNET_INDEX: u8 = 3;
+
+/// Whether [`rerun_isolated`] started this process.
+pub fn is_isolated() -> bool {
+    env::var_os(ISOLATION_VARIABLE).is_some() && parent_id() == 0
+}
+
+/// Runs this command line again in new network, mount and PID namespaces. When this process ends,
+/// by any signal too, the kernel removes all their processes, interfaces, mounts and loop devices.
+pub fn rerun_isolated() -> Result<ExitStatus> {
+    Command::new("setpriv")
+        .args("--pdeathsig KILL unshare --net --mount --pid --mount-proc --kill-child".split(' '))
+        .arg(env::current_exe()?)
+        .args(env::args_os().skip(1))
+        .env(ISOLATION_VARIABLE, "1")
+        .status()
+        .context("cannot run setpriv")
+}
+
+/// Creates the cluster, writes `cluster.json` for the agent, and waits until all are healthy.
+pub fn start_cluster(options: &RunOptions, directory: &Path) -> Result<Vec<ManagedProcess>> {
+    ensure!(is_isolated(), "--namespaces must not change this machine's own namespaces");
+    // The dynamic linker only warns about a missing library.
+    let probe = Command::new("true").env("LD_PRELOAD", CLOCK_LIBRARY).output()?;
+    ensure!(probe.stderr.is_empty(), "--namespaces needs libfaketime at {CLOCK_LIBRARY}");
+    // libfaketime leaves files in /dev/shm when its process is killed.
+    for mount_point in ["/run", "/dev/shm"] {
+        run_command(Command::new("mount").args(["-t", "tmpfs", "tmpfs", mount_point]))?;
+    }
+    create_bridge()?;
+    create_cluster_files(options, directory)?;
+
+    let mut random = StdRng::seed_from_u64(options.traffic.seed);
+    let mut processes = Vec::new();
+    let mut start_machine = |role: &str, name: String, address, config: Table| -> Result<()> {
+        let process_directory = directory.join(format!("{role}s/{name}"));
+        let disk_directory = process_directory.join("disk");
+        let machine =
+            Machine { name, address, disk_directory, random: StdRng::from_rng(&mut random) };
+        machine.create_devices()?;
+        let process = configure_process(&options.sodalis, role, &machine, config)?;
+        let mut managed = ManagedProcess::new(process, process_directory, Some(machine), None);
+        managed.start_process()?;
+        processes.push(managed);
+        Ok(())
+    };
+    for (subnet_index, (group, node_count, voter_count)) in (0..).zip(GROUP_SIZES) {
+        let load_node_config =
+            |number| load_config(&directory.join(format!("aggregators/{group}{number}")));
+        let voters = (1..=voter_count)
+            .map(|number| {
+                Ok((format!("{group}{number}"), load_node_config(number)?["address"].clone()))
+            })
+            .collect::<Result<Table>>()?;
+        for number in 1..=node_count {
+            let mut config = load_node_config(number)?;
+            config.insert("voters".into(), voters.clone().into());
+            let address = get_address(subnet_index, number);
+            start_machine("aggregator", format!("{group}{number}"), address, config)?;
+        }
+    }
+    for number in 1..=u8::try_from(fs::read_dir(directory.join("gateways"))?.count())? {
+        let name = format!("m{number:02}");
+        let config = load_config(&directory.join("gateways").join(&name))?;
+        start_machine("gateway", name, get_address(GATEWAY_SUBNET_INDEX, number), config)?;
+    }
+
+    for managed in &processes {
+        ensure!(managed.wait_until_healthy(), "{} did not start", managed.process.name);
+    }
+    let entries: Vec<_> = processes.iter().map(|managed| &managed.process).collect();
+    fs::write(directory.join("cluster.json"), json!({ "processes": entries }).to_string())?;
+    Ok(processes)
+}
+
+/// `cluster init` gives all groups the same size, so the extra nodes are never started.
+fn create_cluster_files(options: &RunOptions, directory: &Path) -> Result<()> {
+    let list_hosts = |subnet_index| -> Value {
+        let addresses = (1..=MAX_NODE_COUNT).map(|number| get_address(subnet_index, number));
+        addresses.map(|address| address.to_string()).collect::<Vec<_>>().into()
+    };
+    // No configuration contains a gateway's address, so that list need not be complete.
+    let names = GROUP_SIZES.map(|(group, ..)| group).into_iter().chain(["gateways"]);
+    let hosts: Table = names.map(String::from).zip((0..).map(list_hosts)).collect();
+    let hosts_path = options.dir.join("hosts.toml");
+    fs::write(&hosts_path, hosts.to_string())?;
+    run_command(
+        Command::new(&options.sodalis)
+            .args(["cluster", "init", "--nodes-per-group", &MAX_NODE_COUNT.to_string()])
+            .arg("--hosts")
+            .arg(hosts_path)
+            .arg("--dir")
+            .arg(directory)
+            .args(&options.cluster_arguments),
+    )
+}
+
+fn load_config(process_directory: &Path) -> Result<Table> {
+    let path = process_directory.join("config.toml");
+    let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()));
+    Ok(text?.parse()?)
+}
+
+/// Saves `config` with its data directory on the machine's disk, and describes the process.
+fn configure_process(
+    binary: &Path,
+    role: &str,
+    machine: &Machine,
+    mut config: Table,
+) -> Result<Process> {
+    let config_path = machine.disk_directory.with_file_name("config.toml");
+    config.insert("data_directory".into(), "disk/data".into());
+    fs::write(&config_path, config.to_string())?;
+    // The keys `group`, `address_space` and `unused_space` have the same names in `cluster.json`.
+    let mut entry = serde_json::to_value(config)?;
+    entry["role"] = json!(role);
+    entry["name"] = json!(machine.name);
+    entry["pid"] = json!(0);
+    entry["command"] = json!([binary, role, "--config", config_path]);
+    entry["data_dir"] = json!(machine.disk_directory.join("data"));
+    entry["http_addr"] = entry["http_listen"].take();
+    entry["flow_addr"] = json!(entry.pointer("/collector/listen/0"));
+    entry["network_namespace"] = json!(get_namespace_path(&machine.name));
+    Ok(serde_json::from_value(entry)?)
+}
