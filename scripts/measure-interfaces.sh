@@ -62,6 +62,7 @@ consortium = "../../consortium.toml"
 key_directory = "keys"
 data_directory = "data"
 http_listen = "${url#http://}"
+allow_unauthenticated_api = true
 address_space = ["10.0.0.0/8"]
 blocklist = { enforce = true, max_entries = 1000000 }
 END

@@ -31,8 +31,8 @@ impl GatewayArguments {
         let config = GatewayConfig::read_file(&self.config)?;
         let address = find_local_address(config.http_listen);
         let mut request = Request::builder().method(method).uri(format!("http://{address}{path}"));
-        if let Some(token_path) = &config.api_token_file {
-            let authorization = ApiToken::read_file(token_path)?.format_authorization();
+        if let Some(token_path) = config.find_token_path() {
+            let authorization = ApiToken::read_file(&token_path)?.format_authorization();
             request = request.header(header::AUTHORIZATION, authorization);
         }
         let agent = (ureq::Agent::config_builder().proxy(None).http_status_as_error(false))

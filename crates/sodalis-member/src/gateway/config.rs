@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_detect::{MemberPolicy, MemberSettings};
@@ -15,6 +15,9 @@ use sodalis_protocol::config::deserialize_prefixes;
 use super::SubmissionSettings;
 use super::blocklist::BlocklistSettings;
 use crate::collector::CollectorSettings;
+
+/// The token that a gateway without `api_token_file` creates in its data directory.
+pub(super) const DEFAULT_TOKEN_FILE: &str = "api-token";
 
 /// Relative paths are relative to the file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,8 +32,12 @@ pub struct GatewayConfig {
     /// The socket for the API, the dashboard, `/metrics` and `/healthz`.
     #[serde(default = "get_default_http_listen")]
     pub http_listen: SocketAddr,
-    /// A file with the token that API clients must send. Required if `http_listen` is not loopback.
+    /// A file with the token that API clients must send. By default the gateway creates one.
     pub api_token_file: Option<PathBuf>,
+    /// Serves the API on loopback without a token. Off by default, because every local user can
+    /// then read the member's counts and change its allowlist. For test clusters.
+    #[serde(default)]
+    pub allow_unauthenticated_api: bool,
     /// The socket for the member's separate collectors.
     pub collector_listen: Option<SocketAddr>,
     /// How long results and receipts are kept.
@@ -71,28 +78,6 @@ fn get_default_upload_rate() -> NonZeroU32 {
 }
 
 impl GatewayConfig {
-    /// Returns the defaults, with the paths `consortium.toml`, `keys` and `data`.
-    pub fn new(member: Name, settings: MemberSettings) -> Self {
-        Self {
-            member,
-            consortium: "consortium.toml".into(),
-            key_directory: "keys".into(),
-            data_directory: "data".into(),
-            http_listen: get_default_http_listen(),
-            api_token_file: None,
-            collector_listen: None,
-            retention: Retention::default(),
-            compute_niceness: get_default_compute_niceness(),
-            upload_mbit_per_second: get_default_upload_rate(),
-            address_space: settings.address_space,
-            unused_space: settings.unused_space,
-            detection: settings.detection,
-            submission: SubmissionSettings::default(),
-            blocklist: BlocklistSettings::default(),
-            collector: None,
-        }
-    }
-
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
         let mut config: Self = sodalis_host::read_toml_file(path)?;
         config.validate_settings().with_context(|| format!("invalid {}", path.display()))?;
@@ -104,19 +89,32 @@ impl GatewayConfig {
     }
 
     fn validate_settings(&self) -> anyhow::Result<()> {
-        anyhow::ensure!(
-            self.http_listen.ip().is_loopback() || self.api_token_file.is_some(),
-            "http_listen = {} is not a loopback address, so api_token_file is required",
-            self.http_listen
-        );
+        if self.allow_unauthenticated_api {
+            ensure!(
+                self.http_listen.ip().is_loopback(),
+                "allow_unauthenticated_api needs a loopback address, but http_listen = {}",
+                self.http_listen
+            );
+            ensure!(
+                self.api_token_file.is_none(),
+                "set either allow_unauthenticated_api or api_token_file, not both"
+            );
+        }
         self.blocklist.validate_fields()?;
         let (retention, expiry_seconds) = (self.retention, self.blocklist.expiry_seconds);
-        anyhow::ensure!(
+        ensure!(
             retention.get_duration().as_secs() >= expiry_seconds,
             "retention is {retention}, expected at least blocklist.expiry_seconds = \
              {expiry_seconds}, because a restart rebuilds the blocklist from the stored results"
         );
         Ok(())
+    }
+
+    /// Returns the path of the API token, unless the API needs none.
+    pub fn find_token_path(&self) -> Option<PathBuf> {
+        let get_default_path = || self.data_directory.join(DEFAULT_TOKEN_FILE);
+        (!self.allow_unauthenticated_api)
+            .then(|| self.api_token_file.clone().unwrap_or_else(get_default_path))
     }
 
     pub fn get_member_settings(&self) -> MemberSettings {

@@ -35,7 +35,6 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         &config.data_directory,
     )?;
     participant.transport.limit_pacing_rate(config.upload_mbit_per_second);
-    let token = config.api_token_file.as_deref().map(ApiToken::read_file).transpose()?;
     let http_listener = bind_listener("http_listen", config.http_listen).await?;
     let collector_listener = match config.collector_listen {
         Some(address) => Some(bind_listener("collector_listen", address).await?),
@@ -56,6 +55,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         retention: config.retention.get_duration(),
     };
     let gateway = Gateway::open_with_parameters(parameters, prefixed_registry).await?;
+    let token = ApiToken::load_or_create(&config, &*host.get_disk())?;
     let clock = gateway.get_clock().clone();
     let parameters = IntakeParameters {
         host: host.clone(),

@@ -101,7 +101,10 @@ fn failed_withheld_or_overdue_epoch_never_reads_as_an_empty_list() {
     for finalize_epoch in [TestGateway::fail_epoch, TestGateway::withhold_epoch] {
         finalize_epoch(&gateway);
         assert_eq!(gateway.list_blocked(), ["11.0.0.1/32"]);
-        assert_eq!(gateway.send_request("/v1/blocklist", &[]).headers()["sodalis-stale"], "true");
+        assert_eq!(
+            gateway.send_with_token("/v1/blocklist", &[]).headers()["sodalis-stale"],
+            "true"
+        );
     }
     let epoch = gateway.publish_sources(Vec::new());
     assert_eq!(gateway.fetch_json("/v1/blocklist")["stale"], false);
@@ -233,7 +236,7 @@ fn decision_stream_sends_changes_to_each_bouncer() {
     let gateway = TestGateway::start_gateway("blocklist.enforce = true");
     let fetch_values = |user_agent, query| {
         let path = format!("/v1/decisions/stream?{query}");
-        let mut response = gateway.send_request(&path, &[("User-Agent", user_agent)]);
+        let mut response = gateway.send_with_token(&path, &[("User-Agent", user_agent)]);
         let stream: Value = response.body_mut().read_json().unwrap();
         let format_decision = |decision: &Value| json!([decision["scope"], decision["value"]]);
         json!(["new", "deleted"].map(|name| Value::from_iter(

@@ -1,6 +1,7 @@
 //! The endpoints for results, and access to the API.
 
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
 
 use serde_json::Value;
 use sodalis_member::gateway::GatewayConfig;
@@ -39,7 +40,8 @@ fn stream_resumes_after_the_last_event_and_stays_live() {
     gateway.fail_epoch();
     gateway.publish_sources(vec![create_scanner("11.0.0.1")]);
     let open_stream = |path, headers| {
-        let reader = BufReader::new(gateway.send_request(path, headers).into_body().into_reader());
+        let reader =
+            BufReader::new(gateway.send_with_token(path, headers).into_body().into_reader());
         reader.lines().map(Result::unwrap).filter(|line| line.len() > 1)
     };
     let headers = [("Last-Event-ID", &*FIRST_EPOCH.to_string())];
@@ -85,7 +87,7 @@ fn sources_are_filtered_ordered_and_paged() {
 
 #[test]
 fn token_guards_every_documented_path_except_health() {
-    let gateway = TestGateway::start_gateway("api_token_file = \"token\"");
+    let gateway = TestGateway::start_gateway("");
     let description =
         gateway.send_request("/openapi.yaml", &[]).into_body().read_to_string().unwrap();
     let paths = description.lines().filter_map(|line| line.strip_prefix("  /")?.strip_suffix(':'));
@@ -97,7 +99,7 @@ fn token_guards_every_documented_path_except_health() {
             assert_eq!(gateway.send_request(path, headers).status(), expected, "path={path}");
         }
     }
-    let authorization = format!("Bearer {TOKEN}");
+    let authorization = format!("Bearer {}", gateway.token);
     assert_eq!(
         gateway.send_request("/metrics", &[("Authorization", &authorization)]).status(),
         200
@@ -106,17 +108,34 @@ fn token_guards_every_documented_path_except_health() {
 }
 
 #[test]
-fn api_without_a_token_is_for_loopback_only() {
+fn default_token_is_random_private_and_kept_across_restarts() {
     let gateway = TestGateway::start_gateway("");
+    let mode = gateway.get_path("data/api-token").metadata().unwrap().permissions().mode();
+    assert_eq!(mode & 0o777, 0o600);
+    let token = gateway.token.clone();
+    assert_ne!(TestGateway::start_gateway("").token, token);
+    let gateway = gateway.restart_gateway("");
+    assert_eq!(gateway.send_request("/v1/status", &[("X-Api-Key", &token)]).status(), 200);
+
+    let gateway = gateway.restart_gateway("api_token_file = \"token\"");
+    for (token, expected) in [(token.as_str(), 401), (TOKEN, 200)] {
+        assert_eq!(gateway.send_request("/v1/status", &[("X-Api-Key", token)]).status(), expected);
+    }
+}
+
+#[test]
+fn api_without_a_token_is_for_loopback_only() {
+    let gateway = TestGateway::start_gateway("allow_unauthenticated_api = true");
     for (host, expected) in [("localhost:80", 200), ("[::1]:80", 200), ("rebound.example", 403)] {
         assert_eq!(gateway.send_request("/v1/status", &[("Host", host)]).status(), expected);
     }
     let path = gateway.get_path("gateway.toml");
-    std::fs::write(
-        &path,
-        std::fs::read_to_string(&path).unwrap().replacen("127.0.0.1", "0.0.0.0", 1),
-    )
-    .unwrap();
-    let error = GatewayConfig::read_file(&path).unwrap_err();
-    assert_contains(&format!("{error:#}"), "api_token_file is required");
+    let text = std::fs::read_to_string(&path).unwrap();
+    for (invalid_text, expected) in [
+        (text.replacen("127.0.0.1", "0.0.0.0", 1), "needs a loopback address"),
+        (format!("{text}\napi_token_file = \"token\""), "not both"),
+    ] {
+        std::fs::write(&path, invalid_text).unwrap();
+        assert_contains(&format!("{:#}", GatewayConfig::read_file(&path).unwrap_err()), expected);
+    }
 }

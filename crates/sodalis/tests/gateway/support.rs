@@ -90,6 +90,8 @@ impl ReportSource for Disconnected {
 
 pub struct TestGateway {
     pub url: String,
+    /// Empty if the API needs none.
+    pub token: String,
     pub keys: TestConsortium,
     pub intake: Intake,
     gateway: Arc<Gateway>,
@@ -128,8 +130,10 @@ impl TestGateway {
         let (config, keys) =
             (GatewayConfig::read_file(&config_path).unwrap(), TestConsortium::new(5));
         let (gateway, intake, collector) = runtime.block_on(start_tasks(&config, &keys, listener));
+        let token = config.find_token_path().map(|path| std::fs::read_to_string(path).unwrap());
         Self {
             url: format!("http://{address}"),
+            token: token.unwrap_or_default().trim().to_owned(),
             keys,
             intake,
             gateway,
@@ -216,9 +220,17 @@ impl TestGateway {
             .unwrap()
     }
 
+    pub fn send_with_token(
+        &self,
+        path: &str,
+        headers: &[(&str, &str)],
+    ) -> ureq::http::Response<ureq::Body> {
+        self.send_request(path, &[headers, &[("X-Api-Key", &self.token)]].concat())
+    }
+
     /// Returns the status code and the body, for a request with the token.
     pub fn fetch_response(&self, path: &str) -> (u16, String) {
-        let mut response = self.send_request(path, &[("X-Api-Key", TOKEN)]);
+        let mut response = self.send_with_token(path, &[]);
         (response.status().as_u16(), response.body_mut().read_to_string().unwrap())
     }
 
@@ -272,6 +284,7 @@ async fn start_tasks(
         retention: config.retention.get_duration(),
     };
     let gateway = Gateway::open_with_parameters(parameters, &mut registry).await.unwrap();
+    let token = ApiToken::load_or_create(config, &*host.get_disk()).unwrap();
     tokio::spawn(gateway.clone().run_tasks(disconnected.clone()));
     // The groups' answers must not move the clock after the test has set it.
     wait_until("every group has answered", || {
@@ -300,7 +313,6 @@ async fn start_tasks(
         Frontend::open_for_gateway(gateway.clone(), intake.clone(), config, &mut registry)
             .await
             .unwrap();
-    let token = config.api_token_file.as_ref().map(|path| ApiToken::read_file(path).unwrap());
     let monitoring = create_monitoring_router(registry, || Ok(()));
     tokio::spawn(serve_api(listener, frontend.clone(), monitoring, token));
     tokio::spawn(frontend.run_tasks());

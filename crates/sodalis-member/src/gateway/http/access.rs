@@ -10,12 +10,17 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use rand::distr::{Alphanumeric, SampleString};
+use sodalis_host::{Disk, write_durably};
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
 use super::error::ApiError;
+use crate::gateway::config::{DEFAULT_TOKEN_FILE, GatewayConfig};
 
 const MIN_TOKEN_LENGTH: usize = 16;
+/// 190 bits.
+const GENERATED_TOKEN_LENGTH: usize = 32;
 
 /// The secret that API clients present.
 pub struct ApiToken(Zeroizing<String>);
@@ -37,6 +42,18 @@ impl FromStr for ApiToken {
 }
 
 impl ApiToken {
+    /// Returns the token that `config` requires, and creates the default file if it is absent.
+    /// `disk` is the data directory, which the caller has locked.
+    pub fn load_or_create(config: &GatewayConfig, disk: &dyn Disk) -> anyhow::Result<Option<Self>> {
+        let Some(path) = config.find_token_path() else { return Ok(None) };
+        if config.api_token_file.is_none() && !path.try_exists()? {
+            let token = Alphanumeric.sample_string(&mut rand::rng(), GENERATED_TOKEN_LENGTH);
+            write_durably(disk, DEFAULT_TOKEN_FILE, &[Zeroizing::new(token).as_bytes(), b"\n"])?;
+            tracing::info!("created the API token in {}", path.display());
+        }
+        Self::read_file(&path).map(Some)
+    }
+
     /// Fails if other users have access to the file.
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
         sodalis_host::parse_private_file(path, str::parse)
@@ -68,12 +85,13 @@ pub async fn check_access(
     match token {
         _ if request.uri().path() == "/healthz" => next.run(request).await,
         Some(token) if !token.is_presented_in(request.headers()) => {
-            let cause = "send the token of api_token_file as 'Authorization: Bearer TOKEN'";
+            let cause = "send 'Authorization: Bearer TOKEN'; the token is in api_token_file, by \
+                         default api-token in data_directory";
             let error = ApiError(StatusCode::UNAUTHORIZED, cause.to_owned());
             ([(header::WWW_AUTHENTICATE, "Bearer")], error).into_response()
         }
         None if !has_loopback_host(request.headers()) => {
-            let cause = "without api_token_file, Host must be localhost or a loopback address";
+            let cause = "without a token, Host must be localhost or a loopback address";
             ApiError(StatusCode::FORBIDDEN, cause.to_owned()).into_response()
         }
         _ => next.run(request).await,

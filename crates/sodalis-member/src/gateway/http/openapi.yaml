@@ -3,8 +3,8 @@ info:
   title: Sodalis gateway
   version: "1"
   description: >-
-    Serves only results that the gateway has verified. A token is needed if `api_token_file` is
-    set. Clients must ignore unknown response fields.
+    Serves only results that the gateway has verified. A token is needed unless
+    `allow_unauthenticated_api` is set. Clients must ignore unknown response fields.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
   - url: /

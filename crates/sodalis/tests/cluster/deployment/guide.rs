@@ -123,11 +123,20 @@ impl Guide {
     }
 
     /// Returns the body of `path` at a machine's HTTP `port`, once the request succeeds.
-    pub fn wait_for_text(&self, machine_number: usize, port: u16, path: &str) -> String {
+    pub fn wait_for_text(
+        &self,
+        (machine_number, port): (usize, u16),
+        path: &str,
+        token: Option<&str>,
+    ) -> String {
         let url = format!("http://{}:{port}{path}", self.get_host(machine_number));
         let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
         wait_until(&format!("{url} answers"), || {
-            agent.get(&url).call().ok()?.body_mut().read_to_string().ok()
+            let mut request = agent.get(&url);
+            if let Some(token) = token {
+                request = request.header("Authorization", format!("Bearer {token}"));
+            }
+            request.call().ok()?.body_mut().read_to_string().ok()
         })
     }
 

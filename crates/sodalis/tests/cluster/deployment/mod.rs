@@ -160,12 +160,14 @@ impl Deployment {
         self.read_consortium().get_epoch_at(get_unix_millis())
     }
 
+    fn wait_for_gateway_text(&self, member: &str, path: &str) -> String {
+        let token_path = self.guide.get_path(member).join("gateway/data/api-token");
+        let token = wait_until("the token exists", || fs::read_to_string(&token_path).ok());
+        self.guide.wait_for_text((get_gateway_machine(member), 7480), path, Some(token.trim()))
+    }
+
     fn wait_for_result(&self, epoch: Epoch) -> EpochResult {
-        let json = self.guide.wait_for_text(
-            get_gateway_machine("m1"),
-            7480,
-            &format!("/v1/epochs/{epoch}"),
-        );
+        let json = self.wait_for_gateway_text("m1", &format!("/v1/epochs/{epoch}"));
         serde_json::from_str(&json).unwrap()
     }
 
@@ -215,7 +217,7 @@ impl Deployment {
     fn replace_node(&mut self) {
         let operator = self.operators[0];
         self.start_node(operator, 4);
-        self.guide.wait_for_text(operator.machine_base + 4, 7401, "/healthz");
+        self.guide.wait_for_text((operator.machine_base + 4, 7401), "/healthz", None);
         self.run_as_operator(operator, (CHANGE_NODES, 0), &[]);
         self.guide.stop_service("first/a1", Signal::SIGTERM);
         self.run_as_operator(operator, (CHANGE_NODES, 1), &[]);
@@ -228,7 +230,7 @@ impl Deployment {
         let first_epoch = self.agree_on_version((CHANGE, 0), "b", "10s");
         self.install_on_node(operator);
         wait_until("a gateway refuses the unapproved key", || {
-            let metrics = self.guide.wait_for_text(get_gateway_machine("m1"), 7480, "/metrics");
+            let metrics = self.wait_for_gateway_text("m1", "/metrics");
             metrics.contains("sodalis_refused_configuration_version 3").then_some(())
         });
         self.approve_at_gateways();
@@ -236,7 +238,7 @@ impl Deployment {
             let directory = format!("second/b{number}");
             self.guide.stop_service(&directory, Signal::SIGTERM);
             self.guide.start_service("aggregator", &directory);
-            self.guide.wait_for_text(operator.machine_base + number, 7401, "/healthz");
+            self.guide.wait_for_text((operator.machine_base + number, 7401), "/healthz", None);
         }
         self.wait_for_all_members(first_epoch + 1);
     }
@@ -258,8 +260,7 @@ impl Deployment {
     }
 
     fn verify_ledger(&self) {
-        let results =
-            self.guide.wait_for_text(get_gateway_machine("m6"), 7480, "/v1/epochs?after=0");
+        let results = self.wait_for_gateway_text("m6", "/v1/epochs?after=0");
         fs::write(self.guide.get_path("m6/results.jsonl"), results).unwrap();
         let mut verify =
             create_command("verify results.jsonl --consortium gateway/data/consortium.toml");
