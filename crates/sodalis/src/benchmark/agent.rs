@@ -22,8 +22,11 @@ const RESULT_TIMEOUT_MILLIS: u64 = 30_000;
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const METRICS_TIMEOUT: Duration = Duration::from_secs(5);
 const RESULT_FETCH_TIMEOUT: Duration = Duration::from_secs(120);
-/// Collectors update their counters about once a second.
-const COUNTER_DELAY_MILLIS: u64 = 1_200;
+/// Above the time in which a counter reaches the gateway: a listener publishes it every 500 ms, and
+/// a collector process sends it on every second.
+const COUNTER_POLL_INTERVAL_MILLIS: u64 = 2_000;
+/// Ends the polling if other senders keep the counters growing.
+const MAX_COUNTER_POLL_COUNT: u64 = 10;
 /// Each result is checked at the gateways of this many members, which change with the epoch. At
 /// every other gateway, the hash shows that it has the same result.
 const CHECKS_PER_EPOCH: u64 = 3;
@@ -91,15 +94,13 @@ pub fn measure_host(
         // Sampling shortly before a close keeps each epoch's evaluation on one side of the sample.
         let end_millis = (epochs.end + 1) * epoch_millis;
         let lead_millis = epoch_millis / 10;
-        let sample_times = [
-            (epochs.start + 1) * epoch_millis - lead_millis,
-            end_millis - lead_millis,
-            end_millis + COUNTER_DELAY_MILLIS,
-        ];
-        let [start_samples, end_samples, final_samples] = sample_times.map(|unix_millis| {
+        let sample_at = |unix_millis| {
             SystemClock.wait_until(unix_millis);
             sample_processes(processes, running)
-        });
+        };
+        let start_samples = sample_at((epochs.start + 1) * epoch_millis - lead_millis);
+        let end_samples = sample_at(end_millis - lead_millis);
+        let final_samples = poll_until_stable(end_millis, sample_at);
         let subtract =
             |later: Option<Usage>, earlier: Option<Usage>| Some(later?.subtract_earlier(&earlier?));
         (processes.iter().zip(tasks).enumerate())
@@ -124,6 +125,23 @@ pub fn measure_host(
         processes: measurements,
         verdicts,
     })
+}
+
+/// Samples after `end_millis`, when the traffic stopped, until no record counter changes.
+fn poll_until_stable(
+    end_millis: u64,
+    sample_at: impl Fn(u64) -> Vec<Option<Usage>>,
+) -> Vec<Option<Usage>> {
+    let get_record_count = |usage: &Option<Usage>| usage.map(|usage| usage.record_count);
+    let mut samples = Vec::new();
+    for poll_number in 1..=MAX_COUNTER_POLL_COUNT {
+        let later_samples = sample_at(end_millis + poll_number * COUNTER_POLL_INTERVAL_MILLIS);
+        let earlier_samples = std::mem::replace(&mut samples, later_samples);
+        if samples.iter().map(get_record_count).eq(earlier_samples.iter().map(get_record_count)) {
+            break;
+        }
+    }
+    samples
 }
 
 fn join_thread<T>(thread: ScopedJoinHandle<T>) -> T {
@@ -204,4 +222,23 @@ fn check_arrivals(
         }
     }
     verdicts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn final_sample_includes_the_records_of_a_lagging_counter() {
+        let end_millis = 10_000;
+        for lag_millis in [0, 1_500, 5_000] {
+            // One record a millisecond, until `end_millis`.
+            let sample_at = |unix_millis: u64| {
+                let record_count = (unix_millis - lag_millis).min(end_millis) as f64;
+                vec![None, Some(Usage { record_count, ..Usage::default() })]
+            };
+            let usage = poll_until_stable(end_millis, sample_at)[1].unwrap();
+            assert_eq!(usage.record_count, 10_000.0, "lag_millis={lag_millis}");
+        }
+    }
 }

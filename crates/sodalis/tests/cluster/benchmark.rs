@@ -31,9 +31,9 @@ fn benchmark_reports_its_figures() {
     assert!(is_success, "{stderr}");
     assert_eq!((figures["epochs_published"], figures["epochs_wrong"]), (1.0, 0.0));
     assert_eq!(figures["members_included_percent"], 100.0);
+    assert_eq!(figures["records_received"], figures["records_sent"]);
     for name in [
         "records_sent",
-        "records_received",
         "aggregator_cpu_seconds_per_group_epoch",
         "upload_bytes_per_member_epoch",
         "close_to_result_p50_ms",
