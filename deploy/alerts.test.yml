@@ -26,6 +26,7 @@ tests:
       - { series: sodalis_blocklist_failed_updates_total, values: 0+1x10 }
       - { series: sodalis_collector_datagrams_total, values: 1000x10 }
       - { series: sodalis_collector_kernel_drops_total, values: 0+1x10 }
+      - { series: sodalis_collector_records_without_interval_total, values: 0+1x10 }
       - { series: sodalis_gateway_clock_skew_seconds, values: -0.6x10 }
       - { series: sodalis_certificate_expiry_timestamp_seconds, values: 86400x10 }
       - { series: sodalis_refused_configuration_version, values: 2x10 }
@@ -34,4 +35,4 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 10m
-        exp_samples: [{ value: 12 }]
+        exp_samples: [{ value: 13 }]

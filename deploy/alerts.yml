@@ -36,6 +36,11 @@ groups:
         expr: increase(sodalis_collector_kernel_drops_total[5m]) > 0
         labels: { severity: warning }
         annotations: { summary: "The socket {{ $labels.listener }} drops datagrams" }
+      - alert: SodalisSamplingIntervalUnknown
+        expr: increase(sodalis_collector_records_without_interval_total[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Exporter {{ $labels.exporter }} states no sampling interval, so floods may be missed; set default_sampling_interval" }
       - alert: SodalisClockSkew
         expr: abs(sodalis_gateway_clock_skew_seconds) > 0.5 or abs(sodalis_clock_skew_seconds) > 0.5
         for: 5m

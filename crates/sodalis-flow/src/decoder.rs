@@ -98,15 +98,19 @@ pub struct Decoder {
     templated: TemplatedDecoder,
     expected_sequence_numbers: BoundedMap<(SocketAddr, ExportProtocol, u32), Option<u32>>,
     rejections: Rejections,
+    pub(crate) last_arrival_unix_millis: u64,
 }
 
 impl Decoder {
     pub fn new(policy: ExporterPolicy) -> Self {
+        let mut templated = TemplatedDecoder::new();
+        templated.shares_options = policy.allows_inference;
         Self {
             table: ExporterTable { policy, exporters: BoundedMap::new(MAX_EXPORTERS) },
-            templated: TemplatedDecoder::new(),
+            templated,
             expected_sequence_numbers: BoundedMap::new(MAX_STREAMS),
             rejections: Rejections::default(),
+            last_arrival_unix_millis: 0,
         }
     }
 
@@ -119,6 +123,19 @@ impl Decoder {
         decoder
     }
 
+    /// Makes the decoder skip NetFlow v9 and IPFIX flow records, and [`Self::save_templates`]
+    /// return the first definitions instead of the latest.
+    pub(crate) fn start_lookahead(&mut self) {
+        self.templated.start_lookahead();
+    }
+
+    /// Returns whether any data has lacked its template or its sampling interval.
+    pub(crate) fn lacks_definitions(&self) -> bool {
+        self.table.exporters.iter_entries().any(|(_, Exporter { health, .. })| {
+            health.counters.sets_without_template + health.counters.records_without_interval > 0
+        })
+    }
+
     /// Appends the datagram's records to `records`. After an error, which is also counted, the
     /// records that precede the fault remain, except those of a malformed IPFIX message.
     pub fn decode_datagram(
@@ -128,6 +145,7 @@ impl Decoder {
         datagram: &[u8],
         records: &mut Vec<FlowRecord>,
     ) -> Result<(), DatagramError> {
+        self.last_arrival_unix_millis = arrival_unix_millis;
         // A dual-stack socket reports IPv4 senders as IPv4-mapped addresses.
         let source_address = source.ip().to_canonical();
         let protocol = ExportProtocol::identify_datagram(datagram);

@@ -116,7 +116,8 @@ impl ExporterHealth {
             ),
             (
                 counters.records_without_interval,
-                "records without a sampling interval; set `default_sampling_interval`",
+                "records without a sampling interval count as unsampled, which hides floods if they \
+                 are sampled; set `default_sampling_interval`, to 1 if they are not",
             ),
             (counters.records_without_packets, "records without a packet count"),
             (

@@ -85,11 +85,13 @@ pub struct ExporterPolicy {
     /// Longest prefix first.
     exporters: Vec<Arc<ExporterSettings>>,
     accepts_unlisted: bool,
+    /// Whether a record's treatment may depend on more than its own domain's earlier messages.
+    pub(crate) allows_inference: bool,
 }
 
 impl Default for ExporterPolicy {
     fn default() -> Self {
-        Self::new(Vec::new()).accept_unlisted()
+        Self { exporters: Vec::new(), accepts_unlisted: true, allows_inference: false }
     }
 }
 
@@ -98,7 +100,8 @@ impl ExporterPolicy {
     /// matching prefix selects an exporter's settings.
     pub fn new(mut exporters: Vec<ExporterSettings>) -> Self {
         exporters.sort_by_key(|settings| std::cmp::Reverse(settings.address.prefix_len()));
-        Self { exporters: exporters.into_iter().map(Arc::new).collect(), accepts_unlisted: false }
+        let exporters = exporters.into_iter().map(Arc::new).collect();
+        Self { exporters, accepts_unlisted: false, allows_inference: true }
     }
 
     pub(crate) fn accept_unlisted(self) -> Self {

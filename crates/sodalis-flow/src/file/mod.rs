@@ -3,6 +3,7 @@
 mod capture;
 mod goflow2;
 mod ipfix;
+mod lookahead;
 mod nfdump;
 mod pcap;
 mod reassembly;
@@ -16,6 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use self::lookahead::Lookahead;
 use crate::{Decoder, ExporterHealth, ExporterPolicy, FlowRecord};
 
 const BATCH_RECORD_COUNT: usize = 1024;
@@ -93,6 +95,10 @@ pub struct FlowFile {
     /// `None` after the end or an error.
     source: Option<Box<dyn RecordSource>>,
     decoder: Decoder,
+    /// The units that have been read from `source`.
+    unit_count: u64,
+    /// Present until it has run, if the file can be read again and may hold templates.
+    lookahead: Option<Lookahead>,
     /// An error that is returned once the records before it have been.
     deferred_cause: Option<String>,
     unread_records: std::vec::IntoIter<FlowRecord>,
@@ -105,8 +111,8 @@ impl FlowFile {
     /// exporters that it lists; others are accepted too.
     pub fn open_path(path: &Path, policy: ExporterPolicy) -> Result<Self, FileError> {
         let create_error = |cause| FileError { path: path.into(), cause };
-        let (length, file) = File::open(path)
-            .and_then(|file| Ok((file.metadata()?.len(), file)))
+        let (metadata, file) = File::open(path)
+            .and_then(|file| Ok((file.metadata()?, file)))
             .map_err(|error| create_error(error.to_string()))?;
         let format = FileFormat::identify_path(path).ok_or_else(|| {
             create_error(
@@ -115,7 +121,11 @@ impl FlowFile {
                     .into(),
             )
         })?;
-        Ok(Self { total_byte_count: length, ..Self::from_reader(path, format, file, policy)? })
+        let has_templates = matches!(format, FileFormat::Ipfix | FileFormat::Capture);
+        let lookahead = (policy.allows_inference && has_templates && metadata.is_file())
+            .then(|| Lookahead { policy: policy.clone() });
+        let flow_file = Self::from_reader(path, format, file, policy)?;
+        Ok(Self { total_byte_count: metadata.len(), lookahead, ..flow_file })
     }
 
     /// Reads from `reader`. Errors name `path`.
@@ -142,6 +152,8 @@ impl FlowFile {
             path: path.into(),
             source: Some(source),
             decoder: Decoder::create_for_file(policy, format),
+            unit_count: 0,
+            lookahead: None,
             deferred_cause: None,
             unread_records: Vec::new().into_iter(),
             read_byte_count,
@@ -153,18 +165,28 @@ impl FlowFile {
     pub fn read_batch(&mut self, records: &mut Vec<FlowRecord>) -> Result<bool, FileError> {
         records.clear();
         records.extend(&mut self.unread_records);
-        while records.len() < BATCH_RECORD_COUNT
-            && let Some(source) = &mut self.source
-        {
-            let result = source.read_unit(&mut self.decoder, records);
-            if result != Ok(true) {
-                (self.source, self.deferred_cause) = (None, result.err());
-            }
+        let (first_index, first_unit) = (records.len(), self.unit_count);
+        while records.len() < BATCH_RECORD_COUNT && self.read_unit(records) {}
+        if let Some(lookahead) = self.lookahead.take_if(|_| self.decoder.lacks_definitions()) {
+            *self = lookahead.reopen_file(self, first_unit)?;
+            records.truncate(first_index);
+            while records.len() < BATCH_RECORD_COUNT && self.read_unit(records) {}
         }
         match self.deferred_cause.take_if(|_| records.is_empty()) {
             Some(cause) => Err(FileError { path: self.path.clone(), cause }),
             None => Ok(!records.is_empty()),
         }
+    }
+
+    /// Appends the records of one unit. Returns `false` at the end of the input or an error.
+    fn read_unit(&mut self, records: &mut Vec<FlowRecord>) -> bool {
+        let Some(source) = &mut self.source else { return false };
+        let result = source.read_unit(&mut self.decoder, records);
+        self.unit_count += 1;
+        if result != Ok(true) {
+            (self.source, self.deferred_cause) = (None, result.err());
+        }
+        self.source.is_some()
     }
 
     /// Returns the bytes read and the file's length, both before decompression.

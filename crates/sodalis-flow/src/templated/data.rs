@@ -18,6 +18,8 @@ pub(super) struct SetContext<'a> {
     pub template: &'a Template,
     pub template_id: u16,
     pub clock: MessageClock,
+    pub system_init_unix_millis: Option<u64>,
+    /// The options that supply the sampling intervals.
     pub options: Option<&'a DomainOptions>,
 }
 

@@ -4,6 +4,7 @@ mod data;
 mod element;
 mod options;
 mod run;
+mod saved;
 mod template;
 mod time;
 
@@ -12,7 +13,9 @@ use std::net::{IpAddr, SocketAddr};
 use serde::{Deserialize, Serialize};
 
 use self::data::SetContext;
-use self::options::DomainOptions;
+use self::options::{DomainOptions, Precedence};
+use self::run::RecordRun;
+pub use self::saved::SavedTemplates;
 use self::template::{Definition, Template};
 use self::time::MessageClock;
 use crate::bounded_map::BoundedMap;
@@ -40,7 +43,8 @@ pub(crate) enum Version {
 struct DomainKey {
     address: IpAddr,
     version: Version,
-    domain_id: u32,
+    /// `None` for the options that serve the exporter's domains without intervals of their own.
+    domain_id: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -48,13 +52,6 @@ struct TemplateKey {
     domain: DomainKey,
     port: u16,
     template_id: u16,
-}
-
-/// The templates and options that a [`Decoder`](crate::Decoder) has learned.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct SavedTemplates {
-    templates: Vec<(TemplateKey, Definition)>,
-    domains: Vec<(DomainKey, DomainOptions)>,
 }
 
 struct Header {
@@ -92,8 +89,13 @@ pub(crate) struct TemplatedDecoder {
     pub netflow9_lifetime_millis: u64,
     /// RFC 7011 section 8.1 applies template withdrawals, and section 8.4 ignores those over UDP.
     pub applies_withdrawals: bool,
+    /// Whether a domain without intervals uses those that its exporter announced in another.
+    pub shares_options: bool,
     templates: BoundedMap<TemplateKey, CachedTemplate>,
     domains: BoundedMap<DomainKey, DomainOptions>,
+    /// Present in a lookahead, which skips flow records, and keeps the first definition of each
+    /// template and the first options of each scope.
+    first_definitions: Option<BoundedMap<TemplateKey, Definition>>,
 }
 
 impl TemplatedDecoder {
@@ -101,9 +103,15 @@ impl TemplatedDecoder {
         Self {
             netflow9_lifetime_millis: NETFLOW9_LIFETIME_MILLIS,
             applies_withdrawals: false,
+            shares_options: false,
             templates: BoundedMap::new(MAX_TEMPLATES),
             domains: BoundedMap::new(MAX_DOMAINS),
+            first_definitions: None,
         }
+    }
+
+    pub fn start_lookahead(&mut self) {
+        self.first_definitions = Some(BoundedMap::new(MAX_TEMPLATES));
     }
 
     /// Decodes a message. RFC 7011 section 9.1 discards an IPFIX message with inconsistent lengths.
@@ -142,7 +150,8 @@ impl TemplatedDecoder {
                 .filter(|message| message.len() >= offset)
                 .ok_or(DatagramError::MessageLength { stated, received: datagram.len() })?,
         };
-        let domain = DomainKey { address: session.ip(), version, domain_id: header.domain_id };
+        let domain =
+            DomainKey { address: session.ip(), version, domain_id: Some(header.domain_id) };
         let export_unix_millis = match header.export_unix_seconds {
             0 => output.arrival_unix_millis,
             seconds => u64::from(seconds) * 1000,
@@ -214,6 +223,9 @@ impl TemplatedDecoder {
             // Data of a rejected redefinition must not be decoded with the old template.
             self.templates.remove_entry(&key);
             let definition = definition.ok_or(DatagramError::Truncated("template record"))?;
+            if let Some(first_definitions) = &mut self.first_definitions {
+                first_definitions.get_or_insert_with(key, || definition.clone());
+            }
             match Template::compile_definition(template_id, definition) {
                 Ok(template) => self
                     .templates
@@ -253,49 +265,53 @@ impl TemplatedDecoder {
             output.counters.sets_without_template += 1;
             return Ok(None);
         };
+        let is_lookahead = self.first_definitions.is_some();
         let record_count = if template.definition.is_options() {
-            template.visit_runs(body, |run| {
-                let mut stated = vec![FlowRecord::EMPTY; run.rows.len()];
-                options::read_stated_intervals(run, &mut stated);
-                for (record, stated) in run.list_records().zip(stated) {
-                    let domain_id = options::read_domain_id(record).unwrap_or(key.domain.domain_id);
-                    let domain = DomainKey { domain_id, ..key.domain };
-                    let options = self.domains.get_or_insert_with(domain, Default::default);
-                    options.learn_options(record, stated.sampling_interval);
-                }
-            })
+            let precedence = if is_lookahead { Precedence::First } else { Precedence::Latest };
+            let domains = &mut self.domains;
+            template.visit_runs(body, |run| learn_options(domains, key.domain, run, precedence))
+        } else if is_lookahead {
+            return Ok(None);
         } else {
-            let options = self.domains.get_mut(&key.domain).map(|options| &*options);
-            let context = SetContext { template, template_id: key.template_id, clock, options };
+            let has_intervals = |options: &&mut DomainOptions| options.has_intervals(now_millis);
+            let own_options = self.domains.get_mut(&key.domain);
+            let system_init_unix_millis =
+                own_options.as_ref().and_then(|options| options.system_init_unix_millis);
+            let mut options = own_options.filter(has_intervals);
+            if options.is_none() && self.shares_options {
+                let shared_key = DomainKey { domain_id: None, ..key.domain };
+                options = self.domains.get_mut(&shared_key).filter(has_intervals);
+            }
+            let (template_id, options) = (key.template_id, options.as_deref());
+            let context =
+                SetContext { template, template_id, clock, system_init_unix_millis, options };
             template.visit_runs(body, |run| context.decode_run(run, output))
         };
         record_count.map(Some).ok_or(DatagramError::Truncated("variable-length data record"))
     }
+}
 
-    pub fn save_templates(&self) -> SavedTemplates {
-        let templates = self
-            .templates
-            .iter_entries()
-            .map(|(key, cached)| (*key, cached.template.definition.clone()));
-        let domains = self.domains.iter_entries().map(|(key, options)| (*key, options.clone()));
-        let mut saved =
-            SavedTemplates { templates: templates.collect(), domains: domains.collect() };
-        saved.templates.sort_by_key(|(key, _)| *key);
-        saved.domains.sort_by_key(|(key, _)| *key);
-        saved
-    }
-
-    pub fn restore_templates(&mut self, saved: SavedTemplates) {
-        for (key, definition) in saved.templates {
-            if let Ok(template) = Template::compile_definition(key.template_id, definition) {
-                self.templates
-                    .insert_entry(key, CachedTemplate { template, refresh_unix_millis: None });
-            }
+/// Stores the options records of `run`, which arrived in a message of `message_domain`.
+fn learn_options(
+    domains: &mut BoundedMap<DomainKey, DomainOptions>,
+    message_domain: DomainKey,
+    run: &RecordRun,
+    precedence: Precedence,
+) {
+    let mut stated = vec![FlowRecord::EMPTY; run.rows.len()];
+    options::read_stated_intervals(run, &mut stated);
+    for (record, stated) in run.list_records().zip(stated) {
+        let announced = DomainOptions::read_options(record, stated.sampling_interval);
+        let named_id = options::read_domain_id(record);
+        // The scope System of RFC 3954 section 6.1, and domain 0 of RFC 7011 section 3.1.
+        let is_system_wide = named_id.is_none()
+            && (message_domain.version == Version::Netflow9 || message_domain.domain_id == Some(0));
+        let shared = announced.extract_shared(is_system_wide).map(|options| (None, options));
+        let own = (named_id.or(message_domain.domain_id), announced);
+        for (domain_id, options) in shared.into_iter().chain([own]) {
+            let domain = DomainKey { domain_id, ..message_domain };
+            domains.get_or_insert_with(domain, Default::default).merge_options(options, precedence);
         }
-        saved
-            .domains
-            .into_iter()
-            .for_each(|(key, options)| self.domains.insert_entry(key, options));
     }
 }
 

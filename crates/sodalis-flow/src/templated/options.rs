@@ -29,14 +29,23 @@ enum Scope {
 pub(super) struct DomainOptions {
     intervals: BTreeMap<Scope, NonZeroU32>,
     pub system_init_unix_millis: Option<u64>,
+    /// Set while `intervals` date from before an outage, and may have changed.
+    expiry_unix_millis: Option<u64>,
+}
+
+/// Which of several announcements for one scope is kept.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Precedence {
+    First,
+    Latest,
 }
 
 impl DomainOptions {
-    /// `interval` is the one that `record` states.
-    pub fn learn_options(&mut self, record: RecordView, interval: Option<NonZeroU32>) {
-        self.system_init_unix_millis =
-            record.get_integer(Field::SystemInitTime).or(self.system_init_unix_millis);
-        let Some(interval) = interval else { return };
+    /// Returns what `record` announces. `interval` is the one that it states.
+    pub fn read_options(record: RecordView, interval: Option<NonZeroU32>) -> Self {
+        let system_init_unix_millis = record.get_integer(Field::SystemInitTime);
+        let mut options = Self { system_init_unix_millis, ..Self::default() };
+        let Some(interval) = interval else { return options };
         let sampler = record.get_integer(Field::SamplerId).map(Scope::Sampler);
         // Software exporters scope their only interval to interface 0.
         let interface = record.get_integer(Field::InputInterface).filter(|&index| index != 0);
@@ -50,12 +59,50 @@ impl DomainOptions {
             // Few data records name these, so the interval also serves the rest of the domain.
             let line_card = record.get_integer(Field::LineCardId).map(Scope::LineCard);
             let process = record.get_integer(Field::MeteringProcessId).map(Scope::MeteringProcess);
-            self.intervals.extend(process.or(line_card).map(|scope| (scope, interval)));
+            options.intervals.extend(process.or(line_card).map(|scope| (scope, interval)));
         }
-        self.intervals.insert(scope.unwrap_or(Scope::Domain), interval);
+        options.intervals.insert(scope.unwrap_or(Scope::Domain), interval);
+        options
+    }
+
+    /// Returns the part of an announcement that also serves the exporter's other domains: the
+    /// interval of a sampler, or with `is_system_wide` one that has no narrower scope.
+    pub fn extract_shared(&self, is_system_wide: bool) -> Option<Self> {
+        let is_shared = |scope: &Scope| {
+            matches!(scope, Scope::Sampler(_)) || (is_system_wide && *scope == Scope::Domain)
+        };
+        (!self.intervals.is_empty() && self.intervals.keys().all(is_shared))
+            .then(|| Self { intervals: self.intervals.clone(), ..Self::default() })
+    }
+
+    pub fn merge_options(&mut self, announced: Self, precedence: Precedence) {
+        let replaces = precedence == Precedence::Latest;
+        if replaces || self.system_init_unix_millis.is_none() {
+            self.system_init_unix_millis =
+                announced.system_init_unix_millis.or(self.system_init_unix_millis);
+        }
+        if !announced.intervals.is_empty() && self.expiry_unix_millis.take().is_some() {
+            self.intervals.clear();
+        }
+        for (scope, interval) in announced.intervals {
+            if replaces || !self.intervals.contains_key(&scope) {
+                self.intervals.insert(scope, interval);
+            }
+        }
         while self.intervals.len() > MAX_SCOPES {
             self.intervals.pop_first();
         }
+    }
+
+    /// Keeps the intervals until `expiry_unix_millis` or the next announcement, and nothing else.
+    pub fn mark_stale(&mut self, expiry_unix_millis: u64) {
+        self.system_init_unix_millis = None;
+        self.expiry_unix_millis.get_or_insert(expiry_unix_millis);
+    }
+
+    pub fn has_intervals(&self, now_unix_millis: u64) -> bool {
+        !self.intervals.is_empty()
+            && self.expiry_unix_millis.is_none_or(|expiry| now_unix_millis < expiry)
     }
 
     /// Gives each record without an interval that of its sampler, or else of its template, input

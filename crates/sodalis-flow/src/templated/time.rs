@@ -71,7 +71,7 @@ impl SetContext<'_> {
     /// IPFIX headers have no uptime, so it follows from the exporter's start time.
     fn compute_export_uptime(&self, view: RecordView) -> Option<u32> {
         let init_millis = view.get_integer(Field::SystemInitTime);
-        let init_millis = init_millis.or_else(|| self.options?.system_init_unix_millis)?;
+        let init_millis = init_millis.or(self.system_init_unix_millis)?;
         Some(self.clock.export_unix_millis.wrapping_sub(init_millis) as u32)
     }
 

@@ -36,7 +36,7 @@ fn encode_little_endian(words: &[u32]) -> Vec<u8> {
     words.iter().flat_map(|word| word.to_le_bytes()).collect()
 }
 
-fn encode_pcap(link_type: u32, frames: &[Vec<u8>]) -> Vec<u8> {
+pub fn encode_pcap(link_type: u32, frames: &[Vec<u8>]) -> Vec<u8> {
     let mut file = encode_little_endian(&[0xa1b2_c3d4, 0x0004_0002, 0, 0, 65_535, link_type]);
     for frame in frames {
         let length = frame.len() as u32;
@@ -63,7 +63,7 @@ fn encode_pcapng(packet: &[u8]) -> Vec<u8> {
     blocks.concat()
 }
 
-fn read_with_policy(
+pub fn read_with_policy(
     name: &str,
     bytes: &[u8],
     policy: ExporterPolicy,

@@ -3,6 +3,7 @@
 mod captures;
 mod exporters;
 mod files;
+mod inference;
 mod properties;
 mod samples;
 mod support;

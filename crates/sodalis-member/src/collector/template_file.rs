@@ -28,19 +28,22 @@ impl TemplateFile {
         Self { host, path, saved: Default::default() }
     }
 
-    /// Returns no templates if the file is absent, old or unreadable: exporters resend them.
+    /// Returns nothing if the file is absent or unreadable, and only the sampling intervals if it is
+    /// old: exporters resend the rest.
     pub fn load_templates(&self) -> SavedTemplates {
         let bytes = match self.host.get_disk().read_file(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return SavedTemplates::default(),
             result => result.map_err(anyhow::Error::from),
         };
         let saved = bytes.and_then(|bytes| decode_file(&bytes));
-        let now = self.host.get_unix_millis();
-        saved
+        let (saved_millis, mut templates) = saved
             .inspect_err(|error| tracing::warn!(path = self.path, %error, "ignoring templates"))
-            .ok()
-            .filter(|(saved_millis, _)| saved_millis.abs_diff(now) <= MAX_AGE_MILLIS)
-            .map_or_else(SavedTemplates::default, |(_, templates)| templates)
+            .unwrap_or_default();
+        let now = self.host.get_unix_millis();
+        if saved_millis.abs_diff(now) > MAX_AGE_MILLIS {
+            templates.mark_stale(now);
+        }
+        templates
     }
 
     /// Writes `templates` if they changed, or to renew the time of the file.
@@ -106,6 +109,23 @@ mod tests {
             assert_eq!(record.src_addr.to_string(), "11.0.0.7", "{release:?}");
             assert_eq!(record.sampling_interval.map(u32::from), Some(100), "{release:?}");
         }
+    }
+
+    #[test]
+    fn old_file_supplies_the_sampling_interval_but_no_template() {
+        let mut decoder = Decoder::new(ExporterPolicy::default());
+        decode_sets(&mut decoder, &[TEMPLATE_SET, OPTIONS_SETS].concat());
+        let directory = tempfile::tempdir().unwrap();
+        let body = encode_value(&(0u64, decoder.save_templates()));
+        fs::write(directory.path().join(FILE_NAME), [FORMAT_TAG, &body].concat()).unwrap();
+
+        let host = SystemHost::open_directory(directory.path()).unwrap();
+        let mut decoder = Decoder::new(ExporterPolicy::default());
+        let file = TemplateFile::new(host, ([127, 0, 0, 1], 2055).into());
+        decoder.restore_templates(file.load_templates());
+        assert_eq!(decode_sets(&mut decoder, DATA_SET), []);
+        let records = decode_sets(&mut decoder, &[TEMPLATE_SET, DATA_SET].concat());
+        assert_eq!(records[0].sampling_interval.map(u32::from), Some(100));
     }
 
     #[tokio::test]
