@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ipnet::IpNet;
@@ -103,14 +104,14 @@ impl Sender {
         let compute_time_ms = |percent: u64| epoch * epoch_ms + epoch_ms * percent / 100;
         let mut messages = encode_messages(&self.create_records(epoch));
         self.send_until(compute_time_ms(10), &mut [])?;
-        let initial_counters = self.client.fetch_metrics(COUNTER_NAMES);
+        let initial_counters = self.fetch_counters(compute_time_ms(70));
         let initial_record_count = self.sent_record_count;
         self.send_until(compute_time_ms(50), &mut messages)?;
         let Ok([received_count, drop_count]) = initial_counters else { return Ok(false) };
         let expected_count = received_count + self.sent_record_count - initial_record_count;
         for percent in [60, 70, 80] {
             self.send_until(compute_time_ms(percent), &mut [])?;
-            if let Ok([count, new_drop_count]) = self.client.fetch_metrics(COUNTER_NAMES)
+            if let Ok([count, new_drop_count]) = self.fetch_counters(compute_time_ms(90))
                 && count >= expected_count
             {
                 let is_in_time = self.agent.recorder.get_time_ms() < compute_time_ms(90);
@@ -118,6 +119,13 @@ impl Sender {
             }
         }
         Ok(false)
+    }
+
+    /// Fails at `deadline_ms`. A longer wait for a paused gateway would move records into a later
+    /// epoch, in which a scanner's probes of two epochs meet the flood rule.
+    fn fetch_counters(&self, deadline_ms: u64) -> Result<[u64; 2]> {
+        let timeout_ms = deadline_ms.saturating_sub(self.agent.recorder.get_time_ms());
+        self.client.fetch_metrics_within(COUNTER_NAMES, Duration::from_millis(timeout_ms.max(1)))
     }
 
     /// Spreads `messages` and ordinary records evenly over the time until `end_ms`.
