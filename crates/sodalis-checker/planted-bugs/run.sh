@@ -10,7 +10,7 @@ cd "$(dirname "$0")/../../.."
 declare -A CASES=(
     [unsynced-shares]="Durability power-loss"
     [unsynced-log]="Durability power-loss"
-    [second-seal]="Durability stragglers,stragglers"
+    [second-seal]="Durability stragglers"
     [double-count]="Threshold leaders"
     [skipped-epoch]="Order leaders,leaders"
     [empty-disk-vote]="Durability lost-copy"
@@ -59,11 +59,13 @@ check_bug() {
     read -r promise rounds <<<"${CASES[$1]}"
     if ! run_checker unpatched "$1-control" "$rounds"; then
         echo "FAILED $1: the unpatched binary did not pass; see $RUN_DIRECTORY/$1-control.txt"
+        grep -E "^(VIOLATION|MISSED WINDOW|Error)" "$RUN_DIRECTORY/$1-control.txt"
         return 1
     fi
     if run_checker "$1" "$1" "$rounds" ||
         ! violation=$(grep --max-count 1 "^VIOLATION $promise," "$RUN_DIRECTORY/$1.txt"); then
         echo "FAILED $1: expected a violation of $promise; see $RUN_DIRECTORY/$1.txt"
+        grep -E "^(VIOLATION|MISSED WINDOW|Error)" "$RUN_DIRECTORY/$1.txt"
         return 1
     fi
     echo "caught $1: $violation"

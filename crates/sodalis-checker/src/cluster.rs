@@ -8,6 +8,9 @@ use ipnet::IpNet;
 use nix::sched::{CloneFlags, setns};
 use serde::{Deserialize, Serialize};
 
+/// The time from the close until the uploads start, by default.
+pub const UPLOAD_OFFSET_MS: u64 = 500;
+
 /// One entry of `cluster.json`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Process {

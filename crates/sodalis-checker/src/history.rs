@@ -40,6 +40,11 @@ pub enum Event {
         last_epoch: u64,
     },
     Fault(Fault),
+    /// A round did not reach the state that it was to test.
+    MissedWindow {
+        epoch: u64,
+        cause: String,
+    },
 }
 
 /// One epoch's records for one member.

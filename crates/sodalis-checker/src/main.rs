@@ -56,5 +56,5 @@ fn main() -> Result<ExitCode> {
     };
     let report = check_history(&events)?;
     println!("{report}");
-    Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if report.is_success() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

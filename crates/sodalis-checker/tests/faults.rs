@@ -53,7 +53,7 @@ static HISTORY: LazyLock<Vec<Event>> = LazyLock::new(|| {
         cluster_arguments: cluster_arguments.map(String::from).to_vec(),
     })
     .unwrap();
-    directory.disable_cleanup(!check_history(&events).unwrap().violations.is_empty());
+    directory.disable_cleanup(!check_history(&events).unwrap().is_success());
     events
 });
 
@@ -149,11 +149,20 @@ impl Mutation {
 fn faults_violate_no_promise() {
     let report = check_history(&HISTORY).unwrap();
     println!("{report}");
-    assert!(report.violations.is_empty(), "{report}");
+    assert!(report.is_success(), "{report}");
     assert!(
         report.required_prefix_count > 1000 && report.forbidden_prefix_count > 1000,
         "{report}"
     );
+}
+
+#[test]
+fn check_fails_after_missed_window() {
+    let mut events = HISTORY.clone();
+    events.push(Event::MissedWindow { epoch: 7, cause: "a group has no leader".into() });
+    let report = check_history(&events).unwrap();
+    assert!(!report.is_success(), "{report}");
+    assert!(report.to_string().contains("MISSED WINDOW, epoch 7: a group has no leader"));
 }
 
 #[test]

@@ -4,6 +4,8 @@ use serde_json::{Value, json};
 use sodalis_checker::check::{Promise, check_history};
 use sodalis_checker::history::Event;
 
+const UPLOAD_MS: u64 = 20_500;
+const PENDING_MS: u64 = 20_900;
 const ACKNOWLEDGEMENT_MS: u64 = 21_000;
 const SECOND_ANSWER_MS: u64 = 23_000;
 const FAULT_MS: u64 = 30_000;
@@ -53,9 +55,19 @@ fn list_unrelated_faults() -> Vec<Value> {
     ]
 }
 
-/// Returns the `Durability` violations of a submission that was observed twice as acknowledged
-/// before `later_events`. The result lists it if `is_counted`.
+/// Returns the `Durability` violations of a submission that was observed as pending, and twice as
+/// acknowledged, before `later_events`. The result lists it if `is_counted`.
 fn list_violations(is_counted: bool, later_events: &[Value]) -> Vec<String> {
+    let answers = [
+        create_answer("pending", PENDING_MS),
+        create_answer("acknowledged", ACKNOWLEDGEMENT_MS),
+        create_answer("acknowledged", SECOND_ANSWER_MS),
+    ];
+    check_events(is_counted, &[&answers, later_events].concat())
+}
+
+/// Returns the `Durability` violations of a history with the answers and faults in `added_events`.
+fn check_events(is_counted: bool, added_events: &[Value]) -> Vec<String> {
     let contributor = if is_counted { "m01" } else { "m02" };
     let events = [
         json!({"event": "start", "first_epoch": 1, "workload":
@@ -63,15 +75,13 @@ fn list_violations(is_counted: bool, later_events: &[Value]) -> Vec<String> {
         json!({"event": "entry", "digest": "digest", "entry": {"epoch": 1, "status": "withheld",
             "contributors": [contributor], "submission_ids": ["id"], "sources": [],
             "previous_hash": "", "hash": "", "signatures": {}}}),
-        create_answer("acknowledged", ACKNOWLEDGEMENT_MS),
-        create_answer("acknowledged", SECOND_ANSWER_MS),
         json!({"event": "observation", "time_ms": FINAL_READ_MS, "member": "m01",
             "endpoint": "list", "epoch": 1, "digest": "digest"}),
         json!({"event": "end", "member": "m01", "last_epoch": 1}),
         json!({"event": "end", "member": "m02", "last_epoch": 1}),
     ];
     let parse_event = |event: &Value| serde_json::from_value(event.clone()).unwrap();
-    let events: Vec<Event> = events.iter().chain(later_events).map(parse_event).collect();
+    let events: Vec<Event> = events.iter().chain(added_events).map(parse_event).collect();
     let violations = check_history(&events).unwrap().violations.into_iter();
     violations
         .filter(|violation| violation.promise == Promise::Durability)
@@ -140,4 +150,101 @@ fn check_accepts_missing_final_answer_after_disk_loss() {
     for kind in ["empty_disk", "corrupt_disk", "replacement"] {
         assert_no_violation(&[create_fault(kind, "m01", FAULT_MS, None)]);
     }
+}
+
+/// Returns whether a restore from `copy_ms` excuses the loss of the receipts, and asserts the same
+/// for the loss of the record. The first acknowledgement is observed after the copy.
+fn is_restore_excused(copy_ms: u64, earlier_events: &[Value]) -> bool {
+    let mut events = earlier_events.to_vec();
+    events.push(create_answer("acknowledged", FAULT_MS - 1000));
+    events.push(create_fault("old_disk", "m01", FAULT_MS, Some(copy_ms)));
+    let is_absence_excused = check_events(true, &events).is_empty();
+    events.push(create_answer("pending", FINAL_READ_MS));
+    assert_eq!(check_events(true, &events).is_empty(), is_absence_excused, "{events:?}");
+    is_absence_excused
+}
+
+#[test]
+fn check_detects_rollback_with_acknowledgement_moved_past_copy() {
+    assert!(!is_restore_excused(SECOND_ANSWER_MS, &[create_answer("pending", PENDING_MS)]));
+    assert!(!is_restore_excused(SECOND_ANSWER_MS, &[]));
+}
+
+#[test]
+fn check_accepts_rollback_only_with_pending_answer_near_copy() {
+    let copy_ms = 25_000;
+    for (pending_ms, is_expected) in [(24_799, false), (24_800, true), (26_000, true)] {
+        let answer = create_answer("pending", pending_ms);
+        assert_eq!(is_restore_excused(copy_ms, &[answer]), is_expected, "pending at {pending_ms}");
+    }
+}
+
+#[test]
+fn check_accepts_rollback_to_copy_from_before_upload() {
+    assert!(is_restore_excused(UPLOAD_MS - 10_000, &[]));
+    assert!(is_restore_excused(UPLOAD_MS + 200, &[]));
+    assert!(!is_restore_excused(UPLOAD_MS + 201, &[]));
+}
+
+#[test]
+fn check_dates_copy_of_stopped_gateway_at_its_stop() {
+    let is_excused = |kind, process, start_ms| {
+        let mut fault = create_fault(kind, process, 26_000, None);
+        fault["start_ms"] = json!(start_ms);
+        is_restore_excused(25_000, &[create_answer("pending", PENDING_MS), fault])
+    };
+    assert!(is_excused("kill", "m01", PENDING_MS + 100));
+    assert!(is_excused("pause", "m01", PENDING_MS + 100));
+    assert!(!is_excused("kill", "m01", PENDING_MS + 201));
+    assert!(!is_excused("kill", "m02", PENDING_MS + 100));
+    assert!(!is_excused("slow_disk", "m01", PENDING_MS + 100));
+}
+
+#[test]
+fn check_detects_missing_final_answer_after_restore_undid_disk_loss() {
+    let restore = create_fault("old_disk", "m01", FAULT_MS, Some(25_000));
+    for kind in ["empty_disk", "corrupt_disk", "replacement"] {
+        let create_loss = |time_ms| create_fault(kind, "m01", time_ms, None);
+        assert_violation(&[create_loss(27_000), restore.clone()], "missing from the final read");
+        assert_no_violation(&[create_loss(24_000), restore.clone()]);
+        assert_no_violation(&[restore.clone(), create_loss(FAULT_MS + 1000)]);
+    }
+}
+
+#[test]
+fn check_detects_pending_after_restore_undid_rollback() {
+    let create_events = |copy_ms| {
+        let restore = create_fault("old_disk", "m01", FAULT_MS + 2000, Some(copy_ms));
+        [create_rollback(), restore, create_answer("pending", FINAL_READ_MS)]
+    };
+    assert_violation(&create_events(FAULT_MS - 1000), "from acknowledged to pending");
+    assert_no_violation(&create_events(FAULT_MS + 1000));
+}
+
+/// Returns a final answer that is acknowledged by its inclusion, without the receipt of group c.
+fn create_included_answer() -> Value {
+    let mut answer = create_answer("acknowledged", FINAL_READ_MS);
+    answer["receipts"].as_object_mut().unwrap().remove("c");
+    answer["inclusion"] = "included".into();
+    answer
+}
+
+#[test]
+fn check_detects_lost_receipt_of_included_submission() {
+    assert_no_violation(&[create_rollback(), create_included_answer()]);
+    for fault in list_unrelated_faults() {
+        assert_violation(&[fault, create_included_answer()], "lost a receipt");
+    }
+}
+
+#[test]
+fn check_detects_acknowledgement_without_receipts_or_inclusion() {
+    let expected = ["the submission of m01 is acknowledged without 3 receipts"];
+    assert_eq!(check_events(true, &[create_included_answer()]), [""; 0]);
+    let mut unconfirmed = create_included_answer();
+    unconfirmed["inclusion"] = Value::Null;
+    assert_eq!(check_events(true, &[unconfirmed]), expected);
+    let mut refused_once = create_included_answer();
+    refused_once["receipts"]["b"]["statement"]["verdict"] = "late".into();
+    assert_eq!(check_events(true, &[refused_once]), expected);
 }

@@ -19,6 +19,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RESULT_TIMEOUT_MS: u64 = 40_000;
 const LATE_SKETCH_COUNTER_NAME: &str = "sodalis_gateway_late_sketches_total";
 
+/// The newest answer for one epoch.
+struct PolledAnswer {
+    submission: Submission,
+    /// The start of the last later request that got the same answer.
+    repeat_ms: Option<u64>,
+}
+
 pub struct Observer {
     agent: Arc<Agent>,
     member: String,
@@ -125,19 +132,33 @@ impl Observer {
     }
 
     /// Records each change of the submissions of closed epochs, until their results arrive.
-    fn poll_submissions(&self, answers: &mut BTreeMap<u64, Submission>) -> Result<()> {
+    /// The last `pending` answer is recorded too, as the evidence of what a disk copy lacked.
+    fn poll_submissions(&self, answers: &mut BTreeMap<u64, PolledAnswer>) -> Result<()> {
         let time_ms = self.agent.recorder.get_time_ms();
         let epoch_ms = self.agent.workload.epoch_ms;
         let last_streamed_epoch = self.last_streamed_epoch.load(Ordering::Relaxed);
         let oldest_epoch = last_streamed_epoch.max((time_ms - RESULT_TIMEOUT_MS) / epoch_ms);
         let mut is_changed = false;
         for epoch in oldest_epoch..time_ms / epoch_ms {
-            if let Some(submission) = self.fetch_submission(epoch)?
-                && answers.insert(epoch, submission.clone()).as_ref() != Some(&submission)
+            let request_ms = self.agent.recorder.get_time_ms();
+            let Some(submission) = self.fetch_submission(epoch)? else { continue };
+            if let Some(answer) = answers.get_mut(&epoch)
+                && answer.submission == submission
             {
-                self.record_submission(submission)?;
-                is_changed = true;
+                answer.repeat_ms = Some(request_ms);
+                continue;
             }
+            let answer = PolledAnswer { submission: submission.clone(), repeat_ms: None };
+            if let Some(previous) = answers.insert(epoch, answer)
+                && let Some(time_ms) = previous.repeat_ms
+                && previous.submission.state == "pending"
+                && submission.state != "pending"
+            {
+                let event = Event::Submission(Submission { time_ms, ..previous.submission });
+                self.agent.recorder.record_event(&event)?;
+            }
+            self.record_submission(submission)?;
+            is_changed = true;
         }
         match answers.last_key_value() {
             Some((&newest_epoch, _)) if is_changed => self.poll_late_sketches(newest_epoch),

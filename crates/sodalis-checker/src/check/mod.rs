@@ -1,6 +1,7 @@
 //! Compares a history with the promises.
 
 mod availability;
+mod gateway_disk;
 mod ledger;
 mod run;
 mod schedule;
@@ -47,6 +48,8 @@ pub struct Violation {
 #[derive(Default)]
 pub struct Report {
     pub violations: Vec<Violation>,
+    /// The epoch and cause of each step in which a round did not reach the state that it tests.
+    pub missed_windows: Vec<(u64, String)>,
     /// Prefixes that had to be released, and were.
     pub required_prefix_count: usize,
     /// Prefixes that some contributor reported, and that had to stay secret.
@@ -57,6 +60,11 @@ pub struct Report {
 }
 
 impl Report {
+    /// Whether no promise was violated, and every round tested what it was meant to.
+    pub fn is_success(&self) -> bool {
+        self.violations.is_empty() && self.missed_windows.is_empty()
+    }
+
     fn add_violation(&mut self, promise: Promise, epoch: u64, description: String) {
         self.violations.push(Violation { promise, epoch, description });
     }
@@ -66,6 +74,9 @@ impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         for Violation { promise, epoch, description } in &self.violations {
             writeln!(formatter, "VIOLATION {promise:?}, epoch {epoch}: {description}")?;
+        }
+        for (epoch, cause) in &self.missed_windows {
+            writeln!(formatter, "MISSED WINDOW, epoch {epoch}: {cause}")?;
         }
         write!(formatter, "{}", self.summary)?;
         writeln!(
@@ -90,6 +101,11 @@ pub fn check_history(events: &[Event]) -> Result<Report> {
     availability::check_latency(&run, &mut report);
     availability::check_recovery(&run, &mut report);
     report.violations.sort_by_key(|violation| violation.epoch);
+    for event in events {
+        if let Event::MissedWindow { epoch, cause } = event {
+            report.missed_windows.push((*epoch, cause.clone()));
+        }
+    }
     report.summary = summary::summarize_run(&run);
     Ok(report)
 }

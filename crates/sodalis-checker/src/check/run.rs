@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use anyhow::{Context, Result, ensure};
 
 use super::schedule::Schedule;
+use crate::cluster::UPLOAD_OFFSET_MS;
 use crate::history::{Endpoint, Entry, Event, Observation, Submission, Traffic};
 use crate::workload::Workload;
 
@@ -79,7 +80,7 @@ impl<'a> Run<'a> {
                 Event::End { member, last_epoch } => {
                     last_epochs.insert(member, *last_epoch);
                 }
-                Event::Start { .. } | Event::Fault(_) => {}
+                Event::Start { .. } | Event::Fault(_) | Event::MissedWindow { .. } => {}
             }
         }
         for Observation { epoch, digest, .. } in run.observations.values().flatten() {
@@ -108,6 +109,10 @@ impl<'a> Run<'a> {
         (epoch + 1) * self.workload.epoch_ms
     }
 
+    pub fn get_upload_ms(&self, epoch: u64) -> u64 {
+        self.get_close_ms(epoch) + UPLOAD_OFFSET_MS
+    }
+
     /// Returns the time from the epoch's start until its result reached the first gateway.
     pub fn get_lifetime_ms(&self, epoch: u64) -> RangeInclusive<u64> {
         let arrivals = self.arrival_times_ms.range((epoch, "")..(epoch + 1, ""));
@@ -122,8 +127,8 @@ impl<'a> Run<'a> {
 
     /// Whether the sketch of `member` for `epoch` must hold the workload's reports.
     pub fn is_input_certain(&self, member: &str, epoch: u64) -> bool {
-        // The sketch is final at the upload offset, 500 ms after the close.
-        let interval_ms = epoch * self.workload.epoch_ms..=self.get_close_ms(epoch) + 500;
+        // The sketch is final at the upload offset.
+        let interval_ms = epoch * self.workload.epoch_ms..=self.get_upload_ms(epoch);
         self.traffic.get(&(epoch, member)).is_some_and(|traffic| traffic.is_confirmed)
             && self.schedule.list_gateway_faults(member, interval_ms).next().is_none()
     }

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use super::gateway_disk::RecordHistory;
 use super::run::Run;
 use super::{Promise, Report};
-use crate::history::{Endpoint, Fault, FaultKind, Status, Submission};
+use crate::history::{Endpoint, FaultKind, Status, Submission};
 
 pub fn check_submissions(run: &Run, report: &mut Report) {
     for (&(epoch, member), answers) in &run.submissions {
@@ -12,14 +13,12 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
             report.add_violation(promise, epoch, format!("the submission of {member} {problem}"));
         };
         let acknowledgement = answers.iter().find(|answer| answer.state == "acknowledged");
+        let history = RecordHistory::from_answers(run, answers);
         for pair in answers.windows(2) {
             let (earlier, later) = (pair[0], pair[1]);
-            let is_rollback = acknowledgement.is_some_and(|acknowledgement| {
-                earlier.state == "acknowledged"
-                    && later.state == "pending"
-                    && list_repaired_faults(run, earlier, later.time_ms)
-                        .any(|fault| is_restored_from_before(fault, acknowledgement))
-            });
+            let is_rollback = earlier.state == "acknowledged"
+                && later.state != "refused"
+                && history.find_loss_since(earlier, later.time_ms).receipts;
             if earlier.submission_id != later.submission_id {
                 add_violation(Promise::Durability, "changed its id");
             } else if earlier.state != "pending" && earlier.state != later.state && !is_rollback {
@@ -27,6 +26,11 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
                     Promise::Durability,
                     &format!("went from {} to {}", earlier.state, later.state),
                 );
+            } else if earlier.state == "acknowledged"
+                && count_receipts(later, true) < count_receipts(earlier, true)
+                && !is_rollback
+            {
+                add_violation(Promise::Durability, "lost a receipt");
             }
         }
         let entry = run.entries.get(&epoch).map(|variants| variants[0].1);
@@ -51,7 +55,7 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
             }
         }
         if let Some(submission) = acknowledgement {
-            if answers.last().is_some_and(|last| is_missing_on_intact_disk(run, submission, last)) {
+            if is_missing_on_intact_disk(run, &history, answers) {
                 add_violation(
                     Promise::Durability,
                     "was acknowledged, but is missing from the final read without a disk loss",
@@ -60,7 +64,7 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
             if answers.iter().any(|answer| answer.state == "refused") {
                 add_violation(Promise::Durability, "was both acknowledged and refused");
             }
-            if count_receipts(submission, true) != 3 {
+            if answers.iter().any(|answer| is_acknowledged_without_proof(answer)) {
                 add_violation(Promise::Durability, "is acknowledged without 3 receipts");
             }
             if is_counted(submission) == Some(false) {
@@ -92,41 +96,24 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
     }
 }
 
-/// Returns the faults of the gateway of `answer` that were repaired between it and `end_ms`.
-fn list_repaired_faults<'a>(
-    run: &'a Run,
-    answer: &'a Submission,
-    end_ms: u64,
-) -> impl Iterator<Item = &'a Fault> {
-    run.schedule.gateway_faults.iter().copied().filter(move |fault| {
-        fault.process == answer.member && (answer.time_ms..=end_ms).contains(&fault.repair_ms)
-    })
+/// Whether `answer` is acknowledged, with neither 3 receipts nor an inclusion that no group refused.
+fn is_acknowledged_without_proof(answer: &Submission) -> bool {
+    let is_included = answer.inclusion.as_deref() == Some("included")
+        && count_receipts(answer, true) == answer.receipts.len();
+    answer.state == "acknowledged" && count_receipts(answer, true) != 3 && !is_included
 }
 
-/// Whether `fault` restored a copy that was complete before `acknowledgement` was observed.
-fn is_restored_from_before(fault: &Fault, acknowledgement: &Submission) -> bool {
-    fault.kind == FaultKind::OldDisk
-        && fault.copy_ms.is_some_and(|copy_ms| copy_ms < acknowledgement.time_ms)
-}
-
-/// Whether the final read has no answer, although no fault since `last_answer` removed the receipts
-/// from the gateway's disk. The agent records no event for a failed request.
-fn is_missing_on_intact_disk(
-    run: &Run,
-    acknowledgement: &Submission,
-    last_answer: &Submission,
-) -> bool {
-    use FaultKind::{CorruptDisk, EmptyDisk, Replacement};
+/// Whether the final read has no answer, although the gateway's disk must hold the acknowledged
+/// record. The agent records no event for a failed request.
+fn is_missing_on_intact_disk(run: &Run, history: &RecordHistory, answers: &[&Submission]) -> bool {
+    let Some(last_answer) = answers.last() else { return false };
     // The final read follows the list of results. `check_order` reports a missing list.
     let observations = run.observations.get(last_answer.member.as_str()).into_iter().flatten();
     let last_listed = observations.rev().find(|observation| observation.endpoint == Endpoint::List);
     let Some(read_ms) = last_listed.map(|observation| observation.time_ms) else { return false };
     run.epochs.contains(&last_answer.epoch)
         && last_answer.time_ms < read_ms
-        && !list_repaired_faults(run, last_answer, read_ms).any(|fault| {
-            matches!(fault.kind, EmptyDisk | CorruptDisk | Replacement)
-                || is_restored_from_before(fault, acknowledgement)
-        })
+        && !history.find_loss_since(last_answer, read_ms).record
 }
 
 /// Whether a node lost synced data during the epoch, or was still unavailable at its result.

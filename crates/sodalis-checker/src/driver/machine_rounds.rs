@@ -1,5 +1,6 @@
 //! The rounds that need emulated machines.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rand::Rng;
@@ -26,8 +27,8 @@ impl Driver {
         &mut self,
         groups: &[Vec<usize>],
         interval_ms: Range<u64>,
-    ) -> Vec<PlannedFault> {
-        let mut faults = Vec::new();
+    ) -> BTreeMap<usize, PlannedFault> {
+        let mut faults = BTreeMap::new();
         for nodes in groups {
             let kind = self.choose_kind(FaultKind::LeaderKill);
             let mut node = nodes.choose(&mut self.random);
@@ -43,7 +44,7 @@ impl Driver {
         &mut self,
         gateways: Vec<usize>,
         interval_ms: Range<u64>,
-    ) -> Vec<PlannedFault> {
+    ) -> BTreeMap<usize, PlannedFault> {
         let count = *GATEWAY_COUNTS.choose(&mut self.random).expect("the array is not empty");
         let kinds: Vec<_> =
             (0..count).map(|_| self.choose_kind(FaultKind::GroupPartition)).collect();
@@ -55,10 +56,10 @@ impl Driver {
         &mut self,
         groups: &[Vec<usize>],
         interval_ms: Range<u64>,
-    ) -> Vec<PlannedFault> {
+    ) -> BTreeMap<usize, PlannedFault> {
         let nodes = groups.choose(&mut self.random).cloned().unwrap_or_default();
         let mut faults = create_faults(nodes, &[FaultKind::PowerLoss], interval_ms);
-        if let Some(fault) = faults.iter_mut().choose(&mut self.random) {
+        if let Some(fault) = faults.values_mut().choose(&mut self.random) {
             fault.kind = FaultKind::Replacement;
         }
         faults

@@ -6,6 +6,8 @@ pub mod namespaces;
 pub mod power_loss;
 mod process;
 mod rounds;
+pub mod sync_stall;
+mod windows;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -59,7 +61,7 @@ pub struct RunOptions {
     /// Give each process its own network namespace, disk and clock, and use the rounds for those by default. Needs root
     #[arg(long)]
     pub namespaces: bool,
-    /// The library of the example `sync_recorder`, which a `power-loss` round needs
+    /// The library of the example `sync_recorder`, for `power-loss` and `stragglers` rounds
     #[arg(long, conflicts_with = "namespaces")]
     pub sync_recorder: Option<PathBuf>,
     /// Options for `sodalis cluster up`, or for `cluster init` with `--namespaces`
@@ -78,6 +80,10 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
             || options.sync_recorder.is_some()
             || !options.rounds.contains(&Round::PowerLoss),
         "a power-loss round needs --sync-recorder or --namespaces"
+    );
+    ensure!(
+        options.sync_recorder.is_some() || !options.rounds.contains(&Round::Stragglers),
+        "a stragglers round needs --sync-recorder"
     );
     fs::create_dir(&options.dir)?;
     let cluster_directory = options.dir.join("cluster");

@@ -17,7 +17,7 @@ const DIRECTORY_VARIABLE: &str = "SODALIS_CHECKER_SYNCED_DIRECTORY";
 pub struct SyncRecorder {
     library: PathBuf,
     /// Holds the last synced contents of each file.
-    directory: PathBuf,
+    pub(super) directory: PathBuf,
 }
 
 impl SyncRecorder {

@@ -42,17 +42,29 @@ pub fn wait_until(mut condition: impl FnMut() -> bool) -> bool {
     true
 }
 
+/// Returns whether `condition` became true before `deadline_ms`.
+pub fn wait_until_deadline(
+    recorder: &Recorder,
+    deadline_ms: u64,
+    mut condition: impl FnMut() -> bool,
+) -> bool {
+    let is_expired = || recorder.get_time_ms() >= deadline_ms;
+    wait_until(|| is_expired() || condition()) && !is_expired()
+}
+
 pub struct ManagedProcess {
     pub process: Process,
     /// Holds the log and the copy for `OldDisk` faults.
     directory: PathBuf,
-    client: HttpClient,
+    pub client: HttpClient,
     /// Set once the driver, not `cluster up`, is the parent.
     child: Option<ChildGuard>,
     machine: Option<Machine>,
-    sync_recorder: Option<SyncRecorder>,
+    pub sync_recorder: Option<SyncRecorder>,
     /// When the copy for `OldDisk` faults was complete.
     copy_ms: Option<u64>,
+    /// The kind and start time of the fault that is not repaired yet.
+    active_fault: Option<(FaultKind, u64)>,
 }
 
 impl ManagedProcess {
@@ -63,7 +75,16 @@ impl ManagedProcess {
         sync_recorder: Option<SyncRecorder>,
     ) -> Self {
         let client = HttpClient::new(&process);
-        Self { process, directory, client, child: None, machine, sync_recorder, copy_ms: None }
+        Self {
+            process,
+            directory,
+            client,
+            child: None,
+            machine,
+            sync_recorder,
+            copy_ms: None,
+            active_fault: None,
+        }
     }
 
     /// Saves the running process's data directory, as the old disk of later faults.
@@ -88,9 +109,62 @@ impl ManagedProcess {
         repair_ms: u64,
         recorder: &Recorder,
     ) -> Result<()> {
-        let start_ms = recorder.get_time_ms();
-        self.apply_fault(kind, repair_ms, recorder)
-            .with_context(|| format!("cannot inject {kind:?} into {}", self.process.name))?;
+        use FaultKind::{
+            CorruptDisk, EmptyDisk, Kill, LeaderKill, OldDisk, Pause, PowerLoss, Replacement,
+        };
+        let is_process_stopped = matches!(
+            kind,
+            Pause | Kill | LeaderKill | OldDisk | EmptyDisk | CorruptDisk | PowerLoss | Replacement
+        );
+        if !is_process_stopped && let Some(machine) = &mut self.machine {
+            let start_ms = recorder.get_time_ms();
+            let parameters = machine.apply_fault(kind, repair_ms, recorder)?;
+            writeln!(self.open_log()?, "sodalis-checker: end of {kind:?}: {parameters}")?;
+            return self.record_recovery(kind, start_ms, recorder);
+        }
+        self.start_fault(kind, recorder)?;
+        recorder.sleep_until(repair_ms);
+        self.repair_fault(recorder)
+    }
+
+    /// Pauses the process, or ends it and damages its disk, until `repair_fault` is called.
+    pub fn start_fault(&mut self, kind: FaultKind, recorder: &Recorder) -> Result<()> {
+        self.active_fault = Some((kind, recorder.get_time_ms()));
+        match (kind, &mut self.machine) {
+            (FaultKind::Pause, _) => self.send_signal(Signal::SIGSTOP),
+            (FaultKind::PowerLoss | FaultKind::Replacement, Some(machine)) => {
+                // The process stops at once, although the link takes milliseconds to cut.
+                kill(Pid::from_raw(self.process.pid), Signal::SIGSTOP)?;
+                machine.cut_power(kind == FaultKind::Replacement, self.child.take())
+            }
+            _ => {
+                self.kill_process()?;
+                self.damage_disk(kind)?;
+                if self.machine.is_some() && matches!(kind, FaultKind::Kill | FaultKind::LeaderKill)
+                {
+                    self.save_old_disk(recorder)?;
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// Resumes or restarts the process, waits until it is healthy, and records the fault.
+    pub fn repair_fault(&mut self, recorder: &Recorder) -> Result<()> {
+        let (kind, start_ms) = self.active_fault.take().context("no fault is active")?;
+        match (kind, &mut self.machine) {
+            (FaultKind::Pause, _) => self.send_signal(Signal::SIGCONT)?,
+            (FaultKind::PowerLoss | FaultKind::Replacement, Some(machine)) => {
+                machine.restore_link()?;
+                self.start_process()?;
+            }
+            _ => self.start_process()?,
+        }
+        self.record_recovery(kind, start_ms, recorder)
+    }
+
+    /// Waits until the process is healthy after the repair that has just ended.
+    fn record_recovery(&self, kind: FaultKind, start_ms: u64, recorder: &Recorder) -> Result<()> {
         let repair_ms = recorder.get_time_ms();
         let healthy_ms = self.wait_until_healthy().then(|| recorder.get_time_ms());
         let process = self.process.name.clone();
@@ -102,40 +176,6 @@ impl ManagedProcess {
             healthy_ms,
             copy_ms: self.copy_ms.filter(|_| kind == FaultKind::OldDisk),
         }))
-    }
-
-    fn apply_fault(&mut self, kind: FaultKind, repair_ms: u64, recorder: &Recorder) -> Result<()> {
-        use FaultKind::{
-            CorruptDisk, EmptyDisk, Kill, LeaderKill, OldDisk, Pause, PowerLoss, Replacement,
-        };
-        match (kind, &mut self.machine) {
-            (Pause, _) => {
-                self.send_signal(Signal::SIGSTOP)?;
-                recorder.sleep_until(repair_ms);
-                self.send_signal(Signal::SIGCONT)
-            }
-            (Kill | LeaderKill | OldDisk | EmptyDisk | CorruptDisk, _) | (_, None) => {
-                self.kill_process()?;
-                self.damage_disk(kind)?;
-                if self.machine.is_some() && matches!(kind, Kill | LeaderKill) {
-                    self.save_old_disk(recorder)?;
-                }
-                recorder.sleep_until(repair_ms);
-                self.start_process()
-            }
-            (PowerLoss | Replacement, Some(machine)) => {
-                // The process stops at once, although the link takes milliseconds to cut.
-                kill(Pid::from_raw(self.process.pid), Signal::SIGSTOP)?;
-                machine.cut_power(kind == Replacement, self.child.take())?;
-                recorder.sleep_until(repair_ms);
-                machine.restore_link()?;
-                self.start_process()
-            }
-            (_, Some(machine)) => {
-                let parameters = machine.apply_fault(kind, repair_ms, recorder)?;
-                Ok(writeln!(self.open_log()?, "sodalis-checker: end of {kind:?}: {parameters}")?)
-            }
-        }
     }
 
     fn save_old_disk(&mut self, recorder: &Recorder) -> Result<()> {

@@ -1,10 +1,11 @@
 //! The faults of each round, and their times.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -12,7 +13,7 @@ use rand::seq::IteratorRandom;
 use super::process::ManagedProcess;
 use crate::history::{FaultKind, Recorder};
 
-const GROUPS: [&str; 3] = ["a", "b", "c"];
+pub const GROUPS: [&str; 3] = ["a", "b", "c"];
 pub const PROCESS_FAULTS: [FaultKind; 5] = [
     FaultKind::Kill,
     FaultKind::OldDisk,
@@ -20,8 +21,6 @@ pub const PROCESS_FAULTS: [FaultKind; 5] = [
     FaultKind::EmptyDisk,
     FaultKind::CorruptDisk,
 ];
-/// The time from the close until the uploads start, by default.
-const UPLOAD_OFFSET_MS: u64 = 500;
 
 /// Faults that overlap. The next round starts when all processes are healthy.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -36,7 +35,8 @@ pub enum Round {
     MostGateways,
     /// Kills or pauses all but one node of a group
     Majority,
-    /// Pauses all but five gateways before their upload, until just after the seal
+    /// Pauses all but five gateways from before their upload until after the seal, and stalls the
+    /// sync of the result until they have an answer
     Stragglers,
     /// Cuts the power of all nodes, between the receipts and the seal
     PowerLoss,
@@ -60,7 +60,6 @@ impl Round {
 }
 
 pub struct PlannedFault {
-    process_index: usize,
     pub kind: FaultKind,
     /// From the start until the repair.
     interval_ms: Range<u64>,
@@ -79,33 +78,13 @@ pub struct Driver {
 
 impl Driver {
     pub fn run_round(&mut self, round: Round) -> Result<()> {
-        let faults = self.plan_faults(round);
-        let recorder = &*self.recorder;
-        thread::scope(|scope| {
-            let mut threads = Vec::new();
-            for (index, process) in self.processes.iter_mut().enumerate() {
-                if let Some(fault) = faults.iter().find(|fault| fault.process_index == index) {
-                    threads.push(scope.spawn(move || {
-                        recorder.sleep_until(fault.interval_ms.start);
-                        process.inject_fault(fault.kind, fault.interval_ms.end, recorder)
-                    }));
-                }
-            }
-            threads.into_iter().try_for_each(|thread| thread.join().expect("fault thread panicked"))
-        })
-    }
-
-    fn plan_faults(&mut self, round: Round) -> Vec<PlannedFault> {
         let close_ms = self.recorder.get_time_ms().next_multiple_of(self.epoch_ms);
         let gateways = self.list_indices(None);
         let groups = GROUPS.map(|group| self.list_indices(Some(group)));
-        match round {
+        let faults = match round {
             Round::Leaders => {
                 let interval_ms = self.choose_interval(round, close_ms);
-                let leaders = groups.into_iter().filter_map(|nodes| {
-                    nodes.into_iter().find(|&index| self.processes[index].is_leader())
-                });
-                create_faults(leaders, &[FaultKind::LeaderKill], interval_ms)
+                create_faults(self.wait_for_leaders()?, &[FaultKind::LeaderKill], interval_ms)
             }
             Round::Nodes => {
                 let interval_ms = self.choose_interval(round, close_ms);
@@ -155,12 +134,38 @@ impl Driver {
                 let interval_ms = self.choose_interval(round, close_ms);
                 create_faults(0..self.processes.len(), &[FaultKind::PowerLoss], interval_ms)
             }
-            // These rounds skip two closes, so that the groups expect every member again.
-            Round::Stragglers => self.plan_stragglers(close_ms + 2 * self.epoch_ms, &gateways),
-            Round::PowerLoss | Round::LostCopy => {
-                self.plan_outage(round, close_ms + 2 * self.epoch_ms, &gateways, groups)
-            }
-        }
+            Round::Stragglers => return self.run_stragglers(),
+            Round::PowerLoss => return self.run_power_loss(),
+            Round::LostCopy => return self.run_lost_copy(),
+        };
+        let indices: Vec<_> = faults.keys().copied().collect();
+        self.run_in_parallel(&indices, |index, process, recorder| {
+            let PlannedFault { kind, interval_ms } = &faults[&index];
+            recorder.sleep_until(interval_ms.start);
+            process.inject_fault(*kind, interval_ms.end, recorder)
+        })
+    }
+
+    /// Calls `action` for each process in `indices`, on a thread of its own.
+    pub(super) fn run_in_parallel(
+        &mut self,
+        indices: &[usize],
+        action: impl Fn(usize, &mut ManagedProcess, &Recorder) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let (action, recorder) = (&action, &*self.recorder);
+        thread::scope(|scope| {
+            let threads: Vec<_> = (self.processes.iter_mut().enumerate())
+                .filter(|(index, _)| indices.contains(index))
+                .map(|(index, process)| {
+                    scope.spawn(move || {
+                        action(index, process, recorder).with_context(|| {
+                            format!("cannot inject a fault into {}", process.process.name)
+                        })
+                    })
+                })
+                .collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("fault thread panicked"))
+        })
     }
 
     /// Most faults hit the upload, the seal, the evaluation or the vote, which follow the close.
@@ -176,49 +181,8 @@ impl Driver {
         start_ms..start_ms + downtime_ms
     }
 
-    /// The gateways resume one after another, so that an upload is likely to arrive between the
-    /// seal and the result.
-    fn plan_stragglers(&self, close_ms: u64, gateways: &[usize]) -> Vec<PlannedFault> {
-        let start_ms = close_ms + UPLOAD_OFFSET_MS * 3 / 4;
-        let repair_times_ms = (close_ms + self.max_seal_deadline_ms + 50..).step_by(100);
-        let create_pause = |(&process_index, repair_ms)| PlannedFault {
-            process_index,
-            kind: FaultKind::Pause,
-            interval_ms: start_ms..repair_ms,
-        };
-        gateways.iter().skip(5).zip(repair_times_ms).map(create_pause).collect()
-    }
-
-    /// Stops all nodes while acknowledged submissions wait for the seal, which a killed gateway
-    /// delays. Every node is running again before the seal is due.
-    fn plan_outage(
-        &self,
-        round: Round,
-        close_ms: u64,
-        gateways: &[usize],
-        mut groups: [Vec<usize>; 3],
-    ) -> Vec<PlannedFault> {
-        let [stop_ms, restart_ms, late_restart_ms] =
-            [3, 4, 8].map(|tenths| close_ms + self.max_seal_deadline_ms * tenths / 10);
-        for nodes in &mut groups {
-            nodes.sort_by_cached_key(|&index| self.processes[index].is_leader());
-        }
-        let gateway = gateways.last().copied();
-        let mut faults = create_faults(gateway, &[FaultKind::Kill], close_ms - 100..restart_ms);
-        for (position, &process_index) in groups.iter().flat_map(|nodes| nodes.iter().enumerate()) {
-            let (kind, interval_ms) = match (round, position) {
-                (Round::PowerLoss, _) => (FaultKind::PowerLoss, stop_ms..restart_ms),
-                (_, 0) => (FaultKind::Kill, close_ms - 500..restart_ms),
-                (_, 1) => (FaultKind::EmptyDisk, stop_ms..restart_ms),
-                _ => (FaultKind::Kill, stop_ms..late_restart_ms),
-            };
-            faults.push(PlannedFault { process_index, kind, interval_ms });
-        }
-        faults
-    }
-
     /// Returns the indices of the nodes of `group`, or else of the gateways.
-    fn list_indices(&self, group: Option<&str>) -> Vec<usize> {
+    pub(super) fn list_indices(&self, group: Option<&str>) -> Vec<usize> {
         let is_selected = |&index: &usize| {
             let process = &self.processes[index].process;
             process.group.as_deref() == group && process.role != "collector"
@@ -232,11 +196,8 @@ pub fn create_faults(
     process_indices: impl IntoIterator<Item = usize>,
     kinds: &[FaultKind],
     interval_ms: Range<u64>,
-) -> Vec<PlannedFault> {
-    let create_fault = |(process_index, &kind)| PlannedFault {
-        process_index,
-        kind,
-        interval_ms: interval_ms.clone(),
-    };
+) -> BTreeMap<usize, PlannedFault> {
+    let create_fault =
+        |(index, &kind)| (index, PlannedFault { kind, interval_ms: interval_ms.clone() });
     process_indices.into_iter().zip(kinds.iter().cycle()).map(create_fault).collect()
 }
