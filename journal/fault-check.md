@@ -59,7 +59,7 @@ each group at once, for 0.2 to 14 s. A fault of a machine with 5 gateways counts
 | 3 | `e9106cd`, 103 | 103 | 5 | 41, 1, 2 | 1,323 of 1,323 | 2.9 s, 12.0 s | 0 |
 | 4 | `867b15a`, 104 | 308 | 6 | 77, 2, 8 | 2,426 of 2,426 | 4.4 s, 7.4 s | 0 |
 | 5 | `bc2f7ed`, 106 | 232 | 4 | 60, 0, 3 | 1,965 of 1,965 | 3.2 s, 6.7 s | 0 |
-| 6 | `a4dde56`, 107 | 364 | 6 | 114, 1, 2 | 3,860 of 3,860 | 3.1 s, 11.4 s | 1: finding 8; 0 by [the replaced rule](#the-replaced-rule) |
+| 6 | `a4dde56`, 107 | 364 | 6 | 114, 1, 2 | 3,860 of 3,860 | 3.1 s, 11.4 s | 1: finding 8; 0 by [the replaced rule](#the-replaced-rule); 3 by [the last one](#the-three-missing-records) |
 
 The members and latencies are those outside group outages. Every failed epoch was in one. Each
 withheld epoch followed a power loss of all 21 machines.
@@ -263,7 +263,7 @@ not repeated. Its scripts are not in the repository.
 ## Review of the replaced rule
 
 A second model checked `99a6fec`. The added copy times follow from the injector, nothing else in the
-history changed, and five further mutations were reported. It found two weaknesses, neither fixed:
+history changed, and five further mutations were reported. It found two weaknesses, which the next two sections fix:
 
 - The rule compares the copy with the first *observed* acknowledgement, however late that observation is.
   A history in which it was moved past the copy passes, and the old rule rejected it. The rule should also
@@ -272,9 +272,89 @@ history changed, and five further mutations were reported. It found two weakness
   restored copy. Only a `corrupt_disk` fault that the restore overwrote excuses them. The likely cause,
   unverified, is that the copy was not synced before a power loss. All three submissions were counted.
 
+### Evidence that a copy lacked the receipts
+
+A restore now excuses lost receipts only if the copy is at most 200 ms, two polls, later than a `pending`
+answer or than the upload offset, before which no receipt exists. The agent recorded only changes, so a long
+`pending` left no evidence of its end. It now also records the last such poll. A copy of a killed or paused
+gateway dates from the stop, because nothing can be observed until the repair.
+
+What remains: receipts that arrive within those 200 ms before a copy, and that the product then loses, are
+excused. `tests/submissions.rs` has the moved acknowledgement and both sides of each limit.
+
+### The three missing records
+
+The rule asked whether any disk fault followed the last answer. The promise is about what the disk holds, and
+a restore replaces all of it. The rule now replays the gateway's disk faults in order: a restore discards the
+faults since its copy, and brings back those before it. I added no exception for a power loss after a restore,
+since that would hide a product that loses synced files.
+
+| Violations, with `copy_ms` | Replaced rule | This rule |
+| --- | ---: | --- |
+| Run 5 | 0 | 0 |
+| Run 6 | 0 | **3**: m35's records of 179923794 to 179923796 are missing from the final read |
+
+The histories are unchanged, and the three stand as violations. Their cause is in the injector. It restored
+with `rm -rf` and `cp -a`, and never synced. The copy itself was outside the directory that a power loss affects.
+
+| m35's log | |
+| --- | --- |
+| 12:29:12, the start after the restore | No complaint about the stored configuration or any result body |
+| 12:36:41, the start after the next power loss | The stored configuration is empty (`missing field format` at line 1, column 1). The bodies of exactly 179923794 to 179923796 fail their hash. |
+| Final read | Those three records are missing. That of 179923797, which the gateway wrote itself after the restore, is there. |
+
+So the files that `cp` wrote were lost, and none that the product wrote: it fetched the bodies from 179923797 on
+again, with an fsync, and they survived both power losses. Of the 53 processes, only a4, m31 and m35 ever logged
+an empty configuration, each at its first power loss after a restore. m29, m34 and c5 had that sequence without
+it. The first two had a slow-disk fault in between, which flushes the cache; for c5 I have no explanation.
+
+This is inferred from logs: the disks are gone, and the machines' documentation says that a power loss drops the
+writes of about the last minute, where these were 442 s old. No record of a gateway without a disk fault is
+missing in either run. `sodalis-checker run` syncs what it restores.
+
 ## The planted bugs on the last code
 
 One more run of `planted-bugs/run.sh`, on `2fa4168` and beside a test run, **did not catch the second seal**:
 its 19 epochs had no violation. It caught the double count and both missing fsyncs. The second seal needs an
 upload between the seal and the finalization. The likely cause, unverified, is that the faster evaluation now
 ends before the paused gateways upload, so the schedule no longer triggers the bug.
+
+### Why the second seal was missed
+
+The miss repeated at `0931acd`. **The bug was never triggered**: all 6 late uploads got three `late` refusals.
+Four more rounds with the nodes' stage logs showed no `accept` for any of their 12 uploads.
+
+| In those four rounds | After the close |
+| --- | --- |
+| The evaluation starts, so all three groups have sealed | 10,022 to 10,040 ms |
+| The stragglers resume | 10,050 to 10,255 ms |
+| The result reaches a gateway | 10,174 to 10,316 ms |
+| The first upload can start, one offset after the resumption | 10,550 ms |
+
+The guess was right: the window was under 300 ms long, and closed at least 230 ms before the first upload.
+
+| Option | Verdict |
+| --- | --- |
+| Resume 500 ms earlier | Not tried. It aims at the same short window, and the next speedup breaks it. |
+| Pause a group once it has sealed | Not tried. It races with a 150 ms evaluation, and two paused nodes are an outage, which excuses failures. |
+| Block the sync of the result in the preloaded library | Chosen. A group votes only once the result is durable, so the epoch stays open. A blocked sync also proves that all three groups have sealed. It is not recorded as a fault, so it excuses nothing. |
+
+The patch is unchanged. With it, each late upload is accepted 740 to 840 ms after the evaluation starts, the group
+signs its larger set, and the gateway raises its `acknowledged_but_excluded` alarm. One round now suffices.
+
+**A false violation on the way.** The first control with the new round failed: `Contributors`, for a scanner that
+was also released as a flood source. The product was right. The sender had waited 5 s for a paused gateway's
+metrics, and then sent epoch 899621739's records in epoch 899621742. Two epochs of probes are 10 or more sampled
+packets to a flooded destination. The sender's requests now end within their epoch, and no check changed. A paused
+gateway now also gets every epoch's records.
+
+### The other rounds
+
+| Bug | What depended on luck | Now |
+| --- | --- | --- |
+| `unsynced-shares`, `unsynced-log` | The receipts had to arrive within 3 s. One killed gateway delays the seal only with under 10 members. Two skipped closes stood for "every member is expected". | The round waits for the acknowledgements, kills more than a tenth, and requires an open epoch at the cut and healthy nodes by the seal. |
+| `empty-disk-vote` | The same. The leaders were read 4 to 6 s before the close, and the 4 s for a wrong election included the restart. | The leaders are read 0.5 s before it, and their terms must not change. The 4 s start when the followers answer; the absence of an election cannot be awaited. |
+| `double-count`, `skipped-epoch` | Nothing: they need no fault, only one published epoch and five consecutive ones. But `leaders` silently skipped a group without a leader. | It waits for three leaders. |
+
+The random rounds aim at 450 to 1,200 ms after the close, and were not changed. Their hits on the evaluation and
+the vote remain a matter of chance, and no run reports them.
