@@ -115,13 +115,13 @@ impl Machine {
         }
     }
 
-    /// Kills `child` without a packet to its peers, and drops its unsynced writes, renames and
+    /// Kills the stopped `child` without a packet to its peers, and drops its unsynced writes, renames and
     /// deletions. The link stays cut until [`Self::restore_link`].
     pub fn cut_power(&self, is_disk_replaced: bool, child: Option<ChildGuard>) -> Result<()> {
-        self.drop_packets(&self.create_filters(None))?;
-        drop(child);
         // This ioctl stops ext4 too, without a commit of its journal.
         run_command(Command::new("xfs_io").args(["-xc", "shutdown"]).arg(&self.disk_directory))?;
+        self.drop_packets(&self.create_filters(None))?;
+        drop(child);
         run_command(Command::new("umount").arg(&self.disk_directory))?;
         // The kernel would retransmit each connection's data and FIN after the repair.
         run_in_namespace(&self.name, "ss --kill --tcp state connected")?;

@@ -52,11 +52,12 @@ pub struct RunOptions {
     pub rounds: Vec<Round>,
     #[arg(long, default_value_t = 5)]
     pub cycles: usize,
-    /// The longest time from a fault to its repair; six times as long in a `majority` round
+    /// The longest time from a fault to its repair; six times as long in a `majority` round, and sometimes an epoch longer on emulated machines
     #[arg(long, default_value_t = 6000)]
     pub max_downtime_ms: u64,
-    /// Three in four faults start between 450 ms and this time after a close
-    #[arg(long, default_value_t = 1200, value_parser = clap::value_parser!(u64).range(451..))]
+    /// Three in four faults start between 450 ms and this time after a close; 2200 with `--namespaces`
+    #[arg(long, default_value_t = 1200, default_value_if("namespaces", "true", "2200"))]
+    #[arg(value_parser = clap::value_parser!(u64).range(451..))]
     pub max_offset_ms: u64,
     /// Give each process its own network namespace, disk and clock, and use the rounds for those by default. Needs root
     #[arg(long)]
@@ -124,6 +125,7 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
         File::create(&stop_file)?;
         result.and(agent.join().expect("agent panicked"))
     })?;
+    driver.processes.iter_mut().try_for_each(ManagedProcess::ensure_running)?;
 
     let ledger_path = options.dir.join("ledger.jsonl");
     for gateway in cluster.list_gateways() {

@@ -7,9 +7,10 @@ use std::process::{Child, Command};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use rand::Rng;
 
 use super::machine::{Machine, run_command};
 use super::power_loss::SyncRecorder;
@@ -18,6 +19,8 @@ use crate::history::{Event, Fault, FaultKind, Recorder};
 use crate::http::HttpClient;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// The first damages every page. The second spares most headers, so that a file still opens.
+const CORRUPTION_STRIDES: [usize; 2] = [1000, 50_021];
 
 /// Kills the child when dropped.
 pub struct ChildGuard(pub Child);
@@ -98,6 +101,16 @@ impl ManagedProcess {
         wait_until(|| self.client.fetch_text("/healthz").is_ok())
     }
 
+    /// Fails if the process on an emulated machine has crashed, which the next restart would hide.
+    pub fn ensure_running(&mut self) -> Result<()> {
+        if let (Some(_), Some(child)) = (&self.machine, &mut self.child)
+            && let Some(status) = child.0.try_wait()?
+        {
+            bail!("{} exited by itself with {status}", self.process.name);
+        }
+        Ok(())
+    }
+
     pub fn is_leader(&self) -> bool {
         matches!(self.client.fetch_metrics(["sodalis_raft_is_leader"]), Ok([1]))
     }
@@ -129,6 +142,7 @@ impl ManagedProcess {
 
     /// Pauses the process, or ends it and damages its disk, until `repair_fault` is called.
     pub fn start_fault(&mut self, kind: FaultKind, recorder: &Recorder) -> Result<()> {
+        self.ensure_running()?;
         self.active_fault = Some((kind, recorder.get_time_ms()));
         match (kind, &mut self.machine) {
             (FaultKind::Pause, _) => self.send_signal(Signal::SIGSTOP),
@@ -224,12 +238,17 @@ impl ManagedProcess {
         Ok(())
     }
 
-    fn damage_disk(&self, kind: FaultKind) -> Result<()> {
+    fn damage_disk(&mut self, kind: FaultKind) -> Result<()> {
         let data_directory = &self.process.data_dir;
         match kind {
             FaultKind::EmptyDisk => fs::remove_dir_all(data_directory)?,
             FaultKind::OldDisk => replace_directory(&self.get_old_disk_path(), data_directory)?,
-            FaultKind::CorruptDisk => visit_files(data_directory, &corrupt_file)?,
+            FaultKind::CorruptDisk => {
+                let stride = self.machine.as_mut().map_or(CORRUPTION_STRIDES[0], |machine| {
+                    CORRUPTION_STRIDES[machine.random.random_range(0..CORRUPTION_STRIDES.len())]
+                });
+                visit_files(data_directory, &|path| corrupt_file(path, stride))?;
+            }
             FaultKind::PowerLoss => {}
             _ => return Ok(()),
         }
@@ -267,10 +286,10 @@ fn visit_files(directory: &Path, visit: &dyn Fn(&Path) -> io::Result<()>) -> Res
     Ok(())
 }
 
-/// Inverts one byte in every 1,000.
-fn corrupt_file(path: &Path) -> io::Result<()> {
+/// Inverts one byte in every `stride`.
+fn corrupt_file(path: &Path, stride: usize) -> io::Result<()> {
     let mut bytes = fs::read(path)?;
-    let first_index = bytes.len() % 1000 / 2;
-    bytes.iter_mut().skip(first_index).step_by(1000).for_each(|byte| *byte = !*byte);
+    let first_index = bytes.len() % stride / 2;
+    bytes.iter_mut().skip(first_index).step_by(stride).for_each(|byte| *byte = !*byte);
     fs::write(path, bytes)
 }

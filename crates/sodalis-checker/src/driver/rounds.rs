@@ -176,6 +176,10 @@ impl Driver {
         let downtime_ms = match round {
             Round::MostGateways => 2 * self.epoch_ms,
             Round::Majority => 6 * self.random.random_range(0..=self.max_downtime_ms),
+            // These faults last through the next close.
+            Round::NodeMachines | Round::AllMachines if self.random.random_ratio(1, 6) => {
+                self.epoch_ms + self.random.random_range(0..=self.max_downtime_ms)
+            }
             _ => self.random.random_range(0..=self.max_downtime_ms),
         };
         start_ms..start_ms + downtime_ms
