@@ -166,8 +166,11 @@ for configuration versions, and the help text in `c40dca0`.
    read then showed the same id without receipts, as `pending` and `included`. P1 held, and the manual
    said that receipts cannot be replaced, so the checker's rule is stricter than the promise. The product
    was not changed, and the rule was [replaced](#the-replaced-rule). The cause is inferred from the history,
-   and was not reproduced. **Unfixed:** the restored gateway's answer is misleading. It says `pending`
-   although the submission is included, with a false "not acknowledged" warning.
+   and was not reproduced. The answer was misleading, with a false "not acknowledged" warning, and was
+   fixed later. The restored gateway had asked again, but groups keep verdicts for 16 final epochs, and
+   the copy was 57 old. A node could sign a new receipt from its ledger, but that would contradict its
+   group's refusal of a submission that the other two accepted. So the entry, which all three groups
+   signed, now counts as the acknowledgement unless a refusal is known. A simulation test reproduces it.
 9. **The late-sketch fallback departs from the required detection rules**, by which a record belongs to the
    epoch in which it arrives. Votes count in two epochs, or one epoch late, and the result does not show
    it. A submission is still counted once, and three distinct members still reported each source. Runs 5 and

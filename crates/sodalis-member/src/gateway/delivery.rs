@@ -20,6 +20,8 @@ use super::submission::{Submission, SubmissionRecord, SubmissionState};
 
 /// How long uploads continue after finalization, to collect outstanding receipts and refusals.
 const RECEIPT_GRACE_PERIOD: Duration = Duration::from_secs(2);
+const MIN_ARCHIVE_RETRY_DELAY: Duration = Duration::from_secs(5);
+const MAX_ARCHIVE_RETRY_DELAY: Duration = Duration::from_secs(3600);
 
 impl Gateway {
     /// Stores the selected submission, and uploads it at `start_time`. The upload does not wait for
@@ -111,7 +113,7 @@ impl Gateway {
         let mut is_stored = false;
         while let Some(receipt) = uploads.next().await {
             record.receipts.extend(receipt.map(|receipt| (receipt.group, receipt)));
-            // A state other than `Pending` is shown only once it is durable.
+            // A state other than `Pending` is shown only once it is durable, or the write failed.
             is_stored = record.get_state() != SubmissionState::Pending;
             if is_stored {
                 self.store_open_record(record).await;
@@ -120,12 +122,6 @@ impl Gateway {
         }
         if !is_stored {
             self.store_open_record(record).await;
-        }
-        let state = record.get_state();
-        self.metrics.count_submission(state);
-        if state != SubmissionState::Acknowledged {
-            let verdicts: Vec<_> = record.receipts.values().map(|r| (r.group, r.verdict)).collect();
-            tracing::warn!(epoch = epoch.0, ?verdicts, "the submission is not acknowledged");
         }
     }
 
@@ -153,11 +149,39 @@ impl Gateway {
             alarms.insert(epoch, alarm.clone());
             self.metrics.alarms.set(alarms.len() as i64);
         }
-        self.update_outbox(epoch, move |outbox| {
-            alarm.iter().try_for_each(|alarm| outbox.write_alarm(alarm))?;
-            outbox.archive_record(&record)
-        })
-        .await;
+        self.report_final_state(&record);
+        self.archive_record(record, alarm).await;
+    }
+
+    /// The log names the known receipts, because others may have been lost with an earlier disk.
+    fn report_final_state(&self, record: &SubmissionRecord) {
+        let (epoch, state, inclusion) = (record.epoch.0, record.get_state(), record.inclusion);
+        self.metrics.count_submission(state);
+        let verdicts: Vec<_> = record.receipts.values().map(|r| (r.group, r.verdict)).collect();
+        let outcome = match state {
+            SubmissionState::Acknowledged => return,
+            SubmissionState::Refused => "the submission was refused",
+            SubmissionState::Pending => "the epoch is final, and this gateway lacks 3 acceptances",
+        };
+        tracing::warn!(epoch, ?inclusion, ?verdicts, "{outcome}");
+    }
+
+    /// Retries while the disk fails, and serves the record from memory until then.
+    async fn archive_record(&self, record: SubmissionRecord, alarm: Option<Alarm>) {
+        let (epoch, mut retry_delay) = (record.epoch, MIN_ARCHIVE_RETRY_DELAY);
+        loop {
+            let (stored_record, alarm) = (record.clone(), alarm.clone());
+            let archive = move |outbox: &Outbox| {
+                alarm.iter().try_for_each(|alarm| outbox.write_alarm(alarm))?;
+                outbox.archive_record(&stored_record)
+            };
+            if self.try_update_outbox(epoch, archive).await {
+                return;
+            }
+            self.open_records.lock().insert(epoch, Some(record.clone()));
+            sleep(retry_delay).await;
+            retry_delay = MAX_ARCHIVE_RETRY_DELAY.min(2 * retry_delay);
+        }
     }
 
     pub(super) async fn update_outbox(
@@ -165,10 +189,21 @@ impl Gateway {
         epoch: Epoch,
         update: impl FnOnce(&Outbox) -> io::Result<()> + Send + 'static,
     ) {
+        self.try_update_outbox(epoch, update).await;
+    }
+
+    /// Logs a failure, and returns whether `update` succeeded.
+    async fn try_update_outbox(
+        &self,
+        epoch: Epoch,
+        update: impl FnOnce(&Outbox) -> io::Result<()> + Send + 'static,
+    ) -> bool {
         let outbox = self.outbox.clone();
-        if let Err(error) = self.host.run_blocking(move || update(&outbox)).await {
+        let result = self.host.run_blocking(move || update(&outbox)).await;
+        if let Err(error) = &result {
             tracing::error!(epoch = epoch.0, %error, "cannot update the outbox");
             self.metrics.outbox_errors.inc();
         }
+        result.is_ok()
     }
 }

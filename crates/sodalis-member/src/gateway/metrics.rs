@@ -56,7 +56,7 @@ impl Metrics {
     pub fn register_metrics(registry: &mut Registry) -> Self {
         let registry = registry.sub_registry_with_prefix("gateway");
         let metrics = Self {
-            submissions: add_metric(registry, "submissions", "Submissions by their last state"),
+            submissions: add_metric(registry, "submissions", "Submissions by their final state"),
             results: add_metric(registry, "results", "Verified results by status"),
             group_reachable: add_metric(registry, "group_reachable", "Whether a group answers"),
             dropped_votes: add_metric(registry, "dropped_votes", "Votes over a sketch's capacity"),

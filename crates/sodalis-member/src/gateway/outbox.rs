@@ -36,6 +36,8 @@ impl Outbox {
     pub fn open_on_disk(disk: Arc<dyn Disk>) -> io::Result<Self> {
         for directory in [OUTBOX_DIRECTORY, ARCHIVE_DIRECTORY, ALARM_DIRECTORY] {
             disk.create_directory(directory)?;
+            // A crash may have come between a rename and the sync that makes it durable.
+            disk.sync_path(directory)?;
         }
         for name in disk.list_directory(OUTBOX_DIRECTORY)? {
             if name.ends_with(".tmp") {

@@ -52,6 +52,8 @@ pub enum Behavior {
     Forge,
     /// Answers probes, and never an upload.
     Stall,
+    /// No longer retains the epoch's verdicts.
+    Expire,
 }
 
 /// What the mocks do, and what they have seen.
@@ -286,6 +288,7 @@ impl Fixture {
                 (Verdict::Accepted, group)
             }
             Behavior::Forge => (Verdict::Accepted, group.get_next()),
+            Behavior::Expire => return Ok(SubmitResponse::Expired),
             Behavior::Stall => std::future::pending().await,
         };
         let member = header.member.clone();

@@ -6,6 +6,7 @@ use sodalis_member::gateway::submission::{Inclusion, SubmissionState, Violation}
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::{Digest, GroupId};
 use sodalis_simulation::world::run_simulation;
+use tokio::time::sleep;
 
 use crate::fixture::{Behavior, FIRST_EPOCH, Fixture};
 
@@ -128,5 +129,82 @@ fn gateway_with_an_old_disk_is_not_current_until_it_has_caught_up() {
         let is_current = || gateway.check_catch_up().is_ok();
         world.wait_until(Duration::from_secs(1), is_current).await.unwrap();
         assert_eq!(gateway.get_ledger().get_head().next_epoch, FIRST_EPOCH + 1);
+    });
+}
+
+#[test]
+fn gateway_with_a_disk_from_before_the_receipts_shows_a_counted_submission_as_acknowledged() {
+    let accept = Behavior::Answer(Verdict::Accepted);
+    for (behavior, is_counted, expected) in [
+        (accept, true, (SubmissionState::Acknowledged, 3, Some(Inclusion::Included))),
+        (Behavior::Expire, true, (SubmissionState::Acknowledged, 0, Some(Inclusion::Included))),
+        (Behavior::Expire, false, (SubmissionState::Pending, 0, Some(Inclusion::Excluded))),
+    ] {
+        run_simulation(0, async |world| {
+            let set_behavior = |fixture: &Fixture, behavior| {
+                fixture.state.lock().behaviors.extend(["a", "b", "c"].map(|name| (name, behavior)));
+            };
+            let delay = Behavior::Delay(Duration::from_millis(400));
+            let fixture = Fixture::start_servers(&world, |fixture| set_behavior(fixture, delay));
+            fixture.sleep_until(FIRST_EPOCH, 700).await;
+            let machine = fixture.get_machine("m01");
+            let backup = machine.file_system.lock().take_backup();
+            let submission_id = fixture.get_record(FIRST_EPOCH).await.submission_id;
+            fixture.sleep_until(FIRST_EPOCH, 2000).await;
+            fixture.finalize_epoch(is_counted.then_some(submission_id)).await;
+
+            fixture.sleep_until(FIRST_EPOCH + 3, 2000).await;
+            machine.cut_power();
+            *machine.file_system.lock() = backup;
+            set_behavior(&fixture, behavior);
+            machine.start_process();
+            fixture.sleep_until(FIRST_EPOCH + 3, 6000).await;
+            let record = fixture.get_record(FIRST_EPOCH).await;
+            assert_eq!((record.get_state(), record.receipts.len(), record.inclusion), expected);
+            assert_eq!(fixture.get_gateway().list_alarms(), []);
+        });
+    }
+}
+
+#[test]
+fn acknowledgement_survives_a_power_loss_as_soon_as_it_is_shown() {
+    for seed in 0..10 {
+        run_simulation(seed, async |world| {
+            let fixture = Fixture::start_servers(&world, |_| {});
+            fixture.sleep_until(FIRST_EPOCH, 490).await;
+            let get_state = async || fixture.get_record(FIRST_EPOCH).await.get_state();
+            while get_state().await == SubmissionState::Pending {
+                sleep(Duration::from_millis(1)).await;
+            }
+            fixture.state.lock().behaviors.insert("a", Behavior::Stall);
+            fixture.get_machine("m01").cut_power();
+            fixture.get_machine("m01").start_process();
+            fixture.sleep_until(FIRST_EPOCH, 3000).await;
+            assert_eq!(get_state().await, SubmissionState::Acknowledged, "seed={seed}");
+        });
+    }
+}
+
+#[test]
+fn record_that_meets_a_full_disk_is_served_and_stored_later() {
+    run_simulation(0, async |world| {
+        // The missing receipt delays the record's write until after the ledger's.
+        let stall = [("a", Behavior::Stall)];
+        let fixture = Fixture::start_servers(&world, |f| f.state.lock().behaviors.extend(stall));
+        let machine = fixture.get_machine("m01");
+        fixture.sleep_until(FIRST_EPOCH, 1000).await;
+        fixture.finalize_epoch(Some(fixture.get_record(FIRST_EPOCH).await.submission_id)).await;
+        fixture.sleep_until(FIRST_EPOCH, 2000).await;
+        machine.file_system.lock().is_full = true;
+        fixture.sleep_until(FIRST_EPOCH, 4000).await;
+        let record = fixture.get_record(FIRST_EPOCH).await;
+        assert_eq!((record.receipts.len(), record.inclusion), (2, Some(Inclusion::Included)));
+
+        machine.file_system.lock().is_full = false;
+        fixture.sleep_until(FIRST_EPOCH, 9000).await;
+        machine.cut_power();
+        machine.start_process();
+        fixture.sleep_until(FIRST_EPOCH, 9500).await;
+        assert_eq!(fixture.get_record(FIRST_EPOCH).await, record);
     });
 }

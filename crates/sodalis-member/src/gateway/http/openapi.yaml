@@ -103,7 +103,12 @@ paths:
                 allOf:
                   - $ref: "#/components/schemas/Submission"
                   - required: [state]
-                    properties: { state: { enum: [pending, acknowledged, refused] } }
+                    properties:
+                      state:
+                        enum: [pending, acknowledged, refused]
+                        description: >-
+                          Final once `inclusion` is set. An included submission without a refusal
+                          is acknowledged by its epoch's entry, even if receipts are missing.
         default: { $ref: "#/components/responses/error" }
   /v1/alarms:
     get:
