@@ -19,6 +19,7 @@ pub async fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         &config.consortium,
         &config.key_directory,
         &config.data_directory,
+        None,
     )?;
     let listener = bind_listener("listen", config.listen).await?;
     let http_listener = bind_listener("http_listen", config.http_listen).await?;

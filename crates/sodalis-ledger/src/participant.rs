@@ -1,6 +1,7 @@
 //! The files and connections of a gateway or node process, kept current while it runs.
 
 use std::convert::Infallible;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -35,6 +36,7 @@ impl Participant {
         consortium_path: &Path,
         key_directory: &Path,
         data_directory: &Path,
+        pacing_mbit_per_second: Option<NonZeroU32>,
     ) -> anyhow::Result<Self> {
         let installed: Consortium = parse_file(consortium_path, str::parse)?;
         let keyring = watch::Sender::new(read_keyring(key_directory)?);
@@ -47,7 +49,11 @@ impl Participant {
                     data_directory.display()
                 )
             })?;
-        let transport = TlsTransport::open_with_keys(key_directory, versions.watch_consortium())?;
+        let transport = TlsTransport::open_with_keys(
+            key_directory,
+            versions.watch_consortium(),
+            pacing_mbit_per_second,
+        )?;
         transport.check_party(party)?;
         let (consortium_path, key_directory) = (consortium_path.into(), key_directory.into());
         Ok(Self { host, transport, keyring, versions, consortium_path, key_directory })

@@ -17,7 +17,7 @@ use super::{Collector, CollectorConfig, Uplink, register_health_metrics};
 pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
     let consortium: Consortium = parse_file(&config.consortium, str::parse)?;
     let (_consortium_sender, consortium) = watch::channel(Arc::new(consortium));
-    let transport = TlsTransport::open_with_keys(&config.key_directory, consortium)?;
+    let transport = TlsTransport::open_with_keys(&config.key_directory, consortium, None)?;
     let Caller { party, name } = transport.get_identity().clone();
     ensure!(
         matches!(party, Party::Member(_)),

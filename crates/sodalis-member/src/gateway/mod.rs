@@ -9,6 +9,7 @@ pub mod blocklist;
 mod candidates;
 mod clock;
 mod config;
+mod deadline;
 mod delivery;
 mod frontend;
 mod groups;

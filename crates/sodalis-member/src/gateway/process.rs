@@ -1,5 +1,6 @@
 //! Runs a gateway as a process: opens its files and sockets, and serves until a signal.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,8 +11,9 @@ use sodalis_ledger::Participant;
 use sodalis_net::http::create_monitoring_router;
 use sodalis_net::tls::ServerLimits;
 use sodalis_net::{Router, bind_listener};
-use sodalis_protocol::{Epoch, Party};
+use sodalis_protocol::{Consortium, Epoch, Party};
 use sodalis_sketch::Report;
+use tokio::sync::watch;
 
 use super::http::{ApiToken, serve_api};
 use super::{Frontend, Gateway, GatewayConfig, GatewayParameters, ReportSource};
@@ -33,8 +35,9 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         &config.consortium,
         &config.key_directory,
         &config.data_directory,
+        Some(config.upload_mbit_per_second),
     )?;
-    participant.transport.limit_pacing_rate(config.upload_mbit_per_second);
+    config.check_seal_deadline(participant.watch_consortium().borrow().get_latest())?;
     let http_listener = bind_listener("http_listen", config.http_listen).await?;
     let collector_listener = match config.collector_listen {
         Some(address) => Some(bind_listener("collector_listen", address).await?),
@@ -87,6 +90,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     tokio::select! {
         terminated = wait_for_termination() => terminated?,
         never = gateway.clone().run_tasks(Arc::new(intake.clone())) => match never {},
+        never = check_new_versions(&config, participant.watch_consortium()) => match never {},
         never = serve_collectors => match never {},
         never = participant.follow_changes(gateway.get_ledger()) => match never {},
         served = serve_api(http_listener, frontend.clone(), monitoring, token) => served?,
@@ -95,4 +99,17 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     }
     intake.save_window().await;
     Ok(())
+}
+
+/// Logs each new configuration version whose seal deadline the gateway cannot meet.
+async fn check_new_versions(
+    config: &GatewayConfig,
+    mut consortium: watch::Receiver<Arc<Consortium>>,
+) -> Infallible {
+    while consortium.changed().await.is_ok() {
+        if let Err(error) = config.check_seal_deadline(consortium.borrow().get_latest()) {
+            tracing::error!("uploads will be refused: {error}");
+        }
+    }
+    std::future::pending().await
 }

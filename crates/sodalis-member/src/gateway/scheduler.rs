@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
+use sodalis_protocol::config::Timing;
 use sodalis_sketch::{Report, Sketch};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -39,6 +40,15 @@ pub trait ReportSource: Send + Sync + 'static {
 pub struct SubmissionSettings {
     /// Raises the consortium's `upload_offset_ms`, for a host that needs longer for its sketch.
     pub upload_offset_ms: Option<u64>,
+    /// Accepts an offset or a rate with which every upload misses the seal. Off by default, because
+    /// the member then never contributes. For fault tests.
+    pub allow_late_upload: bool,
+}
+
+impl SubmissionSettings {
+    pub(super) fn get_offset_millis(&self, timing: &Timing) -> u64 {
+        timing.upload_offset_ms.max(self.upload_offset_ms.unwrap_or(0))
+    }
 }
 
 struct CloseRequest {
@@ -190,8 +200,8 @@ impl Gateway {
     }
 
     fn get_upload_offset(&self, epoch: Epoch) -> Duration {
-        let offset_millis = self.get_consortium().get_configuration(epoch).timing.upload_offset_ms;
-        Duration::from_millis(offset_millis.max(self.settings.upload_offset_ms.unwrap_or(0)))
+        let timing = self.get_consortium().get_configuration(epoch).timing;
+        Duration::from_millis(self.settings.get_offset_millis(&timing))
     }
 
     fn record_expiry(&self, report_epoch: Epoch) {

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::num::NonZeroU32;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::pki_types::{CertificateDer, UnixTime};
@@ -38,7 +38,7 @@ pub struct Endpoint {
     resolver: Resolver,
     pub trust: TrustStore,
     pub metrics: TransportMetrics,
-    pub pacing_mbit_per_second: OnceLock<NonZeroU32>,
+    pacing_mbit_per_second: Option<NonZeroU32>,
 }
 
 /// An authenticated connection.
@@ -50,7 +50,11 @@ pub struct Connection {
 }
 
 impl Endpoint {
-    pub fn new(credentials: &Credentials, trust: TrustStore) -> Self {
+    pub fn new(
+        credentials: &Credentials,
+        trust: TrustStore,
+        pacing_mbit_per_second: Option<NonZeroU32>,
+    ) -> Self {
         let (client, server) = create_configs(credentials, &trust);
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
         Self {
@@ -59,7 +63,7 @@ impl Endpoint {
             resolver: Resolver::new(),
             trust,
             metrics: TransportMetrics::default(),
-            pacing_mbit_per_second: OnceLock::new(),
+            pacing_mbit_per_second,
         }
     }
 
@@ -97,7 +101,7 @@ impl Endpoint {
         {
             // Keeps unsent data in the writer's queue, where a small message can still overtake it.
             SockRef::from(&socket).set_tcp_notsent_lowat(TLS_WRITE_BUFFER_LENGTH as u32)?;
-            if let Some(&rate) = self.pacing_mbit_per_second.get() {
+            if let Some(rate) = self.pacing_mbit_per_second {
                 super::pacing::set_pacing_rate(&socket, rate)?;
             }
         }

@@ -63,12 +63,17 @@ pub struct TlsTransport {
 
 impl TlsTransport {
     /// Fails if no authority in `trust` issued the certificate in `credentials`, or it has expired.
-    pub fn new(credentials: &Credentials, trust: TrustStore) -> Result<Arc<Self>, TrustError> {
+    /// `pacing_mbit_per_second` limits the sending rate of each connection.
+    pub fn new(
+        credentials: &Credentials,
+        trust: TrustStore,
+        pacing_mbit_per_second: Option<NonZeroU32>,
+    ) -> Result<Arc<Self>, TrustError> {
         let identity = trust.identify_certificate(&credentials.0.cert[0], UnixTime::now())?;
         let (_, certificate) = x509_parser::parse_x509_certificate(&credentials.0.cert[0])
             .map_err(|_| TrustError::InvalidCertificate(webpki::Error::BadDer))?;
         let expiry_seconds = certificate.validity().not_after.timestamp();
-        let endpoint = Arc::new(Endpoint::new(credentials, trust));
+        let endpoint = Arc::new(Endpoint::new(credentials, trust, pacing_mbit_per_second));
         let (links, time_budgets) = Default::default();
         Ok(Arc::new(Self { endpoint, identity, expiry_seconds, links, time_budgets }))
     }
@@ -77,18 +82,15 @@ impl TlsTransport {
     pub fn open_with_keys(
         key_directory: &Path,
         consortium: watch::Receiver<Arc<Consortium>>,
+        pacing_mbit_per_second: Option<NonZeroU32>,
     ) -> anyhow::Result<Arc<Self>> {
         let path = key_directory.join(Credentials::CERTIFICATE_FILE);
         Self::new(
             &Credentials::load_directory(key_directory)?,
             TrustStore::follow_consortium(consortium),
+            pacing_mbit_per_second,
         )
         .with_context(|| format!("cannot use {}", path.display()))
-    }
-
-    /// Limits the sending rate of each connection that is opened from now on. The first limit stands.
-    pub fn limit_pacing_rate(&self, mbit_per_second: NonZeroU32) {
-        self.endpoint.pacing_mbit_per_second.get_or_init(|| mbit_per_second);
     }
 
     /// Returns this process as its peers see it.

@@ -103,7 +103,7 @@ impl Fixture {
         let listener = TcpListener::bind(&self.peer.address).await.unwrap();
         self.peer.address = listener.local_addr().unwrap().to_string();
         let trust = TrustStore::follow_consortium(self.consortium.subscribe());
-        let server = TlsTransport::new(&issue_credentials(&self.authorities[&SERVER]), trust);
+        let server = TlsTransport::new(&issue_credentials(&self.authorities[&SERVER]), trust, None);
         self.server = Some(tokio::spawn(server.unwrap().serve_router(listener, router, limits)));
     }
 
@@ -111,7 +111,7 @@ impl Fixture {
     fn create_transport(&self, party: &Party) -> Arc<TlsTransport> {
         let pems = self.authorities.iter().map(|(id, pair)| (id.clone(), &pair.certificate_pem));
         let trust = TrustStore::new(pems).unwrap();
-        TlsTransport::new(&issue_credentials(&self.authorities[party]), trust).unwrap()
+        TlsTransport::new(&issue_credentials(&self.authorities[party]), trust, None).unwrap()
     }
 
     fn create_client(&self, member_index: usize) -> Client {

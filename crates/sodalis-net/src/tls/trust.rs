@@ -262,7 +262,7 @@ mod tests {
         let credentials = Credentials::from_pem(&issued.certificate_pem, &issued.key_pem).unwrap();
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
-        let endpoint = Endpoint::new(&credentials, trust);
+        let endpoint = Endpoint::new(&credentials, trust, None);
         for host in ["127.0.0.1", "localhost"] {
             let address = format!("{host}:{}", listener.local_addr().unwrap().port());
             let error =

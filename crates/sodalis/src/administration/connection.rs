@@ -81,8 +81,11 @@ impl Connection {
         }
         let consortium = Arc::new(consortium);
         let key_directory = config_path.with_file_name(config.key_directory);
-        let transport =
-            TlsTransport::open_with_keys(&key_directory, watch::channel(consortium.clone()).1)?;
+        let transport = TlsTransport::open_with_keys(
+            &key_directory,
+            watch::channel(consortium.clone()).1,
+            None,
+        )?;
         Ok(Self { consortium, client: Client::new(transport.clone()), transport })
     }
 

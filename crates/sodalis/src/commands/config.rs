@@ -42,6 +42,7 @@ pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result
             &config.get_member_settings(),
             latest.timing.epoch_seconds as u32,
         )?;
+        config.check_seal_deadline(latest)?;
         config.collector.iter().try_for_each(|collector| collector.validate_fields())?;
         ("gateway", connection)
     };

@@ -49,6 +49,7 @@ impl Replay {
             let client = Client::new(TlsTransport::open_with_keys(
                 &key_directory,
                 consortium_receiver.clone(),
+                None,
             )?);
             submitters.push(Submitter {
                 name: name.clone(),

@@ -7,7 +7,7 @@ use sodalis_protocol::ledger::Status;
 use sodalis_protocol::{Epoch, GroupId};
 
 use crate::support::{
-    TestCluster, TestMember, create_probes, format_all, list_prefixes, wait_until,
+    TestCluster, TestMember, create_command, create_probes, format_all, list_prefixes, wait_until,
 };
 
 /// What m02 to m06 report. 11.0.2.7 has two reporters and 11.0.3.7 has three.
@@ -91,8 +91,14 @@ fn a_late_gateway_is_refused_and_its_votes_are_not_counted() {
     let mut cluster = TestCluster::start_processes("--members 6");
     cluster.kill_process("m06");
     let config_path = cluster.get_process_path("m06", "config.toml");
-    let mut config = std::fs::File::options().append(true).open(config_path).unwrap();
+    let mut config = std::fs::File::options().append(true).open(&config_path).unwrap();
     writeln!(config, "\n[submission]\nupload_offset_ms = 3000").unwrap();
+    for arguments in ["config check", "gateway --config"] {
+        let output = create_command(arguments).arg(&config_path).output().unwrap();
+        let error = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && error.contains("seal_deadline_ms = 1800"), "{error}");
+    }
+    writeln!(config, "allow_late_upload = true").unwrap();
     cluster.restart_process("m06");
 
     let records = [5, 5, 0].map(|count| create_probes(0, "11.0.2.7", count));

@@ -68,7 +68,7 @@ fn create_stranger(consortium: &Consortium) -> Arc<TlsTransport> {
         (member, &authority.certificate_pem),
     ]);
     let credentials = Credentials::from_pem(&issued.certificate_pem, &issued.key_pem).unwrap();
-    TlsTransport::new(&credentials, trust.unwrap()).unwrap()
+    TlsTransport::new(&credentials, trust.unwrap(), None).unwrap()
 }
 
 #[test]

@@ -35,9 +35,12 @@ impl TestMember {
         let _context = runtime.enter();
         let key_directory = cluster.get_process_path(name, "keys");
         let consortium = Arc::new(cluster.consortium.clone());
-        let transport =
-            TlsTransport::open_with_keys(&key_directory, watch::channel(Arc::clone(&consortium)).1)
-                .unwrap();
+        let transport = TlsTransport::open_with_keys(
+            &key_directory,
+            watch::channel(Arc::clone(&consortium)).1,
+            None,
+        )
+        .unwrap();
         let peers = watch::channel(list_configured_peers(&consortium)).1;
         Self {
             name: name.parse().unwrap(),
