@@ -29,9 +29,9 @@ fn main() {
         std::env::args().nth(index).map_or(default, |text| text.parse().expect("an integer"))
     };
     println!(
-        "| Spoofed range | Real sources in | Target | False releases | Missed | Most false votes of a member |"
+        "| Spoofed range | Real sources in | Target | False releases | Missed | Most false votes of a member | Incomplete reports |"
     );
-    println!("| --- | --- | --- | --- | --- | --- |");
+    println!("| --- | --- | --- | --- | --- | --- | --- |");
     let filters: Vec<_> = std::env::args().skip(3).collect();
     for (spoofed_range, real_range, has_distributed_sources) in RANGES {
         for (target, floods_unused_space) in [("used", false), ("unused", true)] {
@@ -51,11 +51,12 @@ fn main() {
             };
             let outcome = scenario.run_detection();
             println!(
-                "| {spoofed_range} | {real_range} | {target} | {} | {} of {} | {} |",
+                "| {spoofed_range} | {real_range} | {target} | {} | {} of {} | {} | {} |",
                 outcome.false_release_count,
                 outcome.miss_count,
                 outcome.real_source_count,
-                outcome.max_false_vote_count
+                outcome.max_false_vote_count,
+                outcome.incomplete_report_count
             );
         }
     }

@@ -9,7 +9,7 @@ use crate::long_flows::EpochShare;
 use crate::partition::{count_rows, create_partitions, get_partition};
 use crate::row::{COUNT_SCALE, Row};
 use crate::settings::{Rules, Structure};
-use crate::shrink::{RuleTables, ShrinkStep, drop_new_noise, list_shrink_steps};
+use crate::shrink::{Loss, RuleTables, ShrinkStep, drop_new_noise, list_shrink_steps};
 use crate::table::Table;
 use crate::window::Window;
 
@@ -22,6 +22,8 @@ pub struct OpenEpoch<F: AddressFamily> {
     pub probe_count: u64,
     /// The rows, destinations and long flows that were dropped at the memory limit.
     pub dropped_entry_count: usize,
+    /// Whether some of them were known to carry votes.
+    pub has_dropped_votes: bool,
     row_count: usize,
     has_shrunk: bool,
 }
@@ -34,6 +36,7 @@ impl<F: AddressFamily> OpenEpoch<F> {
             destinations: Destinations::default(),
             probe_count: 0,
             dropped_entry_count: 0,
+            has_dropped_votes: false,
             row_count: 0,
             has_shrunk: false,
         }
@@ -100,7 +103,7 @@ impl<F: AddressFamily> OpenEpoch<F> {
         if self.has_shrunk && self.row_count > get_max_row_count::<F>(rules) / 2 {
             self.shrink_tables(windows, rules, parallelism);
         } else if self.list_rules().any(|(_, tables)| tables.iter().any(Table::has_dropped_noise)) {
-            self.apply_step(drop_new_noise, false, windows, rules, parallelism);
+            self.apply_step(drop_new_noise, Loss::Counts, windows, rules, parallelism);
         }
         let flooded = FloodedPrefixes::new(&self.destinations.list_floods::<F>(rules));
         for (vector, tables) in self.list_rules() {
@@ -121,8 +124,8 @@ impl<F: AddressFamily> OpenEpoch<F> {
     fn shrink_tables(&mut self, windows: &[Window<F>], rules: &Rules, parallelism: Parallelism) {
         self.has_shrunk = true;
         self.list_rules().flat_map(|(_, tables)| tables).for_each(Table::release_capacity);
-        for (index, step) in list_shrink_steps::<F>().into_iter().enumerate() {
-            self.apply_step(step, index == 0, windows, rules, parallelism);
+        for (loss, step) in list_shrink_steps::<F>() {
+            self.apply_step(step, loss, windows, rules, parallelism);
             if self.row_count <= get_max_row_count::<F>(rules) / 2 {
                 return;
             }
@@ -132,7 +135,7 @@ impl<F: AddressFamily> OpenEpoch<F> {
     fn apply_step(
         &mut self,
         step: ShrinkStep<F>,
-        is_lossless: bool,
+        loss: Loss,
         windows: &[Window<F>],
         rules: &Rules,
         parallelism: Parallelism,
@@ -142,7 +145,7 @@ impl<F: AddressFamily> OpenEpoch<F> {
         let shrink_rule = |(vector, tables): (_, &mut Vec<Table<F>>)| {
             let row_count = count_rows(tables);
             // A small rule would free little memory, so it stays exact.
-            if is_lossless || row_count >= target_row_count / 64 {
+            if loss == Loss::Nothing || row_count >= target_row_count / 64 {
                 step(RuleTables {
                     tables,
                     vector,
@@ -156,9 +159,10 @@ impl<F: AddressFamily> OpenEpoch<F> {
             count_rows(tables)
         };
         self.row_count = self.list_rules().map(shrink_rule).sum();
-        if !is_lossless {
+        if loss != Loss::Nothing {
             self.dropped_entry_count += old_row_count - self.row_count;
         }
+        self.has_dropped_votes |= loss == Loss::Votes && self.row_count < old_row_count;
     }
 }
 

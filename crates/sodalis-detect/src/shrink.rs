@@ -11,24 +11,34 @@ use crate::window::Window;
 
 pub type ShrinkStep<F> = fn(RuleTables<F>);
 
-/// Returns the steps, least harmful first. Only the first preserves every vote.
-pub fn list_shrink_steps<F: AddressFamily>() -> [ShrinkStep<F>; 8] {
+/// What the rows that a step removes take with them.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Loss {
+    Nothing,
+    /// Counts that meet no rule so far, which is most of a spoofed flood.
+    Counts,
+    /// Votes for ports, attributes or sources.
+    Votes,
+}
+
+/// Returns the steps, least harmful first.
+pub fn list_shrink_steps<F: AddressFamily>() -> [(Loss, ShrinkStep<F>); 8] {
     [
-        |rule| {
+        (Loss::Nothing, |rule| {
             let detail = if rule.vector.is_none() { Detail::Ports } else { Detail::Spread };
             rule.fold_rows(detail)
-        },
-        drop_new_noise,
-        |rule| rule.drop_noise(NoiseInterval::Recorded),
+        }),
+        (Loss::Counts, drop_new_noise),
+        (Loss::Counts, |rule| rule.drop_noise(NoiseInterval::Recorded)),
         // Loses the votes for probed ports beyond 16 of a host.
-        |rule| rule.fold_port_rows(),
+        (Loss::Votes, |rule| rule.fold_port_rows()),
         // Loses the early packets of a flood that reaches its threshold later in the epoch.
-        |rule| rule.drop_unflooded_rows(),
+        (Loss::Counts, |rule| rule.drop_unflooded_rows()),
         // Loses what a source sends more slowly than one record between two shrinks.
-        |rule| rule.drop_single_records(),
+        (Loss::Counts, |rule| rule.drop_single_records()),
         // Loses distinct destinations, ports and services.
-        |rule| rule.fold_rows(Detail::Counts),
-        |rule| Table::drop_lightest_sources(rule.tables, rule.max_row_count),
+        (Loss::Votes, |rule| rule.fold_rows(Detail::Counts)),
+        (Loss::Votes, |rule| Table::drop_lightest_sources(rule.tables, rule.max_row_count)),
     ]
 }
 

@@ -48,7 +48,9 @@ impl<F: AddressFamily> Tracker<F> {
 
     pub fn add_observations(&mut self, observations: &[FamilyObservation<F>], rules: &Rules) {
         // The window grows only in a close, but shrinking it there would delay the report.
-        self.open_epoch.dropped_entry_count += Window::enforce_limit(&mut self.windows, rules);
+        let (dropped_count, has_dropped_scanners) = Window::enforce_limit(&mut self.windows, rules);
+        self.open_epoch.dropped_entry_count += dropped_count;
+        self.open_epoch.has_dropped_votes |= has_dropped_scanners;
         for observation in observations {
             if self.add_observation(observation, observation.is_probe(), Some(0), rules) {
                 let flow = LongFlow { observation: *observation, first_epoch: None };
@@ -120,6 +122,7 @@ impl<F: AddressFamily> Tracker<F> {
         self.long_flows = long_flows;
 
         let mut closed = mem::replace(&mut self.open_epoch, OpenEpoch::new());
+        output.report.activity.is_incomplete |= closed.has_dropped_votes;
         output.evidence.probe_count += closed.probe_count;
         let floods = closed.destinations.list_floods::<F>(rules);
         let flooded = FloodedPrefixes::new(&floods);

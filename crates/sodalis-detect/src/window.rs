@@ -105,15 +105,16 @@ impl<F: AddressFamily> Window<F> {
         }
     }
 
-    /// Enforces the memory limit on all `windows`, and returns the number of dropped entries.
+    /// Enforces the memory limit on all `windows`. Returns the number of dropped entries, and
+    /// whether a dropped host had reached the threshold.
     ///
     /// Hosts are dropped by lowest count and then by age. Among spoofed hosts that shortens the
     /// window uniformly, so the remaining noise is still Poisson distributed.
-    pub fn enforce_limit(windows: &mut [Self], rules: &Rules) -> usize {
+    pub fn enforce_limit(windows: &mut [Self], rules: &Rules) -> (usize, bool) {
         let max_entry_count = rules.get_budget_bytes(Structure::Window) / size_of::<Entry<F>>();
         let old_entry_count = Self::count_entries(windows);
         if old_entry_count <= max_entry_count {
-            return 0;
+            return (0, false);
         }
         let epoch = windows[0].epoch;
         // The probes short of the threshold in the high byte, and the age in the low byte.
@@ -126,6 +127,7 @@ impl<F: AddressFamily> Window<F> {
         for entries in windows.iter().flat_map(Self::list_hosts) {
             entry_counts[get_rank(entries)] += entries.len();
         }
+        let scanner_entry_count: usize = entry_counts[..1 << 8].iter().sum();
         let mut retained_count = 0;
         let fitting_ranks = entry_counts.into_iter().take_while(|entry_count| {
             retained_count += entry_count;
@@ -139,7 +141,7 @@ impl<F: AddressFamily> Window<F> {
             window.entries = hosts.flatten().copied().take(remaining_count).collect();
             remaining_count -= window.entries.len();
         }
-        old_entry_count - Self::count_entries(windows)
+        (old_entry_count - Self::count_entries(windows), scanner_entry_count > max_entry_count)
     }
 }
 

@@ -76,6 +76,9 @@ pub struct ActivityVotes {
     pub probed_port_count: u64,
     /// Distinct probed addresses.
     pub probed_address_count: u64,
+    /// Whether the report lacks votes that a limit removed. Building a sketch also sets this vote
+    /// if the report exceeds a capacity.
+    pub is_incomplete: bool,
 }
 
 /// A vector with which at least `min_reporters` members were flooded.
@@ -97,6 +100,8 @@ pub struct Activity {
     pub min_flooded_destinations: u64,
     pub min_probed_ports: u64,
     pub min_probed_addresses: u64,
+    /// Whether they dropped votes at a sketch's capacity or a detector's memory limit.
+    pub incomplete_reports: bool,
 }
 
 /// The votes other than ports: flood rates in words 0 and 1, and the rest in word 2.
@@ -106,6 +111,7 @@ const FLOODED_DESTINATIONS: Thermometer = Thermometer { shift: 16, thresholds: &
 const PROBED_PORTS: Thermometer =
     Thermometer { shift: 24, thresholds: &[1, 16, 256, 4_096, 65_536] };
 const PROBED_ADDRESSES: Thermometer = Thermometer { shift: 32, thresholds: &[1, 4, 16] };
+const INCOMPLETE: Thermometer = Thermometer { shift: 40, thresholds: &[1] };
 
 /// Returns the word index and the code of the rate of `vector`.
 fn get_rate_thermometer(vector: Vector) -> (usize, Thermometer) {
@@ -129,6 +135,7 @@ impl ActivityVotes {
             self.flooded_destination_count.max(other.flooded_destination_count);
         self.probed_port_count = self.probed_port_count.max(other.probed_port_count);
         self.probed_address_count = self.probed_address_count.max(other.probed_address_count);
+        self.is_incomplete |= other.is_incomplete;
     }
 
     pub(crate) fn encode_summary(&self) -> SummaryWords {
@@ -140,7 +147,8 @@ impl ActivityVotes {
         words[2] = self.spoofed_floods.to_bits()
             | FLOODED_DESTINATIONS.encode_value(self.flooded_destination_count)
             | PROBED_PORTS.encode_value(self.probed_port_count)
-            | PROBED_ADDRESSES.encode_value(self.probed_address_count);
+            | PROBED_ADDRESSES.encode_value(self.probed_address_count)
+            | INCOMPLETE.encode_value(self.is_incomplete.into());
         words
     }
 }
@@ -150,7 +158,8 @@ impl Activity {
     /// In a valid value, a set bit implies the lower bits of its field.
     pub fn list_summary_fields() -> Vec<Range<usize>> {
         let rates = Vector::ALL.iter().map(|&vector| get_rate_thermometer(vector));
-        let counts = [FLOODED_DESTINATIONS, PROBED_PORTS, PROBED_ADDRESSES].map(|code| (2, code));
+        let counts = [FLOODED_DESTINATIONS, PROBED_PORTS, PROBED_ADDRESSES, INCOMPLETE]
+            .map(|code| (2, code));
         let levels = rates.chain(counts).map(|(word, code)| (word, code.get_bit_range()));
         let flags = (0..Vector::ALL.len()).map(|bit| (2, bit..bit + 1));
         levels
@@ -171,6 +180,7 @@ impl Activity {
             min_flooded_destinations: FLOODED_DESTINATIONS.decode_value(words[2]),
             min_probed_ports: PROBED_PORTS.decode_value(words[2]),
             min_probed_addresses: PROBED_ADDRESSES.decode_value(words[2]),
+            incomplete_reports: INCOMPLETE.decode_value(words[2]) > 0,
         }
     }
 
@@ -184,6 +194,7 @@ impl Activity {
             flooded_destination_count: self.min_flooded_destinations,
             probed_port_count: self.min_probed_ports,
             probed_address_count: self.min_probed_addresses,
+            is_incomplete: self.incomplete_reports,
         }
     }
 }

@@ -48,7 +48,7 @@ pub fn build_sketch_in_parallel(
     let activity_shard = shards.next().expect("the last shard is the activity block");
     let mut activity = ActivityVotes::default();
     reports.iter().for_each(|report| activity.add_votes(&report.activity));
-    build_activity(&layout.activity, &activity, activity_shard, &mut overflow);
+    build_activity(&layout.activity, activity, activity_shard, &mut overflow);
     (sketch, overflow)
 }
 
@@ -369,9 +369,10 @@ fn write_row_table(layout: &FamilyLayout, table: &TableLayout, rows: &[&Row], by
     }
 }
 
+/// `overflow` has the losses of all other shards.
 fn build_activity(
     layout: &ActivityLayout,
-    votes: &ActivityVotes,
+    mut votes: ActivityVotes,
     bytes: &mut [u8],
     overflow: &mut Overflow,
 ) {
@@ -387,6 +388,7 @@ fn build_activity(
             remaining_capacity -= 1;
         }
     }
+    votes.is_incomplete |= *overflow != Overflow::default();
     let summary = votes.encode_summary().map(u64::to_le_bytes);
     bytes[layout.get_summary_range()].copy_from_slice(summary.as_flattened());
 }

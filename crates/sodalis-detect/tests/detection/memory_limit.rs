@@ -33,6 +33,7 @@ fn past_the_limit_counts_only_fall_and_the_heaviest_sources_stay() {
         let (output, exact) =
             (limited.run_epoch(records.clone()), unlimited.run_epoch(records.clone()));
         assert!(has_memory_warning(&output) && !has_memory_warning(&exact));
+        assert!(output.report.activity.is_incomplete && !exact.report.activity.is_incomplete);
         let (votes, exact_votes) = (list_votes(&output.report), list_votes(&exact.report));
         assert!(votes.is_subset(&exact_votes) && votes.len() < exact_votes.len());
         let heavy_hosts = (0..60_000).step_by(500).map(get_host);
@@ -50,7 +51,7 @@ fn outbreak_past_the_limit_loses_detail_before_sources() {
         FlowRecord { sampling_interval: None, ..create_syn(source, destination, 23) }
     });
     let output = Member::with_memory_limit(4).run_epoch(records);
-    assert!(has_memory_warning(&output));
+    assert!(has_memory_warning(&output) && output.report.activity.is_incomplete);
     assert_eq!(list_sources(&output.report).len(), 10_000);
 }
 
@@ -84,7 +85,7 @@ fn port_scan_keeps_its_ports_while_noise_is_dropped() {
     let scan = (1000..1100).map(|port| FlowRecord { dst_port: Some(port), ..probe });
     let noise = (0..223_000).map(|_| create_probe(draw_address(range, &mut rng), 1));
     let output = Member::with_memory_limit(8).run_epoch(scan.chain(noise));
-    assert!(has_memory_warning(&output));
+    assert!(has_memory_warning(&output) && !output.report.activity.is_incomplete);
     let ports = output.report.activity.probed_ports.iter().map(|(port, _)| port.number);
     assert_eq!(ports.filter(|port| (1000..1100).contains(port)).count(), 100);
 }

@@ -41,6 +41,8 @@ pub struct Outcome {
     pub real_source_count: usize,
     /// The most false votes of one member in one epoch.
     pub max_false_vote_count: usize,
+    /// Reports that say that they lack votes.
+    pub incomplete_report_count: usize,
 }
 
 /// A source that sends to the first [`MIN_REPORTERS`] members in one epoch.
@@ -81,9 +83,12 @@ impl Scenario {
                 // As in a gateway.
                 member.add_records(records.by_ref().take(noise_count as usize * 15 / 16));
                 member.detector.prepare_close();
-                list_votes(&member.run_epoch(records).report)
+                let report = member.run_epoch(records).report;
+                (list_votes(&report), usize::from(report.activity.is_incomplete))
             };
-            let votes: Vec<_> = members.par_iter_mut().enumerate().map(run_member).collect();
+            let (votes, incomplete_counts): (Vec<_>, Vec<_>) =
+                members.par_iter_mut().enumerate().map(run_member).unzip();
+            outcome.incomplete_report_count += incomplete_counts.iter().sum::<usize>();
             outcome.add_epoch(&votes, &sources, &real_prefixes);
         }
         outcome

@@ -31,6 +31,7 @@ fn check_scenario(
         let outcome = scenario.run_detection();
         let context = format!("{spoofed_range} floods_unused_space={floods_unused_space}");
         assert_eq!((outcome.false_release_count, outcome.miss_count), (0, 0), "{context}");
+        assert_eq!(outcome.incomplete_report_count, 0, "{context}");
         assert!(outcome.max_false_vote_count <= 3, "{context}: {outcome:?}");
     }
 }

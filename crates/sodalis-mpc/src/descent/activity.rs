@@ -40,6 +40,7 @@ impl<B: Backend> Descent<'_, B> {
         }
         let ports = port_cells.iter().map(|&cell| layout.get_port(cell)).collect();
         self.findings.activity = Activity::from_summary(words, ports);
+        self.findings.truncated |= self.findings.activity.incomplete_reports;
         Ok(())
     }
 }

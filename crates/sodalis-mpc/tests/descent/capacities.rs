@@ -1,11 +1,13 @@
 //! Past a capacity, detail is lost lightest first, and nothing false is released.
 
 use std::net::Ipv6Addr;
+use std::ops::Range;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sodalis_sketch::{
-    Attributes, Findings, LayoutParameters, Level, Measure, Prefix, Report, build_sketch,
+    Attributes, Findings, LayoutParameters, Level, Measure, Port, Prefix, Protocol, Report,
+    build_sketch,
 };
 
 use crate::oracle::compute_findings;
@@ -98,6 +100,37 @@ fn source_without_enough_rows_has_no_detail() {
     assert_eq!(findings.sources.len(), 250);
     assert!(findings.sources.iter().all(|source| source.get_attributes() == Attributes::default()));
     assert_eq!(findings.intermediate_prefixes, []);
+}
+
+/// Each overloaded member has sources of its own, so no released source lacks a row.
+#[test]
+fn dropped_votes_are_shown_only_from_min_reporters_members() {
+    let consortium = Consortium::new(&LayoutParameters::new_minimal(), 3, 0);
+    let exceed_limits: [fn(&mut Report, u32); 4] = [
+        |report, member| add_sources(report, 1000 * member..1000 * (member + 1)),
+        |report, member| add_sources(report, 100 * member..100 * (member + 1)),
+        |report, _| {
+            let ports = (0..1000).map(|number| (Port { protocol: Protocol::Tcp, number }, 1));
+            report.activity.probed_ports = ports.collect();
+        },
+        |report, _| report.activity.is_incomplete = true,
+    ];
+    for (index, exceed_limit) in exceed_limits.into_iter().enumerate() {
+        for overloaded_count in [2, 3] {
+            let mut reports = vec![Report::default(); 5];
+            (0..overloaded_count).zip(&mut reports).for_each(|(i, report)| exceed_limit(report, i));
+            let findings = consortium.merge_both_ways(&consortium.build_sketches(&reports));
+            assert_eq!(
+                [findings.truncated, findings.activity.incomplete_reports],
+                [overloaded_count == 3; 2],
+                "index={index}, overloaded_count={overloaded_count}"
+            );
+        }
+    }
+}
+
+fn add_sources(report: &mut Report, offsets: Range<u32>) {
+    offsets.for_each(|offset| report.add_host(get_ipv4_host(offset, 1), 1, Attributes::default()));
 }
 
 #[test]

@@ -85,10 +85,12 @@ pub fn compute_findings(reports: &[Report], quorum: usize) -> Findings {
             intermediate_prefixes.insert(network);
         }
     }
+    let activity = compute_activity(reports, quorum);
     Findings {
         sources: sources.into_values().collect(),
         intermediate_prefixes: intermediate_prefixes.into_iter().collect(),
-        activity: compute_activity(reports, quorum),
+        truncated: activity.incomplete_reports,
+        activity,
         ..Findings::default()
     }
 }
@@ -118,5 +120,6 @@ fn compute_activity(reports: &[Report], quorum: usize) -> Activity {
         min_flooded_destinations: find_level(destination_counts, &[1, 4, 16, 64], quorum),
         min_probed_ports: find_level(port_counts, &[1, 16, 256, 4096, 65_536], quorum),
         min_probed_addresses: find_level(address_counts, &[1, 4, 16], quorum),
+        incomplete_reports: votes.filter(|activity| activity.is_incomplete).count() >= quorum,
     }
 }

@@ -131,6 +131,7 @@ pub fn draw_reports(member_count: usize, seed: u64) -> Vec<Report> {
         activity.flooded_destination_count = draw_magnitude(rng, 8);
         activity.probed_port_count = draw_magnitude(rng, 18);
         activity.probed_address_count = draw_magnitude(rng, 6);
+        activity.is_incomplete = activity.probed_address_count > 16;
         report
     };
     (0..member_count).map(draw_report).collect()

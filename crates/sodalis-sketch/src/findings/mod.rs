@@ -116,8 +116,8 @@ pub struct Findings {
     /// The opened prefixes that are neither sources nor hosts.
     pub intermediate_prefixes: Vec<IpNet>,
     pub activity: Activity,
-    /// Whether a source had fewer than `min_reporters` rows, or a level exceeded
-    /// `max_expanded_prefixes`. Other votes and rows that a member dropped do not set it.
+    /// Whether [`Activity::incomplete_reports`] is set, a source had fewer than `min_reporters`
+    /// rows, or a level exceeded `max_expanded_prefixes`.
     pub truncated: bool,
     pub invalid_shards: Vec<InvalidShard>,
 }

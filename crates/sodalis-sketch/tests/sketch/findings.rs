@@ -21,6 +21,7 @@ fn create_json() -> Value {
                        {"vector": "coap", "min_packets_per_second": 1}],
             "spoofed_floods": ["syn"], "min_flooded_destinations": 4, "min_probed_ports": 256,
             "min_probed_addresses": 16,
+            "incomplete_reports": true,
         },
     })
 }
@@ -43,7 +44,7 @@ fn json_survives_the_binary_encoding() {
     let bytes = parse_findings(&json).unwrap().encode_bytes();
     assert_eq!(
         &blake3::hash(&bytes).to_hex()[..16],
-        "f76a60368432bdb6",
+        "e0c81cc1980431ad",
         "the format needs a new version"
     );
     let decoded = Findings::decode_bytes(&bytes).unwrap();

@@ -54,7 +54,7 @@ fn hash_sketch(layout_key: u8, epoch: u64) -> String {
 /// Members and aggregators must agree on every bit. A change needs new component format bytes.
 #[test]
 fn sketch_bytes_are_fixed_by_key_and_epoch() {
-    assert_eq!(hash_sketch(1, 1), "94a0224147ff8e32");
+    assert_eq!(hash_sketch(1, 1), "3e39c972df33ae71");
     assert_ne!(hash_sketch(2, 1), hash_sketch(1, 1));
     assert_ne!(hash_sketch(1, 2), hash_sketch(1, 1));
 }

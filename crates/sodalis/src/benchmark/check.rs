@@ -42,7 +42,8 @@ pub fn check_result(traffic: &Traffic, json: &str) -> anyhow::Result<Verdict> {
     let contributors: Vec<usize> = (0..parameters.member_count)
         .filter(|&index| summary.contributors.contains(&get_member_name(index)))
         .collect();
-    let detail = parameters.scenario.get_detail();
+    // Only a result that is marked as truncated may lack detail.
+    let detail = if flags.truncated { parameters.scenario.get_detail() } else { Detail::Complete };
     let expected_status =
         if contributors.len() < MIN_CONTRIBUTORS { Status::Withheld } else { Status::Published };
     let checks = [

@@ -365,8 +365,9 @@ components:
             truncated:
               type: boolean
               description: >
-                Whether a source lacks its attributes, or the descent stopped at
-                `max_expanded_prefixes`. False does not prove that no member exceeded its capacity.
+                Whether at least `min_reporters` members dropped votes
+                (`activity.incomplete_reports`), a source lacks its attributes, or the descent
+                stopped at `max_expanded_prefixes`. The losses of fewer members are not disclosed.
             invalid_shards: { type: array, items: { type: object, required: [member, shard] } }
             submission_ids: { $ref: "#/components/schemas/Strings" }
             previous_hash: { type: string }
