@@ -21,6 +21,7 @@ mod process;
 mod results;
 mod scheduler;
 pub mod submission;
+mod watchdog;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;

@@ -16,6 +16,7 @@ use sodalis_sketch::Report;
 use tokio::sync::watch;
 
 use super::http::{ApiToken, serve_api};
+use super::watchdog::notify_watchdog;
 use super::{Frontend, Gateway, GatewayConfig, GatewayParameters, ReportSource};
 use crate::collector::Collector;
 use crate::intake::{Intake, IntakeParameters};
@@ -96,6 +97,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         served = serve_api(http_listener, frontend.clone(), monitoring, token) => served?,
         never = intake.save_window_periodically() => match never {},
         never = frontend.clone().run_tasks() => match never {},
+        never = notify_watchdog(&frontend.blocklist) => match never {},
     }
     intake.save_window().await;
     Ok(())

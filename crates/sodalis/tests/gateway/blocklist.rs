@@ -261,14 +261,32 @@ fn decision_stream_sends_changes_to_each_bouncer() {
 }
 
 #[test]
+fn text_file_loses_expired_entries_while_the_list_is_unknown() {
+    let gateway =
+        TestGateway::start_gateway(r#"blocklist.outputs = [{ format = "text", path = "list" }]"#);
+    let wait_for_text = |expected: &str| {
+        wait_until(&format!("the file contains {expected:?}"), || {
+            std::fs::read_to_string(gateway.get_path("list")).ok().filter(|text| text == expected)
+        })
+    };
+    let epoch = gateway.publish_sources(vec![create_scanner("11.0.0.1")]);
+    wait_for_text("11.0.0.1/32\n");
+    gateway.set_time(epoch, 600);
+    wait_for_text("# The newest epoch is not published, so sources may be missing.\n");
+}
+
+#[test]
 fn output_file_follows_the_list_and_failures_are_reported() {
     let gateway = TestGateway::start_gateway(
         r#"blocklist.outputs = [{ format = "text", path = "list.txt", command = ["false"] }]"#,
     );
     gateway.publish_sources(vec![create_scanner("11.0.0.1")]);
+    wait_until("the file lists the scanner", || {
+        let text = std::fs::read_to_string(gateway.get_path("list.txt")).ok()?;
+        (text == "11.0.0.1/32\n").then_some(())
+    });
     let error = wait_until("the command has failed", || {
         Some(gateway.fetch_json("/v1/status")["blocklist_outputs"][0]["error"].as_str()?.to_owned())
     });
     assert_contains(&error, "false ended with exit status: 1");
-    assert_eq!(std::fs::read_to_string(gateway.get_path("list.txt")).unwrap(), "11.0.0.1/32\n");
 }

@@ -224,7 +224,6 @@ fn bird_announces_and_withdraws_routes() {
     let config_path = gateway.get_path("gateway.toml");
     drop(gateway);
     let mut command = Command::new(env!("CARGO_BIN_EXE_sodalis"));
-    capture_output(command.args(["gateway", "--withdraw-routes", "--config"]).arg(config_path))
-        .unwrap();
+    capture_output(command.args(["gateway", "--withdraw", "--config"]).arg(config_path)).unwrap();
     wait_for_routes(0);
 }

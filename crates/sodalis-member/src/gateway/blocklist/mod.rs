@@ -17,7 +17,7 @@ pub(super) use formats::crowdsec::DecisionStream;
 pub(super) use impact::BlocklistImpact;
 pub use listing::Action;
 pub(super) use outputs::OutputHealth;
-pub use outputs::withdraw_routes;
+pub use outputs::withdraw_entries;
 pub(super) use protection::PrefixSet;
 pub use protection::{Protection, ProtectionReason};
 pub(super) use service::{AllowlistError, BlocklistService};

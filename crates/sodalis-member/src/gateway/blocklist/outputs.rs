@@ -50,11 +50,12 @@ impl BlocklistService {
 
     async fn follow_blocklist(&self, index: usize, output: &OutputSettings) {
         let mut current = self.current.subscribe();
-        // A file without routes keeps its last list while the state is unknown.
-        let has_routes = output.format.has_routes();
+        // While the state is unknown, a file keeps its last list only if that expires by itself.
+        let is_written =
+            |list: &Arc<Blocklist>| !(list.is_unknown() && output.format.has_expiries());
         loop {
             let blocklist = current.borrow_and_update().clone();
-            if let Some(blocklist) = blocklist.filter(|list| has_routes || !list.is_unknown()) {
+            if let Some(blocklist) = blocklist.filter(is_written) {
                 let result = self.update_output(output, blocklist).await;
                 let error = result.err().map(|error| format!("{error:#}"));
                 self.output_health.lock()[index].error = error.clone();
@@ -83,9 +84,9 @@ impl BlocklistService {
     }
 }
 
-/// Empties and reloads the outputs that have routes, which cannot expire while the gateway is not
+/// Empties and reloads the outputs whose entries cannot expire while the gateway is not
 /// running. An output that fails does not stop the others.
-pub async fn withdraw_routes(settings: &BlocklistSettings) -> anyhow::Result<()> {
+pub async fn withdraw_entries(settings: &BlocklistSettings) -> anyhow::Result<()> {
     let summary = BlocklistSummary { stale: true, enforce: settings.enforce, ..Default::default() };
     let blocklist = Blocklist { summary, entries: Vec::new() };
     let withdraw_output = async |output: &OutputSettings| {
@@ -93,9 +94,9 @@ pub async fn withdraw_routes(settings: &BlocklistSettings) -> anyhow::Result<()>
         run_command(&output.command).await
     };
     let mut result = Ok(());
-    for output in settings.outputs.iter().filter(|output| output.format.has_routes()) {
+    for output in settings.outputs.iter().filter(|output| !output.format.has_expiries()) {
         let describe_failure =
-            || format!("cannot withdraw the routes in {}", output.path.display());
+            || format!("cannot withdraw the entries in {}", output.path.display());
         result = result.and(withdraw_output(output).await.with_context(describe_failure));
     }
     result

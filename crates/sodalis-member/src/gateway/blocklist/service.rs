@@ -145,6 +145,11 @@ impl BlocklistService {
         }
     }
 
+    /// Returns once no update of the blocklist is in progress. A stuck one stops all expiries.
+    pub async fn wait_for_update(&self) {
+        drop(self.lock_state().await);
+    }
+
     pub async fn list_allowlist(&self) -> Vec<AllowlistEntry> {
         self.list_active_entries(&*self.state.lock().await)
     }
