@@ -401,7 +401,8 @@ without delayed votes, that it is under attack. Both statements are wrong for a 
 list what that reveals. It is also more than one bit: a prober that varies its own load on the gateway
 can search for the headroom. A group has that control through its 170 ms of CPU time, and through the
 hash of a false result body of up to 256 MiB, which runs at normal priority outside its budget. I
-measured neither. An offset of 2 s would make lateness rare, and add 1.5 s to every result. Always
+measured neither. The hash has since moved into the budget, in chunks of 256 KiB, with the decoding of
+every response; a poll's attached bodies, which had no limit either, are refused above 512 KiB. An offset of 2 s would make lateness rare, and add 1.5 s to every result. Always
 uploading the previous epoch's report would leave only stalls of a whole epoch, and add 10 s.
 
 **13 departs from the threat model.** The disclosure itself is the accepted one, the comparison of results

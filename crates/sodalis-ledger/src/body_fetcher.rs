@@ -8,8 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use sodalis_net::{CallError, Peer};
+use sodalis_net::{CallError, Client, Peer};
+use sodalis_protocol::ledger::BodyHasher;
 use sodalis_protocol::{Digest, Epoch, GroupId, PerGroup};
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use crate::bodies::BodyIndex;
@@ -27,6 +29,8 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(400);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
 /// A download that is slower than this gets a concurrent one from another group.
 const MIN_BYTES_PER_MILLISECOND: u64 = 8_000;
+/// A false body can have 256 MiB, so its hashing must be suspendable.
+const HASH_CHUNK_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Age {
@@ -107,7 +111,7 @@ impl Follower {
             let mut hedge_delay = if age == Age::Old { DOWNLOAD_TIMEOUT } else { MAX_HEDGE_DELAY };
             if let Some(BodySource { peer, size }) = source {
                 hedge_delay = compute_hedge_delay(size, age);
-                downloads.push(self.request_body(peer, id));
+                downloads.push(request_body(&self.client, peer, id));
             }
             match timeout(hedge_delay, downloads.next()).await {
                 Ok(Some(Ok(body))) => return Some(body),
@@ -135,18 +139,25 @@ impl Follower {
         }
         None
     }
+}
 
-    async fn request_body(&self, peer: Peer, id: BodyId) -> Result<Bytes, CallError> {
-        let request = GetBody(id);
-        let call = self.client.call_with_attachments(&peer, &request, vec![], DOWNLOAD_TIMEOUT);
-        let body = call.await?.1.pop().unwrap_or_default();
-        // The next request waits for this, so on the compute threads it would show their load.
-        let check = self.ledger.host.run_blocking(move || id.matches_body(&body).then_some(body));
-        check.await.ok_or_else(|| {
-            tracing::warn!(party = %peer.party, epoch = id.epoch.0, "received a wrong result body");
-            CallError::from_invalid_request("the body does not match its hash")
-        })
-    }
+async fn request_body(client: &Client, peer: Peer, id: BodyId) -> Result<Bytes, CallError> {
+    let request = GetBody(id);
+    let call = client.call_with_attachments(&peer, &request, vec![], DOWNLOAD_TIMEOUT);
+    let body = call.await?.1.pop().unwrap_or_default();
+    // The next request waits for this, so on the compute threads it would show their load.
+    let check = async move {
+        let mut hasher = BodyHasher::default();
+        for chunk in body.chunks(HASH_CHUNK_BYTES) {
+            hasher.add_chunk(chunk);
+            yield_now().await;
+        }
+        (hasher.compute_hash() == id.hash).then_some(body)
+    };
+    client.run_within_budget(&peer.party, check).await.ok_or_else(|| {
+        tracing::warn!(party = %peer.party, epoch = id.epoch.0, "received a wrong result body");
+        CallError::from_invalid_request("the body does not match its hash")
+    })
 }
 
 /// Returns the newest missing body of `age` that precedes `cursor`.
@@ -170,5 +181,71 @@ fn compute_hedge_delay(size: Option<u64>, age: Age) -> Duration {
         }
         (None, Age::Recent) => 2 * MIN_HEDGE_DELAY,
         (None, Age::Old) => MAX_HEDGE_DELAY,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use sodalis_net::{Message, TimeBudget, Transport};
+    use sodalis_protocol::Party;
+    use sodalis_protocol::rpc::{Lane, Rpc, encode_value};
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::{EntryBatch, GetEntries};
+
+    /// Attaches a false body to every response, at no cost to its budget.
+    struct FaultyGroup {
+        body: Bytes,
+        budget: Arc<TimeBudget>,
+    }
+
+    #[async_trait::async_trait]
+    impl Transport for FaultyGroup {
+        async fn send_request(
+            &self,
+            _: &Peer,
+            _: Lane,
+            method: &'static str,
+            _: Message,
+        ) -> Result<Message, CallError> {
+            let batch = EntryBatch { entries: Vec::new(), next_epoch: Epoch(0) };
+            let body = if method == GetEntries::METHOD { encode_value(&batch) } else { Vec::new() };
+            Ok(Message { body: body.into(), attachments: vec![self.body.clone()] })
+        }
+
+        fn find_time_budget(&self, _: &Party) -> Option<Arc<TimeBudget>> {
+            Some(self.budget.clone())
+        }
+    }
+
+    fn connect_to_faulty_group(body_bytes: usize) -> (Client, Peer) {
+        let budget = Arc::new(TimeBudget::create_for_gateway());
+        let client =
+            Client::new(Arc::new(FaultyGroup { body: vec![0; body_bytes].into(), budget }));
+        (client, Peer { party: Party::Group(GroupId::A), address: "a.invalid:7400".to_owned() })
+    }
+
+    /// The clock is paused, so it advances only while the hashing is suspended.
+    #[tokio::test(start_paused = true)]
+    async fn hashing_false_bodies_exhausts_the_budget_of_their_sender() {
+        let (client, peer) = connect_to_faulty_group(256 << 20);
+        let (id, start) = (BodyId { epoch: Epoch(0), hash: Digest::default() }, Instant::now());
+        for _ in 0..4 {
+            let error = request_body(&client, peer.clone(), id).await.unwrap_err();
+            assert!(error.to_string().contains("does not match its hash"), "{error}");
+        }
+        assert!(start.elapsed() > Duration::ZERO, "1 GiB was hashed without a suspension");
+    }
+
+    #[tokio::test]
+    async fn oversized_body_attached_to_a_poll_is_rejected() {
+        let (client, peer) = connect_to_faulty_group(1 << 20);
+        let request = GetEntries { first_epoch: Epoch(0), wait_millis: 1 };
+        let call = client.call_with_attachments(&peer, &request, vec![], DOWNLOAD_TIMEOUT);
+        let error = call.await.unwrap_err();
+        assert!(error.to_string().contains("attachment of 1048576 bytes exceeds"), "{error}");
     }
 }

@@ -51,6 +51,7 @@ impl Rpc for GetEntries {
     const METHOD: &'static str = "ledger.get_entries.v1";
     const ACCESS: Access = Access::Consortium;
     const LANE: Lane = Lane::LongPoll;
+    const MAX_FOREIGN_ATTACHMENT_BYTES: usize = MAX_ATTACHED_BYTES;
     type Response = EntryBatch;
 }
 

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use sodalis_protocol::Party;
 use sodalis_protocol::rpc::{Access, Lane, Rpc, decode_value, encode_value};
 
+use crate::time_budget::{TimeBudget, run_within_budget};
 use crate::{CallError, Message, Peer};
 
 /// A request with more goes on the bulk lane, whatever its procedure. This much fits in TCP's
@@ -27,6 +29,11 @@ pub trait Transport: Send + Sync + 'static {
 
     /// Starts to connect to `peer`, so that the first request does not wait for a handshake.
     fn prepare_connection(&self, _peer: &Peer, _lane: Lane) {}
+
+    /// Returns the budget that the connections to `party` share, if they have one.
+    fn find_time_budget(&self, _party: &Party) -> Option<Arc<TimeBudget>> {
+        None
+    }
 }
 
 /// Makes typed calls over a [`Transport`].
@@ -49,7 +56,7 @@ impl Client {
         request: &R,
         timeout: Duration,
     ) -> Result<R::Response, CallError> {
-        Ok(self.call_with_attachments(peer, request, Vec::new(), timeout).await?.0)
+        self.call_and_map(peer, request, Vec::new(), timeout, |response, _| response).await
     }
 
     pub async fn call_with_attachments<R: Rpc>(
@@ -59,30 +66,63 @@ impl Client {
         attachments: Vec<Bytes>,
         timeout: Duration,
     ) -> Result<(R::Response, Vec<Bytes>), CallError> {
-        let attached_bytes: usize = attachments.iter().map(Bytes::len).sum();
-        let lane = if attached_bytes > MAX_CONTROL_ATTACHMENT_BYTES { Lane::Bulk } else { R::LANE };
-        let request = Message { body: encode_value(request).into(), attachments };
-        let call = self.0.send_request(peer, lane, R::METHOD, request);
-        let response = tokio::time::timeout(timeout, call)
+        self.call_and_map(peer, request, attachments, timeout, |response, parts| (response, parts))
             .await
-            .map_err(|_| CallError::Timeout(timeout.as_millis() as u64))??;
-        let (length, limit) = (response.body.len(), R::MAX_FOREIGN_RESPONSE_BYTES);
+    }
+
+    /// Runs `work`, whose cost `party` chooses, within the time that its connections may take.
+    /// Each poll of `work` should be short, because only a whole poll can be suspended.
+    pub async fn run_within_budget<F: Future>(&self, party: &Party, work: F) -> F::Output {
+        run_within_budget(self.0.find_time_budget(party).as_deref(), work).await
+    }
+
+    /// `peer` is charged for decoding its response, and for freeing what `map` discards.
+    async fn call_and_map<R: Rpc, T>(
+        &self,
+        peer: &Peer,
+        request: &R,
+        attachments: Vec<Bytes>,
+        timeout: Duration,
+        map: impl FnOnce(R::Response, Vec<Bytes>) -> T,
+    ) -> Result<T, CallError> {
+        let is_bulk = count_bytes(&attachments) > MAX_CONTROL_ATTACHMENT_BYTES;
+        let lane = if is_bulk { Lane::Bulk } else { R::LANE };
+        let request = Message { body: encode_value(request).into(), attachments };
+        let call = async {
+            let response = self.0.send_request(peer, lane, R::METHOD, request).await?;
+            let decode = async move {
+                let Message { body, attachments } = check_response_size::<R>(response)?;
+                Ok(map(decode_value(&body).map_err(CallError::from_invalid_request)?, attachments))
+            };
+            self.run_within_budget(&peer.party, decode).await
+        };
+        let result = tokio::time::timeout(timeout, call).await;
+        result.map_err(|_| CallError::Timeout(timeout.as_millis() as u64))?
+    }
+}
+
+fn count_bytes(attachments: &[Bytes]) -> usize {
+    attachments.iter().map(Bytes::len).sum()
+}
+
+fn check_response_size<R: Rpc>(response: Message) -> Result<Message, CallError> {
+    for (part, length, limit) in [
+        ("body", response.body.len(), R::MAX_FOREIGN_RESPONSE_BYTES),
+        ("attachment", count_bytes(&response.attachments), R::MAX_FOREIGN_ATTACHMENT_BYTES),
+    ] {
         if R::ACCESS != Access::OwnParty && length > limit {
             return Err(CallError::Invalid(format!(
-                "a response body of {length} bytes exceeds the limit of {limit}"
+                "a response {part} of {length} bytes exceeds the limit of {limit}"
             )));
         }
-        Ok((
-            decode_value(&response.body).map_err(CallError::from_invalid_request)?,
-            response.attachments,
-        ))
     }
+    Ok(response)
 }
 
 #[cfg(test)]
 mod tests {
+    use sodalis_protocol::GroupId;
     use sodalis_protocol::member_api::GetGroupStatus;
-    use sodalis_protocol::{GroupId, Party};
 
     use super::*;
 

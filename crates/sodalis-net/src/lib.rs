@@ -10,6 +10,7 @@ mod keyring;
 mod listener;
 mod message;
 mod router;
+mod time_budget;
 pub mod tls;
 
 pub use client::{Client, Transport};
@@ -17,3 +18,4 @@ pub use keyring::read_keyring;
 pub use listener::bind_listener;
 pub use message::{CallError, Caller, Message, Peer};
 pub use router::Router;
+pub use time_budget::TimeBudget;

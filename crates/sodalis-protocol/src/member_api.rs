@@ -64,6 +64,7 @@ impl Rpc for Submit {
     const METHOD: &'static str = "shares.submit.v1";
     const ACCESS: Access = Access::Members;
     const LANE: Lane = Lane::Bulk;
+    const MAX_FOREIGN_ATTACHMENT_BYTES: usize = 0;
     type Response = SubmitResponse;
 }
 

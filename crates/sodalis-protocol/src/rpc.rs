@@ -34,6 +34,8 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Limits a response that may come from another party, not counting its attachments. A decoded
     /// body can be many times larger, so one group could otherwise stall a chosen gateway.
     const MAX_FOREIGN_RESPONSE_BYTES: usize = 4 << 20;
+    /// Limits the attachments of such a response together, below the transport's own limit.
+    const MAX_FOREIGN_ATTACHMENT_BYTES: usize = usize::MAX;
     type Response: Serialize + DeserializeOwned + Send + 'static;
 }
 

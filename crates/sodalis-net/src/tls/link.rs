@@ -15,8 +15,8 @@ use super::frame::{
     FrameHeader, FrameKind, HEADER_LENGTH, MAX_MESSAGE_BYTES, PartialMessage, Status,
     create_protocol_error,
 };
-use super::time_budget::{TimeBudget, run_within_budget};
 use super::writer::{Outgoing, write_messages};
+use crate::time_budget::{TimeBudget, run_within_budget};
 use crate::{CallError, Message, Peer};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);

@@ -17,7 +17,6 @@ mod resolver;
 mod server;
 #[cfg(test)]
 mod tests;
-mod time_budget;
 mod trust;
 mod verifier;
 mod writer;
@@ -43,10 +42,9 @@ pub use credentials::Credentials;
 use endpoint::Endpoint;
 pub use limits::{PartyLimits, ServerLimits};
 use link::{Call, Link};
-use time_budget::TimeBudget;
 pub use trust::{TrustError, TrustStore};
 
-use crate::{CallError, Caller, Message, Peer, Router, Transport};
+use crate::{CallError, Caller, Message, Peer, Router, TimeBudget, Transport};
 
 /// Twice the links to the largest group. It bounds the sockets that a group can make this process
 /// open by listing ever new addresses.
@@ -141,17 +139,6 @@ impl TlsTransport {
         let link = Link::spawn_task(self.endpoint.clone(), peer.clone(), lane, budget);
         links.entry(key).or_insert(link).clone()
     }
-
-    /// This process's own party has no budget.
-    fn find_time_budget(&self, party: &Party) -> Option<Arc<TimeBudget>> {
-        let create_budget = || match self.identity.party {
-            Party::Member(_) => Arc::new(TimeBudget::create_for_gateway()),
-            Party::Group(_) => Arc::default(),
-        };
-        (*party != self.identity.party).then(|| {
-            self.time_budgets.lock().entry(party.clone()).or_insert_with(create_budget).clone()
-        })
-    }
 }
 
 #[async_trait::async_trait]
@@ -173,5 +160,16 @@ impl Transport for TlsTransport {
 
     fn prepare_connection(&self, peer: &Peer, lane: Lane) {
         self.get_link(peer, lane);
+    }
+
+    /// This process's own party has no budget.
+    fn find_time_budget(&self, party: &Party) -> Option<Arc<TimeBudget>> {
+        let create_budget = || match self.identity.party {
+            Party::Member(_) => Arc::new(TimeBudget::create_for_gateway()),
+            Party::Group(_) => Arc::default(),
+        };
+        (*party != self.identity.party).then(|| {
+            self.time_budgets.lock().entry(party.clone()).or_insert_with(create_budget).clone()
+        })
     }
 }

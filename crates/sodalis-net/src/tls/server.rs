@@ -20,8 +20,8 @@ use super::frame::{
 };
 use super::handshakes::{Eviction, HandshakeTable};
 use super::limits::{Quota, Reservation, ServerLimits};
-use super::time_budget::{TimeBudget, run_within_budget};
 use super::writer::{Outgoing, write_messages};
+use crate::time_budget::{TimeBudget, run_within_budget};
 use crate::{CallError, Caller, Message, Router};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);

@@ -28,7 +28,28 @@ impl Manifest {
 
 /// Returns the name of a result body, which is the binary encoding of its findings.
 pub fn compute_body_hash(body: &[u8]) -> Digest {
-    Digest::hash_bytes("sodalis result body v1", body)
+    let mut hasher = BodyHasher::default();
+    hasher.add_chunk(body);
+    hasher.compute_hash()
+}
+
+/// The incremental form of [`compute_body_hash`].
+pub struct BodyHasher(blake3::Hasher);
+
+impl Default for BodyHasher {
+    fn default() -> Self {
+        Self(blake3::Hasher::new_derive_key("sodalis result body v1"))
+    }
+}
+
+impl BodyHasher {
+    pub fn add_chunk(&mut self, chunk: &[u8]) {
+        self.0.update(chunk);
+    }
+
+    pub fn compute_hash(&self) -> Digest {
+        Digest(self.0.finalize().into())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

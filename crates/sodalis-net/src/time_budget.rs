@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until};
 const MAX_CHARGE: Duration = Duration::from_millis(500);
 
 /// The time that one party's connections and handlers have run for.
-pub(super) struct TimeBudget {
+pub struct TimeBudget {
     /// When the work so far would have finished at exactly the permitted share.
     due_time: Mutex<Instant>,
     /// The permitted share, in threads.
@@ -72,7 +72,7 @@ fn get_thread_cpu_time() -> Duration {
 }
 
 /// Runs `work`, charges each poll to `budget`, and suspends it while the budget is exceeded.
-pub(super) async fn run_within_budget<F: Future>(
+pub(crate) async fn run_within_budget<F: Future>(
     budget: Option<&TimeBudget>,
     work: F,
 ) -> F::Output {
