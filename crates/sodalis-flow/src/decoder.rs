@@ -4,6 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use crate::bounded_map::BoundedMap;
+use crate::duplicates::DuplicateFilter;
 use crate::health::SkipReason;
 use crate::templated::{TemplatedDecoder, Version};
 use crate::{
@@ -53,20 +54,25 @@ pub(crate) struct DatagramSummary {
 struct Exporter {
     settings: Arc<ExporterSettings>,
     health: ExporterHealth,
+    /// Absent if `settings` select the observation point.
+    duplicates: Option<DuplicateFilter>,
 }
 
 impl Exporter {
     /// Corrects, filters and counts `records[first_index..]`.
     fn admit_records(&mut self, records: &mut Vec<FlowRecord>, first_index: usize) {
-        let Self { settings, health } = self;
+        let Self { settings, health, duplicates } = self;
         if settings.filters_records() {
             let removed = records.extract_if(first_index.., |new| !settings.accepts_record(new));
             health.counters.filtered_records += removed.count() as u64;
         }
-        let new_records = &mut records[first_index..];
         if settings.corrects_records() {
-            new_records.iter_mut().for_each(|record| settings.correct_record(record));
+            records[first_index..].iter_mut().for_each(|record| settings.correct_record(record));
         }
+        if let Some(duplicates) = duplicates {
+            duplicates.remove_duplicates(records, first_index, &mut health.counters);
+        }
+        let new_records = &records[first_index..];
         health.counters.count_records(new_records);
         if let Some(record) = new_records.last() {
             health.sampling_interval = record.sampling_interval;
@@ -85,8 +91,10 @@ impl ExporterTable {
         let key = (source, address);
         if self.exporters.get_mut(&key).is_none() {
             let settings = self.policy.find_settings(source, address)?;
-            self.exporters
-                .insert_entry(key, Exporter { settings, health: ExporterHealth::new(address) });
+            let duplicates = (self.policy.allows_inference && !settings.selects_direction())
+                .then(DuplicateFilter::new);
+            let health = ExporterHealth::new(address);
+            self.exporters.insert_entry(key, Exporter { settings, health, duplicates });
         }
         self.exporters.get_mut(&key)
     }

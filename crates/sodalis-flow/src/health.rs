@@ -31,6 +31,8 @@ pub struct ExporterCounters {
     pub tcp_records_without_flags: u64,
     /// Records that the exporter's filters removed.
     pub filtered_records: u64,
+    /// Egress records that were removed because their input interface is metered on ingress.
+    pub duplicate_records: u64,
     /// Records and samples that were skipped because they describe no IP packet.
     pub skipped_not_ip: u64,
     /// Samples that were skipped because the sampled header ends before the IP addresses.

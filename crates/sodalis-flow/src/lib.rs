@@ -7,6 +7,7 @@
 mod bounded_map;
 mod cursor;
 mod decoder;
+mod duplicates;
 mod error;
 mod file;
 mod health;

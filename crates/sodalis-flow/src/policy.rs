@@ -33,7 +33,8 @@ pub struct ExporterSettings {
     /// If not empty, only records with one of these input interface indexes count.
     #[serde(default)]
     pub external_interfaces: Vec<u32>,
-    /// Defaults to `ingress` with `external_interfaces`, and to `any` without.
+    /// Defaults to `ingress` with `external_interfaces`. Without either, an egress record counts
+    /// unless its input interface is metered on ingress.
     pub direction: Option<DirectionFilter>,
     /// Destinations that another feed covers.
     #[serde(default)]
@@ -59,10 +60,12 @@ impl ExporterSettings {
             self.sampling_interval.or(record.sampling_interval).or(self.default_sampling_interval);
     }
 
+    pub(crate) fn selects_direction(&self) -> bool {
+        !self.external_interfaces.is_empty() || self.direction.is_some()
+    }
+
     pub(crate) fn filters_records(&self) -> bool {
-        !self.external_interfaces.is_empty()
-            || !self.ignored_destinations.is_empty()
-            || self.direction.is_some()
+        self.selects_direction() || !self.ignored_destinations.is_empty()
     }
 
     pub(crate) fn accepts_record(&self, record: &FlowRecord) -> bool {
@@ -85,7 +88,7 @@ pub struct ExporterPolicy {
     /// Longest prefix first.
     exporters: Vec<Arc<ExporterSettings>>,
     accepts_unlisted: bool,
-    /// Whether a record's treatment may depend on more than its own domain's earlier messages.
+    /// Whether a record's treatment may depend on other records, other domains and later messages.
     pub(crate) allows_inference: bool,
 }
 

@@ -85,6 +85,13 @@ impl FlowRecord {
         direction: None,
     };
 
+    /// Removes the direction if the flow leaves through its input interface. A probe such as
+    /// softflowd has one interface, and uses the field for the order of the two addresses.
+    #[inline]
+    pub(crate) fn verify_direction(&mut self, output_interface: u32) {
+        self.direction = self.direction.filter(|_| self.input_interface != Some(output_interface));
+    }
+
     #[inline]
     pub fn is_icmp(&self) -> bool {
         matches!(self.protocol, Some(protocol::ICMP | protocol::ICMPV6))

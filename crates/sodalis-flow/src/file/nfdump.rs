@@ -30,12 +30,13 @@ enum Column {
     Packets,
     Bytes,
     InputInterface,
+    OutputInterface,
     Direction,
     Exporter,
 }
 
 /// Indexed by `Column`.
-const COLUMN_NAMES: [(Column, &[&str]); 15] = [
+const COLUMN_NAMES: [(Column, &[&str]); 16] = [
     (Column::Start, &["ts", "firstSeen"]),
     (Column::End, &["te", "lastSeen"]),
     (Column::Received, &["tr", "received"]),
@@ -49,6 +50,7 @@ const COLUMN_NAMES: [(Column, &[&str]); 15] = [
     (Column::Packets, &["ipkt", "packets", "inPackets"]),
     (Column::Bytes, &["ibyt", "bytes", "inBytes"]),
     (Column::InputInterface, &["in", "input"]),
+    (Column::OutputInterface, &["out", "output"]),
     (Column::Direction, &["dir", "direction"]),
     (Column::Exporter, &["ra", "routerIP"]),
 ];
@@ -173,6 +175,9 @@ impl<'a> Row<'a> {
         } else {
             self.parse_integer(Column::DestinationPort)?
         };
+        if let Some(index) = self.parse_integer(Column::OutputInterface)? {
+            record.verify_direction(index);
+        }
         Ok(record)
     }
 }

@@ -101,6 +101,11 @@ fn read_integers(run: &RecordRun, records: &mut [FlowRecord]) {
     run.copy_integers(Direction, records, |record, value| {
         record.direction = DIRECTIONS.get(value as usize).copied();
     });
+    if run.has_field(Direction) {
+        run.copy_integers(OutputInterface, records, |record, index| {
+            record.verify_direction(index as u32);
+        });
+    }
 }
 
 /// Indexed by the value of `flowDirection`.
