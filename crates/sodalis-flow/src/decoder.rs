@@ -223,10 +223,13 @@ impl Decoder {
         }
     }
 
-    /// Returns whether the settings of the exporter at `address` replace its sampling interval.
-    pub(crate) fn overrides_interval(&mut self, address: IpAddr) -> bool {
-        let exporter = self.table.find_exporter(address, address);
-        exporter.is_some_and(|exporter| exporter.settings.sampling_interval.is_some())
+    /// Returns `None` if the settings of the exporter at `address` replace its sampling interval.
+    pub(crate) fn find_counters_unless_overridden(
+        &mut self,
+        address: IpAddr,
+    ) -> Option<&mut ExporterCounters> {
+        let Exporter { settings, health, .. } = self.table.find_exporter(address, address)?;
+        settings.sampling_interval.is_none().then_some(&mut health.counters)
     }
 
     /// Returns the accepted exporters, ordered by address.

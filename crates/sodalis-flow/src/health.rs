@@ -19,10 +19,14 @@ pub struct ExporterCounters {
     pub malformed_datagrams: u64,
     /// Forward jumps of a sequence number, each of which is at least one lost datagram.
     pub sequence_gaps: u64,
+    /// The highest total of dropped samples that an sFlow agent has reported.
+    pub agent_drops: u64,
     pub sets_without_template: u64,
     /// Records that passed the exporter's filters. The following counters are subsets of these.
     pub records: u64,
     pub records_without_interval: u64,
+    /// Rows of nfdump's CSV whose counters do not establish one interval.
+    pub records_with_uncertain_interval: u64,
     pub records_without_packets: u64,
     pub ingress_records: u64,
     pub egress_records: u64,
@@ -113,6 +117,11 @@ impl ExporterHealth {
             (counters.malformed_datagrams, malformed.as_str()),
             (counters.sequence_gaps, "sequence gaps: datagrams were lost"),
             (
+                counters.agent_drops,
+                "samples dropped by the sFlow agent since its start, so rates were too low; raise \
+                 its sampling interval",
+            ),
+            (
                 counters.sets_without_template,
                 "data sets skipped for lack of a template; shorten the template refresh interval",
             ),
@@ -120,6 +129,12 @@ impl ExporterHealth {
                 counters.records_without_interval,
                 "records without a sampling interval count as unsampled, which hides floods if they \
                  are sampled; set `default_sampling_interval`, to 1 if they are not",
+            ),
+            (
+                counters.records_with_uncertain_interval,
+                "rows may mix sampling intervals, which nfdump's CSV does not state, so their \
+                 sampled packets may be wrong; use a pcap or IPFIX file, or set \
+                 `sampling_interval` if the exporter has only one",
             ),
             (counters.records_without_packets, "records without a packet count"),
             (

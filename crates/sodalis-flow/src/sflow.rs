@@ -102,7 +102,9 @@ fn read_interface(cursor: &mut Cursor, is_expanded: bool, index_bits: u32) -> Op
 fn read_flow_sample(mut cursor: Cursor, is_expanded: bool, output: &mut Output) -> Option<()> {
     let _sequence_number = cursor.read_u32()?;
     let data_source = read_interface(&mut cursor, is_expanded, 24)?;
-    let [sampling_rate, _sample_pool, _drops] = read_words(&mut cursor)?;
+    let [sampling_rate, _sample_pool, drops] = read_words(&mut cursor)?;
+    // Agents differ in whether the total is the data source's or their own, so none are added.
+    output.counters.agent_drops = output.counters.agent_drops.max(drops.into());
     let input_interface = read_interface(&mut cursor, is_expanded, 30)?;
     let output_interface = read_interface(&mut cursor, is_expanded, 30)?;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr};
 use std::str::FromStr;
 
-use super::scaling::{IntervalInference, undo_scaling};
+use super::scaling::{IntervalInference, ObservationPoint, undo_scaling};
 use super::text::{LineReader, parse_integer, parse_protocol, parse_time};
 use super::{Input, RecordSource};
 use crate::{Decoder, Direction, FlowRecord};
@@ -93,6 +93,12 @@ impl Header {
     }
 }
 
+struct ParsedRow {
+    exporter: IpAddr,
+    point: ObservationPoint,
+    record: FlowRecord,
+}
+
 /// The cells of one row, indexed by `Column`. An absent cell is empty.
 struct Row<'a>([&'a str; COLUMN_NAMES.len()]);
 
@@ -143,6 +149,22 @@ impl<'a> Row<'a> {
         self.parse_cell(column, "a time such as 2027-01-31 23:59:59", parse_time)
     }
 
+    fn parse_cells(&self) -> Result<ParsedRow, String> {
+        let exporter = self.parse_address(Column::Exporter)?;
+        let mut record = self.convert_to_record()?;
+        let output_interface = self.parse_integer(Column::OutputInterface)?;
+        if let Some(index) = output_interface {
+            record.verify_direction(index);
+        }
+        let is_egress = record.direction == Some(Direction::Egress);
+        let point = ObservationPoint {
+            interface: if is_egress { output_interface } else { record.input_interface },
+            is_egress,
+            is_ipv6: record.dst_addr.is_ipv6(),
+        };
+        Ok(ParsedRow { exporter: exporter.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), point, record })
+    }
+
     fn convert_to_record(&self) -> Result<FlowRecord, String> {
         let (start, end) = (self.parse_time(Column::Start)?, self.parse_time(Column::End)?);
         let duration = self.parse_cell(Column::Duration, "a number of seconds", parse_duration)?;
@@ -175,9 +197,6 @@ impl<'a> Row<'a> {
         } else {
             self.parse_integer(Column::DestinationPort)?
         };
-        if let Some(index) = self.parse_integer(Column::OutputInterface)? {
-            record.verify_direction(index);
-        }
         Ok(record)
     }
 }
@@ -229,7 +248,7 @@ impl NfdumpSource {
     }
 
     /// Fills `rows` with a block. Returns `false` at the end of the input.
-    fn read_rows(&mut self, rows: &mut Vec<(IpAddr, FlowRecord)>) -> Result<bool, String> {
+    fn read_rows(&mut self, rows: &mut Vec<ParsedRow>) -> Result<bool, String> {
         while rows.len() < BLOCK_ROW_COUNT {
             let parse_row = |line: &str| self.section.parse_line(line).map(|row| rows.extend(row));
             if !self.lines.parse_line(parse_row)? {
@@ -247,18 +266,12 @@ const MISSING_HEADER: &str =
     "no header with the columns sa and da (or srcAddr and dstAddr); use `nfdump -o csv` without -q";
 
 impl Section {
-    /// Returns the exporter and record of a data row.
-    fn parse_line(&mut self, line: &str) -> Result<Option<(IpAddr, FlowRecord)>, String> {
+    /// Returns `None` unless `line` is a data row.
+    fn parse_line(&mut self, line: &str) -> Result<Option<ParsedRow>, String> {
         let error = match self {
             Self::Records(header) => {
-                let parsed = Row::split_row(line, header).and_then(|row| {
-                    let Some(row) = row else { return Ok(None) };
-                    let exporter = row.parse_address(Column::Exporter)?;
-                    Ok(Some((
-                        exporter.unwrap_or(Ipv4Addr::UNSPECIFIED.into()),
-                        row.convert_to_record()?,
-                    )))
-                });
+                let parsed = Row::split_row(line, header)
+                    .and_then(|row| row.map(|row| row.parse_cells()).transpose());
                 match parsed {
                     Ok(parsed) => return Ok(parsed),
                     Err(error) => Some(error),
@@ -298,15 +311,16 @@ impl RecordSource for NfdumpSource {
         let (mut rows, first_index) = (Vec::new(), records.len());
         let result = self.read_rows(&mut rows);
         let mut exporters = BTreeMap::<IpAddr, Vec<_>>::new();
-        for (exporter, record) in &mut rows {
-            exporters.entry(*exporter).or_default().push(record);
+        for ParsedRow { exporter, point, record } in &mut rows {
+            exporters.entry(*exporter).or_default().push((*point, record));
         }
-        for (exporter, mut records) in exporters {
-            if !decoder.overrides_interval(exporter) {
-                self.inference.infer_intervals(exporter, &mut records)?;
+        for (exporter, mut rows) in exporters {
+            if let Some(counters) = decoder.find_counters_unless_overridden(exporter) {
+                counters.records_with_uncertain_interval +=
+                    self.inference.infer_intervals(exporter, &mut rows)?;
             }
         }
-        for (exporter, record) in rows {
+        for ParsedRow { exporter, record, .. } in rows {
             decoder.admit_record(exporter, Ok(record), records);
         }
         records[first_index..].iter_mut().for_each(undo_scaling);

@@ -4,6 +4,7 @@ mod captures;
 mod exporters;
 mod files;
 mod inference;
+mod nfdump_intervals;
 mod properties;
 mod samples;
 mod support;

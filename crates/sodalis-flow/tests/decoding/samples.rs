@@ -96,3 +96,16 @@ fn packet_from_the_device_itself_has_no_input_interface() {
     let record = TestDecoder::new().decode_record(&datagram);
     assert_eq!(record.input_interface, None);
 }
+
+#[test]
+fn samples_that_the_agent_dropped_are_reported() {
+    const DROPS_OFFSET: usize = 52;
+    let mut decoder = TestDecoder::new();
+    let mut datagram = encode_sflow(&[encode_sampled_header(11, &encode_ipv4(1, 0, &[]))]);
+    for drops in [7u32, 9, 0] {
+        datagram[DROPS_OFFSET..][..4].copy_from_slice(&drops.to_be_bytes());
+        decoder.decode_record(&datagram);
+    }
+    let warnings = decoder.0.get_exporter_health()[0].list_warnings();
+    assert!(warnings[0].starts_with("9 samples dropped by the sFlow agent"), "{warnings:?}");
+}

@@ -26,10 +26,11 @@ const LISTENER_COUNTERS: [Definition<ListenerHealth>; 3] = [
     ("forward_failures", "Datagrams that could not be forwarded", |l| l.forward_failures),
 ];
 
-const EXPORTER_COUNTERS: [Definition<ExporterCounters>; 13] = [
+const EXPORTER_COUNTERS: [Definition<ExporterCounters>; 14] = [
     ("datagrams", "Accepted datagrams", |e| e.datagrams),
     ("malformed_datagrams", "Datagrams not decoded to their end", |e| e.malformed_datagrams),
     ("sequence_gaps", "Forward jumps of the sequence number", |e| e.sequence_gaps),
+    ("agent_drops", "Samples that an sFlow agent reports as dropped", |e| e.agent_drops),
     ("sets_without_template", "Skipped data sets", |e| e.sets_without_template),
     ("records", "Records that were classified", |e| e.records),
     ("filtered_records", "Records removed by exporter settings", |e| e.filtered_records),
