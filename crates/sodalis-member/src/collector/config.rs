@@ -21,7 +21,7 @@ pub struct CollectorConfig {
     pub key_directory: PathBuf,
     pub data_directory: PathBuf,
     /// The socket for `/metrics` and `/healthz`. It must be on loopback, because the metrics
-    /// describe the member's traffic and have no access control.
+    /// have no access control.
     pub http_listen: SocketAddr,
     pub collector: CollectorSettings,
 }

@@ -34,7 +34,10 @@ pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
     transport.register_metrics(&mut registry);
     let (metrics_uplink, health_uplink) = (uplink.clone(), uplink.clone());
     register_health_metrics(&mut registry, move || {
-        vec![(name.clone(), metrics_uplink.get_health())]
+        // Any local user can read these metrics. The gateway's have the exporters' counters.
+        let mut health = metrics_uplink.get_health();
+        health.listeners.iter_mut().for_each(|listener| listener.exporters.clear());
+        vec![(name.clone(), health)]
     });
     let monitoring = create_monitoring_router(registry, move || health_uplink.check_connection());
 

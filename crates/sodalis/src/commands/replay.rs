@@ -45,7 +45,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
     let spill_directory = state_dir.clone().unwrap_or_else(env::temp_dir);
     let recording = Recording::read_files(&members, range, &spill_directory)?;
-    for warning in recording.files.iter().flatten().flat_map(|file| file.list_warnings()) {
+    let file_warnings = recording.files.iter().flatten().flat_map(|file| file.list_warnings());
+    for warning in file_warnings.chain(recording.list_time_warnings()) {
         eprintln!("warning: {warning}");
     }
     let first_epoch = *recording.epochs.start();

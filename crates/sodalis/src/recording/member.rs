@@ -1,5 +1,6 @@
 //! A member's directory: `member.toml` and one flow file for each collector.
 
+use std::net::{IpAddr, Ipv4Addr};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -10,6 +11,8 @@ use sodalis_flow::{ExporterSettings, is_flow_file};
 use sodalis_host::read_toml_file;
 use sodalis_protocol::DetectionSettings;
 use sodalis_protocol::config::{Timing, deserialize_prefixes};
+
+use super::RecordedFile;
 
 const SETTINGS_FILE: &str = "member.toml";
 
@@ -56,6 +59,25 @@ impl MemberDirectory {
             eprintln!("warning: {}: no flow file", path.display());
         }
         Ok(Self { settings, exporters, flow_files })
+    }
+
+    /// Warns if `exporters` has an entry without effect that was probably meant for a file that
+    /// names no exporter.
+    pub(super) fn warn_about_unused_exporters(&self, files: &[RecordedFile]) {
+        let has_exporter = |file: &RecordedFile, prefix: IpNet| {
+            file.exporters.iter().any(|exporter| prefix.contains(&exporter.address))
+        };
+        let unnamed = IpAddr::from(Ipv4Addr::UNSPECIFIED).into();
+        let Some(file) = files.iter().find(|file| has_exporter(file, unnamed)) else { return };
+        for &ExporterSettings { address, .. } in &self.exporters {
+            if !files.iter().any(|file| has_exporter(file, address)) {
+                eprintln!(
+                    "warning: {}: the file names no exporter, so the settings of {address} do not \
+                     apply; use address = \"0.0.0.0\" for it",
+                    file.path.display()
+                );
+            }
+        }
     }
 
     pub fn create_detector(&self, detection: &DetectionSettings) -> anyhow::Result<Detector> {

@@ -97,7 +97,10 @@ impl Recording {
         let read_member = |member: &MemberDirectory| -> anyhow::Result<Vec<_>> {
             member.flow_files.par_iter().map(|path| reader.read_file(member, path)).collect()
         };
-        let files = members.par_iter().map(read_member).collect::<anyhow::Result<_>>()?;
+        let files: Vec<_> = members.par_iter().map(read_member).collect::<anyhow::Result<_>>()?;
+        for (member, files) in members.iter().zip(&files) {
+            member.warn_about_unused_exporters(files);
+        }
         let span = reader.span.into_inner().expect("a panic ends the process");
         let [(first_epoch, _), (last_epoch, _)] =
             span.context(match (range.from, range.until) {
@@ -118,6 +121,30 @@ impl Recording {
     /// Returns the epochs in which some member has a record.
     pub fn list_active_epochs(&self) -> BTreeSet<Epoch> {
         self.files.iter().flatten().flat_map(|file| file.epochs.keys().copied()).collect()
+    }
+
+    /// Describes each file that shares no epoch with another member, although other files do.
+    pub fn list_time_warnings(&self) -> Vec<String> {
+        let mut member_counts = BTreeMap::<Epoch, usize>::new();
+        for files in &self.files {
+            let epochs: BTreeSet<_> = files.iter().flat_map(|file| file.epochs.keys()).collect();
+            epochs.into_iter().for_each(|epoch| *member_counts.entry(*epoch).or_default() += 1);
+        }
+        let is_shared = |epoch| member_counts[epoch] > 1;
+        if !member_counts.keys().any(is_shared) {
+            return Vec::new();
+        }
+        let isolated =
+            self.files.iter().flatten().filter(|file| !file.epochs.keys().any(is_shared));
+        let describe_file = |file: &RecordedFile| {
+            Some(format!(
+                "{}: its records, from {}, share no epoch with another member; check the \
+                 exporter's clock, and write nfdump's CSV with TZ=UTC",
+                file.path.display(),
+                format_epoch_start(*file.epochs.keys().next()?)
+            ))
+        };
+        isolated.filter_map(describe_file).collect()
     }
 
     /// Runs `epoch` through the member's `detector`. Returns `None` if it has no record in `epoch`.

@@ -38,6 +38,9 @@ fn counts_of_all_collectors_add_up_across_losses_and_restarts() {
 
     let metrics = cluster.fetch_text("m02", "/metrics").unwrap();
     assert!(metrics.contains("sodalis_collector_records_total{collector=\"m02-c2\""), "{metrics}");
+    // A collector's own metrics need no token.
+    let metrics = cluster.fetch_text("m02-c2", "/metrics").unwrap();
+    assert!(metrics.contains("kernel_drops_total{") && !metrics.contains("exporter="), "{metrics}");
 }
 
 #[test]

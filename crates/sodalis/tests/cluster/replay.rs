@@ -102,6 +102,24 @@ fn late_records_count_in_their_epoch_and_gaps_are_withheld() {
 }
 
 #[test]
+fn unused_exporter_settings_and_a_file_in_another_time_zone_are_named() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path();
+    for (name, offset) in [("m1", 0), ("m2", 0), ("m3", 0), ("m4", 0), ("m5", 360)] {
+        write_member(path, name, &[format_probes("45.0.0.1", FIRST_EPOCH + offset, 1)]);
+    }
+    let settings = format!("{MEMBER_SETTINGS}exporters = [{{ address = '192.0.2.1' }}]");
+    fs::write(path.join("members/m1/member.toml"), settings).unwrap();
+
+    let stderr = String::from_utf8(run_in(path, "replay . --output results.jsonl").stderr).unwrap();
+
+    let warnings: Vec<_> = stderr.lines().filter(|line| line.starts_with("warning: ")).collect();
+    let [unused, isolated] = warnings[..] else { panic!("{stderr}") };
+    assert!(unused.contains("m1/collector-0.jsonl: the file names no exporter"), "{unused}");
+    assert!(isolated.contains("m5/collector-0.jsonl: its records, from"), "{isolated}");
+}
+
+#[test]
 fn invalid_directory_gets_an_error_that_names_the_cause() {
     let probes = format_probes("45.0.0.1", FIRST_EPOCH, 1);
     let cases = [
