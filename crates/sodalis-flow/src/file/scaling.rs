@@ -15,7 +15,7 @@ use crate::decoder::MAX_EXPORTERS;
 const MIN_DISTINCT_COUNTERS: usize = 8;
 /// The most samplers of one exporter.
 const MAX_INTERVAL_COUNT: usize = 16;
-/// Beyond this ratio of two intervals, [`has_scaled_rows`] tells their rows apart.
+/// Beyond this ratio of two intervals, [`find_second_sampler`] tells their rows apart.
 const MAX_INTERVAL_RATIO: u64 = 16;
 const MAX_POINTS: usize = 65_536;
 
@@ -122,7 +122,8 @@ impl IntervalInference {
             sampled_counters.extend(sampled);
             intervals.insert(point, u32::try_from(interval).ok().filter(|&n| n > 1));
         }
-        if has_scaled_rows(&sampled_counters) {
+        let second_sampler = find_second_sampler(&sampled_counters);
+        if second_sampler.is_some_and(|size_count| size_count >= MIN_DISTINCT_COUNTERS) {
             return Err(format!(
                 "exporter {exporter} has several sampling intervals, and nfdump's CSV does not say \
                  which a row has; add the `in`, `out` and `dir` columns if they differ by \
@@ -130,11 +131,11 @@ impl IntervalInference {
                  only one"
             ));
         }
-        for (point, record) in rows {
+        for (point, record) in &mut *rows {
             let interval = intervals.get(point).copied().flatten();
             record.sampling_interval = interval.and_then(NonZeroU32::new);
         }
-        Ok(uncertain_count)
+        Ok(if second_sampler.is_some() { rows.len() as u64 } else { uncertain_count })
     }
 }
 
@@ -157,9 +158,10 @@ fn has_excess_multiples(counters: &Counters) -> bool {
     })
 }
 
-/// Returns whether some of `counters` are still multiplied by an interval: many are multiples of a
-/// frequent packet count, and few have one packet more than such a multiple.
-fn has_scaled_rows(counters: &Counters) -> bool {
+/// Tests whether some of `counters` are still multiplied by an interval: many are multiples of a
+/// frequent packet count, and few have one packet more than such a multiple. Returns the number of
+/// packet sizes at that count. With only a few, the rows may be the equal flows of one attack.
+fn find_second_sampler(counters: &Counters) -> Option<usize> {
     let mut frequencies = BTreeMap::<u64, usize>::new();
     for &(packets, _) in
         counters.keys().filter(|(packets, bytes)| *packets > 1 && bytes % packets == 0)
@@ -168,7 +170,7 @@ fn has_scaled_rows(counters: &Counters) -> bool {
     }
     let mut factors = Vec::from_iter(frequencies);
     factors.sort_by_key(|&(_, frequency)| Reverse(frequency));
-    factors.iter().take(MAX_INTERVAL_COUNT).any(|&(factor, _)| {
+    factors.into_iter().take(MAX_INTERVAL_COUNT).find_map(|(factor, size_count)| {
         let (mut scaled_count, mut unscaled_count) = (0, 0);
         for (&(packets, bytes), _) in counters.range((factor, 0)..) {
             match (packets % factor, bytes % factor) {
@@ -177,7 +179,7 @@ fn has_scaled_rows(counters: &Counters) -> bool {
                 _ => {}
             }
         }
-        scaled_count >= MIN_DISTINCT_COUNTERS * (1 + unscaled_count)
+        (scaled_count >= MIN_DISTINCT_COUNTERS * (1 + unscaled_count)).then_some(size_count)
     })
 }
 

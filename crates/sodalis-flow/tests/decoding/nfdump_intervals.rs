@@ -79,3 +79,10 @@ fn intervals_that_share_an_interface_are_named_as_the_cause() {
         assert!(warnings.starts_with(&expected), "interval={interval}: {warnings}");
     }
 }
+
+#[test]
+fn flood_whose_flows_are_multiples_of_one_length_is_read() {
+    let mut rows = vec![("1,9,0", 1, 1000); 100];
+    rows.extend((1..=10).map(|multiple| ("1,9,0", 8 * multiple, 1000)));
+    assert_eq!(read_rows(&[rows]).0, 0);
+}
