@@ -1,7 +1,7 @@
 //! The part of the benchmark that runs beside one machine's processes.
 
-use std::net::SocketAddr;
 use std::ops::Range;
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::Duration;
 
@@ -55,7 +55,7 @@ pub(super) struct ProcessMeasurement {
 }
 
 /// A result on a gateway's stream.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Arrival {
     pub epoch: u64,
     pub hash: sodalis_protocol::Digest,
@@ -64,17 +64,30 @@ pub(super) struct Arrival {
 
 /// Sends traffic to the collectors among `processes`, and times `epoch_count` results at each
 /// gateway. Traffic continues for one more epoch, so that the last result is also timed under load.
+///
+/// Results are checked after the run, or on arrival if `retention` could delete them before then.
 pub fn measure_host(
     processes: &[Process],
     running: &ProcessList,
     traffic: &Traffic,
     epoch_count: u64,
+    retention: Duration,
 ) -> anyhow::Result<Measurement> {
     let parameters = traffic.get_parameters();
     let epoch_millis = u64::from(parameters.epoch_seconds) * 1000;
     let epochs = parameters.first_epoch..parameters.first_epoch + epoch_count;
     let initial_samples = sample_processes(processes, running);
-    let measurements = thread::scope(|scope| {
+    let is_checked_early = u128::from(2 * epoch_count * epoch_millis) > retention.as_millis();
+    let (measurements, verdicts) = thread::scope(|scope| {
+        let (arrival_sender, arrivals) = mpsc::channel();
+        let (start_sender, start_signal) = mpsc::channel::<()>();
+        let checker = scope.spawn(move || {
+            if !is_checked_early {
+                // Returns when `start_sender` is dropped.
+                let _ = start_signal.recv();
+            }
+            check_arrivals(arrivals, traffic)
+        });
         let tasks: Vec<_> = (processes.iter())
             .map(|process| {
                 let (sent_epochs, timed_epochs) = (epochs.start..epochs.end + 1, epochs.clone());
@@ -84,9 +97,9 @@ pub fn measure_host(
                     })
                 };
                 let observe = || {
-                    scope.spawn(move || {
-                        observe_stream(process.get_http_addr(), timed_epochs, epoch_millis)
-                    })
+                    let sender = arrival_sender.clone();
+                    scope
+                        .spawn(move || observe_stream(process, timed_epochs, epoch_millis, &sender))
                 };
                 (process.feed.map(send_traffic), (process.role == Role::Gateway).then(observe))
             })
@@ -103,7 +116,7 @@ pub fn measure_host(
         let final_samples = poll_until_stable(end_millis, sample_at);
         let subtract =
             |later: Option<Usage>, earlier: Option<Usage>| Some(later?.subtract_earlier(&earlier?));
-        (processes.iter().zip(tasks).enumerate())
+        let measurements = (processes.iter().zip(tasks).enumerate())
             .map(|(index, (process, (sender, observer)))| {
                 Ok(ProcessMeasurement {
                     role: process.role,
@@ -115,9 +128,10 @@ pub fn measure_host(
                     arrivals: observer.map(join_thread).unwrap_or_default(),
                 })
             })
-            .collect::<anyhow::Result<Vec<_>>>()
+            .collect::<anyhow::Result<Vec<_>>>()?;
+        drop((arrival_sender, start_sender));
+        anyhow::Ok((measurements, join_thread(checker)))
     })?;
-    let verdicts = check_arrivals(processes, &measurements, traffic);
     Ok(Measurement {
         format: MEASUREMENT_FORMAT,
         parameters: parameters.clone(),
@@ -162,8 +176,15 @@ fn sample_processes(processes: &[Process], running: &ProcessList) -> Vec<Option<
     processes.iter().map(sample_process).collect()
 }
 
-/// Returns the arrival of each of `epochs`, as far as the gateway delivers them in time.
-fn observe_stream(http_addr: SocketAddr, epochs: Range<u64>, epoch_millis: u64) -> Vec<Arrival> {
+/// Returns the arrival of each of `epochs`, as far as the gateway delivers them in time, and sends
+/// each to `checker`.
+fn observe_stream<'a>(
+    gateway: &'a Process,
+    epochs: Range<u64>,
+    epoch_millis: u64,
+    checker: &Sender<(&'a Process, Arrival)>,
+) -> Vec<Arrival> {
+    let http_addr = gateway.get_http_addr();
     let deadline_millis = epochs.end * epoch_millis + RESULT_TIMEOUT_MILLIS;
     let mut arrivals = Vec::new();
     let mut next_epoch = epochs.start;
@@ -180,7 +201,10 @@ fn observe_stream(http_addr: SocketAddr, epochs: Range<u64>, epoch_millis: u64) 
             let now_millis = get_unix_millis();
             let Summary { epoch, hash, .. } = serde_json::from_str(&json)?;
             let latency_millis = now_millis.saturating_sub((epoch + 1) * epoch_millis);
-            arrivals.push(Arrival { epoch, hash, latency_millis });
+            let arrival = Arrival { epoch, hash, latency_millis };
+            arrivals.push(arrival);
+            // Fails only after a panic of the checker, which joining it reports.
+            let _ = checker.send((gateway, arrival));
             next_epoch = epoch + 1;
         }
         anyhow::Ok(())
@@ -195,29 +219,21 @@ fn observe_stream(http_addr: SocketAddr, epochs: Range<u64>, epoch_millis: u64) 
 }
 
 /// Fetches and checks each distinct result that arrived at one of its epoch's checking gateways.
-fn check_arrivals(
-    processes: &[Process],
-    measurements: &[ProcessMeasurement],
-    traffic: &Traffic,
-) -> Vec<Verdict> {
+fn check_arrivals(arrivals: Receiver<(&Process, Arrival)>, traffic: &Traffic) -> Vec<Verdict> {
     let agent = create_http_agent(RESULT_FETCH_TIMEOUT);
     let mut verdicts: Vec<Verdict> = Vec::new();
     let member_count = traffic.get_parameters().member_count as u64;
-    for (process, measurement) in processes.iter().zip(measurements) {
+    for (process, Arrival { epoch, hash, .. }) in arrivals {
         let Some(Feed { member_index, .. }) = process.feed else { continue };
-        for Arrival { epoch, hash, .. } in &measurement.arrivals {
-            let rank = (member_index as u64 + epoch * CHECKS_PER_EPOCH) % member_count;
-            if rank >= CHECKS_PER_EPOCH
-                || verdicts.iter().any(|verdict| verdict.summary.hash == *hash)
-            {
-                continue;
-            }
-            let json = fetch_text(&agent, process.get_http_addr(), &format!("/v1/epochs/{epoch}"));
-            match json.and_then(|json| check_result(traffic, &json)) {
-                Ok(verdict) => verdicts.push(verdict),
-                Err(error) => {
-                    tracing::warn!("cannot check epoch {epoch} at {}: {error:#}", process.name)
-                }
+        let rank = (member_index as u64 + epoch * CHECKS_PER_EPOCH) % member_count;
+        if rank >= CHECKS_PER_EPOCH || verdicts.iter().any(|verdict| verdict.summary.hash == hash) {
+            continue;
+        }
+        let json = fetch_text(&agent, process.get_http_addr(), &format!("/v1/epochs/{epoch}"));
+        match json.and_then(|json| check_result(traffic, &json)) {
+            Ok(verdict) => verdicts.push(verdict),
+            Err(error) => {
+                tracing::warn!("cannot check epoch {epoch} at {}: {error:#}", process.name)
             }
         }
     }

@@ -131,6 +131,7 @@ fn measure_cluster(
         &ProcessList::read_file(cluster)?,
         &traffic,
         run.epochs,
+        specification.retention.unwrap_or_default().get_duration(),
     )
 }
 
