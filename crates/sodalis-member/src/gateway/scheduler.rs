@@ -88,9 +88,15 @@ impl Gateway {
         loop {
             epoch = self.wait_for_close(epoch).await;
             let consortium = self.get_consortium();
+            // A report from before the membership would otherwise go into the first submission.
+            let is_member = consortium.get_configuration(epoch).members.contains_key(&self.member);
+            if !is_member {
+                tracing::warn!(epoch = epoch.0, "{} is not a member in this epoch", self.member);
+            }
             // An epoch that closed before this process started may have a submission already, and
             // its counts are lost.
-            let is_submitted = self.clock.is_synchronized()
+            let is_submitted = is_member
+                && self.clock.is_synchronized()
                 && epoch >= consortium.get_epoch_at(self.clock.get_origin_millis())
                 && epoch >= first_unsubmitted.max(consortium.get_genesis().next_epoch)
                 && !self.open_records.lock().contains_key(&epoch);

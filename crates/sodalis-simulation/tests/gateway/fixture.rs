@@ -124,7 +124,14 @@ impl ReportSource for Fixture {
 impl Fixture {
     /// Starts all machines at the start of `FIRST_EPOCH`. `configure` runs before that.
     pub fn start_servers(world: &World, configure: impl FnOnce(&Self)) -> Arc<Self> {
-        let keys = TestConsortium::new(5);
+        Self::start_with_keys(world, TestConsortium::new(5), configure)
+    }
+
+    pub fn start_with_keys(
+        world: &World,
+        keys: TestConsortium,
+        configure: impl FnOnce(&Self),
+    ) -> Arc<Self> {
         let fixture = Arc::new(Self { world: world.clone(), keys, state: Mutex::default() });
         for group in GroupId::ALL {
             for name in list_node_names(group) {

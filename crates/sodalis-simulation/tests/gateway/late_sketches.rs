@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use sodalis_mpc::{EvaluationParameters, merge_plaintext};
-use sodalis_protocol::Epoch;
+use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{Consortium, Epoch};
 use sodalis_simulation::world::run_simulation;
 use sodalis_sketch::{Sketch, open_component};
 
@@ -35,6 +36,23 @@ fn list_carried_epochs(fixture: &Fixture, epoch: Epoch) -> Vec<u64> {
         sources.iter().flat_map(|source| &source.hosts).any(|prefix| prefix.addr() == host)
     };
     (0..10).filter(is_carried).collect()
+}
+
+#[test]
+fn first_upload_of_a_new_member_has_no_votes_from_before_its_membership() {
+    let initial = TestConsortium::with_changes(6, |configuration| {
+        configuration.members.pop_first();
+    });
+    let mut consortium = Consortium::clone(&initial.consortium);
+    let mut successor = consortium.get_latest().create_successor(FIRST_EPOCH + 2);
+    successor.members.clone_from(&TestConsortium::new(6).consortium.get_latest().members);
+    consortium.append_version(TestConsortium::sign_configuration(successor)).unwrap();
+    run_simulation(0, async |world| {
+        let keys = TestConsortium { consortium: consortium.into() };
+        let fixture = Fixture::start_with_keys(&world, keys, |_| {});
+        fixture.sleep_until(FIRST_EPOCH + 2, 1000).await;
+        assert_eq!(list_carried_epochs(&fixture, FIRST_EPOCH + 2), [2]);
+    });
 }
 
 #[test]
