@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sodalis_consensus::{ReplicaConfig, Timeouts};
+use sodalis_consensus::{MIN_TOLERANT_VOTER_COUNT, ReplicaConfig, Timeouts};
 use sodalis_ledger::Retention;
 use sodalis_protocol::{GroupId, Name, Party, is_network_address};
 
@@ -50,6 +50,12 @@ impl NodeConfig {
             "invalid {}: election_timeout_ms is {}, expected at least 50",
             path.display(),
             config.election_timeout_ms
+        );
+        anyhow::ensure!(
+            config.voters.len() >= MIN_TOLERANT_VOTER_COUNT,
+            "invalid {}: the voter count is {}, expected at least {MIN_TOLERANT_VOTER_COUNT}",
+            path.display(),
+            config.voters.len()
         );
         let mut addresses = config.voters.values().chain(Some(&config.address));
         if let Some(address) = addresses.find(|address| !is_network_address(address)) {

@@ -11,6 +11,8 @@ use crate::types::NodeId;
 
 /// The number of log entries between two snapshots, which bounds disk and memory use.
 const SNAPSHOT_INTERVAL_ENTRIES: u64 = 500;
+/// The fewest voters that survive the loss of one.
+pub const MIN_TOLERANT_VOTER_COUNT: usize = 3;
 const MAX_VOTER_COUNT: usize = 7;
 
 #[derive(Clone, Debug)]

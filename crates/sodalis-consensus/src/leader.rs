@@ -1,6 +1,7 @@
 //! Commands: their execution on the leader, and their forwarding from any other node.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use openraft::async_runtime::watch::WatchReceiver;
@@ -10,13 +11,21 @@ use sodalis_protocol::rpc::decode_value;
 use tokio::time::Instant;
 
 use crate::StateMachine;
-use crate::config::check_voter_count;
+use crate::config::{MIN_TOLERANT_VOTER_COUNT, check_voter_count};
 use crate::messages::{Command, CommandOutcome};
 use crate::node::Node;
 use crate::session::Session;
 use crate::types::{LogId, NodeId};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A node that waits for the leader to add it to the membership.
+pub struct PendingJoin {
+    node_id: NodeId,
+    address: String,
+    /// The membership change that added the node.
+    log_id: OnceLock<LogId>,
+}
 
 /// Retries `command` on whichever node leads, until it commits or is refused. Each failed attempt
 /// is recorded in `last_error`.
@@ -129,12 +138,28 @@ impl<S: StateMachine> Session<S> {
             Some(known_address) if *known_address == address => Ok(Ok(log_id)),
             // Its log may be that of another group with the same names.
             None if has_log => Ok(Err(format!("{node_id} has a log but is not a member"))),
-            _ => {
-                let _guard = self.membership_lock.lock().await;
-                let change = ChangeMembers::SetNodes(BTreeMap::from([(node_id, address)]));
-                self.change_membership(change).await.map(Ok)
-            }
+            _ => self.set_node_address(node_id, address).await.map(Ok),
         }
+    }
+
+    /// Adds or readdresses `node_id`, in one membership change with all nodes that wait for one.
+    async fn set_node_address(&self, node_id: NodeId, address: String) -> Result<LogId, CallError> {
+        let join = Arc::new(PendingJoin { node_id, address, log_id: OnceLock::new() });
+        self.pending_joins.lock().push(Arc::downgrade(&join));
+        let _guard = self.membership_lock.lock().await;
+        if let Some(log_id) = join.log_id.get() {
+            return Ok(log_id.clone());
+        }
+        let mut batch: Vec<_> =
+            self.pending_joins.lock().drain(..).filter_map(|join| join.upgrade()).collect();
+        // It is no longer queued if an earlier change failed.
+        batch.push(join);
+        let nodes = batch.iter().map(|join| (join.node_id.clone(), join.address.clone()));
+        let log_id = self.change_membership(ChangeMembers::SetNodes(nodes.collect())).await?;
+        for join in batch {
+            join.log_id.get_or_init(|| log_id.clone());
+        }
+        Ok(log_id)
     }
 
     /// Refuses a change after which the group could not commit or would tolerate fewer failures
@@ -148,14 +173,28 @@ impl<S: StateMachine> Session<S> {
         // A learner's answer to the entry before this check may be its first one in a while.
         let deadline = Instant::now() + timeout;
         loop {
-            let responsive_nodes = self.list_responsive_nodes(timeout);
-            match voters.iter().find(|voter| !responsive_nodes.contains(voter)) {
-                None => return Ok(()),
-                Some(_) if Instant::now() < deadline => tokio::time::sleep(RETRY_INTERVAL).await,
-                Some(voter) => {
-                    return Err(format!("{voter} has not joined the group or does not respond"));
-                }
+            match self.check_responses(voters, timeout) {
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(RETRY_INTERVAL).await,
+                result => return result,
             }
+        }
+    }
+
+    /// Every one of `voters` must respond. They may be few only because the other voters do not.
+    fn check_responses(&self, voters: &BTreeSet<NodeId>, timeout: Duration) -> Result<(), String> {
+        let responsive_nodes = self.list_responsive_nodes(timeout);
+        if let Some(voter) = voters.iter().find(|voter| !responsive_nodes.contains(voter)) {
+            return Err(format!("{voter} has not joined the group or does not respond"));
+        }
+        let is_demoted =
+            |voter: &NodeId| responsive_nodes.contains(voter) && !voters.contains(voter);
+        match self.raft.voter_ids().find(is_demoted) {
+            Some(voter) if voters.len() < MIN_TOLERANT_VOTER_COUNT => Err(format!(
+                "the voter count would be {}, which tolerates no failure, although {voter} is \
+                 running; name at least {MIN_TOLERANT_VOTER_COUNT} different nodes",
+                voters.len()
+            )),
+            _ => Ok(()),
         }
     }
 

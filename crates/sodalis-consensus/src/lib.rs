@@ -22,7 +22,7 @@ mod types;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use config::{ConfigError, ReplicaConfig, Timeouts};
+pub use config::{ConfigError, MIN_TOLERANT_VOTER_COUNT, ReplicaConfig, Timeouts};
 pub use replica::{ProposeError, Replica};
 pub use status::{GroupNode, ReplicaStatus};
 

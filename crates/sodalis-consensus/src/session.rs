@@ -2,17 +2,18 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::{Instant as _, RaftMetrics, ServerState};
+use parking_lot::Mutex;
 use sodalis_net::CallError;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use crate::batching::QueuedProposal;
-use crate::leader::submit_command;
+use crate::leader::{PendingJoin, submit_command};
 use crate::messages::Command;
 use crate::node::Node;
 use crate::recovery::recover_node;
@@ -26,6 +27,8 @@ pub struct Session<S: StateMachine> {
     min_candidate_log_id: LogId,
     /// Raft allows one membership change at a time.
     pub membership_lock: tokio::sync::Mutex<()>,
+    /// The joins that wait for `membership_lock`. An abandoned call leaves a dangling reference.
+    pub pending_joins: Mutex<Vec<Weak<PendingJoin>>>,
     pub proposal_queue: mpsc::UnboundedSender<QueuedProposal<S>>,
 }
 
@@ -91,7 +94,13 @@ async fn run_session<S: StateMachine>(
     let raft = raft.map_err(io::Error::other)?;
     let membership_lock = tokio::sync::Mutex::default();
     let (proposal_queue, proposals) = mpsc::unbounded_channel();
-    let session = Arc::new(Session { raft, min_candidate_log_id, membership_lock, proposal_queue });
+    let session = Arc::new(Session {
+        raft,
+        min_candidate_log_id,
+        membership_lock,
+        pending_joins: Mutex::default(),
+        proposal_queue,
+    });
     *node.session.lock() = Some(session.clone());
     let batches = async { Ok(session.commit_batches(proposals).await) };
     let (never, ..) =

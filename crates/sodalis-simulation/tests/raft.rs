@@ -169,6 +169,18 @@ fn one_of_three_voters_restarts_after_a_dead_one_has_lost_its_vote() {
 }
 
 #[test]
+fn running_voters_are_not_reduced_to_fewer_than_three() {
+    check_group(3, 0, async |group, leader| {
+        for voter_count in [1, 2] {
+            let voters = group.collect_names(0..voter_count);
+            let refusal = group.get_replica(leader).unwrap().set_voters(voters).await;
+            let expected = format!("the voter count would be {voter_count}");
+            assert!(refusal.unwrap_err().to_string().contains(&expected));
+        }
+    });
+}
+
+#[test]
 fn empty_node_catches_up_from_a_snapshot() {
     check_group(3, 0, async |group, leader| {
         for _ in 0..15 {
@@ -267,4 +279,18 @@ fn thirty_learners_join_at_once_and_follow() {
     check_group(5, 30, async |group, leader| {
         assert_eq!(group.get_replica(leader).unwrap().get_status().members.len(), 35);
     });
+}
+
+/// One membership change for each learner would take 30 fsyncs of the leader in a row.
+#[test]
+fn learners_that_start_together_share_membership_changes() {
+    let report = run_simulation(0, async |world| {
+        let group = RaftGroup::new(&world, 3, 30);
+        for voter in &group.machines[..3] {
+            voter.conditions.send_modify(|conditions| conditions.disk_delay = ONE_SECOND / 10);
+        }
+        let start_duration = group.start_all().await.unwrap();
+        assert!(start_duration < ONE_SECOND * 3, "{start_duration:?}");
+    });
+    assert_eq!(report.violations, [""; 0]);
 }
