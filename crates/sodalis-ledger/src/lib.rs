@@ -21,4 +21,4 @@ pub use ledger::Ledger;
 pub use participant::Participant;
 pub use retention::{InvalidRetention, Retention};
 pub use service::{BodyOffer, EntryBatch, GetBody, GetEntries, StoreBody, fetch_entries};
-pub use versions::STORED_CONSORTIUM_FILE;
+pub use versions::{STORED_CONSORTIUM_FILE, VersionStore};

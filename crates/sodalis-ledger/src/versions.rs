@@ -25,7 +25,7 @@ use sodalis_protocol::{Consortium, Digest, GroupId, Party, PerGroup};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::Ledger;
+use crate::{Ledger, LedgerError};
 
 /// The accepted history, in the data directory.
 pub const STORED_CONSORTIUM_FILE: &str = "consortium.toml";
@@ -47,13 +47,13 @@ impl Rpc for GetConfiguration {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Source {
+enum Source {
     InstalledFile,
     Peer,
 }
 
 /// The configuration history that one process has accepted.
-pub(crate) struct VersionStore {
+pub struct VersionStore {
     host: Arc<dyn Host>,
     party: Party,
     consortium: watch::Sender<Arc<Consortium>>,
@@ -139,15 +139,21 @@ impl VersionStore {
         });
     }
 
-    /// Offers the versions of the installed file that the stored history lacks.
+    /// Offers the versions of the installed file that the stored history lacks. Retries while the
+    /// disk fails, because a gateway takes a version with new keys from nowhere else.
     pub async fn offer_installed(&self, installed: &Consortium, ledger: &Ledger) {
         let stored = self.consortium.borrow().clone();
         if let Err(error) = stored.check_consistency(installed) {
             return self.report_refusal(installed.get_latest().version, &error.into());
         }
         for version in installed.get_versions().iter().skip(stored.get_versions().len()) {
-            if !self.offer_version(version.clone(), Source::InstalledFile, ledger).await {
-                return;
+            while let Err(error) =
+                self.offer_version(version.clone(), Source::InstalledFile, ledger).await
+            {
+                if !error.is::<io::Error>() && !error.is::<LedgerError>() {
+                    return;
+                }
+                sleep(RETRY_INTERVAL).await;
             }
         }
     }
@@ -186,7 +192,7 @@ impl VersionStore {
             let is_accepted = match client.call_rpc(&peer, &request, POLL_TIMEOUT).await {
                 Ok(Some(version)) => {
                     self.record_served_version(group, &version)
-                        && self.offer_version(version, Source::Peer, ledger).await
+                        && self.offer_version(version, Source::Peer, ledger).await.is_ok()
                 }
                 Ok(None) | Err(_) => {
                     endpoint_index = endpoint_index.wrapping_add(1);
@@ -211,21 +217,21 @@ impl VersionStore {
             || group.get_others().iter().any(|&other| served_hashes[other] == hash)
     }
 
-    /// Returns whether the history now has the version.
+    /// Succeeds if the history now has the version.
     async fn offer_version(
         &self,
         signed: SignedConfiguration,
         source: Source,
         ledger: &Ledger,
-    ) -> bool {
+    ) -> anyhow::Result<()> {
         let _guard = self.append_lock.lock().await;
         let version = signed.configuration.version;
         let known = self.consortium.borrow().clone();
         if known.get_versions().contains(&signed) {
-            return true;
+            return Ok(());
         }
         let appended = self.append_version(&known, signed, source, ledger).await;
-        appended.inspect_err(|error| self.report_refusal(version, error)).is_ok()
+        appended.inspect_err(|error| self.report_refusal(version, error))
     }
 
     async fn append_version(

@@ -59,8 +59,14 @@ impl TestConsortium {
         format!("m{:02}", index + 1).parse().expect("the name is valid")
     }
 
+    /// Returns the configured key of `party`, and the one of [`Self::get_rotated_key`].
     pub fn get_keyring(party: &Party) -> Keyring {
-        Keyring::new([derive_key(party)])
+        Keyring::new([derive_key(party), Self::get_rotated_key(party)])
+    }
+
+    /// Returns a key of `party` for a later configuration version.
+    pub fn get_rotated_key(party: &Party) -> SigningKey {
+        SigningKey::from_seed(Digest::hash_value("sodalis rotated test key", party).0)
     }
 
     /// Returns a manifest in which all members contribute.

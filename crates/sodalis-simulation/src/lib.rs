@@ -14,6 +14,8 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 
+use crate::cluster::configuration_change::run_configuration_change;
+use crate::cluster::large_groups::run_learner_loss;
 use crate::cluster::scenarios::{self, NODE_DEGRADATIONS, NODE_LOSSES};
 use crate::world::{RunReport, run_simulation};
 
@@ -32,6 +34,10 @@ pub enum Scenario {
     BadLinks,
     /// Gateways fail; no other member may be left out.
     GatewayFaults,
+    /// A configuration version takes effect while nodes and gateways fail; no epoch may fail.
+    ConfigurationChange,
+    /// Large groups start, and lose a third of their learners; every epoch must be complete.
+    LearnerLoss,
     /// Two members upload just as the groups seal.
     Stragglers,
     /// The nodes cannot evaluate epochs as fast as they close; some must still be published.
@@ -81,6 +87,8 @@ impl Scenario {
             Self::NodeDegradation => scenarios::run_node_faults(world, NODE_DEGRADATIONS).await,
             Self::BadLinks => scenarios::run_node_faults(world, scenarios::BAD_LINKS).await,
             Self::GatewayFaults => scenarios::run_gateway_faults(world).await,
+            Self::ConfigurationChange => run_configuration_change(world).await,
+            Self::LearnerLoss => run_learner_loss(world).await,
             Self::Stragglers => scenarios::run_stragglers(world).await,
             Self::Overload => scenarios::run_overload(world).await,
             Self::MajorityLoss => scenarios::run_majority_loss(world).await,

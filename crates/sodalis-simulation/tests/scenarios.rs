@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use sodalis_protocol::GroupId;
 use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{GroupId, Party};
 use sodalis_simulation::Scenario;
+use sodalis_simulation::cluster::configuration_change::create_changed_consortium;
 use sodalis_simulation::cluster::{Cluster, ClusterShape};
+use sodalis_simulation::faults::Fault;
 use sodalis_simulation::world::{Machine, run_simulation};
 
 fn check_scenario(scenario: Scenario, seeds_per_core: u64) {
@@ -38,6 +40,34 @@ fn bad_links_of_one_node_in_each_group_fail_no_epoch() {
 #[test]
 fn gateway_faults_affect_no_other_member() {
     check_scenario(Scenario::GatewayFaults, 1);
+}
+
+#[test]
+fn configuration_change_under_faults_fails_no_epoch_and_leaves_out_no_member() {
+    check_scenario(Scenario::ConfigurationChange, 1);
+}
+
+#[test]
+fn version_that_is_installed_while_the_disk_is_full_is_accepted_afterwards() {
+    let initial = TestConsortium::new(5).consortium;
+    let changed = create_changed_consortium(&initial, &Party::Group(GroupId::A));
+    let report = run_simulation(0, async |world| {
+        let cluster = Cluster::create_machines(&world, ClusterShape::SMALLEST, changed.clone());
+        let gateway = &cluster.gateways[0];
+        cluster.install_consortium(gateway, &initial);
+        world.list_machines().iter().for_each(Machine::start_process);
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let fault = Fault::FullDisk.inject_into(gateway, Duration::from_secs(3));
+        tokio::join!(fault, async { cluster.install_consortium(gateway, &changed) });
+        let epoch = changed.get_latest().first_epoch;
+        cluster.check_promises(epoch..epoch + 1).await;
+    });
+    assert_eq!(report.violations, [""; 0]);
+}
+
+#[test]
+fn loss_of_a_third_of_the_learners_fails_no_epoch() {
+    check_scenario(Scenario::LearnerLoss, 1);
 }
 
 #[test]

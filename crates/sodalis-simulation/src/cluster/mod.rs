@@ -1,7 +1,9 @@
 //! A whole consortium: real aggregator nodes and gateways, with the minimal sketch layout.
 
 mod checkers;
+pub mod configuration_change;
 mod history;
+pub mod large_groups;
 mod processes;
 mod reports;
 pub mod scenarios;
@@ -16,6 +18,7 @@ use sodalis_aggregator::Node;
 use sodalis_protocol::ledger::EpochResult;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch, GroupId, Name, Party, PerGroup};
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use self::checkers::{SAFETY_CHECKERS, check_completeness, check_latency, check_progress};
@@ -54,11 +57,20 @@ pub struct Cluster {
 
 /// What the processes of a cluster share with its scenario.
 struct SharedState {
+    /// Has every version of the run.
     consortium: Arc<Consortium>,
+    /// The `consortium.toml` of each machine on which it is not `consortium`.
+    installed_consortiums: watch::Sender<BTreeMap<Name, Arc<Consortium>>>,
     history: Mutex<History>,
     running_nodes: Mutex<BTreeMap<Name, Weak<Node>>>,
     /// A planted bug: the first member's gateway also casts the votes of this member.
     duplicated_member: Mutex<Option<Name>>,
+}
+
+impl SharedState {
+    fn get_installed_consortium(&self, name: &Name) -> Arc<Consortium> {
+        self.installed_consortiums.borrow().get(name).unwrap_or(&self.consortium).clone()
+    }
 }
 
 impl Cluster {
@@ -79,6 +91,7 @@ impl Cluster {
     ) -> Self {
         let shared = Arc::new(SharedState {
             consortium,
+            installed_consortiums: watch::Sender::default(),
             history: Mutex::default(),
             running_nodes: Mutex::default(),
             duplicated_member: Mutex::default(),
@@ -109,6 +122,13 @@ impl Cluster {
             observer.history.lock().record_exchange(exchange, &observer.consortium)
         });
         Self { world: world.clone(), shape, nodes, gateways, shared }
+    }
+
+    /// Replaces the `consortium.toml` of `machine`, which survives the loss of its data directory.
+    pub fn install_consortium(&self, machine: &Machine, consortium: &Arc<Consortium>) {
+        self.shared.installed_consortiums.send_modify(|installed| {
+            installed.insert(machine.identity.name.clone(), consortium.clone());
+        });
     }
 
     pub fn get_current_epoch(&self) -> Epoch {

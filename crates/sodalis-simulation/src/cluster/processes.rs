@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use prometheus_client::registry::Registry;
 use sodalis_aggregator::{Node, NodeParameters};
-use sodalis_ledger::{BodyId, Ledger};
+use sodalis_ledger::{BodyId, Ledger, VersionStore};
 use sodalis_member::gateway::{Gateway, GatewayParameters, SubmissionSettings};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, Name};
+use sodalis_protocol::{Consortium, Epoch, Name};
 use sodalis_sketch::Findings;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -32,17 +32,18 @@ pub async fn run_node(
 ) {
     let identity = &process.machine.identity;
     let keyring = watch::Sender::new(TestConsortium::get_keyring(&identity.party));
-    let consortium = watch::Sender::new(shared.consortium.clone());
+    let versions = open_versions(&process, &shared);
     let node = loop {
         let parameters = NodeParameters {
             host: process.clone(),
             client: process.create_client(),
             keyring: keyring.subscribe(),
-            consortium: consortium.subscribe(),
+            consortium: versions.watch_consortium(),
             replica: create_replica_config(&process.machine, voters.clone()),
             retention: RETENTION,
         };
         let mut router = process.create_router();
+        versions.add_routes(&mut router);
         match Node::start_services(parameters, &mut router, &mut Registry::default()).await {
             Ok(node) => {
                 process.serve_requests(router);
@@ -53,24 +54,27 @@ pub async fn run_node(
         sleep(RESTART_DELAY).await;
     };
     shared.running_nodes.lock().insert(identity.name.clone(), Arc::downgrade(&node));
-    loop {
-        process.set_ready(node.check_health().is_ok());
-        sleep(HEALTH_INTERVAL).await;
-    }
+    let report_health = async {
+        loop {
+            process.set_ready(node.check_health().is_ok());
+            sleep(HEALTH_INTERVAL).await;
+        }
+    };
+    tokio::join!(report_health, follow_versions(&process, &versions, node.get_ledger(), &shared));
 }
 
 pub async fn run_gateway(process: Arc<Process>, shared: Arc<SharedState>) {
     let identity = &process.machine.identity;
     shared.history.lock().deliveries.entry(identity.name.clone()).or_default().push(Vec::new());
     let keyring = watch::Sender::new(TestConsortium::get_keyring(&identity.party));
-    let consortium = watch::Sender::new(shared.consortium.clone());
+    let versions = open_versions(&process, &shared);
     let gateway = loop {
         let parameters = GatewayParameters {
             host: process.clone(),
             client: process.create_client(),
             member: identity.name.clone(),
             keyring: keyring.subscribe(),
-            consortium: consortium.subscribe(),
+            consortium: versions.watch_consortium(),
             settings: SubmissionSettings::default(),
             retention: RETENTION,
         };
@@ -89,7 +93,34 @@ pub async fn run_gateway(process: Arc<Process>, shared: Arc<SharedState>) {
         biased;
         never = gateway.clone().run_tasks(Arc::new(GeneratedReports(reporters))) => match never {},
         () = record_deliveries(&process, gateway.get_ledger(), &shared) => {}
+        () = follow_versions(&process, &versions, gateway.get_ledger(), &shared) => {}
     }
+}
+
+fn open_versions(process: &Arc<Process>, shared: &SharedState) -> VersionStore {
+    let identity = &process.machine.identity;
+    let installed = Consortium::clone(&shared.get_installed_consortium(&identity.name));
+    VersionStore::open_on_host(process.clone(), identity.party.clone(), installed)
+        .expect("all installed histories are consistent")
+}
+
+/// Takes new configuration versions from the groups, and from the machine's installed file.
+async fn follow_versions(
+    process: &Arc<Process>,
+    versions: &VersionStore,
+    ledger: &Ledger,
+    shared: &SharedState,
+) {
+    let reload_file = async {
+        let mut changes = shared.installed_consortiums.subscribe();
+        loop {
+            let installed = shared.get_installed_consortium(&process.machine.identity.name);
+            versions.offer_installed(&installed, ledger).await;
+            changes.changed().await.expect("the sender is in `shared`");
+        }
+    };
+    let client = process.create_client();
+    tokio::join!(reload_file, versions.follow_groups(&client, ledger));
 }
 
 /// Reads the gateway's ledger from its beginning, as a subscriber of the result stream does.

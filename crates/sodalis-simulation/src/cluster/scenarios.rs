@@ -15,6 +15,7 @@ use crate::faults::{Fault, inject_random_faults};
 use crate::world::{Machine, World};
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
+const FAULT_END_TIME: Duration = Duration::from_secs(25);
 
 /// The faults that take a node away altogether.
 pub const NODE_LOSSES: &[Fault] = &[
@@ -56,14 +57,19 @@ fn draw_fault_duration(world: &World) -> Duration {
 /// One node of each group at a time has one of `faults`. No epoch fails or leaves out a member.
 pub async fn run_node_faults(world: World, faults: &[Fault]) {
     let cluster = start_cluster(&world).await;
-    disrupt_one_node_per_group(&cluster, faults).await;
+    disrupt_one_node_per_group(&cluster, faults, FAULT_END_TIME).await;
     cluster.check_promises(FIRST_EPOCH..cluster.get_current_epoch()).await;
 }
 
-async fn disrupt_one_node_per_group(cluster: &Cluster, faults: &[Fault]) {
+/// Starts no fault after `end_time`, and returns when all have ended.
+pub(super) async fn disrupt_one_node_per_group(
+    cluster: &Cluster,
+    faults: &[Fault],
+    end_time: Duration,
+) {
     let world = &cluster.world;
     let disrupt_group = async |group| {
-        while world.get_elapsed_time() < Duration::from_secs(25) {
+        while world.get_elapsed_time() < end_time {
             sleep_until_critical_moment(cluster).await;
             let leader = cluster.find_leader(group).filter(|_| world.draw_bool(0.5));
             let machine = leader.unwrap_or_else(|| world.draw_item(&cluster.nodes[group]));
@@ -82,11 +88,18 @@ async fn disrupt_one_node_per_group(cluster: &Cluster, faults: &[Fault]) {
 /// Up to two gateways have faults. No epoch fails or leaves out one of the other members.
 pub async fn run_gateway_faults(world: World) {
     let cluster = start_cluster(&world).await;
+    disrupt_gateways(&cluster, FAULT_END_TIME).await;
+    cluster.check_promises(FIRST_EPOCH..cluster.get_current_epoch() + 2).await;
+}
+
+/// Starts no fault after `end_time`, and returns when all have ended.
+pub(super) async fn disrupt_gateways(cluster: &Cluster, end_time: Duration) {
+    let world = &cluster.world;
     let disrupt_gateway = async |gateway: &Arc<Machine>| {
-        while world.get_elapsed_time() < Duration::from_secs(25) {
-            sleep_until_critical_moment(&cluster).await;
+        while world.get_elapsed_time() < end_time {
+            sleep_until_critical_moment(cluster).await;
             let (fault, start_epoch) = (world.draw_item(&Fault::ALL), cluster.get_current_epoch());
-            fault.inject_into(gateway, draw_fault_duration(&world)).await;
+            fault.inject_into(gateway, draw_fault_duration(world)).await;
             if fault != Fault::ClockJump {
                 // A gateway needs a moment to resume, which may fall into the next epoch.
                 sleep(Duration::from_secs(2)).await;
@@ -100,7 +113,6 @@ pub async fn run_gateway_faults(world: World) {
     let mut gateways = cluster.gateways.clone();
     gateways.shuffle(&mut *world.lock_random());
     join_all(gateways[..world.draw_number(1..=2)].iter().map(disrupt_gateway)).await;
-    cluster.check_promises(FIRST_EPOCH..cluster.get_current_epoch() + 2).await;
 }
 
 /// Two members upload just as the groups seal, so that some groups accept them and others refuse.
