@@ -59,7 +59,7 @@ each group at once, for 0.2 to 14 s. A fault of a machine with 5 gateways counts
 | 3 | `e9106cd`, 103 | 103 | 5 | 41, 1, 2 | 1,323 of 1,323 | 2.9 s, 12.0 s | 0 |
 | 4 | `867b15a`, 104 | 308 | 6 | 77, 2, 8 | 2,426 of 2,426 | 4.4 s, 7.4 s | 0 |
 | 5 | `bc2f7ed`, 106 | 232 | 4 | 60, 0, 3 | 1,965 of 1,965 | 3.2 s, 6.7 s | 0 |
-| 6 | `a4dde56`, 107 | 364 | 6 | 114, 1, 2 | 3,860 of 3,860 | 3.1 s, 11.4 s | 1: finding 8; 0 by [the replaced rule](#the-replaced-rule); 3 by [the last one](#the-three-missing-records) |
+| 6 | `a4dde56`, 107 | 364 | 6 | 114, 1, 2 | 3,860 of 3,860 | 3.1 s, 11.4 s | 1: finding 8; 0 by [the replaced rule](#the-replaced-rule); 4 by [the last one](#the-three-missing-records) |
 
 The members and latencies are those outside group outages. Every failed epoch was in one. Each
 withheld epoch followed a power loss of all 21 machines.
@@ -297,7 +297,11 @@ since that would hide a product that loses synced files.
 | Run 5 | 0 | 0 |
 | Run 6 | 0 | **3**: m35's records of 179923794 to 179923796 are missing from the final read |
 
-The histories are unchanged, and the three stand as violations. Their cause is in the injector. It restored
+Since the gateway's fix, the checker also rejects `pending` for an included submission without a refusal. That
+adds finding 8 itself to run 6, for a total of **4**, and nothing to run 5. An inclusion now stands in for missing
+receipts, so the checker counts them too: losing one without a restore is a violation.
+
+The histories are unchanged, and the violations stand. The three missing records' cause is in the injector. It restored
 with `rm -rf` and `cp -a`, and never synced. The copy itself was outside the directory that a power loss affects.
 
 | m35's log | |

@@ -1,7 +1,7 @@
 //! Which disk faults excuse a gateway's lost receipts, in synthetic histories of one submission.
 
 use serde_json::{Value, json};
-use sodalis_checker::check::{Promise, check_history};
+use sodalis_checker::check::check_history;
 use sodalis_checker::history::Event;
 
 const UPLOAD_MS: u64 = 20_500;
@@ -55,7 +55,7 @@ fn list_unrelated_faults() -> Vec<Value> {
     ]
 }
 
-/// Returns the `Durability` violations of a submission that was observed as pending, and twice as
+/// Returns the violations by a submission that was observed as pending, and twice as
 /// acknowledged, before `later_events`. The result lists it if `is_counted`.
 fn list_violations(is_counted: bool, later_events: &[Value]) -> Vec<String> {
     let answers = [
@@ -66,7 +66,7 @@ fn list_violations(is_counted: bool, later_events: &[Value]) -> Vec<String> {
     check_events(is_counted, &[&answers, later_events].concat())
 }
 
-/// Returns the `Durability` violations of a history with the answers and faults in `added_events`.
+/// Returns the violations by m01's submission in a history with the answers and faults in `added_events`.
 fn check_events(is_counted: bool, added_events: &[Value]) -> Vec<String> {
     let contributor = if is_counted { "m01" } else { "m02" };
     let events = [
@@ -84,8 +84,8 @@ fn check_events(is_counted: bool, added_events: &[Value]) -> Vec<String> {
     let events: Vec<Event> = events.iter().chain(added_events).map(parse_event).collect();
     let violations = check_history(&events).unwrap().violations.into_iter();
     violations
-        .filter(|violation| violation.promise == Promise::Durability)
         .map(|violation| violation.description)
+        .filter(|description| description.starts_with("the submission of m01"))
         .collect()
 }
 
@@ -247,4 +247,13 @@ fn check_detects_acknowledgement_without_receipts_or_inclusion() {
     let mut refused_once = create_included_answer();
     refused_once["receipts"]["b"]["statement"]["verdict"] = "late".into();
     assert_eq!(check_events(true, &[refused_once]), expected);
+}
+
+#[test]
+fn check_detects_pending_state_of_included_submission() {
+    let mut answer = create_included_answer();
+    answer["state"] = "pending".into();
+    assert_violation(&[create_rollback(), answer.clone()], "is pending, although included");
+    answer["receipts"]["b"]["statement"]["verdict"] = "late".into();
+    assert_no_violation(&[create_rollback(), answer]);
 }

@@ -54,6 +54,12 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
                 );
             }
         }
+        if answers
+            .iter()
+            .any(|answer| answer.state == "pending" && is_acknowledged_by_entry(answer))
+        {
+            add_violation(Promise::Contributors, "is pending, although included without a refusal");
+        }
         if let Some(submission) = acknowledgement {
             if is_missing_on_intact_disk(run, &history, answers) {
                 add_violation(
@@ -96,11 +102,16 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
     }
 }
 
-/// Whether `answer` is acknowledged, with neither 3 receipts nor an inclusion that no group refused.
+/// Whether the entry counts the submission and no group refused it, which replaces lost receipts.
+fn is_acknowledged_by_entry(answer: &Submission) -> bool {
+    answer.inclusion.as_deref() == Some("included")
+        && count_receipts(answer, true) == answer.receipts.len()
+}
+
 fn is_acknowledged_without_proof(answer: &Submission) -> bool {
-    let is_included = answer.inclusion.as_deref() == Some("included")
-        && count_receipts(answer, true) == answer.receipts.len();
-    answer.state == "acknowledged" && count_receipts(answer, true) != 3 && !is_included
+    answer.state == "acknowledged"
+        && count_receipts(answer, true) != 3
+        && !is_acknowledged_by_entry(answer)
 }
 
 /// Whether the final read has no answer, although the gateway's disk must hold the acknowledged
