@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::fmt;
+use std::mem::discriminant;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
@@ -29,6 +30,13 @@ pub struct Evidence {
 }
 
 impl Evidence {
+    /// Returns the warnings of a kind that the `previous` epoch did not have.
+    pub fn list_new_warnings(&self, previous: &Self) -> impl Iterator<Item = &Warning> {
+        self.warnings.iter().filter(|&warning| {
+            previous.warnings.iter().all(|known| discriminant(known) != discriminant(warning))
+        })
+    }
+
     /// Records the raised `zones` of the rule of `vector`, which is `None` for the scan rule.
     pub(crate) fn add_noise_floor(&mut self, vector: Option<Vector>, zones: RaisedZones) {
         if zones.source_count > 0 {
@@ -121,4 +129,18 @@ pub(crate) fn retain_heaviest_sources(sources: &mut Vec<SourceEvidence>) {
     sources.dedup_by_key(|source| (source.prefix, source.vector));
     sources.sort_by_key(|source| Reverse(source.count));
     sources.truncate(MAX_LIST_LENGTH);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lasting_warning_is_not_new_when_its_count_changes() {
+        let create_evidence = |warnings| Evidence { warnings, ..Evidence::default() };
+        let limit = Warning::MemoryLimitReached { dropped_entry_count: 1 };
+        let previous = create_evidence(vec![Warning::MissingTcpFlags { record_count: 1 }]);
+        let current = create_evidence(vec![Warning::MissingTcpFlags { record_count: 2 }, limit]);
+        assert!(current.list_new_warnings(&previous).eq([&limit]));
+    }
 }

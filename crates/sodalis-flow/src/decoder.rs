@@ -216,6 +216,7 @@ impl Decoder {
         let Some(exporter) = self.table.find_exporter(address, address) else { return };
         match record {
             Ok(record) => {
+                exporter.health.counters.unknown_protocols += u64::from(record.protocol.is_none());
                 records.push(record);
                 exporter.admit_records(records, records.len() - 1);
             }

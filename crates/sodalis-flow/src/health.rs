@@ -37,6 +37,8 @@ pub struct ExporterCounters {
     pub filtered_records: u64,
     /// Egress records that were removed because their input interface is metered on ingress.
     pub duplicate_records: u64,
+    /// Records of a text file whose protocol name is absent or unknown.
+    pub unknown_protocols: u64,
     /// Records and samples that were skipped because they describe no IP packet.
     pub skipped_not_ip: u64,
     /// Samples that were skipped because the sampled header ends before the IP addresses.
@@ -151,6 +153,7 @@ impl ExporterHealth {
                 if counters.records == 0 { counters.filtered_records } else { 0 },
                 "records filtered and none accepted; check `external_interfaces` and `direction`",
             ),
+            (counters.unknown_protocols, "records with an unknown protocol name match no rule"),
             (counters.skipped_not_ip, "records skipped because they have no IP addresses"),
             (counters.skipped_truncated, "samples skipped because their header is too short"),
             (counters.skipped_unsupported, "samples skipped because their format is unsupported"),

@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::text::{LineReader, parse_protocol, parse_time};
+use super::text::{LineReader, parse_address, parse_protocol, parse_time};
 use super::{Input, RecordSource};
 use crate::health::SkipReason;
 use crate::{Decoder, FlowRecord};
@@ -74,7 +74,7 @@ impl RecordSource for Goflow2Source {
                 let cause = error.to_string().replace(" at line 1 column", " at column");
                 format!("{cause}; expected one goflow2 JSON object on each line")
             })?;
-            let exporter = message.sampler_address.as_deref().and_then(|text| text.parse().ok());
+            let exporter = message.sampler_address.as_deref().and_then(parse_address);
             let exporter = exporter.unwrap_or(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
             decoder.admit_record(
                 exporter,
@@ -92,15 +92,16 @@ impl Message {
         if self.src_addr.is_empty() && self.dst_addr.is_empty() {
             return Ok(None);
         }
-        let parse_address = |name, text: &str| {
-            text.trim().parse().map_err(|_| format!("{name} {text:?} is not an IP address"))
+        let parse_field = |name, text: &str| {
+            parse_address(text.trim())
+                .ok_or_else(|| format!("{name} {text:?} is not an IP address"))
         };
         let start = convert_time(&self.time_flow_start_ns, self.start_seconds)?;
         let end = convert_time(&self.time_flow_end_ns, self.end_seconds)?;
         let received = convert_time(&self.time_received_ns, self.received_seconds)?;
         Ok(Some(FlowRecord {
-            src_addr: parse_address("src_addr", &self.src_addr)?,
-            dst_addr: parse_address("dst_addr", &self.dst_addr)?,
+            src_addr: parse_field("src_addr", &self.src_addr)?,
+            dst_addr: parse_field("dst_addr", &self.dst_addr)?,
             protocol: match &self.proto {
                 Value::String(name) => parse_protocol(name.trim())?,
                 number => Some(u8::deserialize(number).map_err(|error| format!("proto: {error}"))?),

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::str::FromStr;
 
 use super::scaling::{IntervalInference, ObservationPoint, undo_scaling};
-use super::text::{LineReader, parse_integer, parse_protocol, parse_time};
+use super::text::{LineReader, parse_address, parse_integer, parse_protocol, parse_time};
 use super::{Input, RecordSource};
 use crate::{Decoder, Direction, FlowRecord};
 
@@ -142,11 +142,11 @@ impl<'a> Row<'a> {
     }
 
     fn parse_address(&self, column: Column) -> Result<Option<IpAddr>, String> {
-        self.parse_cell(column, "an IP address", |cell| cell.parse().ok())
+        self.parse_cell(column, "an IP address", parse_address)
     }
 
     fn parse_time(&self, column: Column) -> Result<Option<u64>, String> {
-        self.parse_cell(column, "a time such as 2027-01-31 23:59:59", parse_time)
+        self.parse_cell(column, "a time with seconds, such as 2027-01-31 23:59:59", parse_time)
     }
 
     fn parse_cells(&self) -> Result<ParsedRow, String> {

@@ -1,6 +1,7 @@
 //! Lines and values that the text formats share.
 
 use std::io::{BufRead, Read};
+use std::net::IpAddr;
 use std::str::FromStr;
 
 use jiff::Timestamp;
@@ -75,13 +76,18 @@ pub(super) fn parse_protocol(text: &str) -> Result<Option<u8>, String> {
     ];
     let entry = NAMES.iter().find(|(name, _)| name.eq_ignore_ascii_case(text));
     let number = entry.map(|(_, number)| *number).or_else(|| parse_integer(text));
-    let is_name = text.is_ascii()
+    let is_name = text.bytes().all(|byte| byte.is_ascii_graphic() || byte == b' ')
         && text.contains(|character: char| character.is_ascii_alphabetic())
         && text.ends_with(|last: char| last.is_ascii_alphanumeric() || last == '+');
     match number {
         None if !is_name => Err(format!("protocol {text:?} is not a name or a number to 255")),
         _ => Ok(number),
     }
+}
+
+/// Reads an IPv4-mapped IPv6 address, as databases store them, as IPv4.
+pub(super) fn parse_address(text: &str) -> Option<IpAddr> {
+    text.parse::<IpAddr>().ok().map(|address| address.to_canonical())
 }
 
 /// Accepts the suffix `.0`, with which data frame libraries write whole numbers.
@@ -97,10 +103,11 @@ pub(super) fn parse_time(text: &str) -> Option<u64> {
     if let Ok(seconds) = text.parse::<f64>() {
         return UNIX_SECONDS.contains(&seconds).then_some((seconds * 1000.0).round() as u64);
     }
-    let has_time = text.contains(':');
+    // Without seconds, a minute's records would fall into one epoch and look like a flood.
+    let has_seconds = text.split_once(':').is_some_and(|(_, rest)| rest.get(2..3) == Some(":"));
     let text = text.replace('/', "-");
     let timestamp = text.parse::<Timestamp>().ok();
     let timestamp =
         timestamp.or_else(|| Offset::UTC.to_timestamp(text.parse::<DateTime>().ok()?).ok());
-    timestamp.filter(|_| has_time)?.as_millisecond().try_into().ok()
+    timestamp.filter(|_| has_seconds)?.as_millisecond().try_into().ok()
 }

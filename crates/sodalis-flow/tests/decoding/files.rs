@@ -1,8 +1,8 @@
 //! Flow files.
 
-use std::io::Write;
+use std::io::{Cursor, Write};
 
-use sodalis_flow::{ExporterPolicy, FlowFile, FlowRecord};
+use sodalis_flow::{ExporterPolicy, FileFormat, FlowFile, FlowRecord};
 
 use crate::support::*;
 
@@ -182,6 +182,7 @@ fn resaved_csv_gives_the_same_record() {
         clean.replace(',', ";").replace("2.000", "2,0"),
         clean.replace(',', "\t").to_uppercase(),
         clean.replace('-', "/"),
+        clean.replace(",11.", ",::ffff:11.").replace(",10.", ",::ffff:10."),
         clean.replace('\n', "\r").replace(",23,", ",23.0,"),
         clean
             .replace("15 07:59:58", "15T08:59:58+01:00")
@@ -192,6 +193,16 @@ fn resaved_csv_gives_the_same_record() {
     ] {
         assert_eq!(read_file("a.csv", &text), Ok(vec![get_expected_record()]), "{text}");
     }
+}
+
+#[test]
+fn unknown_protocol_name_causes_a_warning() {
+    let input = Cursor::new(format!("{NFDUMP_HEADER}\n{}", NFDUMP_ROW.replace("TCP", "TPC")));
+    let (path, format) = ("a.csv".as_ref(), FileFormat::NfdumpCsv);
+    let mut file = FlowFile::from_reader(path, format, input, ExporterPolicy::default()).unwrap();
+    assert_eq!(file.by_ref().count(), 1);
+    let warnings = file.get_exporter_health()[0].list_warnings().join("\n");
+    assert!(warnings.contains("1 records with an unknown protocol name"), "{warnings}");
 }
 
 #[test]
@@ -278,7 +289,7 @@ fn errors_name_file_position_and_cause() {
         |from, to| format!("{NFDUMP_HEADER}\n\n{}", NFDUMP_ROW.replace(from, to)).into();
     let (message, packet) = (encode_message(), encode_ipv4(17, 0, &encode_udp(&encode_message())));
     let capture = encode_pcap(101, std::slice::from_ref(&packet));
-    let cases: [(Vec<u8>, &str); 15] = [
+    let cases: [(Vec<u8>, &str); 17] = [
         (vec![], "a.txt: unknown file extension"),
         ([&message[..], &message[..20]].concat(), "a.ipfix: message at byte 90: the file ends"),
         (encode_netflow9(0, &[]), "a.ipfix: message at byte 0: version is 9, expected 10"),
@@ -293,6 +304,8 @@ fn errors_name_file_position_and_cause() {
             alter_row("2027-01-15", "01/02/2027"),
             "a.csv: line 3: column ts: \"01/02/2027 07:59:58\"",
         ),
+        (alter_row("08:00:00", "08:00+01:00"), "a.csv: line 3: column te: \"2027-01-15 08:00+01"),
+        (alter_row("TCP", "\x1b[32mTCP\x1b[0m"), "a.csv: line 3: protocol"),
         (alter_row("TCP", "TCP."), "a.csv: line 3: protocol \"TCP.\""),
         (alter_row(",180", ",1,800"), "a.csv: line 3: the row has 12 columns, and the header 11"),
         ("\n{\"src_addr\":\"::1\"}".into(), "a.jsonl: line 2: missing field `dst_addr`"),

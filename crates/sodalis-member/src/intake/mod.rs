@@ -164,7 +164,11 @@ impl Intake {
         let EpochReport { report, evidence } = shared.host.run_compute(close).await;
         // The next epoch's batches can now be merged.
         shared.has_batches.notify_one();
-        *shared.evidence.lock() = (Some(epoch), Arc::new(evidence));
+        let mut latest = shared.evidence.lock();
+        for warning in evidence.list_new_warnings(&latest.1) {
+            tracing::warn!(epoch = epoch.0, "{warning}");
+        }
+        *latest = (Some(epoch), Arc::new(evidence));
         report
     }
 
