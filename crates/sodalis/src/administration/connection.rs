@@ -59,6 +59,8 @@ struct CommonConfig {
 
 pub struct Connection {
     pub consortium: Arc<Consortium>,
+    /// The process's data directory, which is on this machine only if the process is.
+    pub data_directory: PathBuf,
     pub transport: Arc<TlsTransport>,
     pub client: Client,
 }
@@ -69,8 +71,8 @@ impl Connection {
         let config: CommonConfig = read_toml_file(config_path)?;
         let mut consortium: Consortium =
             parse_file(&config_path.with_file_name(config.consortium), str::parse)?;
-        let stored_path =
-            config_path.with_file_name(config.data_directory).join(STORED_CONSORTIUM_FILE);
+        let data_directory = config_path.with_file_name(config.data_directory);
+        let stored_path = data_directory.join(STORED_CONSORTIUM_FILE);
         if stored_path.exists() {
             let stored: Consortium = parse_file(&stored_path, str::parse)?;
             stored
@@ -86,7 +88,7 @@ impl Connection {
             watch::channel(consortium.clone()).1,
             None,
         )?;
-        Ok(Self { consortium, client: Client::new(transport.clone()), transport })
+        Ok(Self { consortium, data_directory, client: Client::new(transport.clone()), transport })
     }
 
     /// Returns the first answer from any of the group's endpoints.

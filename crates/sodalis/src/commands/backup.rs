@@ -1,12 +1,14 @@
 //! `sodalis backup`.
 
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use futures::future::join_all;
-use sodalis_host::SystemHost;
+use sodalis_host::{SystemHost, ignore_not_found};
 use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE};
+use sodalis_member::gateway::blocklist::ALLOWLIST_FILE;
 use sodalis_net::Peer;
 use sodalis_protocol::{Epoch, GroupId};
 use tokio::sync::watch;
@@ -32,6 +34,7 @@ pub struct Arguments {
 #[tokio::main]
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let connection = Connection::open_with_config(&arguments.connection.find_config_path()?)?;
+    copy_allowlist(&connection.data_directory, &arguments.output)?;
     let answers = join_all(GroupId::ALL.map(|group| connection.query_group(group))).await;
     let (peers, statuses): (Vec<Peer>, Vec<_>) = answers.into_iter().flatten().unzip();
     let mut heads: Vec<_> = statuses.iter().map(|status| status.head.next_epoch).collect();
@@ -54,6 +57,20 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         completed = wait_until_complete(&ledger, end_epoch) => completed?,
     }
     println!("{} has the results before epoch {end_epoch}", arguments.output.display());
+    Ok(())
+}
+
+/// A gateway's allowlist exists nowhere else, and without it the gateway blocks what it protects.
+fn copy_allowlist(data_directory: &Path, output_directory: &Path) -> anyhow::Result<()> {
+    let path = data_directory.join(ALLOWLIST_FILE);
+    let allowlist = ignore_not_found(fs::read_to_string(&path));
+    match allowlist.with_context(|| format!("cannot read {}", path.display()))? {
+        Some(text) => {
+            write_private_file(&output_directory.join(ALLOWLIST_FILE), &text, IfExists::Replace)?;
+            println!("{} has the allowlist", output_directory.display());
+        }
+        None => println!("no allowlist is copied, because {} does not exist", path.display()),
+    }
     Ok(())
 }
 

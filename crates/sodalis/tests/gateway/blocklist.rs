@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 use sodalis_generator::FlowRecord;
+use sodalis_member::gateway::blocklist::BlocklistSettings;
 use sodalis_sketch::{Attributes, Kind, Level, Source, Vector};
 
 use crate::support::*;
@@ -41,6 +42,11 @@ fn defaults_list_hosts_and_protect_infrastructure() {
     assert_eq!(gateway.fetch_json("/v1/status")["own_sources"][0]["prefix"], "45.0.3.0/24");
     assert_contains(&gateway.fetch_text("/metrics"), "sodalis_gateway_own_sources 1\n");
     assert_eq!(gateway.fetch_json("/v1/decisions/stream?startup=true")["new"], json!([]));
+    // The test consortium lists its endpoints by name, in the network 127.0.0.0/8.
+    assert_contains(
+        &gateway.run_command("explain 127.0.0.9").unwrap(),
+        "aggregator group's network",
+    );
 }
 
 #[test]
@@ -81,6 +87,27 @@ fn size_limit_keeps_the_sources_with_the_most_members() {
     gateway.publish_sources(vec![create_scanner("11.0.1.1")]);
     assert_eq!(gateway.list_blocked(), ["11.0.1.1/32", "11.0.9.1/32"]);
     assert_eq!(gateway.fetch_json("/v1/blocklist")["omitted_count"], 1);
+}
+
+#[test]
+fn protected_sources_do_not_count_towards_the_size_limit() {
+    let gateway = TestGateway::start_gateway("blocklist.max_entries = 2");
+    gateway.run_command("allowlist add 11.0.9.1 --reason customer").unwrap();
+    let protected =
+        ["8.8.8.8", "11.0.9.1"].map(|host| Source { min_members: 10, ..create_scanner(host) });
+    let others = ["11.0.0.1", "11.0.1.1", "11.0.2.1"].map(create_scanner);
+    gateway.publish_sources([&protected[..], &others].concat());
+    assert_eq!(gateway.list_blocked(), ["11.0.0.1/32", "11.0.1.1/32"]);
+    assert_eq!(gateway.fetch_json("/v1/blocklist")["omitted_count"], 1);
+    gateway.run_command("allowlist remove 11.0.9.1").unwrap();
+    assert_eq!(gateway.list_blocked(), ["11.0.0.1/32", "11.0.9.1/32"]);
+}
+
+#[test]
+fn outputs_with_the_same_path_are_refused() {
+    let output = "[[outputs]]\nformat = 'text'\npath = 'list'\n";
+    let settings: BlocklistSettings = toml::from_str(&output.repeat(2)).unwrap();
+    assert_contains(&settings.validate_fields().unwrap_err().to_string(), "have the path list");
 }
 
 #[test]
@@ -251,11 +278,15 @@ fn decision_stream_sends_changes_to_each_bouncer() {
         reflector,
     ]);
     assert_eq!(fetch_values("first", "startup=true&scopes=ip,range"), json!([[host, range], []]));
-    gateway.fail_epoch();
-    assert_eq!(fetch_values("first", "startup=false"), json!([[], []]));
+    // Another bouncer with the same address and `User-Agent`, or a lost response.
+    assert_eq!(fetch_values("first", "startup=false"), json!([[host, range], []]));
+    (0..4).for_each(|_| _ = gateway.fail_epoch());
+    assert_eq!(fetch_values("first", ""), json!([[host, range], []]));
+    assert_eq!(fetch_values("first", ""), json!([[], []]));
 
     gateway.run_command("allowlist add 11.0.0.1 --reason customer").unwrap();
-    assert_eq!(fetch_values("second", ""), json!([[range], []]));
+    assert_eq!(fetch_values("second", ""), json!([[range], [host]]));
+    (0..10).for_each(|_| _ = gateway.fail_epoch());
     gateway.publish_sources(vec![create_scanner("2a00:1::1")]);
     assert_eq!(fetch_values("first", ""), json!([[range], [host]]));
 }

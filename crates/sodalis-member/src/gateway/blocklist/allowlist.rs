@@ -8,7 +8,8 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sodalis_host::{Disk, ignore_not_found, write_durably};
 
-const PATH: &str = "allowlist-v1.json";
+/// In the data directory.
+pub const ALLOWLIST_FILE: &str = "allowlist-v1.json";
 const MAX_REASON_LENGTH: usize = 500;
 pub(super) const MAX_ALLOWLIST_LENGTH: usize = 10_000;
 
@@ -66,13 +67,13 @@ impl AllowlistEntry {
 
 /// Fails on a damaged file, because an empty allowlist would block what the operator protected.
 pub(super) fn read_allowlist(disk: &dyn Disk) -> anyhow::Result<Vec<AllowlistEntry>> {
-    let read_entries = || match ignore_not_found(disk.read_file(PATH))? {
+    let read_entries = || match ignore_not_found(disk.read_file(ALLOWLIST_FILE))? {
         Some(bytes) => anyhow::Ok(serde_json::from_slice(&bytes)?),
         None => Ok(Vec::new()),
     };
-    read_entries().with_context(|| format!("cannot read {PATH} in the data directory"))
+    read_entries().with_context(|| format!("cannot read {ALLOWLIST_FILE} in the data directory"))
 }
 
 pub(super) fn write_allowlist(disk: &dyn Disk, entries: &[AllowlistEntry]) -> std::io::Result<()> {
-    write_durably(disk, PATH, &[&serde_json::to_vec_pretty(entries)?])
+    write_durably(disk, ALLOWLIST_FILE, &[&serde_json::to_vec_pretty(entries)?])
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{FlagSet, Kind, Service, Source, Vector};
 
-use super::BlocklistSettings;
+use super::{BlocklistSettings, PrefixSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -66,11 +66,11 @@ impl Listing {
     }
 }
 
-/// At most `max_entries` listings, sorted by prefix.
+/// Listings, sorted by prefix.
 #[derive(Default)]
 pub struct Listings {
     pub entries: Vec<Listing>,
-    /// How many listings the last update discarded because of `max_entries`.
+    /// How many unprotected listings `max_entries` has discarded since the last published epoch.
     pub omitted_count: usize,
 }
 
@@ -91,16 +91,33 @@ impl Listings {
             }
             is_duplicate
         });
-        self.omitted_count = self.entries.len().saturating_sub(settings.max_entries);
-        if self.omitted_count > 0 {
-            self.entries.select_nth_unstable_by_key(settings.max_entries, |listing| {
-                // Among equals, the older listing stays, which avoids churn in the firewall.
-                let strength = (listing.min_members, listing.last_epoch, listing.min_packets);
-                (Reverse(strength), listing.first_epoch, listing.prefix)
-            });
-            self.entries.truncate(settings.max_entries);
-            self.entries.shrink_to_fit();
-            self.entries.sort_unstable_by_key(|listing| listing.prefix);
+        self.omitted_count = 0;
+    }
+
+    /// Keeps the `max_entries` strongest listings outside `protected`. Those inside have a limit of
+    /// their own, so that they displace no entry, and are listed if their protection ends.
+    pub fn enforce_limit(&mut self, max_entries: usize, protected: &PrefixSet) {
+        if self.entries.len() <= max_entries {
+            return;
         }
+        let is_protected = |listing: &mut Listing| protected.overlaps_prefix(listing.prefix);
+        let mut protected_listings = self.entries.extract_if(.., is_protected).collect();
+        self.omitted_count += self.entries.len().saturating_sub(max_entries);
+        retain_strongest(&mut self.entries, max_entries);
+        retain_strongest(&mut protected_listings, max_entries);
+        self.entries.extend(protected_listings);
+        self.entries.shrink_to_fit();
+        self.entries.sort_by_key(|listing| listing.prefix);
+    }
+}
+
+fn retain_strongest(listings: &mut Vec<Listing>, max_count: usize) {
+    if listings.len() > max_count {
+        listings.select_nth_unstable_by_key(max_count, |listing| {
+            // Among equals, the older listing stays, which avoids churn in the firewall.
+            let strength = (listing.min_members, listing.last_epoch, listing.min_packets);
+            (Reverse(strength), listing.first_epoch, listing.prefix)
+        });
+        listings.truncate(max_count);
     }
 }

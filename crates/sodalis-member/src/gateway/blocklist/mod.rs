@@ -11,9 +11,9 @@ mod service;
 mod settings;
 mod snapshot;
 
-pub use allowlist::{AllowlistEntry, AllowlistRequest, parse_prefix};
+pub use allowlist::{ALLOWLIST_FILE, AllowlistEntry, AllowlistRequest, parse_prefix};
 pub use formats::Format;
-pub(super) use formats::crowdsec::DecisionStream;
+pub(super) use formats::crowdsec::{DecisionLog, DecisionStream};
 pub(super) use impact::BlocklistImpact;
 pub use listing::Action;
 pub(super) use outputs::OutputHealth;

@@ -1,7 +1,6 @@
 //! The addresses that are never listed. Anyone can get an address released by spoofing it.
 
 use std::fmt;
-use std::net::SocketAddr;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -46,7 +45,7 @@ pub enum ProtectionReason {
     Allowlist,
     /// In `detection.allowlist` of the gateway or the consortium.
     ConfiguredAllowlist,
-    AggregatorNode,
+    AggregatorNetwork,
     RootNameServer,
     PublicResolver,
     ReservedAddress,
@@ -58,7 +57,7 @@ impl fmt::Display for ProtectionReason {
             Self::OwnAddressSpace => "this member's address space",
             Self::Allowlist => "the allowlist",
             Self::ConfiguredAllowlist => "detection.allowlist",
-            Self::AggregatorNode => "an aggregator node",
+            Self::AggregatorNetwork => "an aggregator group's network",
             Self::RootNameServer => "a root name server",
             Self::PublicResolver => "a public resolver",
             Self::ReservedAddress => "private or reserved addresses",
@@ -73,6 +72,7 @@ pub struct Protection {
 }
 
 /// Disjoint prefixes in ascending order.
+#[derive(Default)]
 pub struct PrefixSet(Vec<IpNet>);
 
 impl PrefixSet {
@@ -97,8 +97,7 @@ pub fn list_protections(
     let parse_all = |texts: &[&str]| -> Vec<IpNet> {
         texts.iter().map(|text| text.parse().expect("a valid constant")).collect()
     };
-    let endpoints = configuration.groups.iter_by_group().flat_map(|(_, group)| &group.endpoints);
-    let node_addresses = endpoints.filter_map(|text| text.parse::<SocketAddr>().ok());
+    let networks = configuration.groups.iter_by_group().flat_map(|(_, group)| &group.networks);
     let configured = [&member.detection.allowlist[..], &configuration.detection.allowlist];
     [
         (
@@ -107,7 +106,7 @@ pub fn list_protections(
         ),
         (ProtectionReason::Allowlist, allowlist.iter().map(|entry| entry.prefix).collect()),
         (ProtectionReason::ConfiguredAllowlist, configured.concat()),
-        (ProtectionReason::AggregatorNode, node_addresses.map(|node| node.ip().into()).collect()),
+        (ProtectionReason::AggregatorNetwork, networks.copied().collect()),
         (ProtectionReason::RootNameServer, parse_all(ROOT_NAME_SERVERS)),
         (ProtectionReason::PublicResolver, parse_all(PUBLIC_RESOLVERS)),
         (ProtectionReason::ReservedAddress, list_reserved_prefixes().collect()),

@@ -60,6 +60,8 @@ pub struct BlocklistService {
 struct State {
     listings: Listings,
     allowlist: Vec<AllowlistEntry>,
+    /// What was protected when the blocklist last changed.
+    protected: PrefixSet,
     newest_epoch: Option<Epoch>,
     newest_published_epoch: Option<Epoch>,
     is_loaded: bool,
@@ -123,6 +125,8 @@ impl BlocklistService {
                 state.newest_published_epoch = Some(epoch);
                 state.listings.entries.retain(|listing| listing.last_epoch + window_count > epoch);
                 state.listings.add_sources(epoch, &result.sources, &settings);
+                let State { listings, protected, .. } = &mut *state;
+                listings.enforce_limit(settings.max_entries, protected);
             }
         };
         self.gateway.host.run_compute(add_sources).await;
@@ -217,7 +221,7 @@ impl BlocklistService {
     }
 
     /// Applies the allowlist to the member's reports and to the blocklist.
-    async fn publish_changes(&self, state: OwnedMutexGuard<State>) {
+    async fn publish_changes(&self, mut state: OwnedMutexGuard<State>) {
         let allowlist = self.list_active_entries(&state);
         let mut policy = self.member.detection.clone();
         policy.allowlist.extend(allowlist.iter().map(|entry| entry.prefix));
@@ -228,7 +232,9 @@ impl BlocklistService {
         let protected = PrefixSet::new(protections.iter().map(|protection| protection.prefix));
         let (consortium, now) = (self.gateway.get_consortium(), self.gateway.get_time());
         let (enforce, expiry_millis) = (self.settings.enforce, self.settings.expiry_seconds * 1000);
+        let max_entries = self.settings.max_entries;
         let build = move || {
+            state.listings.enforce_limit(max_entries, &protected);
             let get_time_after = |epoch, millis: u64| {
                 convert_to_timestamp(consortium.get_close_millis(epoch).saturating_add(millis))
             };
@@ -252,6 +258,7 @@ impl BlocklistService {
                 .chain(allowlist.iter().filter_map(|entry| entry.expires))
                 .chain(overdue_time.filter(|&time| now < time))
                 .min();
+            state.protected = protected;
             (state, blocklist, next_change.unwrap_or(Timestamp::MAX))
         };
         let (mut state, blocklist, next_change) = self.gateway.host.run_compute(build).await;

@@ -1,5 +1,6 @@
 //! The `[blocklist]` table of `gateway.toml`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::ensure;
@@ -70,6 +71,10 @@ impl BlocklistSettings {
             self.reflector_bytes_per_second > 0,
             "blocklist.reflector_bytes_per_second must be at least 1"
         );
+        let mut paths = BTreeSet::new();
+        for OutputSettings { path, .. } in &self.outputs {
+            ensure!(paths.insert(path), "two blocklist.outputs have the path {}", path.display());
+        }
         Ok(())
     }
 }

@@ -47,13 +47,12 @@ impl BlocklistEntry {
             reflector,
         }
     }
+}
 
-    /// Returns the time until expiry, rounded up. It is at least 1, since 0 means "never" to
-    /// nftables.
-    pub(super) fn get_remaining_seconds(&self, now: Timestamp) -> u64 {
-        let remaining_millis = self.expires.as_millisecond() - now.as_millisecond();
-        remaining_millis.max(1).unsigned_abs().div_ceil(1000)
-    }
+/// Returns the time until `expires`, rounded up. It is at least 1, since 0 means "never" to nftables.
+pub(super) fn count_remaining_seconds(expires: Timestamp, now: Timestamp) -> u64 {
+    let remaining_millis = expires.as_millisecond() - now.as_millisecond();
+    remaining_millis.max(1).unsigned_abs().div_ceil(1000)
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

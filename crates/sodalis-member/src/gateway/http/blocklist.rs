@@ -8,6 +8,7 @@ use axum::extract::{ConnectInfo, Path, Query, State};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use jiff::Timestamp;
 use parking_lot::Mutex;
 use serde::Deserialize;
 
@@ -15,8 +16,8 @@ use super::error::{ApiError, ApiResult};
 use super::streaming::stream_response;
 use crate::gateway::Frontend;
 use crate::gateway::blocklist::{
-    AllowlistEntry, AllowlistError, AllowlistRequest, Blocklist, DecisionStream, Format,
-    parse_prefix,
+    AllowlistEntry, AllowlistError, AllowlistRequest, Blocklist, DecisionLog, DecisionStream,
+    Format, parse_prefix,
 };
 
 const MAX_BOUNCER_COUNT: usize = 256;
@@ -24,9 +25,12 @@ const MAX_BOUNCER_COUNT: usize = 256;
 /// A bouncer's address and `User-Agent`.
 type BouncerId = (IpAddr, Option<HeaderValue>);
 
-/// The blocklist that each bouncer received last, the most recent caller last.
 #[derive(Default)]
-pub struct Bouncers(Mutex<VecDeque<(BouncerId, Arc<Blocklist>)>>);
+pub struct Bouncers {
+    log: DecisionLog,
+    /// The most recent caller last.
+    last_polls: VecDeque<(BouncerId, Timestamp)>,
+}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -82,37 +86,38 @@ pub async fn get_blocklist(
 /// The response is a list of changes, so an unknown state deletes only the bans that have expired.
 pub async fn stream_decisions(
     State(frontend): State<Arc<Frontend>>,
-    Extension(bouncers): Extension<Arc<Bouncers>>,
+    Extension(bouncers): Extension<Arc<Mutex<Bouncers>>>,
     ConnectInfo(client): ConnectInfo<SocketAddr>,
     Query(query): Query<DecisionQuery>,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
-    let current = get_loaded_blocklist(&frontend)?;
+    get_loaded_blocklist(&frontend)?;
     let id = (client.ip(), headers.get(header::USER_AGENT).cloned());
-    let previous = bouncers.replace_blocklist(id, current.clone());
-    let previous = previous.filter(|_| !query.startup).unwrap_or_default();
-    let now = frontend.gateway.get_time();
     Ok(stream_response("application/json", |body| async move {
         let write = move |writer: &mut _| {
-            Ok(serde_json::to_writer(
-                writer,
-                &DecisionStream::from_difference(&previous, &current, now),
-            )?)
+            let changes = bouncers.lock().poll_changes(&frontend, id, query.startup);
+            Ok(serde_json::to_writer(writer, &changes)?)
         };
         Ok(body.send_output(write).await?)
     }))
 }
 
 impl Bouncers {
-    fn replace_blocklist(&self, id: BouncerId, current: Arc<Blocklist>) -> Option<Arc<Blocklist>> {
-        let mut bouncers = self.0.lock();
-        let index = bouncers.iter().position(|(known_id, _)| *known_id == id);
-        let previous = index.and_then(|index| bouncers.remove(index));
-        if bouncers.len() == MAX_BOUNCER_COUNT {
-            bouncers.pop_front();
+    fn poll_changes(
+        &mut self,
+        frontend: &Frontend,
+        id: BouncerId,
+        is_startup: bool,
+    ) -> DecisionStream {
+        let now = frontend.gateway.get_time();
+        self.log.record_changes(&frontend.blocklist.get_blocklist().unwrap_or_default(), now);
+        let index = self.last_polls.iter().position(|(known_id, _)| *known_id == id);
+        let last_poll = index.and_then(|index| self.last_polls.remove(index));
+        if self.last_polls.len() == MAX_BOUNCER_COUNT {
+            self.last_polls.pop_front();
         }
-        bouncers.push_back((id, current));
-        previous.map(|(_, blocklist)| blocklist)
+        self.last_polls.push_back((id, now));
+        self.log.list_changes(last_poll.filter(|_| !is_startup).map(|(_, time)| time), now)
     }
 }
 

@@ -47,7 +47,7 @@ pub async fn serve_api(
         .route("/v1/allowlist", get(blocklist::list_allowlist).post(blocklist::add_to_allowlist))
         .route("/v1/allowlist/{*prefix}", delete(blocklist::remove_from_allowlist))
         .route("/v1/explain/{address}", get(explain::explain_address))
-        .layer(Extension(Arc::<blocklist::Bouncers>::default()))
+        .layer(Extension(Arc::<parking_lot::Mutex<blocklist::Bouncers>>::default()))
         .with_state(frontend)
         .merge(ledger_routes)
         .merge(monitoring)

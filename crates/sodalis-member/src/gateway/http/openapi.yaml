@@ -166,7 +166,7 @@ paths:
         - { name: startup, in: query, description: Returns all bans., schema: { type: boolean } }
       responses:
         "200":
-          description: The changes since the last request with this address and `User-Agent`.
+          description: The changes since 30 s before the last request with this address and `User-Agent`.
           content:
             application/json:
               schema:

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
+use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
+use crate::common::TIMEOUT;
 use crate::support::{create_command, send_signal, wait_until};
 
 const GUIDE: &str = include_str!("../../../../../docs/deployment.md");
@@ -28,6 +30,8 @@ pub struct Guide {
     network: TcpListener,
     processes: BTreeMap<PathBuf, Child>,
     root: TempDir,
+    /// Holds the `NOTIFY_SOCKET` of every process, which exists only while a test reads it.
+    runtime_directory: TempDir,
 }
 
 impl Guide {
@@ -50,6 +54,7 @@ impl Guide {
             network: network.unwrap(),
             processes: BTreeMap::new(),
             root,
+            runtime_directory: TempDir::new().unwrap(),
         }
     }
 
@@ -112,8 +117,18 @@ impl Guide {
         let directory = self.get_path(directory);
         let log = File::options().create(true).append(true).open(directory.join("log")).unwrap();
         let mut command = create_command(&format!("{role} --config {role}.toml"));
+        command.env("NOTIFY_SOCKET", self.runtime_directory.path().join("notify"));
         let child = command.current_dir(&directory).stderr(log).spawn().unwrap();
         self.processes.insert(directory, child);
+    }
+
+    /// Returns the next message that a running process sends to systemd.
+    pub fn receive_notification(&self) -> String {
+        let socket = UnixDatagram::bind(self.runtime_directory.path().join("notify")).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let mut buffer = [0; 100];
+        let length = socket.recv(&mut buffer).unwrap();
+        String::from_utf8_lossy(&buffer[..length]).into_owned()
     }
 
     pub fn stop_service(&mut self, directory: &str, signal: Signal) {

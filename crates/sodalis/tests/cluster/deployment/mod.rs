@@ -295,6 +295,7 @@ fn guide_deploys_and_changes_a_consortium_without_losing_an_epoch() {
         deployment.wait_for_all_members(deployment.read_consortium().get_genesis().next_epoch);
     let status = deployment.guide.run_block("m2", ("Set up a gateway", 1), &[]);
     assert!(status.contains("group c: leader c"), "{status}");
+    assert_eq!(deployment.guide.receive_notification(), "WATCHDOG_USEC=60000000\nWATCHDOG=1\n");
 
     deployment.add_member();
     deployment.replace_node();
@@ -311,11 +312,14 @@ fn guide_deploys_and_changes_a_consortium_without_losing_an_epoch() {
 
     deployment.replace_group();
     deployment.verify_ledger();
+    let mut command = create_command("allowlist add 11.0.0.1 --reason peer --config");
+    command.arg(deployment.guide.get_path("m1/gateway/gateway.toml"));
+    assert!(command.status().unwrap().success());
     deployment.guide.run_block("m1", ("Back up", 0), &[]);
     let backup = fs::read_dir(deployment.guide.get_path("m1/backup")).unwrap();
     let mut names: Vec<_> = backup.map(|entry| entry.unwrap().file_name()).collect();
     names.sort();
-    assert_eq!(names, ["consortium.toml", "ledger"]);
+    assert_eq!(names, ["allowlist-v1.json", "consortium.toml", "ledger"]);
     deployment.assert_keys_are_private();
     deployment.guide.assert_all_blocks_executed();
 }

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use jiff::Timestamp;
 
 use super::{IpVersion, ReflectedTraffic, list_reflected_traffic, write_header};
+use crate::gateway::blocklist::snapshot::count_remaining_seconds;
 use crate::gateway::blocklist::{Blocklist, BlocklistEntry, BlocklistSettings};
 
 /// Before defragmentation (-400) and connection tracking, so that a flood fills neither table.
@@ -73,7 +74,7 @@ fn write_set<'a>(
                 output,
                 "\t\t\t{} timeout {}s,",
                 entry.prefix,
-                entry.get_remaining_seconds(now)
+                count_remaining_seconds(entry.expires, now)
             )?;
         }
         writeln!(output, "\t\t}}")?;
