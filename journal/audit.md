@@ -85,7 +85,15 @@ on a starved cluster.
 
 It is set only if a source has fewer than `min_reporters` rows, or at `max_expanded_prefixes`. Setting
 it for every dropped vote would need one more shared bit, opened with a threshold of one, which
-discloses that a member is over capacity. The documentation now says that false proves nothing.
+discloses that a member is over capacity. A threshold of one was the wrong assumption: the bit is
+now an ordinary vote in a spare position of the activity summary, opened at `min_reporters`, so the
+sketch's size is unchanged. It is published as `activity.incomplete_reports`. Folded into `truncated`
+alone, it would be an opened value that does not follow from the result.
+
+Reaching the detector's memory limit cannot be the condition, because every large spoofed flood does.
+Only the steps that remove known votes set the bit. `spoofed_flood 3 1` (14 scenarios of 50M records an
+epoch) set it in no report. A source that sends one record between two shrinks is dropped like noise,
+without the bit.
 
 ## Restart after SIGKILL
 

@@ -23,6 +23,50 @@ A stopped gateway first left BIRD's routes in place for good. The unit now withd
 expired routes was rejected on paper: it needs a second unit with the same privileges, and races the
 gateway for the file. It would also cover a gateway that hangs, which `ExecStopPost` does not.
 
+## A gateway that hangs
+
+| Option | Verdict |
+|---|---|
+| A timer unit that removes expired routes | Rejected above |
+| `birdc configure timeout` | Not tried: it reverts to the previous configuration, which has routes too |
+| `WatchdogSec=` in the unit | The three roles share the unit, so all would have to notify |
+| The gateway sends `WATCHDOG_USEC=` itself | Chosen: 15 lines, and a hang ends in the existing `ExecStopPost` |
+
+It notifies only after taking the blocklist's lock, in the task that applies expiries, so a stuck update
+counts as a hang. A stuck output file does not: the withdrawal would need the same disk.
+
+`ExecStopPost` first read only `/etc/sodalis/gateway.toml`. A typo there, or a removed output, followed by
+a restart would have left the routes for good. The unit now also uses a copy from the start.
+
+The `text` file had the same fault as BIRD's: during an outage it kept its last entries beyond their
+expiry, and the allowlist could not remove them. It is now treated like routes.
+
+## The unit under systemd
+
+One run in a Debian 12 guest (systemd 252, BIRD 2.0.12) under software emulation on a loaded machine, so
+the times are upper bounds. Nine nodes, five gateways and a collector were set up from the blocks of
+`docs/deployment.md`, with a small layout. One process of each role ran under the unit. Restarts were
+disabled for the first three rows.
+
+| Action on the gateway | Blackhole and FlowSpec route gone after |
+|---|---|
+| SIGSTOP | 72 s |
+| SIGKILL | 4 s |
+| A typo in `gateway.toml`, and `systemctl restart` | The restart command |
+| SIGKILL, with restarts | 5 s, and back 19 s later |
+
+The sandbox broke nothing. The collector failed to start, because its documented `data_directory` was
+under the read-only `/etc`.
+
+## Defaults that a caveat excused
+
+| Caveat or finding | Fix |
+|---|---|
+| Only aggregator endpoints listed by IP address were protected, so spoofing could block any other node | The groups' signed `networks` are. The cost is that a wide one exempts all its addresses |
+| Two equal bouncers on one address each got part of the changes, and a lost response was never repeated | Changes are repeated for 30 s. Sending every ban each time would mean up to 50,000 a poll |
+| "Never back up a data directory" also covered the allowlist, which cannot be replaced | `sodalis backup` copies it |
+| Protected sources counted towards `max_entries`, so spoofing them displaced real entries | They have a limit of their own |
+
 ## Dry run
 
 `text` and `json` are data and list the same entries either way. The nftables rules only count.
