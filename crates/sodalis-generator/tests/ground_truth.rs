@@ -7,8 +7,8 @@ use rayon::prelude::*;
 use sodalis_detect::{Counter, Detector, MemberSettings};
 use sodalis_flow::{Decoder, ExporterPolicy};
 use sodalis_generator::{
-    AddressPlan, DatagramSink, Feed, Findings, Format, Generator, LogicalClock, Scenario, Traffic,
-    TrafficParameters,
+    AddressPlan, DatagramSink, Detail, Feed, Findings, Format, Generator, LogicalClock, Scenario,
+    Traffic, TrafficParameters,
 };
 use sodalis_mpc::EvaluationParameters;
 use sodalis_protocol::{DetectionSettings, Epoch};
@@ -107,7 +107,10 @@ fn check_epochs(parameters: TrafficParameters, epoch_count: u64) -> Findings {
         });
         actual = serde_json::from_value(json).unwrap();
         let expected = traffic.compute_findings(epoch, &contributors);
-        let differences = actual.list_differences(&expected, parameters.scenario.get_detail());
+        let detail = parameters.scenario.get_detail();
+        let marks = [merged.truncated, merged.activity.incomplete_reports];
+        assert_eq!(marks, [detail == Detail::Partial; 2], "epoch {epoch} of {parameters:?}");
+        let differences = actual.list_differences(&expected, detail);
         assert!(
             differences.is_empty(),
             "epoch {epoch} of {parameters:?} has {} differences, such as: {}",
