@@ -59,7 +59,7 @@ each group at once, for 0.2 to 14 s. A fault of a machine with 5 gateways counts
 | 3 | `e9106cd`, 103 | 103 | 5 | 41, 1, 2 | 1,323 of 1,323 | 2.9 s, 12.0 s | 0 |
 | 4 | `867b15a`, 104 | 308 | 6 | 77, 2, 8 | 2,426 of 2,426 | 4.4 s, 7.4 s | 0 |
 | 5 | `bc2f7ed`, 106 | 232 | 4 | 60, 0, 3 | 1,965 of 1,965 | 3.2 s, 6.7 s | 0 |
-| 6 | `a4dde56`, 107 | 364 | 6 | 114, 1, 2 | 3,860 of 3,860 | 3.1 s, 11.4 s | 1: finding 8; 0 by [the replaced rule](#the-replaced-rule); 4 by [the last one](#the-three-missing-records) |
+| 6 | `a4dde56`, 107 | 364 | 6 | 114, 1, 2 | 3,860 of 3,860 | 3.1 s, 11.4 s | 1: finding 8; 0 by [the replaced rule](#the-replaced-rule); 3 by [the last one](#the-three-missing-records) |
 
 The members and latencies are those outside group outages. Every failed epoch was in one. Each
 withheld epoch followed a power loss of all 21 machines.
@@ -166,11 +166,14 @@ for configuration versions, and the help text in `c40dca0`.
    read then showed the same id without receipts, as `pending` and `included`. P1 held, and the manual
    said that receipts cannot be replaced, so the checker's rule is stricter than the promise. The product
    was not changed, and the rule was [replaced](#the-replaced-rule). The cause is inferred from the history,
-   and was not reproduced. The answer was misleading, with a false "not acknowledged" warning, and was
-   fixed later. The restored gateway had asked again, but groups keep verdicts for 16 final epochs, and
-   the copy was 57 old. A node could sign a new receipt from its ledger, but that would contradict its
-   group's refusal of a submission that the other two accepted. So the entry, which all three groups
-   signed, now counts as the acknowledgement unless a refusal is known. A simulation test reproduces it.
+   and was not reproduced. The restored gateway had asked again, but groups keep verdicts for 16 final
+   epochs, and the copy was 57 old; a simulation test reproduces that. Its "not acknowledged" warning was
+   false, and now says which receipts this gateway lacks and whether the submission was counted.
+   - Rejected: a new receipt from a node's ledger. It would contradict that group's refusal of a submission
+     that the other two accepted.
+   - Built and reverted: `acknowledged` for any included submission without a known refusal. A gateway that
+     was only cut off from one group then showed it with two receipts, and the checker had to give up
+     "acknowledged means three receipts". That changed a common case to tidy a rare one.
 9. **The late-sketch fallback departs from the required detection rules**, by which a record belongs to the
    epoch in which it arrives. Votes count in two epochs, or one epoch late, and the result does not show
    it. A submission is still counted once, and three distinct members still reported each source. Runs 5 and
@@ -296,10 +299,6 @@ since that would hide a product that loses synced files.
 | --- | ---: | --- |
 | Run 5 | 0 | 0 |
 | Run 6 | 0 | **3**: m35's records of 179923794 to 179923796 are missing from the final read |
-
-Since the gateway's fix, the checker also rejects `pending` for an included submission without a refusal. That
-adds finding 8 itself to run 6, for a total of **4**, and nothing to run 5. An inclusion now stands in for missing
-receipts, so the checker counts them too: losing one without a restore is a violation.
 
 The histories are unchanged, and the violations stand. The three missing records' cause is in the injector. It restored
 with `rm -rf` and `cp -a`, and never synced. The copy itself was outside the directory that a power loss affects.

@@ -221,39 +221,11 @@ fn check_detects_pending_after_restore_undid_rollback() {
     assert_no_violation(&create_events(FAULT_MS + 1000));
 }
 
-/// Returns a final answer that is acknowledged by its inclusion, without the receipt of group c.
-fn create_included_answer() -> Value {
+#[test]
+fn check_detects_acknowledgement_with_two_receipts() {
     let mut answer = create_answer("acknowledged", FINAL_READ_MS);
     answer["receipts"].as_object_mut().unwrap().remove("c");
     answer["inclusion"] = "included".into();
-    answer
-}
-
-#[test]
-fn check_detects_lost_receipt_of_included_submission() {
-    assert_no_violation(&[create_rollback(), create_included_answer()]);
-    for fault in list_unrelated_faults() {
-        assert_violation(&[fault, create_included_answer()], "lost a receipt");
-    }
-}
-
-#[test]
-fn check_detects_acknowledgement_without_receipts_or_inclusion() {
-    let expected = ["the submission of m01 is acknowledged without 3 receipts"];
-    assert_eq!(check_events(true, &[create_included_answer()]), [""; 0]);
-    let mut unconfirmed = create_included_answer();
-    unconfirmed["inclusion"] = Value::Null;
-    assert_eq!(check_events(true, &[unconfirmed]), expected);
-    let mut refused_once = create_included_answer();
-    refused_once["receipts"]["b"]["statement"]["verdict"] = "late".into();
-    assert_eq!(check_events(true, &[refused_once]), expected);
-}
-
-#[test]
-fn check_detects_pending_state_of_included_submission() {
-    let mut answer = create_included_answer();
-    answer["state"] = "pending".into();
-    assert_violation(&[create_rollback(), answer.clone()], "is pending, although included");
-    answer["receipts"]["b"]["statement"]["verdict"] = "late".into();
-    assert_no_violation(&[create_rollback(), answer]);
+    assert_violation(&[answer.clone()], "acknowledged without 3 receipts");
+    assert_violation(&[create_rollback(), answer], "acknowledged without 3 receipts");
 }

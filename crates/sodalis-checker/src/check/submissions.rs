@@ -17,7 +17,7 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
         for pair in answers.windows(2) {
             let (earlier, later) = (pair[0], pair[1]);
             let is_rollback = earlier.state == "acknowledged"
-                && later.state != "refused"
+                && later.state == "pending"
                 && history.find_loss_since(earlier, later.time_ms).receipts;
             if earlier.submission_id != later.submission_id {
                 add_violation(Promise::Durability, "changed its id");
@@ -26,11 +26,6 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
                     Promise::Durability,
                     &format!("went from {} to {}", earlier.state, later.state),
                 );
-            } else if earlier.state == "acknowledged"
-                && count_receipts(later, true) < count_receipts(earlier, true)
-                && !is_rollback
-            {
-                add_violation(Promise::Durability, "lost a receipt");
             }
         }
         let entry = run.entries.get(&epoch).map(|variants| variants[0].1);
@@ -53,12 +48,6 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
                     &format!("is {inclusion}, not {expected_inclusion}"),
                 );
             }
-        }
-        if answers
-            .iter()
-            .any(|answer| answer.state == "pending" && is_acknowledged_by_entry(answer))
-        {
-            add_violation(Promise::Contributors, "is pending, although included without a refusal");
         }
         if let Some(submission) = acknowledgement {
             if is_missing_on_intact_disk(run, &history, answers) {
@@ -102,16 +91,8 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
     }
 }
 
-/// Whether the entry counts the submission and no group refused it, which replaces lost receipts.
-fn is_acknowledged_by_entry(answer: &Submission) -> bool {
-    answer.inclusion.as_deref() == Some("included")
-        && count_receipts(answer, true) == answer.receipts.len()
-}
-
 fn is_acknowledged_without_proof(answer: &Submission) -> bool {
-    answer.state == "acknowledged"
-        && count_receipts(answer, true) != 3
-        && !is_acknowledged_by_entry(answer)
+    answer.state == "acknowledged" && count_receipts(answer, true) != 3
 }
 
 /// Whether the final read has no answer, although the gateway's disk must hold the acknowledged

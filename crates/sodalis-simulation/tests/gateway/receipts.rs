@@ -133,11 +133,11 @@ fn gateway_with_an_old_disk_is_not_current_until_it_has_caught_up() {
 }
 
 #[test]
-fn gateway_with_a_disk_from_before_the_receipts_shows_a_counted_submission_as_acknowledged() {
+fn gateway_with_a_disk_from_before_the_receipts_recovers_them_or_shows_the_inclusion() {
     let accept = Behavior::Answer(Verdict::Accepted);
     for (behavior, is_counted, expected) in [
         (accept, true, (SubmissionState::Acknowledged, 3, Some(Inclusion::Included))),
-        (Behavior::Expire, true, (SubmissionState::Acknowledged, 0, Some(Inclusion::Included))),
+        (Behavior::Expire, true, (SubmissionState::Pending, 0, Some(Inclusion::Included))),
         (Behavior::Expire, false, (SubmissionState::Pending, 0, Some(Inclusion::Excluded))),
     ] {
         run_simulation(0, async |world| {

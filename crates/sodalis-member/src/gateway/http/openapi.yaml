@@ -107,8 +107,8 @@ paths:
                       state:
                         enum: [pending, acknowledged, refused]
                         description: >-
-                          Final once `inclusion` is set. An included submission without a refusal
-                          is acknowledged by its epoch's entry, even if receipts are missing.
+                          Follows from the receipts alone, and is final once `inclusion` is set. A
+                          `pending` submission can be `included`.
         default: { $ref: "#/components/responses/error" }
   /v1/alarms:
     get:

@@ -25,8 +25,7 @@ pub struct SubmissionRecord {
 pub enum SubmissionState {
     /// Neither of the others. It is permanent once the inclusion is known.
     Pending,
-    /// All three groups accepted it, or signed an entry that counts it while none is known to have
-    /// refused it. The entry replaces receipts that were lost with a connection or a disk.
+    /// The record holds an acceptance from all three groups.
     Acknowledged,
     /// Two groups refused it.
     Refused,
@@ -72,7 +71,6 @@ impl SubmissionRecord {
             receipts.filter(|receipt| receipt.verdict == Verdict::Accepted).count();
         match (accepted_count, self.receipts.len() - accepted_count) {
             (3, _) => SubmissionState::Acknowledged,
-            (_, 0) if self.inclusion == Some(Inclusion::Included) => SubmissionState::Acknowledged,
             (_, 2..) => SubmissionState::Refused,
             _ => SubmissionState::Pending,
         }
