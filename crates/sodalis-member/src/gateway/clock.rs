@@ -51,6 +51,12 @@ impl ConsortiumClock {
         origins[1]
     }
 
+    /// Returns the instant at which consortium time reaches `unix_millis`. Unlike the present
+    /// instant plus the remaining milliseconds, it does not depend on when it is called.
+    pub fn convert_to_instant(&self, unix_millis: u64) -> Instant {
+        self.origin + Duration::from_millis(unix_millis.saturating_sub(self.get_origin_millis()))
+    }
+
     /// Returns whether two groups have reported their time, so that they outvote the wall clock.
     pub fn is_synchronized(&self) -> bool {
         self.samples.borrow().iter_by_group().filter(|(_, sample)| sample.is_some()).count() >= 2
@@ -116,6 +122,16 @@ mod tests {
         assert!(clock.is_synchronized());
         tokio::time::advance(Duration::from_secs(5)).await;
         assert_eq!(clock.get_unix_millis(), NOW_MILLIS + 5000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn instant_of_a_time_does_not_depend_on_the_fraction_of_the_present_millisecond() {
+        let (clock, origin) = (ConsortiumClock::new(NOW_MILLIS), Instant::now());
+        for _ in 0..5 {
+            let instant = clock.convert_to_instant(NOW_MILLIS + 500);
+            assert_eq!(instant - origin, Duration::from_millis(500));
+            tokio::time::advance(Duration::from_micros(300)).await;
+        }
     }
 
     #[tokio::test(start_paused = true)]

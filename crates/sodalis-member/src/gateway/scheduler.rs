@@ -188,19 +188,20 @@ impl Gateway {
             (self.get_consortium().get_configuration(epoch).timing, self.get_upload_offset(epoch));
         // The limit lets a gateway whose offset exceeds an epoch catch up.
         let extension = offset.min(Duration::from_millis(timing.get_epoch_millis() / 2));
-        let sleep_until_selection = async |duration: Duration| {
-            let start_time = Instant::now() + duration;
-            sleep_until(start_time - duration / SELECTION_MARGIN_DIVISOR).await;
-            start_time
+        let sleep_until_selection = async |origin: Instant, duration: Duration| {
+            sleep_until(origin + duration - duration / SELECTION_MARGIN_DIVISOR).await;
+            origin + duration
         };
-        let elapsed_millis =
-            self.clock.get_unix_millis().saturating_sub(timing.get_close_millis(epoch));
-        let remaining = offset.saturating_sub(Duration::from_millis(elapsed_millis));
-        let start_time =
-            sleep_until_selection(if remaining.is_zero() { extension } else { remaining }).await;
+        // The present instant depends on the load, even within its millisecond.
+        let close_time = self.clock.convert_to_instant(timing.get_close_millis(epoch));
+        let start_time = if close_time.elapsed() < offset {
+            sleep_until_selection(close_time, offset).await
+        } else {
+            sleep_until_selection(Instant::now(), extension).await
+        };
         // A shorter delay may come from the load, and the extension would amplify it.
         if start_time.elapsed() > offset / 2 {
-            return sleep_until_selection(extension).await;
+            return sleep_until_selection(Instant::now(), extension).await;
         }
         start_time
     }
