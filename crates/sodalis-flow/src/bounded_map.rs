@@ -1,5 +1,6 @@
 //! A hash map for keys that senders choose.
 
+use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
 /// Holds at most `capacity` entries. When full, it evicts the least recently used quarter, which
@@ -22,6 +23,7 @@ impl<K: Hash + Eq, V> BoundedMap<K, V> {
         Some(value)
     }
 
+    #[inline]
     pub fn get_or_insert_with(&mut self, key: K, create: impl FnOnce() -> V) -> &mut V {
         if self.entries.len() >= self.capacity && !self.entries.contains_key(&key) {
             self.evict_entries();
@@ -30,6 +32,25 @@ impl<K: Hash + Eq, V> BoundedMap<K, V> {
         let (last_use, value) = self.entries.entry(key).or_insert_with(|| (0, create()));
         *last_use = self.use_count;
         value
+    }
+
+    /// Inserts nothing if `create` returns `None`. A present key costs one lookup.
+    pub fn get_or_try_insert_with(
+        &mut self,
+        key: K,
+        create: impl FnOnce() -> Option<V>,
+    ) -> Option<&mut V> {
+        if self.entries.len() >= self.capacity && !self.entries.contains_key(&key) {
+            let value = create()?;
+            return Some(self.get_or_insert_with(key, || value));
+        }
+        let (last_use, value) = match self.entries.entry(key) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert((0, create()?)),
+        };
+        self.use_count += 1;
+        *last_use = self.use_count;
+        Some(value)
     }
 
     pub fn insert_entry(&mut self, key: K, value: V) {

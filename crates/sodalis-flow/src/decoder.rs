@@ -88,15 +88,12 @@ struct ExporterTable {
 
 impl ExporterTable {
     fn find_exporter(&mut self, source: IpAddr, address: IpAddr) -> Option<&mut Exporter> {
-        let key = (source, address);
-        if self.exporters.get_mut(&key).is_none() {
+        self.exporters.get_or_try_insert_with((source, address), || {
             let settings = self.policy.find_settings(source, address)?;
             let duplicates = (self.policy.allows_inference && !settings.selects_direction())
                 .then(DuplicateFilter::new);
-            let health = ExporterHealth::new(address);
-            self.exporters.insert_entry(key, Exporter { settings, health, duplicates });
-        }
-        self.exporters.get_mut(&key)
+            Some(Exporter { settings, health: ExporterHealth::new(address), duplicates })
+        })
     }
 }
 

@@ -85,11 +85,13 @@ impl FlowRecord {
         direction: None,
     };
 
-    /// Removes the direction if the flow leaves through its input interface. A probe such as
+    /// Removes the direction egress if the flow leaves through its input interface. A probe such as
     /// softflowd has one interface, and uses the field for the order of the two addresses.
     #[inline]
     pub(crate) fn verify_direction(&mut self, output_interface: u32) {
-        self.direction = self.direction.filter(|_| self.input_interface != Some(output_interface));
+        if self.input_interface == Some(output_interface) {
+            self.direction.take_if(|direction| *direction == Direction::Egress);
+        }
     }
 
     #[inline]

@@ -98,10 +98,12 @@ fn read_integers(run: &RecordRun, records: &mut [FlowRecord]) {
     run.copy_integers(InputInterface, records, |record, index| {
         record.input_interface = Some(index as u32);
     });
+    let mut direction_bits = 0;
     run.copy_integers(Direction, records, |record, value| {
         record.direction = DIRECTIONS.get(value as usize).copied();
+        direction_bits |= value;
     });
-    if run.has_field(Direction) {
+    if direction_bits != 0 {
         run.copy_integers(OutputInterface, records, |record, index| {
             record.verify_direction(index as u32);
         });
