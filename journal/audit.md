@@ -6,10 +6,10 @@ A reading of the code by someone who did not write it.
 
 | Document | Source |
 | --- | --- |
-| sFlow v5 | The XDR definitions of the datagram and of all flow records, with their comments. The prose chapters were not available |
+| sFlow v5 | The XDR definitions with their comments. Later also sections 2, 3, 5 and 6, the appendices, and the data sources and samplers of the MIB |
 | RFC 7011 | Sections 3 to 10.1, but for the last page of 8.1. Not the rest of 10, nor 11: they concern transports and TLS |
 | RFC 3954 | Sections 3.2 to 10 |
-| RFC 5655 | Only its abstract was available. Withdrawals follow RFC 7011 and another parser's summary of section 7.1. Compression is from memory |
+| RFC 5655 | At first only its abstract. Later sections 7, 8.1, 8.2.17, 8.2.18 and 9 to 11, but for the end of 8.1.4. Not the rationale, the other element definitions or the appendices |
 | openraft 0.10.2 | The comments of `RaftLogStorage`, `RaftLogReader` and `RaftStateMachine` |
 
 ## Mismatches, fixed
@@ -23,6 +23,9 @@ A reading of the code by someone who did not write it.
 | RFC 7011 8.1: a withdrawn template is not used, except over UDP | IPFIX files ignored withdrawals too | Applied, also those of all templates |
 | RFC 5655: a reader of compressed files supports bzip2 | Only gzip and zstd | `.bz2` is read |
 | sFlow: interface `0x3FFFFFFF` means none | Read as an index | No interface |
+| sFlow: `drops` counts the samples that an overloaded agent lost | Ignored, so a flood's rate was silently too low | A metric and a warning. Rates are not corrected: the text does not say whether the total is the agent's or the data source's |
+| sFlow: data sources sample independently, so one packet may yield several records | Counted twice | [Duplicates are removed](#packets-that-are-metered-twice) |
+| RFC 5655 7.2, 7.3.1: templates and options only should precede their data | Earlier data was skipped, or counted as unsampled | [A lookahead](#missing-sampling-intervals) |
 | XDR pads opaque data to 4 bytes | An sFlow structure of another length misaligned the rest of its datagram | The padding is skipped |
 | A new directory is durable once its parent is synced | `keys create` synced the files and their directory, but not its parent. A data subdirectory that existed at the start was assumed durable | Both parents are synced. No test covers this: it needs a real power loss |
 
@@ -32,10 +35,13 @@ sync contents and names before they acknowledge. The Raft store meets its contra
 
 ## Deviations, kept
 
-- A NetFlow v9 option with the scope System applies only to its own source ID. Applying it to all
-  would give a line card another card's interval. Records without one are counted and warned about.
-  The same holds for IPFIX options in domain 0. The scopes of an exporting process and an exporter
-  address mean the whole domain.
+- A NetFlow v9 option with the scope System applies to another source ID only until that announces an
+  interval, so that a line card keeps its own. The same holds for IPFIX options in domain 0. The scopes
+  of an exporting process and an exporter address mean the whole domain.
+- RFC 5655's optional metadata is not read: checksums, signatures, and the exporter's address. A
+  damaged file is an error, and not resynchronized (10.3). Each file is its own session.
+- An sFlow sample's bytes are its frame length, which is 18 above the IP length on Ethernet. The size
+  limits of the amplification vectors do not correct for it.
 - NetFlow v9 templates are also keyed by the source port, which RFC 3954 5.1 omits, so that two
   exporters behind one address do not mix. `ignore_source_port` gives the RFC's key.
 - A change of an exporter's clock does not discard its v9 templates (RFC 3954 9). They expire by
@@ -43,7 +49,7 @@ sync contents and names before they acknowledge. The Raft store meets its contra
 - Only UDP is supported, without the SCTP that RFC 7011 10.1 requires, and without DTLS.
 - The low 11 bits of a microsecond timestamp are not masked (RFC 7011 6.1.9). Times are kept in
   milliseconds.
-- Data that precedes its template is not buffered ([flow-decoding.md](flow-decoding.md)).
+- At a listener, data that precedes its template is not buffered ([flow-decoding.md](flow-decoding.md)).
 - Blocklist files are renamed without a directory sync. They are derived, and rewritten at the start.
 
 ## Scaled nfdump counters
@@ -56,9 +62,74 @@ case. Refusing such files was the alternative; it would have refused nearly ever
 On 62,590 generated NetFlow v9 records that went through nfcapd and nfdump 1.7.1, every record got
 the interval 1,000.
 
-Not inferred: a block that mixes scaled and unscaled rows of one exporter, or has under 8 distinct
-rows. Both get the warning about a missing interval. Samplers of 1,000 and 512 on one exporter are
-read as 8, without a warning.
+Inferring it for each input interface still left silent misreads. An interface with under 8 distinct
+rows at 512, beside one at 1,000, got their common divisor 8, so one sample counted as 64. A divisor now
+counts as an interval only if some row is a single packet at it. Otherwise the interface's own divisor
+applies, with a warning. Egress rows are grouped by their output interface.
+
+1,000 and 2,000 on one interface cannot be separated row by row. Sampled packet counts are a mixture of
+Poisson distributions, which bounds the rows with 2 packets by those with 1 and 3, so an excess gets a
+warning. The test has 500 rows at 2,000 among 2,000; a much smaller share is not noticed. Byte counts
+were no help, because flows of equal packets are common.
+
+The opposite fault appeared on 411,000 generated rows with one interval, through nfcapd: floods of 8,
+16 and 24 equal packets were refused as a second sampler. A refusal now needs 8 packet sizes at the
+suspected interval, and fewer cause a warning.
+
+## Records that the benchmark reported as dropped
+
+Two runs counted 18,211 and 4,875,177 fewer records than were sent. They were the only two with separate
+collectors. A listener publishes its counters every 500 ms and a collector sends them every second, but
+the last sample was taken after 1.2 s.
+
+With 40 separate collectors on five loaded cores, the counters' last change came up to 1.4 s after the
+traffic, polling included. One of six runs of the old benchmark missed 34 records, which the gateways
+showed 3 s later. Six alternating runs that poll until the counters are stable missed none. The two
+large runs were not repeated. Wrong guess: about 40 earlier runs failed to reproduce it, because the
+supposedly old binary had been compiled with the fix.
+
+## Missing sampling intervals
+
+Options were already saved across restarts. Three cases remained:
+
+| Case | Now | Rejected |
+| --- | --- | --- |
+| A file starts between two refreshes | When data lacks a definition, a second reader collects the first ones of the next hour | Buffering records, which is unbounded; always scanning, which decompresses every file twice |
+| An outage of over 30 minutes | The intervals are kept for 90 minutes | Keeping them for good: an unsampled successor at that address would report false floods |
+| Options arrive in another domain | Samplers and system-wide intervals serve domains without any | Sharing every interval: an exporter may have an unsampled domain |
+
+A listener's first start, and goflow2 records without a rate, remain undecidable. They get an alert or
+a warning.
+
+## Packets that are metered twice
+
+Dropping all egress records of an exporter that has ingress records would lose the traffic of
+interfaces that are metered only on egress. The input interface decides instead. softflowd turned out
+to export the order of a flow's addresses as its direction, so `external_interfaces` had removed every
+record whose source is the higher address.
+
+Decoding alone, in ns of CPU time a record, from three alternating runs on a loaded machine. The
+records have 20 input interfaces, and the directions alternate at random:
+
+| Direction field | Before | With a branch on the direction | Now |
+| --- | --- | --- | --- |
+| Absent | 15.1 to 15.5 | | 14.5 to 14.7 |
+| Ingress only | 16.1 to 16.3 | | 16.1 to 16.2 |
+| Egress only | 15.9 to 16.1 | | 16.7 to 17.0 |
+| Both | 15.8 to 16.2 | 52 to 56, when the old decoder took 20 to 25 | 22.1 to 22.3 |
+
+In the last row, half of the records are then not classified. Over UDP, the listener's millions of
+records per CPU-second were 7.7 to 8.5 before and 8.0 to 8.5 after for IPFIX, and 3.9 to 4.5 and 4.0 to
+4.2 for sFlow.
+
+## Other caveats
+
+Fixed: CSV times without seconds, which put a minute into one epoch, are refused. IPv4-mapped addresses
+in text files are IPv4. Unknown protocol names, exporter settings that match no file, a file in another
+time zone and the detector's warnings are reported. A collector's own `/metrics` omits record counts.
+
+Not fixed: with an active timeout of 15 s, a steady flow's records overlap, so its epochs get 1, 1.5 and
+0.5 times its rate. Spreading each from its arrival time would need that time in every observation.
 
 ## Duplicate uploads
 
