@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anyhow::Context;
 use sodalis_protocol::Name;
 
 use crate::local_cluster::{ClusterArguments, ClusterDirectory, Hosts, ShutdownSignal, Supervisor};
@@ -47,7 +48,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             let shutdown = ShutdownSignal::register_handlers()?;
             let cluster = if ClusterDirectory::is_cluster(&dir) || host.is_some() {
                 let cluster = ClusterDirectory::open_path(&dir)?;
-                arguments.check_existing(cluster.get_specification())?;
+                arguments.check_existing(cluster.get_specification()).with_context(|| {
+                    format!("cannot reuse {}; delete it or choose another --dir", dir.display())
+                })?;
                 cluster
             } else {
                 ClusterDirectory::create_at_path(
