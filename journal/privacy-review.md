@@ -395,6 +395,26 @@ makes the prober scan more members. Only a flood rule that ignores other sources
 busy clients. At `bc2f7ed`, `docs/privacy.md` says that a member learns neither another's destinations nor,
 without delayed votes, that it is under attack. Both statements are wrong for a member that sends probes.
 
+**Measured later on a cluster**, by a model that had not read the implementation: 5 members, default settings,
+synthetic records at 1:1000 without sampling noise, and only the results of an uninvolved member.
+
+| The prefix scans two members, and sends the target's /24 | Released |
+| --- | --- |
+| 10 sampled SYNs, with the /24 at 100,000 packets a second or more | 160 of 160 |
+| The same, with the /24 below that, down to one sampled packet below | 0 of 160 |
+| 9 sampled SYNs; or 10 during an NTP flood; or 10 with only one member scanned | 0 of 10 each |
+
+Bisection over 10 epochs recovered the steady SYN rate of all 24 /24s, in steps of 100 packets a second.
+Wrong guess above: the prober needs no vote of its own, only a monitored address at two members.
+
+These changes would limit it. Each departs from the required detection rules, and none was built:
+
+| Change | Hides | Does not hide | Cost |
+| --- | --- | --- | --- |
+| A secret threshold for each /24, between one and two times the required one | The absolute rate, within 100,000 packets a second | Changes of the rate, and large floods | Misses floods below the drawn threshold |
+| Count flood votes apart from scan votes | Both, from a prober that only scans | Either, from one that floods other members or joins their floods | A second root, so twice its bytes and gates; a source that scans two members and floods one is not released |
+| A flood rule on each source's own rate | Both | | Reports busy clients, and misses floods of many light sources |
+
 ### The earlier residuals
 
 **17 is a leak under P7.** The design prescribes that late counts go into the next epoch, but does not
