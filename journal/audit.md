@@ -103,24 +103,20 @@ a warning.
 
 ## Packets that are metered twice
 
-Dropping all egress records of an exporter that has ingress records would lose the traffic of
-interfaces that are metered only on egress. The input interface decides instead. softflowd turned out
-to export the order of a flow's addresses as its direction, so `external_interfaces` had removed every
-record whose source is the higher address.
+Both records count by default, with a warning. Dropping all egress records of an exporter that has
+ingress records would lose the traffic of interfaces that are metered only on egress.
 
-Decoding alone, in ns of CPU time a record, from three alternating runs on a loaded machine. The
-records have 20 input interfaces, and the directions alternate at random:
+Also rejected, after it was built: removing an egress record if its input interface had an ingress record
+within two minutes. It cost 6 ns a record where directions alternate, and lost traffic without a warning:
 
-| Direction field | Before | With a branch on the direction | Now |
-| --- | --- | --- | --- |
-| Absent | 15.1 to 15.5 | | 14.5 to 14.7 |
-| Ingress only | 16.1 to 16.3 | | 16.1 to 16.2 |
-| Egress only | 15.9 to 16.1 | | 16.7 to 17.0 |
-| Both | 15.8 to 16.2 | 52 to 56, when the old decoder took 20 to 25 | 22.1 to 22.3 |
+| Input | Counted |
+| --- | --- |
+| One BGP record on ingress, then 1,000 UDP records on egress, as where only egress sees MPLS payloads | 0 of the 1,000 |
+| An IPFIX file of two routers with the same interface index: 1 ingress record, then 1,000 egress records | 1 of 1,001 |
+| The same file with the ingress record last | 1,001 of 1,001 |
 
-In the last row, half of the records are then not classified. Over UDP, the listener's millions of
-records per CPU-second were 7.7 to 8.5 before and 8.0 to 8.5 after for IPFIX, and 3.9 to 4.5 and 4.0 to
-4.2 for sFlow.
+softflowd turned out to export the order of a flow's addresses as its direction, so
+`external_interfaces` had removed every record whose source is the higher address.
 
 ## Other caveats
 

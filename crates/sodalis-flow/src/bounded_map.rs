@@ -23,7 +23,6 @@ impl<K: Hash + Eq, V> BoundedMap<K, V> {
         Some(value)
     }
 
-    #[inline]
     pub fn get_or_insert_with(&mut self, key: K, create: impl FnOnce() -> V) -> &mut V {
         if self.entries.len() >= self.capacity && !self.entries.contains_key(&key) {
             self.evict_entries();

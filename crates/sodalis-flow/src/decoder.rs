@@ -4,7 +4,6 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use crate::bounded_map::BoundedMap;
-use crate::duplicates::DuplicateFilter;
 use crate::health::SkipReason;
 use crate::templated::{TemplatedDecoder, Version};
 use crate::{
@@ -54,25 +53,20 @@ pub(crate) struct DatagramSummary {
 struct Exporter {
     settings: Arc<ExporterSettings>,
     health: ExporterHealth,
-    /// Absent if `settings` select the observation point.
-    duplicates: Option<DuplicateFilter>,
 }
 
 impl Exporter {
     /// Corrects, filters and counts `records[first_index..]`.
     fn admit_records(&mut self, records: &mut Vec<FlowRecord>, first_index: usize) {
-        let Self { settings, health, duplicates } = self;
+        let Self { settings, health } = self;
         if settings.filters_records() {
             let removed = records.extract_if(first_index.., |new| !settings.accepts_record(new));
             health.counters.filtered_records += removed.count() as u64;
         }
+        let new_records = &mut records[first_index..];
         if settings.corrects_records() {
-            records[first_index..].iter_mut().for_each(|record| settings.correct_record(record));
+            new_records.iter_mut().for_each(|record| settings.correct_record(record));
         }
-        if let Some(duplicates) = duplicates {
-            duplicates.remove_duplicates(records, first_index, &mut health.counters);
-        }
-        let new_records = &records[first_index..];
         health.counters.count_records(new_records);
         if let Some(record) = new_records.last() {
             health.sampling_interval = record.sampling_interval;
@@ -90,9 +84,7 @@ impl ExporterTable {
     fn find_exporter(&mut self, source: IpAddr, address: IpAddr) -> Option<&mut Exporter> {
         self.exporters.get_or_try_insert_with((source, address), || {
             let settings = self.policy.find_settings(source, address)?;
-            let duplicates = (self.policy.allows_inference && !settings.selects_direction())
-                .then(DuplicateFilter::new);
-            Some(Exporter { settings, health: ExporterHealth::new(address), duplicates })
+            Some(Exporter { settings, health: ExporterHealth::new(address) })
         })
     }
 }
@@ -226,7 +218,7 @@ impl Decoder {
         &mut self,
         address: IpAddr,
     ) -> Option<&mut ExporterCounters> {
-        let Exporter { settings, health, .. } = self.table.find_exporter(address, address)?;
+        let Exporter { settings, health } = self.table.find_exporter(address, address)?;
         settings.sampling_interval.is_none().then_some(&mut health.counters)
     }
 

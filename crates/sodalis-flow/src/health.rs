@@ -35,8 +35,6 @@ pub struct ExporterCounters {
     pub tcp_records_without_flags: u64,
     /// Records that the exporter's filters removed.
     pub filtered_records: u64,
-    /// Egress records that were removed because their input interface is metered on ingress.
-    pub duplicate_records: u64,
     /// Records of a text file whose protocol name is absent or unknown.
     pub unknown_protocols: u64,
     /// Records and samples that were skipped because they describe no IP packet.

@@ -7,7 +7,6 @@
 mod bounded_map;
 mod cursor;
 mod decoder;
-mod duplicates;
 mod error;
 mod file;
 mod health;

@@ -33,8 +33,7 @@ pub struct ExporterSettings {
     /// If not empty, only records with one of these input interface indexes count.
     #[serde(default)]
     pub external_interfaces: Vec<u32>,
-    /// Defaults to `ingress` with `external_interfaces`. Without either, an egress record counts
-    /// unless its input interface is metered on ingress.
+    /// Defaults to `ingress` with `external_interfaces`, and to `any` without.
     pub direction: Option<DirectionFilter>,
     /// Destinations that another feed covers.
     #[serde(default)]
@@ -60,12 +59,10 @@ impl ExporterSettings {
             self.sampling_interval.or(record.sampling_interval).or(self.default_sampling_interval);
     }
 
-    pub(crate) fn selects_direction(&self) -> bool {
-        !self.external_interfaces.is_empty() || self.direction.is_some()
-    }
-
     pub(crate) fn filters_records(&self) -> bool {
-        self.selects_direction() || !self.ignored_destinations.is_empty()
+        !self.external_interfaces.is_empty()
+            || !self.ignored_destinations.is_empty()
+            || self.direction.is_some()
     }
 
     pub(crate) fn accepts_record(&self, record: &FlowRecord) -> bool {
@@ -88,7 +85,7 @@ pub struct ExporterPolicy {
     /// Longest prefix first.
     exporters: Vec<Arc<ExporterSettings>>,
     accepts_unlisted: bool,
-    /// Whether a record's treatment may depend on other records, other domains and later messages.
+    /// Whether a record's template and interval may come from a later message or another domain.
     pub(crate) allows_inference: bool,
 }
 

@@ -119,46 +119,19 @@ fn stale_interval_expires_unless_the_exporter_announces_one() {
 }
 
 /// Returns a flow with `direction` from `input_interface` to interface 9.
-fn encode_metered_flow(direction: u64, input_interface: u64, other: &[Field]) -> Vec<u8> {
-    let fields = [(61, 1, direction), (10, 4, input_interface), (14, 4, 9), (34, 4, 100)];
-    encode_ipfix(&encode_flow(&[&fields, other].concat()))
+fn encode_metered_flow(direction: u64, input_interface: u64) -> Vec<u8> {
+    encode_ipfix(&encode_flow(&[(61, 1, direction), (10, 4, input_interface), (14, 4, 9)]))
 }
 
+/// An ingress meter may see only part of an interface's packets, such as those without MPLS labels.
 #[test]
-fn egress_record_counts_unless_its_packets_were_metered_on_ingress() {
-    let cases: [(&str, u64, &[Field], bool); 8] = [
-        ("", 3, &[], false),
-        ("", 3, &[(34, 4, 1000)], false),
-        ("", 3, &[(153, 8, EXPORT_MILLIS + 2 * MINUTE_MILLIS)], false),
-        ("", 3, &[(153, 8, EXPORT_MILLIS + 3 * MINUTE_MILLIS)], true),
-        ("", 3, &[(34, 4, 1)], true),
-        ("", 4, &[], true),
-        ("", 0, &[], true),
-        ("direction = 'any'", 3, &[], true),
-    ];
-    for (settings, interface, fields, is_counted) in cases {
-        let policy = parse_policy(&[&format!("address = '192.0.2.0/24'\n{settings}")]);
-        let mut decoder = TestDecoder(Decoder::new(policy));
-        let egress = encode_metered_flow(1, interface, fields);
-        decoder.decode_record(&egress);
-        decoder.decode_record(&encode_metered_flow(0, 0, &[]));
-        decoder.decode_record(&encode_metered_flow(0, 3, &[]));
-        let record_count = decoder.decode_from(ROUTER, &egress).len();
-        assert_eq!(record_count, usize::from(is_counted), "{settings} {interface} {fields:?}");
-        assert_eq!(decoder.get_counters().duplicate_records, u64::from(!is_counted));
-        assert_eq!(decoder.decode_from("192.0.2.2:1", &egress).len(), 1);
-    }
-}
-
-#[test]
-fn egress_metering_that_starts_later_is_recognized() {
+fn ingress_record_removes_no_egress_record_of_its_interface() {
     let mut decoder = TestDecoder(Decoder::new(create_policy()));
-    let [ingress, egress] = [0, 1].map(|direction| encode_metered_flow(direction, 3, &[]));
-    let other_ingress = encode_metered_flow(0, 4, &[]);
-    for datagram in std::iter::repeat_n(&other_ingress, 70_000).chain([&egress, &ingress]) {
-        decoder.decode_record(datagram);
+    for direction in [1, 0, 1] {
+        decoder.decode_record(&encode_metered_flow(direction, 3));
     }
-    assert_eq!(decoder.decode_from(ROUTER, &egress), []);
+    let warnings = decoder.0.get_exporter_health()[0].list_warnings();
+    assert!(warnings.iter().any(|warning| warning.contains("may count twice")), "{warnings:?}");
 }
 
 #[test]
@@ -167,7 +140,7 @@ fn direction_of_a_probe_with_one_interface_removes_no_record() {
         let policy = parse_policy(&[&format!("address = '192.0.2.1'\n{settings}")]);
         let mut decoder = TestDecoder(Decoder::new(policy));
         for direction in [0, 1] {
-            decoder.decode_record(&encode_metered_flow(direction, 9, &[]));
+            decoder.decode_record(&encode_metered_flow(direction, 9));
         }
     }
 }

@@ -26,7 +26,7 @@ const LISTENER_COUNTERS: [Definition<ListenerHealth>; 3] = [
     ("forward_failures", "Datagrams that could not be forwarded", |l| l.forward_failures),
 ];
 
-const EXPORTER_COUNTERS: [Definition<ExporterCounters>; 14] = [
+const EXPORTER_COUNTERS: [Definition<ExporterCounters>; 13] = [
     ("datagrams", "Accepted datagrams", |e| e.datagrams),
     ("malformed_datagrams", "Datagrams not decoded to their end", |e| e.malformed_datagrams),
     ("sequence_gaps", "Forward jumps of the sequence number", |e| e.sequence_gaps),
@@ -34,7 +34,6 @@ const EXPORTER_COUNTERS: [Definition<ExporterCounters>; 14] = [
     ("sets_without_template", "Skipped data sets", |e| e.sets_without_template),
     ("records", "Records that were classified", |e| e.records),
     ("filtered_records", "Records removed by exporter settings", |e| e.filtered_records),
-    ("duplicate_records", "Egress records also metered on ingress", |e| e.duplicate_records),
     ("records_without_interval", "Unknown sampling interval", |e| e.records_without_interval),
     ("records_without_packets", "Unknown packet count", |e| e.records_without_packets),
     ("tcp_records_without_flags", "Unknown TCP flags", |e| e.tcp_records_without_flags),
