@@ -96,7 +96,7 @@ Options were already saved across restarts. Three cases remained:
 | --- | --- | --- |
 | A file starts between two refreshes | When data lacks a definition, a second reader collects the first ones of the next hour | Buffering records, which is unbounded; always scanning, which decompresses every file twice |
 | An outage of over 30 minutes | The intervals are kept for 90 minutes | Keeping them for good: an unsampled successor at that address would report false floods |
-| Options arrive in another domain | Samplers and system-wide intervals serve domains without any | Sharing every interval: an exporter may have an unsampled domain |
+| Options arrive in another domain | Samplers serve domains without any interval | Also sharing the intervals of IPFIX domain 0 and the v9 scope System: that multiplied an unsampled domain by 1,000, and hid the interval that a domain announced later in its file |
 
 A listener's first start, and goflow2 records without a rate, remain undecidable. They get an alert or
 a warning.

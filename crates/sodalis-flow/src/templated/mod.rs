@@ -43,7 +43,7 @@ pub(crate) enum Version {
 struct DomainKey {
     address: IpAddr,
     version: Version,
-    /// `None` for the options that serve the exporter's domains without intervals of their own.
+    /// `None` for the samplers that serve the exporter's domains without intervals of their own.
     domain_id: Option<u32>,
 }
 
@@ -89,7 +89,7 @@ pub(crate) struct TemplatedDecoder {
     pub netflow9_lifetime_millis: u64,
     /// RFC 7011 section 8.1 applies template withdrawals, and section 8.4 ignores those over UDP.
     pub applies_withdrawals: bool,
-    /// Whether a domain without intervals uses those that its exporter announced in another.
+    /// Whether a domain without intervals uses the samplers of its exporter's other domains.
     pub shares_options: bool,
     templates: BoundedMap<TemplateKey, CachedTemplate>,
     domains: BoundedMap<DomainKey, DomainOptions>,
@@ -302,12 +302,8 @@ fn learn_options(
     options::read_stated_intervals(run, &mut stated);
     for (record, stated) in run.list_records().zip(stated) {
         let announced = DomainOptions::read_options(record, stated.sampling_interval);
-        let named_id = options::read_domain_id(record);
-        // The scope System of RFC 3954 section 6.1, and domain 0 of RFC 7011 section 3.1.
-        let is_system_wide = named_id.is_none()
-            && (message_domain.version == Version::Netflow9 || message_domain.domain_id == Some(0));
-        let shared = announced.extract_shared(is_system_wide).map(|options| (None, options));
-        let own = (named_id.or(message_domain.domain_id), announced);
+        let shared = announced.extract_shared().map(|options| (None, options));
+        let own = (options::read_domain_id(record).or(message_domain.domain_id), announced);
         for (domain_id, options) in shared.into_iter().chain([own]) {
             let domain = DomainKey { domain_id, ..message_domain };
             domains.get_or_insert_with(domain, Default::default).merge_options(options, precedence);

@@ -65,13 +65,10 @@ impl DomainOptions {
         options
     }
 
-    /// Returns the part of an announcement that also serves the exporter's other domains: the
-    /// interval of a sampler, or with `is_system_wide` one that has no narrower scope.
-    pub fn extract_shared(&self, is_system_wide: bool) -> Option<Self> {
-        let is_shared = |scope: &Scope| {
-            matches!(scope, Scope::Sampler(_)) || (is_system_wide && *scope == Scope::Domain)
-        };
-        (!self.intervals.is_empty() && self.intervals.keys().all(is_shared))
+    /// Returns the interval of a sampler, which also serves the exporter's other domains. A record
+    /// that names no sampler may be unsampled, so no other scope is shared.
+    pub fn extract_shared(&self) -> Option<Self> {
+        matches!(self.intervals.first_key_value(), Some((Scope::Sampler(_), _)))
             .then(|| Self { intervals: self.intervals.clone(), ..Self::default() })
     }
 

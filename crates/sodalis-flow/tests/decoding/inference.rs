@@ -61,13 +61,13 @@ fn lookahead_ends_after_an_hour() {
 }
 
 #[test]
-fn domain_without_options_uses_the_samplers_and_system_interval_of_its_exporter() {
+fn domain_without_options_uses_only_the_samplers_of_its_exporter() {
     let sampler: &[Field] = &[(48, 1, 5)];
     // The domain and the scope of the options, the fields of the flow, and its interval.
     let cases: [(u32, Field, &[Field], Option<u32>); 6] = [
         (6, sampler[0], sampler, Some(1000)),
         (6, sampler[0], &[], None),
-        (0, (144, 4, 1), &[], Some(1000)),
+        (0, (144, 4, 1), &[], None),
         (6, (144, 4, 1), &[], None),
         (0, (149, 4, 6), &[], None),
         (0, (141, 4, 1), &[], None),
@@ -89,17 +89,17 @@ fn domain_without_options_uses_the_samplers_and_system_interval_of_its_exporter(
 }
 
 #[test]
-fn netflow9_system_scope_serves_other_source_ids_until_they_announce_an_interval() {
+fn netflow9_system_scope_leaves_another_source_id_unsampled() {
     let mut decoder = TestDecoder(Decoder::new(create_policy()));
     let template = encode_set(1, &encode_halfwords(&[900, 4, 4, 1, 4, 34, 4]));
+    let options = [template, encode_set(900, &encode_words(&[0, 100]))].concat();
     let flow = [encode_template(0, 256, &ADDRESSES), encode_set(256, &encode_values(&ADDRESSES))];
-    for (source_id, interval, expected) in [(7, 100, 100), (1, 200, 200), (7, 300, 200)] {
-        let options = [template.clone(), encode_set(900, &encode_words(&[0, interval]))];
-        let mut datagram = encode_netflow9(0, &options.concat());
+    for (source_id, expected) in [(7, None), (1, Some(100))] {
+        let mut datagram = encode_netflow9(0, &options);
         datagram[19] = source_id;
         decoder.decode_from(ROUTER, &datagram);
         let records = decoder.decode_from(ROUTER, &encode_netflow9(0, &flow.concat()));
-        assert_eq!(list_intervals(&records), [Some(expected)]);
+        assert_eq!(list_intervals(&records), [expected], "source_id={source_id}");
     }
 }
 
