@@ -364,3 +364,22 @@ gateway now also gets every epoch's records.
 
 The random rounds aim at 450 to 1,200 ms after the close, and were not changed. Their hits on the evaluation and
 the vote remain a matter of chance, and no run reports them.
+
+### Results with the held windows
+
+Three passes ran all six bugs, each with its control, on 6 cores of a loaded machine: one on `91993ce` with the new
+rounds, and two with the same binaries of `93e3d6d`. Every bug was caught with the expected promise, all 18 controls
+passed, and no run missed a window. The checker's later return to "acknowledged means three receipts" was in no pass.
+
+| Violations | Pass 1 | Pass 2 | Pass 3 |
+| --- | ---: | ---: | ---: |
+| `second-seal` | 3 | 3 | 4 |
+| `double-count` | 5 | 5 | 5 |
+| `unsynced-shares` | 7 | 7 | 7 |
+| `unsynced-log` | 15 | 7 | 7 |
+| `skipped-epoch` | 16 | 32 | 32 |
+| `empty-disk-vote` | 8 | 7 | 8 |
+
+With the earlier library, which cannot block a sync, the `second-seal` run had no violation again. It printed
+`MISSED WINDOW` three times, first for "no node began to sync the result", and exited 1. The changed `power-loss` and
+`lost-copy` rounds were not run with `--namespaces`.
