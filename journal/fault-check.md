@@ -133,6 +133,40 @@ for configuration versions, and the help text in `c40dca0`.
   On one machine with a 40 ms offset, a history with 28 late sketches passed, and had 18 violations once
   those events were removed.
 
+## Emulated machines
+
+The separate machines were no longer available, and their injector was not in the repository.
+`run --namespaces` replaces both on one machine. Its author had not read the implementation.
+
+| Need | Chosen | Not chosen |
+| --- | --- | --- |
+| Unsynced writes | ext4 on a loop device, stopped by the shutdown ioctl | The sync recorder keeps unsynced renames and deletions, and needs the preload |
+| Packet loss and partitions | nftables on the bridge | The kernel had no netem, so there is no 20 ms round trip either |
+| Cleanup | PID, mount and network namespaces that end with the checker | A signal handler would miss `SIGKILL` |
+| A gateway's loopback API | The agent's threads enter its namespace | One agent for each machine would record every result 40 times |
+| A slow disk | Nothing | A cgroup or a frozen file system would outlive a killed checker |
+
+The kernel refused `tcp_congestion_control = cubic` inside a namespace, so all trials used the host's BBR,
+unlike runs 5 and 6. The emulated power loss caught `unsynced-shares` and `unsynced-log` in one
+`power-loss` round each, and the unpatched binary passed it.
+
+The trials used 7 cores of a loaded machine, and 10,000 or 20,000 records a second for each member. In
+undisturbed epochs, most receipts had arrived 0.9 to 1.5 s after the close. The result followed at 1.4 to
+1.9 s with 20 members, and from 2.2 s with 40. Hence the default `--max-offset-ms` of 2200.
+
+| Seed | Members | Faults | Node faults between a close and its result | Epochs published, withheld, failed | Violations |
+| --- | ---: | ---: | --- | --- | --- |
+| 1 | 8 | 28 | 16 of 19 | 7, 0, 0 | 0 |
+| 2 | 40 | 131 | 62 of 68 | 26, 1, 3 | 0 |
+| 4 | 20 | 413 | 136 of 274 | 102, 1, 3 | 1 |
+| 5, at `6612405` | 40 | 243 | 128 of 134 | 51, 0, 2 | 0 |
+
+Seeds 1 to 4 ran an older binary. Seed 3 only tested Ctrl-C. The violation was `Durability`: a gateway's disk
+was full when it wrote the record of an acknowledged and counted submission, and the record was missing from
+the final read, after later restarts. The gateway now retries that write. Seed 5 had the same failed write
+and a later power loss, and the record was served. Three attempts to reproduce the violation with the older
+binary, by filling the disk from 5 s before a close, failed. In the two with a restart, that write succeeded.
+
 ## Findings
 
 1. **A gateway on an old disk served an old `/v1/epochs/latest`** (run 1, all 4 such restarts), in
