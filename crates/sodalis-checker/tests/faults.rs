@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use sodalis_checker::agent::TrafficOptions;
 use sodalis_checker::check::{Promise, check_history};
 use sodalis_checker::driver::{Round, RunOptions, run_faults};
-use sodalis_checker::history::{Endpoint, Entry, Event, Source, Status};
+use sodalis_checker::history::{Endpoint, Entry, Event, Observation, Source, Status};
 use sodalis_checker::workload::{Behavior, Workload};
 
 const MEMBER_COUNT: usize = 6;
@@ -163,6 +163,41 @@ fn check_fails_after_missed_window() {
     let report = check_history(&events).unwrap();
     assert!(!report.is_success(), "{report}");
     assert!(report.to_string().contains("MISSED WINDOW, epoch 7: a group has no leader"));
+}
+
+#[test]
+fn check_fails_without_confirmed_input() {
+    let mut events = HISTORY.clone();
+    for event in &mut events {
+        if let Event::Traffic(traffic) = event {
+            traffic.is_confirmed = false;
+        }
+    }
+    let report = check_history(&events).unwrap();
+    assert!(!report.is_success(), "{report}");
+    assert!(report.to_string().contains("no result had to release a prefix"), "{report}");
+}
+
+#[test]
+fn check_accepts_repeated_stream_only_after_agent_restart() {
+    // The `most-gateways` round kills the last member's gateway.
+    let member = format!("m{MEMBER_COUNT:02}");
+    let repeated_stream = HISTORY.iter().filter_map(|event| match event {
+        Event::Observation(observation)
+            if observation.member == member && observation.endpoint == Endpoint::Stream =>
+        {
+            let time_ms = observation.time_ms + 3_600_000;
+            Some(Event::Observation(Observation { time_ms, ..observation.clone() }))
+        }
+        _ => None,
+    });
+    let mut events: Vec<_> = HISTORY.iter().cloned().chain(repeated_stream).collect();
+    let report = check_history(&events).unwrap();
+    assert!(report.to_string().contains("instead on Stream"), "{report}");
+
+    events.insert(HISTORY.len(), HISTORY[0].clone());
+    let report = check_history(&events).unwrap();
+    assert!(report.is_success(), "{report}");
 }
 
 #[test]

@@ -222,6 +222,27 @@ fn check_detects_pending_after_restore_undid_rollback() {
 }
 
 #[test]
+fn check_detects_pending_after_disk_loss_removed_rollback() {
+    let pending = create_answer("pending", FINAL_READ_MS);
+    let create_events = |kind| {
+        [create_rollback(), create_fault(kind, "m01", FAULT_MS + 1000, None), pending.clone()]
+    };
+    assert_violation(&create_events("empty_disk"), "from acknowledged to pending");
+    assert_violation(&create_events("replacement"), "from acknowledged to pending");
+    assert_no_violation(&create_events("corrupt_disk"));
+}
+
+#[test]
+fn check_detects_pending_with_three_receipts() {
+    let mut answer = create_answer("acknowledged", FINAL_READ_MS);
+    answer["state"] = "pending".into();
+    assert_eq!(
+        check_events(true, &[answer]),
+        ["the submission of m01 has 3 receipts, but is not acknowledged"]
+    );
+}
+
+#[test]
 fn check_detects_acknowledgement_with_two_receipts() {
     let mut answer = create_answer("acknowledged", FINAL_READ_MS);
     answer["receipts"].as_object_mut().unwrap().remove("c");

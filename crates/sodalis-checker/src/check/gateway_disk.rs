@@ -37,9 +37,10 @@ impl<'a> RecordHistory<'a> {
         let interval_ms = answer.time_ms..=time_ms;
         let faults = self.faults.iter().filter(|fault| interval_ms.contains(&fault.repair_ms));
         faults.fold(PossibleLoss::default(), |loss, fault| match fault.kind {
-            FaultKind::EmptyDisk | FaultKind::CorruptDisk | FaultKind::Replacement => {
-                PossibleLoss { record: true, ..loss }
+            FaultKind::EmptyDisk | FaultKind::Replacement => {
+                PossibleLoss { record: true, receipts: false }
             }
+            FaultKind::CorruptDisk => PossibleLoss { record: true, ..loss },
             // A restore replaces the whole directory, and so undoes the faults since the copy.
             FaultKind::OldDisk => (fault.copy_ms.filter(|&copy_ms| copy_ms < fault.repair_ms))
                 .map_or_else(PossibleLoss::default, |copy_ms| self.find_loss_in_copy(copy_ms)),

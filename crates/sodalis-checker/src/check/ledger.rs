@@ -72,6 +72,7 @@ pub fn check_order(run: &Run, report: &mut Report) {
             {
                 // A restarted agent follows the stream from the first epoch again.
                 let is_restart = observation.epoch == first_epoch
+                    && run.stream_starts.contains(&(member, observation.time_ms))
                     && run
                         .schedule
                         .list_gateway_faults(member, 0..=observation.time_ms)

@@ -106,6 +106,10 @@ pub fn check_history(events: &[Event]) -> Result<Report> {
             report.missed_windows.push((*epoch, cause.clone()));
         }
     }
+    if report.required_prefix_count == 0 {
+        let cause = "no result had to release a prefix, so no lost vote could be detected";
+        report.missed_windows.push((*run.epochs.start(), cause.into()));
+    }
     report.summary = summary::summarize_run(&run);
     Ok(report)
 }

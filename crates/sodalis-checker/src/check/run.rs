@@ -25,6 +25,8 @@ pub struct Run<'a> {
     pub late_sketches: BTreeSet<(u64, &'a str)>,
     /// By epoch and member, when the result first appeared on the stream.
     pub arrival_times_ms: BTreeMap<(u64, &'a str), u64>,
+    /// The member and time of the first streamed result after each start of an agent.
+    pub stream_starts: BTreeSet<(&'a str, u64)>,
 }
 
 impl<'a> Run<'a> {
@@ -48,8 +50,10 @@ impl<'a> Run<'a> {
             traffic: BTreeMap::new(),
             late_sketches: BTreeSet::new(),
             arrival_times_ms: BTreeMap::new(),
+            stream_starts: BTreeSet::new(),
         };
         let mut last_epochs = BTreeMap::new();
+        let mut streamed_members = BTreeSet::new();
         for event in events {
             match event {
                 Event::Entry { digest, entry } => {
@@ -63,6 +67,9 @@ impl<'a> Run<'a> {
                     if observation.endpoint == Endpoint::Stream {
                         let key = (observation.epoch, observation.member.as_str());
                         run.arrival_times_ms.entry(key).or_insert(observation.time_ms);
+                        if streamed_members.insert(&observation.member) {
+                            run.stream_starts.insert((&observation.member, observation.time_ms));
+                        }
                     }
                 }
                 Event::Submission(submission) => {
@@ -80,7 +87,8 @@ impl<'a> Run<'a> {
                 Event::End { member, last_epoch } => {
                     last_epochs.insert(member, *last_epoch);
                 }
-                Event::Start { .. } | Event::Fault(_) | Event::MissedWindow { .. } => {}
+                Event::Start { .. } => streamed_members.clear(),
+                Event::Fault(_) | Event::MissedWindow { .. } => {}
             }
         }
         for Observation { epoch, digest, .. } in run.observations.values().flatten() {

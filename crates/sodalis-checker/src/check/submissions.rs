@@ -49,6 +49,10 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
                 );
             }
         }
+        // The other checks of P1 skip a submission that never shows its acknowledgement.
+        if answers.iter().any(|answer| answer.state != "acknowledged" && has_all_receipts(answer)) {
+            add_violation(Promise::Durability, "has 3 receipts, but is not acknowledged");
+        }
         if let Some(submission) = acknowledgement {
             if is_missing_on_intact_disk(run, &history, answers) {
                 add_violation(
@@ -59,7 +63,10 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
             if answers.iter().any(|answer| answer.state == "refused") {
                 add_violation(Promise::Durability, "was both acknowledged and refused");
             }
-            if answers.iter().any(|answer| is_acknowledged_without_proof(answer)) {
+            if answers
+                .iter()
+                .any(|answer| answer.state == "acknowledged" && !has_all_receipts(answer))
+            {
                 add_violation(Promise::Durability, "is acknowledged without 3 receipts");
             }
             if is_counted(submission) == Some(false) {
@@ -91,8 +98,8 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
     }
 }
 
-fn is_acknowledged_without_proof(answer: &Submission) -> bool {
-    answer.state == "acknowledged" && count_receipts(answer, true) != 3
+fn has_all_receipts(answer: &Submission) -> bool {
+    count_receipts(answer, true) == 3
 }
 
 /// Whether the final read has no answer, although the gateway's disk must hold the acknowledged

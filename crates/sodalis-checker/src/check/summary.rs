@@ -25,6 +25,7 @@ pub fn summarize_run(run: &Run) -> String {
         }
         lines.push(format!("{role} faults: {}", faults.len()));
     }
+    lines.push(format!("sets of overlapping faults: {}", count_fault_sets(run)));
     let in_flight_faults = run.schedule.node_faults.iter().filter(|fault| {
         let epoch = fault.start_ms / run.workload.epoch_ms - 1;
         fault.start_ms < *run.get_lifetime_ms(epoch).end()
@@ -72,6 +73,18 @@ pub fn summarize_run(run: &Run) -> String {
     ));
     lines.push(format!("their close to result: {}", describe_durations(latencies_ms)));
     lines.join("\n") + "\n"
+}
+
+/// Counts overlapping faults once. A power loss of all machines is one set, but a fault of each process.
+fn count_fault_sets(run: &Run) -> usize {
+    let mut faults = [&run.schedule.node_faults[..], &run.schedule.gateway_faults].concat();
+    faults.sort_by_key(|fault| fault.start_ms);
+    let (mut set_count, mut end_ms) = (0, 0);
+    for fault in faults {
+        set_count += usize::from(fault.start_ms > end_ms);
+        end_ms = end_ms.max(fault.repair_ms);
+    }
+    set_count
 }
 
 fn describe_durations(mut durations_ms: Vec<u64>) -> String {
