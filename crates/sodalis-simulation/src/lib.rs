@@ -55,8 +55,9 @@ pub enum Scenario {
 }
 
 /// The share of each scenario in 100 consecutive seeds of [`Scenario::Mixed`].
-const MIXED_PERCENTAGES: [(Scenario, usize); 9] = [
-    (Scenario::NodeLoss, 27),
+const MIXED_PERCENTAGES: [(Scenario, usize); 10] = [
+    (Scenario::NodeLoss, 20),
+    (Scenario::ConfigurationChange, 7),
     (Scenario::Chaos, 15),
     (Scenario::BadLinks, 15),
     (Scenario::NodeDegradation, 13),
