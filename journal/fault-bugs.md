@@ -1,6 +1,6 @@
 # Bugs that fault tests found
 
-Seeds refer to the commit before each fix. None of these bugs produced a wrong result.
+Seeds refer to the commit before each fix. Only the new member's first upload produced a wrong result.
 
 ## Found by the simulation
 
@@ -13,6 +13,29 @@ Seeds refer to the commit before each fix. None of these bugs produced a wrong r
 | `node-loss` 167: a result took 17 s | An evaluator sent findings to a leader that lost power and was elected again. The leader's name had not changed, so it waited out a 15 s timeout. | Send again on every new term. |
 | `node-degradation` with lossy links: epochs failed | Among other things, each reset connection restarted its whole shard. | Send the message again. This did not suffice; see below. |
 | `chaos` 256, 260, 268: epochs failed at their close, long after the faults | Two voters of one group had clocks an hour ahead at once, in seed 268 for 10 ms. The group aborted the next 256 epochs, permanently. A shared time server makes this a single fault. | A leader acts at most 1 s ahead of another group's time. |
+| `configuration-change`, 9 of 180 seeds: the first result with a new member differed from the plaintext merge | Its gateway ran before its first epoch, and kept the reports that it could not sign as late votes. | Keep no report of an epoch in which the gateway is not a member. |
+| `configuration-change`, 2 of 300 seeds: a gateway never showed another result | Its disk was full when a version with a new group key was installed. The file was offered once, and the network may not supply such a version. | Retry an installed version after a disk error. |
+
+After both fixes, 500 seeds of `configuration-change` pass.
+
+## Retention
+
+Retention in days was out of reach of any run. With `--retention 1m`, 6 members and 400 epochs of 2 s:
+
+| KiB at the same point of the pruning cycle | Minute 3 | 7 | 11 | 12 |
+| --- | ---: | ---: | ---: | ---: |
+| A node without its shares | 2,085 | 2,260 | 2,224 | 2,164 |
+| Its Raft database | 420 | 420 | 420 | 420 |
+| Its ledger database | 140 | 140 | 140 | 140 |
+| A gateway without its outbox | 4,376 | 5,548 | 6,112 | 6,052 |
+
+A gateway grows until its scan window of 10 minutes is full. All 400 epochs were published; 10 differ from the
+ground truth, each in or directly after an epoch with a late sketch. After pruning, a restarted gateway had the
+same 10,585 blocklist entries as one that kept running, and `verify --first-epoch` accepted the retained results.
+Nodes and gateways with an empty disk, or away for twice the retention, caught up, with a logged gap.
+
+Two things would have hidden the plateau. Receipts were pruned once an hour, and the benchmark checked results
+after the run, when 237 of 270 were gone.
 
 ## Bad links
 

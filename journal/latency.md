@@ -65,7 +65,44 @@ times over 100%.
 Run 28 had no socket drops and no wrong result, which supports the guess that drops caused those of run 16.
 Distributing its files took 90 s instead of the 30 planned, so the processes had 10 s to start. The driver
 took the resulting refusal to measure for the end of the run, and stopped those nodes. The machine time did
-not allow a second attempt, so a cold start of 73 nodes a group, and their full speed, remain unmeasured.
+not allow a second attempt, so the full speed of 73 nodes a group remains unmeasured.
+
+## The cold start of run 28
+
+The nodes' logs show this sequence. Times are from the close of the first epoch, which was not timed.
+
+| Time, s | Event |
+| ---: | --- |
+| -8 to 0 | Learners join one at a time, about 12 a second in groups a and b. Group a's log reaches 635 entries. |
+| -0.4 | The 68 nodes are stopped. No later upload or shard is logged by one, and the rest share the uploads. |
+| 0.7 to 9 | The first uploads. A second copy takes 2,642 ms at the median, against about 750 later, so gateways hedge: 2,344 uploads for 1,200. All three groups change their leader by 3.4 s. |
+| 10 to 40 | Groups b and c are back to one upload a member. Group a gets 1,029, 470 and 419, and finishes them up to 29 s after their close. The run has 40 starts of a leadership, 22 in group a. |
+| 50 | The last failed epoch is shed. Every later one is published, by the same 151 nodes. |
+
+The first epoch is slow in runs without any loss too: in five of them, its median second copy took 1.5 to
+2.6 times as long as that of the second epoch. Handshakes and first page faults are the guessed cost.
+
+To separate the causes, 3 × 45 nodes and 100 gateways ran on 7 cores of a loaded machine, without flow
+records, with 32 IPv4 shards and small row tables. A cold start is about 7 s before the close. A loss is
+SIGTERM to a third of the learners, 0.3 s before it. One run each, unless a row has several counts:
+
+| Start | Loss | Joins | First epochs | Uploads for 300 in the first |
+| --- | --- | --- | --- | ---: |
+| Cold | Yes | Single | 3 failed, 2 without a result after 44 s | 939 |
+| Cold | No | Single | No result after 44 s | 1,090 |
+| 32 s earlier | Yes | Single | 2 failed, 3 published; the start itself may not have settled | 552 |
+| 81 s earlier | Yes | Batched | All published, with every member | 300 |
+| Cold | No | Batched | 2 failed, then published in two runs; the third had no later result after 38 s | 667, 653, 678 |
+| Cold, `election_timeout_ms = 2000` | No | Batched | 2 failed, no later result after 38 s; 10 to 12 leaderships in place of 35 | 674, 555 |
+
+With a quarter of the IPv4 scope, no epoch failed, and only the cold start repeated uploads (491 against 300).
+The simulation's `learner-loss`, which has no CPU time, passes 40 of 40 seeds. So the loss is harmless, and the
+cold start overloads a cluster that is near its capacity.
+
+Joins now share a membership change. On one core, 73 nodes caught up in 14.1, 4.7 and 6.9 s, against 26.0, 25.3
+and 17.5 s, run alternately; the log had 153 to 176 entries, against 355 to 390. **That does not cure the
+cold start.** The next thing to try is a longer hedge delay for a gateway's first upload. It was not
+changed, because it also delays the failover from a hung node, and no fault run on separate machines could follow.
 
 ## Changes
 

@@ -73,3 +73,24 @@ at the close, the hedging delay and the third copies were not measured singly.
 
 One fix was itself a bug: asking before every upload that follows a refusal delayed a straggler past
 the next seal (`stragglers`, 5 of 12 seeds). The group's status now says when to ask.
+
+## P8 beside busy loops
+
+The load of the 44 s result was repeated with 8 busy loops for each core of the cluster, on a machine whose load
+average was 50 to 150. Traffic was `light`, at 1,000 records a second. The first three rows are of `558e75a`.
+
+| Cores | Members | Epoch, s | Published | Slowest result, s | Starts of a leadership |
+| ---: | ---: | ---: | ---: | ---: | ---: |
+| 1 | 10 | 2 | 10 of 40 | 18.9 | 17 |
+| 1 | 10 | 10 | 12 of 12 | 9.4 | 6 |
+| 1 | 12 | 2 | 6 of 40 | 19.1 | 30 |
+| 1 | 12 | 2 | 4 of 40 | 22.6 | 39 |
+| 4 | 20 | 2 | 13 of 40 | 21.0 | 41 |
+| 4 | 40 | 10 | 8 of 12 | 23.7 | 54 |
+
+The others are of `6612405`. 20 of the 53 published results differ from the ground truth, each in or directly
+after an epoch with a late sketch.
+
+**With 40 members on one core, P8 is missed.** Two runs had no result at all: probes between voters timed out,
+and nodes answered that their majority was down. With `election_timeout_ms = 2000`, a third run delivered
+failed epochs only, up to 129 s late. The gateways alone used over half of the core. This was not fixed.
