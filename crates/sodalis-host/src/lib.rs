@@ -7,6 +7,7 @@ mod config_file;
 mod disk;
 mod signals;
 mod system;
+mod time_slice;
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ pub use config_file::{parse_file, parse_private_file, read_toml_file, resolve_pa
 pub use disk::{Disk, SystemDisk, create_directory_durably, ignore_not_found, write_durably};
 pub use signals::wait_for_termination;
 pub use system::{SystemHost, get_compute_thread_count, get_unix_millis, start_compute_threads};
+pub use time_slice::shorten_time_slice;
 
 /// Bounds the threads of one job, so that several processes can share a large machine.
 const MAX_JOB_THREAD_COUNT: usize = 4;

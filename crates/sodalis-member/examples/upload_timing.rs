@@ -22,7 +22,7 @@ use sodalis_generator::{
 };
 use sodalis_host::{SystemHost, get_unix_millis, start_compute_threads};
 use sodalis_member::collector::{Collector, CollectorSettings};
-use sodalis_member::gateway::{Gateway, GatewayParameters};
+use sodalis_member::gateway::{Gateway, GatewayParameters, create_gateway_runtime};
 use sodalis_member::intake::{Intake, IntakeParameters};
 use sodalis_net::{CallError, Client, Message, Peer, Router, Transport};
 use sodalis_protocol::Party;
@@ -99,9 +99,11 @@ fn has_save(epoch: u64) -> bool {
     epoch.is_multiple_of(2)
 }
 
-#[tokio::main]
-async fn main() -> anyhow::Result<()> {
-    let arguments = Arguments::parse();
+fn main() -> anyhow::Result<()> {
+    create_gateway_runtime()?.block_on(measure_uploads(Arguments::parse()))
+}
+
+async fn measure_uploads(arguments: Arguments) -> anyhow::Result<()> {
     start_compute_threads(19)?;
     let (directory, groups) = (tempfile::tempdir()?, Arc::new(MockGroups::default()));
     let (intake, collector) = start_gateway(directory.path(), groups.clone()).await?;

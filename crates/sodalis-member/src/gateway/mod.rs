@@ -44,7 +44,7 @@ use groups::GroupHealth;
 use metrics::Metrics;
 pub use outbox::Alarm;
 use outbox::Outbox;
-pub use process::run_gateway;
+pub use process::{create_gateway_runtime, run_gateway};
 pub use results::EpochSummary;
 use results::ResultSlot;
 pub use scheduler::{ReportSource, SubmissionSettings};

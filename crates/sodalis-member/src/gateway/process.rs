@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use anyhow::Context;
 use prometheus_client::registry::Registry;
-use sodalis_host::{start_compute_threads, wait_for_termination};
+use sodalis_host::{shorten_time_slice, start_compute_threads, wait_for_termination};
 use sodalis_ledger::Participant;
 use sodalis_net::http::create_monitoring_router;
 use sodalis_net::tls::ServerLimits;
 use sodalis_net::{Router, bind_listener};
 use sodalis_protocol::{Consortium, Epoch, Party};
 use sodalis_sketch::Report;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 use super::http::{ApiToken, serve_api};
@@ -26,6 +27,16 @@ impl ReportSource for Intake {
     async fn close_epoch(&self, epoch: Epoch, merge_timeout: Duration) -> Report {
         Intake::close_epoch(self, epoch, merge_timeout).await
     }
+}
+
+/// Returns a runtime whose threads preempt others when they wake, so that load moves no upload.
+pub fn create_gateway_runtime() -> std::io::Result<Runtime> {
+    let prepare_thread = || {
+        if let Err(error) = shorten_time_slice() {
+            tracing::warn!(%error, "cannot shorten a thread's time slice; load may delay uploads");
+        }
+    };
+    Builder::new_multi_thread().enable_all().on_thread_start(prepare_thread).build()
 }
 
 pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use sodalis_member::gateway::blocklist::withdraw_entries;
-use sodalis_member::gateway::{GatewayConfig, run_gateway};
+use sodalis_member::gateway::{GatewayConfig, create_gateway_runtime, run_gateway};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -18,7 +18,7 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     crate::allocator::retain_freed_pages();
     let config = GatewayConfig::read_file(&arguments.config)?;
-    let runtime = tokio::runtime::Runtime::new()?;
+    let runtime = create_gateway_runtime()?;
     if arguments.withdraw {
         return runtime.block_on(withdraw_entries(&config.blocklist));
     }

@@ -143,6 +143,32 @@ fn only_the_compute_threads_of_a_gateway_have_the_lowest_priority() {
 }
 
 #[test]
+fn io_threads_of_a_gateway_have_a_shorter_time_slice_than_its_other_threads() {
+    let read_slice = |directory: &std::path::Path| -> Option<u64> {
+        let text = std::fs::read_to_string(directory.join("sched")).ok()?;
+        let line = text.lines().find(|line| line.starts_with("se.slice"))?;
+        line.rsplit(' ').next()?.parse().ok()
+    };
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let version: Vec<u32> = release.split('.').map_while(|part| part.parse().ok()).collect();
+    if version < vec![6, 12] || read_slice("/proc/self".as_ref()).is_none() {
+        return eprintln!("skipped: Linux {} has no visible per-thread slice", release.trim());
+    }
+    let cluster = TestCluster::start_processes("");
+    let tasks = std::fs::read_dir(format!("/proc/{}/task", cluster.get_process("m01").pid));
+    let read_thread = |directory: &std::path::Path| {
+        let name = std::fs::read_to_string(directory.join("comm")).ok()?;
+        let is_short = read_slice(directory)? == 100_000;
+        matches!(name.trim(), "compute" | "listener" | "tokio-rt-worker")
+            .then_some((name, is_short))
+    };
+    let threads: std::collections::BTreeSet<_> =
+        tasks.unwrap().filter_map(|task| read_thread(&task.unwrap().path())).collect();
+    let expected = [("compute\n", false), ("listener\n", false), ("tokio-rt-worker\n", true)];
+    assert_eq!(threads, expected.map(|(name, is_short)| (name.to_owned(), is_short)).into());
+}
+
+#[test]
 fn leaders_killed_after_acknowledging_lose_nothing() {
     let (mut cluster, members) = start_with_test_members(6);
     let (epoch, submissions) = submit_until_acknowledged(&cluster, &members);
