@@ -89,6 +89,49 @@ machine with a load average of 80 to 180. The times are the nodes' `upload` stag
 The last upload's slower tail may come from the gateway, or from the generator beside the nodes. So
 few epochs cannot exclude a difference of a millisecond, which an operator with hours of data could find.
 
+## The start, to a tenth of a millisecond
+
+    taskset -c 6,7 cargo run --release -p sodalis-member --example upload_timing -- --generator-cpu 8
+
+The example runs a gateway and its collector with epochs of 1 s, an offset of 250 ms and the default
+layout. It sends the generator's outbreak, at a requested 2M records a second, in alternate blocks of ten
+epochs, and saves the scan window (18 MB, 150 to 200 ms) in alternate epochs. The save starts 750 ms before
+an upload, against 5.5 s in production. Mock groups record the first request, so TLS and the network are not
+included. Other jobs shared the cores, at a load average of 40 to 155. Means cap each delay at 5 ms.
+
+| Version | Uploads | Shift by traffic | Shift by a save | Standard error | p90 without and with traffic | p99 |
+|---|---|---|---|---|---|---|
+| Start from the present instant | 576 | 0.21 ms | 0.04 ms | 0.08 ms | 2.3 to 2.4, 2.4 to 4.7 ms | 4.7 to 4.9, 4.9 to 9.2 ms |
+| Start from the close | 480 | 0.27 ms | -0.05 ms | 0.09 ms | 1.6, 3.0 to 4.1 ms | 4.7 to 4.8, 4.8 to 4.9 ms |
+| The same, and a 0.1 ms slice set from outside | 385 | 0.02 ms | 0.10 ms | 0.07 ms | 1.8 to 1.9, 1.8 to 1.9 ms | 2.1 to 2.3, 4.8 to 5.1 ms |
+| **The same, set by the gateway** | 528 | 0.07 ms | 0.01 ms | 0.06 ms | 2.3, 2.2 to 2.4 ms | 2.7, 4.7 to 4.9 ms |
+
+Each version ran once, one after the other, so only the comparisons within a row are controlled.
+
+- **The save shifts nothing that these runs resolve.** Traffic did.
+- **My first guess was the rounding.** The start was the present instant plus the remaining whole
+  milliseconds, so it carried the fraction at which the timer had finished the empty submission. That is a
+  channel, and it is closed, but the shift stayed.
+- **The shift was in the tail.** About a tenth of the uploads under traffic were 3 ms late, which fits a
+  wait for the next scheduler tick on a busy core. From Linux 6.12 on, a waking thread with a shorter
+  slice preempts the running one, and `sched_setattr` needs no privilege for it.
+- **A smaller tail remains.** Between 1% and 10% of the uploads under traffic are still that late. I did
+  not find out whether an idle host has it. A real-time priority or a reserved core should remove it.
+
+## Delayed votes in a restart
+
+A restart discards the reports that missed their upload. No simple fix keeps them:
+
+| Option | Problem |
+|---|---|
+| Write a late report when it exists | The write happens only under load, and its size, up to 73 MB, is the traffic's |
+| Write the standby submission in every epoch | A fixed size, but its shares are bound to one epoch, which has usually closed when the restart ends. A second stored submission also needs the durable choice that was rejected above |
+| Write a fixed-size sketch in every epoch | It doubles the plaintext on the disk, and needs a merge of sketches, which the builder lacks |
+| Write the reports at SIGTERM | No timing problem, but it does not cover a crash, and needs a stored format for reports |
+
+A restart loses the open epoch's counts anyway, the scan window survives it, and delayed votes expire
+after three epochs. So the loss is limited to sources that stopped in those epochs, and it stays.
+
 ## Hedging
 
 A silent node must cost well under a second. A fixed hedge after 400 ms would fire in every healthy
