@@ -96,7 +96,7 @@ SIGTERM to a third of the learners, 0.3 s before it. One run each, unless a row 
 | Cold, `election_timeout_ms = 2000` | No | Batched | 2 failed, no later result after 38 s; 10 to 12 leaderships in place of 35 | 674, 555 |
 
 With a quarter of the IPv4 scope, no epoch failed, and only the cold start repeated uploads (491 against 300).
-The simulation's `learner-loss`, which has no CPU time, passes 40 of 40 seeds. So the loss is harmless, and the
+The simulation's `learner-loss`, which has no CPU time, passes 40 of 40 seeds. So the loss alone was harmless, and the
 cold start overloads a cluster that is near its capacity.
 
 Joins now share a membership change. On one core, 73 nodes caught up in 14.1, 4.7 and 6.9 s, against 26.0, 25.3
