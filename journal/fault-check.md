@@ -417,3 +417,42 @@ passed, and no run missed a window. The checker's later return to "acknowledged 
 With the earlier library, which cannot block a sync, the `second-seal` run had no violation again. It printed
 `MISSED WINDOW` three times, first for "no node began to sync the result", and exited 1. The changed `power-loss` and
 `lost-copy` rounds were not run with `--namespaces`.
+
+## Second review: the rules, the windows and the emulated machines
+
+A model that wrote none of the checker reviewed `0931acd..f90c70d`. **No rule became weaker**, and the exceptions to
+the original rule are those in the manual. It mutated run 5, and a history of 413 faults on emulated machines.
+
+| Added violations, on emulated machines | `0931acd` | `f90c70d` | `31d4b65` |
+| --- | ---: | ---: | ---: |
+| 1,357 final answers are `pending`, or missing | 1,357 | 1,357 | 1,357 |
+| `pending` after a power loss, or with a copy 1 ms after the acknowledgement | 1 | 1 | 1 |
+| Missing after a corruption that a restore undid | 0 | 1 | 1 |
+| The final answer has two receipts | 0 | 1 | 1 |
+| `pending` after a restore and then an empty disk | 0 | 0 | 1 |
+| No submission is ever `acknowledged`, despite three receipts | 0 | 0 | 2,026 |
+| A stream repeats all results, long after a kill of its gateway | 0 | 0 | 1 |
+| No input is confirmed, so every vote is optional | 0 | 0 | a missed window |
+
+The last four gaps are older than that range, and each now has a test. Run 5 still has no violation, and run 6 its
+three. The rewritten rounds record the same kinds of faults as before, and the sync stall none. The sender confirms
+input by the same rule, with other timeouts; the summary counts the confirmed epochs.
+
+| On emulated machines | Observed |
+| --- | --- |
+| Power loss | Unsynced new and overwritten data were lost. **A file that was renamed or truncated without an fsync survived**, because of ext4's `auto_da_alloc`. With `noauto_da_alloc` it is empty. |
+| `unsynced-shares`, `unsynced-log` | Each violated `Durability` in one `power-loss` round, and in four `blackout` rounds with 2 s epochs. The controls passed. One `unsynced-shares` run also had two `overload` epochs outside an outage, on loaded cores. |
+| Partition, full disk | Gateways logged unreachable groups. 10 of 13 full disks logged `ENOSPC`; the other three lasted under 1.2 s. |
+| Packet loss, clock jump | Tried separately with the same rule and variables: 698 of 1,000 packets arrived at 30% loss, and the product's clock moved an hour. |
+| Excuses | **A third of a gateway's partitions and packet losses affected one group, yet excused its absence.** Such a fault must be a `group_partition`. |
+| Counts | Each process's fault counts, so 21 rounds were 156 faults, 63 of them in three blackouts. The summary now also counts sets of overlapping faults. |
+| The host | Its interfaces, mounts, nftables rules, `/run` and `/dev/shm` were unchanged. Loop devices are shared with it during a run. |
+
+Those 21 rounds ran with both weaknesses corrected, on a debug build with 8 members, and had no violation.
+
+What remains:
+
+- Any fault of a gateway but a clock jump or `group_partition` excuses its absence and its votes, even 2% packet loss.
+- An fsync commits ext4's whole journal, so a missing sync of a directory is unlikely to show.
+- A `blackout` hits unsynced data only by chance, and the default rounds include no `power-loss`.
+- No process restarts while its clock is wrong or its disk is full.
