@@ -160,12 +160,17 @@ undisturbed epochs, most receipts had arrived 0.9 to 1.5 s after the close. The 
 | 2 | 40 | 131 | 62 of 68 | 26, 1, 3 | 0 |
 | 4 | 20 | 413 | 136 of 274 | 102, 1, 3 | 1 |
 | 5, at `6612405` | 40 | 243 | 128 of 134 | 51, 0, 2 | 0 |
+| 6, at `ed9fb4b` | 20 | 324 | 97 of 204 | 78, 1, 1 | 0 |
 
 Seeds 1 to 4 ran an older binary. Seed 3 only tested Ctrl-C. The violation was `Durability`: a gateway's disk
 was full when it wrote the record of an acknowledged and counted submission, and the record was missing from
 the final read, after later restarts. The gateway now retries that write. Seed 5 had the same failed write
 and a later power loss, and the record was served. Three attempts to reproduce the violation with the older
 binary, by filling the disk from 5 s before a close, failed. In the two with a restart, that write succeeded.
+
+A second model found two weaknesses, which all these trials had. By default ext4 writes a file out when it is
+renamed over another, which hid a missing fsync; the disks now use `noauto_da_alloc`. A gateway's network fault
+towards one group was recorded under a kind that excuses its absence; those kinds now affect all its links.
 
 ## Findings
 

@@ -20,6 +20,7 @@ use crate::history::{FaultKind, Recorder};
 const BRIDGE_NAMESPACE: &str = "bridge";
 /// The rate of a machine in the reference cluster, in each direction.
 const LINK_SHAPER: &str = "root tbf rate 700mbit burst 256kb latency 50ms";
+const GROUP_SUBNET_COUNT: u8 = 3;
 const DISK_BYTES: i64 = 1 << 30;
 /// How often a full disk is filled again, because the process deletes files.
 const REFILL_INTERVAL_MS: u64 = 20;
@@ -141,9 +142,13 @@ impl Machine {
 
     /// Returns the nftables expressions for the packets that a network fault drops.
     fn choose_filters(&mut self, kind: FaultKind) -> Result<Vec<String>> {
-        let subnet = format!("{}/24", get_address(self.random.random_range(0..3), 0));
-        // A third of these faults affect only the links to one group, which may be the node's own.
-        let is_partial = kind == FaultKind::GroupPartition || self.random.random_ratio(1, 3);
+        let subnet_index = self.random.random_range(0..GROUP_SUBNET_COUNT);
+        let subnet = format!("{}/24", get_address(subnet_index, 0));
+        // A third of a node's faults affect only the links to one group, which may be its own. A
+        // gateway must mask such a fault, and the other kinds would excuse its absence.
+        let is_node = self.address.octets()[2] < GROUP_SUBNET_COUNT;
+        let is_partial =
+            kind == FaultKind::GroupPartition || (is_node && self.random.random_ratio(1, 3));
         let mut filters = self.create_filters(is_partial.then_some(&subnet));
         match kind {
             FaultKind::Partition | FaultKind::GroupPartition => {}
@@ -201,9 +206,10 @@ impl Machine {
         run_command(Command::new("mkfs.ext4").args(["-m0", &image_path]))
     }
 
-    /// The image is in memory, and `discard` frees the memory of deleted files.
+    /// The image is in memory, and `discard` frees the memory of deleted files. Without
+    /// `noauto_da_alloc`, ext4 writes a renamed or truncated file out, which hides a missing fsync.
     fn mount_disk(&self) -> Result<()> {
-        let arguments = ["-o", "loop,discard", &self.get_state_path("image")];
+        let arguments = ["-o", "loop,discard,noauto_da_alloc", &self.get_state_path("image")];
         run_command(Command::new("mount").args(arguments).arg(&self.disk_directory))
     }
 
