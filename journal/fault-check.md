@@ -453,7 +453,7 @@ input by the same rule, with other timeouts; the summary counts the confirmed ep
 | Counts | Each process's fault counts, so 21 rounds were 156 faults, 63 of them in three blackouts. The summary now also counts sets of overlapping faults. |
 | The host | Its interfaces, mounts, nftables rules, `/run` and `/dev/shm` were unchanged. Loop devices are shared with it during a run. |
 
-Those 21 rounds ran with both weaknesses corrected, on a debug build with 8 members, and had no violation.
+`c4c4874` fixes both weaknesses. Those 21 rounds ran with the same changes, on a debug build with 8 members, and had no violation.
 
 What remains:
 
