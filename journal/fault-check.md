@@ -171,6 +171,9 @@ binary, by filling the disk from 5 s before a close, failed. In the two with a r
 A second model found two weaknesses, which all these trials had. By default ext4 writes a file out when it is
 renamed over another, which hid a missing fsync; the disks now use `noauto_da_alloc`. A gateway's network fault
 towards one group was recorded under a kind that excuses its absence; those kinds now affect all its links.
+Seed 7 then passed a `power-loss`, an `all-machines` and a `blackout` round with 40 members. By the rules of
+`31d4b65`, seed 6 still passes, and seed 5 has two violations: its binary called a counted submission
+`acknowledged` with fewer than three receipts, which `f90c70d` had reverted by seed 6.
 
 ## Findings
 

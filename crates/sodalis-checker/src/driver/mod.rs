@@ -30,7 +30,7 @@ pub use rounds::Round;
 
 const NAMESPACE_ROUNDS: &str = "node-machines,all-machines,node-machines,all-machines,leaders,\
     all-machines,node-machines,all-machines,majority,node-machines,all-machines,node-machines,\
-    all-machines,site,node-machines,all-machines,node-machines,all-machines,blackout";
+    all-machines,site,node-machines,all-machines,power-loss,node-machines,all-machines,blackout";
 
 #[derive(clap::Args)]
 pub struct RunOptions {
