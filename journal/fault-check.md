@@ -293,6 +293,26 @@ not repeated. Its scripts are not in the repository.
 | `explain`, and the examples of `replay` and `evaluate` | Held |
 | The README's demo, in a fresh clone at `5cb4d2a` | 3 results in 37 s after the build. Ctrl-C at four moments ended it within 1.8 s, and left no process or file. |
 
+### With a reference implementation
+
+A third check, again without reading the implementation, encoded its own flow records and implemented the
+rules from the documents. It has 73 promises and 266 checks: every file format and live protocol, services and
+levels, noise floors, the memory limit, separate collectors, blocklist settings and outputs, the dashboard,
+voter changes, authority rotation, every command, and bad input. Its scripts are not in the repository.
+
+Its first run passed 68 of 72. All of these are fixed:
+
+| Finding | Cause |
+| --- | --- |
+| 24,000 packets a second were reported as a flood of 143,100 | A CSV's times had no seconds, so a minute fell into one epoch |
+| `set-voters` and `[voters]` accepted one or two voters | Nothing required three |
+| Protected addresses displaced blocklist entries | `max_entries` applied before the protection |
+| An unknown protocol name, and two outputs with one path, gave no message | No check |
+
+Three of its checks were then adapted to changed messages and to the documented `--withdraw`. On `6477af4`,
+with a new seed, all 73 pass. Two of them only confirm the [disclosure](privacy-review.md#18-the-flood-rule-reveals-other-traffic)
+that violates P7.
+
 ### Not checked independently
 
 | Promise | Why not |
@@ -301,11 +321,9 @@ not repeated. Its scripts are not in the repository.
 | The receipts' signatures | No command verifies them, and the manual does not give the signed bytes |
 | A constant upload time | A client does not see when uploads start; see [upload timing](upload-timing.md) |
 | Shedding under overload, and `late_configuration` | No run caused either. The checker treats them like any failure: as a violation outside a group outage. |
-| Most services and levels, the noise floor, the memory limit, recall, separate collectors, sFlow and the flow file formats | Only the project's own tests and ground truth cover them |
-| `include_prefixes`, `max_entries`, output commands, the own-source alert, the dashboard | Not tried |
-| Changing voters, rotating an authority | Not tried |
-| The systemd unit | Never run under systemd. `systemd-analyze verify` 252 accepts it for all three roles, and a traced `sodalis demo` made no system call outside its filter |
-| Retention, and a day's outage | They take days of real time. The simulation has the outage. |
+| Recall | Only the project's own experiments cover it |
+| The systemd unit | Its author ran each role under systemd in a Debian 12 guest ([blocklist](blocklist.md)) |
+| Retention, and a day's outage | The project's own soak has the first, and the simulation the second |
 | The speed targets | See [performance](../docs/performance.md) |
 
 ## Review of the replaced rule
@@ -462,5 +480,5 @@ What remains:
 
 - Any fault of a gateway but a clock jump or `group_partition` excuses its absence and its votes, even 2% packet loss.
 - An fsync commits ext4's whole journal, so a missing sync of a directory is unlikely to show.
-- A `blackout` hits unsynced data only by chance, and the default rounds include no `power-loss`.
+- A `blackout` hits unsynced data only by chance, so `6477af4` adds a `power-loss` round to the default cycle.
 - No process restarts while its clock is wrong or its disk is full.

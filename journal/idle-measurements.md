@@ -154,3 +154,23 @@ alternately; every epoch was right and had all members.
 | Close to result, p99, ms | 1571, 1472, 1451 | 1363, 1348, 1482 |
 | Aggregator CPU-seconds per group and epoch | 4.52, 4.43, 4.37 | 3.13, 2.99, 3.02 |
 | Gateway CPU-seconds per epoch | 0.88, 0.89, 0.87 | 0.66, 0.61, 0.61 |
+
+## After the fixes of the defaults
+
+The gateway's CPU budget, its time slice and the decoder changes could each have cost speed. `0931acd` and
+`6477af4` ran alternately. No gain is claimed. Every epoch was right and had all members.
+
+| Measure | `0931acd` | `6477af4` |
+| --- | --- | --- |
+| 40 members, 5 epochs, seeds 7401 to 7403: p99, ms | 1641, 1522, 1460 | 1401, 1472, 1480 |
+| The same: aggregator CPU-seconds per group and epoch | 3.38, 3.28, 3.30 | 3.09, 3.26, 3.12 |
+| `outbreak` with 6 members, 4 epochs: p99, ms | 1042, 1019, 1022 | 1034, 1079, 1052 |
+| Collector with detection, single IPFIX datagrams, one epoch: M records per CPU-second | 11.6, 12.0, 9.2 | 10.7, 10.9, 9.3 |
+| The same in a spoofed flood | 5.9, 5.1, 5.6 | 6.2, 5.8, 5.3 |
+| `replay` of 1M sources, wall ms | 9080, 9450, 10280 | 8290, 8730, 9580 |
+| `decode` of the same, wall ms | 4770, 4820, 6300 | 4820, 5590, 6240 |
+| A CrowdSec poll right after the first, CPU ms | 10, 10, 12 | 75, 88, 70 |
+
+The first run of `0931acd` waited 79 s for the host's CPUs. The collector was 8% slower in two pairs of three,
+which is inside the old commit's range and was not investigated. The CrowdSec poll now repeats 30 s of changes,
+here the whole list. A first attempt at the last five rows ran into its own time limit on both commits.
