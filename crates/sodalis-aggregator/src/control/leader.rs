@@ -52,6 +52,7 @@ async fn propose_records(
     let mut states = context.replica.watch_state();
     let mut inbox_changes = inbox.subscribe();
     let mut last_error = None;
+    let mut last_outage_millis = 0;
     loop {
         let state = states.borrow_and_update().clone();
         let consortium = context.get_consortium();
@@ -81,8 +82,12 @@ async fn propose_records(
                 inbox: &inbox_changes.borrow_and_update(),
                 unix_millis: clock_limit.limit_millis(context, unix_millis),
                 leadership_millis: elected_at.elapsed().as_millis() as u64,
+                last_outage_millis,
             };
             records.extend(planner.plan_records());
+            if planner.is_seal_overdue() {
+                last_outage_millis = planner.unix_millis;
+            }
         } else {
             inbox_changes.mark_unchanged();
         }

@@ -6,9 +6,9 @@
 //! need no further agreement. See `journal/overload.md`.
 
 use super::{Ballot, EpochState, GroupState, Planner};
-use crate::Epoch;
 use crate::config::Timing;
 use crate::ledger::{AbortReason, Decision};
+use crate::{Epoch, GroupId};
 
 /// A group counts as overloaded while one of this many final epochs failed from overload.
 const OVERLOAD_HISTORY_EPOCH_COUNT: usize = 16;
@@ -60,14 +60,32 @@ impl Planner<'_> {
     }
 
     /// Returns why `epoch` missed its vote deadline. A fault stalls one evaluation, and a group
-    /// without a majority lets no further one start. Only overload leaves two unfinished.
+    /// without a majority lets no further one start. Overload leaves two unfinished, and so does
+    /// the backlog that starts at the end of an outage.
     pub(super) fn find_deadline_reason(&self, epoch: Epoch, state: &GroupState) -> AbortReason {
+        let timing = &self.consortium.get_configuration(epoch).timing;
+        let is_recovering =
+            self.unix_millis < self.last_outage_millis + get_max_wait_millis(timing);
         let mut later_epochs = state.get_open_epochs().range(epoch + 1..);
-        if later_epochs.any(|(epoch, open)| self.is_in_evaluation(*epoch, open)) {
+        if !is_recovering && later_epochs.any(|(epoch, open)| self.is_in_evaluation(*epoch, open)) {
             AbortReason::Overload
         } else {
             AbortReason::Timeout
         }
+    }
+
+    /// Returns whether an undecided epoch lacks a seal well after the latest time for one, which
+    /// shows an outage of that group. A group that is only overloaded still seals on time.
+    pub fn is_seal_overdue(&self) -> bool {
+        self.state.get_open_epochs().iter().any(|(&epoch, open)| {
+            let timing = &self.consortium.get_configuration(epoch).timing;
+            self.get_millis_since_close(epoch)
+                >= timing.max_seal_deadline_ms + timing.seal_deadline_ms
+                && open.manifest.is_none()
+                && open.draft.is_none()
+                && self.list_abort_reasons(epoch).next().is_none()
+                && GroupId::ALL.iter().any(|&group| self.inbox.find_seal(epoch, group).is_none())
+        })
     }
 
     fn is_in_evaluation(&self, epoch: Epoch, open: &EpochState) -> bool {

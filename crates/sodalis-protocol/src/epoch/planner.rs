@@ -24,6 +24,8 @@ pub struct Planner<'a> {
     pub unix_millis: u64,
     /// How long this node has been the leader.
     pub leadership_millis: u64,
+    /// The latest `unix_millis` at which [`Self::is_seal_overdue`] held for this leader, or 0.
+    pub last_outage_millis: u64,
 }
 
 impl Planner<'_> {

@@ -22,6 +22,7 @@ struct Group {
     state: GroupState,
     inbox: Inbox,
     keyring: Keyring,
+    last_outage_millis: u64,
 }
 
 impl Group {
@@ -29,7 +30,7 @@ impl Group {
         let consortium = TestConsortium::new(20).consortium;
         let state = GroupState::new(consortium.get_genesis());
         let keyring = TestConsortium::get_keyring(&Party::Group(id));
-        Self { id, consortium, state, inbox: Inbox::default(), keyring }
+        Self { id, consortium, state, inbox: Inbox::default(), keyring, last_outage_millis: 0 }
     }
 
     /// Returns a group that sealed the first epoch with `member_indexes`.
@@ -46,10 +47,22 @@ impl Group {
         }
     }
 
+    fn create_planner(&self, unix_millis: u64, leadership_millis: u64) -> Planner<'_> {
+        let Self { id: group, ref consortium, ref state, ref inbox, last_outage_millis, .. } =
+            *self;
+        Planner {
+            group,
+            consortium,
+            state,
+            inbox,
+            unix_millis,
+            leadership_millis,
+            last_outage_millis,
+        }
+    }
+
     fn plan_records(&self, unix_millis: u64, leadership_millis: u64) -> Vec<Record> {
-        let Self { id, consortium, state, inbox, .. } = self;
-        Planner { group: *id, consortium, state, inbox, unix_millis, leadership_millis }
-            .plan_records()
+        self.create_planner(unix_millis, leadership_millis).plan_records()
     }
 
     /// Returns the first multiple of 100 ms after the close at which the second epoch is sealed.
@@ -65,7 +78,7 @@ impl Group {
     }
 
     fn write_bulletin(&self) -> Bulletin {
-        let Self { id, consortium, state, inbox, keyring } = self;
+        let Self { id, consortium, state, inbox, keyring, .. } = self;
         let mut bulletin =
             BulletinWriter::new(*id).write_bulletin(state, consortium, keyring).unwrap();
         bulletin.add_inherited_epochs(*id, inbox, consortium, keyring).unwrap();
@@ -73,7 +86,12 @@ impl Group {
     }
 
     fn apply_planned_records(&mut self, unix_millis: u64) {
-        for record in self.plan_records(unix_millis, u64::MAX) {
+        let planner = self.create_planner(unix_millis, u64::MAX);
+        let records = planner.plan_records();
+        if planner.is_seal_overdue() {
+            self.last_outage_millis = unix_millis;
+        }
+        for record in records {
             self.state.apply_record(record);
         }
     }
@@ -217,6 +235,19 @@ fn outage_of_one_group_does_not_count_as_overload() {
     exchange_bulletins(&mut groups, 4, close_millis + 1_000);
     exchange_bulletins(&mut groups[..2], 8, close_millis + 21_000);
     exchange_bulletins(&mut groups, 8, close_millis + 27_000);
+    assert_eq!(list_failure_reasons(&groups[0]), [Some(AbortReason::Timeout)]);
+    let open_epochs = groups[0].state.get_open_epochs().values();
+    assert_eq!(open_epochs.filter(|open| open.manifest.is_some()).count(), 2);
+}
+
+#[test]
+fn backlog_at_the_end_of_an_outage_does_not_count_as_overload() {
+    let mut groups = create_accepting_groups(3);
+    let close_millis = groups[0].consortium.get_close_millis(FIRST);
+    exchange_bulletins(&mut groups[..2], 8, close_millis + 18_000);
+    for offset_millis in [18_400, 20_000, 25_000] {
+        exchange_bulletins(&mut groups, 8, close_millis + offset_millis);
+    }
     assert_eq!(list_failure_reasons(&groups[0]), [Some(AbortReason::Timeout)]);
     let open_epochs = groups[0].state.get_open_epochs().values();
     assert_eq!(open_epochs.filter(|open| open.manifest.is_some()).count(), 2);

@@ -176,6 +176,7 @@ impl Scenario {
                 inbox: &inbox,
                 unix_millis: last_close_millis + 4_000,
                 leadership_millis: u64::MAX,
+                last_outage_millis: 0,
             };
             records.extend(planner.plan_records());
         }
