@@ -94,3 +94,28 @@ after an epoch with a late sketch.
 **With 40 members on one core, P8 is missed.** Two runs had no result at all: probes between voters timed out,
 and nodes answered that their majority was down. With `election_timeout_ms = 2000`, a third run delivered
 failed epochs only, up to 129 s late. The gateways alone used over half of the core. This was not fixed.
+
+## An outage that was taken for overload
+
+The fault check on emulated machines (`6477af4`, seed 109) reported `Tolerance`: an epoch failed with `overload`,
+although it closed while every group had a majority. Times are from its close; the reasons and times are observed,
+and the steps between them are from reading.
+
+| Time, s | Event |
+| ---: | --- |
+| -28.4 to -1.6 | Group b has no majority. |
+| -1.6 | It seals the backlog, so two epochs start their evaluation almost together. |
+| 0 | The older one reaches its vote deadline. Two are unfinished, so its reason is `overload`, and shedding begins. |
+| 3.4 | One node of each group fails, which delays the second epoch's result until 6.2. |
+| 5 | The healthy epoch has waited 5 s behind it, and is shed. |
+
+Wrong guess: the misleading reason had been seen in a trial, and was judged to be only a label.
+
+| Option | Verdict |
+| --- | --- |
+| Require the later evaluation to have run for 5 s | Not built. Under real overload each queued epoch is admitted just before its deadline, so shedding would never start. |
+| Count any seal that one group lacks after 3 s as an outage | Not built. A slow group extends its seal in every epoch, with the same effect. |
+| Count a seal that is missing 13 s after the close as an outage, and call timeouts in the next 5 s `timeout` | Chosen. An overloaded group still seals by 10 s. The leader keeps the time in memory, so no format changes. |
+
+`backlog_at_the_end_of_an_outage_does_not_count_as_overload` fails without it. What remains: an outage that starts
+after an epoch's seals and ends 1 or 2 s before its deadline leaves no seal overdue, and can still start shedding.
