@@ -175,6 +175,20 @@ Seed 7 then passed a `power-loss`, an `all-machines` and a `blackout` round with
 `31d4b65`, seed 6 still passes, and seed 5 has two violations: its binary called a counted submission
 `acknowledged` with fewer than three receipts, which `f90c70d` had reverted by seed 6.
 
+### Full runs
+
+Each had 40 members, 4 cycles and 30,000 bulk sources.
+
+| Commit, seed | Records a second, cores | Faults, overlapping sets | Epochs published, withheld, failed | Healthy members included | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `6477af4`, 108 | 100,000, 16 | 590, 90 | 105, 0, 2 | 3,352 of 3,352 | 0 |
+| `6477af4`, 109 | 300,000, 30 | 580, 84 | 111, 1, 5 | 3,397 of 3,437 | **1**: [an outage taken for overload](overload.md#an-outage-that-was-taken-for-overload) |
+| `3dc8e81`, 109 | 300,000, 20 | 580, 84 | 112, 0, 4 | 3,549 of 3,549 | 0 |
+
+The seed fixes the faults but not their exact timing, so the third run may not have met the same race; the unit
+test does. All four of its failures have the reason `timeout`. On both commits, all six planted bugs were caught,
+their controls passed, and so did the 73 promises and 10,000 simulation seeds.
+
 ## Findings
 
 1. **A gateway on an old disk served an old `/v1/epochs/latest`** (run 1, all 4 such restarts), in
