@@ -29,7 +29,7 @@ impl ReportSource for Intake {
     }
 }
 
-/// Returns a runtime whose threads preempt others when they wake, so that load moves no upload.
+/// Returns a runtime whose threads preempt others when they wake, so that load moves an upload less.
 pub fn create_gateway_runtime() -> std::io::Result<Runtime> {
     let prepare_thread = || {
         if let Err(error) = shorten_time_slice() {
