@@ -22,6 +22,18 @@ pub struct DetectionSettings {
     pub flood_min_packets_per_second: u64,
     /// Sampled packets of one vector that a prefix must send to flooded destinations in an epoch.
     pub flood_min_sampled_packets: u32,
+    /// Distinct targets that a scanner must probe within the window.
+    pub scan_min_destinations: u32,
+    /// Whether scans and brute force on used addresses are reported.
+    pub scan_used_space: bool,
+    /// Time constant of the ordinary rate that is subtracted from a destination's total, or 0.
+    pub flood_baseline_seconds: u32,
+    /// Standard deviation of the secret noise on the flood threshold.
+    pub flood_noise_packets_per_second: u64,
+    /// Estimated rate below which a sender to a flooded destination is not reported.
+    pub flood_min_source_packets_per_second: u64,
+    /// How long a member keeps reporting a source after its last offending record, or 0.
+    pub vote_lifetime_seconds: u32,
     /// Sources that no member reports.
     #[serde(deserialize_with = "deserialize_prefixes")]
     pub allowlist: Vec<IpNet>,
@@ -34,6 +46,12 @@ impl Default for DetectionSettings {
             scan_min_probes: 5,
             flood_min_packets_per_second: 100_000,
             flood_min_sampled_packets: 10,
+            scan_min_destinations: 1,
+            scan_used_space: false,
+            flood_baseline_seconds: 0,
+            flood_noise_packets_per_second: 0,
+            flood_min_source_packets_per_second: 0,
+            vote_lifetime_seconds: 0,
             allowlist: Vec::new(),
         }
     }

@@ -16,6 +16,7 @@ const FILE_FORMAT: u32 = 1;
 #[serde(deny_unknown_fields)]
 pub struct SignedConfiguration {
     pub signatures: PerGroup<Signature>,
+    #[serde(serialize_with = "super::version1::serialize_signed_fields")]
     pub configuration: Configuration,
 }
 

@@ -3,6 +3,7 @@
 mod detection;
 mod history;
 mod timing;
+mod version1;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -20,6 +21,9 @@ use crate::ids::{hex_array, is_network_address};
 use crate::signing::generate_random_bytes;
 use crate::{Digest, Epoch, GroupId, Name, Party, PerGroup, PublicKey};
 
+/// The `hash_version` of new configurations. A release that adds a setting increments it, and keeps
+/// the fields of the previous one in a module like `version1`.
+const HASH_VERSION: u32 = 2;
 /// The largest supported consortium.
 pub const MAX_MEMBER_COUNT: usize = 1000;
 /// The lowest `min_reporters` that a configuration may set.
@@ -35,6 +39,9 @@ const MIN_NETWORK_LENGTH_IPV6: i32 = 16;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Configuration {
+    /// Selects the settings that the hash covers. Those added later have their defaults.
+    #[serde(default = "version1::get_hash_version")]
+    pub hash_version: u32,
     /// Random, and the same in every version. Every signature covers it.
     pub consortium_id: Digest,
     /// Counts from 1.
@@ -114,6 +121,7 @@ impl Configuration {
         members: BTreeMap<Name, MemberConfiguration>,
     ) -> Self {
         Self {
+            hash_version: HASH_VERSION,
             consortium_id: Digest::generate_random(),
             version: 1,
             previous_hash: Digest::default(),
@@ -134,7 +142,14 @@ impl Configuration {
     /// Returns the next version, unchanged apart from its position in the history.
     pub fn create_successor(&self, first_epoch: Epoch) -> Self {
         let (version, previous_hash) = (self.version + 1, self.compute_hash());
-        Self { version, previous_hash, first_epoch, replaced_group: None, ..self.clone() }
+        Self {
+            hash_version: HASH_VERSION,
+            version,
+            previous_hash,
+            first_epoch,
+            replaced_group: None,
+            ..self.clone()
+        }
     }
 
     /// Returns whether `party` has a signing key or an authority that it lacks in `previous`, or
@@ -156,7 +171,8 @@ impl Configuration {
 
     /// Returns the fingerprint that the groups sign.
     pub fn compute_hash(&self) -> Digest {
-        Digest::hash_value("sodalis configuration v1", self)
+        version1::compute_hash(self)
+            .unwrap_or_else(|| Digest::hash_value("sodalis configuration v2", self))
     }
 
     pub fn create_layout(&self, epoch: Epoch) -> Layout {
@@ -229,6 +245,13 @@ impl Configuration {
     }
 
     fn check_settings(&self) -> Result<(), String> {
+        if self.hash_version != HASH_VERSION && version1::compute_hash(self).is_none() {
+            return Err(format!(
+                "hash_version is {}, but its settings need {HASH_VERSION}; was the file edited \
+                 after signing, or written by a later release?",
+                self.hash_version
+            ));
+        }
         for (name, value, minimum) in [
             ("min_reporters", self.min_reporters, MIN_REPORTERS),
             ("min_contributors", self.min_contributors, MIN_CONTRIBUTORS.max(self.min_reporters)),

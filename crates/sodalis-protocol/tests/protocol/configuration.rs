@@ -78,3 +78,16 @@ fn signing_key_file_round_trips_and_debug_is_redacted() {
     assert_eq!(parsed.get_public_key(), key.get_public_key());
     assert_eq!(format!("{key:?}"), "SigningKey(<redacted>)");
 }
+
+#[test]
+fn first_hash_version_keeps_its_signatures_and_admits_no_unsigned_setting() {
+    let text = include_str!("../../../../fixtures/0.1.0/deployment/consortium.toml");
+    let consortium: Consortium = text.parse().unwrap();
+    assert_eq!(consortium.encode_file(), text);
+    let default_count = sodalis_protocol::DetectionSettings::default().scan_min_destinations;
+    assert_eq!(consortium.get_latest().detection.scan_min_destinations, default_count);
+    assert_eq!(create_successor(&consortium).hash_version, 2);
+    let edited = text.replace("scan_min_probes", "scan_min_destinations = 7\nscan_min_probes");
+    let error = edited.parse::<Consortium>().unwrap_err().to_string();
+    assert!(error.contains("hash_version is 1"), "{error}");
+}
