@@ -7,7 +7,6 @@ mod context;
 mod control;
 mod evaluation;
 mod node;
-mod placement;
 mod replication;
 mod server;
 mod shares;

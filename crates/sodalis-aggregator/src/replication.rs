@@ -130,7 +130,7 @@ fn select_writes<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::placement::tests::create_roster;
+    use sodalis_protocol::testing::create_roster;
 
     /// Writes one item to nodes that succeed or fail after the given milliseconds. Returns the
     /// number of contacted nodes and the elapsed milliseconds.

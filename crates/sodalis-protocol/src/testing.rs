@@ -6,6 +6,7 @@ use std::sync::Arc;
 use sodalis_sketch::LayoutParameters;
 
 use crate::config::{GroupConfiguration, LayoutKey, MemberConfiguration, SignedConfiguration};
+use crate::epoch::{Roster, RosterNode};
 use crate::ledger::{
     AbortReason, ChainHead, Decision, Entry, EntryApproval, Manifest, Outcome, Vote,
     compute_entry_hash,
@@ -100,6 +101,17 @@ impl TestConsortium {
         }
         Entry { epoch, previous_hash, outcome, hash, signatures, votes }
     }
+}
+
+/// Returns a roster of nodes `n0`, `n1` and so on, of which the first three are voters.
+pub fn create_roster(node_count: usize, dead_indices: &[usize]) -> Roster {
+    let create_node = |index| RosterNode {
+        name: format!("n{index}").parse().expect("the name is valid"),
+        address: format!("n{index}.invalid:7400"),
+        is_voter: index < 3,
+        live_since: (!dead_indices.contains(&index)).then_some(Epoch(0)),
+    };
+    Roster { generation: 1, nodes: (0..node_count).map(create_node).collect() }
 }
 
 fn derive_key(party: &Party) -> SigningKey {

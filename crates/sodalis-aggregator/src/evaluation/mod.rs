@@ -38,9 +38,9 @@ use result::{Collection, is_vote_pending};
 use session::Session;
 
 use crate::context::NodeContext;
-use crate::placement::Placement;
 use crate::shares::Shares;
 use crate::stages::{StageMetrics, StageTimer};
+use sodalis_protocol::epoch::Placement;
 
 struct Evaluation {
     context: Arc<NodeContext>,

@@ -107,7 +107,7 @@ impl Rendezvous {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::placement::tests::create_roster;
+    use sodalis_protocol::testing::create_roster;
 
     fn get_node(index: usize) -> RosterNode {
         create_roster(2, &[]).nodes.remove(index)

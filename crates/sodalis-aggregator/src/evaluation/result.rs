@@ -20,8 +20,8 @@ use super::Evaluation;
 use super::messages::{ShardId, get_only_attachment};
 use crate::context::{NodeContext, create_peer};
 use crate::control::broadcast_body;
-use crate::placement::rank_nodes_from;
 use crate::replication::write_copies;
+use sodalis_protocol::epoch::rank_nodes_from;
 
 /// An evaluator sends its findings again if the group has not voted after this long.
 const VOTE_TIMEOUT: Duration = Duration::from_secs(5);

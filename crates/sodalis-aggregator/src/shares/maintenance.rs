@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Shares;
 use super::queries::ShardQuery;
-use crate::placement::Placement;
+use sodalis_protocol::epoch::Placement;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// Applies between epochs.

@@ -22,7 +22,7 @@ use super::queries::{
 };
 use super::reachability::find_reachable_node;
 use crate::context::create_peer;
-use crate::placement::Placement;
+use sodalis_protocol::epoch::Placement;
 
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(3);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(6);

@@ -19,8 +19,8 @@ use tokio::time::Instant;
 use super::Shares;
 use super::part::{Part, PartDescriptor};
 use crate::context::create_peer;
-use crate::placement::Placement;
 use crate::replication::write_copies;
+use sodalis_protocol::epoch::Placement;
 
 /// Longer than a 90 MB/s link needs for one epoch's copies, in a group of eight nodes.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(400);

@@ -15,12 +15,14 @@ mod admission;
 mod bulletin;
 mod handover;
 mod inbox;
+mod placement;
 mod planner;
 mod roster;
 mod state;
 
 pub use bulletin::{Bulletin, BulletinError, BulletinWriter, EpochStatements, Seal};
 pub use inbox::Inbox;
+pub use placement::{Placement, rank_nodes_from};
 pub use planner::Planner;
 pub use roster::{MAX_NODE_COUNT, Roster, RosterNode};
 pub use state::{Ballot, Draft, EPOCH_WINDOW, EpochState, FinalEpoch, GroupState, Record};

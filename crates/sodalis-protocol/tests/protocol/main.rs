@@ -3,4 +3,5 @@
 mod configuration;
 mod epoch_rules;
 mod model_check;
+mod placement;
 mod results;
