@@ -13,7 +13,7 @@ use sodalis_protocol::member_api::GetGroupStatus;
 use sodalis_protocol::{GroupId, PerGroup};
 use tokio::time::{Instant, sleep};
 
-use super::bulletins::list_voter_addresses;
+use super::statements::list_voter_addresses;
 use crate::context::{NodeContext, create_peer};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);

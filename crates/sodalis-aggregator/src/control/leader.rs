@@ -1,4 +1,4 @@
-//! What a node does while it leads its group: publish the bulletin and propose due records.
+//! What a node does while it leads its group: publish the statement set and propose due records.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,14 +6,14 @@ use std::time::Duration;
 use sodalis_consensus::ReplicaStatus;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::epoch::{
-    Bulletin, BulletinWriter, GroupState, Inbox, Planner, Record, RosterNode,
+    GroupState, Planner, Record, RosterNode, StatementSet, StatementSigner, StatementStore,
 };
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::bulletins::send_bulletins;
 use super::clock_limit::ClockLimit;
 use super::ledger_sync::adopt_stored_entries;
+use super::statements::send_statement_sets;
 use crate::context::NodeContext;
 
 /// The resolution of deadlines. Everything else reacts to events.
@@ -23,49 +23,49 @@ const IDLE_TICK: Duration = Duration::from_millis(500);
 /// How many final epochs keep their seal, so that a late member still gets a signed answer.
 const RETAINED_FINAL_EPOCH_COUNT: u64 = 16;
 
-pub async fn lead_group(context: Arc<NodeContext>, inbox: watch::Sender<Inbox>) {
+pub async fn lead_group(context: Arc<NodeContext>, store: watch::Sender<StatementStore>) {
     let mut status = context.replica.watch_status();
     // Outlives a leadership, so that a leader that briefly lost its majority can act at once.
     let clock_limit = ClockLimit::default();
     while status.wait_for(|status| status.is_leader).await.is_ok() {
         tracing::info!("leading group {}", context.group);
-        let bulletin = watch::Sender::new(Bulletin::default());
+        let statement_set = watch::Sender::new(StatementSet::default());
         tokio::select! {
             biased;
             _ = status.wait_for(|status| !status.is_leader) => {}
-            () = send_bulletins(&context, bulletin.subscribe()) => {}
+            () = send_statement_sets(&context, statement_set.subscribe()) => {}
             () = adopt_stored_entries(&context) => {}
             () = clock_limit.poll_other_groups(&context) => {}
-            () = propose_records(&context, &inbox, &bulletin, &clock_limit) => {}
+            () = propose_records(&context, &store, &statement_set, &clock_limit) => {}
         }
     }
 }
 
 async fn propose_records(
     context: &NodeContext,
-    inbox: &watch::Sender<Inbox>,
-    bulletin: &watch::Sender<Bulletin>,
+    store: &watch::Sender<StatementStore>,
+    statement_set: &watch::Sender<StatementSet>,
     clock_limit: &ClockLimit,
 ) {
     let elected_at = Instant::now();
-    let mut writer = BulletinWriter::new(context.group);
+    let mut writer = StatementSigner::new(context.group);
     let mut states = context.replica.watch_state();
-    let mut inbox_changes = inbox.subscribe();
+    let mut store_changes = store.subscribe();
     let mut last_error = None;
     let mut last_outage_millis = 0;
     loop {
         let state = states.borrow_and_update().clone();
         let consortium = context.get_consortium();
         let keyring = context.get_keyring();
-        let written = writer.write_bulletin(&state, &consortium, &keyring).and_then(|mut own| {
-            own.add_inherited_epochs(context.group, &inbox.borrow(), &consortium, &keyring)?;
+        let written = writer.sign_state(&state, &consortium, &keyring).and_then(|mut own| {
+            own.add_inherited_epochs(context.group, &store.borrow(), &consortium, &keyring)?;
             Ok(own)
         });
         match written {
-            Ok(current) if current == *bulletin.borrow() => {}
+            Ok(current) if current == *statement_set.borrow() => {}
             Ok(current) => {
-                bulletin.send_replace(current.clone());
-                inbox.send_modify(|inbox| inbox.insert_own_bulletin(context.group, &current));
+                statement_set.send_replace(current.clone());
+                store.send_modify(|store| store.insert_own_statement_set(context.group, &current));
             }
             Err(error) if last_error.as_ref() == Some(&error) => {}
             Err(error) => tracing::error!("cannot sign: {}", last_error.insert(error)),
@@ -79,7 +79,7 @@ async fn propose_records(
                 group: context.group,
                 consortium: &consortium,
                 state: &state,
-                inbox: &inbox_changes.borrow_and_update(),
+                store: &store_changes.borrow_and_update(),
                 unix_millis: clock_limit.limit_millis(context, unix_millis),
                 leadership_millis: elected_at.elapsed().as_millis() as u64,
                 last_outage_millis,
@@ -89,7 +89,7 @@ async fn propose_records(
                 last_outage_millis = planner.unix_millis;
             }
         } else {
-            inbox_changes.mark_unchanged();
+            store_changes.mark_unchanged();
         }
         if !records.is_empty()
             && let Err(error) = context.replica.propose_records(records).await
@@ -99,7 +99,7 @@ async fn propose_records(
         tokio::select! {
             biased;
             Ok(()) = states.changed() => {}
-            Ok(()) = inbox_changes.changed() => {}
+            Ok(()) = store_changes.changed() => {}
             () = context.probes.liveness_change.notified() => {}
             () = sleep(context.compute_time_until_close().clamp(TICK, IDLE_TICK)) => {}
         }

@@ -2,19 +2,19 @@
 
 mod administration;
 mod body_broadcast;
-mod bulletins;
 mod clock_limit;
 mod leader;
 mod ledger_sync;
 mod member_api;
 mod metrics;
 mod probes;
+mod statements;
 
 use std::sync::Arc;
 
 use prometheus_client::registry::Registry;
 use sodalis_net::Router;
-use sodalis_protocol::epoch::Inbox;
+use sodalis_protocol::epoch::StatementStore;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -31,20 +31,20 @@ pub fn start_control_plane(
     registry: &mut Registry,
     tasks: &mut JoinSet<()>,
 ) {
-    let inbox = watch::Sender::new(Inbox::default());
+    let store = watch::Sender::new(StatementStore::default());
     router.add_route(context, probes::answer_probe);
     router.add_route(context, member_api::get_group_status);
     router.add_route(context, member_api::announce_member);
     router.add_route(context, member_api::advance_clock);
     router.add_route(context, administration::change_nodes);
-    let receiver_state = (context.clone(), inbox.clone(), Arc::default());
-    router.add_route(&receiver_state, bulletins::receive_bulletin);
-    router.add_route(&receiver_state, bulletins::receive_relayed_bulletin);
+    let receiver_state = (context.clone(), store.clone(), Arc::default());
+    router.add_route(&receiver_state, statements::receive_statement_set);
+    router.add_route(&receiver_state, statements::receive_relayed_statement_set);
     router.add_route_with_attachments(context, body_broadcast::receive_body);
     registry.register_collector(Box::new(metrics::ControlMetrics(context.clone())));
     tasks.spawn(probes::probe_nodes(context.clone()));
-    tasks.spawn(bulletins::send_overdue_bulletins(context.clone()));
-    tasks.spawn(leader::lead_group(context.clone(), inbox));
+    tasks.spawn(statements::send_overdue_statement_sets(context.clone()));
+    tasks.spawn(leader::lead_group(context.clone(), store));
     tasks.spawn(ledger_sync::store_final_entries(context.clone()));
     tasks.spawn(ledger_sync::follow_other_nodes(context.clone()));
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_consensus::ReplicaStatus;
 use sodalis_ledger::StoreBody;
 use sodalis_net::{CallError, Peer};
-use sodalis_protocol::epoch::{Ballot, GroupState, Record, RosterNode};
+use sodalis_protocol::epoch::{GroupState, LocalVote, Record, RosterNode};
 use sodalis_protocol::ledger::{AbortReason, compute_body_hash};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Digest, Epoch};
@@ -54,7 +54,7 @@ pub struct Collection {
 
 pub fn is_vote_pending(state: &GroupState, epoch: Epoch) -> bool {
     let open = state.get_open_epochs().get(&epoch);
-    !state.are_shares_obsolete(epoch) && open.is_none_or(|open| open.ballot.is_none())
+    !state.are_shares_obsolete(epoch) && open.is_none_or(|open| open.vote.is_none())
 }
 
 impl Evaluation {
@@ -144,7 +144,7 @@ impl Evaluation {
         self.replicate_body(epoch, body).await?;
         timer.finish_stage("store_body");
         self.context
-            .commit_record(Record::Vote { epoch, ballot: Ballot::Publish { body_hash } })
+            .commit_record(Record::Vote { epoch, vote: LocalVote::Publish { body_hash } })
             .await?;
         timer.finish_stage("vote");
         Ok(())
@@ -170,7 +170,7 @@ impl Evaluation {
 
     /// Returns once the group has voted; an earlier vote stands.
     pub(super) async fn vote_to_abort(&self, epoch: Epoch, reason: AbortReason) {
-        let record = Record::Vote { epoch, ballot: Ballot::Abort(reason) };
+        let record = Record::Vote { epoch, vote: LocalVote::Abort(reason) };
         while self.context.commit_record(record.clone()).await.is_err() {
             sleep(RETRY_DELAY).await;
         }

@@ -5,7 +5,7 @@
 //! evaluation needs all three groups' manifests, and one group's abort fails an epoch, so the groups
 //! need no further agreement. See `journal/overload.md`.
 
-use super::{Ballot, EpochState, GroupState, Planner};
+use super::{EpochState, GroupState, LocalVote, Planner};
 use crate::config::Timing;
 use crate::ledger::{AbortReason, Decision};
 use crate::{Epoch, GroupId};
@@ -31,11 +31,11 @@ fn get_max_wait_millis(timing: &Timing) -> u64 {
 impl GroupState {
     /// Returns whether a recent epoch failed from overload.
     pub fn is_overloaded(&self) -> bool {
-        let abort = Some(Ballot::Abort(AbortReason::Overload));
+        let abort = Some(LocalVote::Abort(AbortReason::Overload));
         let mut final_epochs =
             self.get_final_epochs().values().rev().take(OVERLOAD_HISTORY_EPOCH_COUNT);
         final_epochs.any(|last| last.entry.get_failure_reason() == Some(AbortReason::Overload))
-            || self.get_open_epochs().values().any(|open| open.ballot == abort)
+            || self.get_open_epochs().values().any(|open| open.vote == abort)
     }
 }
 
@@ -82,16 +82,16 @@ impl Planner<'_> {
             self.get_millis_since_close(epoch)
                 >= timing.max_seal_deadline_ms + timing.seal_deadline_ms
                 && open.manifest.is_none()
-                && open.draft.is_none()
+                && open.unsigned_entry.is_none()
                 && self.list_abort_reasons(epoch).next().is_none()
-                && GroupId::ALL.iter().any(|&group| self.inbox.find_seal(epoch, group).is_none())
+                && GroupId::ALL.iter().any(|&group| self.store.find_seal(epoch, group).is_none())
         })
     }
 
     fn is_in_evaluation(&self, epoch: Epoch, open: &EpochState) -> bool {
         open.manifest.is_some()
-            && open.ballot.is_none()
-            && open.draft.is_none()
+            && open.vote.is_none()
+            && open.unsigned_entry.is_none()
             && self.list_abort_reasons(epoch).next().is_none()
     }
 
@@ -103,7 +103,7 @@ impl Planner<'_> {
     }
 
     fn list_abort_reasons(&self, epoch: Epoch) -> impl Iterator<Item = AbortReason> {
-        self.inbox.list_votes(epoch).into_iter().filter_map(|vote| match vote.decision {
+        self.store.list_votes(epoch).into_iter().filter_map(|vote| match vote.decision {
             Decision::Abort(reason) => Some(reason),
             Decision::Commit(_) => None,
         })

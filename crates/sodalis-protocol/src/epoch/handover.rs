@@ -7,20 +7,20 @@
 
 use std::sync::Arc;
 
-use super::{Bulletin, EPOCH_WINDOW, EpochStatements, Inbox};
+use super::{EPOCH_WINDOW, EpochStatements, StatementSet, StatementStore};
 use crate::ledger::{AbortReason, Decision, EntryApproval, Vote, find_failure_votes};
 use crate::{Consortium, Digest, GroupId, Keyring, SignatureError, Signed, Statement};
 
-impl Bulletin {
+impl StatementSet {
     /// Adds the statements of `group` about the epochs before its handover that are still open.
     pub fn add_inherited_epochs(
         &mut self,
         group: GroupId,
-        inbox: &Inbox,
+        store: &StatementStore,
         consortium: &Consortium,
         keyring: &Keyring,
     ) -> Result<(), SignatureError> {
-        let inherited = inbox
+        let inherited = store
             .list_epochs_open_elsewhere(group)
             .filter(|(epoch, _)| consortium.list_later_handovers(group, *epoch).next().is_some());
         for (epoch, others) in inherited.take(EPOCH_WINDOW as usize - self.epochs.len()) {

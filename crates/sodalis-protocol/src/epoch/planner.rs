@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::admission::Admission;
-use super::{Ballot, Draft, EpochState, GroupState, Inbox, Record};
+use super::{EpochState, GroupState, LocalVote, Record, StatementStore, UnsignedEntry};
 use crate::ledger::{
     AbortReason, ChainHead, Contributors, Entry, Manifest, Outcome, compute_entry_hash,
     find_failure_votes,
@@ -18,7 +18,7 @@ pub struct Planner<'a> {
     /// The committed state.
     pub state: &'a GroupState,
     /// The statements of all three groups, this one included.
-    pub inbox: &'a Inbox,
+    pub store: &'a StatementStore,
     /// The time that a majority of the group's voters' clocks has passed, or an earlier one, or 0.
     /// Neither one fast clock nor another group can advance it.
     pub unix_millis: u64,
@@ -56,10 +56,10 @@ impl Planner<'_> {
 
     fn plan_rosters(&self) -> Vec<Record> {
         let is_newer = |group: &GroupId| {
-            self.inbox.get_roster(*group).generation > self.state.get_roster(*group).generation
+            self.store.get_roster(*group).generation > self.state.get_roster(*group).generation
         };
         (self.group.get_others().into_iter().filter(is_newer))
-            .map(|group| Record::SetRoster { group, roster: self.inbox.get_roster(group).clone() })
+            .map(|group| Record::SetRoster { group, roster: self.store.get_roster(group).clone() })
             .collect()
     }
 
@@ -77,12 +77,12 @@ impl Planner<'_> {
         }
         let window = self.state.get_window();
         let end_epoch = window.end.min(self.consortium.get_epoch_at(self.unix_millis) + 1);
-        let ballot = Ballot::Abort(AbortReason::LateConfiguration);
+        let vote = LocalVote::Abort(AbortReason::LateConfiguration);
         let roster =
             roster.create_successor(roster.nodes.clone(), latest_version, self.unix_millis);
         ((window.start.0..end_epoch.0).map(Epoch))
             .filter(|&epoch| self.consortium.get_configuration(epoch).version > known_version)
-            .map(|epoch| Record::Vote { epoch, ballot })
+            .map(|epoch| Record::Vote { epoch, vote })
             .chain([Record::SetRoster { group: self.group, roster }])
             .collect()
     }
@@ -90,14 +90,14 @@ impl Planner<'_> {
     /// Returns the entry after `head`, received whole or assembled from signatures.
     fn find_valid_entry(&self, head: ChainHead) -> Option<Entry> {
         let ChainHead { next_epoch: epoch, hash: previous_hash } = head;
-        if let Some(entry) = self.inbox.find_entry(epoch) {
+        if let Some(entry) = self.store.find_entry(epoch) {
             return head.check_successor(entry).is_ok().then(|| entry.clone());
         }
         let assemble_entry = |outcome: Outcome, votes| {
             let hash = compute_entry_hash(epoch, previous_hash, &outcome);
             let signature_count = outcome.get_signature_count();
             let signatures: BTreeMap<_, _> =
-                self.inbox.list_signatures(epoch, hash).take(signature_count).collect();
+                self.store.list_signatures(epoch, hash).take(signature_count).collect();
             (signatures.len() == signature_count).then_some(Entry {
                 epoch,
                 previous_hash,
@@ -111,7 +111,7 @@ impl Planner<'_> {
         (committed_outcome.and_then(|state| state.get_committed_outcome()))
             .and_then(|outcome| assemble_entry(outcome, Vec::new()))
             .or_else(|| {
-                assemble_entry(Outcome::Failed, find_failure_votes(&self.inbox.list_votes(epoch))?)
+                assemble_entry(Outcome::Failed, find_failure_votes(&self.store.list_votes(epoch))?)
             })
     }
 
@@ -119,23 +119,23 @@ impl Planner<'_> {
     fn plan_epoch(&self, epoch: Epoch, planned_state: &GroupState) -> Option<Record> {
         let state = planned_state.get_open_epochs().get(&epoch).cloned().unwrap_or_default();
         let is_inherited = self.consortium.list_later_handovers(self.group, epoch).next().is_some();
-        if state.draft.is_some() || is_inherited {
+        if state.unsigned_entry.is_some() || is_inherited {
             return None;
         }
-        if let Some(draft) = self.plan_draft(epoch, &state, planned_state) {
-            return Some(Record::Finalize(draft));
+        if let Some(unsigned_entry) = self.plan_unsigned_entry(epoch, &state, planned_state) {
+            return Some(Record::Finalize(unsigned_entry));
         }
-        if state.ballot.is_some() {
+        if state.vote.is_some() {
             return None;
         }
         let configuration = self.consortium.get_configuration(epoch);
-        let create_abort = |reason| Record::Vote { epoch, ballot: Ballot::Abort(reason) };
+        let create_abort = |reason| Record::Vote { epoch, vote: LocalVote::Abort(reason) };
         if self.get_millis_since_close(epoch) >= configuration.timing.vote_deadline_ms {
             return Some(create_abort(self.find_deadline_reason(epoch, planned_state)));
         }
         if let Some(manifest) = &state.manifest {
             return (manifest.contributors.len() < configuration.min_contributors)
-                .then_some(Record::Vote { epoch, ballot: Ballot::Withhold });
+                .then_some(Record::Vote { epoch, vote: LocalVote::Withhold });
         }
         match self.decide_admission(epoch, planned_state) {
             Admission::Shed => Some(create_abort(AbortReason::Overload)),
@@ -177,7 +177,7 @@ impl Planner<'_> {
     /// Takes the submissions in at least two seals, so that no single group can drop an
     /// acknowledged member or add one.
     fn build_manifest(&self, epoch: Epoch) -> Option<Arc<Manifest>> {
-        let [first, second, third] = GroupId::ALL.map(|group| self.inbox.find_seal(epoch, group));
+        let [first, second, third] = GroupId::ALL.map(|group| self.store.find_seal(epoch, group));
         let seals = [first?, second?, third?];
         let submissions = seals.iter().copied().flatten().filter(|(member, id)| {
             seals.iter().filter(|seal| seal.get(member) == Some(id)).count() >= 2
@@ -190,21 +190,21 @@ impl Planner<'_> {
     }
 
     /// Any abort or disagreement justifies a failed entry, and three equal commits a result.
-    fn plan_draft(
+    fn plan_unsigned_entry(
         &self,
         epoch: Epoch,
         state: &EpochState,
         planned_state: &GroupState,
-    ) -> Option<Draft> {
+    ) -> Option<UnsignedEntry> {
         let previous_hash = planned_state.find_previous_hash(epoch)?;
-        let votes = self.inbox.list_votes(epoch);
+        let votes = self.store.list_votes(epoch);
         if let Some(votes) = find_failure_votes(&votes) {
-            return Some(Draft { epoch, previous_hash, outcome: Outcome::Failed, votes });
+            return Some(UnsignedEntry { epoch, previous_hash, outcome: Outcome::Failed, votes });
         }
         // The votes are equal commits here, so there is at most one per group.
         let outcome =
             state.get_committed_outcome().filter(|_| votes.len() == GroupId::ALL.len())?;
-        Some(Draft { epoch, previous_hash, outcome, votes })
+        Some(UnsignedEntry { epoch, previous_hash, outcome, votes })
     }
 
     pub(super) fn get_millis_since_close(&self, epoch: Epoch) -> u64 {

@@ -29,9 +29,9 @@ pub enum Record {
     /// Fixes the inputs of the evaluation. Only between the seal and the vote.
     Manifest(Arc<Manifest>),
     /// Casts the group's only vote. A commit needs the manifest.
-    Vote { epoch: Epoch, ballot: Ballot },
+    Vote { epoch: Epoch, vote: LocalVote },
     /// Fixes the only entry that the group signs for an epoch.
-    Finalize(Draft),
+    Finalize(UnsignedEntry),
     /// Appends a verified entry to the ledger, even if the group signed another one.
     Adopt(Entry),
     /// Continues from a later verified entry, because no group retains those in between.
@@ -46,7 +46,7 @@ pub enum Record {
 
 /// A vote as the group itself records it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Ballot {
+pub enum LocalVote {
     /// The body with this hash is durable in the group.
     Publish {
         body_hash: Digest,
@@ -57,14 +57,14 @@ pub enum Ballot {
 
 /// An entry before signing, with the votes that justify it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Draft {
+pub struct UnsignedEntry {
     pub epoch: Epoch,
     pub previous_hash: Digest,
     pub outcome: Outcome,
     pub votes: Vec<Signed<Vote>>,
 }
 
-impl Draft {
+impl UnsignedEntry {
     pub fn compute_hash(&self) -> Digest {
         compute_entry_hash(self.epoch, self.previous_hash, &self.outcome)
     }
@@ -78,25 +78,28 @@ pub struct EpochState {
     /// Set by `Seal`, and also by `Vote` and `Finalize`.
     pub is_sealed: bool,
     pub manifest: Option<Arc<Manifest>>,
-    pub ballot: Option<Ballot>,
-    pub draft: Option<Draft>,
+    pub vote: Option<LocalVote>,
+    pub unsigned_entry: Option<UnsignedEntry>,
 }
 
 impl EpochState {
     /// Returns the outcome that the group voted to commit.
     pub fn get_committed_outcome(&self) -> Option<Outcome> {
         let manifest = self.manifest.clone()?;
-        match self.ballot? {
-            Ballot::Publish { body_hash } => Some(Outcome::Published { manifest, body_hash }),
-            Ballot::Withhold => Some(Outcome::Withheld { manifest }),
-            Ballot::Abort(_) => None,
+        match self.vote? {
+            LocalVote::Publish { body_hash } => Some(Outcome::Published { manifest, body_hash }),
+            LocalVote::Withhold => Some(Outcome::Withheld { manifest }),
+            LocalVote::Abort(_) => None,
         }
     }
 
     /// Returns whether the epoch can only fail, because this group will never sign a result.
     pub fn is_abandoned(&self) -> bool {
-        matches!(self.ballot, Some(Ballot::Abort(_)))
-            || self.draft.as_ref().is_some_and(|draft| draft.outcome == Outcome::Failed)
+        matches!(self.vote, Some(LocalVote::Abort(_)))
+            || self
+                .unsigned_entry
+                .as_ref()
+                .is_some_and(|unsigned_entry| unsigned_entry.outcome == Outcome::Failed)
     }
 }
 
@@ -141,17 +144,17 @@ impl GroupState {
             }),
             Record::Seal { epoch } => self.update_epoch(epoch, |state| state.is_sealed = true),
             Record::Manifest(manifest) => self.update_epoch(manifest.epoch, |state| {
-                if state.is_sealed && state.ballot.is_none() && state.draft.is_none() {
+                if state.is_sealed && state.vote.is_none() && state.unsigned_entry.is_none() {
                     state.manifest.get_or_insert(manifest);
                 }
             }),
-            Record::Vote { epoch, ballot } => self.update_epoch(epoch, |state| {
-                if state.manifest.is_some() || matches!(ballot, Ballot::Abort(_)) {
+            Record::Vote { epoch, vote } => self.update_epoch(epoch, |state| {
+                if state.manifest.is_some() || matches!(vote, LocalVote::Abort(_)) {
                     state.is_sealed = true;
-                    state.ballot.get_or_insert(ballot);
+                    state.vote.get_or_insert(vote);
                 }
             }),
-            Record::Finalize(draft) => self.finalize_epoch(draft),
+            Record::Finalize(unsigned_entry) => self.finalize_epoch(unsigned_entry),
             Record::Adopt(entry) => self.adopt_entry(entry),
             Record::Resume(entry) => self.resume_at_entry(entry),
             Record::Compact { epoch } => self.final_epochs = self.final_epochs.split_off(&epoch),
@@ -172,16 +175,16 @@ impl GroupState {
         }
     }
 
-    fn finalize_epoch(&mut self, draft: Draft) {
-        if self.find_previous_hash(draft.epoch) != Some(draft.previous_hash) {
+    fn finalize_epoch(&mut self, unsigned_entry: UnsignedEntry) {
+        if self.find_previous_hash(unsigned_entry.epoch) != Some(unsigned_entry.previous_hash) {
             return;
         }
-        self.update_epoch(draft.epoch, |state| {
-            if draft.outcome == Outcome::Failed
-                || state.get_committed_outcome().as_ref() == Some(&draft.outcome)
+        self.update_epoch(unsigned_entry.epoch, |state| {
+            if unsigned_entry.outcome == Outcome::Failed
+                || state.get_committed_outcome().as_ref() == Some(&unsigned_entry.outcome)
             {
                 state.is_sealed = true;
-                state.draft.get_or_insert(draft);
+                state.unsigned_entry.get_or_insert(unsigned_entry);
             }
         });
     }
@@ -212,8 +215,9 @@ impl GroupState {
         if epoch == self.head.next_epoch {
             return Some(self.head.hash);
         }
-        let draft = self.open_epochs.get(&epoch.get_previous()?)?.draft.as_ref()?;
-        (draft.outcome == Outcome::Failed).then(|| draft.compute_hash())
+        let unsigned_entry =
+            self.open_epochs.get(&epoch.get_previous()?)?.unsigned_entry.as_ref()?;
+        (unsigned_entry.outcome == Outcome::Failed).then(|| unsigned_entry.compute_hash())
     }
 
     pub fn get_head(&self) -> ChainHead {

@@ -1,11 +1,11 @@
-//! Deadlines, bulletin checks and outage recovery, which the model check abstracts away.
+//! Deadlines, statement set checks and outage recovery, which the model check abstracts away.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use sodalis_protocol::epoch::{
-    Ballot, Bulletin, BulletinError, BulletinWriter, Draft, EPOCH_WINDOW, GroupState, Inbox,
-    Planner, Record, Roster, RosterNode,
+    EPOCH_WINDOW, GroupState, LocalVote, Planner, Record, Roster, RosterNode, StatementError,
+    StatementSet, StatementSigner, StatementStore, UnsignedEntry,
 };
 use sodalis_protocol::ledger::{AbortReason, Decision, Outcome, Status, Vote};
 use sodalis_protocol::submission::Verdict;
@@ -20,7 +20,7 @@ struct Group {
     id: GroupId,
     consortium: Arc<Consortium>,
     state: GroupState,
-    inbox: Inbox,
+    store: StatementStore,
     keyring: Keyring,
     last_outage_millis: u64,
 }
@@ -30,7 +30,14 @@ impl Group {
         let consortium = TestConsortium::new(20).consortium;
         let state = GroupState::new(consortium.get_genesis());
         let keyring = TestConsortium::get_keyring(&Party::Group(id));
-        Self { id, consortium, state, inbox: Inbox::default(), keyring, last_outage_millis: 0 }
+        Self {
+            id,
+            consortium,
+            state,
+            store: StatementStore::default(),
+            keyring,
+            last_outage_millis: 0,
+        }
     }
 
     /// Returns a group that sealed the first epoch with `member_indexes`.
@@ -48,13 +55,13 @@ impl Group {
     }
 
     fn create_planner(&self, unix_millis: u64, leadership_millis: u64) -> Planner<'_> {
-        let Self { id: group, ref consortium, ref state, ref inbox, last_outage_millis, .. } =
+        let Self { id: group, ref consortium, ref state, ref store, last_outage_millis, .. } =
             *self;
         Planner {
             group,
             consortium,
             state,
-            inbox,
+            store,
             unix_millis,
             leadership_millis,
             last_outage_millis,
@@ -77,12 +84,12 @@ impl Group {
         (-1_000..20_000).step_by(100).find(is_sealed).unwrap()
     }
 
-    fn write_bulletin(&self) -> Bulletin {
-        let Self { id, consortium, state, inbox, keyring, .. } = self;
-        let mut bulletin =
-            BulletinWriter::new(*id).write_bulletin(state, consortium, keyring).unwrap();
-        bulletin.add_inherited_epochs(*id, inbox, consortium, keyring).unwrap();
-        bulletin
+    fn sign_state(&self) -> StatementSet {
+        let Self { id, consortium, state, store, keyring, .. } = self;
+        let mut statement_set =
+            StatementSigner::new(*id).sign_state(state, consortium, keyring).unwrap();
+        statement_set.add_inherited_epochs(*id, store, consortium, keyring).unwrap();
+        statement_set
     }
 
     fn apply_planned_records(&mut self, unix_millis: u64) {
@@ -96,22 +103,22 @@ impl Group {
         }
     }
 
-    fn receive_bulletin(
+    fn receive_statement_set(
         &mut self,
         sender: GroupId,
-        bulletin: &Bulletin,
-    ) -> Result<(), BulletinError> {
-        self.inbox.receive_bulletin(sender, bulletin, &self.state, &self.consortium)
+        statement_set: &StatementSet,
+    ) -> Result<(), StatementError> {
+        self.store.receive_statement_set(sender, statement_set, &self.state, &self.consortium)
     }
 }
 
-fn exchange_bulletins(groups: &mut [Group], round_count: usize, unix_millis: u64) {
+fn exchange_statement_sets(groups: &mut [Group], round_count: usize, unix_millis: u64) {
     for _ in 0..round_count {
-        let bulletins: Vec<_> =
-            groups.iter().map(|group| (group.id, group.write_bulletin())).collect();
+        let statement_sets: Vec<_> =
+            groups.iter().map(|group| (group.id, group.sign_state())).collect();
         for group in groups.iter_mut() {
-            for (sender, bulletin) in &bulletins {
-                group.receive_bulletin(*sender, bulletin).unwrap();
+            for (sender, statement_set) in &statement_sets {
+                group.receive_statement_set(*sender, statement_set).unwrap();
             }
             group.apply_planned_records(unix_millis);
         }
@@ -167,18 +174,18 @@ fn verdicts_are_permanent() {
 }
 
 #[test]
-fn bulletin_with_another_groups_or_an_altered_statement_is_rejected() {
-    let mut bulletin = Group::with_first_seal(0..5).write_bulletin();
+fn statement_set_with_another_groups_or_an_altered_statement_is_rejected() {
+    let mut statement_set = Group::with_first_seal(0..5).sign_state();
     let mut receiver = Group::new(GroupId::B);
     assert_eq!(
-        receiver.receive_bulletin(GroupId::C, &bulletin),
-        Err(BulletinError::Misplaced(FIRST))
+        receiver.receive_statement_set(GroupId::C, &statement_set),
+        Err(StatementError::Misplaced(FIRST))
     );
-    let statements = Arc::make_mut(bulletin.epochs.get_mut(&FIRST).unwrap());
+    let statements = Arc::make_mut(statement_set.epochs.get_mut(&FIRST).unwrap());
     statements.seal.as_mut().unwrap().statement.accepted.pop_first();
-    let error = receiver.receive_bulletin(GroupId::A, &bulletin).unwrap_err();
-    assert!(matches!(error, BulletinError::Signature(_)), "{error}");
-    assert_eq!(receiver.inbox, Inbox::default());
+    let error = receiver.receive_statement_set(GroupId::A, &statement_set).unwrap_err();
+    assert!(matches!(error, StatementError::Signature(_)), "{error}");
+    assert_eq!(receiver.store, StatementStore::default());
 }
 
 #[test]
@@ -187,7 +194,7 @@ fn two_groups_fail_a_long_outage_in_few_rounds() {
     let mut groups = [GroupId::A, GroupId::B].map(Group::new);
     let consortium = groups[0].consortium.clone();
     let unix_millis = consortium.get_close_millis(FIRST + (epoch_count - 1)) + 20_000;
-    exchange_bulletins(&mut groups, 12, unix_millis);
+    exchange_statement_sets(&mut groups, 12, unix_millis);
     let mut head = consortium.get_genesis();
     for state in groups[0].state.get_final_epochs().values() {
         assert_eq!(state.entry.outcome.get_status(), Status::Failed);
@@ -215,7 +222,7 @@ fn overloaded_groups_evaluate_one_epoch_at_a_time_and_shed_those_that_wait() {
     let mut groups = create_accepting_groups(4);
     let close_millis = groups[0].consortium.get_close_millis(FIRST);
     let mut list_evaluated_indexes = |offset_millis: u64| -> Vec<u64> {
-        exchange_bulletins(&mut groups, 8, close_millis + offset_millis);
+        exchange_statement_sets(&mut groups, 8, close_millis + offset_millis);
         let open_epochs = groups[0].state.get_open_epochs().iter();
         let evaluated = open_epochs.filter(|(_, open)| open.manifest.is_some());
         evaluated.map(|(epoch, _)| epoch.0 - FIRST.0).collect()
@@ -232,9 +239,9 @@ fn overloaded_groups_evaluate_one_epoch_at_a_time_and_shed_those_that_wait() {
 fn outage_of_one_group_does_not_count_as_overload() {
     let mut groups = create_accepting_groups(3);
     let close_millis = groups[0].consortium.get_close_millis(FIRST);
-    exchange_bulletins(&mut groups, 4, close_millis + 1_000);
-    exchange_bulletins(&mut groups[..2], 8, close_millis + 21_000);
-    exchange_bulletins(&mut groups, 8, close_millis + 27_000);
+    exchange_statement_sets(&mut groups, 4, close_millis + 1_000);
+    exchange_statement_sets(&mut groups[..2], 8, close_millis + 21_000);
+    exchange_statement_sets(&mut groups, 8, close_millis + 27_000);
     assert_eq!(list_failure_reasons(&groups[0]), [Some(AbortReason::Timeout)]);
     let open_epochs = groups[0].state.get_open_epochs().values();
     assert_eq!(open_epochs.filter(|open| open.manifest.is_some()).count(), 2);
@@ -244,9 +251,9 @@ fn outage_of_one_group_does_not_count_as_overload() {
 fn backlog_at_the_end_of_an_outage_does_not_count_as_overload() {
     let mut groups = create_accepting_groups(3);
     let close_millis = groups[0].consortium.get_close_millis(FIRST);
-    exchange_bulletins(&mut groups[..2], 8, close_millis + 18_000);
+    exchange_statement_sets(&mut groups[..2], 8, close_millis + 18_000);
     for offset_millis in [18_400, 20_000, 25_000] {
-        exchange_bulletins(&mut groups, 8, close_millis + offset_millis);
+        exchange_statement_sets(&mut groups, 8, close_millis + offset_millis);
     }
     assert_eq!(list_failure_reasons(&groups[0]), [Some(AbortReason::Timeout)]);
     let open_epochs = groups[0].state.get_open_epochs().values();
@@ -270,8 +277,8 @@ fn group_aborts_the_epochs_that_started_before_it_knew_their_version() {
         group.apply_planned_records(start_millis.strict_add_signed(offset_millis));
         group.apply_planned_records(start_millis + 11_000);
         let mut open_epochs = group.state.get_open_epochs().clone();
-        let abort = Some(Ballot::Abort(AbortReason::LateConfiguration));
-        open_epochs.retain(|_, open| open.ballot == abort);
+        let abort = Some(LocalVote::Abort(AbortReason::LateConfiguration));
+        open_epochs.retain(|_, open| open.vote == abort);
         assert_eq!(Vec::from_iter(open_epochs.into_keys()), expected_epochs, "{offset_millis} ms");
     }
 }
@@ -294,14 +301,14 @@ fn replace_group_c(groups: &mut [Group; 3]) {
 fn hand_over_open_epoch(is_vote_delivered: bool) -> Status {
     let mut groups = GroupId::ALL.map(Group::new);
     let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
-    exchange_bulletins(&mut groups, 3, unix_millis);
-    exchange_bulletins(&mut groups[..2 + usize::from(is_vote_delivered)], 1, unix_millis);
-    exchange_bulletins(&mut groups[..2], 5, unix_millis);
+    exchange_statement_sets(&mut groups, 3, unix_millis);
+    exchange_statement_sets(&mut groups[..2 + usize::from(is_vote_delivered)], 1, unix_millis);
+    exchange_statement_sets(&mut groups[..2], 5, unix_millis);
     assert_eq!(groups[0].state.get_head().next_epoch, FIRST, "two groups wait for the third");
 
     replace_group_c(&mut groups);
     let consortium = groups[0].consortium.clone();
-    exchange_bulletins(&mut groups, 6, unix_millis);
+    exchange_statement_sets(&mut groups, 6, unix_millis);
 
     assert!(groups.iter().all(|group| group.state.get_head() == groups[0].state.get_head()));
     let entry = &groups[2].state.get_final_epochs()[&FIRST].entry;
@@ -320,9 +327,9 @@ fn handover_keeps_the_entry_that_both_groups_signed_and_otherwise_fails_the_epoc
 fn hand_over_disputed_epoch(aborting_group: GroupId, is_signed_by_successor: bool) -> bool {
     let mut groups = GroupId::ALL.map(Group::new);
     let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
-    exchange_bulletins(&mut groups, 3, unix_millis);
+    exchange_statement_sets(&mut groups, 3, unix_millis);
     let unsigned_state = groups[1].state.clone();
-    exchange_bulletins(&mut groups, 1, unix_millis);
+    exchange_statement_sets(&mut groups, 1, unix_millis);
     let original_keyring = groups[aborting_group.get_index()].keyring.clone();
     replace_group_c(&mut groups);
 
@@ -331,17 +338,21 @@ fn hand_over_disputed_epoch(aborting_group: GroupId, is_signed_by_successor: boo
     let vote = Vote { epoch: FIRST, group: aborting_group, decision };
     let votes = vec![keyring.sign_statement(vote, &groups[1].consortium).unwrap()];
     let previous_hash = unsigned_state.get_head().hash;
-    let draft = Draft { epoch: FIRST, previous_hash, outcome: Outcome::Failed, votes };
+    let unsigned_entry =
+        UnsignedEntry { epoch: FIRST, previous_hash, outcome: Outcome::Failed, votes };
     groups[1].state = unsigned_state;
-    groups[1].state.apply_record(Record::Finalize(draft.clone()));
+    groups[1].state.apply_record(Record::Finalize(unsigned_entry.clone()));
 
     for sender in [GroupId::A, GroupId::B] {
-        let bulletin = groups[sender.get_index()].write_bulletin();
-        groups[2].receive_bulletin(sender, &bulletin).unwrap();
+        let statement_set = groups[sender.get_index()].sign_state();
+        groups[2].receive_statement_set(sender, &statement_set).unwrap();
     }
-    let statements = groups[2].write_bulletin().epochs[&FIRST].clone();
+    let statements = groups[2].sign_state().epochs[&FIRST].clone();
     assert_eq!(statements.vote, None, "an abort vote would justify a failure");
-    statements.approval.as_ref().is_some_and(|approval| approval.entry_hash == draft.compute_hash())
+    statements
+        .approval
+        .as_ref()
+        .is_some_and(|approval| approval.entry_hash == unsigned_entry.compute_hash())
 }
 
 #[test]

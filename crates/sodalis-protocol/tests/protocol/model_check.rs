@@ -1,7 +1,7 @@
 //! An exhaustive search of the cross-group protocol, driving the product's own state machine,
-//! bulletin writer and planner.
+//! statement signer and planner.
 //!
-//! Bulletins are repeated and may be lost, so a group may act on any earlier statements of its
+//! Statement sets are repeated and may be lost, so a group may act on any earlier statements of its
 //! peers, or on none. That covers loss, delay, reordering, outages and leader changes without a
 //! message queue. A lying group has no state: it signs anything, for any receiver.
 
@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, RwLock};
 
 use sodalis_protocol::epoch::{
-    Ballot, BulletinWriter, Draft, EpochStatements, GroupState, Inbox, Planner, Record, Seal,
+    EpochStatements, GroupState, LocalVote, Planner, Record, Seal, StatementSigner, StatementStore,
+    UnsignedEntry,
 };
 use sodalis_protocol::ledger::{
     AbortReason, Contributors, Decision, EntryApproval, Manifest, Outcome, Vote,
@@ -19,7 +20,7 @@ use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Party, Signature, Sig
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
-const LIAR: GroupId = GroupId::C;
+const FAULTY_GROUP: GroupId = GroupId::C;
 /// These members reach every honest group, so one more decides between withheld and published.
 const RELIABLE_MEMBER_COUNT: usize = 4;
 
@@ -28,7 +29,7 @@ type Submission = (usize, u8);
 
 struct Scenario {
     consortium: Arc<Consortium>,
-    has_liar: bool,
+    has_faulty_group: bool,
     start: Start,
     /// For each epoch, the submissions that may or may not reach each group.
     submissions: Vec<Vec<Submission>>,
@@ -66,7 +67,7 @@ enum Step {
     Apply(GroupId, Record),
 }
 
-/// The inbox takes verified statements, so the liar's need no real signature.
+/// The statement store takes verified statements, so the faulty group's need no real signature.
 fn forge_signature<T>(statement: T) -> Signed<T> {
     Signed { statement, signature: Signature([0; 64]) }
 }
@@ -91,13 +92,19 @@ impl Scenario {
             return statements.clone();
         }
         let keyring = TestConsortium::get_keyring(&Party::Group(group));
-        let bulletin = BulletinWriter::new(group).write_bulletin(state, &self.consortium, &keyring);
-        self.signed_states.write().unwrap().entry(key).or_insert(bulletin.unwrap().epochs).clone()
+        let statement_set =
+            StatementSigner::new(group).sign_state(state, &self.consortium, &keyring);
+        self.signed_states
+            .write()
+            .unwrap()
+            .entry(key)
+            .or_insert(statement_set.unwrap().epochs)
+            .clone()
     }
 
-    /// Returns what the liar may show about `epoch` in one step.
-    fn list_lies(&self, world: &World, epoch: Epoch) -> Vec<EpochStatements> {
-        let group = LIAR;
+    /// Returns what the faulty group may show about `epoch` in one step.
+    fn list_faulty_statements(&self, world: &World, epoch: Epoch) -> Vec<EpochStatements> {
+        let group = FAULTY_GROUP;
         let submissions = &self.submissions[(epoch.0 - FIRST_EPOCH.0) as usize];
         let seals = (0..1u32 << submissions.len()).map(|mask| {
             let chosen = submissions.iter().enumerate().filter(|(bit, _)| mask >> bit & 1 == 1);
@@ -126,12 +133,12 @@ impl Scenario {
         seals.chain(votes).chain(approvals).collect()
     }
 
-    /// Returns the inboxes that `receiver` may have for `epoch`.
-    fn list_inboxes(&self, world: &World, receiver: GroupId, epoch: Epoch) -> Vec<Inbox> {
-        let mut inboxes = vec![Inbox::default()];
+    /// Returns the statement stores that `receiver` may have for `epoch`.
+    fn list_stores(&self, world: &World, receiver: GroupId, epoch: Epoch) -> Vec<StatementStore> {
+        let mut stores = vec![StatementStore::default()];
         for sender in GroupId::ALL {
             let views = match world.groups.get(sender.get_index()) {
-                None => self.list_lies(world, epoch),
+                None => self.list_faulty_statements(world, epoch),
                 Some(group) => {
                     let all = group.statements.get(&epoch).map(|all| (**all).clone());
                     let all = all.unwrap_or_default();
@@ -148,16 +155,16 @@ impl Scenario {
                 }
             };
             let views: Vec<_> = views.into_iter().map(Arc::new).collect();
-            let extended = inboxes.iter().flat_map(|inbox| {
+            let extended = stores.iter().flat_map(|store| {
                 views.iter().map(|view| {
-                    let mut inbox = inbox.clone();
-                    inbox.insert_statements(sender, epoch, view);
-                    inbox
+                    let mut store = store.clone();
+                    store.insert_statements(sender, epoch, view);
+                    store
                 })
             });
-            inboxes = extended.collect();
+            stores = extended.collect();
         }
-        inboxes
+        stores
     }
 
     fn list_records(&self, world: &World, group: GroupId, epoch: Epoch) -> Vec<Record> {
@@ -168,12 +175,12 @@ impl Scenario {
         let is_closed = offset < world.closed_epoch_count;
         let last_close_millis =
             self.consortium.get_start_millis(FIRST_EPOCH + world.closed_epoch_count);
-        for inbox in self.list_inboxes(world, group, epoch) {
+        for store in self.list_stores(world, group, epoch) {
             let planner = Planner {
                 group,
                 consortium: &self.consortium,
                 state,
-                inbox: &inbox,
+                store: &store,
                 unix_millis: last_close_millis + 4_000,
                 leadership_millis: u64::MAX,
                 last_outage_millis: 0,
@@ -183,21 +190,22 @@ impl Scenario {
         if is_closed {
             // Deadlines and failed checks may strike at any time after the close.
             records.push(Record::Seal { epoch });
-            records.push(Record::Vote { epoch, ballot: Ballot::Abort(AbortReason::Timeout) });
+            records.push(Record::Vote { epoch, vote: LocalVote::Abort(AbortReason::Timeout) });
             records.extend(self.list_stale_records(state, epoch));
         }
         let manifest = state.get_open_epochs().get(&epoch).and_then(|open| open.manifest.as_ref());
         if let Some(body_hash) = manifest.map(|manifest| manifest.compute_hash())
             && world.evaluated.contains(&(epoch, body_hash))
         {
-            records.push(Record::Vote { epoch, ballot: Ballot::Publish { body_hash } });
+            records.push(Record::Vote { epoch, vote: LocalVote::Publish { body_hash } });
         }
         records
     }
 
-    /// Returns records that a deposed leader planned from other lies, and that commit late.
+    /// Returns records that a deposed leader planned from other statements, and that commit late.
     fn list_stale_records(&self, state: &GroupState, epoch: Epoch) -> Vec<Record> {
-        let Some(open) = state.get_open_epochs().get(&epoch).filter(|_| self.has_liar) else {
+        let Some(open) = state.get_open_epochs().get(&epoch).filter(|_| self.has_faulty_group)
+        else {
             return Vec::new();
         };
         let manifest = open.manifest.iter().map(|manifest| {
@@ -205,21 +213,25 @@ impl Scenario {
             smaller.contributors.pop_last();
             Record::Manifest(Arc::new(smaller))
         });
-        let draft = open
-            .draft
-            .iter()
-            .map(|draft| Record::Finalize(Draft { outcome: Outcome::Failed, ..draft.clone() }));
-        manifest.chain(draft).collect()
+        let unsigned_entry = open.unsigned_entry.iter().map(|unsigned_entry| {
+            Record::Finalize(UnsignedEntry { outcome: Outcome::Failed, ..unsigned_entry.clone() })
+        });
+        manifest.chain(unsigned_entry).collect()
     }
 
     /// Erases the choice of justifying votes and signatures, which multiplies equivalent states.
-    /// A liar can justify a failure to anyone, so relayed votes add nothing.
+    /// A faulty group can justify a failure to anyone, so relayed votes add nothing.
     fn normalize_record(&self, mut record: Record) -> Record {
         match &mut record {
-            Record::Finalize(draft) if self.has_liar && draft.outcome == Outcome::Failed => {
+            Record::Finalize(unsigned_entry)
+                if self.has_faulty_group && unsigned_entry.outcome == Outcome::Failed =>
+            {
                 let decision = Decision::Abort(AbortReason::Timeout);
-                draft.votes =
-                    vec![forge_signature(Vote { epoch: draft.epoch, group: LIAR, decision })];
+                unsigned_entry.votes = vec![forge_signature(Vote {
+                    epoch: unsigned_entry.epoch,
+                    group: FAULTY_GROUP,
+                    decision,
+                })];
             }
             Record::Adopt(entry) => (entry.signatures, entry.votes) = Default::default(),
             _ => {}
@@ -249,7 +261,7 @@ impl Scenario {
             .collect();
         let count_signatures = |hash| {
             approvals.iter().filter(|(other, _)| *other == hash).count()
-                + usize::from(self.has_liar)
+                + usize::from(self.has_faulty_group)
         };
         let valid =
             approvals.iter().filter(|(hash, required)| count_signatures(*hash) >= *required);
@@ -295,7 +307,7 @@ impl Model for Scenario {
                 state.apply_record(Record::Manifest(Arc::new(manifest)));
             }
         }
-        let groups = GroupId::ALL.into_iter().take(3 - usize::from(self.has_liar));
+        let groups = GroupId::ALL.into_iter().take(3 - usize::from(self.has_faulty_group));
         let groups = groups
             .map(|id| Group { statements: self.sign_state(id, &state), state: state.clone() });
         let closed_epoch_count = evaluated.len() as u64;
@@ -411,10 +423,15 @@ impl Model for Scenario {
     }
 }
 
-fn check_scenario(has_liar: bool, start: Start, submissions: Vec<Vec<Submission>>) {
+fn check_scenario(has_faulty_group: bool, start: Start, submissions: Vec<Vec<Submission>>) {
     let consortium = TestConsortium::new(6).consortium;
-    let scenario =
-        Scenario { consortium, has_liar, start, submissions, signed_states: RwLock::default() };
+    let scenario = Scenario {
+        consortium,
+        has_faulty_group,
+        start,
+        submissions,
+        signed_states: RwLock::default(),
+    };
     let thread_count = std::thread::available_parallelism().unwrap().get().min(8);
     let checker = scenario
         .checker()
@@ -427,7 +444,7 @@ fn check_scenario(has_liar: bool, start: Start, submissions: Vec<Vec<Submission>
 }
 
 #[test]
-fn one_epoch_is_safe_with_a_lying_group_and_an_equivocating_member() {
+fn one_epoch_is_safe_with_a_faulty_group_and_an_equivocating_member() {
     check_scenario(true, Start::BeforeUploads, vec![vec![(4, 1), (4, 2), (5, 1)]]);
 }
 
@@ -437,7 +454,7 @@ fn one_epoch_finishes_with_three_honest_groups() {
 }
 
 #[test]
-fn two_epochs_keep_one_chain_with_a_lying_group() {
+fn two_epochs_keep_one_chain_with_a_faulty_group() {
     check_scenario(true, Start::AfterEvaluation, vec![Vec::new(); 2]);
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sodalis_ledger::StoreBody;
 use sodalis_net::Message;
-use sodalis_protocol::epoch::Bulletin;
+use sodalis_protocol::epoch::StatementSet;
 use sodalis_protocol::ledger::{Contributors, Decision, Entry, compute_body_hash};
 use sodalis_protocol::member_api::{GetReceipt, Submit, SubmitResponse, UploadState};
 use sodalis_protocol::rpc::{Rpc, decode_value};
@@ -85,8 +85,8 @@ impl History {
             if let Some(UploadState::Answered(response)) = decode_response::<GetReceipt>(exchange) {
                 self.record_receipt(Some(response));
             }
-        } else if let Some(bulletin) = decode_request::<Bulletin>(exchange) {
-            self.record_bulletin(&bulletin);
+        } else if let Some(statement_set) = decode_request::<StatementSet>(exchange) {
+            self.record_statement_set(&statement_set);
         } else if let Some(StoreBody { epoch }) = decode_request(exchange) {
             self.computed_bodies
                 .insert_value(epoch, &compute_body_hash(&exchange.request.attachments[0]));
@@ -100,8 +100,8 @@ impl History {
         }
     }
 
-    fn record_bulletin(&mut self, bulletin: &Bulletin) {
-        for (&epoch, statements) in &bulletin.epochs {
+    fn record_statement_set(&mut self, statement_set: &StatementSet) {
+        for (&epoch, statements) in &statement_set.epochs {
             if let Some(seal) = &statements.seal {
                 self.seals.insert_value((epoch, seal.group), &seal.accepted);
             }

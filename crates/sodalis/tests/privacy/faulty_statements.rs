@@ -10,7 +10,7 @@ use sodalis_member::gateway::Alarm;
 use sodalis_member::gateway::submission::Violation;
 use sodalis_net::CallError;
 use sodalis_protocol::GroupId::{A, B, C};
-use sodalis_protocol::epoch::{Bulletin, EpochStatements, Seal};
+use sodalis_protocol::epoch::{EpochStatements, Seal, StatementSet};
 use sodalis_protocol::ledger::{
     AbortReason, Contributors, Decision, Entry, EntryApproval, Manifest, Outcome, Status, Vote,
     compute_entry_hash,
@@ -210,13 +210,14 @@ fn a_statement_without_a_valid_signature_is_refused() {
     for (index, statements) in forgeries.into_iter().enumerate() {
         let epochs = BTreeMap::from([(epoch, Arc::new(statements))]);
         for peer in [A, B].into_iter().flat_map(|honest| stepped.list_peers(honest)) {
-            // A node ignores a bulletin with an outdated roster.
+            // A node ignores a statement set with an outdated roster.
             let answer = wait_until("the roster is stable during the call", || {
                 let roster = Arc::new(fetch_roster());
-                let bulletin = Bulletin { roster, epochs: epochs.clone(), last_entry: None };
+                let statement_set =
+                    StatementSet { roster, epochs: epochs.clone(), last_entry: None };
                 let answer =
-                    stepped.retry_call(|| group.client.call_rpc(&peer, &bulletin, TIMEOUT));
-                (fetch_roster() == *bulletin.roster).then_some(answer)
+                    stepped.retry_call(|| group.client.call_rpc(&peer, &statement_set, TIMEOUT));
+                (fetch_roster() == *statement_set.roster).then_some(answer)
             });
             assert!(matches!(answer, Err(CallError::Invalid(_))), "forgery {index}: {answer:?}");
         }
@@ -236,8 +237,8 @@ fn an_entry_that_only_one_group_signed_is_never_adopted() {
         let signature = entry.signatures[&C];
         entry.signatures = claimed_signers.iter().map(|signer| (*signer, signature)).collect();
         let (offered_entry, is_served) = (entry.clone(), Arc::new(AtomicBool::new(false)));
-        group.add_fault(move |_, bulletin: &mut Bulletin, _| {
-            bulletin.last_entry = Some(offered_entry.clone());
+        group.add_fault(move |_, statement_set: &mut StatementSet, _| {
+            statement_set.last_entry = Some(offered_entry.clone());
         });
         let served_flag = is_served.clone();
         group.add_fault(move |recipient, batch: &mut EntryBatch, bodies| {
@@ -285,8 +286,8 @@ fn a_valid_entry_that_omits_an_acknowledged_submission_raises_an_alarm() {
     assert_eq!(fetch_json("/v1/alarms").unwrap(), serde_json::json!([]));
 
     let offered_entry = entry.clone();
-    group.add_fault(move |_, bulletin: &mut Bulletin, _| {
-        bulletin.last_entry = Some(offered_entry.clone());
+    group.add_fault(move |_, statement_set: &mut StatementSet, _| {
+        statement_set.last_entry = Some(offered_entry.clone());
     });
 
     assert_eq!(cluster.wait_for_result(entry.epoch).status, Status::Withheld);

@@ -1,4 +1,4 @@
-//! The exchange of bulletins between groups.
+//! The exchange of statement sets between groups.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_net::{CallError, Caller};
-use sodalis_protocol::epoch::{Bulletin, BulletinWriter, Inbox};
+use sodalis_protocol::epoch::{StatementSet, StatementSigner, StatementStore};
 use sodalis_protocol::rpc::{Access, Rpc};
 use sodalis_protocol::{GroupId, Party, PerGroup};
 use tokio::sync::{Semaphore, watch};
@@ -17,44 +17,48 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::context::{NodeContext, create_peer};
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(400);
-/// Applies to a bulletin without an open epoch that every voter has acknowledged.
+/// Applies to a statement set without an open epoch that every voter has acknowledged.
 const IDLE_RESEND_INTERVAL: Duration = Duration::from_secs(4);
 const OVERDUE_DELAY: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// For each sender, from one node to its leader.
 const MAX_CONCURRENT_RELAYS: usize = 16;
-/// A sender's relayed bulletins get the reciprocal of this as their share of one thread.
+/// A sender's relayed statement sets get the reciprocal of this as their share of one thread.
 const RELAY_SHARE_DIVISOR: u32 = 8;
 
-/// Sends every new bulletin to all voters of the other groups, so that whichever of them leads
+/// Sends every new statement set to all voters of the other groups, so that whichever of them leads
 /// next already has it. Repeats it periodically, which replaces retries.
-pub async fn send_bulletins(context: &NodeContext, mut bulletins: watch::Receiver<Bulletin>) {
+pub async fn send_statement_sets(
+    context: &NodeContext,
+    mut statement_sets: watch::Receiver<StatementSet>,
+) {
     let mut calls = JoinSet::new();
     let mut send_time = Instant::now();
     loop {
-        match timeout(RESEND_INTERVAL, bulletins.changed()).await {
+        match timeout(RESEND_INTERVAL, statement_sets.changed()).await {
             Ok(Ok(())) => {}
             Ok(Err(_)) => return,
             Err(_) => {
                 let results = std::iter::from_fn(|| calls.try_join_next());
                 let failure_count = results.filter(|result| !matches!(result, Ok(Ok(())))).count();
-                let is_settled =
-                    failure_count == 0 && calls.is_empty() && bulletins.borrow().epochs.is_empty();
+                let is_settled = failure_count == 0
+                    && calls.is_empty()
+                    && statement_sets.borrow().epochs.is_empty();
                 if is_settled && send_time.elapsed() < IDLE_RESEND_INTERVAL {
                     continue;
                 }
             }
         }
-        let bulletin = bulletins.borrow_and_update().clone();
-        start_calls(context, bulletin, &mut calls);
+        let statement_set = statement_sets.borrow_and_update().clone();
+        start_calls(context, statement_set, &mut calls);
         send_time = Instant::now();
     }
 }
 
-/// Sends the bulletin from a follower too while an epoch is overdue, because the leader's links to
+/// Sends the statement set from a follower too while an epoch is overdue, because the leader's links to
 /// another group may be down.
-pub async fn send_overdue_bulletins(context: Arc<NodeContext>) {
-    let (mut writer, mut calls) = (BulletinWriter::new(context.group), JoinSet::new());
+pub async fn send_overdue_statement_sets(context: Arc<NodeContext>) {
+    let (mut writer, mut calls) = (StatementSigner::new(context.group), JoinSet::new());
     loop {
         sleep(context.compute_time_until_close().clamp(OVERDUE_DELAY / 2, IDLE_RESEND_INTERVAL))
             .await;
@@ -68,25 +72,26 @@ pub async fn send_overdue_bulletins(context: Arc<NodeContext>) {
             && status.members.iter().any(|node| node.is_voter && node.name == context.name);
         if is_follower
             && Duration::from_millis(now_millis.saturating_sub(close_millis)) >= OVERDUE_DELAY
-            && let Ok(bulletin) = writer.write_bulletin(&state, &consortium, &context.get_keyring())
+            && let Ok(statement_set) =
+                writer.sign_state(&state, &consortium, &context.get_keyring())
         {
-            start_calls(&context, bulletin, &mut calls);
+            start_calls(&context, statement_set, &mut calls);
         }
     }
 }
 
 fn start_calls(
     context: &NodeContext,
-    bulletin: Bulletin,
+    statement_set: StatementSet,
     calls: &mut JoinSet<Result<(), CallError>>,
 ) {
     while calls.try_join_next().is_some() {}
-    let bulletin = Arc::new(bulletin);
+    let statement_set = Arc::new(statement_set);
     for group in context.group.get_others() {
         for address in list_voter_addresses(context, group) {
-            let (client, bulletin) = (context.client.clone(), bulletin.clone());
+            let (client, statement_set) = (context.client.clone(), statement_set.clone());
             let peer = create_peer(group, address);
-            calls.spawn(async move { client.call_rpc(&peer, &*bulletin, CALL_TIMEOUT).await });
+            calls.spawn(async move { client.call_rpc(&peer, &*statement_set, CALL_TIMEOUT).await });
         }
     }
 }
@@ -99,11 +104,11 @@ pub fn list_voter_addresses(context: &NodeContext, group: GroupId) -> BTreeSet<S
     voters.map(|node| node.address.clone()).chain(endpoints).collect()
 }
 
-/// Limits relayed bulletins by sender. The transport charges them to this group, so another group
+/// Limits relayed statement sets by sender. The transport charges them to this group, so another group
 /// could otherwise occupy the leader through all of its followers.
 pub struct RelayLimits {
     free_calls: PerGroup<Semaphore>,
-    /// Until then, the leader refuses the sender's relayed bulletins. They are repeated anyway.
+    /// Until then, the leader refuses the sender's relayed statement sets. They are repeated anyway.
     resume_times: Mutex<PerGroup<Instant>>,
 }
 
@@ -116,71 +121,77 @@ impl Default for RelayLimits {
     }
 }
 
-type ReceiverState = (Arc<NodeContext>, watch::Sender<Inbox>, Arc<RelayLimits>);
+type ReceiverState = (Arc<NodeContext>, watch::Sender<StatementStore>, Arc<RelayLimits>);
 
-pub async fn receive_bulletin(
-    (context, inbox, limits): ReceiverState,
+pub async fn receive_statement_set(
+    (context, store, limits): ReceiverState,
     caller: Caller,
-    bulletin: Bulletin,
+    statement_set: StatementSet,
 ) -> Result<(), CallError> {
     let sender = match caller.party {
         Party::Group(sender) if sender != context.group => sender,
         party => return Err(CallError::Unauthorized(format!("{party} is not another group"))),
     };
-    store_bulletin(&context, &inbox, sender, &bulletin)?;
+    store_statement_set(&context, &store, sender, &statement_set)?;
     let (state, status) = (context.replica.get_state(), context.replica.get_status());
-    let has_news = !bulletin.epochs.is_empty()
-        || bulletin.roster.generation > state.get_roster(sender).generation
-        || bulletin.last_entry.as_ref().is_some_and(|last| state.get_window().start <= last.epoch);
+    let has_news = !statement_set.epochs.is_empty()
+        || statement_set.roster.generation > state.get_roster(sender).generation
+        || statement_set
+            .last_entry
+            .as_ref()
+            .is_some_and(|last| state.get_window().start <= last.epoch);
     match status.get_leader_node().filter(|leader| has_news && leader.name != context.name) {
         Some(leader) => {
             let _permit =
                 limits.free_calls[sender].try_acquire().map_err(CallError::from_unavailability)?;
             let peer = create_peer(context.group, &leader.address);
-            context.client.call_rpc(&peer, &RelayBulletin { sender, bulletin }, CALL_TIMEOUT).await
+            context
+                .client
+                .call_rpc(&peer, &RelayStatementSet { sender, statement_set }, CALL_TIMEOUT)
+                .await
         }
         None => Ok(()),
     }
 }
 
-/// Passes another group's bulletin to this group's leader, which the sender may not reach: its
+/// Passes another group's statement set to this group's leader, which the sender may not reach: its
 /// link may be down, or it knows only endpoints that do not lead.
 #[derive(Serialize, Deserialize)]
-pub struct RelayBulletin {
+pub struct RelayStatementSet {
     sender: GroupId,
-    bulletin: Bulletin,
+    statement_set: StatementSet,
 }
 
-impl Rpc for RelayBulletin {
-    const METHOD: &'static str = "group.relay_bulletin.v1";
+impl Rpc for RelayStatementSet {
+    const METHOD: &'static str = "group.relay_statement_set.v1";
     const ACCESS: Access = Access::OwnParty;
     type Response = ();
 }
 
-pub async fn receive_relayed_bulletin(
-    (context, inbox, limits): ReceiverState,
+pub async fn receive_relayed_statement_set(
+    (context, store, limits): ReceiverState,
     _: Caller,
-    RelayBulletin { sender, bulletin }: RelayBulletin,
+    RelayStatementSet { sender, statement_set }: RelayStatementSet,
 ) -> Result<(), CallError> {
     let start = Instant::now();
     if start < limits.resume_times.lock()[sender] {
-        return Err(CallError::Unavailable(format!("too many bulletins of group {sender}")));
+        return Err(CallError::Unavailable(format!("too many statement sets of group {sender}")));
     }
-    let stored = store_bulletin(&context, &inbox, sender, &bulletin);
+    let stored = store_statement_set(&context, &store, sender, &statement_set);
     limits.resume_times.lock()[sender] = start + start.elapsed() * RELAY_SHARE_DIVISOR;
     stored
 }
 
-fn store_bulletin(
+fn store_statement_set(
     context: &NodeContext,
-    inbox: &watch::Sender<Inbox>,
+    store: &watch::Sender<StatementStore>,
     sender: GroupId,
-    bulletin: &Bulletin,
+    statement_set: &StatementSet,
 ) -> Result<(), CallError> {
     let (state, consortium) = (context.get_current_state()?, context.get_consortium());
     let mut received = Ok(());
-    inbox.send_modify(|inbox| {
-        received = inbox.receive_bulletin(sender, bulletin, &state, &consortium);
+    store.send_modify(|store| {
+        received = store.receive_statement_set(sender, statement_set, &state, &consortium);
     });
     received.map_err(CallError::from_invalid_request)
 }

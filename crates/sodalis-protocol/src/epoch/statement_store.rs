@@ -4,48 +4,48 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::{Bulletin, BulletinError, EpochStatements, GroupState, Roster};
+use super::{EpochStatements, GroupState, Roster, StatementError, StatementSet};
 use crate::ledger::{Contributors, Entry, Vote};
 use crate::{Consortium, Digest, Epoch, GroupId, PerGroup, Signature, Signed};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Inbox {
+pub struct StatementStore {
     statements: BTreeMap<Epoch, PerGroup<Arc<EpochStatements>>>,
     entries: BTreeMap<Epoch, Entry>,
     rosters: PerGroup<Arc<Roster>>,
 }
 
-impl Inbox {
-    /// Verifies and keeps what `bulletin` adds within the window of `state`. The transport must
+impl StatementStore {
+    /// Verifies and keeps what `statement set` adds within the window of `state`. The transport must
     /// have authenticated `sender`.
-    pub fn receive_bulletin(
+    pub fn receive_statement_set(
         &mut self,
         sender: GroupId,
-        bulletin: &Bulletin,
+        statement_set: &StatementSet,
         state: &GroupState,
         consortium: &Consortium,
-    ) -> Result<(), BulletinError> {
-        bulletin.check_limits(consortium)?;
+    ) -> Result<(), StatementError> {
+        statement_set.check_limits(consortium)?;
         self.discard_epochs_before(state.get_head().next_epoch);
-        match bulletin.roster.generation.cmp(&self.rosters[sender].generation) {
+        match statement_set.roster.generation.cmp(&self.rosters[sender].generation) {
             Ordering::Less => return Ok(()),
             Ordering::Equal => {}
             Ordering::Greater => {
                 // The sender may be the successor of the group whose statements are here.
                 self.statements.values_mut().for_each(|known| known[sender] = Arc::default());
-                self.rosters[sender] = bulletin.roster.clone();
+                self.rosters[sender] = statement_set.roster.clone();
             }
         }
         // An entry may be unverifiable only because this node lacks a configuration version, so
         // it does not invalidate the statements beside it.
-        if let Some(entry) = &bulletin.last_entry
+        if let Some(entry) = &statement_set.last_entry
             && state.get_window().contains(&entry.epoch)
             && !self.entries.contains_key(&entry.epoch)
             && entry.verify_signatures(consortium).is_ok()
         {
             self.entries.insert(entry.epoch, entry.clone());
         }
-        for (&epoch, statements) in bulletin.epochs.range(state.get_window()) {
+        for (&epoch, statements) in statement_set.epochs.range(state.get_window()) {
             if self.statements.get(&epoch).is_none_or(|known| known[sender] != *statements) {
                 statements.verify_signatures(sender, epoch, consortium)?;
                 self.insert_statements(sender, epoch, statements);
@@ -55,16 +55,16 @@ impl Inbox {
     }
 
     /// Keeps the statements that this node signed itself, for `group`.
-    pub fn insert_own_bulletin(&mut self, group: GroupId, bulletin: &Bulletin) {
-        for (&epoch, statements) in &bulletin.epochs {
+    pub fn insert_own_statement_set(&mut self, group: GroupId, statement_set: &StatementSet) {
+        for (&epoch, statements) in &statement_set.epochs {
             self.insert_statements(group, epoch, statements);
         }
-        if let Some(entry) = &bulletin.last_entry {
+        if let Some(entry) = &statement_set.last_entry {
             self.discard_epochs_before(entry.epoch + 1);
         }
     }
 
-    /// Keeps verified `statements`, unless they come from an older bulletin than the known ones.
+    /// Keeps verified `statements`, unless they come from an older statement set than the known ones.
     pub fn insert_statements(
         &mut self,
         sender: GroupId,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ballot, EPOCH_WINDOW, EpochState, GroupState, Roster};
+use super::{EPOCH_WINDOW, EpochState, GroupState, LocalVote, Roster};
 use crate::config::MAX_MEMBER_COUNT;
 use crate::ledger::{Contributors, Decision, Entry, EntryApproval, Vote};
 use crate::rpc::{Access, Rpc};
@@ -43,24 +43,24 @@ pub struct EpochStatements {
 
 /// All current statements of a group. Each one repeats its predecessors, so any may be lost.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Bulletin {
+pub struct StatementSet {
     pub roster: Arc<Roster>,
     pub epochs: BTreeMap<Epoch, Arc<EpochStatements>>,
     /// The group's newest ledger entry, which replaces its statements about that epoch.
     pub last_entry: Option<Entry>,
 }
 
-impl Rpc for Bulletin {
-    const METHOD: &'static str = "group.bulletin.v1";
+impl Rpc for StatementSet {
+    const METHOD: &'static str = "group.statements.v1";
     const ACCESS: Access = Access::Groups;
     type Response = ();
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
-pub enum BulletinError {
-    #[error("the bulletin's roster or epoch count exceeds the limits")]
+pub enum StatementError {
+    #[error("the statement set's roster or epoch count exceeds the limits")]
     Oversized,
-    #[error("the bulletin is from configuration version {0}, which this node lacks")]
+    #[error("the statement set is from configuration version {0}, which this node lacks")]
     UnknownVersion(u32),
     #[error("a statement under epoch {0} is oversized, or names another epoch or group")]
     Misplaced(Epoch),
@@ -68,14 +68,14 @@ pub enum BulletinError {
     Signature(#[from] SignatureError),
 }
 
-impl Bulletin {
-    pub(super) fn check_limits(&self, consortium: &Consortium) -> Result<(), BulletinError> {
+impl StatementSet {
+    pub(super) fn check_limits(&self, consortium: &Consortium) -> Result<(), StatementError> {
         if !self.roster.is_well_formed() || self.epochs.len() as u64 > EPOCH_WINDOW {
-            return Err(BulletinError::Oversized);
+            return Err(StatementError::Oversized);
         }
         let version = self.roster.get_configuration_version();
         if version > consortium.get_latest().version {
-            return Err(BulletinError::UnknownVersion(version));
+            return Err(StatementError::UnknownVersion(version));
         }
         Ok(())
     }
@@ -88,7 +88,7 @@ impl EpochStatements {
         sender: GroupId,
         epoch: Epoch,
         consortium: &Consortium,
-    ) -> Result<(), BulletinError> {
+    ) -> Result<(), StatementError> {
         let subjects = [
             self.seal.as_ref().map(|seal| (seal.group, seal.epoch)),
             self.vote.as_ref().map(|vote| (vote.group, vote.epoch)),
@@ -99,7 +99,7 @@ impl EpochStatements {
             || self.relayed_votes.len() > GroupId::ALL.len()
             || self.relayed_votes.iter().any(|vote| vote.epoch != epoch)
         {
-            return Err(BulletinError::Misplaced(epoch));
+            return Err(StatementError::Misplaced(epoch));
         }
         self.seal.iter().try_for_each(|seal| seal.verify_signature(consortium))?;
         self.approval.iter().try_for_each(|approval| approval.verify_signature(consortium))?;
@@ -112,23 +112,23 @@ impl EpochStatements {
 }
 
 /// Signs a group's committed state, and signs an epoch again only after it changes.
-pub struct BulletinWriter {
+pub struct StatementSigner {
     group: GroupId,
     cache: BTreeMap<Epoch, (Arc<EpochState>, Arc<EpochStatements>)>,
 }
 
-impl BulletinWriter {
+impl StatementSigner {
     pub fn new(group: GroupId) -> Self {
         Self { group, cache: BTreeMap::new() }
     }
 
-    /// Returns the bulletin of `state`, which must be committed.
-    pub fn write_bulletin(
+    /// Returns the statement set of `state`, which must be committed.
+    pub fn sign_state(
         &mut self,
         state: &GroupState,
         consortium: &Consortium,
         keyring: &Keyring,
-    ) -> Result<Bulletin, SignatureError> {
+    ) -> Result<StatementSet, SignatureError> {
         self.cache = self.cache.split_off(&state.get_head().next_epoch);
         for (&epoch, current) in state.get_open_epochs().iter().filter(|(_, open)| open.is_sealed) {
             if self.cache.get(&epoch).is_none_or(|(cached, _)| cached != current) {
@@ -136,7 +136,7 @@ impl BulletinWriter {
                 self.cache.insert(epoch, (current.clone(), Arc::new(statements)));
             }
         }
-        Ok(Bulletin {
+        Ok(StatementSet {
             roster: state.get_roster(self.group).clone(),
             epochs: self
                 .cache
@@ -160,23 +160,28 @@ impl BulletinWriter {
             group,
             accepted: state.accepted.clone(),
         });
-        let decision = match state.ballot {
-            Some(Ballot::Abort(reason)) => Some(Decision::Abort(reason)),
+        let decision = match state.vote {
+            Some(LocalVote::Abort(reason)) => Some(Decision::Abort(reason)),
             _ => state
                 .get_committed_outcome()
                 .map(|outcome| Decision::Commit(outcome.compute_hash())),
         };
         let vote = decision.map(|decision| Vote { epoch, group, decision });
-        let draft = state.draft.as_ref();
-        let approval =
-            draft.map(|draft| EntryApproval { epoch, group, entry_hash: draft.compute_hash() });
+        let unsigned_entry = state.unsigned_entry.as_ref();
+        let approval = unsigned_entry.map(|unsigned_entry| EntryApproval {
+            epoch,
+            group,
+            entry_hash: unsigned_entry.compute_hash(),
+        });
         Ok(EpochStatements {
             seal: seal.map(|seal| keyring.sign_statement(seal, consortium)).transpose()?,
             vote: vote.map(|vote| keyring.sign_statement(vote, consortium)).transpose()?,
             approval: approval
                 .map(|approval| keyring.sign_statement(approval, consortium))
                 .transpose()?,
-            relayed_votes: draft.map(|draft| draft.votes.clone()).unwrap_or_default(),
+            relayed_votes: unsigned_entry
+                .map(|unsigned_entry| unsigned_entry.votes.clone())
+                .unwrap_or_default(),
         })
     }
 }
