@@ -10,7 +10,8 @@ use sodalis_host::Host;
 use sodalis_ledger::Ledger;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::config::ClockKind;
-use sodalis_protocol::epoch::{GroupState, Record};
+use sodalis_protocol::epoch::{GroupState, Record, version1};
+use sodalis_protocol::rpc::DecodeError;
 use sodalis_protocol::{Consortium, Epoch, GroupId, Keyring, Name, Party};
 use sodalis_sketch::Layout;
 use tokio::sync::watch;
@@ -28,16 +29,16 @@ impl StateMachine for ReplicatedState {
         self.0.apply_record(record);
     }
 
-    /// Only the leader acts on the others, and the node that proposed an `Accept` or `Announce`.
     fn is_urgent(record: &Record) -> bool {
-        !matches!(
-            record,
-            Record::Accept { .. }
-                | Record::Announce { .. }
-                | Record::Seal { .. }
-                | Record::Finalize(_)
-                | Record::Compact { .. }
-        )
+        record.concerns_all_nodes()
+    }
+
+    fn decode_version1_records(bytes: &[u8]) -> Result<Vec<Record>, DecodeError> {
+        version1::decode_records(bytes)
+    }
+
+    fn decode_version1_state(bytes: &[u8]) -> Result<Self, DecodeError> {
+        version1::decode_state(bytes).map(Self)
     }
 }
 

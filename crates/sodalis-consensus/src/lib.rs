@@ -21,6 +21,7 @@ mod types;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use sodalis_protocol::rpc::{DecodeError, decode_value};
 
 pub use config::{ConfigError, MIN_TOLERANT_VOTER_COUNT, ReplicaConfig, Timeouts};
 pub use replica::{ProposeError, Replica};
@@ -40,5 +41,15 @@ pub trait StateMachine: Clone + Serialize + DeserializeOwned + Send + Sync + 'st
     /// the next urgent record, with their own proposal, or within about half a second.
     fn is_urgent(_record: &Self::Record) -> bool {
         true
+    }
+
+    /// Decodes a log entry of storage format 1, which is converted when it is first opened.
+    fn decode_version1_records(bytes: &[u8]) -> Result<Vec<Self::Record>, DecodeError> {
+        decode_value(bytes)
+    }
+
+    /// Decodes a snapshot of storage format 1.
+    fn decode_version1_state(bytes: &[u8]) -> Result<Self, DecodeError> {
+        decode_value(bytes)
     }
 }

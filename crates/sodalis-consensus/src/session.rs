@@ -60,7 +60,7 @@ pub async fn run_sessions<S: StateMachine>(node: Arc<Node<S>>) {
 
 async fn open_and_run_session<S: StateMachine>(node: &Node<S>) -> Result<(), SessionError> {
     let (log_store, writer_task) =
-        LogStore::open_on_host(node.host.clone(), node.config.get_node_id()).await?;
+        LogStore::open_on_host::<S>(node.host.clone(), node.config.get_node_id()).await?;
     *node.log_store.lock() = Some(log_store.clone());
     let result = node.shutdown.run_until_cancelled(run_session(node, &log_store)).await;
 

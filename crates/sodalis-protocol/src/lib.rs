@@ -8,6 +8,7 @@ pub mod epoch;
 mod ids;
 pub mod ledger;
 pub mod member_api;
+pub mod quorum;
 pub mod rpc;
 mod signing;
 pub mod submission;

@@ -11,6 +11,9 @@ pub struct SubmissionHeader {
     pub epoch: Epoch,
     pub member: Name,
     pub configuration_hash: Digest,
+    /// The member knows that it lacks records of the epoch, because its gateway started during it or
+    /// a collector was down. A loss that depends on traffic never sets it.
+    pub is_partial: bool,
     /// The salted commitment to each component of each shard.
     pub commitments: Vec<[[u8; 32]; 3]>,
 }

@@ -1,6 +1,6 @@
 //! A consortium with all its private keys, for tests of this crate and of those above it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use sodalis_sketch::LayoutParameters;
@@ -79,6 +79,7 @@ impl TestConsortium {
             contributors: members
                 .map(|name| (name.clone(), Digest::hash_value("test id", &(epoch, name))))
                 .collect(),
+            partial_contributors: BTreeSet::new(),
         })
     }
 
@@ -110,8 +111,9 @@ pub fn create_roster(node_count: usize, dead_indices: &[usize]) -> Roster {
         address: format!("n{index}.invalid:7400"),
         is_voter: index < 3,
         live_since: (!dead_indices.contains(&index)).then_some(Epoch(0)),
+        slow_resource: None,
     };
-    Roster { generation: 1, nodes: (0..node_count).map(create_node).collect() }
+    Roster { generation: 1, nodes: (0..node_count).map(create_node).collect(), ..Roster::default() }
 }
 
 fn derive_key(party: &Party) -> SigningKey {

@@ -51,6 +51,7 @@ async fn resume_cluster(world: &World, directory: &Path) {
         .lines()
         .map(|line| serde_json::from_str(line).unwrap())
         .collect();
+    let is_current_release = consortium.get_latest().hash_version > 1;
     let open_epoch = expected.last().unwrap().epoch;
     let cluster = Cluster::create_machines(world, ClusterShape::SMALLEST, consortium.clone());
     read_disks(world, &directory.join("disks.tar.zst"));
@@ -64,7 +65,14 @@ async fn resume_cluster(world: &World, directory: &Path) {
     for gateway in &cluster.gateways {
         let (name, results) = (&gateway.identity.name, cluster.list_results(gateway));
         assert_eq!(results.len(), expected.len() + 2, "{name}");
-        results.iter().zip(&expected).for_each(|(found, expected)| assert_eq!(found, expected));
+        for (found, expected) in results.iter().zip(&expected) {
+            // Shares of another release cannot be evaluated.
+            let is_abandoned = found.epoch == open_epoch && found.status != Status::Published;
+            assert!(
+                found == expected || (is_abandoned && !is_current_release),
+                "{name}: {found:?}"
+            );
+        }
         assert_eq!(results.last().unwrap().status, Status::Published, "{name}");
     }
     for machine in world.list_machines() {

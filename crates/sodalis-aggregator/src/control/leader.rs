@@ -6,7 +6,8 @@ use std::time::Duration;
 use sodalis_consensus::ReplicaStatus;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::epoch::{
-    GroupState, Planner, Record, RosterNode, StatementSet, StatementSigner, StatementStore,
+    EvaluationQueue, GroupState, Planner, Record, RosterNode, StatementSet, StatementSigner,
+    StatementStore,
 };
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -52,7 +53,7 @@ async fn propose_records(
     let mut states = context.replica.watch_state();
     let mut store_changes = store.subscribe();
     let mut last_error = None;
-    let mut last_outage_millis = 0;
+    let mut queue = EvaluationQueue::new();
     loop {
         let state = states.borrow_and_update().clone();
         let consortium = context.get_consortium();
@@ -82,12 +83,11 @@ async fn propose_records(
                 store: &store_changes.borrow_and_update(),
                 unix_millis: clock_limit.limit_millis(context, unix_millis),
                 leadership_millis: elected_at.elapsed().as_millis() as u64,
-                last_outage_millis,
+                queue: &queue,
             };
-            records.extend(planner.plan_records());
-            if planner.is_seal_overdue() {
-                last_outage_millis = planner.unix_millis;
-            }
+            let planned = planner.plan_records().into_iter();
+            records.extend(planned.map(|record| state.abbreviate_record(record)));
+            queue = planner.update_queue();
         } else {
             store_changes.mark_unchanged();
         }
@@ -121,6 +121,7 @@ fn plan_roster(
             name: node.name.clone(),
             address: node.address.clone(),
             is_voter: node.is_voter,
+            slow_resource: None,
             live_since: is_live
                 .then(|| known.and_then(|known| known.live_since).unwrap_or(current_epoch)),
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::config::ClockKind;
-use sodalis_protocol::epoch::{GroupState, Record, Roster};
+use sodalis_protocol::epoch::{Abstain, GroupState, Record, Roster};
 use sodalis_protocol::member_api::{AdvanceClock, Announce, GetGroupStatus, GroupStatus};
 use sodalis_protocol::{Consortium, Epoch, Name, Party};
 
@@ -57,7 +57,40 @@ pub async fn announce_member(
     caller: Caller,
     Announce { epoch }: Announce,
 ) -> Result<(), CallError> {
-    let (state, consortium) = (context.get_current_state()?, context.get_consortium());
+    let (state, member) = (context.get_current_state()?, check_member(&context, caller, epoch)?);
+    let is_open = state.get_window().contains(&epoch) && !state.is_sealed(epoch);
+    if is_open && !state.is_expected(epoch, &member) {
+        context.commit_record(Record::Announce { epoch, member }).await?;
+    }
+    Ok(())
+}
+
+pub async fn record_abstention(
+    context: Arc<NodeContext>,
+    caller: Caller,
+    Abstain(abstention): Abstain,
+) -> Result<(), CallError> {
+    let (state, epoch) = (context.get_current_state()?, abstention.epoch);
+    let member = check_member(&context, caller, epoch)?;
+    if member != abstention.member {
+        let signer = &abstention.member;
+        return Err(CallError::Unauthorized(format!("{member} cannot abstain for {signer}")));
+    }
+    (abstention.verify_signature(&context.get_consortium()))
+        .map_err(CallError::from_invalid_request)?;
+    let is_new = match state.find_participation(epoch) {
+        Some(participation) => !participation.abstained.contains(&member),
+        None => state.get_window().contains(&epoch),
+    };
+    if is_new {
+        context.commit_record(Record::Abstain { epoch, member }).await?;
+    }
+    Ok(())
+}
+
+/// Returns the caller's name if it is a member in `epoch`, which must be at most the next one.
+fn check_member(context: &NodeContext, caller: Caller, epoch: Epoch) -> Result<Name, CallError> {
+    let consortium = context.get_consortium();
     let member = match caller.party {
         Party::Member(name) if consortium.get_configuration(epoch).members.contains_key(&name) => {
             name
@@ -70,11 +103,7 @@ pub async fn announce_member(
             "epoch {epoch} is more than one ahead of the current epoch {current_epoch}"
         )));
     }
-    let is_open = state.get_window().contains(&epoch) && !state.is_sealed(epoch);
-    if is_open && !state.is_expected(epoch, &member) {
-        context.commit_record(Record::Announce { epoch, member }).await?;
-    }
-    Ok(())
+    Ok(member)
 }
 
 pub async fn advance_clock(

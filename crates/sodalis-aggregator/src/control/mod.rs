@@ -35,6 +35,7 @@ pub fn start_control_plane(
     router.add_route(context, probes::answer_probe);
     router.add_route(context, member_api::get_group_status);
     router.add_route(context, member_api::announce_member);
+    router.add_route(context, member_api::record_abstention);
     router.add_route(context, member_api::advance_clock);
     router.add_route(context, administration::change_nodes);
     let receiver_state = (context.clone(), store.clone(), Arc::default());

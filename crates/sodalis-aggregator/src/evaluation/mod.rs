@@ -168,7 +168,7 @@ impl Evaluation {
     fn is_evaluable(&self, manifest: &Manifest) -> bool {
         let (consortium, epoch) = (self.context.get_consortium(), manifest.epoch);
         manifest.configuration_hash == consortium.get_configuration_hash(epoch)
-            && manifest.contributors.len() >= consortium.get_configuration(epoch).min_contributors
+            && manifest.is_evaluated(&consortium)
             && !self.failed_epochs.borrow().contains(&epoch)
     }
 

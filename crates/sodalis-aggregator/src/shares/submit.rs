@@ -74,8 +74,15 @@ impl Shares {
         timer.finish_stage("check");
         self.replicate_part(&part, state.get_roster(self.context.group)).await?;
         timer.finish_stage("replicate");
-        let state =
-            self.context.commit_record(Record::Accept { epoch, member, submission_id }).await?;
+        let state = self
+            .context
+            .commit_record(Record::Accept {
+                epoch,
+                member,
+                submission_id,
+                is_partial: header.is_partial,
+            })
+            .await?;
         timer.finish_stage("accept");
         self.find_response(&state, epoch, &header.member, submission_id)?
             .ok_or_else(|| CallError::Unavailable(format!("epoch {epoch} is not open yet")))

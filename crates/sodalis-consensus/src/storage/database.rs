@@ -2,21 +2,26 @@
 
 use std::io::{self, ErrorKind};
 
-use redb::{ReadableTable, TableDefinition};
+use openraft::EntryPayload;
+use redb::{ReadableTable, TableDefinition, WriteTransaction};
 use serde::de::DeserializeOwned;
 use sodalis_host::Disk;
-use sodalis_protocol::rpc::{decode_value, encode_value};
+use sodalis_protocol::rpc::{DecodeError, decode_value, encode_value};
 
 use super::contents::{Change, Contents};
+use crate::StateMachine;
+use crate::types::{Entry, Snapshot};
 
 const DIRECTORY: &str = "raft";
-/// The name carries the format version.
 pub(super) const DATABASE_PATH: &str = "raft/log-v1.redb";
 pub(super) const CORRUPT_DATABASE_PATH: &str = "raft/log-v1.redb.corrupt";
 const CACHE_BYTES: usize = 8 << 20;
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
+/// The version of the records and the snapshot. A database without `FORMAT_KEY` has format 1.
+const FORMAT: u32 = 2;
+const FORMAT_KEY: &str = "format";
 const VOTE_KEY: &str = "vote";
 const PURGED_KEY: &str = "last_purged_log_id";
 const SNAPSHOT_KEY: &str = "snapshot";
@@ -26,20 +31,20 @@ pub struct Database(redb::Database);
 impl Database {
     /// Opens or creates the database and reads all of it. A corrupt file is renamed, which leaves
     /// an empty database.
-    pub fn open_on_disk(disk: &dyn Disk) -> io::Result<(Self, Contents)> {
+    pub fn open_on_disk<S: StateMachine>(disk: &dyn Disk) -> io::Result<(Self, Contents)> {
         disk.create_directory(DIRECTORY)?;
-        let result = match Self::load_contents(disk) {
+        let result = match Self::load_contents::<S>(disk) {
             Err(error) if is_corruption(&error) => {
                 tracing::error!(%error, "{DATABASE_PATH} is corrupt; moving it to {CORRUPT_DATABASE_PATH}");
                 disk.rename_file(DATABASE_PATH, CORRUPT_DATABASE_PATH)?;
-                Self::load_contents(disk)
+                Self::load_contents::<S>(disk)
             }
             result => result,
         };
         result.map_err(|error| io::Error::other(format!("cannot open {DATABASE_PATH}: {error}")))
     }
 
-    fn load_contents(disk: &dyn Disk) -> Result<(Self, Contents), redb::Error> {
+    fn load_contents<S: StateMachine>(disk: &dyn Disk) -> Result<(Self, Contents), redb::Error> {
         let mut builder = redb::Builder::new();
         // Without the integrity check, redb panics when it reads a damaged page.
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
@@ -47,6 +52,7 @@ impl Database {
 
         // The commit proves that the disk is writable before the node takes part again.
         let transaction = database.begin_write()?;
+        upgrade_format::<S>(&transaction)?;
         let mut contents = Contents::default();
         for row in transaction.open_table(ENTRIES)?.iter()? {
             let (index, entry) = row?;
@@ -86,13 +92,42 @@ impl Database {
                 }
                 Change::Clear => {
                     entries.retain(|_, _| false)?;
-                    metadata.retain(|_, _| false)?;
+                    metadata.retain(|key, _| key == FORMAT_KEY)?;
                 }
             }
         }
         drop((entries, metadata));
         Ok(transaction.commit()?)
     }
+}
+
+/// Converts the log and the snapshot within `transaction`, so a crash leaves one format whole.
+fn upgrade_format<S: StateMachine>(transaction: &WriteTransaction) -> Result<(), redb::Error> {
+    let mut metadata = transaction.open_table(METADATA)?;
+    match read_metadata(&metadata, FORMAT_KEY)? {
+        None => {}
+        Some(FORMAT) => return Ok(()),
+        Some(format) => {
+            let message = format!("its format is {format}, but this release reads 1 to {FORMAT}");
+            return Err(io::Error::other(message).into());
+        }
+    }
+    let mut entries = transaction.open_table(ENTRIES)?;
+    let rows = entries.iter()?.map(|row| decode_row(row?.1.value()));
+    for mut entry in rows.collect::<Result<Vec<Entry>, _>>()? {
+        if let EntryPayload::Normal(encoded) = &mut entry.payload {
+            let records = S::decode_version1_records(&encoded.0).map_err(convert_decode_error)?;
+            encoded.0 = encode_value(&records).into();
+            entries.insert(entry.log_id.index, encode_value(&entry).as_slice())?;
+        }
+    }
+    if let Some(mut snapshot) = read_metadata::<Snapshot>(&metadata, SNAPSHOT_KEY)? {
+        let state = S::decode_version1_state(&snapshot.state).map_err(convert_decode_error)?;
+        snapshot.state = encode_value(&state).into();
+        metadata.insert(SNAPSHOT_KEY, encode_value(&snapshot).as_slice())?;
+    }
+    metadata.insert(FORMAT_KEY, encode_value(&FORMAT).as_slice())?;
+    Ok(())
 }
 
 fn read_metadata<T: DeserializeOwned>(
@@ -103,7 +138,11 @@ fn read_metadata<T: DeserializeOwned>(
 }
 
 fn decode_row<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, redb::Error> {
-    decode_value(bytes).map_err(|error| redb::Error::Corrupted(error.to_string()))
+    decode_value(bytes).map_err(convert_decode_error)
+}
+
+fn convert_decode_error(error: DecodeError) -> redb::Error {
+    redb::Error::Corrupted(error.to_string())
 }
 
 /// Distinguishes damaged contents from a disk that fails or is full, whose file must be kept.

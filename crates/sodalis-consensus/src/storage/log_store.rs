@@ -20,6 +20,7 @@ use tokio::time::Instant;
 
 use super::contents::{Change, Contents, LogSummary};
 use super::database::{DATABASE_PATH, Database};
+use crate::StateMachine;
 use crate::types::{Entry, LogId, NodeId, RaftTypes, Snapshot, Vote};
 
 /// How often a learner persists its entries, and thereby finds a disk that is full or fails.
@@ -41,13 +42,13 @@ pub struct LogStore {
 
 impl LogStore {
     /// Returns the store and its writer task, which ends when the database file is closed.
-    pub async fn open_on_host(
+    pub async fn open_on_host<S: StateMachine>(
         host: Arc<dyn Host>,
         node_id: NodeId,
     ) -> io::Result<(Self, JoinHandle<()>)> {
         let disk = host.get_disk();
         let (database, contents) =
-            host.run_blocking(move || Database::open_on_disk(&*disk)).await?;
+            host.run_blocking(move || Database::open_on_disk::<S>(&*disk)).await?;
         let (writer, requests) = mpsc::unbounded_channel();
         let writer_task = tokio::spawn(run_writer(host, Arc::new(database), requests));
         Ok((Self { node_id, contents: Arc::new(Mutex::new(contents)), writer }, writer_task))

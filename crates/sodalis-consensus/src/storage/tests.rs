@@ -36,7 +36,7 @@ impl StoreBuilder<RaftTypes, LogStore, StateStore<EmptyState>, TempDir> for Temp
     ) -> Result<(TempDir, LogStore, StateStore<EmptyState>), StorageError<RaftTypes>> {
         let directory = TempDir::new().unwrap();
         let host = SystemHost::open_directory(directory.path()).unwrap();
-        let (log_store, _) = LogStore::open_on_host(host, 0.into()).await.unwrap();
+        let (log_store, _) = LogStore::open_on_host::<EmptyState>(host, 0.into()).await.unwrap();
         let applied = Arc::new(AppliedState::new(Arc::new(EmptyState)));
         let state_store = StateStore::new(Arc::new(EmptyState), log_store.clone(), applied);
         Ok((directory, log_store, state_store))
@@ -66,9 +66,9 @@ fn reopened_database_has_every_change() {
         Change::Truncate(8),
         Change::Purge(create_entry(2).log_id),
     ];
-    Database::open_on_disk(&disk).unwrap().0.write_changes(&changes).unwrap();
+    Database::open_on_disk::<EmptyState>(&disk).unwrap().0.write_changes(&changes).unwrap();
 
-    let (_, contents) = Database::open_on_disk(&disk).unwrap();
+    let (_, contents) = Database::open_on_disk::<EmptyState>(&disk).unwrap();
     assert_eq!(contents.vote, Some(Vote::new(7, 1.into())));
     assert_eq!(contents.last_purged_log_id, Some(create_entry(2).log_id));
     assert_eq!(contents.entries.into_keys().collect::<Vec<_>>(), [3, 4, 5, 6, 7]);
@@ -80,7 +80,7 @@ fn damaged_database_opens_with_intact_entries_or_empty() {
     let directory = TempDir::new().unwrap();
     let disk = SystemDisk::open_directory(directory.path()).unwrap();
     let path = directory.path().join(DATABASE_PATH);
-    let (database, _) = Database::open_on_disk(&disk).unwrap();
+    let (database, _) = Database::open_on_disk::<EmptyState>(&disk).unwrap();
     database.write_changes(&[Change::Append((0..30).map(create_entry).collect())]).unwrap();
     let crashed_image = fs::read(&path).unwrap();
     drop(database);
@@ -97,7 +97,7 @@ fn damaged_database_opens_with_intact_entries_or_empty() {
         let truncated = [1, 100, 4096, image.len() / 2].map(|length| image[..length].to_vec());
         for damaged in flipped.chain(truncated) {
             fs::write(&path, damaged).unwrap();
-            let (_, contents) = Database::open_on_disk(&disk).unwrap();
+            let (_, contents) = Database::open_on_disk::<EmptyState>(&disk).unwrap();
             assert!([0, 30].contains(&contents.entries.len()));
             for (index, entry) in contents.entries {
                 let encode_entry = sodalis_protocol::rpc::encode_value::<Entry>;

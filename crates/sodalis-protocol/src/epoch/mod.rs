@@ -11,20 +11,26 @@
 //! Safety rests on [`GroupState::apply_record`] alone being write-once. Statement stores are volatile, and a
 //! deposed leader's records are harmless.
 
+mod abbreviation;
 mod admission;
 mod handover;
 mod placement;
 mod planner;
+mod record;
 mod roster;
+mod sealing;
 mod state;
 mod statement_store;
 mod statements;
+pub mod version1;
 
+pub use abbreviation::AbbreviatedRecord;
+pub use admission::EvaluationQueue;
 pub use placement::{Placement, rank_nodes_from};
 pub use planner::Planner;
-pub use roster::{MAX_NODE_COUNT, Roster, RosterNode};
-pub use state::{
-    EPOCH_WINDOW, EpochState, FinalEpoch, GroupState, LocalVote, Record, UnsignedEntry,
-};
+pub use record::{LocalVote, Record, UnsignedEntry};
+pub use roster::{MAX_NODE_COUNT, NodeWeights, Resource, Roster, RosterNode};
+pub use sealing::{Abstain, Abstention, Participation};
+pub use state::{EPOCH_WINDOW, EpochState, FinalEpoch, GroupState};
 pub use statement_store::StatementStore;
 pub use statements::{EpochStatements, Seal, StatementError, StatementSet, StatementSigner};

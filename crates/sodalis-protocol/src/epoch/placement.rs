@@ -78,6 +78,7 @@ impl<'a> Placement<'a> {
             let position = assigned.iter().position(|&index| *self.names[index] == node.name);
             (
                 !node.is_live(),
+                node.slow_resource.is_some(),
                 node.live_since.max(Some(self.epoch)),
                 position.unwrap_or(assigned.len()),
                 hash_shard_and_name(shard, &node.name),

@@ -1,15 +1,16 @@
 //! Decides which records a group's leader proposes next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::admission::Admission;
-use super::{EpochState, GroupState, LocalVote, Record, StatementStore, UnsignedEntry};
+use super::{
+    EpochState, EvaluationQueue, GroupState, LocalVote, Record, StatementStore, UnsignedEntry,
+};
 use crate::ledger::{
     AbortReason, ChainHead, Contributors, Entry, Manifest, Outcome, compute_entry_hash,
     find_failure_votes,
 };
-use crate::{Consortium, Epoch, GroupId};
+use crate::{Consortium, Epoch, GroupId, quorum};
 
 /// A leader's view at one instant.
 pub struct Planner<'a> {
@@ -24,8 +25,8 @@ pub struct Planner<'a> {
     pub unix_millis: u64,
     /// How long this node has been the leader.
     pub leadership_millis: u64,
-    /// The latest `unix_millis` at which [`Self::is_seal_overdue`] held for this leader, or 0.
-    pub last_outage_millis: u64,
+    /// The result of the last [`Self::update_queue`] of this leader.
+    pub queue: &'a EvaluationQueue,
 }
 
 impl Planner<'_> {
@@ -107,8 +108,7 @@ impl Planner<'_> {
                 votes,
             })
         };
-        let committed_outcome = self.state.get_open_epochs().get(&epoch);
-        (committed_outcome.and_then(|state| state.get_committed_outcome()))
+        (self.state.find_committed_outcome(epoch))
             .and_then(|outcome| assemble_entry(outcome, Vec::new()))
             .or_else(|| {
                 assemble_entry(Outcome::Failed, find_failure_votes(&self.store.list_votes(epoch))?)
@@ -131,62 +131,45 @@ impl Planner<'_> {
         let configuration = self.consortium.get_configuration(epoch);
         let create_abort = |reason| Record::Vote { epoch, vote: LocalVote::Abort(reason) };
         if self.get_millis_since_close(epoch) >= configuration.timing.vote_deadline_ms {
-            return Some(create_abort(self.find_deadline_reason(epoch, planned_state)));
+            return Some(create_abort(AbortReason::Timeout));
         }
         if let Some(manifest) = &state.manifest {
-            return (manifest.contributors.len() < configuration.min_contributors)
+            return (!manifest.is_evaluated(self.consortium))
                 .then_some(Record::Vote { epoch, vote: LocalVote::Withhold });
         }
-        match self.decide_admission(epoch, planned_state) {
-            Admission::Shed => Some(create_abort(AbortReason::Overload)),
-            _ if !state.is_sealed => {
-                self.is_seal_due(epoch, &state.accepted).then_some(Record::Seal { epoch })
-            }
-            Admission::Admit => self.build_manifest(epoch).map(Record::Manifest),
-            Admission::Wait => None,
+        let has_free_slot = self.has_free_slot(epoch, planned_state);
+        if !state.is_sealed {
+            self.plan_seal(epoch, &state, has_free_slot)
+        } else if has_free_slot {
+            self.build_manifest(epoch, &state).map(Record::Manifest)
+        } else {
+            self.is_shed(epoch).then(|| create_abort(AbortReason::Overload))
         }
     }
 
-    fn is_seal_due(&self, epoch: Epoch, accepted: &Contributors) -> bool {
-        // The previous seal decides who is expected.
-        let Some(previous) = epoch.get_previous().filter(|epoch| self.state.is_sealed(*epoch))
-        else {
-            return epoch == Epoch(0);
-        };
-        let configuration = self.consortium.get_configuration(epoch);
-        let members = configuration.members.keys();
-        let expected: Vec<_> = members.filter(|name| self.state.is_expected(epoch, name)).collect();
-        let missing_count = expected.iter().filter(|name| !accepted.contains_key(name)).count();
-        // After a start or an outage, absence from the previous epoch says nothing about a member.
-        let is_expectation_reliable = (self.state.find_accepted(previous))
-            .is_some_and(|previous| previous.len() >= configuration.min_contributors);
-        if accepted.len() == configuration.members.len()
-            || (is_expectation_reliable && missing_count == 0)
-        {
-            return true;
-        }
-        let timing = configuration.timing;
-        // Uploads that a leader change interrupted need time to be retried.
-        let is_extended = self.leadership_millis < timing.seal_deadline_ms / 2
-            || missing_count * 10 > expected.len();
-        let deadline_ms =
-            if is_extended { timing.max_seal_deadline_ms } else { timing.seal_deadline_ms };
-        self.get_millis_since_close(epoch) >= deadline_ms
-    }
-
-    /// Takes the submissions in at least two seals, so that no single group can drop an
-    /// acknowledged member or add one.
-    fn build_manifest(&self, epoch: Epoch) -> Option<Arc<Manifest>> {
-        let [first, second, third] = GroupId::ALL.map(|group| self.store.find_seal(epoch, group));
-        let seals = [first?, second?, third?];
-        let submissions = seals.iter().copied().flatten().filter(|(member, id)| {
-            seals.iter().filter(|seal| seal.get(member) == Some(id)).count() >= 2
+    /// Takes the submissions on whose id and `is_partial` at least two seals agree, so that no single
+    /// group can drop an acknowledged member, add one, or change its flag.
+    pub(super) fn build_manifest(&self, epoch: Epoch, own: &EpochState) -> Option<Arc<Manifest>> {
+        let [first, second] = self.group.get_others().map(|group| {
+            self.store.find_seal(epoch, group).map(|seal| (&seal.accepted, &seal.partial))
         });
-        Some(Arc::new(Manifest {
-            epoch,
-            configuration_hash: self.consortium.get_configuration_hash(epoch),
-            contributors: submissions.map(|(member, id)| (member.clone(), *id)).collect(),
-        }))
+        let seals = [(&own.accepted, &own.partial), first?, second?];
+        let mut submissions = Vec::new();
+        for (accepted, partial) in seals {
+            submissions
+                .extend(accepted.iter().map(|(name, id)| (name, id, partial.contains(name))));
+        }
+        submissions.sort();
+        let (mut contributors, mut partial_contributors) = (Contributors::new(), BTreeSet::new());
+        for equal in
+            submissions.chunk_by(PartialEq::eq).filter(|equal| equal.len() >= quorum::INCLUSION)
+        {
+            let (member, id, is_partial) = equal[0];
+            contributors.insert(member.clone(), *id);
+            partial_contributors.extend(is_partial.then(|| member.clone()));
+        }
+        let configuration_hash = self.consortium.get_configuration_hash(epoch);
+        Some(Arc::new(Manifest { epoch, configuration_hash, contributors, partial_contributors }))
     }
 
     /// Any abort or disagreement justifies a failed entry, and three equal commits a result.
@@ -202,8 +185,7 @@ impl Planner<'_> {
             return Some(UnsignedEntry { epoch, previous_hash, outcome: Outcome::Failed, votes });
         }
         // The votes are equal commits here, so there is at most one per group.
-        let outcome =
-            state.get_committed_outcome().filter(|_| votes.len() == GroupId::ALL.len())?;
+        let outcome = state.get_committed_outcome().filter(|_| votes.len() == quorum::RESULT)?;
         Some(UnsignedEntry { epoch, previous_hash, outcome, votes })
     }
 

@@ -1,13 +1,22 @@
 //! The nodes of a group.
 
+use std::collections::BTreeMap;
+use std::fmt;
+use std::num::NonZeroU8;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Name, is_network_address};
 
 /// The largest supported group.
 pub const MAX_NODE_COUNT: usize = 256;
+/// The most entries of [`Roster::weights`].
+pub(super) const MAX_WEIGHT_CHANGE_COUNT: usize = 4;
 /// The low bits of a generation, which hold Unix milliseconds.
 const TIME_BITS: u32 = 46;
+
+/// Each node's relative share of the shards. A node without an entry has none.
+pub type NodeWeights = BTreeMap<Name, NonZeroU8>;
 
 /// A group's nodes as its leader sees them, sorted by name. Shard placement follows it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -15,6 +24,9 @@ pub struct Roster {
     /// Increases with every change; see [`Roster::create_successor`].
     pub generation: u64,
     pub nodes: Vec<RosterNode>,
+    /// The weights, by the first epoch to which they apply. A change is committed before that
+    /// epoch closes. Without any, all nodes have the same weight.
+    pub weights: BTreeMap<Epoch, NodeWeights>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -25,6 +37,28 @@ pub struct RosterNode {
     pub is_voter: bool,
     /// The epoch since which the node has answered the leader and been caught up, if it is now.
     pub live_since: Option<Epoch>,
+    /// Why the node is demoted, if it is. It then evaluates shards only if no other node can.
+    pub slow_resource: Option<Resource>,
+}
+
+/// What a group measures about each of its nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Resource {
+    /// The mean round-trip time, which delay and packet loss raise.
+    LinkDelay,
+    LinkRate,
+    Cpu,
+    Disk,
+}
+
+impl Resource {
+    pub const ALL: [Self; 4] = [Self::LinkDelay, Self::LinkRate, Self::Cpu, Self::Disk];
+}
+
+impl fmt::Display for Resource {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(["link_delay", "link_rate", "cpu", "disk"][*self as usize])
+    }
 }
 
 impl RosterNode {
@@ -44,7 +78,7 @@ impl Roster {
     ) -> Self {
         let minimum =
             (u64::from(configuration_version) << TIME_BITS) | (unix_millis % (1 << TIME_BITS));
-        Self { generation: minimum.max(self.generation + 1), nodes }
+        Self { generation: minimum.max(self.generation + 1), nodes, weights: self.weights.clone() }
     }
 
     /// Returns the newest configuration version that the roster's author knew.
@@ -57,14 +91,21 @@ impl Roster {
     }
 
     /// Returns the nodes that are assigned shards in `epoch`, with their nonzero weights.
-    pub fn list_weights(&self, _epoch: Epoch) -> Vec<(&Name, u8)> {
-        self.nodes.iter().map(|node| (&node.name, 1)).collect()
+    pub fn list_weights(&self, epoch: Epoch) -> Vec<(&Name, u8)> {
+        match self.weights.range(..=epoch).next_back().or(self.weights.first_key_value()) {
+            Some((_, weights)) => {
+                weights.iter().map(|(name, weight)| (name, weight.get())).collect()
+            }
+            None => self.nodes.iter().map(|node| (&node.name, 1)).collect(),
+        }
     }
 
     /// Returns whether a roster from another party is within the size limits, and its addresses
     /// are safe to log.
     pub fn is_well_formed(&self) -> bool {
         self.nodes.len() <= MAX_NODE_COUNT
+            && self.weights.len() <= MAX_WEIGHT_CHANGE_COUNT
+            && self.weights.values().all(|weights| weights.len() <= MAX_NODE_COUNT)
             && self.nodes.iter().all(|node| is_network_address(&node.address))
     }
 }

@@ -6,75 +6,22 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::Roster;
-use crate::ledger::{
-    AbortReason, ChainHead, Contributors, Entry, Manifest, Outcome, Vote, compute_entry_hash,
-};
+use super::{LocalVote, Participation, Record, Roster, UnsignedEntry};
+use crate::ledger::{ChainHead, Contributors, Entry, Manifest, Outcome};
 use crate::submission::Verdict;
-use crate::{Digest, Epoch, GroupId, Name, PerGroup, Signed};
+use crate::{Digest, Epoch, GroupId, Name, PerGroup};
 
 /// How many epochs past the ledger head a group keeps state for. It bounds memory while the
 /// ledger is blocked, and is the batch size in which the epochs of an outage are failed.
 pub const EPOCH_WINDOW: u64 = 256;
 
-/// An entry of a group's Raft log. A record that breaks its rule has no effect.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Record {
-    /// The shares are durable in the group. Only before the seal; a member's first id wins.
-    Accept { epoch: Epoch, member: Name, submission_id: Digest },
-    /// The group waits for `member` although it missed the previous epoch.
-    Announce { epoch: Epoch, member: Name },
-    /// Freezes the accepted set.
-    Seal { epoch: Epoch },
-    /// Fixes the inputs of the evaluation. Only between the seal and the vote.
-    Manifest(Arc<Manifest>),
-    /// Casts the group's only vote. A commit needs the manifest.
-    Vote { epoch: Epoch, vote: LocalVote },
-    /// Fixes the only entry that the group signs for an epoch.
-    Finalize(UnsignedEntry),
-    /// Appends a verified entry to the ledger, even if the group signed another one.
-    Adopt(Entry),
-    /// Continues from a later verified entry, because no group retains those in between.
-    Resume(Entry),
-    /// Discards final epochs before `epoch`, which a majority of voters has stored.
-    Compact { epoch: Epoch },
-    /// Replaces a roster of a lower generation.
-    SetRoster { group: GroupId, roster: Roster },
-    /// Moves the logical clock forward.
-    AdvanceClock { unix_millis: u64 },
-}
-
-/// A vote as the group itself records it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum LocalVote {
-    /// The body with this hash is durable in the group.
-    Publish {
-        body_hash: Digest,
-    },
-    Withhold,
-    Abort(AbortReason),
-}
-
-/// An entry before signing, with the votes that justify it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct UnsignedEntry {
-    pub epoch: Epoch,
-    pub previous_hash: Digest,
-    pub outcome: Outcome,
-    pub votes: Vec<Signed<Vote>>,
-}
-
-impl UnsignedEntry {
-    pub fn compute_hash(&self) -> Digest {
-        compute_entry_hash(self.epoch, self.previous_hash, &self.outcome)
-    }
-}
-
 /// A group's progress on an epoch that is not final.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EpochState {
     pub accepted: Contributors,
-    pub announced: BTreeSet<Name>,
+    /// The members in `accepted` whose header has `is_partial`.
+    pub partial: BTreeSet<Name>,
+    pub participation: Participation,
     /// Set by `Seal`, and also by `Vote` and `Finalize`.
     pub is_sealed: bool,
     pub manifest: Option<Arc<Manifest>>,
@@ -108,16 +55,17 @@ impl EpochState {
 pub struct FinalEpoch {
     pub entry: Entry,
     pub accepted: Contributors,
+    pub participation: Participation,
 }
 
 /// The replicated state of one group. Cloning it is cheap.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GroupState {
-    head: ChainHead,
-    open_epochs: BTreeMap<Epoch, Arc<EpochState>>,
-    final_epochs: BTreeMap<Epoch, Arc<FinalEpoch>>,
-    rosters: PerGroup<Arc<Roster>>,
-    logical_millis: u64,
+    pub(super) head: ChainHead,
+    pub(super) open_epochs: BTreeMap<Epoch, Arc<EpochState>>,
+    pub(super) final_epochs: BTreeMap<Epoch, Arc<FinalEpoch>>,
+    pub(super) rosters: PerGroup<Arc<Roster>>,
+    pub(super) logical_millis: u64,
 }
 
 impl GroupState {
@@ -134,15 +82,32 @@ impl GroupState {
     /// Applies a committed record. Depends on nothing but the state and the record.
     pub fn apply_record(&mut self, record: Record) {
         match record {
-            Record::Accept { epoch, member, submission_id } => self.update_epoch(epoch, |state| {
-                if !state.is_sealed {
-                    state.accepted.entry(member).or_insert(submission_id);
-                }
-            }),
+            Record::Accept { epoch, member, submission_id, is_partial } => {
+                self.accept_submission(epoch, member, submission_id, is_partial);
+            }
             Record::Announce { epoch, member } => self.update_epoch(epoch, |state| {
-                state.announced.insert(member);
+                state.participation.announced.insert(member);
             }),
-            Record::Seal { epoch } => self.update_epoch(epoch, |state| state.is_sealed = true),
+            Record::Abstain { epoch, member } => {
+                self.update_participation(epoch, |participation| {
+                    participation.abstained.insert(member);
+                })
+            }
+            Record::Seal { epoch } => self.update_epoch(epoch, |state| {
+                state.participation.has_own_seal |= !state.is_sealed;
+                state.is_sealed = true;
+            }),
+            Record::SealWithManifest { manifest, accepted_count } => {
+                if self.find_accepted(manifest.epoch).map_or(0, BTreeMap::len) == accepted_count {
+                    self.apply_record(Record::Seal { epoch: manifest.epoch });
+                    self.apply_record(Record::Manifest(manifest));
+                }
+            }
+            Record::Abbreviated(record) => {
+                if let Some(record) = self.expand_record(record) {
+                    self.apply_record(record);
+                }
+            }
             Record::Manifest(manifest) => self.update_epoch(manifest.epoch, |state| {
                 if state.is_sealed && state.vote.is_none() && state.unsigned_entry.is_none() {
                     state.manifest.get_or_insert(manifest);
@@ -175,6 +140,28 @@ impl GroupState {
         }
     }
 
+    fn update_participation(&mut self, epoch: Epoch, update: impl FnOnce(&mut Participation)) {
+        match self.final_epochs.get_mut(&epoch) {
+            Some(state) => update(&mut Arc::make_mut(state).participation),
+            None => self.update_epoch(epoch, |state| update(&mut state.participation)),
+        }
+    }
+
+    fn accept_submission(&mut self, epoch: Epoch, member: Name, id: Digest, is_partial: bool) {
+        if self.find_accepted(epoch).is_some_and(|accepted| accepted.contains_key(&member)) {
+            return;
+        }
+        if self.is_sealed(epoch) {
+            return self.update_participation(epoch, |participation| {
+                participation.refused.insert(member);
+            });
+        }
+        self.update_epoch(epoch, |state| {
+            state.partial.extend(is_partial.then(|| member.clone()));
+            state.accepted.insert(member, id);
+        });
+    }
+
     fn finalize_epoch(&mut self, unsigned_entry: UnsignedEntry) {
         if self.find_previous_hash(unsigned_entry.epoch) != Some(unsigned_entry.previous_hash) {
             return;
@@ -193,8 +180,9 @@ impl GroupState {
         if self.head.check_successor(&entry).is_ok() {
             self.head = entry.get_head();
             let state = self.open_epochs.remove(&entry.epoch).unwrap_or_default();
-            let accepted = Arc::unwrap_or_clone(state).accepted;
-            self.final_epochs.insert(entry.epoch, Arc::new(FinalEpoch { entry, accepted }));
+            let EpochState { accepted, participation, .. } = Arc::unwrap_or_clone(state);
+            self.final_epochs
+                .insert(entry.epoch, Arc::new(FinalEpoch { entry, accepted, participation }));
         }
     }
 
@@ -275,10 +263,9 @@ impl GroupState {
         }
     }
 
-    /// Returns whether the group waits for `member` before it seals `epoch`.
-    pub fn is_expected(&self, epoch: Epoch, member: &Name) -> bool {
-        let previous = epoch.get_previous().and_then(|previous| self.find_accepted(previous));
-        previous.is_some_and(|accepted| accepted.contains_key(member))
-            || self.open_epochs.get(&epoch).is_some_and(|state| state.announced.contains(member))
+    /// Returns `None` if the group has no record of `epoch`, or has forgotten it.
+    pub fn find_participation(&self, epoch: Epoch) -> Option<&Participation> {
+        let open = self.open_epochs.get(&epoch).map(|state| &state.participation);
+        open.or_else(|| self.final_epochs.get(&epoch).map(|state| &state.participation))
     }
 }

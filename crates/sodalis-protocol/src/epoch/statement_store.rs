@@ -4,8 +4,8 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::{EpochStatements, GroupState, Roster, StatementError, StatementSet};
-use crate::ledger::{Contributors, Entry, Vote};
+use super::{EpochStatements, GroupState, Roster, Seal, StatementError, StatementSet};
+use crate::ledger::{Entry, Vote};
 use crate::{Consortium, Digest, Epoch, GroupId, PerGroup, Signature, Signed};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -104,8 +104,8 @@ impl StatementStore {
         self.entries.get(&epoch)
     }
 
-    pub(super) fn find_seal(&self, epoch: Epoch, group: GroupId) -> Option<&Contributors> {
-        Some(&self.statements.get(&epoch)?[group].seal.as_ref()?.accepted)
+    pub(super) fn find_seal(&self, epoch: Epoch, group: GroupId) -> Option<&Seal> {
+        Some(&self.statements.get(&epoch)?[group].seal.as_ref()?.statement)
     }
 
     /// Returns all known votes in group order. A lying group may have several.

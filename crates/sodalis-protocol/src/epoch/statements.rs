@@ -1,6 +1,6 @@
 //! What one group tells the others: signed statements about its committed state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -9,7 +9,7 @@ use super::{EPOCH_WINDOW, EpochState, GroupState, LocalVote, Roster};
 use crate::config::MAX_MEMBER_COUNT;
 use crate::ledger::{Contributors, Decision, Entry, EntryApproval, Vote};
 use crate::rpc::{Access, Rpc};
-use crate::{Consortium, Epoch, GroupId, Keyring, Party, SignatureError, Signed, Statement};
+use crate::{Consortium, Epoch, GroupId, Keyring, Name, Party, SignatureError, Signed, Statement};
 
 /// The submissions that a group accepted for an epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub struct Seal {
     pub epoch: Epoch,
     pub group: GroupId,
     pub accepted: Contributors,
+    /// The members in `accepted` whose header has `is_partial`.
+    pub partial: BTreeSet<Name>,
 }
 
 impl Statement for Seal {
@@ -95,7 +97,10 @@ impl EpochStatements {
             self.approval.as_ref().map(|approval| (approval.group, approval.epoch)),
         ];
         if subjects.into_iter().flatten().any(|subject| subject != (sender, epoch))
-            || self.seal.as_ref().is_some_and(|seal| seal.accepted.len() > MAX_MEMBER_COUNT)
+            || self
+                .seal
+                .as_ref()
+                .is_some_and(|seal| seal.accepted.len().max(seal.partial.len()) > MAX_MEMBER_COUNT)
             || self.relayed_votes.len() > GroupId::ALL.len()
             || self.relayed_votes.iter().any(|vote| vote.epoch != epoch)
         {
@@ -155,10 +160,13 @@ impl StatementSigner {
         keyring: &Keyring,
     ) -> Result<EpochStatements, SignatureError> {
         let group = self.group;
-        let seal = (!state.is_abandoned()).then(|| Seal {
+        // An evaluation completes only after every group has used this seal for its manifest.
+        let is_evaluated = matches!(state.vote, Some(LocalVote::Publish { .. }));
+        let seal = (!state.is_abandoned() && !is_evaluated).then(|| Seal {
             epoch,
             group,
             accepted: state.accepted.clone(),
+            partial: state.partial.clone(),
         });
         let decision = match state.vote {
             Some(LocalVote::Abort(reason)) => Some(Decision::Abort(reason)),

@@ -21,6 +21,10 @@ pub struct EpochResult {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<AbortReason>,
     pub contributors: Vec<Name>,
+    /// The `contributors` that lack records of the epoch. Their votes count, but they do not count
+    /// towards `min_contributors`.
+    #[serde(default)]
+    pub partial_contributors: Vec<Name>,
     pub sources: Vec<Source>,
     pub intermediate_prefixes: Vec<IpNet>,
     pub activity: Activity,
@@ -60,6 +64,7 @@ impl EpochResult {
             let member = contributors.get(invalid.contributor_index)?.clone();
             Some(InvalidShardName { member, shard: invalid.shard })
         });
+        let partial = entry.outcome.get_manifest().map(|manifest| &manifest.partial_contributors);
         Self {
             epoch: entry.epoch,
             start: get_start_time(entry.epoch, consortium),
@@ -67,6 +72,7 @@ impl EpochResult {
             reason: entry.get_failure_reason(),
             invalid_shards: invalid_shards.collect(),
             contributors,
+            partial_contributors: partial.into_iter().flatten().cloned().collect(),
             sources: findings.sources,
             intermediate_prefixes: findings.intermediate_prefixes,
             activity: findings.activity,
@@ -96,6 +102,16 @@ impl EpochResult {
         {
             return Err("contributors must be sorted, distinct, and match submission_ids".into());
         }
+        if !self.partial_contributors.is_sorted_by(|first, second| first < second)
+            || self
+                .partial_contributors
+                .iter()
+                .any(|name| self.contributors.binary_search(name).is_err())
+        {
+            return Err(
+                "partial_contributors must be sorted, distinct, and among contributors".into()
+            );
+        }
         let invalid_shards =
             self.invalid_shards.iter().map(|InvalidShardName { member, shard }| {
                 match self.contributors.binary_search(member) {
@@ -117,6 +133,7 @@ impl EpochResult {
             epoch: self.epoch,
             configuration_hash: consortium.get_configuration_hash(self.epoch),
             contributors: self.contributors.into_iter().zip(self.submission_ids).collect(),
+            partial_contributors: self.partial_contributors.into_iter().collect(),
         });
         let outcome = match self.status {
             Status::Published => Outcome::Published {

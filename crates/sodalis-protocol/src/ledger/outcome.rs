@@ -1,12 +1,13 @@
 //! What an epoch ends in.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{Digest, Epoch, Name};
+use crate::{Consortium, Digest, Epoch, Name, quorum};
 
 /// Submission ids by member. A member's position in this order is its contributor index.
 pub type Contributors = BTreeMap<Name, Digest>;
@@ -18,11 +19,19 @@ pub struct Manifest {
     pub epoch: Epoch,
     pub configuration_hash: Digest,
     pub contributors: Contributors,
+    /// The contributors whose header has `is_partial`.
+    pub partial_contributors: BTreeSet<Name>,
 }
 
 impl Manifest {
+    /// Returns whether the epoch has `min_contributors` full contributors, or else is withheld.
+    pub fn is_evaluated(&self, consortium: &Consortium) -> bool {
+        self.contributors.len().saturating_sub(self.partial_contributors.len())
+            >= consortium.get_configuration(self.epoch).min_contributors
+    }
+
     pub fn compute_hash(&self) -> Digest {
-        Digest::hash_value("sodalis manifest v1", self)
+        Digest::hash_value("sodalis manifest v2", self)
     }
 }
 
@@ -52,7 +61,8 @@ impl BodyHasher {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
+#[serde(from = "EncodedOutcome<'_>")]
 pub enum Outcome {
     Published {
         manifest: Arc<Manifest>,
@@ -64,6 +74,66 @@ pub enum Outcome {
     },
     /// Carries no reason: groups may see different ones, and must still sign equal entries.
     Failed,
+}
+
+/// The stored and hashed form of an [`Outcome`]. Without partial contributors it is that of release
+/// 0.1.0, so its entries need no conversion and keep their signatures.
+#[derive(Serialize, Deserialize)]
+enum EncodedOutcome<'a> {
+    Published { manifest: BasicManifest<'a>, body_hash: Digest },
+    Withheld { manifest: BasicManifest<'a> },
+    Failed,
+    PublishedWithPartial { manifest: Arc<Manifest>, body_hash: Digest },
+    WithheldWithPartial { manifest: Arc<Manifest> },
+}
+
+/// A [`Manifest`] without partial contributors.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct BasicManifest<'a> {
+    epoch: Epoch,
+    configuration_hash: Digest,
+    contributors: Cow<'a, Contributors>,
+}
+
+impl From<BasicManifest<'_>> for Arc<Manifest> {
+    fn from(BasicManifest { epoch, configuration_hash, contributors }: BasicManifest<'_>) -> Self {
+        let (contributors, partial_contributors) = (contributors.into_owned(), BTreeSet::new());
+        Self::new(Manifest { epoch, configuration_hash, contributors, partial_contributors })
+    }
+}
+
+impl From<EncodedOutcome<'_>> for Outcome {
+    fn from(encoded: EncodedOutcome<'_>) -> Self {
+        use EncodedOutcome::*;
+        match encoded {
+            Published { manifest, body_hash } => {
+                Self::Published { manifest: manifest.into(), body_hash }
+            }
+            Withheld { manifest } => Self::Withheld { manifest: manifest.into() },
+            Failed => Self::Failed,
+            PublishedWithPartial { manifest, body_hash } => Self::Published { manifest, body_hash },
+            WithheldWithPartial { manifest } => Self::Withheld { manifest },
+        }
+    }
+}
+
+impl Serialize for Outcome {
+    fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
+        use EncodedOutcome::*;
+        let Some(full) = self.get_manifest() else {
+            return Failed.serialize(output);
+        };
+        let Manifest { epoch, configuration_hash, ref contributors, .. } = **full;
+        let manifest =
+            BasicManifest { epoch, configuration_hash, contributors: Cow::Borrowed(contributors) };
+        let encoded = match (full.partial_contributors.is_empty(), self.get_body_hash()) {
+            (true, Some(body_hash)) => Published { manifest, body_hash },
+            (true, None) => Withheld { manifest },
+            (false, Some(body_hash)) => PublishedWithPartial { manifest: full.clone(), body_hash },
+            (false, None) => WithheldWithPartial { manifest: full.clone() },
+        };
+        encoded.serialize(output)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -114,6 +184,6 @@ impl Outcome {
     /// Returns how many groups sign an entry with this outcome. Any two such sets for different
     /// outcomes share two groups, so one lying group cannot make two entries valid.
     pub fn get_signature_count(&self) -> usize {
-        if *self == Self::Failed { 2 } else { 3 }
+        if *self == Self::Failed { quorum::FAILURE } else { quorum::RESULT }
     }
 }

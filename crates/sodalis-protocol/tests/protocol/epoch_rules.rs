@@ -1,163 +1,17 @@
 //! Deadlines, statement set checks and outage recovery, which the model check abstracts away.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use sodalis_protocol::epoch::{
-    EPOCH_WINDOW, GroupState, LocalVote, Planner, Record, Roster, RosterNode, StatementError,
-    StatementSet, StatementSigner, StatementStore, UnsignedEntry,
+    EPOCH_WINDOW, LocalVote, Record, Roster, RosterNode, StatementError, StatementStore,
+    UnsignedEntry,
 };
 use sodalis_protocol::ledger::{AbortReason, Decision, Outcome, Status, Vote};
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Keyring, Party, SigningKey};
+use sodalis_protocol::{Digest, GroupId, Keyring, SigningKey};
 
-const FIRST: Epoch = TestConsortium::FIRST_EPOCH;
-const SECOND: Epoch = Epoch(FIRST.0 + 1);
-const ID: Digest = Digest([1; 32]);
-
-struct Group {
-    id: GroupId,
-    consortium: Arc<Consortium>,
-    state: GroupState,
-    store: StatementStore,
-    keyring: Keyring,
-    last_outage_millis: u64,
-}
-
-impl Group {
-    fn new(id: GroupId) -> Self {
-        let consortium = TestConsortium::new(20).consortium;
-        let state = GroupState::new(consortium.get_genesis());
-        let keyring = TestConsortium::get_keyring(&Party::Group(id));
-        Self {
-            id,
-            consortium,
-            state,
-            store: StatementStore::default(),
-            keyring,
-            last_outage_millis: 0,
-        }
-    }
-
-    /// Returns a group that sealed the first epoch with `member_indexes`.
-    fn with_first_seal(member_indexes: Range<usize>) -> Self {
-        let mut group = Self::new(GroupId::A);
-        group.accept_members(FIRST, member_indexes);
-        group.state.apply_record(Record::Seal { epoch: FIRST });
-        group
-    }
-
-    fn accept_members(&mut self, epoch: Epoch, member_indexes: Range<usize>) {
-        for member in member_indexes.map(TestConsortium::get_member_name) {
-            self.state.apply_record(Record::Accept { epoch, member, submission_id: ID });
-        }
-    }
-
-    fn create_planner(&self, unix_millis: u64, leadership_millis: u64) -> Planner<'_> {
-        let Self { id: group, ref consortium, ref state, ref store, last_outage_millis, .. } =
-            *self;
-        Planner {
-            group,
-            consortium,
-            state,
-            store,
-            unix_millis,
-            leadership_millis,
-            last_outage_millis,
-        }
-    }
-
-    fn plan_records(&self, unix_millis: u64, leadership_millis: u64) -> Vec<Record> {
-        self.create_planner(unix_millis, leadership_millis).plan_records()
-    }
-
-    /// Returns the first multiple of 100 ms after the close at which the second epoch is sealed.
-    fn find_seal_offset(&self, elected_at_offset: i64) -> i64 {
-        let close_millis = self.consortium.get_close_millis(SECOND);
-        let is_sealed = |offset: &i64| {
-            let leadership_millis = (offset - elected_at_offset).max(0) as u64;
-            let records =
-                self.plan_records(close_millis.strict_add_signed(*offset), leadership_millis);
-            records.contains(&Record::Seal { epoch: SECOND })
-        };
-        (-1_000..20_000).step_by(100).find(is_sealed).unwrap()
-    }
-
-    fn sign_state(&self) -> StatementSet {
-        let Self { id, consortium, state, store, keyring, .. } = self;
-        let mut statement_set =
-            StatementSigner::new(*id).sign_state(state, consortium, keyring).unwrap();
-        statement_set.add_inherited_epochs(*id, store, consortium, keyring).unwrap();
-        statement_set
-    }
-
-    fn apply_planned_records(&mut self, unix_millis: u64) {
-        let planner = self.create_planner(unix_millis, u64::MAX);
-        let records = planner.plan_records();
-        if planner.is_seal_overdue() {
-            self.last_outage_millis = unix_millis;
-        }
-        for record in records {
-            self.state.apply_record(record);
-        }
-    }
-
-    fn receive_statement_set(
-        &mut self,
-        sender: GroupId,
-        statement_set: &StatementSet,
-    ) -> Result<(), StatementError> {
-        self.store.receive_statement_set(sender, statement_set, &self.state, &self.consortium)
-    }
-}
-
-fn exchange_statement_sets(groups: &mut [Group], round_count: usize, unix_millis: u64) {
-    for _ in 0..round_count {
-        let statement_sets: Vec<_> =
-            groups.iter().map(|group| (group.id, group.sign_state())).collect();
-        for group in groups.iter_mut() {
-            for (sender, statement_set) in &statement_sets {
-                group.receive_statement_set(*sender, statement_set).unwrap();
-            }
-            group.apply_planned_records(unix_millis);
-        }
-    }
-}
-
-#[test]
-fn seal_does_not_wait_for_a_member_that_missed_the_previous_epoch() {
-    let mut group = Group::with_first_seal(0..19);
-    group.accept_members(SECOND, 0..19);
-    assert_eq!(group.find_seal_offset(-60_000), 0);
-}
-
-#[test]
-fn seal_waits_for_an_announced_member_until_the_deadline() {
-    let mut group = Group::with_first_seal(0..19);
-    group.accept_members(SECOND, 0..19);
-    let member = TestConsortium::get_member_name(19);
-    group.state.apply_record(Record::Announce { epoch: SECOND, member });
-    assert_eq!(group.find_seal_offset(-60_000), 3_000);
-    assert_eq!(group.find_seal_offset(2_500), 4_000, "a leader change extends the deadline");
-    assert_eq!(group.find_seal_offset(9_500), 10_000, "up to the limit");
-}
-
-#[test]
-fn seal_is_extended_while_more_than_a_tenth_of_the_members_is_missing() {
-    let mut group = Group::with_first_seal(0..20);
-    group.accept_members(SECOND, 0..17);
-    assert_eq!(group.find_seal_offset(-60_000), 10_000);
-    group.accept_members(SECOND, 17..18);
-    assert_eq!(group.find_seal_offset(-60_000), 3_000);
-}
-
-#[test]
-fn seal_after_an_outage_waits_for_unannounced_members() {
-    let mut group = Group::with_first_seal(0..0);
-    group.accept_members(SECOND, 0..6);
-    assert_eq!(group.find_seal_offset(-60_000), 3_000);
-}
+use crate::group::{FIRST, Group, ID, SECOND, exchange_statement_sets};
 
 #[test]
 fn verdicts_are_permanent() {
@@ -217,47 +71,38 @@ fn list_failure_reasons(group: &Group) -> Vec<Option<AbortReason>> {
     group.state.get_final_epochs().values().map(|last| last.entry.get_failure_reason()).collect()
 }
 
-#[test]
-fn overloaded_groups_evaluate_one_epoch_at_a_time_and_shed_those_that_wait() {
-    let mut groups = create_accepting_groups(4);
+/// Runs the groups until `offset_millis` after the first close, and returns the evaluated epochs.
+fn list_evaluated_indexes(groups: &mut [Group], offset_millis: u64) -> Vec<u64> {
     let close_millis = groups[0].consortium.get_close_millis(FIRST);
-    let mut list_evaluated_indexes = |offset_millis: u64| -> Vec<u64> {
-        exchange_statement_sets(&mut groups, 8, close_millis + offset_millis);
-        let open_epochs = groups[0].state.get_open_epochs().iter();
-        let evaluated = open_epochs.filter(|(_, open)| open.manifest.is_some());
-        evaluated.map(|(epoch, _)| epoch.0 - FIRST.0).collect()
-    };
-    assert_eq!(list_evaluated_indexes(11_000), [0, 1]);
-    assert_eq!(list_evaluated_indexes(21_000), [1]);
-    assert_eq!(list_evaluated_indexes(25_000), [1]);
-    assert_eq!(list_evaluated_indexes(31_000), [3]);
-    let expected = [AbortReason::Overload, AbortReason::Timeout, AbortReason::Overload];
+    exchange_statement_sets(groups, 8, close_millis + offset_millis);
+    let open_epochs = groups[0].state.get_open_epochs().iter();
+    let evaluated = open_epochs.filter(|(_, open)| open.manifest.is_some());
+    evaluated.map(|(epoch, _)| epoch.0 - FIRST.0).collect()
+}
+
+#[test]
+fn epoch_that_waits_too_long_for_the_slot_is_shed_and_the_next_is_admitted() {
+    let mut groups = create_accepting_groups(3);
+    for (offset_millis, expected) in [(500, [0]), (10_500, [0]), (18_000, [0]), (20_500, [2])] {
+        assert_eq!(list_evaluated_indexes(&mut groups, offset_millis), expected);
+    }
+    let expected = [AbortReason::Timeout, AbortReason::Overload];
     assert_eq!(list_failure_reasons(&groups[0]), expected.map(Some));
 }
 
 #[test]
 fn outage_of_one_group_does_not_count_as_overload() {
-    let mut groups = create_accepting_groups(3);
-    let close_millis = groups[0].consortium.get_close_millis(FIRST);
-    exchange_statement_sets(&mut groups, 4, close_millis + 1_000);
-    exchange_statement_sets(&mut groups[..2], 8, close_millis + 21_000);
-    exchange_statement_sets(&mut groups, 8, close_millis + 27_000);
-    assert_eq!(list_failure_reasons(&groups[0]), [Some(AbortReason::Timeout)]);
-    let open_epochs = groups[0].state.get_open_epochs().values();
-    assert_eq!(open_epochs.filter(|open| open.manifest.is_some()).count(), 2);
-}
-
-#[test]
-fn backlog_at_the_end_of_an_outage_does_not_count_as_overload() {
-    let mut groups = create_accepting_groups(3);
-    let close_millis = groups[0].consortium.get_close_millis(FIRST);
-    exchange_statement_sets(&mut groups[..2], 8, close_millis + 18_000);
-    for offset_millis in [18_400, 20_000, 25_000] {
-        exchange_statement_sets(&mut groups, 8, close_millis + offset_millis);
+    for (is_evaluation_started, end_millis) in [(true, 18_400), (false, 18_400), (true, 27_000)] {
+        let mut groups = create_accepting_groups(3);
+        list_evaluated_indexes(&mut groups[..2 + usize::from(is_evaluation_started)], 500);
+        for offset_millis in (1_000..=27_000).step_by(200) {
+            let live_count = 2 + usize::from(offset_millis >= end_millis);
+            list_evaluated_indexes(&mut groups[..live_count], offset_millis);
+        }
+        assert_eq!(list_failure_reasons(&groups[0]), [Some(AbortReason::Timeout)]);
+        assert_eq!(list_evaluated_indexes(&mut groups, 27_000), [1]);
+        assert!(!groups[0].state.is_overloaded());
     }
-    assert_eq!(list_failure_reasons(&groups[0]), [Some(AbortReason::Timeout)]);
-    let open_epochs = groups[0].state.get_open_epochs().values();
-    assert_eq!(open_epochs.filter(|open| open.manifest.is_some()).count(), 2);
 }
 
 #[test]
@@ -266,7 +111,13 @@ fn group_aborts_the_epochs_that_started_before_it_knew_their_version() {
     {
         let mut group = Group::new(GroupId::A);
         let (name, address) = ("a1".parse().unwrap(), "a1.invalid:7400".to_owned());
-        let node = RosterNode { name, address, is_voter: true, live_since: Some(FIRST) };
+        let node = RosterNode {
+            name,
+            address,
+            is_voter: true,
+            live_since: Some(FIRST),
+            slow_resource: None,
+        };
         let roster = Roster::default().create_successor(vec![node], 1, 0);
         group.state.apply_record(Record::SetRoster { group: GroupId::A, roster });
         let version = group.consortium.get_latest().create_successor(SECOND);

@@ -2,6 +2,8 @@
 
 mod configuration;
 mod epoch_rules;
+mod group;
 mod model_check;
 mod placement;
 mod results;
+mod sealing;

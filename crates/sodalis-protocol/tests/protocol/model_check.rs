@@ -24,6 +24,9 @@ const FAULTY_GROUP: GroupId = GroupId::C;
 /// These members reach every honest group, so one more decides between withheld and published.
 const RELIABLE_MEMBER_COUNT: usize = 4;
 
+/// The id of a header with `is_partial`.
+const PARTIAL_ID: Digest = Digest([2; 32]);
+
 /// A member index and a submission id. Two ids model a member that equivocates.
 type Submission = (usize, u8);
 
@@ -78,7 +81,7 @@ fn convert_submission((member_index, id): Submission) -> (sodalis_protocol::Name
 
 fn create_accept(epoch: Epoch, submission: Submission) -> Record {
     let (member, submission_id) = convert_submission(submission);
-    Record::Accept { epoch, member, submission_id }
+    Record::Accept { epoch, member, submission_id, is_partial: submission_id == PARTIAL_ID }
 }
 
 impl Scenario {
@@ -106,13 +109,16 @@ impl Scenario {
     fn list_faulty_statements(&self, world: &World, epoch: Epoch) -> Vec<EpochStatements> {
         let group = FAULTY_GROUP;
         let submissions = &self.submissions[(epoch.0 - FIRST_EPOCH.0) as usize];
-        let seals = (0..1u32 << submissions.len()).map(|mask| {
+        let seals = (0..1u32 << submissions.len()).flat_map(|mask| {
             let chosen = submissions.iter().enumerate().filter(|(bit, _)| mask >> bit & 1 == 1);
             let accepted: Contributors = chosen.map(|(_, id)| convert_submission(*id)).collect();
-            EpochStatements {
-                seal: Some(forge_signature(Seal { epoch, group, accepted })),
-                ..Default::default()
-            }
+            // The flags are all true or all inverted.
+            [false, true].map(|is_inverted| {
+                let flagged = accepted.iter().filter(|(_, id)| (**id == PARTIAL_ID) != is_inverted);
+                let partial = flagged.map(|(member, _)| member.clone()).collect();
+                let seal = Seal { epoch, group, accepted: accepted.clone(), partial };
+                EpochStatements { seal: Some(forge_signature(seal)), ..Default::default() }
+            })
         });
         let honest = || world.groups.iter().filter_map(|group| group.statements.get(&epoch));
         let abort = Decision::Abort(AbortReason::Timeout);
@@ -183,7 +189,7 @@ impl Scenario {
                 store: &store,
                 unix_millis: last_close_millis + 4_000,
                 leadership_millis: u64::MAX,
-                last_outage_millis: 0,
+                queue: &BTreeMap::new(),
             };
             records.extend(planner.plan_records());
         }
@@ -245,7 +251,7 @@ impl Scenario {
         let manifest = find_manifest(&world.groups[0])?;
         let is_common =
             world.groups.iter().all(|group| find_manifest(group).as_ref() == Some(&manifest));
-        (is_common && manifest.contributors.len() > RELIABLE_MEMBER_COUNT).then_some(manifest)
+        (is_common && manifest.is_evaluated(&self.consortium)).then_some(manifest)
     }
 
     /// Returns the hashes for which anyone could assemble a valid entry.
@@ -284,6 +290,10 @@ fn list_final_outcomes(world: &World) -> impl Iterator<Item = (Epoch, &Outcome)>
     epochs.map(|(epoch, state)| (*epoch, &state.entry.outcome))
 }
 
+fn count_full_contributors(manifest: &Manifest) -> usize {
+    manifest.contributors.values().filter(|id| **id != PARTIAL_ID).count()
+}
+
 impl Model for Scenario {
     type State = World;
     type Action = Step;
@@ -295,6 +305,9 @@ impl Model for Scenario {
             for index in 0..RELIABLE_MEMBER_COUNT {
                 state.apply_record(create_accept(epoch, (index, 1)));
             }
+            // Its absence extends the seal, unless the other groups' seals include it.
+            let member = TestConsortium::get_member_name(RELIABLE_MEMBER_COUNT);
+            state.apply_record(Record::Announce { epoch, member });
             if self.start == Start::AfterEvaluation {
                 state.apply_record(create_accept(epoch, (RELIABLE_MEMBER_COUNT, 1)));
                 state.apply_record(Record::Seal { epoch });
@@ -302,6 +315,7 @@ impl Model for Scenario {
                     epoch,
                     configuration_hash: self.consortium.get_configuration_hash(epoch),
                     contributors: state.find_accepted(epoch).unwrap().clone(),
+                    partial_contributors: BTreeSet::new(),
                 };
                 evaluated.insert((epoch, manifest.compute_hash()));
                 state.apply_record(Record::Manifest(Arc::new(manifest)));
@@ -345,7 +359,7 @@ impl Model for Scenario {
             }
             Step::Apply(id, record) => {
                 let group = &mut next.groups[id.get_index()];
-                group.state.apply_record(record);
+                group.state.apply_record(group.state.abbreviate_record(record));
                 for (epoch, later) in self.sign_state(id, &group.state) {
                     let earlier = Arc::make_mut(group.statements.entry(epoch).or_default());
                     next.has_contradiction |= merge_statement(&mut earlier.seal, &later.seal)
@@ -406,11 +420,23 @@ impl Model for Scenario {
             ),
             Property::always("only enough contributors are published", |_, world: &World| {
                 list_final_outcomes(world).all(|(_, outcome)| match outcome {
-                    Outcome::Published { manifest, .. } => manifest.contributors.len() >= 5,
-                    Outcome::Withheld { manifest } => manifest.contributors.len() < 5,
+                    Outcome::Published { manifest, .. } => count_full_contributors(manifest) >= 5,
+                    Outcome::Withheld { manifest } => count_full_contributors(manifest) < 5,
                     Outcome::Failed => true,
                 })
             }),
+            Property::always(
+                "a contributor is partial if its header says so",
+                |_, world: &World| {
+                    let mut manifests =
+                        list_final_outcomes(world).flat_map(|(_, end)| end.get_manifest());
+                    manifests.all(|manifest| {
+                        let flagged =
+                            manifest.contributors.iter().filter(|(_, id)| **id == PARTIAL_ID);
+                        flagged.map(|(member, _)| member).eq(&manifest.partial_contributors)
+                    })
+                },
+            ),
             Property::always("no deadlock", |model: &Self, world: &World| {
                 model.is_finished(world) || !model.next_states(world).is_empty()
             }),

@@ -1,7 +1,9 @@
 //! Every field of a JSON result is covered by its signatures.
 
+use std::sync::Arc;
+
 use serde_json::{Value, json};
-use sodalis_protocol::ledger::{EpochResult, Outcome, compute_body_hash};
+use sodalis_protocol::ledger::{EpochResult, Manifest, Outcome, compute_body_hash};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_sketch::{Findings, InvalidShard};
 
@@ -56,7 +58,9 @@ fn list_mutations(value: &Value) -> Vec<Value> {
                     fields[key] = new;
                     fields
                 });
-                changed.chain([without_field]).map(Value::Object)
+                // Results of release 0.1.0 lack this field.
+                let is_optional = key == "partial_contributors" && *field == json!([]);
+                changed.chain((!is_optional).then_some(without_field)).map(Value::Object)
             })
             .collect(),
     }
@@ -66,10 +70,14 @@ fn list_mutations(value: &Value) -> Vec<Value> {
 fn result_of_each_status_verifies_and_every_mutation_is_rejected() {
     let test = TestConsortium::new(5);
     let manifest = test.create_manifest(TestConsortium::FIRST_EPOCH);
+    let partial_contributors = [1, 2].map(TestConsortium::get_member_name).into();
+    let partial = Arc::new(Manifest { partial_contributors, ..(*manifest).clone() });
     let body_hash = compute_body_hash(&create_findings().encode_bytes());
     for (outcome, findings) in [
         (Outcome::Published { manifest: manifest.clone(), body_hash }, create_findings()),
         (Outcome::Withheld { manifest }, Findings::default()),
+        (Outcome::Published { manifest: partial.clone(), body_hash }, create_findings()),
+        (Outcome::Withheld { manifest: partial }, Findings::default()),
         (Outcome::Failed, Findings::default()),
     ] {
         let entry = test.create_entry(test.consortium.get_genesis(), outcome);

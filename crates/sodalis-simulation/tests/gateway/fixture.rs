@@ -195,7 +195,8 @@ impl Fixture {
         let head = ledgers[0].get_head();
         let contributors: Contributors =
             submission_id.map(|id| (TestConsortium::get_member_name(0), id)).into_iter().collect();
-        let manifest = Manifest { contributors, ..*self.keys.create_manifest(head.next_epoch) };
+        let manifest =
+            Manifest { contributors, ..(*self.keys.create_manifest(head.next_epoch)).clone() };
         let entry = self.keys.create_entry(head, Outcome::Withheld { manifest: manifest.into() });
         for ledger in ledgers {
             ledger.append_entries(vec![entry.clone()]).await.unwrap();
@@ -246,6 +247,7 @@ impl Fixture {
 
     fn create_status(&self, machine: &Machine, group: GroupId) -> GroupStatus {
         let nodes = list_node_names(group).map(|name| RosterNode {
+            slow_resource: None,
             address: World::get_address(&name),
             name,
             is_voter: true,
@@ -255,7 +257,7 @@ impl Fixture {
         let head = self.state.lock().ledgers[0].get_head();
         GroupStatus {
             unix_millis: self.world.get_unix_millis().saturating_add_signed(clock_offset_millis),
-            roster: Roster { generation: 1, nodes: nodes.collect() },
+            roster: Roster { generation: 1, nodes: nodes.collect(), ..Roster::default() },
             leader: None,
             head,
             configuration_version: 1,

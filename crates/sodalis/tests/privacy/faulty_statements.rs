@@ -58,7 +58,12 @@ fn create_entry(
 
 fn create_empty_outcome(cluster: &TestCluster, epoch: Epoch) -> Outcome {
     let configuration_hash = cluster.consortium.get_configuration_hash(epoch);
-    let manifest = Manifest { epoch, configuration_hash, contributors: Contributors::new() };
+    let manifest = Manifest {
+        epoch,
+        configuration_hash,
+        contributors: Contributors::new(),
+        partial_contributors: [].into(),
+    };
     Outcome::Withheld { manifest: Arc::new(manifest) }
 }
 
@@ -116,6 +121,7 @@ fn different_manifests_are_never_evaluated() {
         }
     });
     let manifest_of_b = Manifest {
+        partial_contributors: [].into(),
         epoch,
         configuration_hash: stepped.cluster.consortium.get_configuration_hash(epoch),
         contributors: submissions
@@ -189,7 +195,7 @@ fn a_statement_without_a_valid_signature_is_refused() {
     let (epoch, signer) = (stepped.epoch, &group.signer);
     let vote = Vote { epoch, group: C, decision: Decision::Abort(AbortReason::Timeout) };
     let signature = signer.sign_statement(vote).signature;
-    let seal = Seal { epoch, group: C, accepted: Contributors::new() };
+    let seal = Seal { epoch, group: C, accepted: Contributors::new(), partial: [].into() };
     let approval = EntryApproval { epoch, group: C, entry_hash: Digest::default() };
     let other_vote = Vote { decision: Decision::Commit(Digest::default()), ..vote };
     let mut forgeries: [EpochStatements; 5] = Default::default();

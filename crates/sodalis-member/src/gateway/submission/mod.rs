@@ -54,6 +54,7 @@ impl Submission {
             epoch,
             member: member.clone(),
             configuration_hash: consortium.get_configuration_hash(epoch),
+            is_partial: false,
             commitments: (shards.iter())
                 .map(|shard| shard.each_ref().map(|component| component.commitment))
                 .collect(),
