@@ -10,7 +10,6 @@ use sodalis_generator::{
     AddressPlan, DatagramSink, Detail, Feed, Findings, Format, Generator, LogicalClock, Scenario,
     Traffic, TrafficParameters,
 };
-use sodalis_mpc::EvaluationParameters;
 use sodalis_protocol::{DetectionSettings, Epoch};
 use sodalis_sketch::{Layout, LayoutParameters, Sketch, build_sketch};
 
@@ -97,9 +96,7 @@ fn check_epochs(parameters: TrafficParameters, epoch_count: u64) -> Findings {
     let mut actual = Findings::default();
     for epoch in FIRST_EPOCH..FIRST_EPOCH + epoch_count {
         let epoch_sketches: Vec<Sketch> = sketches.iter_mut().flat_map(Iterator::next).collect();
-        let evaluation = EvaluationParameters { min_reporters: 3, manifest_hash: [0; 32] };
-        let merged =
-            sodalis_mpc::merge_plaintext(&create_layout(epoch), &epoch_sketches, &evaluation);
+        let merged = sodalis_mpc::merge_plaintext(&create_layout(epoch), &epoch_sketches, 3);
         let json = serde_json::json!({
             "sources": merged.sources,
             "intermediate_prefixes": merged.intermediate_prefixes,

@@ -11,8 +11,14 @@ pub enum MpcError {
     UnexpectedKind { peer: PartyIndex, expected: MessageKind, received: Option<MessageKind> },
     #[error("the {kind:?} message from {peer} has {received} payload bytes, expected {expected}")]
     UnexpectedLength { peer: PartyIndex, kind: MessageKind, expected: usize, received: usize },
-    #[error("{peer} uses another protocol version, manifest or shard")]
+    #[error("{peer} uses another protocol version, layout, batch, manifest or shard")]
     ContextMismatch { peer: PartyIndex },
+    #[error("the announcement from {peer} is malformed, or exceeds two inputs a member")]
+    InvalidAnnouncement { peer: PartyIndex },
+    #[error("a peer started a step in which no party had gates or a new input")]
+    EmptyStep,
+    #[error("the input events ended before the manifest")]
+    MissingManifest,
     #[error("the two verifiers of {prover} hold different challenges or key commitments")]
     TranscriptMismatch { prover: PartyIndex },
     #[error("the proof of the AND gates of {prover} is invalid")]
@@ -28,6 +34,6 @@ pub enum MpcError {
 impl MpcError {
     /// Returns whether a new attempt may succeed. Every other error is a failed check.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Channel { .. })
+        matches!(self, Self::Channel { .. } | Self::MissingManifest)
     }
 }

@@ -24,12 +24,13 @@ pub mod testing;
 pub use backend::{Backend, InputRange, Job};
 pub use channel::{Channel, ChannelError, PartyIndex};
 pub use circuit::{Circuit, CircuitBuilder, Goal, Wire};
-pub use descent::{EvaluationParameters, evaluate_shard, merge_plaintext, merge_shard};
+pub use descent::{EvaluationParameters, InputEvent, evaluate_shard, merge_plaintext, merge_shard};
 pub use error::MpcError;
 pub use kernel::Kernel;
 pub use message::MessageKind;
 pub use plaintext::Plaintext;
 pub use secret::SecretBits;
 pub use session::Session;
+pub use sodalis_sketch::ShardInput;
 
 const _: () = assert!(cfg!(target_endian = "little"), "messages are casts of little-endian words");

@@ -28,10 +28,12 @@ pub enum MessageKind {
     Opening = 8,
     /// To the next party: the hash of the component that it lacks of those.
     OpeningDigest = 9,
+    /// To both peers: a digest of the inputs so far, and the ids of the inputs that have arrived.
+    Announcement = 20,
 }
 
 impl MessageKind {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Setup,
         Self::Gate,
         Self::Proof,
@@ -41,6 +43,7 @@ impl MessageKind {
         Self::PaddedOpeningDigest,
         Self::Opening,
         Self::OpeningDigest,
+        Self::Announcement,
     ];
 
     /// Returns the kind of `message`, or `None` if it is empty or its first byte is unknown.
@@ -96,16 +99,24 @@ impl<C: Channel> Links<C> {
         kind: MessageKind,
         length: usize,
     ) -> Result<Bytes, MpcError> {
+        let payload = self.receive_payload(peer, kind).await?;
+        match payload.len() {
+            received if received == length => Ok(payload),
+            received => Err(MpcError::UnexpectedLength { peer, kind, expected: length, received }),
+        }
+    }
+
+    /// Returns the payload of the next message from `peer`, whatever its length.
+    pub async fn receive_payload(
+        &mut self,
+        peer: PartyIndex,
+        kind: MessageKind,
+    ) -> Result<Bytes, MpcError> {
         let message =
             self.0.receive(peer).await.map_err(|cause| MpcError::Channel { peer, cause })?;
-        let received = MessageKind::parse_header(&message);
-        if received != Some(kind) {
-            return Err(MpcError::UnexpectedKind { peer, expected: kind, received });
+        match MessageKind::parse_header(&message) {
+            Some(received) if received == kind => Ok(message.slice(1..)),
+            received => Err(MpcError::UnexpectedKind { peer, expected: kind, received }),
         }
-        let received = message.len() - 1;
-        if received != length {
-            return Err(MpcError::UnexpectedLength { peer, kind, expected: length, received });
-        }
-        Ok(message.slice(1..))
     }
 }

@@ -40,6 +40,10 @@ impl SecretBits {
         &mut self.components[component_index]
     }
 
+    pub(crate) fn list_components_mut(&mut self) -> Vec<&mut [u64]> {
+        self.components.iter_mut().map(|component| &mut **component).collect()
+    }
+
     /// Appends a component to `words` without the bits past `bit_count`, which may hold the
     /// results of cells that must stay secret.
     pub(crate) fn append_component(&self, component_index: usize, words: &mut Vec<u64>) {

@@ -1,11 +1,14 @@
 //! Three parties in one thread, for tests and benchmarks.
 
+use std::task::Poll;
+
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use futures::{Stream, StreamExt};
+use sodalis_sketch::SplitShard;
 
 use crate::keys::{Key, MaskGenerator};
-use crate::{Channel, ChannelError, PartyIndex};
+use crate::{Channel, ChannelError, InputEvent, PartyIndex, ShardInput};
 
 /// One party's end of in-memory links.
 pub struct MemoryChannel {
@@ -46,6 +49,27 @@ pub fn run_parties<T>(run_party: impl AsyncFn(PartyIndex, MemoryChannel) -> T) -
     let futures = parties.map(|(party, channel)| run_party(party, channel));
     let mut results = futures::executor::block_on(futures::future::join_all(futures)).into_iter();
     PartyIndex::ALL.map(|_| results.next().expect("each party has a result"))
+}
+
+/// Returns the inputs of `party` for `shard`. `shares` is indexed by member, then by shard.
+pub fn list_inputs(shares: &[Vec<SplitShard>], shard: usize, party: PartyIndex) -> Vec<ShardInput> {
+    let create_input = |split: &SplitShard| {
+        split.descriptor.create_input(&[0; 32], shard, split.select_shares(party.to_usize()))
+    };
+    shares.iter().map(|shards| create_input(&shards[shard])).collect()
+}
+
+/// Returns a stream that is pending once after each of `steps`, and so yields one to each step of
+/// [`crate::evaluate_shard`]. A step that has to wait for an event takes the following ones too.
+pub fn schedule_events(steps: Vec<Vec<InputEvent>>) -> impl Stream<Item = InputEvent> {
+    let mut events = steps.into_iter().flat_map(|step| step.into_iter().map(Some).chain([None]));
+    futures::stream::poll_fn(move |context| match events.next() {
+        Some(None) => {
+            context.waker().wake_by_ref();
+            Poll::Pending
+        }
+        event => Poll::Ready(event.flatten()),
+    })
 }
 
 /// Returns three random components whose XOR is `words`.

@@ -1,6 +1,7 @@
 //! A member's signed submission header, and a group's signed answer to it.
 
 use serde::{Deserialize, Serialize};
+use sodalis_sketch::ShardDescriptor;
 
 use crate::{Consortium, Digest, Epoch, GroupId, Name, Party, SignatureError, Signed, Statement};
 
@@ -14,8 +15,8 @@ pub struct SubmissionHeader {
     /// The member knows that it lacks records of the epoch, because its gateway started during it or
     /// a collector was down. A loss that depends on traffic never sets it.
     pub is_partial: bool,
-    /// The salted commitment to each component of each shard.
-    pub commitments: Vec<[[u8; 32]; 3]>,
+    /// The table seed and the commitments of each shard.
+    pub descriptors: Vec<ShardDescriptor>,
 }
 
 impl Statement for SubmissionHeader {
@@ -49,8 +50,8 @@ impl Signed<SubmissionHeader> {
             return Err(HeaderError::Configuration { epoch, expected, received });
         }
         let expected = consortium.get_configuration(epoch).create_layout(epoch).get_shard_count();
-        if self.commitments.len() != expected {
-            return Err(HeaderError::ShardCount { expected, received: self.commitments.len() });
+        if self.descriptors.len() != expected {
+            return Err(HeaderError::ShardCount { expected, received: self.descriptors.len() });
         }
         self.verify_signature(consortium)?;
         Ok(self.compute_digest(consortium))

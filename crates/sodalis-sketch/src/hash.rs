@@ -1,7 +1,7 @@
 //! The seeded integer hash that assigns prefixes to shards and table slots.
 
-/// A keyed permutation of `u64`. It is not a pseudorandom function: its seeds change every epoch,
-/// and nobody outside the consortium observes its output.
+/// A keyed permutation of `u64`. It is not a pseudorandom function, so a use that must resist
+/// chosen inputs draws its seeds after the inputs are fixed.
 #[derive(Clone, Copy)]
 pub(crate) struct Hasher([u64; 2]);
 
@@ -10,7 +10,11 @@ impl Hasher {
     pub fn new(key: &[u8; 32], epoch: u64, label: &str) -> Self {
         let mut hasher = blake3::Hasher::new_keyed(key);
         let digest = hasher.update(&epoch.to_le_bytes()).update(label.as_bytes()).finalize();
-        let (words, _) = digest.as_bytes().as_chunks();
+        Self::from_seed(&digest.as_bytes().as_chunks().0[0])
+    }
+
+    pub fn from_seed(seed: &[u8; 16]) -> Self {
+        let (words, _) = seed.as_chunks();
         Self([u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1])])
     }
 

@@ -5,13 +5,19 @@ use aws_lc_rs::cipher::{AES_128, EncryptingKey, EncryptionContext, UnboundCipher
 pub(crate) const SEED_SIZE: usize = 16;
 pub(crate) const BLOCK_SIZE: usize = 16;
 
-/// AES-128-CTR with a big-endian counter from 0. A seed is used for one component only.
-pub(crate) struct Keystream(EncryptingKey);
+/// AES-128-CTR. The counter starts at a value from the salt, so that one guess of a seed cannot be
+/// tested against many components at once.
+pub(crate) struct Keystream {
+    key: EncryptingKey,
+    first_counter: u128,
+}
 
 impl Keystream {
-    pub fn new(seed: &[u8]) -> Self {
+    /// The counter block is the first 12 bytes of `salt` and a big-endian block index.
+    pub fn new(seed: &[u8], salt: &[u8]) -> Self {
         let key = UnboundCipherKey::new(&AES_128, seed).and_then(EncryptingKey::ctr);
-        Self(key.expect("a seed has SEED_SIZE bytes"))
+        let first_counter = u128::from_be_bytes(salt.as_chunks().0[0]) >> 32 << 32;
+        Self { key: key.expect("a seed has SEED_SIZE bytes"), first_counter }
     }
 
     /// XORs the keystream from byte `offset` on into `data`.
@@ -27,7 +33,9 @@ impl Keystream {
     }
 
     fn apply_blocks(&self, first_block: usize, data: &mut [u8]) {
-        let counter = EncryptionContext::Iv128((first_block as u128).to_be_bytes().into());
-        self.0.less_safe_encrypt(data, counter).expect("CTR mode accepts every length");
+        let counter = EncryptionContext::Iv128(
+            (self.first_counter + first_block as u128).to_be_bytes().into(),
+        );
+        self.key.less_safe_encrypt(data, counter).expect("CTR mode accepts every length");
     }
 }

@@ -9,20 +9,19 @@ use std::ops::Range;
 use crate::activity::SummaryWords;
 use crate::hash::Hasher;
 use crate::ribbon::RIBBON_WIDTH;
-use crate::{Family, LayoutParameters, Level, Port, Prefix, Protocol};
+use crate::{DensityCheck, Family, LayoutParameters, Level, Port, Prefix, Protocol};
 
-/// A member sets at most one root cell in this many, which keeps it far below the density limit
-/// of one in 8 and lets it vote for 1.1 million IPv4 /24s.
+/// A member sets at most one root cell in this many, which lets it vote for 1.1 million IPv4 /24s.
 const CELLS_PER_VOTE: usize = 13;
 /// A member's IPv6 /48 votes, as a multiple of its IPv6 rows.
 const IPV6_SOURCES_PER_ROW: usize = 8;
-pub(crate) const ATTRIBUTE_SIZE: usize = size_of::<u64>();
 
 /// The layout of one epoch's sketches. Sizes depend on the parameters only.
 #[derive(Clone)]
 pub struct Layout {
     pub(crate) families: [FamilyLayout; 2],
     pub(crate) activity: ActivityLayout,
+    digest: [u8; 32],
 }
 
 /// The contents of a shard.
@@ -41,7 +40,10 @@ impl Layout {
     pub fn new(parameters: &LayoutParameters, layout_key: &[u8; 32], epoch: u64) -> Self {
         parameters.validate_fields().expect("layout parameters must be validated before use");
         let create_family = |family| FamilyLayout::new(family, parameters, layout_key, epoch);
+        let encoding =
+            postcard::to_allocvec(&(parameters, epoch)).expect("the fields are plain data");
         Self {
+            digest: blake3::keyed_hash(layout_key, &encoding).into(),
             families: [Family::Ipv4, Family::Ipv6].map(create_family),
             activity: ActivityLayout { port_count: usize::from(parameters.max_probed_port) + 1 },
         }
@@ -52,7 +54,34 @@ impl Layout {
         self.families[0].shard_count + self.families[1].shard_count + 1
     }
 
-    /// Returns the size of `shard` in bytes.
+    /// Returns a hash of the parameters, the layout key and the epoch.
+    pub fn get_digest(&self) -> [u8; 32] {
+        self.digest
+    }
+
+    /// Returns all shards, those whose evaluation has the most rounds first: IPv6, IPv4, activity.
+    pub fn list_upload_order(&self) -> Vec<usize> {
+        let (ipv4_end, activity) = (self.families[0].shard_count, self.get_shard_count() - 1);
+        (ipv4_end..activity).chain(0..ipv4_end).chain([activity]).collect()
+    }
+
+    /// Returns the number of root cells of `shard`.
+    pub fn get_cell_count(&self, shard: usize) -> usize {
+        match self.get_shard_layout(shard) {
+            ShardLayout::Prefixes(family, _) => family.cell_count,
+            ShardLayout::Activity(activity) => activity.get_cell_count(),
+        }
+    }
+
+    pub fn get_density_check(&self, shard: usize) -> DensityCheck {
+        let vote_capacity = match self.get_shard_layout(shard) {
+            ShardLayout::Prefixes(family, _) => family.root_vote_capacity,
+            ShardLayout::Activity(activity) => activity.get_vote_capacity(),
+        };
+        DensityCheck::new(self.get_cell_count(shard), vote_capacity, self.get_shard_size(shard))
+    }
+
+    /// Returns the size of `shard` in bytes, without its density witness.
     pub fn get_shard_size(&self, shard: usize) -> usize {
         match self.get_shard_layout(shard) {
             ShardLayout::Prefixes(family, _) => family.shard_size,
@@ -82,15 +111,28 @@ impl fmt::Debug for Layout {
     }
 }
 
-/// A retrieval table within a shard.
-#[derive(Clone)]
-pub(crate) struct TableLayout {
-    pub offset: usize,
+/// What a [`crate::Lookup`] reads for each prefix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowField {
+    /// One bit: whether the row of a source is stored.
+    Presence,
+    /// One bit for each child.
+    Children,
+    /// One word of [`crate::Attributes`], for a source.
+    Attributes,
+    /// One byte, for a prefix that is not a source: 0 if its row is stored.
+    FingerprintError,
+}
+
+/// One field of all slots of a retrieval table.
+#[derive(Clone, Copy)]
+pub(crate) struct Plane {
+    offset: usize,
     pub slot_count: usize,
     pub slot_bits: usize,
 }
 
-impl TableLayout {
+impl Plane {
     /// Adds `capacity / spare_divisor` spare slots, and at least `RIBBON_WIDTH`.
     fn new(offset: usize, capacity: usize, spare_divisor: usize, slot_bits: usize) -> Self {
         let slot_count = capacity + (capacity / spare_divisor).max(RIBBON_WIDTH);
@@ -116,8 +158,8 @@ pub struct FamilyLayout {
     pub max_expanded_prefixes: usize,
     /// The number of address bits between two levels.
     pub child_bits: usize,
-    pub(crate) presence: TableLayout,
-    pub(crate) tables: Vec<TableLayout>,
+    pub(crate) presence: Plane,
+    pub(crate) tables: Vec<Vec<(RowField, Plane)>>,
     first_root_index: u64,
     shard_hasher: Hasher,
     level_hashers: Vec<Hasher>,
@@ -147,19 +189,27 @@ impl FamilyLayout {
             Family::Ipv6 => (max_vote_count.min(row_capacity), row_capacity * IPV6_SOURCES_PER_ROW),
         };
         // Presence slots are one bit each, so spare slots are cheap and shorten every insertion.
-        let presence = TableLayout::new(cell_count / 8, source_vote_capacity, 4, 1);
-        let child_count = 1 << child_bits;
-        let source_row_bits = child_count + ATTRIBUTE_SIZE * 8;
-        let create_table = |offset, bits| TableLayout::new(offset, row_capacity, 16, bits);
-        let mut tables = vec![create_table(presence.get_range().end, source_row_bits)];
-        if family == Family::Ipv4 {
-            tables.push(create_table(tables[0].get_range().end, child_count));
-        }
+        let presence = Plane::new(cell_count / 8, source_vote_capacity, 4, 1);
+        let children = (RowField::Children, 1 << child_bits);
+        let (attributes, fingerprint) =
+            ((RowField::Attributes, 64), (RowField::FingerprintError, 8));
+        let table_fields: &[&[_]] = match family {
+            Family::Ipv4 => &[&[children, attributes], &[children, fingerprint]],
+            Family::Ipv6 => &[&[children, attributes, fingerprint]],
+        };
+        let mut shard_size = presence.get_range().end;
+        let mut append_plane = |&(field, slot_bits): &(RowField, usize)| {
+            let plane = Plane::new(shard_size, row_capacity, 16, slot_bits);
+            shard_size = plane.get_range().end;
+            (field, plane)
+        };
+        let create_table = |fields: &&[_]| fields.iter().map(&mut append_plane).collect();
+        let tables = table_fields.iter().map(create_table).collect();
         let create_hasher = |label: String| Hasher::new(key, epoch, &label);
         Self {
             family,
             shard_count,
-            shard_size: tables[tables.len() - 1].get_range().end,
+            shard_size,
             cell_count,
             row_capacity,
             root_vote_capacity,
@@ -199,7 +249,7 @@ impl FamilyLayout {
         self.first_root_index + (cell * self.shard_count + low_bits) as u64
     }
 
-    /// Returns the key of `prefix` in the presence and row tables.
+    /// Returns a hash that all members share. It breaks ties, and a table seed turns it into a key.
     #[inline]
     pub fn hash_prefix(&self, prefix: Prefix) -> u64 {
         self.level_hashers[prefix.level as usize].hash_value(prefix.index)
@@ -210,9 +260,10 @@ impl FamilyLayout {
         usize::from(level == Level::V4Slash28)
     }
 
-    /// Returns the bytes of a row that hold the votes for its children. Attributes follow them.
-    pub(crate) fn get_children_size(&self) -> usize {
-        (1 << self.child_bits) / 8
+    pub(crate) fn get_plane(&self, level: Level, field: RowField) -> Plane {
+        let table = self.tables[self.get_table_index(level)].iter().copied();
+        let mut planes = table.chain([(RowField::Presence, self.presence)]);
+        planes.find(|&(other, _)| other == field).expect("the level's rows have the field").1
     }
 }
 

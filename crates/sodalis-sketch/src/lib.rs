@@ -1,17 +1,20 @@
 //! The fixed-size vote sketch, its shares and the findings of its merge.
 //!
 //! A cell is one vote by one member. Merging adds up the votes, and only the cells that reach
-//! `min_reporters` are opened. The data flows [`Report`] → [`Sketch`] → [`Component`]s →
+//! `min_reporters` are opened. The data flows [`Report`] → [`Shard`]s → [`SplitShard`]s →
 //! [`Findings`]; `docs/sketch.md` specifies the formats.
 
 mod activity;
 mod attributes;
 mod build;
+mod density;
+mod descriptor;
 mod findings;
 mod flags;
 mod hash;
 mod keystream;
 mod layout;
+mod lookup;
 mod parallel;
 mod parameters;
 mod prefix;
@@ -24,20 +27,23 @@ mod sketch;
 
 pub use activity::{Activity, ActivityVotes, Flood, Port, Protocol, SummaryWords};
 pub use attributes::{Attributes, Kind, Measure, Service, Vector};
-pub use build::{Overflow, build_sketch, build_sketch_in_parallel};
+pub use build::{Overflow, SketchBuilder, build_sketch, build_sketch_in_parallel};
+pub use density::DensityCheck;
+pub use descriptor::{Commitment, ShardDescriptor, ShardInput, ShardPosition};
 pub use findings::{
     Findings, FindingsError, InvalidShard, Source, get_member_band, list_upper_bands,
 };
 pub use flags::{Flag, FlagSet};
-pub use layout::{ActivityLayout, FamilyLayout, Layout, ShardLayout};
+pub use layout::{ActivityLayout, FamilyLayout, Layout, RowField, ShardLayout};
+pub use lookup::Lookup;
 pub use parallel::Parallelism;
 pub use parameters::{LayoutError, LayoutParameters};
 pub use prefix::{Family, Level, Prefix};
-pub use reader::{Lookup, RowField, ShardReader};
+pub use reader::ShardReader;
 pub use report::{Report, Vote};
 pub use secret::SecretBuffer;
 pub use sharing::{
-    COMPONENT_COUNT, Commitment, Component, ComponentId, ShareError, check_component,
-    compute_commitment, get_component_size, open_component, split_sketch,
+    COMPONENT_COUNT, ShareError, SplitShard, create_filler_shard, get_component_size,
+    open_component, split_shard, split_sketch,
 };
-pub use sketch::Sketch;
+pub use sketch::{Shard, Sketch, TableSeed};

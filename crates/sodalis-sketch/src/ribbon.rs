@@ -1,4 +1,4 @@
-//! XOR retrieval tables: standard ribbon (Dillinger and Walzer, 2021) with a fixed seed and size.
+//! XOR retrieval tables: standard ribbon (Dillinger and Walzer, 2021) of a fixed size.
 //!
 //! A key's value is the XOR of the slots that its equation selects. Reading is linear in the table,
 //! so it works on additive shares. A key that was not inserted reads as an arbitrary value.
@@ -38,21 +38,54 @@ impl Equation {
         BitEquation { first_word: self.start / 64, masks }
     }
 
-    /// Reads from a table of slots of `N` words.
+    /// Reads from a table of slots of `SIZE` bytes, where `SIZE` is a power of two up to 64.
     #[inline(always)]
-    pub fn read_words<const N: usize>(self, table: &[[u64; N]]) -> [u64; N] {
-        let mut sum = [0; N];
-        visit_selected(
-            &table[self.start..],
-            self.coefficients,
-            #[inline(always)]
-            |slot| sum.iter_mut().zip(slot).for_each(|(total, word)| *total ^= word),
-        );
+    pub fn read_bytes<const SIZE: usize>(self, table: &[u8]) -> [u8; SIZE] {
+        let window = &table[self.start * SIZE..][..RIBBON_WIDTH * SIZE];
+        let mut sum = [0; SIZE];
+        let mut add_slot =
+            |slot: &[u8; SIZE]| sum.iter_mut().zip(slot).for_each(|(sum, byte)| *sum ^= byte);
+        if SIZE > 8 {
+            visit_selected(window.as_chunks().0, self.coefficients, add_slot);
+            return sum;
+        }
+        // Sums eight slots at a time, each in its own lane.
+        let (mut lanes, masks) = ([0; SIZE], const { &list_slot_masks::<SIZE>() });
+        for (slots, bits) in window.chunks_exact(8 * SIZE).zip(self.coefficients.to_le_bytes()) {
+            let words: [u64; SIZE] = bytemuck::pod_read_unaligned(slots);
+            for index in 0..SIZE {
+                lanes[index] ^= words[index] & masks[usize::from(bits)][index];
+            }
+        }
+        let mut word = lanes.iter().fold(0, |word, lane| word ^ lane);
+        for shift in [4, 2, 1].into_iter().filter(|&shift| shift >= SIZE) {
+            word ^= word >> (8 * shift);
+        }
+        add_slot(&word.to_le_bytes().as_chunks().0[0]);
         sum
     }
 }
 
+/// Returns, for every eight coefficients, the mask of the slots of `SIZE` bytes that they select.
+const fn list_slot_masks<const SIZE: usize>() -> [[u64; SIZE]; 256] {
+    let mut masks = [[0; SIZE]; 256];
+    let mut index = 0;
+    while index < 256 * 8 * SIZE {
+        let (bits, byte) = (index / (8 * SIZE), index % (8 * SIZE));
+        masks[bits][byte / 8] |= ((bits as u64 >> (byte / SIZE) & 1) * 0xff) << (byte % 8 * 8);
+        index += 1;
+    }
+    masks
+}
+
+/// Returns the value that shows a row to be stored. It is not linear in the equation of `key`, so a
+/// table matches for about as many chosen keys as it has slots, and for 1 in 256 of all others.
+pub(crate) fn get_fingerprint(key: u64) -> u8 {
+    key as u8
+}
+
 /// Selects bits of three consecutive words.
+#[derive(Clone, Copy, Default)]
 pub(crate) struct BitEquation {
     first_word: usize,
     masks: [u64; 3],
@@ -171,8 +204,9 @@ mod tests {
         keys.retain(|&key| solver.insert_equation(key, key.into()));
         assert!((240..=256).contains(&keys.len()), "inserted {}", keys.len());
 
-        let table: Vec<_> = solver.solve_words().iter().map(|&slot| [slot as u64]).collect();
-        assert!(keys.iter().all(|&key| Equation::new(key, 256).read_words(&table) == [key]));
+        let table: Vec<_> = solver.solve_words().iter().map(|&slot| slot as u64).collect();
+        let read_value = |key| Equation::new(key, 256).read_bytes(bytemuck::cast_slice(&table));
+        assert!(keys.iter().all(|&key| read_value(key) == key.to_le_bytes()));
     }
 
     #[test]

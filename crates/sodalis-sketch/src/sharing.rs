@@ -1,49 +1,46 @@
-//! Replicated additive sharing over GF(2), with salted commitments.
+//! Replicated additive sharing over GF(2).
 //!
 //! Each shard is `x0 ^ x1 ^ x2`, and group `i` holds components `i` and `i + 1`. Two components
 //! are AES-128-CTR seeds, and one is explicit. A component's blob is a format byte, a salt, and
-//! the seed or the bytes. The salt is known only to the component's two holders; without it, the
-//! holder of both seeds could test a guessed shard against the explicit component's commitment.
+//! either the seed or the shard's bytes and density witness. The salt is known only to the
+//! component's two holders; without it, the holder of both seeds could test a guessed shard against
+//! the explicit component's commitment.
 
 use std::fmt;
 
 use bytes::Bytes;
 
+use crate::descriptor::{compute_commitments, compute_sample_seed, compute_witness_commitment};
 use crate::keystream::{Keystream, SEED_SIZE};
-use crate::{Layout, SecretBuffer, ShardReader, Sketch};
+use crate::sketch::{fill_random, generate_table_seed};
+use crate::{Layout, SecretBuffer, Shard, ShardDescriptor, ShardReader, Sketch};
 
 pub const COMPONENT_COUNT: usize = 3;
 
-const SEED_FORMAT: u8 = 1;
-const EXPLICIT_FORMAT: u8 = 2;
+const SEED_FORMAT: u8 = 3;
+const EXPLICIT_FORMAT: u8 = 4;
 const SALT_SIZE: usize = 32;
-const HEADER_SIZE: usize = 1 + SALT_SIZE;
+pub(crate) const HEADER_SIZE: usize = 1 + SALT_SIZE;
 
-pub type Commitment = [u8; 32];
-
-/// One of the three additive components of one shard.
+/// All three components of one shard, which together disclose it.
 #[derive(Clone)]
-pub struct Component {
-    /// Secret. Its memory is zeroized when the last reference is dropped.
-    pub blob: Bytes,
-    /// Public.
-    pub commitment: Commitment,
+pub struct SplitShard {
+    pub descriptor: ShardDescriptor,
+    /// Indexed by component. A blob's memory is zeroized when its last reference is dropped.
+    pub blobs: [Bytes; COMPONENT_COUNT],
 }
 
-impl fmt::Debug for Component {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("Component(<redacted>)")
+impl SplitShard {
+    /// Returns the blobs of components `group_index` and `group_index + 1`.
+    pub fn select_shares(&self, group_index: usize) -> [Bytes; 2] {
+        [group_index, (group_index + 1) % COMPONENT_COUNT].map(|index| self.blobs[index].clone())
     }
 }
 
-/// The position that a commitment binds a blob to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ComponentId {
-    /// A hash of the consortium, configuration, epoch and member.
-    pub context: [u8; 32],
-    pub shard: usize,
-    /// From 0 to 2.
-    pub component: usize,
+impl fmt::Debug for SplitShard {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("SplitShard(<redacted>)")
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,85 +55,83 @@ pub enum ShareError {
     UnknownFormat { shard: usize, size: usize },
 }
 
-/// Splits every shard into three components, with fresh seeds and salts from the operating system.
-/// The result is indexed by shard, then by component.
+/// Splits `shard` with fresh seeds and salts from the operating system. `context` is a hash of the
+/// consortium, epoch and member. The time does not depend on the votes.
+pub fn split_shard(shard: &Shard, explicit_component: usize, context: &[u8; 32]) -> SplitShard {
+    assert!(explicit_component < COMPONENT_COUNT, "explicit_component is {explicit_component}");
+    let witness_start = HEADER_SIZE + shard.bytes.len();
+    let blob_size = witness_start + shard.density_check.get_witness_size();
+    let mut explicit_blob = create_blob(EXPLICIT_FORMAT, HEADER_SIZE, blob_size);
+    explicit_blob[HEADER_SIZE..witness_start].copy_from_slice(&shard.bytes);
+    let [first_seed_blob, second_seed_blob] = [HEADER_SIZE + SEED_SIZE; 2].map(|size| {
+        let seed_blob = create_blob(SEED_FORMAT, size, size);
+        create_keystream(&seed_blob).xor_into(0, &mut explicit_blob[HEADER_SIZE..]);
+        seed_blob
+    });
+    let mut blobs = [explicit_blob, first_seed_blob, second_seed_blob];
+    blobs.rotate_right(explicit_component);
+
+    let blob_slices = blobs.each_ref().map(|blob| &blob[..]);
+    let commitments = compute_commitments(context, shard.index, blob_slices, witness_start);
+    let witness =
+        shard.density_check.compute_witness(&compute_sample_seed(&commitments), &shard.bytes);
+    let explicit_blob = &mut blobs[explicit_component];
+    let masks = explicit_blob[witness_start..].iter_mut();
+    masks.zip(witness.iter()).for_each(|(mask, byte)| *mask ^= byte);
+    let witness_commitment = compute_witness_commitment(explicit_blob, witness_start);
+    let table_seed = shard.table_seed;
+    SplitShard {
+        descriptor: ShardDescriptor { table_seed, commitments, witness_commitment },
+        blobs: blobs.map(Bytes::from_owner),
+    }
+}
+
+/// Applies [`split_shard`] to every shard.
 pub fn split_sketch(
     sketch: &Sketch,
     explicit_component: usize,
     context: &[u8; 32],
-) -> Vec<[Component; COMPONENT_COUNT]> {
-    assert!(explicit_component < COMPONENT_COUNT, "explicit_component is {explicit_component}");
-    let split_shard = |(shard, plaintext): (usize, &SecretBuffer<u8>)| {
-        let seed_blobs = [(); 2].map(|()| create_blob(SEED_FORMAT, SEED_SIZE, &[]));
-        let mut explicit_blob = create_blob(EXPLICIT_FORMAT, 0, plaintext);
-        for seed_blob in &seed_blobs {
-            Keystream::new(&seed_blob[HEADER_SIZE..])
-                .xor_into(0, &mut explicit_blob[HEADER_SIZE..]);
-        }
-        let [first_seed_blob, second_seed_blob] = seed_blobs;
-        let mut blobs = [explicit_blob, first_seed_blob, second_seed_blob].map(Bytes::from_owner);
-        blobs.rotate_right(explicit_component);
-        std::array::from_fn(|component| {
-            let id = ComponentId { context: *context, shard, component };
-            let blob = blobs[component].clone();
-            Component { commitment: compute_commitment(&id, &blob), blob }
-        })
-    };
-    sketch.shards.iter().enumerate().map(split_shard).collect()
+) -> Vec<SplitShard> {
+    sketch.shards.iter().map(|shard| split_shard(shard, explicit_component, context)).collect()
 }
 
-/// Returns `format`, a random salt, `seed_size` random bytes and `payload`.
-fn create_blob(format: u8, seed_size: usize, payload: &[u8]) -> SecretBuffer<u8> {
-    let mut blob = SecretBuffer::new_zeroed(HEADER_SIZE + seed_size + payload.len());
+/// Returns shares to send in the slot of a shard that is not ready. Each group's two components are
+/// pseudorandom and pass every check, like those of a real shard. They must never be in a header.
+pub fn create_filler_shard(
+    layout: &Layout,
+    shard: usize,
+    explicit_component: usize,
+    context: &[u8; 32],
+) -> SplitShard {
+    split_shard(&Shard::new(layout, shard, generate_table_seed()), explicit_component, context)
+}
+
+/// Returns `size` bytes: `format`, random bytes up to `random_end`, and zeros.
+fn create_blob(format: u8, random_end: usize, size: usize) -> SecretBuffer<u8> {
+    let mut blob = SecretBuffer::new_zeroed(size);
     blob[0] = format;
-    let (random_part, payload_part) = blob[1..].split_at_mut(SALT_SIZE + seed_size);
-    aws_lc_rs::rand::fill(random_part).expect("the system random number generator failed");
-    payload_part.copy_from_slice(payload);
+    fill_random(&mut blob[1..random_end]);
     blob
 }
 
-pub fn compute_commitment(id: &ComponentId, blob: &[u8]) -> Commitment {
-    let mut key_hasher = blake3::Hasher::new_derive_key("sodalis component commitment v1");
-    key_hasher.update(&id.context);
-    key_hasher.update(&(id.shard as u64).to_le_bytes()).update(&[id.component as u8]);
-    blake3::keyed_hash(key_hasher.finalize().as_bytes(), blob).into()
+fn create_keystream(seed_blob: &[u8]) -> Keystream {
+    Keystream::new(&seed_blob[HEADER_SIZE..], &seed_blob[1..HEADER_SIZE])
 }
 
 /// Returns the size in bytes of a blob of `shard`.
 pub fn get_component_size(layout: &Layout, shard: usize, is_explicit: bool) -> usize {
-    HEADER_SIZE + if is_explicit { layout.get_shard_size(shard) } else { SEED_SIZE }
+    let witness_size = layout.get_density_check(shard).get_witness_size();
+    HEADER_SIZE + if is_explicit { layout.get_shard_size(shard) + witness_size } else { SEED_SIZE }
 }
 
-/// Checks the size, format and commitment of `blob`. [`open_component`] accepts every blob that
-/// passes.
-pub fn check_component(
-    layout: &Layout,
-    id: &ComponentId,
-    explicit_component: usize,
-    blob: &[u8],
-    commitment: &Commitment,
-) -> Result<(), ShareError> {
-    let ComponentId { shard, component, .. } = *id;
-    check_shard(layout, shard)?;
-    let expected = get_component_size(layout, shard, component == explicit_component);
-    if blob.len() != expected {
-        return Err(ShareError::WrongSize { shard, component, expected, actual: blob.len() });
-    }
-    open_component(layout, shard, blob)?;
-    if blake3::Hash::from(compute_commitment(id, blob)) != *commitment {
-        return Err(ShareError::WrongCommitment { shard, component });
-    }
-    Ok(())
-}
-
-fn check_shard(layout: &Layout, shard: usize) -> Result<(), ShareError> {
+pub(crate) fn check_shard(layout: &Layout, shard: usize) -> Result<(), ShareError> {
     match layout.get_shard_count() {
         shard_count if shard < shard_count => Ok(()),
         shard_count => Err(ShareError::UnknownShard { shard, shard_count }),
     }
 }
 
-/// Returns a reader of the `layout.get_shard_size(shard)` bytes that `blob` stands for.
+/// Returns a reader of the component that `blob` stands for.
 pub fn open_component<'a>(
     layout: &Layout,
     shard: usize,
@@ -145,7 +140,9 @@ pub fn open_component<'a>(
     check_shard(layout, shard)?;
     let has_size = |is_explicit| blob.len() == get_component_size(layout, shard, is_explicit);
     match blob.first() {
-        Some(&SEED_FORMAT) if has_size(false) => Ok(ShardReader::from_seed(&blob[HEADER_SIZE..])),
+        Some(&SEED_FORMAT) if has_size(false) => {
+            Ok(ShardReader::from_keystream(create_keystream(blob)))
+        }
         Some(&EXPLICIT_FORMAT) if has_size(true) => {
             Ok(ShardReader::from_bytes(&blob[HEADER_SIZE..]))
         }

@@ -11,7 +11,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use sodalis_mpc::{EvaluationParameters, MessageKind, PartyIndex, evaluate_shard};
+use sodalis_mpc::{
+    EvaluationParameters, InputEvent, MessageKind, PartyIndex, ShardInput, evaluate_shard,
+};
 use sodalis_protocol::ledger::{AbortReason, Manifest};
 use sodalis_protocol::{Digest, GroupId, PerGroup};
 use tokio::sync::{SetOnce, mpsc, watch};
@@ -24,7 +26,6 @@ use super::messages::{DeliverMessage, Hello, ShardId, wait_for_value};
 use super::relay::CounterpartCall;
 use super::rendezvous::{Attempt, Rendezvous};
 use crate::context::NodeContext;
-use crate::shares::ShardShares;
 use crate::stages::StageTimer;
 
 /// Bounds the work that another group can cause, and its chances against the verification.
@@ -42,7 +43,7 @@ pub struct Session {
     pub rendezvous: watch::Sender<Rendezvous>,
     /// The id of the latest attempt, and its mailboxes by sender.
     pub mailboxes: watch::Sender<Option<(Digest, PerGroup<Mailbox>)>>,
-    inputs: SetOnce<Arc<[ShardShares]>>,
+    inputs: SetOnce<Arc<[ShardInput]>>,
     /// Every attempt has the same inputs, and so the same encoded findings.
     findings: SetOnce<Bytes>,
     /// Set by whatever makes the group vote to abort.
@@ -221,14 +222,18 @@ impl Session {
         let ShardId { epoch, shard } = self.shard_id;
         let parameters = EvaluationParameters {
             min_reporters: self.context.get_consortium().get_configuration(epoch).min_reporters,
-            manifest_hash: self.manifest_hash.0,
+            member_count: inputs.len(),
+            context: self.manifest_hash.0,
         };
+        let manifest =
+            InputEvent::Manifest { manifest_hash: self.manifest_hash.0, inputs: inputs.to_vec() };
+        let events = futures::stream::iter([manifest]);
         let party = PartyIndex::ALL[self.context.group.get_index()];
         let layout = self.context.create_layout(epoch);
         let (session, mut timer) = (self.clone(), evaluation.start_timer(self.shard_id));
         // The task records its outcome itself, so a new hello cannot discard a failed check.
         let (engine, outcome) = async move {
-            match evaluate_shard(channel, party, &layout, shard, &parameters, &inputs).await {
+            match evaluate_shard(channel, party, &layout, shard, &parameters, events).await {
                 Ok(findings) => {
                     let _ = session.findings.set(findings.encode_bytes().into());
                     timer.finish_stage("evaluate");

@@ -28,7 +28,6 @@ use sodalis_protocol::Name;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-pub use part::ShardShares;
 use part::{Part, PartDescriptor};
 pub use queries::{FetchCommonComponent, LookUpShares, ShardQuery};
 use store::{ShareStore, StoreError};

@@ -9,7 +9,7 @@ use sodalis_protocol::submission::{
     SubmissionHeader, compute_share_context, find_explicit_component,
 };
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Name, Statement};
-use sodalis_sketch::{ComponentId, ShareError, check_component};
+use sodalis_sketch::{ShardInput, ShardPosition, ShareError};
 
 /// Components `i` and `i + 1` of one shard of one submission, in group `i`. Secret.
 pub type ShardShares = [Bytes; 2];
@@ -57,17 +57,14 @@ impl Part {
             .ok_or_else(|| PartError::UnknownMember { member: member.clone(), epoch })?;
         let context = compute_share_context(consortium, epoch, member);
         let layout = consortium.get_configuration(epoch).create_layout(epoch);
-        let components = [group, group.get_next()].map(GroupId::get_index);
 
         let mut checked_shards = BTreeMap::new();
         for (shard, shares) in shards.into_iter().zip(blobs.as_chunks::<2>().0) {
-            let commitments = (header.commitments.get(shard))
+            let descriptor = (header.descriptors.get(shard))
                 .filter(|_| shard < layout.get_shard_count())
                 .ok_or(PartError::UnknownShard(shard))?;
-            for (component, blob) in components.into_iter().zip(shares) {
-                let id = ComponentId { context, shard, component };
-                check_component(&layout, &id, explicit_component, blob, &commitments[component])?;
-            }
+            let position = ShardPosition { layout: &layout, context, shard, explicit_component };
+            descriptor.check_shares(&position, group.get_index(), shares.clone())?;
             checked_shards.insert(shard, shares.clone());
         }
         Ok(Self {
@@ -75,6 +72,12 @@ impl Part {
             header,
             shards: checked_shards,
         })
+    }
+
+    pub fn create_input(&self, consortium: &Consortium, shard: usize) -> Option<ShardInput> {
+        let context = compute_share_context(consortium, self.header.epoch, &self.header.member);
+        let shares = self.shards.get(&shard)?.clone();
+        Some(self.header.descriptors[shard].create_input(&context, shard, shares))
     }
 
     /// Returns the part with only those of `shards` that it has.

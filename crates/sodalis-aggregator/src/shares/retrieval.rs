@@ -43,7 +43,7 @@ impl Shares {
         &self,
         manifest: &Manifest,
         shard: usize,
-    ) -> Result<Vec<ShardShares>, LostShares> {
+    ) -> Result<Vec<sodalis_sketch::ShardInput>, LostShares> {
         let (epoch, start) = (manifest.epoch, Instant::now());
         let submission_ids = manifest.contributors.values().copied().collect();
         let query = ShardQuery { epoch, shard, submission_ids };
@@ -65,8 +65,9 @@ impl Shares {
             }
 
             let ids = query.submission_ids.iter();
-            let inputs: Vec<_> =
-                ids.filter_map(|id| parts.get(id)?.shards.get(&shard).cloned()).collect();
+            let inputs: Vec<_> = ids
+                .filter_map(|id| parts.get(id)?.create_input(&self.context.get_consortium(), shard))
+                .collect();
             match query.submission_ids.len() - inputs.len() {
                 0 => return Ok(inputs),
                 missing_count if is_answered && start.elapsed() > LOSS_TIMEOUT => {

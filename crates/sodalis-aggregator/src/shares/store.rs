@@ -211,7 +211,7 @@ impl ShareStore {
         let shards = epochs.get(&epoch).and_then(|epoch| {
             let StoredSubmission { header, shards } = epoch.submissions.get(&id)?;
             let get_shares = |shard| shards.get(&shard)?.cached.clone();
-            (0..header.commitments.len()).map(get_shares).collect::<Option<Vec<_>>>()
+            (0..header.descriptors.len()).map(get_shares).collect::<Option<Vec<_>>>()
         });
         shards.unwrap_or_default().into_flattened()
     }

@@ -61,7 +61,7 @@ impl Shares {
         let mut timer = self.stages.start_timer(epoch, &member);
         timer.record_stage("upload", time_since_close);
         let header = Arc::new(header.statement);
-        let shards = (0..header.commitments.len()).collect();
+        let shards = (0..header.descriptors.len()).collect();
         let blobs = match blobs.is_empty() {
             true => {
                 self.admit_resumption(&member)?;

@@ -2,7 +2,7 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use rand::{Rng, SeedableRng};
 use sodalis_sketch::{
-    Layout, LayoutParameters, Level, Parallelism, build_sketch, build_sketch_in_parallel,
+    Layout, LayoutParameters, Level, Parallelism, Sketch, SketchBuilder, build_sketch,
 };
 
 use crate::traffic::*;
@@ -33,8 +33,11 @@ fn reports_and_sketches_do_not_depend_on_the_thread_count() {
 
         let layout = Layout::new(&LayoutParameters::default(), &[7; 32], epoch_index);
         let (expected_sketch, expected_overflow) = build_sketch(&layout, &expected.report);
-        let (sketch, overflow) = build_sketch_in_parallel(&layout, &[&actual.report], parallelism);
-        assert_eq!(overflow, expected_overflow);
+        let builder = SketchBuilder::new(&layout, &[&actual.report], parallelism);
+        let seeds = expected_sketch.shards.iter().map(|shard| shard.table_seed).enumerate();
+        let shards = seeds.map(|(shard, seed)| builder.build_shard_with_seed(shard, seed));
+        let sketch = Sketch { shards: shards.collect() };
+        assert_eq!(builder.sum_overflow(), expected_overflow);
         for shard in 0..layout.get_shard_count() {
             assert!(sketch.get_shard(shard) == expected_sketch.get_shard(shard), "shard={shard}");
         }

@@ -36,7 +36,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         serde_json::from_str(layout_json.first().map_or("{}", String::as_str))?;
     layout_parameters.validate_fields()?;
     let layout = Layout::new(&layout_parameters, &[7; 32], seed);
-    let parameters = EvaluationParameters { min_reporters: 3, manifest_hash: [9; 32] };
+    let parameters = EvaluationParameters {
+        min_reporters: 3,
+        member_count: traffic.member_count,
+        context: [9; 32],
+    };
 
     let (mut sketches, mut shares, mut timings) = (Vec::new(), Vec::new(), Vec::new());
     for (member, report) in traffic.draw_reports(seed).enumerate() {
@@ -48,7 +52,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     timings.sort();
     let (build_time, split_time, vote_count) = timings[timings.len() / 2];
-    let upload_size: usize = shares[0].iter().flatten().map(|part| 2 * part.blob.len()).sum();
+    let upload_size: usize =
+        shares[0].iter().flat_map(|shard| &shard.blobs).map(|blob| 2 * blob.len()).sum();
     println!(
         "median member: {vote_count} /24 votes, build {build_time:.1?}, split {split_time:.1?}, \
          upload {upload_size} B; fastest build {:.1?}",
@@ -59,7 +64,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     metering::evaluate_epoch(&layout, &parameters, &shares);
     let (findings, costs) = metering::evaluate_epoch(&layout, &parameters, &shares);
     let (findings, merge_time) = measure_time(|| Findings::merge_shards(findings));
-    assert!(findings == merge_plaintext(&layout, &sketches, &parameters), "the merges differ");
+    assert!(findings == merge_plaintext(&layout, &sketches, 3), "the merges differ");
     let (ipv4_costs, other_costs) = costs.split_at(layout_parameters.ipv4_shard_count);
     let (ipv6_costs, activity_costs) = other_costs.split_at(layout_parameters.ipv6_shard_count);
     for (name, costs) in [("IPv4", ipv4_costs), ("IPv6", ipv6_costs), ("activity", activity_costs)]
@@ -67,7 +72,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let mut times: Vec<Duration> = costs.iter().map(|cost| cost.modelled_time).collect();
         times.sort();
         println!(
-            "{name} per party: {} rounds, {:.1} MB, {} messages, CPU {} ms, median modelled time {} ms",
+            "{name} per party: {} rounds after the manifest, {:.1} MB, {} messages, CPU {} ms, \
+             median modelled time after the manifest {} ms",
             costs.iter().map(|cost| cost.round_count).fold(0, usize::max),
             costs.iter().map(|cost| cost.byte_count).sum::<usize>() as f64 / 1e6,
             costs.iter().map(|cost| cost.message_count).sum::<usize>(),

@@ -5,14 +5,21 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use nix::time::ClockId;
-use sodalis_mpc::testing::{MemoryChannel, run_parties};
-use sodalis_mpc::{Channel, ChannelError, EvaluationParameters, PartyIndex, evaluate_shard};
-use sodalis_sketch::{Component, Findings, Layout};
+use sodalis_mpc::testing::{MemoryChannel, list_inputs, run_parties, schedule_events};
+use sodalis_mpc::{
+    Channel, ChannelError, EvaluationParameters, InputEvent, PartyIndex, evaluate_shard,
+};
+use sodalis_sketch::{Findings, Layout, SplitShard};
 
 /// The network model: each party has one core and one uplink for the shard.
 const LINK_DELAY: Duration = Duration::from_micros(10_500);
 const LINK_BYTES_PER_SECOND: f64 = 45e6;
+/// The shards arrive over this many rounds.
+const ARRIVAL_ROUND_COUNT: usize = 8;
+/// The rounds between the last arrival and the manifest.
+const MANIFEST_DELAY_ROUND_COUNT: usize = 2;
 
 fn read_cpu_clock() -> Duration {
     ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("Unix has a thread CPU clock").into()
@@ -28,6 +35,8 @@ struct Clock {
 #[derive(Default)]
 struct Meter {
     clocks: [Clock; 3],
+    /// The clock of the last party to receive the manifest, at that moment.
+    manifest_clock: Clock,
     /// For each party, the time at which its uplink becomes idle.
     idle_times: [Duration; 3],
     /// For each sender and receiver, the arrival of every message in flight.
@@ -89,36 +98,46 @@ pub struct ShardCost {
     pub modelled_time: Duration,
 }
 
-/// `shares` is indexed by member, shard and component.
+/// `shares` is indexed by member and shard.
 pub fn evaluate_epoch(
     layout: &Layout,
     parameters: &EvaluationParameters,
-    shares: &[Vec<[Component; 3]>],
+    shares: &[Vec<SplitShard>],
 ) -> (Vec<Findings>, Vec<ShardCost>) {
     let measure_shard = |shard: usize| {
         let meter = Mutex::new(Meter::default());
         let start = read_cpu_clock();
         let [findings, ..] = run_parties(async |party, channel| {
-            let held = [party, party.get_next()].map(PartyIndex::to_usize);
-            let blobs: Vec<_> = (shares.iter())
-                .map(|share| held.map(|component| share[shard][component].blob.clone()))
+            let inputs = list_inputs(shares, shard, party);
+            let batches = inputs.chunks(inputs.len().div_ceil(ARRIVAL_ROUND_COUNT));
+            let mut steps: Vec<Vec<_>> = batches
+                .map(|batch| batch.iter().cloned().map(InputEvent::Arrival).collect())
                 .collect();
+            steps.resize(steps.len() + MANIFEST_DELAY_ROUND_COUNT, Vec::new());
+            steps.push(vec![InputEvent::Manifest { manifest_hash: [9; 32], inputs }]);
+            let events = schedule_events(steps).inspect(|_| {
+                let mut meter = meter.lock().unwrap();
+                meter.manifest_clock = meter.clocks[party.to_usize()];
+            });
             let channel = MeteredChannel {
                 channel,
                 party: party.to_usize(),
                 meter: &meter,
                 charged_time: read_cpu_clock(),
             };
-            evaluate_shard(channel, party, layout, shard, parameters, &blobs).await.unwrap()
+            evaluate_shard(channel, party, layout, shard, parameters, events).await.unwrap()
         });
         let cpu_time = (read_cpu_clock() - start) / 3;
-        let Meter { clocks, byte_count, message_count, .. } = meter.into_inner().unwrap();
+        let Meter { clocks, manifest_clock, byte_count, message_count, .. } =
+            meter.into_inner().unwrap();
         let cost = ShardCost {
-            round_count: clocks.iter().map(|clock| clock.round_count).fold(0, usize::max),
+            round_count: clocks.iter().map(|clock| clock.round_count).fold(0, usize::max)
+                - manifest_clock.round_count,
             byte_count: byte_count / 3,
             message_count: message_count / 3,
             cpu_time,
-            modelled_time: clocks.iter().map(|clock| clock.time).fold(Duration::ZERO, Ord::max),
+            modelled_time: clocks.iter().map(|clock| clock.time).fold(Duration::ZERO, Ord::max)
+                - manifest_clock.time,
         };
         (findings, cost)
     };

@@ -48,7 +48,7 @@ impl CircuitBuilder {
     }
 
     /// Adds bits of equal weight, and returns the sum bit and the carries of twice that weight.
-    fn add_column(&mut self, column: &[Wire]) -> (Wire, Vec<Wire>) {
+    pub(crate) fn add_column(&mut self, column: &[Wire]) -> (Wire, Vec<Wire>) {
         let Some((&first, rest)) = column.split_first() else { return (Wire::ZERO, Vec::new()) };
         let mut sum = first;
         let mut carries = Vec::new();

@@ -19,7 +19,7 @@ impl<B: Backend> Descent<'_, B> {
         port_cells: &[usize],
     ) -> Result<(), MpcError> {
         let summaries: Vec<_> =
-            self.members.iter().map(|readers| read_summary(layout, readers)).collect();
+            self.members.iter().map(|member| read_summary(layout, &member.readers)).collect();
         let fields = Activity::list_summary_fields();
         let columns = fields.iter().cloned().flatten();
         let mut builder = PlanBuilder::new(1, Goal::FewRounds);

@@ -70,6 +70,15 @@ impl Frontier {
         }
     }
 
+    /// Removes the vectors of the member at `position`.
+    pub fn remove_member(&mut self, position: usize) {
+        for vectors in [&mut self.votes, &mut self.presence, &mut self.attributes] {
+            if !vectors.is_empty() {
+                vectors.remove(position);
+            }
+        }
+    }
+
     /// Returns the source of each node, or nothing above the level of the sources.
     pub fn list_sources(&self) -> Vec<usize> {
         self.nodes.iter().filter_map(|node| node.source).collect()

@@ -6,11 +6,11 @@ use sodalis_sketch::{
     Attributes, FamilyLayout, Lookup, Measure, Prefix, RowField, list_upper_bands,
 };
 
-use super::Descent;
 use super::bits::list_set_bits;
 use super::frontier::{Frontier, Node, select_bits};
 use super::query::{DeferredWork, Query};
 use super::sources::OpenedSource;
+use super::{Descent, Member};
 use crate::{Backend, Kernel, MpcError, SecretBits};
 
 /// The state of the descent through the levels of one shard.
@@ -160,19 +160,16 @@ impl<B: Backend> LevelDescent<'_, '_, B> {
     /// Returns each member's `field` of the frontier's nodes.
     pub(super) fn read_field(&self, field: RowField) -> Vec<SecretBits> {
         let indices: Vec<u64> = self.frontier.nodes.iter().map(|node| node.index).collect();
-        let lookup = Lookup::new(self.layout, self.frontier.level, &indices);
-        let members = &self.descent.members;
-        let create_vector =
-            |_| SecretBits::new_zeroed(B::COMPONENT_COUNT, lookup.count_bits(field));
-        let mut vectors: Vec<SecretBits> = members.iter().map(create_vector).collect();
-        for component in 0..B::COMPONENT_COUNT {
-            let readers: Vec<_> = members.iter().map(|readers| &readers[component]).collect();
-            let outputs = vectors.iter_mut().map(|vector| vector.get_component_mut(component));
+        let mut lookup = Lookup::new(self.layout, self.frontier.level, &indices, field);
+        let read_member = |member: &Member| {
+            let mut vector = SecretBits::new_zeroed(B::COMPONENT_COUNT, lookup.count_bits());
+            let outputs = &mut vector.list_components_mut();
             Kernel::detect_fastest().run_with_features(
                 #[inline(always)]
-                || lookup.read_field(field, &readers, &mut outputs.collect::<Vec<_>>()),
+                || lookup.read_member(&member.table_seed, &member.readers, outputs),
             );
-        }
-        vectors
+            vector
+        };
+        self.descent.members.iter().map(read_member).collect()
     }
 }

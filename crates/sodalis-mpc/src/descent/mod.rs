@@ -1,10 +1,11 @@
 //! The merge of one shard: the root cells first, then the rows under the released prefixes.
 //!
 //! The descent is generic over the [`Backend`], so the secure and the plaintext merge run the same
-//! circuits. Every value that it opens is in its [`Findings`] or follows from them, and every
-//! message size follows from the layout and the opened values.
+//! circuits. Every value that it opens is in its [`Findings`] or follows from them, apart from the
+//! residual of an invalid shard. Every message size follows from the layout and the opened values.
 
 mod activity;
+mod arrivals;
 mod bits;
 mod frontier;
 mod levels;
@@ -12,113 +13,100 @@ mod plan;
 mod query;
 mod root;
 mod sources;
+mod streaming;
+mod tally;
 mod thermometer;
+mod validity;
 
-use bytes::Bytes;
 use futures::FutureExt;
-use sodalis_sketch::{Findings, Layout, ShardLayout, ShardReader, Sketch, open_component};
+use sodalis_sketch::{Findings, Layout, ShardLayout, ShardReader, Sketch, TableSeed};
 
-use crate::{Backend, Channel, MpcError, PartyIndex, Plaintext, Session};
-
-/// The public inputs of an epoch's evaluation, other than the layout.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct EvaluationParameters {
-    /// The number of votes that releases a cell; at least 1.
-    pub min_reporters: usize,
-    /// Identifies the epoch, the configuration and the submissions. It selects the cells of the
-    /// density check, so a member must not know it before it has submitted.
-    pub manifest_hash: [u8; 32],
-}
-
-/// Merges `shard` with the two other parties.
-///
-/// `contributors` holds each contributor's blobs of components `party` and `party + 1`, in the
-/// order of the manifest. They must have passed [`sodalis_sketch::check_component`].
-pub async fn evaluate_shard(
-    channel: impl Channel,
-    party: PartyIndex,
-    layout: &Layout,
-    shard: usize,
-    parameters: &EvaluationParameters,
-    contributors: &[[Bytes; 2]],
-) -> Result<Findings, MpcError> {
-    let mut context = blake3::Hasher::new_derive_key("sodalis shard evaluation v1");
-    context.update(&parameters.manifest_hash);
-    for value in [shard, parameters.min_reporters, contributors.len()] {
-        context.update(&(value as u64).to_le_bytes());
-    }
-    let mut session = Session::start_on_channel(channel, party, context.finalize().as_bytes())?;
-    let open_blobs = |blobs| open_components(layout, shard, blobs);
-    let members = contributors.iter().map(open_blobs).collect::<Result<_, _>>()?;
-    merge_shard(&mut session, layout, shard, parameters, members).await
-}
-
-fn open_components<'a>(
-    layout: &Layout,
-    shard: usize,
-    blobs: &'a [Bytes; 2],
-) -> Result<Vec<ShardReader<'a>>, MpcError> {
-    blobs.iter().map(|blob| Ok(open_component(layout, shard, blob)?)).collect()
-}
+use crate::{Backend, MpcError, Plaintext};
+pub use arrivals::InputEvent;
+use arrivals::InputId;
+use root::RootCircuit;
+pub use streaming::{EvaluationParameters, evaluate_shard};
 
 /// Returns what [`evaluate_shard`] returns for the shares of `sketches`, merged over all shards.
-pub fn merge_plaintext(
-    layout: &Layout,
-    sketches: &[Sketch],
-    parameters: &EvaluationParameters,
-) -> Findings {
+pub fn merge_plaintext(layout: &Layout, sketches: &[Sketch], min_reporters: usize) -> Findings {
     let evaluate_plaintext = |shard| {
-        let members =
-            sketches.iter().map(|sketch| vec![ShardReader::from_bytes(sketch.get_shard(shard))]);
-        let mut backend = Plaintext;
         let outcome =
-            merge_shard(&mut backend, layout, shard, parameters, members.collect()).now_or_never();
+            merge_shard(&mut Plaintext, layout, shard, sketches, min_reporters).now_or_never();
         outcome.and_then(Result::ok).expect("the plaintext backend never waits or fails")
     };
     Findings::merge_shards((0..layout.get_shard_count()).map(evaluate_plaintext).collect())
 }
 
-/// Merges `shard` on any backend. `members` holds [`Backend::COMPONENT_COUNT`] readers for each
-/// contributor.
+/// Merges `shard` of `sketches` on a backend that has a single component.
 pub async fn merge_shard<B: Backend>(
     backend: &mut B,
     layout: &Layout,
     shard: usize,
-    parameters: &EvaluationParameters,
-    members: Vec<Vec<ShardReader<'_>>>,
+    sketches: &[Sketch],
+    min_reporters: usize,
 ) -> Result<Findings, MpcError> {
-    assert!(parameters.min_reporters > 0, "min_reporters is 0, which would release every cell");
-    let mut descent = Descent {
-        backend,
-        min_reporters: parameters.min_reporters,
-        manifest_hash: parameters.manifest_hash,
-        contributor_count: members.len(),
-        members,
-        findings: Findings::default(),
+    let sample_seed = layout.get_digest();
+    let components: Vec<_> =
+        sketches.iter().map(|sketch| sketch.shards[shard].append_witness(&sample_seed)).collect();
+    let create_member = |contributor_index: usize| Member {
+        contributor_index,
+        id: blake3::keyed_hash(&sample_seed, &contributor_index.to_le_bytes()).into(),
+        table_seed: sketches[contributor_index].shards[shard].table_seed,
+        sample_seed,
+        readers: vec![ShardReader::from_bytes(&components[contributor_index])],
     };
-    match layout.get_shard_layout(shard) {
-        ShardLayout::Prefixes(family, shard_index) => {
-            let cells =
-                descent.open_root(shard, family.cell_count, family.root_vote_capacity).await?;
-            descent.open_levels(family, shard_index, &cells).await?;
-        }
-        ShardLayout::Activity(activity) => {
-            let cells = descent
-                .open_root(shard, activity.get_cell_count(), activity.get_vote_capacity())
-                .await?;
-            descent.open_activity(activity, &cells).await?;
-        }
-    }
-    Ok(descent.findings)
+    let members = (0..sketches.len()).map(create_member).collect();
+    let root = RootCircuit::new(layout, shard, min_reporters);
+    Descent::new(backend, shard, min_reporters, sample_seed, members)
+        .merge_shard(layout, root)
+        .await
+}
+
+/// One contributor's shard. See [`sodalis_sketch::ShardInput`].
+struct Member<'a> {
+    contributor_index: usize,
+    id: InputId,
+    table_seed: TableSeed,
+    sample_seed: [u8; 32],
+    /// One for each component.
+    readers: Vec<ShardReader<'a>>,
 }
 
 struct Descent<'a, B> {
     backend: &'a mut B,
+    shard: usize,
     min_reporters: usize,
+    /// Depends on every input, so no member knows it before it has chosen its own.
     manifest_hash: [u8; 32],
-    /// Includes the members that the density check removed from `members`.
+    /// Includes the invalid members that were removed from `members`.
     contributor_count: usize,
-    /// Indexed by member, then by component.
-    members: Vec<Vec<ShardReader<'a>>>,
+    members: Vec<Member<'a>>,
     findings: Findings,
+}
+
+impl<'a, B: Backend> Descent<'a, B> {
+    fn new(
+        backend: &'a mut B,
+        shard: usize,
+        min_reporters: usize,
+        manifest_hash: [u8; 32],
+        members: Vec<Member<'a>>,
+    ) -> Self {
+        let (contributor_count, findings) = (members.len(), Findings::default());
+        Self { backend, shard, min_reporters, manifest_hash, contributor_count, members, findings }
+    }
+
+    /// `root` has some of the members, and no others.
+    async fn merge_shard(
+        mut self,
+        layout: &Layout,
+        root: RootCircuit,
+    ) -> Result<Findings, MpcError> {
+        let cells = self.open_root(layout, root).await?;
+        match layout.get_shard_layout(self.shard) {
+            ShardLayout::Prefixes(family, index) => self.open_levels(family, index, &cells).await?,
+            ShardLayout::Activity(activity) => self.open_activity(activity, &cells).await?,
+        }
+        Ok(self.findings)
+    }
 }

@@ -41,6 +41,8 @@ struct Answer {
     /// For each member, whether it stored each row, and its vote for each child.
     stored_rows: Option<Vec<SecretBits>>,
     child_votes: Vec<SecretBits>,
+    /// The outputs of [`Frontier::plan_row_check`].
+    row_residuals: Option<Vec<SecretBits>>,
 }
 
 impl<B: Backend> LevelDescent<'_, '_, B> {
@@ -54,7 +56,7 @@ impl<B: Backend> LevelDescent<'_, '_, B> {
     /// Opens the results of `query` and of the deferred work. If `query` has children, the released
     /// ones become the frontier.
     pub(super) async fn run_query(&mut self, query: Query) -> Result<(), MpcError> {
-        let answer = self.evaluate_query(&query).await?;
+        let answer = self.evaluate_valid_members(&query).await?;
         let attribute_bits = answer.attributes.iter().flat_map(|bits| &bits.thresholds);
         let values: Vec<_> =
             attribute_bits.chain(&answer.bands).chain(&answer.released_children).collect();
@@ -97,8 +99,28 @@ impl<B: Backend> LevelDescent<'_, '_, B> {
         }
     }
 
-    async fn evaluate_query(&mut self, query: &Query) -> Result<Answer, MpcError> {
-        let DeferredWork { measures, details } = std::mem::take(&mut self.deferred);
+    /// Evaluates `query` and the deferred work, and again without any member that fails the row check.
+    async fn evaluate_valid_members(&mut self, query: &Query) -> Result<Answer, MpcError> {
+        let mut deferred = std::mem::take(&mut self.deferred);
+        loop {
+            let answer = self.evaluate_query(query, &deferred).await?;
+            let Some(residuals) = &answer.row_residuals else { return Ok(answer) };
+            let invalid_positions = self.descent.check_rows(residuals).await?;
+            if invalid_positions.is_empty() {
+                return Ok(answer);
+            }
+            for position in invalid_positions {
+                self.frontier.remove_member(position);
+                deferred.details.iter_mut().for_each(|(nodes, _)| nodes.remove_member(position));
+            }
+        }
+    }
+
+    async fn evaluate_query(
+        &mut self,
+        query: &Query,
+        DeferredWork { measures, details }: &DeferredWork,
+    ) -> Result<Answer, MpcError> {
         let (frontier, min_reporters) = (&self.frontier, self.descent.min_reporters);
         let own_columns = (!query.columns.is_empty()).then_some((frontier, &query.columns));
         let attribute_queries: Vec<_> =
@@ -110,6 +132,8 @@ impl<B: Backend> LevelDescent<'_, '_, B> {
                 .collect();
         let child_count = usize::from(query.has_children) << self.layout.child_bits;
         let child_rows = (query.has_children).then(|| self.read_field(RowField::Children));
+        let fingerprint_errors = (query.has_children && !frontier.level.is_source())
+            .then(|| self.read_field(RowField::FingerprintError));
 
         let attribute_cell_count: usize = attribute_queries
             .iter()
@@ -129,14 +153,17 @@ impl<B: Backend> LevelDescent<'_, '_, B> {
                 .as_ref()
                 .map(|rows| frontier.plan_children(rows, child_count, min_reporters, goal)),
         );
+        plans.extend(fingerprint_errors.as_ref().map(|errors| frontier.plan_row_check(errors)));
         let mut outputs = evaluate_plans(self.descent.backend, &plans).await?.into_iter();
         drop(plans);
 
         let mut take_outputs = || outputs.next().expect("each plan has outputs");
         let mut answer = Answer::default();
-        answer
-            .attributes
-            .extend(measures.map(|bits| AttributeBits { thresholds: take_outputs(), ..bits }));
+        answer.attributes.extend(measures.as_ref().map(|bits| AttributeBits {
+            thresholds: take_outputs(),
+            sources: bits.sources.clone(),
+            ..*bits
+        }));
         for (frontier, columns, _) in attribute_queries {
             let mut bits = AttributeBits::from_matrix(
                 frontier.list_sources(),
@@ -164,6 +191,7 @@ impl<B: Backend> LevelDescent<'_, '_, B> {
             answer.child_votes = take_outputs();
             answer.released_children = Some(answer.child_votes.remove(0));
         }
+        answer.row_residuals = fingerprint_errors.map(|_| take_outputs());
         Ok(answer)
     }
 }

@@ -1,5 +1,6 @@
 //! One party's side of the three-party protocol.
 
+mod announcement;
 mod chunk;
 mod opening;
 mod peers;
@@ -14,6 +15,7 @@ use crate::proof::Prover;
 use crate::{Backend, Channel, Job, Kernel, MpcError, PartyIndex, SecretBits};
 use peers::Peers;
 use pipeline::Pipeline;
+use report::Report;
 
 /// A backend on replicated shares, secure with abort against one malicious party.
 pub struct Session<C> {
@@ -24,6 +26,9 @@ pub struct Session<C> {
     /// the inputs, so a prover that supplies one cannot choose it after it knows a challenge.
     sent_digest: [u8; 32],
     received_digest: [u8; 32],
+    /// The proofs that are not verified yet, as the left and as the right verifier.
+    reports: [Report; 2],
+    is_withholding_reports: bool,
     /// The number of chunks, gate messages and segments so far. Each has its own keys or streams.
     index_count: usize,
     /// Set during an operation and cleared by its success, so that nothing follows a failure.
@@ -62,6 +67,8 @@ impl<C: Channel> Session<C> {
             sent_digest: peers.context_digest,
             received_digest: peers.context_digest,
             peers,
+            reports: Default::default(),
+            is_withholding_reports: false,
             index_count: 0,
             is_aborted: false,
             #[cfg(test)]
@@ -99,6 +106,10 @@ impl<C: Channel> Backend for Session<C> {
 
     async fn open(&mut self, values: &[&SecretBits]) -> Result<Vec<Vec<u64>>, MpcError> {
         self.begin_operation()?;
+        assert!(
+            !self.is_withholding_reports && self.reports[0].is_empty(),
+            "an opening precedes the verification of its gates"
+        );
         let opened = opening::open_values(&mut self.peers, values).await?;
         self.is_aborted = false;
         Ok(opened)

@@ -10,7 +10,7 @@ use crate::keys::{KEY_LENGTH, Key, MaskGenerator};
 use crate::message::{Links, Message};
 use crate::{Channel, MessageKind, MpcError, PartyIndex};
 
-const PROTOCOL_VERSION: &str = "sodalis three-party protocol v1";
+const PROTOCOL_VERSION: &str = "sodalis three-party protocol v2";
 
 /// A prover's key for one verifier, with its commitment to its key for the right verifier.
 pub(super) struct VerifierKey {
@@ -33,6 +33,11 @@ impl KeyPair {
             ["gates", "pads"].map(|label| MaskGenerator::new(&right.key.derive_key(label, 0)));
         Self { left, right, masks, pads }
     }
+
+    fn from_prover_keys([left_key, right_key]: [Key; 2]) -> Self {
+        let right = VerifierKey::from_right_key(right_key);
+        Self::new(VerifierKey { key: left_key, right_commitment: right.right_commitment }, right)
+    }
 }
 
 impl VerifierKey {
@@ -49,6 +54,12 @@ pub(super) struct Peers<C> {
     /// The next party's left key and the previous party's right key, once received.
     verifier_keys: Option<KeyPair>,
     pub context_digest: [u8; 32],
+    /// The context digest in this party's last setup messages.
+    setup_digest: [u8; 32],
+    /// The context digest in this party's last announcement, until the peers' have been received.
+    announced_digest: Option<[u8; 32]>,
+    /// The payloads of the last announcements of the next and of the previous party.
+    pub announcements: [Bytes; 2],
 }
 
 impl<C: Channel> Peers<C> {
@@ -56,23 +67,51 @@ impl<C: Channel> Peers<C> {
         channel: C,
         party: PartyIndex,
         context: &[u8; 32],
-        [left_key, right_key]: [Key; 2],
+        keys: [Key; 2],
     ) -> Result<Self, MpcError> {
-        let context_digest = blake3::derive_key(PROTOCOL_VERSION, context);
-        let right = VerifierKey::from_right_key(right_key);
-        let left = VerifierKey { key: left_key, right_commitment: right.right_commitment };
-        let (next, previous) = (party.get_next(), party.get_previous());
-        let mut links = Links(channel);
-        let left_setup = [&context_digest[..], left.key.expose_bytes(), &left.right_commitment];
-        links
-            .send_message(previous, Message::concatenate_parts(MessageKind::Setup, &left_setup))?;
-        let right_setup = [&context_digest[..], right.key.expose_bytes()];
-        links.send_message(next, Message::concatenate_parts(MessageKind::Setup, &right_setup))?;
-        let prover_keys = KeyPair::new(left, right);
-        Ok(Self { links, next, previous, prover_keys, verifier_keys: None, context_digest })
+        let mut peers = Self {
+            links: Links(channel),
+            next: party.get_next(),
+            previous: party.get_previous(),
+            prover_keys: KeyPair::from_prover_keys(keys),
+            verifier_keys: None,
+            context_digest: blake3::derive_key(PROTOCOL_VERSION, context),
+            setup_digest: [0; 32],
+            announced_digest: None,
+            announcements: Default::default(),
+        };
+        peers.send_keys()?;
+        Ok(peers)
     }
 
-    /// Receives the peers' setup messages on the first call, which must precede any other receive.
+    /// Repeats the setup. All earlier messages must have been received.
+    pub fn replace_keys(&mut self, keys: [Key; 2]) -> Result<(), MpcError> {
+        (self.prover_keys, self.verifier_keys) = (KeyPair::from_prover_keys(keys), None);
+        self.send_keys()
+    }
+
+    fn send_keys(&mut self) -> Result<(), MpcError> {
+        self.setup_digest = self.context_digest;
+        let Self { links, prover_keys: KeyPair { left, right, .. }, context_digest, .. } = self;
+        let left_setup = [&context_digest[..], left.key.expose_bytes(), &left.right_commitment];
+        let right_setup = [&context_digest[..], right.key.expose_bytes()];
+        let encode_setup = |parts| Message::concatenate_parts(MessageKind::Setup, parts);
+        links.send_message(self.previous, encode_setup(&left_setup))?;
+        links.send_message(self.next, encode_setup(&right_setup))
+    }
+
+    pub fn send_announcement(&mut self, payload: &[u8]) -> Result<(), MpcError> {
+        let earlier_digest = self.announced_digest.replace(self.context_digest);
+        assert!(earlier_digest.is_none(), "the previous announcements have not been received");
+        let parts = [&self.context_digest, payload];
+        [self.next, self.previous].into_iter().try_for_each(|peer| {
+            let message = Message::concatenate_parts(MessageKind::Announcement, &parts);
+            self.links.send_message(peer, message)
+        })
+    }
+
+    /// Receives the peers' setup messages and announcements, if this party has sent its own since the
+    /// last call. It must precede any other receive.
     pub async fn receive_keys(&mut self) -> Result<&KeyPair, MpcError> {
         let keys = match self.verifier_keys.take() {
             Some(keys) => keys,
@@ -87,6 +126,15 @@ impl<C: Channel> Peers<C> {
                 )
             }
         };
+        if let Some(digest) = self.announced_digest.take() {
+            for (index, peer) in [self.next, self.previous].into_iter().enumerate() {
+                let payload = self.links.receive_payload(peer, MessageKind::Announcement).await?;
+                if !payload.starts_with(&digest) {
+                    return Err(MpcError::ContextMismatch { peer });
+                }
+                self.announcements[index] = payload.slice(digest.len()..);
+            }
+        }
         Ok(self.verifier_keys.insert(keys))
     }
 
@@ -99,7 +147,7 @@ impl<C: Channel> Peers<C> {
     /// Returns the `length` bytes that follow the context digest.
     async fn receive_setup(&mut self, peer: PartyIndex, length: usize) -> Result<Bytes, MpcError> {
         let mut payload = self.links.receive_message(peer, MessageKind::Setup, 32 + length).await?;
-        if payload.split_to(32) != self.context_digest[..] {
+        if payload.split_to(32) != self.setup_digest[..] {
             return Err(MpcError::ContextMismatch { peer });
         }
         Ok(payload)

@@ -13,7 +13,6 @@ use zeroize::Zeroizing;
 use super::Session;
 use super::chunk::Chunk;
 use super::opening::{OpeningKinds, PendingOpening};
-use super::report::Report;
 use super::segment::{SEGMENT_WORD_COUNT, Segment};
 use crate::message::Message;
 use crate::{Channel, Job, MessageKind, MpcError, SecretBits};
@@ -57,8 +56,6 @@ pub(super) struct Pipeline<'a, 's, C> {
     exchanges: VecDeque<(usize, Exchange<'a>)>,
     /// The round of the latest exchange received.
     received_round: usize,
-    /// As the left and as the right verifier.
-    reports: [Report; 2],
 }
 
 impl<'a, 's, C: Channel> Pipeline<'a, 's, C> {
@@ -76,17 +73,20 @@ impl<'a, 's, C: Channel> Pipeline<'a, 's, C> {
             proved_segments: VecDeque::new(),
             exchanges: VecDeque::new(),
             received_round: 0,
-            reports: Default::default(),
         }
     }
 
-    /// Returns the outputs of `jobs` after the last exchange, so with every gate verified.
+    /// Returns the outputs of `jobs` after the last exchange, so with every gate verified unless the
+    /// session withholds its reports.
     pub async fn evaluate_jobs(
         mut self,
         jobs: &[Job<'a>],
     ) -> Result<Vec<Vec<SecretBits>>, MpcError> {
         if jobs.iter().any(|job| job.circuit.starts_with_random_bits()) {
             self.session.peers.receive_keys().await?;
+        }
+        if self.unsent_word_count == 0 {
+            self.send_reports().await?;
         }
         for (job_index, &job) in jobs.iter().enumerate() {
             for words in job.split_chunks() {
@@ -245,20 +245,32 @@ impl<'a, 's, C: Channel> Pipeline<'a, 's, C> {
     }
 
     async fn receive_proofs(&mut self) -> Result<(), MpcError> {
-        let Session { kernel, peers, received_digest, .. } = self.session;
+        let Session { kernel, peers, received_digest, reports, .. } = self.session;
         let segment = self.proved_segments.pop_front().expect("a proof was sent");
-        segment.receive_proofs(*kernel, peers, received_digest, &mut self.reports).await?;
+        segment.receive_proofs(*kernel, peers, received_digest, reports).await?;
         if self.unsent_word_count == 0 && self.proved_segments.is_empty() {
-            // The right verifier of the next party is the previous party, and vice versa.
-            peers.links.send_message(peers.previous, self.reports[0].encode_message())?;
-            peers.links.send_message(peers.next, self.reports[1].encode_message())?;
-            self.add_exchange(Exchange::Reports);
+            self.send_reports().await?;
         }
         Ok(())
     }
 
+    async fn send_reports(&mut self) -> Result<(), MpcError> {
+        let Session { peers, reports: [left, right], is_withholding_reports, .. } = self.session;
+        if *is_withholding_reports || left.is_empty() {
+            return Ok(());
+        }
+        // Nothing may be sent to peers whose context has not been compared.
+        peers.receive_keys().await?;
+        // The right verifier of the next party is the previous party, and vice versa.
+        peers.links.send_message(peers.previous, left.encode_message())?;
+        peers.links.send_message(peers.next, right.encode_message())?;
+        self.add_exchange(Exchange::Reports);
+        Ok(())
+    }
+
     async fn receive_reports(&mut self) -> Result<(), MpcError> {
-        let (Session { kernel, peers, .. }, [left, right]) = (&mut *self.session, &self.reports);
+        let Session { kernel, peers, reports, .. } = self.session;
+        let [left, right] = std::mem::take(reports);
         left.check_against_peer(*kernel, &mut peers.links, peers.previous, peers.next).await?;
         right.check_against_peer(*kernel, &mut peers.links, peers.next, peers.previous).await
     }

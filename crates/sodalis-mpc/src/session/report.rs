@@ -8,7 +8,7 @@ use crate::message::{Links, Message, decode_values};
 use crate::proof::{self, EquationShare, VerifierInput};
 use crate::{Channel, Kernel, MessageKind, MpcError, PartyIndex};
 
-/// Covers all proofs of one evaluation.
+/// Covers all proofs since the previous report.
 #[derive(Default)]
 pub(super) struct Report {
     /// A hash chain over the prover's key commitment and challenges, as this verifier knows them.
@@ -28,6 +28,10 @@ impl Report {
         hasher.update(commitment).update(bytemuck::cast_slice(input.challenges));
         self.transcript_digest = hasher.finalize().into();
         self.shares.extend(proof::compute_equation_shares(kernel, input, key));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.shares.is_empty()
     }
 
     pub fn encode_message(&self) -> Message {

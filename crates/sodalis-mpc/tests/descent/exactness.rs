@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use futures::executor::block_on;
+use futures::future::try_join_all;
 use sodalis_mpc::testing::connect_parties;
-use sodalis_mpc::{MpcError, PartyIndex, evaluate_shard};
-use sodalis_sketch::{Attributes, Findings, LayoutParameters, Report, ShareError};
+use sodalis_mpc::{InputEvent, MpcError, PartyIndex, evaluate_shard};
+use sodalis_sketch::{Attributes, Findings, LayoutParameters, Report, ShardDescriptor, ShareError};
 
 use crate::oracle::compute_findings;
 use crate::support::{Consortium, draw_reports};
@@ -71,10 +72,16 @@ fn two_reporters_release_nothing_and_three_release_the_host() {
 
 #[test]
 fn malformed_blob_is_an_error_on_another_thread() {
-    let Consortium { layout, parameters } = Consortium::new(&LayoutParameters::new_minimal(), 3, 0);
-    let [channel, ..] = connect_parties();
-    let blobs = [[Bytes::from_static(b"short"), Bytes::new()]];
-    let future = evaluate_shard(channel, PartyIndex::ALL[0], &layout, 1, &parameters, &blobs);
+    let consortium = Consortium::new(&LayoutParameters::new_minimal(), 3, 0);
+    let blobs = [Bytes::from_static(b"short"), Bytes::new()];
+    let input = ShardDescriptor::default().create_input(&[0; 32], 1, blobs);
+    let manifest = InputEvent::Manifest { manifest_hash: [2; 32], inputs: vec![input] };
+    let parameters = consortium.create_parameters(1);
+    let parties = PartyIndex::ALL.into_iter().zip(connect_parties());
+    let future = try_join_all(parties.map(|(party, channel)| {
+        let events = futures::stream::iter([manifest.clone()]);
+        evaluate_shard(channel, party, &consortium.layout, 1, &parameters, events)
+    }));
     let outcome = std::thread::scope(|scope| scope.spawn(|| block_on(future)).join().unwrap());
     assert_eq!(outcome, Err(MpcError::Component(ShareError::UnknownFormat { shard: 1, size: 5 })));
 }

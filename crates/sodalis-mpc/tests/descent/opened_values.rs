@@ -2,9 +2,7 @@
 
 use futures::executor::block_on;
 use sodalis_mpc::{Backend, Job, MpcError, Plaintext, SecretBits, merge_shard};
-use sodalis_sketch::{
-    Attributes, Findings, LayoutParameters, Measure, Prefix, Report, ShardReader,
-};
+use sodalis_sketch::{Attributes, Findings, LayoutParameters, Measure, Prefix, Report};
 
 use crate::support::{Consortium, draw_reports, get_ipv4_host};
 
@@ -37,13 +35,11 @@ impl Backend for RecordingBackend {
 }
 
 fn record_merge(consortium: &Consortium, reports: &[Report]) -> (Findings, Vec<Event>) {
-    let Consortium { layout, parameters } = consortium;
+    let Consortium { layout, min_reporters } = consortium;
     let sketches = consortium.build_sketches(reports);
     let mut backend = RecordingBackend::default();
     let findings = (0..layout.get_shard_count()).map(|shard| {
-        let members =
-            sketches.iter().map(|sketch| vec![ShardReader::from_bytes(sketch.get_shard(shard))]);
-        block_on(merge_shard(&mut backend, layout, shard, parameters, members.collect())).unwrap()
+        block_on(merge_shard(&mut backend, layout, shard, &sketches, *min_reporters)).unwrap()
     });
     (Findings::merge_shards(findings.collect()), backend.0)
 }

@@ -3,8 +3,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use sodalis_mpc::testing::run_parties;
-use sodalis_mpc::{EvaluationParameters, evaluate_shard, merge_plaintext};
+use sodalis_mpc::testing::{list_inputs, run_parties, schedule_events};
+use sodalis_mpc::{EvaluationParameters, InputEvent, evaluate_shard, merge_plaintext};
 use sodalis_sketch::{
     Attributes, Findings, Flag, FlagSet, Layout, LayoutParameters, Measure, Port, Prefix, Protocol,
     Report, Sketch, Vector, build_sketch, split_sketch,
@@ -12,16 +12,13 @@ use sodalis_sketch::{
 
 pub struct Consortium {
     pub layout: Layout,
-    pub parameters: EvaluationParameters,
+    pub min_reporters: usize,
 }
 
 impl Consortium {
     pub fn new(layout_parameters: &LayoutParameters, min_reporters: usize, seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
-        Self {
-            layout: Layout::new(layout_parameters, &rng.random(), seed),
-            parameters: EvaluationParameters { min_reporters, manifest_hash: rng.random() },
-        }
+        Self { layout: Layout::new(layout_parameters, &rng.random(), seed), min_reporters }
     }
 
     /// Returns a consortium with the minimal scope, and room for every report of `draw_reports`.
@@ -35,12 +32,16 @@ impl Consortium {
         Self::new(&parameters, min_reporters, seed)
     }
 
+    pub fn create_parameters(&self, member_count: usize) -> EvaluationParameters {
+        EvaluationParameters { min_reporters: self.min_reporters, member_count, context: [1; 32] }
+    }
+
     pub fn build_sketches(&self, reports: &[Report]) -> Vec<Sketch> {
         reports.iter().map(|report| build_sketch(&self.layout, report).0).collect()
     }
 
     pub fn merge_plaintext(&self, sketches: &[Sketch]) -> Findings {
-        let findings = merge_plaintext(&self.layout, sketches, &self.parameters);
+        let findings = merge_plaintext(&self.layout, sketches, self.min_reporters);
         assert_eq!(Findings::decode_bytes(&findings.encode_bytes()).as_ref(), Ok(&findings));
         findings
     }
@@ -52,11 +53,15 @@ impl Consortium {
         let mut party_findings = [Vec::new(), Vec::new(), Vec::new()];
         for shard in 0..self.layout.get_shard_count() {
             let outcomes = run_parties(async |party, channel| {
-                let held = [party, party.get_next()].map(|component| component.to_usize());
-                let blobs: Vec<_> = (shares.iter())
-                    .map(|share| held.map(|component| share[shard][component].blob.clone()))
+                let inputs = list_inputs(&shares, shard, party);
+                let batches = inputs.chunks(inputs.len().div_ceil(2 + shard));
+                let mut steps: Vec<Vec<_>> = batches
+                    .map(|batch| batch.iter().cloned().map(InputEvent::Arrival).collect())
                     .collect();
-                evaluate_shard(channel, party, &self.layout, shard, &self.parameters, &blobs).await
+                steps.push(vec![InputEvent::Manifest { manifest_hash: [2; 32], inputs }]);
+                let (parameters, events) =
+                    (self.create_parameters(sketches.len()), schedule_events(steps));
+                evaluate_shard(channel, party, &self.layout, shard, &parameters, events).await
             });
             for (findings, outcome) in party_findings.iter_mut().zip(outcomes) {
                 findings.push(outcome.unwrap());

@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
 use sodalis_member::gateway::ReportSource;
-use sodalis_mpc::{EvaluationParameters, merge_plaintext};
+use sodalis_mpc::merge_plaintext;
 use sodalis_protocol::ledger::Manifest;
 use sodalis_protocol::{Consortium, Epoch, Name};
 use sodalis_sketch::{Attributes, Findings, Kind, Measure, Report, build_sketch};
@@ -70,9 +70,5 @@ pub fn compute_reference_findings(consortium: &Consortium, manifest: &Manifest) 
             build_sketch(&layout, &create_report(std::slice::from_ref(member), manifest.epoch)).0
         })
         .collect();
-    let parameters = EvaluationParameters {
-        min_reporters: configuration.min_reporters,
-        manifest_hash: manifest.compute_hash().0,
-    };
-    merge_plaintext(&layout, &sketches, &parameters)
+    merge_plaintext(&layout, &sketches, configuration.min_reporters)
 }

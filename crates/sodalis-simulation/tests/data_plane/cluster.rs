@@ -12,7 +12,7 @@ use sodalis_aggregator::{Node, NodeParameters};
 use sodalis_consensus::{ReplicaConfig, Timeouts};
 use sodalis_ledger::{BodyId, GetBody};
 use sodalis_member::gateway::submission::Submission;
-use sodalis_mpc::{EvaluationParameters, merge_plaintext};
+use sodalis_mpc::merge_plaintext;
 use sodalis_net::{CallError, Client, Message, Peer, Transport};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::member_api::{Submit, SubmitResponse};
@@ -226,10 +226,8 @@ impl Cluster {
 
         let sketches: Vec<_> =
             (0..MEMBER_COUNT).map(|index| self.build_member_sketch(index, EPOCH)).collect();
-        let parameters =
-            EvaluationParameters { min_reporters: 3, manifest_hash: manifest.compute_hash().0 };
         let layout = self.consortium.get_configuration(EPOCH).create_layout(EPOCH);
-        let expected = merge_plaintext(&layout, &sketches, &parameters);
+        let expected = merge_plaintext(&layout, &sketches, 3);
         assert_eq!(expected.sources.len(), 13);
 
         sleep(Duration::from_secs(1)).await;

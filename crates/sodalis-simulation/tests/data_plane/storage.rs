@@ -93,7 +93,7 @@ fn invalid_submissions_are_refused_and_not_stored() {
         );
 
         let mut changed = header.clone();
-        changed.statement.commitments[0][2][0] ^= 1;
+        changed.statement.descriptors[0].commitments[2][0] ^= 1;
         assert_error_contains(submit("m01", changed.clone(), blobs.clone()).await, "signature");
         changed.statement.configuration_hash = Digest::default();
         assert_error_contains(submit("m01", changed, blobs.clone()).await, "configuration");

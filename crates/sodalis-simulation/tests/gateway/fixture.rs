@@ -41,6 +41,7 @@ pub struct Upload {
     pub offset_millis: i64,
     pub submission_id: Digest,
     pub components: Vec<Bytes>,
+    pub descriptors: Vec<sodalis_sketch::ShardDescriptor>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -287,6 +288,7 @@ impl Fixture {
                 offset_millis,
                 submission_id,
                 components,
+                descriptors: header.descriptors.clone(),
             });
             names.iter().find_map(|name| state.behaviors.get(name.as_str()).copied())
         };

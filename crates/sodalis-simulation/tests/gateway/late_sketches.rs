@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sodalis_mpc::{EvaluationParameters, merge_plaintext};
+use sodalis_mpc::merge_plaintext;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch};
 use sodalis_simulation::world::run_simulation;
@@ -18,6 +18,7 @@ fn reconstruct_sketch(fixture: &Fixture, epoch: Epoch) -> Sketch {
             let mut component = vec![0; layout.get_shard_size(shard)];
             let reader = open_component(&layout, shard, &upload.components[2 * shard]).unwrap();
             reader.read_bytes(0, &mut component);
+            sketch.shards[shard].table_seed = upload.descriptors[shard].table_seed;
             let sum = sketch.get_shard_mut(shard);
             sum.iter_mut().zip(component).for_each(|(sum, byte)| *sum ^= byte);
         }
@@ -29,8 +30,7 @@ fn reconstruct_sketch(fixture: &Fixture, epoch: Epoch) -> Sketch {
 fn list_carried_epochs(fixture: &Fixture, epoch: Epoch) -> Vec<u64> {
     let layout = fixture.keys.consortium.get_configuration(epoch).create_layout(epoch);
     let sketches = [(); 3].map(|()| reconstruct_sketch(fixture, epoch));
-    let parameters = EvaluationParameters { min_reporters: 3, manifest_hash: [0; 32] };
-    let sources = merge_plaintext(&layout, &sketches, &parameters).sources;
+    let sources = merge_plaintext(&layout, &sketches, 3).sources;
     let is_carried = |index: &u64| {
         let host = get_reported_host(FIRST_EPOCH + *index);
         sources.iter().flat_map(|source| &source.hosts).any(|prefix| prefix.addr() == host)

@@ -1,5 +1,6 @@
 use sodalis_sketch::{
-    Attributes, Kind, Layout, LayoutParameters, Report, build_sketch, get_component_size,
+    Attributes, Kind, Layout, LayoutParameters, Parallelism, Report, Sketch, SketchBuilder,
+    get_component_size,
 };
 
 #[test]
@@ -32,7 +33,7 @@ fn invalid_parameter_is_named() {
     }
 }
 
-fn hash_sketch(layout_key: u8, epoch: u64) -> String {
+fn hash_sketch(layout_key: u8, epoch: u64, table_seed: u8) -> String {
     let layout = Layout::new(&LayoutParameters::new_minimal(), &[layout_key; 32], epoch);
     let mut report = Report::default();
     for (weight, host) in (0..).zip((0..100).map(|octet| format!("11.2.{octet}.4"))) {
@@ -45,7 +46,9 @@ fn hash_sketch(layout_key: u8, epoch: u64) -> String {
     );
     report.activity.probed_ports.push(("udp/53".parse().unwrap(), 1));
     report.activity.probed_port_count = 1;
-    let (sketch, _) = build_sketch(&layout, &report);
+    let builder = SketchBuilder::new(&layout, &[&report], Parallelism::SEQUENTIAL);
+    let build_shard = |shard| builder.build_shard_with_seed(shard, [table_seed; 16]);
+    let sketch = Sketch { shards: (0..layout.get_shard_count()).map(build_shard).collect() };
     let shards: Vec<_> =
         (0..layout.get_shard_count()).map(|shard| sketch.get_shard(shard)).collect();
     blake3::hash(&shards.concat()).to_hex()[..16].into()
@@ -53,8 +56,9 @@ fn hash_sketch(layout_key: u8, epoch: u64) -> String {
 
 /// Members and aggregators must agree on every bit. A change needs new component format bytes.
 #[test]
-fn sketch_bytes_are_fixed_by_key_and_epoch() {
-    assert_eq!(hash_sketch(1, 1), "3e39c972df33ae71");
-    assert_ne!(hash_sketch(2, 1), hash_sketch(1, 1));
-    assert_ne!(hash_sketch(1, 2), hash_sketch(1, 1));
+fn sketch_bytes_are_fixed_by_key_epoch_and_table_seed() {
+    assert_eq!(hash_sketch(1, 1, 1), "267e44c89bf2d199");
+    assert_ne!(hash_sketch(1, 1, 2), hash_sketch(1, 1, 1));
+    assert_ne!(hash_sketch(2, 1, 1), hash_sketch(1, 1, 1));
+    assert_ne!(hash_sketch(1, 2, 1), hash_sketch(1, 1, 1));
 }

@@ -1,8 +1,8 @@
 //! A sketch of several reports.
 
 use sodalis_sketch::{
-    Attributes, Kind, Layout, LayoutParameters, Parallelism, Report, Vector, build_sketch,
-    build_sketch_in_parallel,
+    Attributes, Kind, Layout, LayoutParameters, Parallelism, Report, Sketch, SketchBuilder, Vector,
+    build_sketch,
 };
 
 #[test]
@@ -31,8 +31,12 @@ fn sketch_of_two_reports_has_the_votes_and_highest_levels_of_both() {
     }
 
     let layout = Layout::new(&LayoutParameters::new_minimal(), &[7; 32], 1);
-    let actual = build_sketch_in_parallel(&layout, &[&first, &second], Parallelism::SEQUENTIAL).0;
     let expected = build_sketch(&layout, &union).0;
+    let builder = SketchBuilder::new(&layout, &[&first, &second], Parallelism::SEQUENTIAL);
+    let seeds = expected.shards.iter().map(|shard| shard.table_seed).enumerate();
+    let actual = Sketch {
+        shards: seeds.map(|(shard, seed)| builder.build_shard_with_seed(shard, seed)).collect(),
+    };
     for shard in 0..layout.get_shard_count() {
         assert!(actual.get_shard(shard) == expected.get_shard(shard), "shard {shard} differs");
     }

@@ -10,6 +10,7 @@ use sodalis_mpc::MessageKind;
 use sodalis_protocol::GroupId;
 use sodalis_protocol::ledger::AbortReason;
 use sodalis_protocol::submission::SubmissionHeader;
+use sodalis_protocol::submission::compute_share_context;
 use sodalis_sketch::ShardLayout;
 
 use crate::fixtures::{
@@ -26,7 +27,7 @@ const LOWER_OPENING_INDEX: usize = 2;
 const TRANSCRIPT_MISMATCH: &str = "hold different challenges";
 const INVALID_PROOF: &str = "the proof of the AND gates";
 const OPENING_MISMATCH: &str = "disagree on the opened component";
-const CONTEXT_MISMATCH: &str = "uses another protocol version, manifest or shard";
+const CONTEXT_MISMATCH: &str = "uses another protocol version, layout, batch, manifest or shard";
 
 struct Scenario {
     group: ProxiedGroup,
@@ -53,6 +54,13 @@ impl Scenario {
         let shards = submissions.iter().map(|submission| &submission.components[IPV4_SHARD]);
         let mut inputs: Vec<_> = shards.map(|blobs| [blobs[2].clone(), blobs[0].clone()]).collect();
         alter_inputs(&mut inputs);
+        let inputs = (submissions.iter().zip(inputs))
+            .map(|(submission, shares)| {
+                let (consortium, header) = (&self.stepped.cluster.consortium, &submission.header);
+                let context = compute_share_context(consortium, epoch, &header.member);
+                header.descriptors[IPV4_SHARD].create_input(&context, IPV4_SHARD, shares)
+            })
+            .collect();
         let (consortium, shard_id) =
             (&self.stepped.cluster.consortium, ShardId { epoch, shard: IPV4_SHARD });
         let _engine = FaultyEngine::start_session(&self.group, consortium, shard_id, inputs, fault);
@@ -100,11 +108,13 @@ fn an_altered_gate_or_proof_fails_the_epoch_before_any_further_opening() {
             scenario.run_faulty_epoch(fault, |_| {}, max_opening_counts, causes);
         }
     }
-    // The density check ends with a wide gate. Only the message's recipient must stop.
-    for (kind, max_opening_counts) in
-        [(MessageKind::PaddedOpening, [1, 0]), (MessageKind::PaddedOpeningDigest, [0, 1])]
-    {
-        let fault = EngineFault::Message { kind, opening_count: 0 };
+    // A level has wide gates. Only the message's recipient must stop.
+    let opening_count = LOWER_OPENING_INDEX;
+    for (kind, max_opening_counts) in [
+        (MessageKind::PaddedOpening, [opening_count + 1, opening_count]),
+        (MessageKind::PaddedOpeningDigest, [opening_count, opening_count + 1]),
+    ] {
+        let fault = EngineFault::Message { kind, opening_count };
         scenario.run_faulty_epoch(fault, |_| {}, max_opening_counts, &[OPENING_MISMATCH]);
     }
     scenario.stepped.publish_honest_epoch();

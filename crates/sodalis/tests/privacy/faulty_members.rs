@@ -123,7 +123,7 @@ fn components_that_do_not_match_their_commitments_are_never_evaluated() {
     // Both holders of component 2 find its commitment wrong.
     let mut submission = create_probing_submission(&stepped);
     alter_header(stepped.get_extra_member(), &mut submission, |header| {
-        header.commitments[0][2][0] ^= 1
+        header.descriptors[0].commitments[2][0] ^= 1
     });
     stepped.upload_to_groups(&submission, &[A]);
     assert_refused(&stepped, &[B, C], &submission, cause);

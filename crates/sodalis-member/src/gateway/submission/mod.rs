@@ -15,9 +15,7 @@ use sodalis_protocol::submission::{
 use sodalis_protocol::{
     Consortium, Digest, Epoch, GroupId, Keyring, Name, SignatureError, Signed, Statement,
 };
-use sodalis_sketch::{
-    COMPONENT_COUNT, ComponentId, Sketch, check_component, get_component_size, split_sketch,
-};
+use sodalis_sketch::{COMPONENT_COUNT, ShardPosition, Sketch, get_component_size, split_sketch};
 
 pub use record::{Inclusion, SubmissionRecord, SubmissionState, Violation};
 pub use upload::{Uploader, list_configured_peers};
@@ -55,16 +53,12 @@ impl Submission {
             member: member.clone(),
             configuration_hash: consortium.get_configuration_hash(epoch),
             is_partial: false,
-            commitments: (shards.iter())
-                .map(|shard| shard.each_ref().map(|component| component.commitment))
-                .collect(),
+            descriptors: shards.iter().map(|shard| shard.descriptor).collect(),
         };
         Ok(Self {
             id: header.compute_digest(consortium),
             header: keyring.sign_statement(header, consortium)?,
-            components: (shards.into_iter())
-                .map(|shard| shard.map(|component| component.blob))
-                .collect(),
+            components: (shards.into_iter()).map(|shard| shard.blobs).collect(),
         })
     }
 
@@ -95,13 +89,13 @@ impl Submission {
         let layout = consortium.get_configuration(epoch).create_layout(epoch);
         let explicit_component = find_explicit_component(consortium, epoch, member).unwrap_or(0);
         let context = compute_share_context(consortium, epoch, member);
-        let mut components = vec![<[Bytes; COMPONENT_COUNT]>::default(); header.commitments.len()];
-        for (shard, commitments) in header.commitments.iter().enumerate() {
-            for (component, commitment) in commitments.iter().enumerate() {
+        let mut components = vec![<[Bytes; COMPONENT_COUNT]>::default(); header.descriptors.len()];
+        for (shard, descriptor) in header.descriptors.iter().enumerate() {
+            let position = ShardPosition { layout: &layout, context, shard, explicit_component };
+            for component in 0..COMPONENT_COUNT {
                 let is_explicit = component == explicit_component;
                 let blob = take_bytes(get_component_size(&layout, shard, is_explicit))?;
-                let component_id = ComponentId { context, shard, component };
-                check_component(&layout, &component_id, explicit_component, &blob, commitment)?;
+                descriptor.check_component(&position, component, &blob)?;
                 components[shard][component] = blob;
             }
         }

@@ -1,0 +1,150 @@
+//! The equations by which a member shows that its root is sparse.
+//!
+//! A sample of the root is counted by chains of full adders. The member supplies every carry as a
+//! witness, so the groups check all adders in one layer of AND gates. The sample derives from the
+//! commitments to the root.
+
+use std::ops::Range;
+
+use crate::keystream::Keystream;
+use crate::{SecretBuffer, ShardReader};
+
+/// With fewer words of samples, a member could try commitments until a dense root passes.
+const MIN_SAMPLE_WORD_COUNT: usize = 224;
+
+/// The public sizes of one shard's density check.
+#[derive(Clone, Copy, Debug)]
+pub struct DensityCheck {
+    root_word_count: usize,
+    /// The root is a matrix with rows of this length, and one cell of each column is sampled.
+    sample_word_count: usize,
+    /// A root is invalid if at least this many samples are set.
+    limit: usize,
+    /// The offset of the witness in a component.
+    witness_offset: usize,
+}
+
+impl DensityCheck {
+    /// A member with `vote_capacity` votes fails with a probability below 10^-13.
+    pub(crate) fn new(cell_count: usize, vote_capacity: usize, witness_offset: usize) -> Self {
+        let root_word_count = cell_count / 64;
+        let mut sample_word_count = root_word_count;
+        while sample_word_count.is_multiple_of(2) && sample_word_count >= 2 * MIN_SAMPLE_WORD_COUNT
+        {
+            sample_word_count /= 2;
+        }
+        let mean = vote_capacity.div_ceil(root_word_count / sample_word_count);
+        // 7.5 standard deviations, and an allowance for the skew at a small mean.
+        let margin = if sample_word_count < root_word_count { (56 * mean).isqrt() + 16 } else { 1 };
+        Self { root_word_count, sample_word_count, limit: mean + margin, witness_offset }
+    }
+
+    /// Returns the number of words in each vector of [`Self::write_equations`].
+    pub fn count_equation_words(&self) -> usize {
+        self.list_columns().last().map_or(0, |(words, _)| words.end)
+    }
+
+    /// Returns the size of the witness in bytes. The last column's carries must be 0, so it has none.
+    pub(crate) fn get_witness_size(&self) -> usize {
+        8 * self.list_columns().last().map_or(0, |(words, _)| words.start)
+    }
+
+    /// Returns the words of the adders of each weight, and the number of adders in a word.
+    fn list_columns(&self) -> impl Iterator<Item = (Range<usize>, usize)> + use<> {
+        let mut input_count = 64 * self.sample_word_count;
+        let mut end = 0;
+        (0..self.limit.next_power_of_two().ilog2()).map(move |_| {
+            let word_count = input_count.div_ceil(128);
+            input_count = if input_count > 64 { 64 * word_count } else { input_count / 2 };
+            end += word_count;
+            (end - word_count..end, input_count.min(64))
+        })
+    }
+
+    /// Writes one component of three vectors. The root is valid if `left & right == product`.
+    ///
+    /// The vectors are affine in the component, so those of three components add up to the shard's.
+    pub fn write_equations(
+        &self,
+        sample_seed: &[u8; 32],
+        component: &ShardReader,
+        [left, right, product]: [&mut [u64]; 3],
+    ) {
+        let mut witness = SecretBuffer::<u64>::new_zeroed(self.count_equation_words());
+        let bytes = &mut bytemuck::cast_slice_mut(&mut witness)[..self.get_witness_size()];
+        component.read_bytes(self.witness_offset, bytes);
+        let carries = &*witness;
+        self.visit_adders(sample_seed, component, |index, [first, second, addend]| {
+            (left[index], right[index], product[index]) = (first, second, carries[index] ^ addend);
+            carries[index]
+        });
+    }
+
+    /// Returns the carries that satisfy the equations of `shard`, unless its root is too dense.
+    pub(crate) fn compute_witness(&self, sample_seed: &[u8; 32], shard: &[u8]) -> SecretBuffer<u8> {
+        let mut witness = SecretBuffer::new_zeroed(self.get_witness_size());
+        let carries: &mut [u64] = bytemuck::cast_slice_mut(&mut witness);
+        let shard = ShardReader::from_bytes(shard);
+        self.visit_adders(sample_seed, &shard, |index, [first, second, addend]| {
+            let carry = first & second ^ addend;
+            if let Some(word) = carries.get_mut(index) {
+                *word = carry;
+            }
+            carry
+        });
+        witness
+    }
+
+    /// Calls `get_carries` with the index of each word of adders, and with the two factors and the
+    /// addend of their carries. The adders add `2^k - limit` to the count, so that the last column
+    /// has a carry exactly if the count reaches `limit`.
+    fn visit_adders(
+        &self,
+        sample_seed: &[u8; 32],
+        component: &ShardReader,
+        mut get_carries: impl FnMut(usize, [u64; 3]) -> u64,
+    ) {
+        let mut samples = self.read_samples(sample_seed, component);
+        let mut inputs = &mut samples[..self.sample_word_count];
+        let offset = self.limit.next_power_of_two() - self.limit;
+        for (bit_index, (words, width)) in self.list_columns().enumerate() {
+            let (low_half, high_half) = inputs.split_at_mut(words.len());
+            let mut sum = (offset as u64 >> bit_index & 1).wrapping_neg();
+            for (position, word) in low_half.iter_mut().enumerate() {
+                let [left, right] = match width {
+                    64 => [*word, high_half.get(position).copied().unwrap_or(0)],
+                    _ => [*word, *word >> width].map(|bits| bits & ((1 << width) - 1)),
+                };
+                let shifts = [1, 2, 4, 8, 16, 32].into_iter();
+                let sums = sum ^ shifts.fold(left ^ right, |bits, shift| bits ^ bits << shift);
+                sum = (sums >> 63).wrapping_neg();
+                // majority(s, left, right) = (s + right)(left + right) + right, where the adder's
+                // incoming sum `s` is `sums + left + right`.
+                *word = get_carries(words.start + position, [sums ^ left, left ^ right, right]);
+            }
+            inputs = low_half;
+        }
+    }
+
+    /// Returns a buffer that starts with the samples. Each random bit halves a column's rows.
+    fn read_samples(&self, sample_seed: &[u8; 32], component: &ShardReader) -> SecretBuffer<u64> {
+        let mut root = SecretBuffer::<u64>::new_zeroed(self.root_word_count);
+        component.read_bytes(0, bytemuck::cast_slice_mut(&mut root));
+        let halving_count = (self.root_word_count / self.sample_word_count).ilog2() as usize;
+        let mut choices = vec![0u64; halving_count * self.sample_word_count];
+        let (key, salt) = sample_seed.split_at(16);
+        Keystream::new(key, salt).xor_into(0, bytemuck::cast_slice_mut(&mut choices));
+        let mut rows = &mut *root;
+        for choices in choices.chunks(self.sample_word_count) {
+            let (low_rows, high_rows) = rows.split_at_mut(rows.len() / 2);
+            let length = choices.len();
+            for (low_row, high_row) in low_rows.chunks_mut(length).zip(high_rows.chunks(length)) {
+                for ((low, high), choice) in low_row.iter_mut().zip(high_row).zip(choices) {
+                    *low ^= (*low ^ high) & choice;
+                }
+            }
+            rows = low_rows;
+        }
+        root
+    }
+}
