@@ -84,3 +84,27 @@ pcap-parser, after which `capture_file` ran again in full, there was no panic, t
 | `capture_file` | 15.1 | 2,454 |
 | `nfdump_file` | 7.1 | 1,186 |
 | `goflow2_file` | 25.2 | 2,865 |
+
+## Exports that are not plain flows
+
+Self-made exports showed false votes and silent gaps: totals read as deltas (a steady 30,000 packets a
+second became a flood of 120,000), two events for one probe, a relay's second router supplying the
+interval, and counters, selectors and tunnels that were not read.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Totals | Dividing by the duration, without state: right for a steady rate, but each record repeats all earlier probes. Ignoring them: some exporters send nothing else. | A table of flows, keyed by a seeded hash that includes the start time |
+| Events | Counting only creations, or only deletions: Cisco ASA omits the creation of a short flow, and a long flow's deletion comes hours late. | The same table; a flow's first event counts as one packet, which a later counter repays |
+| Options behind a relay | Keying them by port: some routers announce from another port. The own port first, then any: an unsampled router still borrowed its neighbour's 10,000. | Borrow only from a port without flow templates |
+| Implausible intervals | Swapping the bytes: 1,048,576 is both 4,096 swapped and Arista's default. One limit of 65,536: it hides real floods at that default. | Discard above 2^20, and outside sFlow the multiples of 2^16 above 2^16 |
+| Tunnels | Always opening them: a UDP flood to port 4789 would hide behind any inner header. | Open them unless they enter the member's space from outside |
+| A pseudowire's payload | The first nibble, which read MAC addresses as IP headers | Validate each reading by its checksum or addresses |
+
+`sodalis decode` keeps printing what was exported, so it still agrees with other decoders on all 30 vendor
+captures. Only templates with such elements leave the column-wise path.
+
+Cisco's NSEL guide, read in excerpts, says that an update accompanies a teardown. It does not say whether
+both carry the same bytes, so a deletion within a second of an update, with equal packets, is taken for a
+copy. No capture of a real firewall with updates, or of an exporter with only totals, was available.
+Elements 23 and 24 are the reverse direction at some exporters and a copy at others, so they count only
+where 1 and 2 are absent or 0.

@@ -1,14 +1,17 @@
 //! The entry point for datagrams: admission, protocol dispatch and accounting.
 
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 
+use ipnet::IpNet;
+
+use crate::address_space::AddressSpace;
 use crate::bounded_map::BoundedMap;
+use crate::exporter::Exporter;
 use crate::health::SkipReason;
 use crate::templated::{TemplatedDecoder, Version};
 use crate::{
-    DatagramError, ExporterCounters, ExporterHealth, ExporterPolicy, ExporterSettings, FileFormat,
-    FlowRecord, Rejections, SavedTemplates, netflow5, sflow,
+    DatagramError, ExporterCounters, ExporterHealth, ExporterPolicy, FileFormat, FlowRecord,
+    Rejections, SavedTemplates, netflow5, sflow,
 };
 
 pub(crate) const MAX_EXPORTERS: usize = 4096;
@@ -38,6 +41,9 @@ pub(crate) struct Output<'a> {
     pub records: &'a mut Vec<FlowRecord>,
     pub counters: &'a mut ExporterCounters,
     pub arrival_unix_millis: u64,
+    /// Whether the exporter may still have flows that it has not exported to this decoder.
+    pub is_new_exporter: bool,
+    pub address_space: Option<&'a AddressSpace>,
 }
 
 /// What a protocol decoder read from the header of a well-formed datagram.
@@ -50,30 +56,6 @@ pub(crate) struct DatagramSummary {
     pub export_unix_seconds: Option<u32>,
 }
 
-struct Exporter {
-    settings: Arc<ExporterSettings>,
-    health: ExporterHealth,
-}
-
-impl Exporter {
-    /// Corrects, filters and counts `records[first_index..]`.
-    fn admit_records(&mut self, records: &mut Vec<FlowRecord>, first_index: usize) {
-        let Self { settings, health } = self;
-        if settings.filters_records() {
-            let removed = records.extract_if(first_index.., |new| !settings.accepts_record(new));
-            health.counters.filtered_records += removed.count() as u64;
-        }
-        let new_records = &mut records[first_index..];
-        if settings.corrects_records() {
-            new_records.iter_mut().for_each(|record| settings.correct_record(record));
-        }
-        health.counters.count_records(new_records);
-        if let Some(record) = new_records.last() {
-            health.sampling_interval = record.sampling_interval;
-        }
-    }
-}
-
 struct ExporterTable {
     policy: ExporterPolicy,
     /// Keyed by source address and exporter address.
@@ -84,7 +66,7 @@ impl ExporterTable {
     fn find_exporter(&mut self, source: IpAddr, address: IpAddr) -> Option<&mut Exporter> {
         self.exporters.get_or_try_insert_with((source, address), || {
             let settings = self.policy.find_settings(source, address)?;
-            Some(Exporter { settings, health: ExporterHealth::new(address) })
+            Some(Exporter::new(address, settings, self.policy.allows_inference))
         })
     }
 }
@@ -92,6 +74,7 @@ impl ExporterTable {
 /// Decodes datagrams of any supported protocol, from any number of exporters, in bounded memory.
 pub struct Decoder {
     table: ExporterTable,
+    address_space: Option<AddressSpace>,
     templated: TemplatedDecoder,
     expected_sequence_numbers: BoundedMap<(SocketAddr, ExportProtocol, u32), Option<u32>>,
     rejections: Rejections,
@@ -99,16 +82,22 @@ pub struct Decoder {
 }
 
 impl Decoder {
-    pub fn new(policy: ExporterPolicy) -> Self {
+    pub fn new(mut policy: ExporterPolicy) -> Self {
         let mut templated = TemplatedDecoder::new();
-        templated.shares_options = policy.allows_inference;
+        templated.allows_inference = policy.allows_inference;
         Self {
+            address_space: policy.address_space.take(),
             table: ExporterTable { policy, exporters: BoundedMap::new(MAX_EXPORTERS) },
             templated,
             expected_sequence_numbers: BoundedMap::new(MAX_STREAMS),
             rejections: Rejections::default(),
             last_arrival_unix_millis: 0,
         }
+    }
+
+    /// Replaces the prefixes of [`ExporterPolicy::with_address_space`].
+    pub fn set_address_space(&mut self, prefixes: Vec<IpNet>) {
+        self.address_space = Some(AddressSpace::new(prefixes));
     }
 
     /// Also accepts unlisted exporters. Templates do not expire, because a capture may have been
@@ -160,8 +149,11 @@ impl Decoder {
         let session = SocketAddr::new(address, port);
 
         let first_index = records.len();
+        let address_space = self.address_space.as_ref();
+        let is_new_exporter = exporter.is_new_at(arrival_unix_millis);
         let counters = &mut exporter.health.counters;
-        let output = &mut Output { records, counters, arrival_unix_millis };
+        let output =
+            &mut Output { records, counters, arrival_unix_millis, is_new_exporter, address_space };
         let result = protocol.ok_or(DatagramError::UnknownProtocol).and_then(|protocol| {
             let summary = match protocol {
                 ExportProtocol::Netflow5 => netflow5::decode_datagram(datagram, output),
@@ -172,7 +164,8 @@ impl Decoder {
             };
             Ok((protocol, summary?))
         });
-        exporter.admit_records(records, first_index);
+        exporter.sends_sflow = protocol == Some(ExportProtocol::Sflow);
+        exporter.admit_records(records, first_index, address_space);
 
         let health = &mut exporter.health;
         health.counters.datagrams += 1;
@@ -205,9 +198,8 @@ impl Decoder {
         let Some(exporter) = self.table.find_exporter(address, address) else { return };
         match record {
             Ok(record) => {
-                exporter.health.counters.unknown_protocols += u64::from(record.protocol.is_none());
                 records.push(record);
-                exporter.admit_records(records, records.len() - 1);
+                exporter.admit_records(records, records.len() - 1, self.address_space.as_ref());
             }
             Err(reason) => exporter.health.counters.count_skipped(reason),
         }
@@ -218,7 +210,7 @@ impl Decoder {
         &mut self,
         address: IpAddr,
     ) -> Option<&mut ExporterCounters> {
-        let Exporter { settings, health } = self.table.find_exporter(address, address)?;
+        let Exporter { settings, health, .. } = self.table.find_exporter(address, address)?;
         settings.sampling_interval.is_none().then_some(&mut health.counters)
     }
 

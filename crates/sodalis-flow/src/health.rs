@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Direction, FlowRecord, protocol};
 
 /// Above this interval, a few samples stand for a flood.
-const MAX_PLAUSIBLE_INTERVAL: u32 = 65_536;
+pub(crate) const MAX_USUAL_INTERVAL: u32 = 65_536;
 const MAX_CLOCK_SKEW_SECONDS: u64 = 60;
 const LONG_FLOW_MILLIS: u32 = 65_000;
 
@@ -27,7 +27,15 @@ pub struct ExporterCounters {
     pub records_without_interval: u64,
     /// Rows of nfdump's CSV whose counters do not establish one interval.
     pub records_with_uncertain_interval: u64,
+    pub records_with_implausible_interval: u64,
     pub records_without_packets: u64,
+    /// Only the rules for UDP need a byte count.
+    pub udp_records_without_bytes: u64,
+    /// TCP and UDP records, except for fragments.
+    pub records_without_ports: u64,
+    pub icmp_records_without_type: u64,
+    /// First running totals of flows whose age is unknown.
+    pub totals_without_start: u64,
     pub ingress_records: u64,
     pub egress_records: u64,
     pub long_records: u64,
@@ -35,7 +43,9 @@ pub struct ExporterCounters {
     pub tcp_records_without_flags: u64,
     /// Records that the exporter's filters removed.
     pub filtered_records: u64,
-    /// Records of a text file whose protocol name is absent or unknown.
+    /// Records that were skipped because they state no new packet.
+    pub records_without_traffic: u64,
+    /// Records whose protocol is absent, or has an unknown name in a text file.
     pub unknown_protocols: u64,
     /// Records and samples that were skipped because they describe no IP packet.
     pub skipped_not_ip: u64,
@@ -62,13 +72,27 @@ impl ExporterCounters {
         } += 1;
     }
 
+    /// Counts the fields that `record` lacks.
+    pub(crate) fn count_missing_fields(&mut self, record: &FlowRecord) {
+        let is_udp = record.protocol == Some(protocol::UDP);
+        let has_ports = is_udp || record.protocol == Some(protocol::TCP);
+        self.unknown_protocols += u64::from(record.protocol.is_none());
+        self.records_without_packets += u64::from(record.packets.is_none());
+        self.udp_records_without_bytes += u64::from(is_udp && record.bytes.unwrap_or(0) == 0);
+        if !record.is_later_fragment {
+            self.records_without_ports +=
+                u64::from(has_ports && record.src_port.and(record.dst_port).is_none());
+            self.icmp_records_without_type +=
+                u64::from(record.is_icmp() && record.get_icmp_type().is_none());
+        }
+    }
+
     #[inline(never)]
     pub(crate) fn count_records(&mut self, records: &[FlowRecord]) {
         self.records += records.len() as u64;
         for record in records {
             let is_tcp = record.protocol == Some(protocol::TCP);
             self.records_without_interval += u64::from(record.sampling_interval.is_none());
-            self.records_without_packets += u64::from(record.packets.is_none());
             self.ingress_records += u64::from(record.direction == Some(Direction::Ingress));
             self.egress_records += u64::from(record.direction == Some(Direction::Egress));
             self.long_records += u64::from(record.duration_millis.unwrap_or(0) > LONG_FLOW_MILLIS);
@@ -77,6 +101,18 @@ impl ExporterCounters {
                 u64::from(is_tcp & (record.tcp_flags.unwrap_or(0) == 0));
         }
     }
+}
+
+/// The most useful kind of record that an exporter has sent, in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Coverage {
+    /// There was no record, or the decoder does not know the member's address space.
+    Unknown,
+    OtherNetworks,
+    /// Tunnels to the member, whose inner packets are not read.
+    Tunnels,
+    Member,
 }
 
 /// The state of one exporter. It is private to the member.
@@ -91,6 +127,9 @@ pub struct ExporterHealth {
     pub clock_skew_seconds: Option<i64>,
     /// The interval of the latest record, after the exporter's settings.
     pub sampling_interval: Option<NonZeroU32>,
+    /// The latest exported interval that was implausible.
+    pub implausible_interval: Option<NonZeroU32>,
+    pub coverage: Coverage,
     pub last_error: Option<String>,
 }
 
@@ -102,6 +141,8 @@ impl ExporterHealth {
             last_arrival_unix_millis: 0,
             clock_skew_seconds: None,
             sampling_interval: None,
+            implausible_interval: None,
+            coverage: Coverage::Unknown,
             last_error: None,
         }
     }
@@ -113,6 +154,12 @@ impl ExporterHealth {
         let malformed = format!("malformed datagrams; the last error was: {last_error}");
         // Single TCP packets without flags occur in normal traffic.
         let lacks_flags = counters.tcp_records_without_flags > counters.tcp_records / 2;
+        let implausible = format!(
+            "records with the implausible sampling interval {}, which detection ignores; set \
+             `sampling_interval`",
+            self.implausible_interval.map_or(0, u32::from)
+        );
+        let count_if = |condition, count| if condition { count } else { 0 };
         let counted_faults = [
             (counters.malformed_datagrams, malformed.as_str()),
             (counters.sequence_gaps, "sequence gaps: datagrams were lost"),
@@ -136,22 +183,65 @@ impl ExporterHealth {
                  sampled packets may be wrong; use a pcap or IPFIX file, or set \
                  `sampling_interval` if the exporter has only one",
             ),
-            (counters.records_without_packets, "records without a packet count"),
+            (counters.records_with_implausible_interval, implausible.as_str()),
             (
-                if lacks_flags { counters.tcp_records_without_flags } else { 0 },
-                "TCP records without flags; add TCP flags to the flow record",
+                counters.records_without_packets,
+                "records without a packet count stand for one packet each, which hides floods; add \
+                 packets to the flow record",
             ),
             (
-                if counters.ingress_records > 0 { counters.egress_records } else { 0 },
+                counters.udp_records_without_bytes,
+                "UDP records without a byte count cannot show amplification floods; add bytes to \
+                 the flow record",
+            ),
+            (
+                counters.records_without_ports,
+                "TCP or UDP records without ports cannot show services, UDP scans or UDP floods; \
+                 add ports to the flow record, or sample longer headers",
+            ),
+            (
+                counters.icmp_records_without_type,
+                "ICMP records without a type cannot show ping scans; add the type to the flow \
+                 record, or fill in the dp column",
+            ),
+            (
+                counters.totals_without_start,
+                "running totals without a start time show no rate until their flow's next record; \
+                 add times or delta counters to the flow record",
+            ),
+            (
+                count_if(lacks_flags, counters.tcp_records_without_flags),
+                "TCP records without flags cannot show SYN floods; add TCP flags to the flow record",
+            ),
+            (
+                count_if(self.coverage == Coverage::OtherNetworks, counters.records),
+                "records, but no record is addressed to `address_space`; check that setting, and \
+                 meter inbound traffic before any NAT or tunnel",
+            ),
+            (
+                count_if(self.coverage == Coverage::Tunnels, counters.records),
+                "records, but only tunnels are addressed to `address_space`; meter the traffic \
+                 after decapsulation",
+            ),
+            (
+                count_if(counters.records == 0, counters.records_without_traffic),
+                "records that count no packet, and no others; export flows with their counters",
+            ),
+            (
+                count_if(counters.ingress_records > 0, counters.egress_records),
                 "egress records beside ingress records, so packets may count twice; set \
                  `external_interfaces` or `direction`",
             ),
             (counters.long_records, "records longer than a minute; shorten the active timeout"),
             (
-                if counters.records == 0 { counters.filtered_records } else { 0 },
-                "records filtered and none accepted; check `external_interfaces` and `direction`",
+                count_if(counters.records == 0, counters.filtered_records),
+                "records filtered and none accepted; check `external_interfaces`, `direction` and \
+                 `ignored_destinations`",
             ),
-            (counters.unknown_protocols, "records with an unknown protocol name match no rule"),
+            (
+                counters.unknown_protocols,
+                "records with an unknown protocol name, or none, match no rule",
+            ),
             (counters.skipped_not_ip, "records skipped because they have no IP addresses"),
             (counters.skipped_truncated, "samples skipped because their header is too short"),
             (counters.skipped_unsupported, "samples skipped because their format is unsupported"),
@@ -161,10 +251,13 @@ impl ExporterHealth {
             .filter(|(count, _)| *count > 0)
             .map(|(count, description)| format!("{count} {description}"))
             .collect();
-        if let Some(interval) = self.sampling_interval.filter(|n| n.get() > MAX_PLAUSIBLE_INTERVAL)
+        if let Some(interval) = self.sampling_interval.filter(|n| n.get() > MAX_USUAL_INTERVAL)
+            && self.sampling_interval != self.implausible_interval
         {
-            warnings
-                .push(format!("implausible sampling interval {interval}; set `sampling_interval`"));
+            warnings.push(format!(
+                "the sampling interval {interval} hides most attacks; lower it, or set \
+                 `sampling_interval` if it is implausible"
+            ));
         }
         if let Some(skew) =
             self.clock_skew_seconds.filter(|skew| skew.unsigned_abs() > MAX_CLOCK_SKEW_SECONDS)

@@ -4,10 +4,12 @@
 //! the records of a file. Both apply an [`ExporterPolicy`] and keep an [`ExporterHealth`] for each
 //! exporter.
 
+mod address_space;
 mod bounded_map;
 mod cursor;
 mod decoder;
 mod error;
+mod exporter;
 mod file;
 mod health;
 mod netflow5;
@@ -21,7 +23,7 @@ mod uptime;
 pub use decoder::Decoder;
 pub use error::DatagramError;
 pub use file::{FileError, FileFormat, FlowFile, is_flow_file};
-pub use health::{ExporterCounters, ExporterHealth, Rejections};
+pub use health::{Coverage, ExporterCounters, ExporterHealth, Rejections};
 pub use policy::{DirectionFilter, ExporterPolicy, ExporterSettings};
 pub use record::{Direction, FlowRecord, protocol, visit_matching_records};
 pub use templated::SavedTemplates;

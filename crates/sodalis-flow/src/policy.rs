@@ -8,6 +8,7 @@ use ipnet::IpNet;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::address_space::AddressSpace;
 use crate::{Direction, FlowRecord};
 
 /// Which observation point of a packet counts. A record without a direction always counts.
@@ -85,13 +86,20 @@ pub struct ExporterPolicy {
     /// Longest prefix first.
     exporters: Vec<Arc<ExporterSettings>>,
     accepts_unlisted: bool,
-    /// Whether a record's template and interval may come from a later message or another domain.
+    /// Whether records are prepared for detection, or else returned as exported. Inference takes
+    /// templates and intervals from other messages, and normalizes biflows, events and totals.
     pub(crate) allows_inference: bool,
+    pub(crate) address_space: Option<AddressSpace>,
 }
 
 impl Default for ExporterPolicy {
     fn default() -> Self {
-        Self { exporters: Vec::new(), accepts_unlisted: true, allows_inference: false }
+        Self {
+            exporters: Vec::new(),
+            accepts_unlisted: true,
+            allows_inference: false,
+            address_space: None,
+        }
     }
 }
 
@@ -101,7 +109,13 @@ impl ExporterPolicy {
     pub fn new(mut exporters: Vec<ExporterSettings>) -> Self {
         exporters.sort_by_key(|settings| std::cmp::Reverse(settings.address.prefix_len()));
         let exporters = exporters.into_iter().map(Arc::new).collect();
-        Self { exporters, accepts_unlisted: false, allows_inference: true }
+        Self { exporters, accepts_unlisted: false, allows_inference: true, address_space: None }
+    }
+
+    /// Makes the decoder read the packets inside the member's tunnels, and warn about an exporter
+    /// that has no record addressed to `prefixes`.
+    pub fn with_address_space(self, prefixes: Vec<IpNet>) -> Self {
+        Self { address_space: Some(AddressSpace::new(prefixes)), ..self }
     }
 
     pub(crate) fn accept_unlisted(self) -> Self {

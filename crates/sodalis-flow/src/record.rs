@@ -14,7 +14,7 @@ pub mod protocol {
 }
 
 /// Where the exporter observed a flow, relative to the metered interface.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Direction {
     Ingress,
     Egress,
@@ -92,6 +92,19 @@ impl FlowRecord {
         if self.input_interface == Some(output_interface) {
             self.direction.take_if(|direction| *direction == Direction::Egress);
         }
+    }
+
+    /// Returns whether the counters state that there was no packet.
+    #[inline]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.packets == Some(0) && self.bytes.unwrap_or(0) == 0
+    }
+
+    /// Lowers the packet count to `packets`, and keeps the mean packet size.
+    pub(crate) fn scale_to_packets(&mut self, packets: u64) {
+        let old_packets = u128::from(self.packets.replace(packets).unwrap_or(1).max(1));
+        self.bytes =
+            self.bytes.map(|bytes| (u128::from(bytes) * u128::from(packets) / old_packets) as u64);
     }
 
     #[inline]

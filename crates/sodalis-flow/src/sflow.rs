@@ -3,10 +3,11 @@
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 
+use crate::address_space::AddressSpace;
 use crate::cursor::Cursor;
 use crate::decoder::{DatagramSummary, Output};
 use crate::health::SkipReason;
-use crate::packet::{ETHERTYPE_MPLS, IpPacket};
+use crate::packet::IpPacket;
 use crate::{DatagramError, Direction, FlowRecord, protocol};
 
 // Sample formats of enterprise 0.
@@ -22,9 +23,11 @@ const SAMPLED_IPV6: u32 = 4;
 
 // Values of `header_protocol`.
 const HEADER_ETHERNET: u32 = 1;
+const HEADER_PPP: u32 = 7;
 const HEADER_IPV4: u32 = 11;
 const HEADER_IPV6: u32 = 12;
 const HEADER_MPLS: u32 = 13;
+const HEADER_PACKET_OVER_SONET: u32 = 14;
 
 /// The interface of a packet that the device itself sent or received.
 const NO_INTERFACE: u32 = 0x3fff_ffff;
@@ -125,7 +128,9 @@ fn read_flow_sample(mut cursor: Cursor, is_expanded: bool, output: &mut Output) 
         Some(_) if data_source == output_interface => Some(Direction::Egress),
         _ => None,
     };
-    let result = header.map_or(Err(SkipReason::NotIp), |body| read_sampled_header(body, record));
+    let result = header.map_or(Err(SkipReason::NotIp), |body| {
+        read_sampled_header(body, output.address_space, record)
+    });
     let result = result.or_else(|reason| {
         let (format, body) = ip_fields.ok_or(reason)?;
         read_sampled_ip(body, format == SAMPLED_IPV6, record).ok_or(SkipReason::Truncated)
@@ -137,19 +142,23 @@ fn read_flow_sample(mut cursor: Cursor, is_expanded: bool, output: &mut Output) 
     Some(())
 }
 
-fn read_sampled_header(mut cursor: Cursor, record: &mut FlowRecord) -> Result<(), SkipReason> {
+fn read_sampled_header(
+    mut cursor: Cursor,
+    space: Option<&AddressSpace>,
+    record: &mut FlowRecord,
+) -> Result<(), SkipReason> {
     let [header_protocol, frame_length, _stripped, header_length] =
         read_words(&mut cursor).ok_or(SkipReason::Truncated)?;
     let header = cursor.read_bytes(header_length as usize).ok_or(SkipReason::Truncated)?;
     let packet = match header_protocol {
         HEADER_ETHERNET => IpPacket::parse_ethernet(header),
         HEADER_IPV4 | HEADER_IPV6 => IpPacket::parse_ip(header),
-        HEADER_MPLS => IpPacket::parse_ethertype(ETHERTYPE_MPLS, header),
+        HEADER_MPLS => IpPacket::parse_mpls(header),
+        HEADER_PPP | HEADER_PACKET_OVER_SONET => IpPacket::parse_ppp(header),
         _ => Err(SkipReason::Unsupported),
     };
-    packet?.fill_record(record);
     record.bytes = Some(frame_length.into());
-    Ok(())
+    packet?.fill_record(space, record)
 }
 
 fn read_sampled_ip(mut cursor: Cursor, is_ipv6: bool, record: &mut FlowRecord) -> Option<()> {

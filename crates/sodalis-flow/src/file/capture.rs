@@ -1,23 +1,28 @@
 //! Export datagrams in a packet capture. Other traffic in the capture is ignored.
 
 use std::error::Error;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
+use super::framing::has_export_framing;
 use super::pcap::{Frame, FrameReader};
 use super::reassembly::Reassembler;
 use super::{Input, RecordSource};
+use crate::bounded_map::BoundedMap;
 use crate::cursor::Cursor;
-use crate::decoder::ExportProtocol;
+use crate::decoder::{ExportProtocol, MAX_EXPORTERS};
 use crate::packet::IpPacket;
 use crate::{Decoder, FlowRecord, protocol};
 
 const UDP_HEADER_LENGTH: usize = 8;
+const USUAL_COLLECTOR_PORTS: [u16; 5] = [2055, 4739, 6343, 9995, 9996];
+const DNS_PORT: u16 = 53;
 
 pub(super) struct CaptureSource {
     reader: FrameReader,
     reassembler: Reassembler,
     packet_count: u64,
     has_export_datagram: bool,
+    collectors: Collectors,
 }
 
 impl CaptureSource {
@@ -27,6 +32,7 @@ impl CaptureSource {
             reassembler: Reassembler::new(),
             packet_count: 0,
             has_export_datagram: false,
+            collectors: Collectors(BoundedMap::new(MAX_EXPORTERS)),
         })
     }
 
@@ -45,13 +51,48 @@ impl CaptureSource {
             reassembled = self.reassembler.add_fragment(&packet).unwrap_or_default();
             udp = &reassembled;
         }
-        if let Some((port, datagram)) = parse_export_datagram(udp)? {
+        if let Some((port, datagram)) =
+            self.collectors.parse_export_datagram(packet.dst_addr, udp)?
+        {
             self.has_export_datagram = true;
             let source = SocketAddr::new(packet.src_addr, port);
             // As on a socket, a malformed datagram is counted in its exporter's health.
             let _ = decoder.decode_datagram(source, frame.unix_millis, datagram, records);
         }
         Ok(true)
+    }
+}
+
+/// The destinations of the well-formed export datagrams so far.
+struct Collectors(BoundedMap<SocketAddr, ()>);
+
+impl Collectors {
+    /// Returns the source port and the payload of an export datagram. Other protocols can start with
+    /// the same bytes, so a malformed one counts only if it is addressed to a collector.
+    fn parse_export_datagram<'a>(
+        &mut self,
+        dst_addr: IpAddr,
+        udp: &'a [u8],
+    ) -> Result<Option<(u16, &'a [u8])>, String> {
+        let Some((header, payload)) = udp.split_first_chunk::<UDP_HEADER_LENGTH>() else {
+            return Ok(None);
+        };
+        let Some(protocol) = ExportProtocol::identify_datagram(payload) else { return Ok(None) };
+        let [src_port, dst_port, length] =
+            [0, 2, 4].map(|index| u16::from_be_bytes([header[index], header[index + 1]]));
+        let length = usize::from(length).saturating_sub(UDP_HEADER_LENGTH);
+        let destination = SocketAddr::new(dst_addr, dst_port);
+        let has_usual_ports = USUAL_COLLECTOR_PORTS.contains(&dst_port) && src_port != DNS_PORT;
+        if !has_usual_ports && self.0.get_mut(&destination).is_none() {
+            if !has_export_framing(protocol, payload, length) {
+                return Ok(None);
+            }
+            self.0.insert_entry(destination, ());
+        }
+        let datagram = payload.get(..length).ok_or_else(|| {
+            format!("only {} of {length} bytes were captured; use snapshot length 0", payload.len())
+        })?;
+        Ok(Some((src_port, datagram)))
     }
 }
 
@@ -103,20 +144,4 @@ fn parse_frame<'a>(frame: &Frame<'a>) -> Result<Option<IpPacket<'a>>, String> {
             Err(format!("link type {other} is not Ethernet, raw IP, loopback or Linux cooked"))
         }
     }
-}
-
-/// Returns the source port and the payload, if the payload starts like an export datagram.
-fn parse_export_datagram(udp: &[u8]) -> Result<Option<(u16, &[u8])>, String> {
-    let Some((header, payload)) = udp.split_first_chunk::<UDP_HEADER_LENGTH>() else {
-        return Ok(None);
-    };
-    if ExportProtocol::identify_datagram(payload).is_none() {
-        return Ok(None);
-    }
-    let [port, length] = [0, 4].map(|index| u16::from_be_bytes([header[index], header[index + 1]]));
-    let length = usize::from(length).saturating_sub(UDP_HEADER_LENGTH);
-    let datagram = payload.get(..length).ok_or_else(|| {
-        format!("only {} of {length} bytes were captured; use snapshot length 0", payload.len())
-    })?;
-    Ok(Some((port, datagram)))
 }

@@ -1,6 +1,7 @@
 //! Flow files, streamed in bounded memory.
 
 mod capture;
+mod framing;
 mod goflow2;
 mod ipfix;
 mod lookahead;

@@ -7,6 +7,7 @@ use std::str::FromStr;
 use super::scaling::{IntervalInference, ObservationPoint, undo_scaling};
 use super::text::{LineReader, parse_address, parse_integer, parse_protocol, parse_time};
 use super::{Input, RecordSource};
+use crate::exporter::is_implausible;
 use crate::{Decoder, Direction, FlowRecord};
 
 const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
@@ -82,10 +83,16 @@ impl Header {
             delimiter,
             columns: split_cells(line, delimiter).map(find_column).collect(),
         });
-        headers.into_iter().find(|header| {
+        let mut header = headers.into_iter().find(|header| {
             header.has_column(Column::SourceAddress)
                 && header.has_column(Column::DestinationAddress)
-        })
+        })?;
+        // An appended column, such as a computed "Bytes", does not replace the one of nfdump.
+        let mut is_seen = [false; COLUMN_NAMES.len()];
+        for column in &mut header.columns {
+            column.take_if(|column| std::mem::replace(&mut is_seen[*column as usize], true));
+        }
+        Some(header)
     }
 
     fn has_column(&self, column: Column) -> bool {
@@ -103,7 +110,7 @@ struct ParsedRow {
 struct Row<'a>([&'a str; COLUMN_NAMES.len()]);
 
 impl<'a> Row<'a> {
-    /// Returns `None` for a row without values.
+    /// Returns `None` for a row without values in the columns that are read.
     fn split_row(line: &'a str, header: &Header) -> Result<Option<Self>, String> {
         let mut row = Self(Default::default());
         let (mut cell_count, mut used_cell_count) = (0, 0);
@@ -121,7 +128,7 @@ impl<'a> Row<'a> {
         if used_cell_count > expected || (used_cell_count > 0 && cell_count < required) {
             return Err(format!("the row has {cell_count} columns, and the header {expected}"));
         }
-        Ok((used_cell_count > 0).then_some(row))
+        Ok(row.0.iter().any(|cell| !cell.is_empty()).then_some(row))
     }
 
     fn parse_cell<T>(
@@ -211,7 +218,7 @@ fn parse_flags(text: &str) -> Option<u8> {
     if let Some(digits) = text.strip_prefix("0x") {
         return u8::from_str_radix(digits, 16).ok();
     }
-    text.parse().ok().or_else(|| {
+    parse_integer(text).or_else(|| {
         text.chars().filter(|&letter| letter != '.').try_fold(0, |flags, letter| {
             Some(flags | 1 << "FSRPAUEC".find(letter.to_ascii_uppercase())?)
         })
@@ -220,8 +227,10 @@ fn parse_flags(text: &str) -> Option<u8> {
 
 /// Parses `type * 256 + code`, or `type.code`.
 fn parse_icmp_port(text: &str) -> Option<u16> {
-    let Some((icmp_type, code)) = text.split_once(['.', ',']) else { return text.parse().ok() };
-    Some(u16::from_be_bytes([icmp_type.parse().ok()?, code.parse().ok()?]))
+    let parse_pair = |(icmp_type, code): (&str, &str)| {
+        Some(u16::from_be_bytes([icmp_type.parse().ok()?, code.parse().ok()?]))
+    };
+    text.split_once(['.', ',']).and_then(parse_pair).or_else(|| parse_integer(text))
 }
 
 enum Section {
@@ -287,15 +296,18 @@ impl Section {
                 (*line_count > 2).then(|| "a row follows the summary without a header".into())
             }
         };
-        let text = line.trim_matches(|character: char| !character.is_alphanumeric());
+        let has_cell = |expected: &str| {
+            let Self::Records(header) = &*self else { return false };
+            split_cells(line, header.delimiter).any(|cell| cell.eq_ignore_ascii_case(expected))
+        };
         if let Some(header) = Header::parse_header(line) {
             if !header.has_column(Column::Protocol) {
                 return Err("the header has no pr or proto column".into());
             }
             *self = Self::Records(header);
-        } else if matches!(self, Self::Records(_)) && text.eq_ignore_ascii_case("summary") {
+        } else if has_cell("Summary") {
             *self = Self::Summary { line_count: 0 };
-        } else if let Some(error) = error.filter(|_| text != "No matching flows") {
+        } else if let Some(error) = error.filter(|_| !line.contains("No matching flows")) {
             return Err(error);
         }
         Ok(None)
@@ -320,7 +332,11 @@ impl RecordSource for NfdumpSource {
                     self.inference.infer_intervals(exporter, &mut rows)?;
             }
         }
-        for ParsedRow { exporter, record, .. } in rows {
+        for ParsedRow { exporter, mut record, .. } in rows {
+            // The decoder discards such an interval, by which nfdump has multiplied the counters.
+            if record.sampling_interval.is_some_and(|interval| is_implausible(interval, false)) {
+                undo_scaling(&mut record);
+            }
             decoder.admit_record(exporter, Ok(record), records);
         }
         records[first_index..].iter_mut().for_each(undo_scaling);

@@ -1,9 +1,10 @@
 //! Lines and values that the text formats share.
 
-use std::io::{BufRead, Read};
+use std::io::{BufRead, BufReader, Read};
 use std::net::IpAddr;
 use std::str::FromStr;
 
+use encoding_rs_io::DecodeReaderBytes;
 use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::Offset;
@@ -13,14 +14,19 @@ use super::Input;
 const MAX_LINE_LENGTH: u64 = 1 << 20;
 
 pub(super) struct LineReader {
-    input: Input,
-    line: String,
+    /// Converts UTF-16 with a byte-order mark.
+    input: BufReader<DecodeReaderBytes<Input, Vec<u8>>>,
+    line: Vec<u8>,
     line_number: u64,
 }
 
 impl LineReader {
     pub fn new(input: Input) -> Self {
-        Self { input, line: String::new(), line_number: 0 }
+        Self {
+            input: BufReader::new(DecodeReaderBytes::new(input)),
+            line: Vec::new(),
+            line_number: 0,
+        }
     }
 
     /// Passes the next line to `parse`, and prefixes an error with the line number. Returns
@@ -30,7 +36,7 @@ impl LineReader {
         mut parse: impl FnMut(&str) -> Result<(), String>,
     ) -> Result<bool, String> {
         self.line.clear();
-        let result = self.input.by_ref().take(MAX_LINE_LENGTH).read_line(&mut self.line);
+        let result = self.input.by_ref().take(MAX_LINE_LENGTH).read_until(b'\n', &mut self.line);
         let locate = |line_number, cause| format!("line {line_number}: {cause}");
         match result.map_err(|error| locate(self.line_number + 1, error.to_string()))? as u64 {
             0 => return Ok(false),
@@ -39,8 +45,10 @@ impl LineReader {
             }
             _ => {}
         }
+        // The values that are read are ASCII, so the encoding of other columns does not matter.
+        let text = String::from_utf8_lossy(&self.line);
         // Some spreadsheets end lines with a carriage return alone.
-        let text = self.line.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']);
+        let text = text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']);
         for line in text.split('\r') {
             self.line_number += 1;
             parse(line).map_err(|cause| locate(self.line_number, cause))?;
@@ -50,7 +58,7 @@ impl LineReader {
 }
 
 /// Parses a protocol number or name. A well-formed name of a rare protocol, which detection would
-/// ignore, gives `None`.
+/// ignore, or no name gives `None`.
 pub(super) fn parse_protocol(text: &str) -> Result<Option<u8>, String> {
     const NAMES: [(&str, u8); 20] = [
         ("tcp", 6),
@@ -80,7 +88,9 @@ pub(super) fn parse_protocol(text: &str) -> Result<Option<u8>, String> {
         && text.contains(|character: char| character.is_ascii_alphabetic())
         && text.ends_with(|last: char| last.is_ascii_alphanumeric() || last == '+');
     match number {
-        None if !is_name => Err(format!("protocol {text:?} is not a name or a number to 255")),
+        None if !is_name && !text.is_empty() => {
+            Err(format!("protocol {text:?} is not a name or a number to 255"))
+        }
         _ => Ok(number),
     }
 }
@@ -90,12 +100,30 @@ pub(super) fn parse_address(text: &str) -> Option<IpAddr> {
     text.parse::<IpAddr>().ok().map(|address| address.to_canonical())
 }
 
-/// Accepts the suffix `.0`, with which data frame libraries write whole numbers.
+/// Also accepts `23.0` and `2.3E+01`, as data frame libraries and spreadsheets write whole numbers.
+/// More decimals are refused, because `23.000` may have a thousands separator.
 pub(super) fn parse_integer<T: FromStr>(text: &str) -> Option<T> {
-    text.strip_suffix(".0").unwrap_or(text).parse().ok()
+    text.parse().ok().or_else(|| {
+        let text = text.replace(',', ".");
+        let is_unambiguous =
+            text.contains(['e', 'E']) || text.ends_with(".0") || text.ends_with(".00");
+        text.parse::<f64>().ok().filter(|_| is_unambiguous)?.to_string().parse().ok()
+    })
 }
 
-/// Parses a year-first date and time, in UTC unless it has an offset, or Unix seconds. Returns
+/// Parses a date and time without an offset, unless the order of its day and month is ambiguous.
+fn parse_civil_time(text: &str) -> Option<DateTime> {
+    const DATE_FORMATS: [&str; 6] =
+        ["%Y-%m-%d", "%d.%m.%Y", "%d-%m-%Y", "%m-%d-%Y", "%d %b %Y", "%d-%b-%Y"];
+    text.parse().ok().or_else(|| {
+        let parse = |format| DateTime::strptime(format!("{format} %H:%M:%S%.f"), text).ok();
+        let mut times =
+            DATE_FORMATS.into_iter().filter_map(parse).filter(|time| time.year() >= 1970);
+        times.next().filter(|first| times.all(|time| time == *first))
+    })
+}
+
+/// Parses a date and time, in UTC unless it has an offset, or Unix seconds. Returns
 /// Unix milliseconds.
 pub(super) fn parse_time(text: &str) -> Option<u64> {
     // Smaller numbers are spreadsheet day serials or uptimes, and larger ones are not seconds.
@@ -107,7 +135,6 @@ pub(super) fn parse_time(text: &str) -> Option<u64> {
     let has_seconds = text.split_once(':').is_some_and(|(_, rest)| rest.get(2..3) == Some(":"));
     let text = text.replace('/', "-");
     let timestamp = text.parse::<Timestamp>().ok();
-    let timestamp =
-        timestamp.or_else(|| Offset::UTC.to_timestamp(text.parse::<DateTime>().ok()?).ok());
+    let timestamp = timestamp.or_else(|| Offset::UTC.to_timestamp(parse_civil_time(&text)?).ok());
     timestamp.filter(|_| has_seconds)?.as_millisecond().try_into().ok()
 }

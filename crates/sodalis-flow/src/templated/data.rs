@@ -3,11 +3,15 @@
 
 use std::net::IpAddr;
 
+use super::TemplateKey;
 use super::element::Field;
-use super::options::{DomainOptions, read_stated_intervals};
+use super::flow_table::FlowTable;
+use super::options::{DomainOptions, fill_missing_intervals, has_all_intervals};
 use super::run::{RecordRun, RecordView};
+use super::sampling::read_stated_intervals;
 use super::template::Template;
 use super::time::MessageClock;
+use crate::address_space::AddressSpace;
 use crate::decoder::Output;
 use crate::health::SkipReason;
 use crate::packet::IpPacket;
@@ -16,15 +20,19 @@ use crate::{Direction, FlowRecord, protocol};
 /// What the records of one data set have in common.
 pub(super) struct SetContext<'a> {
     pub template: &'a Template,
-    pub template_id: u16,
+    pub key: TemplateKey,
     pub clock: MessageClock,
     pub system_init_unix_millis: Option<u64>,
-    /// The options that supply the sampling intervals.
-    pub options: Option<&'a DomainOptions>,
+    /// The options that supply the sampling intervals, in order of precedence: those of the port
+    /// and of the domain, and the same for the samplers of the exporter's other domains.
+    pub options: [Option<&'a DomainOptions>; 4],
+    /// Whether the domain's only sampler applies to records that name none.
+    pub implies_sampler: bool,
 }
 
 impl SetContext<'_> {
-    pub fn decode_run(&self, run: &RecordRun, output: &mut Output) {
+    /// Appends the records of `run`, which are normalized if `flows` is present.
+    pub fn decode_run(&self, run: &RecordRun, flows: Option<&mut FlowTable>, output: &mut Output) {
         let first_index = output.records.len();
         output.records.resize(first_index + run.rows.len(), FlowRecord::EMPTY);
         let records = &mut output.records[first_index..];
@@ -33,19 +41,37 @@ impl SetContext<'_> {
         read_integers(run, records);
         read_icmp_types(run, records);
         self.read_times(run, records);
-        read_stated_intervals(run, records);
-        if let Some(options) = self.options {
-            options.fill_intervals(run, self.template_id, records);
-        }
+        self.read_intervals(run, records);
 
-        if !has_addresses || run.has_field(Field::FrameSection) || run.has_field(Field::IpSection) {
-            let mut views = run.list_records();
-            let skipped = output.records.extract_if(first_index.., |record| {
-                let result = views.next().map(|view| read_packet_section(view, record));
-                let reason = result.and_then(Result::err).filter(|_| !has_addresses);
-                reason.inspect(|&reason| output.counters.count_skipped(reason)).is_some()
-            });
-            skipped.for_each(drop);
+        let mut flows = flows.filter(|_| self.template.needs_normalization);
+        if has_addresses && !self.template.has_packet_section && flows.is_none() {
+            return;
+        }
+        // The finished records are appended, and then replace the decoded ones.
+        let decoded_range = first_index..output.records.len();
+        for (index, view) in decoded_range.clone().zip(run.list_records()) {
+            let mut record = output.records[index];
+            match (read_packet_section(view, output.address_space, &mut record), &mut flows) {
+                (Err(reason), _) if !has_addresses => output.counters.count_skipped(reason),
+                (_, Some(flows)) => self.normalize_record(view, record, flows, output),
+                (_, None) => output.records.push(record),
+            }
+        }
+        output.records.drain(decoded_range);
+    }
+
+    fn read_intervals(&self, run: &RecordRun, records: &mut [FlowRecord]) {
+        read_stated_intervals(run, self.template.has_sampling_ratio, records);
+        for options in self.options.iter().flatten() {
+            if has_all_intervals(records) {
+                return;
+            }
+            options.fill_intervals(run, self.key.template_id, records);
+        }
+        if self.implies_sampler
+            && let Some(options) = self.options[0].or(self.options[1])
+        {
+            fill_missing_intervals(records, options.find_common_sampler_interval());
         }
     }
 }
@@ -87,11 +113,29 @@ where
 fn read_integers(run: &RecordRun, records: &mut [FlowRecord]) {
     use Field::*;
     run.copy_integers(Protocol, records, |record, value| record.protocol = Some(value as u8));
+    for (number, source_field, destination_field) in [
+        (protocol::TCP, TcpSourcePort, TcpDestinationPort),
+        (protocol::UDP, UdpSourcePort, UdpDestinationPort),
+    ] {
+        if run.has_field(destination_field) {
+            for (view, record) in run.list_records().zip(&mut *records) {
+                if record.protocol == Some(number) {
+                    [record.src_port, record.dst_port] = [source_field, destination_field]
+                        .map(|field| view.get_integer(field).map(|port| port as u16));
+                }
+            }
+        }
+    }
     run.copy_integers(SourcePort, records, |record, port| record.src_port = Some(port as u16));
     run.copy_integers(DestinationPort, records, |record, port| record.dst_port = Some(port as u16));
     run.copy_integers(TcpFlags, records, |record, flags| record.tcp_flags = Some(flags as u8));
-    run.copy_integers(Packets, records, |record, count| record.packets = Some(count));
-    run.copy_integers(Bytes, records, |record, count| record.bytes = Some(count));
+    let select_field = |field, other| if run.has_field(field) { field } else { other };
+    run.copy_integers(select_field(Packets, PostPackets), records, |record, count| {
+        record.packets = Some(count)
+    });
+    run.copy_integers(select_field(Bytes, PostBytes), records, |record, count| {
+        record.bytes = Some(count)
+    });
     run.copy_integers(FragmentOffset, records, |record, offset| {
         record.is_later_fragment = offset & 0x1fff != 0;
     });
@@ -135,12 +179,30 @@ fn read_icmp_types(run: &RecordRun, records: &mut [FlowRecord]) {
 }
 
 /// Reads the sampled header of a packet report (RFC 5477, RFC 7133).
-fn read_packet_section(view: RecordView, record: &mut FlowRecord) -> Result<(), SkipReason> {
-    let packet = match view.get_bytes(Field::FrameSection) {
-        Some(frame) => IpPacket::parse_ethernet(frame)?,
-        None => IpPacket::parse_ip(view.get_bytes(Field::IpSection).ok_or(SkipReason::NotIp)?)?,
+fn read_packet_section(
+    view: RecordView,
+    space: Option<&AddressSpace>,
+    record: &mut FlowRecord,
+) -> Result<(), SkipReason> {
+    const ETHERNET_FRAME: u64 = 1;
+    if view.get_integer(Field::SectionOffset) > Some(0)
+        || view.get_integer(Field::FrameType) > Some(ETHERNET_FRAME)
+    {
+        return Err(SkipReason::Unsupported);
+    }
+    // A section of fixed length is padded.
+    let length = view.get_integer(Field::SectionLength).filter(|&length| length > 0);
+    let get_section = |field| {
+        let section = view.get_bytes(field)?;
+        length.and_then(|length| section.get(..length as usize)).or(Some(section))
     };
-    packet.fill_record(record);
-    record.bytes = view.get_integer(Field::FrameLength).or(record.bytes);
-    Ok(())
+    let packet = (get_section(Field::FrameSection).map(IpPacket::parse_ethernet))
+        .or_else(|| get_section(Field::IpSection).map(IpPacket::parse_ip))
+        .or_else(|| get_section(Field::MplsPayloadSection).map(IpPacket::parse_mpls_payload))
+        .ok_or(SkipReason::NotIp)??;
+    if record.packets <= Some(1) {
+        record.bytes = view.get_integer(Field::FrameLength).or(record.bytes);
+        record.bytes = record.bytes.or(view.get_integer(Field::PacketLength));
+    }
+    packet.fill_record(space, record)
 }

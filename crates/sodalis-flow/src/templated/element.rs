@@ -1,6 +1,8 @@
 //! The information elements that are read, by their numbers in the IANA IPFIX registry. NetFlow v9
 //! shares the numbering.
 
+use super::Version;
+
 /// A value that the decoder reads. Several elements may supply one field.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Field {
@@ -11,9 +13,31 @@ pub(super) enum Field {
     Protocol,
     SourcePort,
     DestinationPort,
+    TcpSourcePort,
+    TcpDestinationPort,
+    UdpSourcePort,
+    UdpDestinationPort,
     TcpFlags,
+    SynCount,
+    FinCount,
+    RstCount,
+    AckCount,
     Packets,
     Bytes,
+    PostPackets,
+    PostBytes,
+    PacketLength,
+    ReversePackets,
+    ReverseBytes,
+    ReverseTcpFlags,
+    ReverseIcmpTypeCode,
+    BiflowDirection,
+    FlowId,
+    FirewallEvent,
+    NatEvent,
+    EndReason,
+    ClassOfService,
+    Vlan,
     InputInterface,
     OutputInterface,
     Direction,
@@ -28,12 +52,31 @@ pub(super) enum Field {
     Icmpv6TypeCode,
     FrameSection,
     IpSection,
+    MplsPayloadSection,
+    SectionOffset,
+    SectionLength,
+    FrameType,
     FrameLength,
     SamplerId,
     SamplingInterval,
     RandomInterval,
     PacketInterval,
     PacketSpace,
+    FlowInterval,
+    FlowSpace,
+    TimeInterval,
+    TimeSpace,
+    FlowTimeInterval,
+    FlowTimeSpace,
+    Probability,
+    OutputRangeMin,
+    OutputRangeMax,
+    SelectedRangeMin,
+    SelectedRangeMax,
+    ObservedPackets,
+    SelectedPackets,
+    ObservedFlows,
+    SelectedFlows,
     SamplingSize,
     SamplingPopulation,
     LineCardId,
@@ -44,10 +87,16 @@ pub(super) enum Field {
 
 pub(super) const FIELD_COUNT: usize = Field::DomainId as usize + 1;
 
-/// The encoding of a time element.
+/// The meaning of a counter, or the encoding of a time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum TimeFormat {
+pub(super) enum Format {
+    /// Any other value. As a counter, it covers the time since the flow's previous record.
     #[default]
+    Plain,
+    /// A counter since the start of the flow.
+    Total,
+    /// A plain counter of a connection's initiator or responder.
+    ByRole,
     Milliseconds,
     Seconds,
     Microseconds,
@@ -65,11 +114,14 @@ pub(super) struct Usage {
     pub field: Field,
     /// Of a template's elements for one field, the last with the lowest rank counts.
     pub rank: u8,
-    pub time_format: TimeFormat,
+    pub format: Format,
 }
 
 /// Element 0 is reserved, so it stands for every element that is not read.
 pub(super) const IGNORED_ELEMENT: u16 = 0;
+
+/// Marks the reverse direction of an element (RFC 5103). No IPFIX element has this bit.
+pub(super) const REVERSE_BIT: u16 = 0x8000;
 
 /// Returns the element that corresponds to a NetFlow v9 scope type (RFC 3954 section 6.1).
 pub(super) fn convert_netflow9_scope(scope_type: u16) -> u16 {
@@ -81,17 +133,61 @@ pub(super) fn convert_netflow9_scope(scope_type: u16) -> u16 {
     }
 }
 
-pub(super) fn find_usage(element: u16) -> Option<Usage> {
-    use Field::*;
-    use TimeFormat::*;
+/// The elements that count a flow's packets and bytes, in order of preference.
+const COUNTERS: [(u16, Field, Format); 22] = [
+    (2, Field::Packets, Format::Plain),
+    (1, Field::Bytes, Format::Plain),
+    (86, Field::Packets, Format::Total),
+    (85, Field::Bytes, Format::Total),
+    (298, Field::Packets, Format::ByRole),
+    (231, Field::Bytes, Format::ByRole),
+    (299, Field::ReversePackets, Format::ByRole),
+    (232, Field::ReverseBytes, Format::ByRole),
+    // After a middlebox.
+    (172, Field::Packets, Format::Total),
+    (171, Field::Bytes, Format::Total),
+    // At the link layer.
+    (430, Field::Packets, Format::Plain),
+    (352, Field::Bytes, Format::Plain),
+    (417, Field::Bytes, Format::Plain),
+    (431, Field::Packets, Format::Total),
+    (353, Field::Bytes, Format::Total),
+    (420, Field::Bytes, Format::Total),
+    // At the transport layer.
+    (402, Field::Packets, Format::Plain),
+    (401, Field::Bytes, Format::Plain),
+    // In reports of dropped packets.
+    (133, Field::Packets, Format::Plain),
+    (132, Field::Bytes, Format::Plain),
+    (135, Field::Packets, Format::Total),
+    (134, Field::Bytes, Format::Total),
+];
 
-    let ranked = |field, rank| Usage { field, rank, time_format: TimeFormat::default() };
+pub(super) fn find_usage(element: u16, version: Version) -> Option<Usage> {
+    use Field::*;
+    use Format::*;
+
+    let ranked = |field, rank| Usage { field, rank, format: Format::default() };
     let only = |field| ranked(field, 0);
-    let time = |field, rank, time_format| Usage { field, rank, time_format };
+    let time = |field, rank, format| Usage { field, rank, format };
+    if version == Version::Ipfix && element & REVERSE_BIT != 0 {
+        let forward = find_usage(element & !REVERSE_BIT, version)?;
+        let field = match forward.field {
+            Packets => ReversePackets,
+            Bytes => ReverseBytes,
+            TcpFlags => ReverseTcpFlags,
+            IcmpTypeCode | Icmpv6TypeCode => ReverseIcmpTypeCode,
+            _ => return None,
+        };
+        return Some(Usage { field, ..forward });
+    }
+    if let Some(rank) = COUNTERS.iter().position(|counter| counter.0 == element) {
+        let (_, field, format) = COUNTERS[rank];
+        return Some(Usage { field, rank: rank as u8, format });
+    }
     Some(match element {
-        1 => ranked(Bytes, 0),
-        2 => ranked(Packets, 0),
         4 => only(Protocol),
+        5 => only(ClassOfService),
         6 => only(TcpFlags),
         7 => only(SourcePort),
         8 => only(SourceIpv4),
@@ -101,20 +197,27 @@ pub(super) fn find_usage(element: u16) -> Option<Usage> {
         14 => only(OutputInterface),
         21 => time(EndTime, 3, Uptime),
         22 => time(StartTime, 3, Uptime),
+        23 => only(PostBytes),
+        24 => only(PostPackets),
+        // The length of the smallest packet.
+        25 => ranked(PacketLength, 1),
         27 => only(SourceIpv6),
         28 => only(DestinationIpv6),
         32 => only(IcmpTypeCode),
         34 => only(SamplingInterval),
         48 | 302 => only(SamplerId),
         50 => only(RandomInterval),
+        58 | 243 => only(Vlan),
         61 => only(Direction),
-        85 => ranked(Bytes, 1),
-        86 => ranked(Packets, 1),
         88 => only(FragmentOffset),
+        102 | 409 => only(SectionOffset),
+        104 => ranked(FrameSection, 1),
+        136 => only(EndReason),
         139 => only(Icmpv6TypeCode),
         141 => only(LineCardId),
         143 => only(MeteringProcessId),
         145 => only(TemplateId),
+        148 => only(FlowId),
         149 => only(DomainId),
         150 => time(StartTime, 2, Seconds),
         151 => time(EndTime, 2, Seconds),
@@ -129,18 +232,49 @@ pub(super) fn find_usage(element: u16) -> Option<Usage> {
         162 => time(Duration, 1, Microseconds),
         176 => only(IcmpType),
         178 => only(Icmpv6Type),
+        180 => only(UdpSourcePort),
+        181 => only(UdpDestinationPort),
+        182 => only(TcpSourcePort),
+        183 => only(TcpDestinationPort),
+        190 | 224 => only(PacketLength),
+        218 => only(SynCount),
+        219 => only(FinCount),
+        220 => only(RstCount),
+        222 => only(AckCount),
+        230 => only(NatEvent),
+        // Early versions of Cisco ASA use the second number.
+        233 | 40_005 => only(FirewallEvent),
+        239 => only(BiflowDirection),
         252 => ranked(InputInterface, 1),
         305 => only(PacketInterval),
         306 => only(PacketSpace),
+        307 => only(TimeInterval),
+        308 => only(TimeSpace),
         309 => only(SamplingSize),
         310 => only(SamplingPopulation),
+        311 => only(Probability),
         312 => only(FrameLength),
         313 => only(IpSection),
         315 => only(FrameSection),
+        317 => only(MplsPayloadSection),
+        318 => only(ObservedPackets),
+        319 => only(SelectedPackets),
         // The observation time of an event or a packet report.
         322 => time(EndTime, 5, Seconds),
         323 => time(EndTime, 4, Milliseconds),
         324 | 325 => time(EndTime, 4, Ntp),
+        329 => only(OutputRangeMin),
+        330 => only(OutputRangeMax),
+        331 => only(SelectedRangeMin),
+        332 => only(SelectedRangeMax),
+        394 => only(ObservedFlows),
+        395 => only(SelectedFlows),
+        396 => only(FlowInterval),
+        397 => only(FlowSpace),
+        398 => only(FlowTimeInterval),
+        399 => only(FlowTimeSpace),
+        408 => only(FrameType),
+        410 => only(SectionLength),
         _ => return None,
     })
 }
@@ -152,7 +286,7 @@ impl Field {
         match self {
             Self::SourceIpv4 | Self::DestinationIpv4 => length == 4,
             Self::SourceIpv6 | Self::DestinationIpv6 => length == 16,
-            Self::FrameSection | Self::IpSection => length > 0,
+            Self::FrameSection | Self::IpSection | Self::MplsPayloadSection => length > 0,
             _ => (1..=8).contains(&length),
         }
     }

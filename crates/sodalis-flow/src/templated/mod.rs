@@ -1,9 +1,13 @@
 //! NetFlow v9 (RFC 3954) and IPFIX (RFC 7011): messages, sets and the template cache.
 
 mod data;
+mod domain;
 mod element;
+mod flow_table;
+mod normalize;
 mod options;
 mod run;
+mod sampling;
 mod saved;
 mod template;
 mod time;
@@ -13,6 +17,9 @@ use std::net::{IpAddr, SocketAddr};
 use serde::{Deserialize, Serialize};
 
 use self::data::SetContext;
+use self::domain::{Announcement, Domain};
+use self::element::Field;
+use self::flow_table::FlowTable;
 use self::options::{DomainOptions, Precedence};
 use self::run::RecordRun;
 pub use self::saved::SavedTemplates;
@@ -37,8 +44,7 @@ pub(crate) enum Version {
     Ipfix,
 }
 
-/// The scope of options. It has no port, because options may arrive from another source port than
-/// the data that they describe.
+/// An observation domain, on any source port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 struct DomainKey {
     address: IpAddr,
@@ -89,10 +95,13 @@ pub(crate) struct TemplatedDecoder {
     pub netflow9_lifetime_millis: u64,
     /// RFC 7011 section 8.1 applies template withdrawals, and section 8.4 ignores those over UDP.
     pub applies_withdrawals: bool,
-    /// Whether a domain without intervals uses the samplers of its exporter's other domains.
-    pub shares_options: bool,
+    /// See [`ExporterPolicy::allows_inference`](crate::ExporterPolicy).
+    pub allows_inference: bool,
     templates: BoundedMap<TemplateKey, CachedTemplate>,
-    domains: BoundedMap<DomainKey, DomainOptions>,
+    domains: BoundedMap<DomainKey, Domain>,
+    /// The samplers of all domains of each exporter. The keys have no `domain_id`.
+    shared_samplers: BoundedMap<DomainKey, Domain>,
+    flows: FlowTable,
     /// Present in a lookahead, which skips flow records, and keeps the first definition of each
     /// template and the first options of each scope.
     first_definitions: Option<BoundedMap<TemplateKey, Definition>>,
@@ -103,7 +112,9 @@ impl TemplatedDecoder {
         Self {
             netflow9_lifetime_millis: NETFLOW9_LIFETIME_MILLIS,
             applies_withdrawals: false,
-            shares_options: false,
+            allows_inference: false,
+            shared_samplers: BoundedMap::new(MAX_DOMAINS),
+            flows: FlowTable::new(),
             templates: BoundedMap::new(MAX_TEMPLATES),
             domains: BoundedMap::new(MAX_DOMAINS),
             first_definitions: None,
@@ -226,14 +237,24 @@ impl TemplatedDecoder {
             if let Some(first_definitions) = &mut self.first_definitions {
                 first_definitions.get_or_insert_with(key, || definition.clone());
             }
-            match Template::compile_definition(template_id, definition) {
-                Ok(template) => self
-                    .templates
-                    .insert_entry(key, CachedTemplate { template, refresh_unix_millis }),
-                Err(error) => result = result.and(Err(error)),
-            }
+            result = result.and(self.insert_template(key, definition, refresh_unix_millis));
         }
         result
+    }
+
+    fn insert_template(
+        &mut self,
+        key: TemplateKey,
+        definition: Definition,
+        refresh_unix_millis: Option<u64>,
+    ) -> Result<(), DatagramError> {
+        let template = Template::compile_definition(key, definition)?;
+        if self.allows_inference && !template.definition.is_options() {
+            let domain = self.domains.get_or_insert_with(key.domain, Domain::default);
+            domain.learn_template(key.port, &template, refresh_unix_millis.unwrap_or(0));
+        }
+        self.templates.insert_entry(key, CachedTemplate { template, refresh_unix_millis });
+        Ok(())
     }
 
     /// Removes the template `key`, or with `is_all` every template of its domain and kind.
@@ -268,47 +289,60 @@ impl TemplatedDecoder {
         let is_lookahead = self.first_definitions.is_some();
         let record_count = if template.definition.is_options() {
             let precedence = if is_lookahead { Precedence::First } else { Precedence::Latest };
-            let domains = &mut self.domains;
-            template.visit_runs(body, |run| learn_options(domains, key.domain, run, precedence))
+            let announcement = Announcement { port: key.port, unix_millis: now_millis, precedence };
+            template.visit_runs(body, |run| {
+                for (domain_id, options) in list_options(run) {
+                    if let Some(samplers) = options.extract_shared() {
+                        let key = DomainKey { domain_id: None, ..key.domain };
+                        let shared = self.shared_samplers.get_or_insert_with(key, Domain::default);
+                        shared.learn_options(&samplers, announcement);
+                    }
+                    let key =
+                        DomainKey { domain_id: domain_id.or(key.domain.domain_id), ..key.domain };
+                    let domain = self.domains.get_or_insert_with(key, Domain::default);
+                    domain.learn_options(&options, announcement);
+                }
+            })
         } else if is_lookahead {
             return Ok(None);
         } else {
-            let has_intervals = |options: &&mut DomainOptions| options.has_intervals(now_millis);
-            let own_options = self.domains.get_mut(&key.domain);
-            let system_init_unix_millis =
-                own_options.as_ref().and_then(|options| options.system_init_unix_millis);
-            let mut options = own_options.filter(has_intervals);
-            if options.is_none() && self.shares_options {
-                let shared_key = DomainKey { domain_id: None, ..key.domain };
-                options = self.domains.get_mut(&shared_key).filter(has_intervals);
-            }
-            let (template_id, options) = (key.template_id, options.as_deref());
-            let context =
-                SetContext { template, template_id, clock, system_init_unix_millis, options };
-            template.visit_runs(body, |run| context.decode_run(run, output))
+            let domain = self.domains.get_mut(&key.domain).map(|domain| &*domain);
+            let shared = (self.allows_inference && template.has_field(Field::SamplerId))
+                .then(|| self.shared_samplers.get_mut(&DomainKey { domain_id: None, ..key.domain }))
+                .and_then(|shared| shared.map(|shared| &*shared));
+            let [port, shared_port] = [domain, shared].map(|domain| domain?.ports.get(&key.port));
+            let options = [
+                port.map(|port| &port.options),
+                domain.map(|domain| &domain.fallback),
+                shared_port.map(|port| &port.options),
+                shared.map(|shared| &shared.fallback),
+            ];
+            let context = SetContext {
+                template,
+                key,
+                clock,
+                system_init_unix_millis: (options.iter().flatten())
+                    .find_map(|options| options.system_init_unix_millis),
+                options: options.map(|options| options.filter(|o| o.has_intervals(now_millis))),
+                // Beside records that name their sampler, the others are unsampled.
+                implies_sampler: self.allows_inference
+                    && port.is_some_and(|port| !port.names_samplers),
+            };
+            let mut flows = self.allows_inference.then_some(&mut self.flows);
+            template.visit_runs(body, |run| context.decode_run(run, flows.as_deref_mut(), output))
         };
         record_count.map(Some).ok_or(DatagramError::Truncated("variable-length data record"))
     }
 }
 
-/// Stores the options records of `run`, which arrived in a message of `message_domain`.
-fn learn_options(
-    domains: &mut BoundedMap<DomainKey, DomainOptions>,
-    message_domain: DomainKey,
-    run: &RecordRun,
-    precedence: Precedence,
-) {
+/// Returns what each options record of `run` announces, and the domain that it names as its scope.
+fn list_options(run: &RecordRun) -> impl Iterator<Item = (Option<u32>, DomainOptions)> {
     let mut stated = vec![FlowRecord::EMPTY; run.rows.len()];
-    options::read_stated_intervals(run, &mut stated);
-    for (record, stated) in run.list_records().zip(stated) {
-        let announced = DomainOptions::read_options(record, stated.sampling_interval);
-        let shared = announced.extract_shared().map(|options| (None, options));
-        let own = (options::read_domain_id(record).or(message_domain.domain_id), announced);
-        for (domain_id, options) in shared.into_iter().chain([own]) {
-            let domain = DomainKey { domain_id, ..message_domain };
-            domains.get_or_insert_with(domain, Default::default).merge_options(options, precedence);
-        }
-    }
+    sampling::read_stated_intervals(run, true, &mut stated);
+    run.list_records().zip(stated).map(|(record, stated)| {
+        let options = DomainOptions::read_options(record, stated.sampling_interval);
+        (options::read_domain_id(record), options)
+    })
 }
 
 /// Returns the identifier and the end of the set at `offset`, or `None` if only padding remains.

@@ -7,24 +7,29 @@ use serde::{Deserialize, Serialize};
 
 use super::element::Field;
 use super::run::{RecordRun, RecordView};
-use crate::FlowRecord;
+use super::sampling::read_measured_interval;
+use crate::{Direction, FlowRecord};
 
 const MAX_SCOPES: usize = 1024;
 
 /// What an options record's sampling interval applies to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Scope {
+    /// The interface at which a flow is metered.
     Interface(u64),
     Sampler(u64),
     Template(u64),
     Domain,
     LineCard(u64),
     MeteringProcess(u64),
-    /// One template on one input interface.
+    /// One template on one metered interface.
     TemplateInterface(u64, u64),
+    OutputInterface(u64),
+    /// A sampler whose interval follows from its statistics.
+    MeasuredSampler(u64),
 }
 
-/// The options of one observation domain.
+/// Options that apply within one observation domain.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct DomainOptions {
     intervals: BTreeMap<Scope, NonZeroU32>,
@@ -45,16 +50,22 @@ impl DomainOptions {
     pub fn read_options(record: RecordView, interval: Option<NonZeroU32>) -> Self {
         let system_init_unix_millis = record.get_integer(Field::SystemInitTime);
         let mut options = Self { system_init_unix_millis, ..Self::default() };
-        let Some(interval) = interval else { return options };
+        let Some(interval) = interval else {
+            let scope = record.get_integer(Field::SamplerId).map(Scope::MeasuredSampler);
+            options.intervals.extend(scope.zip(read_measured_interval(record)));
+            return options;
+        };
         let sampler = record.get_integer(Field::SamplerId).map(Scope::Sampler);
         // Software exporters scope their only interval to interface 0.
-        let interface = record.get_integer(Field::InputInterface).filter(|&index| index != 0);
+        let [interface, output_interface] = [Field::InputInterface, Field::OutputInterface]
+            .map(|field| record.get_integer(field).filter(|&index| index != 0));
         let scope = sampler.or(match (record.get_integer(Field::TemplateId), interface) {
             (Some(template), Some(interface)) => {
                 Some(Scope::TemplateInterface(template, interface))
             }
             (template, _) => template.map(Scope::Template).or(interface.map(Scope::Interface)),
         });
+        let scope = scope.or(output_interface.map(Scope::OutputInterface));
         if scope.is_none() {
             // Few data records name these, so the interval also serves the rest of the domain.
             let line_card = record.get_integer(Field::LineCardId).map(Scope::LineCard);
@@ -72,7 +83,7 @@ impl DomainOptions {
             .then(|| Self { intervals: self.intervals.clone(), ..Self::default() })
     }
 
-    pub fn merge_options(&mut self, announced: Self, precedence: Precedence) {
+    pub fn merge_options(&mut self, announced: &Self, precedence: Precedence) {
         let replaces = precedence == Precedence::Latest;
         if replaces || self.system_init_unix_millis.is_none() {
             self.system_init_unix_millis =
@@ -81,7 +92,7 @@ impl DomainOptions {
         if !announced.intervals.is_empty() && self.expiry_unix_millis.take().is_some() {
             self.intervals.clear();
         }
-        for (scope, interval) in announced.intervals {
+        for (&scope, &interval) in &announced.intervals {
             if replaces || !self.intervals.contains_key(&scope) {
                 self.intervals.insert(scope, interval);
             }
@@ -89,6 +100,40 @@ impl DomainOptions {
         while self.intervals.len() > MAX_SCOPES {
             self.intervals.pop_first();
         }
+    }
+
+    /// Removes what `other` states.
+    pub fn remove_options(&mut self, other: &Self) {
+        self.intervals.retain(|scope, _| !other.intervals.contains_key(scope));
+        self.system_init_unix_millis.take_if(|time| Some(*time) == other.system_init_unix_millis);
+    }
+
+    /// Adopts the intervals of `other` for the scopes of `changed`, unless its own are lower.
+    pub fn lower_intervals(&mut self, other: &Self, changed: &Self) {
+        for scope in changed.intervals.keys() {
+            if let Some(&interval) = other.intervals.get(scope) {
+                let own_interval = self.intervals.entry(*scope).or_insert(interval);
+                *own_interval = interval.min(*own_interval);
+            }
+        }
+    }
+
+    /// Returns the interval that all samplers have in common.
+    pub fn find_common_sampler_interval(&self) -> Option<NonZeroU32> {
+        let create_scope = [Scope::Sampler, Scope::MeasuredSampler]
+            .into_iter()
+            .find(|&create_scope| self.list_intervals(create_scope).next().is_some())?;
+        let mut intervals = self.list_intervals(create_scope);
+        intervals.next().filter(|&first| intervals.all(|interval| interval == first))
+    }
+
+    fn list_intervals(
+        &self,
+        create_scope: impl Fn(u64) -> Scope,
+    ) -> impl Iterator<Item = NonZeroU32> {
+        self.intervals
+            .range(create_scope(0)..=create_scope(u64::MAX))
+            .map(|(_, interval)| *interval)
     }
 
     /// Keeps the intervals until `expiry_unix_millis` or the next announcement, and nothing else.
@@ -102,73 +147,89 @@ impl DomainOptions {
             && self.expiry_unix_millis.is_none_or(|expiry| now_unix_millis < expiry)
     }
 
-    /// Gives each record without an interval that of its sampler, or else of its template, input
+    /// Gives each record without an interval that of its sampler, or else of its template, metered
     /// interface, metering process, line card or domain.
     pub fn fill_intervals(&self, run: &RecordRun, template_id: u16, records: &mut [FlowRecord]) {
+        use Field::{InputInterface, LineCardId, MeteringProcessId, OutputInterface, SamplerId};
+
         let get_interval = |scope| self.intervals.get(&scope).copied();
-        self.fill_by_field(run, Field::SamplerId, Scope::Sampler, records);
-        let template_id = template_id.into();
-        if let Some((Scope::TemplateInterface(..), _)) = self.intervals.last_key_value() {
-            let create_scope = |index| Scope::TemplateInterface(template_id, index);
-            self.fill_by_field(run, Field::InputInterface, create_scope, records);
+        let domain_interval = get_interval(Scope::Domain);
+        if self.intervals.len() == 1 && domain_interval.is_some() {
+            return fill_missing_intervals(records, domain_interval);
         }
-        let template_interval = get_interval(Scope::Template(template_id));
-        if template_interval.is_none() {
-            if let Some((Scope::Interface(_), _)) = self.intervals.first_key_value() {
-                self.fill_by_field(run, Field::InputInterface, Scope::Interface, records);
-            }
-            self.fill_by_field(run, Field::MeteringProcessId, Scope::MeteringProcess, records);
-            self.fill_by_field(run, Field::LineCardId, Scope::LineCard, records);
+        let [ingress, egress] = [Direction::Ingress, Direction::Egress].map(Some);
+        self.fill_by_field(run, SamplerId, Scope::Sampler, None, records);
+        if has_all_intervals(records) {
+            return;
         }
-        if let interval @ Some(_) = template_interval.or_else(|| get_interval(Scope::Domain)) {
-            for record in records {
-                record.sampling_interval = record.sampling_interval.or(interval);
-            }
-        }
+        let create_scope = |index| Scope::TemplateInterface(template_id.into(), index);
+        self.fill_by_field(run, InputInterface, create_scope, egress, records);
+        self.fill_by_egress_interface(run, create_scope, records);
+        fill_missing_intervals(records, get_interval(Scope::Template(template_id.into())));
+        self.fill_by_field(run, InputInterface, Scope::Interface, egress, records);
+        self.fill_by_field(run, OutputInterface, Scope::OutputInterface, ingress, records);
+        self.fill_by_egress_interface(run, Scope::Interface, records);
+        self.fill_by_field(run, MeteringProcessId, Scope::MeteringProcess, None, records);
+        self.fill_by_field(run, LineCardId, Scope::LineCard, None, records);
+        fill_missing_intervals(records, domain_interval);
+        self.fill_by_field(run, SamplerId, Scope::MeasuredSampler, None, records);
     }
 
-    /// Gives each record without an interval that of the scope that its `field` names.
+    /// Gives each record without an interval that of the scope that its `field` names, unless it
+    /// has `excluded_direction`.
     fn fill_by_field(
         &self,
         run: &RecordRun,
         field: Field,
         create_scope: impl Fn(u64) -> Scope,
+        excluded_direction: Option<Direction>,
         records: &mut [FlowRecord],
     ) {
+        if !run.has_field(field) || self.list_intervals(&create_scope).next().is_none() {
+            return;
+        }
         let mut previous = None;
         run.copy_integers(field, records, |record, id| {
             previous.take_if(|(previous_id, _)| *previous_id != id);
             let (_, interval) = *previous
                 .get_or_insert_with(|| (id, self.intervals.get(&create_scope(id)).copied()));
-            record.sampling_interval = record.sampling_interval.or(interval);
+            if excluded_direction.is_none() || record.direction != excluded_direction {
+                record.sampling_interval = record.sampling_interval.or(interval);
+            }
         });
+    }
+
+    /// An egress record was metered at its output interface.
+    fn fill_by_egress_interface(
+        &self,
+        run: &RecordRun,
+        create_scope: impl Fn(u64) -> Scope,
+        records: &mut [FlowRecord],
+    ) {
+        if self.list_intervals(&create_scope).next().is_some() {
+            run.copy_integers(Field::OutputInterface, records, |record, index| {
+                if record.direction == Some(Direction::Egress) && record.sampling_interval.is_none()
+                {
+                    record.sampling_interval = self.intervals.get(&create_scope(index)).copied();
+                }
+            });
+        }
+    }
+}
+
+pub(super) fn has_all_intervals(records: &[FlowRecord]) -> bool {
+    records.iter().all(|record| record.sampling_interval.is_some())
+}
+
+pub(super) fn fill_missing_intervals(records: &mut [FlowRecord], interval: Option<NonZeroU32>) {
+    if interval.is_some() {
+        for record in records {
+            record.sampling_interval = record.sampling_interval.or(interval);
+        }
     }
 }
 
 /// Returns the observation domain that an options record names as its scope.
 pub(super) fn read_domain_id(record: RecordView) -> Option<u32> {
     record.get_integer(Field::DomainId).map(|domain_id| domain_id as u32)
-}
-
-/// Sets the intervals that the records of `run` state themselves. Of several encodings, the
-/// preferred one is read last.
-pub(super) fn read_stated_intervals(run: &RecordRun, records: &mut [FlowRecord]) {
-    let store = |record: &mut FlowRecord, interval: u64| {
-        let interval = interval.try_into().ok().and_then(NonZeroU32::new);
-        record.sampling_interval = interval.or(record.sampling_interval);
-    };
-    run.copy_integers(Field::SamplingInterval, records, store);
-    run.copy_integers(Field::RandomInterval, records, store);
-    if !run.has_field(Field::PacketSpace) && !run.has_field(Field::SamplingPopulation) {
-        return;
-    }
-    let divide = |population: u64, size: u64| population.checked_add(size / 2)?.checked_div(size);
-    for (view, record) in run.list_records().zip(records) {
-        let get_pair = |first, second| view.get_integer(first).zip(view.get_integer(second));
-        let from_space = get_pair(Field::PacketInterval, Field::PacketSpace)
-            .and_then(|(size, space)| divide(size.checked_add(space)?, size));
-        let from_population = get_pair(Field::SamplingSize, Field::SamplingPopulation)
-            .and_then(|(size, population)| divide(population, size));
-        from_space.into_iter().chain(from_population).for_each(|interval| store(record, interval));
-    }
 }

@@ -116,4 +116,11 @@ impl<'a> RecordView<'a> {
     pub fn get_integer(self, field: Field) -> Option<u64> {
         self.get_bytes(field).map(convert_integer)
     }
+
+    /// Reads a float64, which may be reduced to a float32 (RFC 7011 section 6.2).
+    pub fn get_float(self, field: Field) -> Option<f64> {
+        let bytes = self.get_bytes(field)?;
+        let reduced = bytes.try_into().map(|bytes| f32::from_be_bytes(bytes).into());
+        reduced.or_else(|_| bytes.try_into().map(f64::from_be_bytes)).ok()
+    }
 }

@@ -2,15 +2,18 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::domain::Domain;
 use super::options::DomainOptions;
-use super::template::{Definition, Template};
-use super::{CachedTemplate, DomainKey, NETFLOW9_LIFETIME_MILLIS, TemplateKey, TemplatedDecoder};
+use super::template::Definition;
+use super::{DomainKey, NETFLOW9_LIFETIME_MILLIS, TemplateKey, TemplatedDecoder};
 
 /// The templates and options that a [`Decoder`](crate::Decoder) has learned.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SavedTemplates {
     templates: Vec<(TemplateKey, Definition)>,
     domains: Vec<(DomainKey, DomainOptions)>,
+    /// The options of each source port.
+    ports: Vec<((DomainKey, u16), DomainOptions)>,
 }
 
 impl SavedTemplates {
@@ -19,7 +22,8 @@ impl SavedTemplates {
     /// one, or has failed to for the lifetime of a template.
     pub fn mark_stale(&mut self, now_unix_millis: u64) {
         self.templates.clear();
-        for (_, options) in &mut self.domains {
+        let port_options = self.ports.iter_mut().map(|(_, options)| options);
+        for options in self.domains.iter_mut().map(|(_, options)| options).chain(port_options) {
             options.mark_stale(now_unix_millis + NETFLOW9_LIFETIME_MILLIS);
         }
     }
@@ -36,8 +40,14 @@ impl TemplatedDecoder {
                 .map(|(key, cached)| (*key, cached.template.definition.clone()))
                 .collect(),
         };
-        let domains = self.domains.iter_entries().map(|(key, options)| (*key, options.clone()));
-        let mut saved = SavedTemplates { templates, domains: domains.collect() };
+        let mut saved = SavedTemplates { templates, ..Default::default() };
+        for (&key, domain) in self.domains.iter_entries().chain(self.shared_samplers.iter_entries())
+        {
+            saved.domains.push((key, domain.fallback.clone()));
+            let ports = domain.ports.iter();
+            saved.ports.extend(ports.map(|(&number, port)| ((key, number), port.options.clone())));
+        }
+        saved.ports.sort_by_key(|(key, _)| *key);
         saved.templates.sort_by_key(|(key, _)| *key);
         saved.domains.sort_by_key(|(key, _)| *key);
         saved
@@ -45,13 +55,20 @@ impl TemplatedDecoder {
 
     pub fn restore_templates(&mut self, saved: SavedTemplates) {
         for (key, definition) in saved.templates {
-            if let Ok(template) = Template::compile_definition(key.template_id, definition) {
-                self.templates
-                    .insert_entry(key, CachedTemplate { template, refresh_unix_millis: None });
-            }
+            // An invalid template is reported when its exporter sends it again.
+            let _ = self.insert_template(key, definition, None);
         }
         for (key, options) in saved.domains {
-            self.domains.insert_entry(key, options);
+            self.get_or_insert_domain(key).fallback = options;
         }
+        for ((key, port), options) in saved.ports {
+            self.get_or_insert_domain(key).get_or_insert_port(port, 0).options = options;
+        }
+    }
+
+    fn get_or_insert_domain(&mut self, key: DomainKey) -> &mut Domain {
+        let is_shared = key.domain_id.is_none();
+        let domains = if is_shared { &mut self.shared_samplers } else { &mut self.domains };
+        domains.get_or_insert_with(key, Domain::default)
     }
 }

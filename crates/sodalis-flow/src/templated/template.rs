@@ -3,16 +3,21 @@
 use serde::{Deserialize, Serialize};
 
 use super::element::{
-    FIELD_COUNT, Field, IGNORED_ELEMENT, TimeFormat, Usage, convert_netflow9_scope, find_usage,
+    FIELD_COUNT, Field, Format, IGNORED_ELEMENT, REVERSE_BIT, Usage, convert_netflow9_scope,
+    find_usage,
 };
+use super::normalize::NORMALIZED_FIELDS;
 use super::run::{Location, Locations, RecordRun};
-use super::{FIRST_TEMPLATE_ID, Version};
+use super::sampling::RATIO_FIELDS;
+use super::{FIRST_TEMPLATE_ID, TemplateKey, Version};
 use crate::DatagramError;
 use crate::cursor::Cursor;
 
 const MAX_FIELDS: usize = 512;
 const VARIABLE_LENGTH: u16 = 0xffff;
 const ENTERPRISE_BIT: u16 = 0x8000;
+/// RFC 5103 section 6.1.
+const REVERSE_ENTERPRISE_NUMBER: u32 = 29_305;
 
 /// A template as exported.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,8 +51,10 @@ impl Definition {
             if index < netflow9_scope_count {
                 element = convert_netflow9_scope(element);
             } else if version == Version::Ipfix && element & ENTERPRISE_BIT != 0 {
-                let _enterprise_number = cursor.read_u32()?;
-                element = IGNORED_ELEMENT;
+                element = match cursor.read_u32()? {
+                    REVERSE_ENTERPRISE_NUMBER => element & !ENTERPRISE_BIT | REVERSE_BIT,
+                    _ => IGNORED_ELEMENT,
+                };
             }
             Some((element, length))
         };
@@ -66,9 +73,12 @@ impl Definition {
 /// A compiled template.
 pub(super) struct Template {
     pub definition: Definition,
+    pub needs_normalization: bool,
+    pub has_sampling_ratio: bool,
+    pub has_packet_section: bool,
     /// Exact if `steps` is empty. Otherwise they are recomputed for each record.
     locations: Locations,
-    time_formats: [TimeFormat; FIELD_COUNT],
+    formats: [Format; FIELD_COUNT],
     /// A variable-length field counts as one byte.
     min_record_length: usize,
     /// With variable-length fields: the length and use of each field that is not empty.
@@ -77,7 +87,7 @@ pub(super) struct Template {
 
 impl Template {
     pub fn compile_definition(
-        template_id: u16,
+        TemplateKey { template_id, domain, .. }: TemplateKey,
         definition: Definition,
     ) -> Result<Self, DatagramError> {
         let invalid = |cause| Err(DatagramError::InvalidTemplate { template_id, cause });
@@ -91,7 +101,7 @@ impl Template {
 
         let mut selected: [Option<(usize, Usage)>; FIELD_COUNT] = [None; FIELD_COUNT];
         for (index, (element, length)) in fields().enumerate() {
-            if let Some(usage) = find_usage(element)
+            if let Some(usage) = find_usage(element, domain.version)
                 && usage.field.accepts_length(length)
                 && selected[usage.field as usize].is_none_or(|(_, old)| usage.rank <= old.rank)
             {
@@ -99,10 +109,10 @@ impl Template {
             }
         }
         let mut steps: Vec<_> = fields().map(|(_, length)| (length, None)).collect();
-        let mut time_formats = [TimeFormat::default(); FIELD_COUNT];
+        let mut formats = [Format::default(); FIELD_COUNT];
         for (index, usage) in selected.into_iter().flatten() {
             steps[index].1 = Some(usage.field);
-            time_formats[usage.field as usize] = usage.time_format;
+            formats[usage.field as usize] = usage.format;
         }
 
         let mut locations = [Location::default(); FIELD_COUNT];
@@ -120,11 +130,29 @@ impl Template {
         if steps.iter().all(|(length, _)| *length != VARIABLE_LENGTH) {
             steps = Vec::new();
         }
-        Ok(Self { definition, locations, time_formats, min_record_length, steps })
+        let has_any = |fields: &[Field]| fields.iter().any(|&f| selected[f as usize].is_some());
+        Ok(Self {
+            needs_normalization: has_any(&NORMALIZED_FIELDS) || formats.contains(&Format::Total),
+            has_sampling_ratio: has_any(&RATIO_FIELDS),
+            has_packet_section: has_any(&[
+                Field::FrameSection,
+                Field::IpSection,
+                Field::MplsPayloadSection,
+            ]),
+            definition,
+            locations,
+            formats,
+            min_record_length,
+            steps,
+        })
     }
 
-    pub fn get_time_format(&self, field: Field) -> TimeFormat {
-        self.time_formats[field as usize]
+    pub fn has_field(&self, field: Field) -> bool {
+        self.locations[field as usize].length > 0
+    }
+
+    pub fn get_format(&self, field: Field) -> Format {
+        self.formats[field as usize]
     }
 
     /// Calls `visit` for the runs of records in the body of a set, and returns the number of

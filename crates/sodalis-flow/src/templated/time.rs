@@ -1,7 +1,7 @@
 //! The end time and duration of data records, from any of the time elements.
 
 use super::data::SetContext;
-use super::element::{Field, TimeFormat};
+use super::element::{Field, Format};
 use super::run::{RecordRun, RecordView};
 use crate::FlowRecord;
 use crate::uptime::{compute_uptime_duration, convert_uptime};
@@ -19,16 +19,16 @@ pub(super) struct MessageClock {
 impl SetContext<'_> {
     /// Sets the duration and end time of `records`.
     pub fn read_times(&self, run: &RecordRun, records: &mut [FlowRecord]) {
-        let formats = [Field::StartTime, Field::EndTime].map(|f| self.template.get_time_format(f));
+        let formats = [Field::StartTime, Field::EndTime].map(|f| self.template.get_format(f));
         let export_millis = self.clock.export_unix_millis;
         let is_read = match (formats, self.clock.uptime_millis) {
-            ([TimeFormat::Milliseconds, TimeFormat::Milliseconds], _) => {
+            ([Format::Milliseconds, Format::Milliseconds], _) => {
                 read_usual_times(run, records, |start, end| {
                     let (start, end) = (u64::from_be_bytes(start), u64::from_be_bytes(end));
                     Some((compute_duration(start, end), end)).filter(|_| start != 0 && end != 0)
                 })
             }
-            ([TimeFormat::Uptime, TimeFormat::Uptime], Some(export_uptime)) => {
+            ([Format::Uptime, Format::Uptime], Some(export_uptime)) => {
                 read_usual_times(run, records, |start, end| {
                     let (start, end) = (u32::from_be_bytes(start), u32::from_be_bytes(end));
                     let end_millis = convert_uptime(end, export_uptime, export_millis);
@@ -44,13 +44,13 @@ impl SetContext<'_> {
         }
     }
 
-    fn store_times(&self, formats: [TimeFormat; 2], view: RecordView, record: &mut FlowRecord) {
+    fn store_times(&self, formats: [Format; 2], view: RecordView, record: &mut FlowRecord) {
         let [start, end] = [Field::StartTime, Field::EndTime].map(|field| view.get_integer(field));
         let start_millis = self.convert_time(start, formats[0], view);
         let end_millis = self.convert_time(end, formats[1], view);
         let duration = match (formats, start.zip(end), start_millis.zip(end_millis)) {
             // Known even if the uptimes cannot be converted.
-            ([TimeFormat::Uptime, TimeFormat::Uptime], Some((start, end)), _) => {
+            ([Format::Uptime, Format::Uptime], Some((start, end)), _) => {
                 compute_uptime_duration(start as u32, end as u32)
             }
             (_, _, Some((start, end))) => compute_duration(start, end),
@@ -63,8 +63,8 @@ impl SetContext<'_> {
     }
 
     fn read_duration(&self, view: RecordView) -> Option<u32> {
-        let format = self.template.get_time_format(Field::Duration);
-        let units_per_milli = if format == TimeFormat::Microseconds { 1000 } else { 1 };
+        let format = self.template.get_format(Field::Duration);
+        let units_per_milli = if format == Format::Microseconds { 1000 } else { 1 };
         (view.get_integer(Field::Duration)? / units_per_milli).try_into().ok()
     }
 
@@ -77,26 +77,22 @@ impl SetContext<'_> {
 
     /// Returns Unix milliseconds. An absolute time of 0 was not set by the exporter.
     #[inline(always)]
-    fn convert_time(
-        &self,
-        value: Option<u64>,
-        format: TimeFormat,
-        view: RecordView,
-    ) -> Option<u64> {
+    fn convert_time(&self, value: Option<u64>, format: Format, view: RecordView) -> Option<u64> {
         let value = value?;
         let export_millis = self.clock.export_unix_millis;
         match format {
-            TimeFormat::ExportDelta => export_millis.checked_sub(value.div_ceil(1000)),
-            TimeFormat::Uptime => {
+            Format::ExportDelta => export_millis.checked_sub(value.div_ceil(1000)),
+            Format::Uptime => {
                 let export_uptime =
                     self.clock.uptime_millis.or_else(|| self.compute_export_uptime(view))?;
                 Some(convert_uptime(value as u32, export_uptime, export_millis))
             }
+            Format::Plain | Format::Total | Format::ByRole => None,
             _ if value == 0 => None,
-            TimeFormat::Milliseconds => Some(value),
-            TimeFormat::Seconds => Some(value.saturating_mul(1000)),
-            TimeFormat::Microseconds => Some(value / 1000),
-            TimeFormat::Ntp => {
+            Format::Milliseconds => Some(value),
+            Format::Seconds => Some(value.saturating_mul(1000)),
+            Format::Microseconds => Some(value / 1000),
+            Format::Ntp => {
                 let seconds = ((value >> 32) as u32).wrapping_sub(NTP_UNIX_OFFSET_SECONDS);
                 // Rounding to microseconds first undoes the truncation of the binary fraction.
                 let micros = ((value & 0xffff_ffff) * 1_000_000 + (1 << 31)) >> 32;

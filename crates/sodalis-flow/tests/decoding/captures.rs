@@ -1,20 +1,19 @@
 //! Exports of real routers, whose licences keep them out of this repository.
 
 use std::io::Write;
-use std::path::Path;
 
 use serde_json::Value;
 use sodalis_flow::{ExporterPolicy, FlowFile};
 
 #[test]
 fn vendor_captures_decode_to_expected_records() {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/flow-captures");
-    let Ok(entries) = std::fs::read_dir(&directory) else {
+    let Some(directory) = std::env::var_os("SODALIS_FLOW_CAPTURES") else {
         // The test harness would capture `eprintln!`.
-        let message = format!("skipped: the vendor captures need {}\n", directory.display());
-        std::io::stderr().write_all(message.as_bytes()).unwrap();
+        let message = b"skipped: SODALIS_FLOW_CAPTURES names no directory of vendor captures\n";
+        std::io::stderr().write_all(message).unwrap();
         return;
     };
+    let entries = std::fs::read_dir(&directory).unwrap();
     let paths = entries.map(|entry| entry.unwrap().path());
     let captures: Vec<_> = paths.filter(|path| path.extension() == Some("pcap".as_ref())).collect();
     assert!(!captures.is_empty(), "no capture in {}", directory.display());

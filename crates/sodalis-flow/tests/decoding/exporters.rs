@@ -100,7 +100,10 @@ fn warnings_name_each_fault() {
         decoder.decode_from(ROUTER, &encode_ipfix(&sets));
         decoder.0.get_exporter_health()[0].list_warnings().join("\n")
     };
-    assert_eq!(list_warnings(&[&[(4, 1, 6), (6, 1, 2), (2, 4, 1), (34, 4, 1000)]]), "");
+    assert_eq!(
+        list_warnings(&[&[(4, 1, 6), (7, 2, 1), (11, 2, 2), (6, 1, 2), (2, 4, 1), (34, 4, 1000)]]),
+        ""
+    );
     let warnings = list_warnings(&[
         &[(4, 1, 6), (61, 1, 0)],
         &[(61, 1, 1), (161, 4, 1 << 20), (34, 4, 1 << 20)],
@@ -123,4 +126,43 @@ fn clock_skew_is_reported() {
     let (source, datagram) = (ROUTER.parse().unwrap(), encode_ipfix(&[]));
     decoder.0.decode_datagram(source, EXPORT_MILLIS + 3_600_000, &datagram, &mut vec![]).unwrap();
     assert!(decoder.0.get_exporter_health()[0].list_warnings()[0].contains("-3600 s"));
+}
+
+#[test]
+fn feed_that_cannot_support_a_rule_names_the_cause() {
+    let cases: [(&[Field], &str); 7] = [
+        (&[], "unknown protocol name, or none"),
+        (&[(4, 1, 17)], "without a byte count"),
+        (&[(4, 1, 6)], "without ports"),
+        (&[(4, 1, 1)], "without a type"),
+        (&[(2, 4, 0), (1, 4, 0)], "count no packet"),
+        (&[(12, 4, 0x0c00_0001)], "no record is addressed to `address_space`"),
+        (&[(4, 1, 47)], "only tunnels are addressed"),
+    ];
+    for (fields, expected) in cases {
+        let mut decoder = TestDecoder::create_for_member();
+        decoder.decode_flow(fields);
+        assert!(decoder.join_warnings().contains(expected), "{}", decoder.join_warnings());
+        decoder.decode_flow(&[]);
+        assert!(!decoder.join_warnings().contains("address_space"), "{fields:?}");
+    }
+}
+
+#[test]
+fn implausible_interval_counts_only_if_it_is_configured() {
+    let little_endian = [1u32, 1000, 1024, 4096].map(u32::swap_bytes);
+    for interval in little_endian.into_iter().chain([u32::MAX]) {
+        for (settings, expected) in [
+            ("", None),
+            ("default_sampling_interval = 7", Some(7)),
+            (&format!("sampling_interval = {interval}"), Some(interval)),
+        ] {
+            let mut decoder = create_decoder(&[&format!("address = '192.0.2.1'\n{settings}")]);
+            let record = decoder.decode_flow(&[(34, 4, interval.into())])[0];
+            assert_eq!(record.sampling_interval.map(u32::from), expected, "{interval}");
+            assert!(decoder.join_warnings().contains("implausible"), "{interval}");
+        }
+    }
+    let record = TestDecoder::create_for_member().decode_flow(&[(34, 4, 100_000)])[0];
+    assert_eq!(record.sampling_interval.map(u32::from), Some(100_000));
 }

@@ -187,6 +187,13 @@ fn resaved_csv_gives_the_same_record() {
         clean
             .replace("15 07:59:58", "15T08:59:58+01:00")
             .replace("2027-01-15 08:00:00", "1800000000"),
+        clean.replace(",23,", ",2.3E+01,").replace(",40000,", ",4e4,"),
+        clean.replace("2027-01-15", "15.01.2027"),
+        clean.replace("2027-01-15 0", "1/15/2027 "),
+        clean.replace("2027-01-15", "15 Jan 2027"),
+        format!("{NFDUMP_HEADER},Bytes\n{NFDUMP_ROW},0.18 kB\n{}note\n", ",".repeat(11)),
+        format!("{clean}Summary\nflows\n1\n").replace('\n', ",note\n"),
+        format!("id,{NFDUMP_HEADER}\n1,{NFDUMP_ROW}\n2,Summary\n3,flows\n4,1\n"),
         format!("Flows of January\n\n{NFDUMP_HEADER}\n,,,\n{NFDUMP_ROW}\n\n"),
         format!("{}\n{}", quote(NFDUMP_HEADER), quote(NFDUMP_ROW)),
         format!("{NFDUMP_HEADER}\nNo matching flows\nSummary\nflows\n0\n{clean}"),
@@ -196,13 +203,72 @@ fn resaved_csv_gives_the_same_record() {
 }
 
 #[test]
-fn unknown_protocol_name_causes_a_warning() {
-    let input = Cursor::new(format!("{NFDUMP_HEADER}\n{}", NFDUMP_ROW.replace("TCP", "TPC")));
-    let (path, format) = ("a.csv".as_ref(), FileFormat::NfdumpCsv);
-    let mut file = FlowFile::from_reader(path, format, input, ExporterPolicy::default()).unwrap();
-    assert_eq!(file.by_ref().count(), 1);
-    let warnings = file.get_exporter_health()[0].list_warnings().join("\n");
-    assert!(warnings.contains("1 records with an unknown protocol name"), "{warnings}");
+fn csv_in_another_encoding_gives_the_same_record() {
+    let text = format!("\u{feff}{NFDUMP_HEADER},note\n{NFDUMP_ROW},café\n");
+    let utf16 = text.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>();
+    let latin1 = text.chars().skip(1).map(|character| character as u8).collect();
+    for bytes in [utf16, latin1] {
+        assert_eq!(read_file("a.csv", bytes), Ok(vec![get_expected_record()]));
+    }
+}
+
+#[test]
+fn icmp_type_is_read_in_every_spelling() {
+    for port in ["2048", "2048.0", "2.048E+03", "8.0"] {
+        let row = NFDUMP_ROW.replace("23,TCP", &format!("{port},ICMP"));
+        let records = read_file("a.csv", format!("{NFDUMP_HEADER}\n{row}")).unwrap();
+        assert_eq!(records[0].get_icmp_type(), Some(8), "{port}");
+    }
+}
+
+#[test]
+fn cell_that_turns_a_rule_off_causes_a_warning() {
+    for (from, to, expected) in [
+        ("TCP", "TPC", "1 records with an unknown protocol name"),
+        ("TCP", "", "1 records with an unknown protocol name"),
+        ("23,TCP", ",ICMP", "1 ICMP records without a type"),
+        ("23,TCP", ",UDP", "1 TCP or UDP records without ports"),
+    ] {
+        let input = Cursor::new(format!("{NFDUMP_HEADER}\n{}", NFDUMP_ROW.replace(from, to)));
+        let (path, format) = ("a.csv".as_ref(), FileFormat::NfdumpCsv);
+        let mut file = FlowFile::from_reader(path, format, input, Default::default()).unwrap();
+        assert_eq!(file.by_ref().flatten().count(), 1);
+        let warnings = file.get_exporter_health()[0].list_warnings().join("\n");
+        assert!(warnings.contains(expected), "{warnings}");
+    }
+}
+
+#[test]
+fn capture_tells_exports_on_any_port_from_dns_messages() {
+    let encode_packet = |ports: [u16; 2], payload: &[u8]| {
+        let udp = [&encode_halfwords(&ports), &encode_udp(payload)[4..]].concat();
+        encode_ipv4(17, 0, &udp)
+    };
+    let netflow9_sets =
+        [encode_template(0, 256, &ADDRESSES), encode_set(256, &[1; 8]), vec![0; 40]];
+    let exports = [
+        [encode_words(&[5 << 16 | 1]), vec![1; 20 + 48]].concat(),
+        encode_netflow9(0, &netflow9_sets.concat()),
+        encode_message(),
+        encode_sflow(&[encode_sampled_header(11, &encode_ipv4(1, 0, &[8]))]),
+    ];
+    let mut packets: Vec<_> =
+        (7000..).zip(exports).map(|(port, export)| encode_packet([5000, port], &export)).collect();
+    let answer = encode_halfwords(&[0xc00c, 1, 1, 0, 300, 4, 0xcb00, 0x7101]);
+    for identifier in [5, 9, 10] {
+        for (ports, flags) in [([53, 40_000], 0x8180), ([53, 2055], 0x8180), ([40_000, 53], 0)] {
+            let header = encode_halfwords(&[identifier, flags, 1, 4, 0, 0]);
+            let question = b"\x03www\x07example\x03com\0\0\x01\0\x01";
+            packets
+                .push(encode_packet(ports, &[&header, &question[..], &answer.repeat(4)].concat()));
+        }
+    }
+    let input = Cursor::new(encode_pcap(101, &packets));
+    let (path, format) = ("a.pcap".as_ref(), FileFormat::Capture);
+    let mut file = FlowFile::from_reader(path, format, input, Default::default()).unwrap();
+    assert_eq!(file.by_ref().flatten().count(), 4);
+    let exporters = file.get_exporter_health();
+    assert_eq!(exporters.iter().map(|exporter| exporter.counters.datagrams).sum::<u64>(), 4);
 }
 
 #[test]

@@ -39,11 +39,11 @@ fn lookahead_from_a_later_batch_repeats_and_omits_no_record() {
     let mut bytes = encode_ipfix(&encode_interval(10));
     for index in 0..5000 {
         let domain_id = if index < 2500 { 1 } else { 2 };
-        bytes.extend(encode_ipfix_message(domain_id, 0, &encode_flow(&[(2, 4, index)])));
+        bytes.extend(encode_ipfix_message(domain_id, 0, &encode_flow(&[(2, 4, index + 1)])));
     }
     bytes.extend(encode_ipfix_message(2, 0, &encode_interval(20)));
     let records = read_with_policy("a.ipfix", &bytes, create_policy()).unwrap();
-    assert!(records.iter().map(|record| record.packets.unwrap()).eq(0..5000));
+    assert!(records.iter().map(|record| record.packets.unwrap()).eq(1..=5000));
     assert!(list_intervals(&records) == [[Some(10); 2500], [Some(20); 2500]].concat());
 }
 
@@ -142,5 +142,48 @@ fn direction_of_a_probe_with_one_interface_removes_no_record() {
         for direction in [0, 1] {
             decoder.decode_record(&encode_metered_flow(direction, 9));
         }
+    }
+}
+
+#[test]
+fn routers_behind_one_relay_keep_their_own_intervals() {
+    let data = encode_ipfix(&encode_set(256, &encode_values(&ADDRESSES)));
+    let template = encode_template(2, 256, &ADDRESSES);
+    let routers = [("192.0.2.1:1", Some(1)), ("192.0.2.1:2", Some(10_000)), ("192.0.2.1:3", None)];
+    let [mut decoder, mut restored] = [(); 2].map(|()| TestDecoder::create_for_member());
+    for (source, interval) in routers {
+        let options = interval.map(u64::from).map(encode_interval).unwrap_or_default();
+        decoder.decode_from(source, &encode_ipfix(&[options, template.clone()].concat()));
+    }
+    restored.0.restore_templates(decoder.0.save_templates());
+    for (source, expected) in routers {
+        assert_eq!(list_intervals(&decoder.decode_from(source, &data)), [expected], "{source}");
+        assert_eq!(list_intervals(&restored.decode_from(source, &data)), [expected], "{source}");
+    }
+}
+
+#[test]
+fn ports_without_flows_supply_the_lowest_of_their_intervals() {
+    let mut decoder = TestDecoder::create_for_member();
+    for (port, interval, expected) in [(1, 100, 100), (1, 200, 200), (2, 9000, 200), (2, 50, 50)] {
+        decoder
+            .decode_from(&format!("192.0.2.1:{port}"), &encode_ipfix(&encode_interval(interval)));
+        assert_eq!(list_intervals(&decoder.decode_flow(&[])), [Some(expected)]);
+    }
+}
+
+#[test]
+fn only_sampler_of_a_domain_applies_unless_other_records_name_it() {
+    let encode_sampler = |id, interval| encode_options(&[(302, 4, id), (34, 4, interval)]);
+    for (further_sets, expected) in [
+        (vec![], Some(1000)),
+        (encode_sampler(2, 1000), Some(1000)),
+        (encode_sampler(2, 2000), None),
+        (encode_template(2, 300, &[(302, 4, 0)]), None),
+    ] {
+        let mut decoder = TestDecoder::create_for_member();
+        decoder
+            .decode_from(ROUTER, &encode_ipfix(&[encode_sampler(1, 1000), further_sets].concat()));
+        assert_eq!(list_intervals(&decoder.decode_flow(&[])), [expected]);
     }
 }

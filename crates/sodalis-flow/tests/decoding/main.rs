@@ -5,6 +5,7 @@ mod exporters;
 mod files;
 mod inference;
 mod nfdump_intervals;
+mod normalization;
 mod properties;
 mod samples;
 mod support;

@@ -26,6 +26,10 @@ fn every_encapsulation_gives_the_same_record() {
         (1, encode_ethernet(0x88a8, &prepend(&[5, 0x8100, 6, 0x0800]))),
         (1, encode_ethernet(0x8847, &prepend(&[1, 0x0040, 2, 0x0140]))),
         (1, encode_ethernet(0x8864, &prepend(&[0x1100, 1, 42, 0x0021]))),
+        (1, encode_ethernet(0x88e7, &prepend(&[0, 9, 1, 1, 1, 2, 2, 2, 0x0800]))),
+        (1, encode_ethernet(0x8926, &prepend(&[0, 9, 0x893f, 0, 0, 0, 0x0800]))),
+        (1, encode_ethernet(48, &prepend(&[0xaaaa, 0x0300, 0, 0x0800]))),
+        (7, prepend(&[0xff03, 0x0021])),
         (13, prepend(&[2, 0x0140])),
     ] {
         assert_eq!(decode_header(header_protocol, &header), expected, "{header:02x?}");
@@ -108,4 +112,104 @@ fn samples_that_the_agent_dropped_are_reported() {
     }
     let warnings = decoder.0.get_exporter_health()[0].list_warnings();
     assert!(warnings[0].starts_with("9 samples dropped by the sFlow agent"), "{warnings:?}");
+}
+
+#[test]
+fn pseudowire_is_read_whatever_its_mac_address() {
+    let ipv6 = [encode_halfwords(&[0x6000, 0, 20, 0x0640]), vec![0x20; 32], encode_syn()].concat();
+    let arp = [encode_halfwords(&[1, 0x0800]), vec![0x20; 42]].concat();
+    for (ethertype, packet) in
+        [(0x0800, encode_ipv4(6, 0, &encode_syn())), (0x86dd, ipv6), (0x0806, arp)]
+    {
+        let expected = Vec::from_iter((ethertype != 0x0806).then(|| decode_header(11, &packet)));
+        let mut payloads = vec![packet.clone()];
+        for first_byte in (0..=255).step_by(2) {
+            let mut frame = encode_ethernet(ethertype, &packet);
+            frame[..12].fill(0x20);
+            frame[0] = first_byte;
+            payloads.extend([[&[0; 4], &frame[..]].concat(), frame]);
+        }
+        for payload in payloads {
+            let header = [&encode_words(&[0x0006_41ff]), &payload[..]].concat();
+            let datagram = encode_sflow(&[encode_sampled_header(13, &header)]);
+            assert_eq!(
+                TestDecoder::new().decode_from(ROUTER, &datagram),
+                expected,
+                "{payload:02x?}"
+            );
+        }
+    }
+}
+
+/// Returns the IP protocol and the payload of each tunnel around `packet`.
+fn list_tunnels(packet: &[u8]) -> Vec<(u8, Vec<u8>)> {
+    let frame = &encode_ethernet(0x0800, packet)[..];
+    let tunnels: [(u8, &[u16], &[u8]); 15] = [
+        (4, &[], packet),
+        (4, &[], &encode_tunnel(10, 4, packet)),
+        (47, &[0, 0x0800], packet),
+        (47, &[0x2000, 0x6558, 0, 7], frame),
+        (47, &[0x1000, 0x88be, 0, 1, 0x1000, 0, 0, 0], frame),
+        (47, &[0, 0x22eb, 0x2000, 0, 0, 0, 0, 0], frame),
+        (97, &[0x3000], frame),
+        (137, &[6, 0x41ff], packet),
+        (143, &[], frame),
+        (17, &[50_000, 4789, 0, 0, 0x0800, 0, 0, 0x6400], frame),
+        (17, &[50_000, 4790, 0, 0, 0x0c00, 1, 0, 0x6400], packet),
+        (17, &[50_000, 6081, 0, 0, 0x0100, 0x6558, 0, 0x6400, 0, 0], frame),
+        (17, &[50_000, 6635, 0, 0, 6, 0x41ff], packet),
+        (17, &[2152, 2152, 0, 0, 0x34ff, 0, 0, 1, 0, 0x85, 0x0100, 0x0900], packet),
+        (17, &[1701, 1701, 0, 0, 0x4002, 0, 1, 1, 0xff03, 0x0021], packet),
+    ];
+    let encode =
+        |(protocol, header, inner)| (protocol, [&encode_halfwords(header)[..], inner].concat());
+    tunnels.map(encode).into()
+}
+
+/// Returns a packet to 10.0.0.2 whose source address starts with `source_byte`.
+fn encode_tunnel(source_byte: u8, protocol: u8, payload: &[u8]) -> Vec<u8> {
+    let mut packet = encode_ipv4(protocol, 0, payload);
+    packet[12] = source_byte;
+    packet
+}
+
+#[test]
+fn own_tunnel_yields_its_inner_packet_and_an_inbound_one_its_sender() {
+    let packet = encode_ipv4(6, 0, &encode_syn());
+    let expected = FlowRecord { bytes: Some(40), ..decode_header(11, &packet) };
+    for (protocol, payload) in list_tunnels(&packet) {
+        let mut decoder = TestDecoder::create_for_member();
+        let mut decode_sample = |header: &[u8]| {
+            decoder.decode_from(ROUTER, &encode_sflow(&[encode_sampled_header(11, header)]))
+        };
+        let own = encode_tunnel(10, protocol, &payload);
+        assert_eq!(decode_sample(&own), [expected], "{payload:02x?}");
+        assert_eq!(decode_sample(&own[..own.len() - 30]), [], "{payload:02x?}");
+        let inbound = decode_sample(&encode_tunnel(11, protocol, &payload))[0];
+        assert_eq!(
+            (inbound.src_addr, inbound.protocol),
+            (parse_address("11.0.2.1"), Some(protocol))
+        );
+        assert_eq!(decoder.get_counters().skipped_truncated, 1);
+    }
+}
+
+#[test]
+fn packet_section_has_a_size_and_keeps_the_counters_of_its_flow() {
+    let section = &encode_ipv4(17, 0, &encode_udp(&[0; 440]))[..28];
+    let cases: [(&[Field], u64, u64); 4] = [
+        (&[], 1, 468),
+        (&[(224, 2, 470)], 1, 470),
+        (&[(312, 2, 482)], 1, 482),
+        (&[(2, 4, 10), (1, 4, 4000), (312, 2, 482)], 10, 4000),
+    ];
+    for element in [313, 317] {
+        for (fields, packets, bytes) in cases {
+            let template = encode_template(2, 256, &[fields, &[(element, 28, 0)]].concat());
+            let data = encode_set(256, &[&encode_values(fields), section].concat());
+            let record =
+                TestDecoder::new().decode_record(&encode_ipfix(&[template, data].concat()));
+            assert_eq!((record.packets, record.bytes), (Some(packets), Some(bytes)), "{fields:?}");
+        }
+    }
 }

@@ -12,6 +12,8 @@ pub const ROUTER: &str = "192.0.2.1:5000";
 
 /// An element, its length and its value.
 pub type Field = (u16, u16, u64);
+/// Added to an element for its reverse direction.
+pub const REVERSE: u16 = 0x8000;
 /// 11.0.0.1 to 10.0.0.2.
 pub const ADDRESSES: [Field; 2] = [(8, 4, 0x0b00_0001), (12, 4, 0x0a00_0002)];
 
@@ -32,7 +34,10 @@ pub fn encode_set(set_id: u16, body: &[u8]) -> Vec<u8> {
 }
 
 pub fn encode_specifiers(fields: &[Field]) -> Vec<u8> {
-    fields.iter().flat_map(|&(element, length, _)| encode_halfwords(&[element, length])).collect()
+    let encode = |&(element, length, _): &Field| {
+        encode_halfwords(&[element, length, 0, 29_305][..if element >= REVERSE { 4 } else { 2 }])
+    };
+    fields.iter().flat_map(encode).collect()
 }
 
 pub fn encode_values(fields: &[Field]) -> Vec<u8> {
@@ -121,6 +126,21 @@ pub struct TestDecoder(pub Decoder);
 impl TestDecoder {
     pub fn new() -> Self {
         Self(Decoder::new(ExporterPolicy::default()))
+    }
+
+    /// Returns a decoder like that of a collector whose member has 10.0.0.0/8.
+    pub fn create_for_member() -> Self {
+        let policy = parse_policy(&["address = '0.0.0.0/0'"]);
+        Self(Decoder::new(policy.with_address_space(vec!["10.0.0.0/8".parse().unwrap()])))
+    }
+
+    /// Decodes one record with [`ADDRESSES`] and `fields`.
+    pub fn decode_flow(&mut self, fields: &[Field]) -> Vec<FlowRecord> {
+        self.decode_from(ROUTER, &encode_ipfix(&encode_flow(fields)))
+    }
+
+    pub fn join_warnings(&self) -> String {
+        self.0.get_exporter_health()[0].list_warnings().join("\n")
     }
 
     pub fn try_decode(

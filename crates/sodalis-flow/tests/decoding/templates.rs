@@ -106,7 +106,14 @@ fn uptime_wraps() {
 
 #[test]
 fn every_interval_encoding_is_read_in_data_and_options() {
-    let cases: [(&[Field], Option<u32>); 7] = [
+    let cases: [(&[Field], Option<u32>); 14] = [
+        (&[(396, 1, 1), (397, 2, 999)], Some(1000)),
+        (&[(307, 4, 10), (308, 4, 9990)], Some(1000)),
+        (&[(398, 8, 10), (399, 8, 9990)], Some(1000)),
+        (&[(311, 8, 0.001f64.to_bits())], Some(1000)),
+        (&[(311, 4, 0.001f32.to_bits().into())], Some(1000)),
+        (&[(311, 8, f64::NAN.to_bits())], None),
+        (&[(329, 4, 0), (330, 4, 9999), (331, 4, 10), (332, 4, 19)], Some(1000)),
         (&[(34, 4, 1000)], Some(1000)),
         (&[(50, 2, 1000), (34, 4, 1)], Some(1000)),
         (&[(305, 4, 2), (306, 4, 1998), (50, 4, 7)], Some(1000)),
@@ -297,4 +304,50 @@ fn restored_decoder_needs_no_template_or_options() {
     restored.0.restore_templates(original.0.save_templates());
     assert_eq!(restored.decode_record(&encode_ipfix(&encode_bare_data())), expected);
     assert_eq!(get_interval(expected), Some(512));
+}
+
+#[test]
+fn record_has_the_interval_of_its_metered_interface() {
+    // The scope of the options of interface 4, the record's direction, and its interval.
+    for (scope, direction, expected) in [(10, 0, 10), (10, 1, 1000), (14, 0, 10), (14, 1, 1000)] {
+        let sets = [
+            encode_options(&[(10, 4, 3), (34, 4, 10)]),
+            encode_options(&[(scope, 4, 4), (34, 4, 1000)]),
+            encode_flow(&[(10, 4, 3), (14, 4, 4), (61, 1, direction)]),
+        ];
+        let record = TestDecoder::new().decode_record(&encode_ipfix(&sets.concat()));
+        assert_eq!(get_interval(record), Some(expected), "scope={scope}, direction={direction}");
+    }
+}
+
+#[test]
+fn statistics_of_a_selector_apply_until_it_states_an_interval() {
+    let mut decoder = TestDecoder::new();
+    let statistics = encode_options(&[(302, 4, 1), (318, 8, 9900), (319, 8, 10)]);
+    let stated = encode_options(&[(302, 4, 1), (34, 4, 1000)]);
+    for (options, expected) in [(&statistics, 990), (&stated, 1000), (&statistics, 1000)] {
+        let datagram = encode_ipfix(&[&options[..], &encode_flow(&[(302, 4, 1)])].concat());
+        assert_eq!(get_interval(decoder.decode_record(&datagram)), Some(expected));
+    }
+}
+
+#[test]
+fn every_counter_element_is_read() {
+    let packet_elements = [2, 24, 86, 133, 135, 172, 298, 402, 430, 431];
+    for element in packet_elements {
+        assert_eq!(decode_fields(&[(element, 4, 7)]).packets, Some(7), "element {element}");
+    }
+    for element in [1, 23, 85, 132, 134, 171, 231, 352, 353, 401, 417, 420] {
+        assert_eq!(decode_fields(&[(element, 4, 7)]).bytes, Some(7), "element {element}");
+    }
+    let all_counters = packet_elements.map(|element| (element, 4, element.into()));
+    assert_eq!(decode_fields(&all_counters).packets, Some(2));
+}
+
+#[test]
+fn ports_are_read_from_the_elements_of_their_protocol() {
+    for (protocol, expected) in [(17, (1, 2)), (6, (3, 4))] {
+        let fields = [(4, 1, protocol), (180, 2, 1), (181, 2, 2), (182, 2, 3), (183, 2, 4)];
+        assert_eq!(decode_fields(&fields).get_ports(), Some(expected));
+    }
 }

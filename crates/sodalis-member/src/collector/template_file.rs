@@ -10,7 +10,9 @@ use sodalis_host::{Host, write_durably};
 use sodalis_protocol::rpc::{decode_value, encode_value};
 
 /// Precedes the encoded time of writing and the templates.
-const FORMAT_TAG: &[u8] = b"sodalis templates 1\n";
+const FORMAT_TAG: &[u8] = b"sodalis templates 2\n";
+/// Format 1 lacks the last list, the options of each source port.
+const FORMAT_1_TAG: &[u8] = b"sodalis templates 1\n";
 /// During a longer outage an exporter may have redefined its templates.
 const MAX_AGE_MILLIS: u64 = 30 * 60_000;
 const REWRITE_INTERVAL_MILLIS: u64 = 60_000;
@@ -65,6 +67,9 @@ impl TemplateFile {
 }
 
 fn decode_file(bytes: &[u8]) -> anyhow::Result<(u64, SavedTemplates)> {
+    if let Some(body) = bytes.strip_prefix(FORMAT_1_TAG) {
+        return Ok(decode_value(&[body, &encode_value::<[()]>(&[])].concat())?);
+    }
     Ok(decode_value(bytes.strip_prefix(FORMAT_TAG).context("unknown format")?)?)
 }
 

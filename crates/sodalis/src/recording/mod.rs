@@ -102,11 +102,14 @@ impl Recording {
             member.warn_about_unused_exporters(files);
         }
         let span = reader.span.into_inner().expect("a panic ends the process");
-        let [(first_epoch, _), (last_epoch, _)] =
-            span.context(match (range.from, range.until) {
-                (None, None) => "the flow files hold no record",
-                _ => "the flow files hold no record within --from and --until",
-            })?;
+        let [(first_epoch, _), (last_epoch, _)] = span.with_context(|| {
+            let mut lines = vec![match (range.from, range.until) {
+                (None, None) => "the flow files hold no record".to_owned(),
+                _ => "the flow files hold no record within --from and --until".to_owned(),
+            }];
+            lines.extend(files.iter().flatten().flat_map(RecordedFile::list_warnings));
+            lines.join("\n  ")
+        })?;
         Ok(Self { files, epochs: first_epoch..=last_epoch, spill: reader.spill })
     }
 
@@ -184,8 +187,10 @@ struct Reader {
 
 impl Reader {
     fn read_file(&self, member: &MemberDirectory, path: &Path) -> anyhow::Result<RecordedFile> {
-        let mut file = FlowFile::open_path(path, ExporterPolicy::new(member.exporters.clone()))?;
         let settings = &member.settings;
+        let policy = ExporterPolicy::new(member.exporters.clone())
+            .with_address_space([&settings.address_space[..], &settings.unused_space].concat());
+        let mut file = FlowFile::open_path(path, policy)?;
         let mut counter = Counter::new(&settings.address_space, &settings.unused_space);
         let timing = Timing::default();
         let get_epoch = |record: &FlowRecord| timing.get_epoch_at(record.end_unix_millis);

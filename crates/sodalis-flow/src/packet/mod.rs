@@ -1,20 +1,18 @@
 //! Link, IP and transport headers, of sampled packets and of captured export datagrams.
 
+mod link;
+mod tunnel;
+
 use std::net::IpAddr;
 
+pub(crate) use self::tunnel::Tunnel;
+use crate::address_space::AddressSpace;
 use crate::cursor::Cursor;
 use crate::health::SkipReason;
 use crate::{FlowRecord, protocol};
 
-const ETHERTYPE_IPV4: u16 = 0x0800;
-const ETHERTYPE_IPV6: u16 = 0x86dd;
-pub(crate) const ETHERTYPE_MPLS: u16 = 0x8847;
-const ETHERTYPE_MPLS_MULTICAST: u16 = 0x8848;
-const ETHERTYPE_PPPOE_SESSION: u16 = 0x8864;
-/// 802.1Q, 802.1ad and the pre-standard QinQ tag.
-const ETHERTYPES_VLAN: [u16; 3] = [0x8100, 0x88a8, 0x9100];
-
-/// The outermost IP packet of a frame.
+/// An IP packet, which may be captured in part.
+#[derive(Clone, Copy)]
 pub(crate) struct IpPacket<'a> {
     pub src_addr: IpAddr,
     pub dst_addr: IpAddr,
@@ -23,6 +21,10 @@ pub(crate) struct IpPacket<'a> {
     pub fragment: Fragment,
     /// The captured part of the payload.
     pub payload: &'a [u8],
+    /// The stated length, with the header. It is 0 with segmentation offload.
+    length: u32,
+    /// Whether the captured bytes end before `length`.
+    is_truncated: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -34,37 +36,6 @@ pub(crate) struct Fragment {
 }
 
 impl<'a> IpPacket<'a> {
-    pub fn parse_ethernet(frame: &'a [u8]) -> Result<Self, SkipReason> {
-        let mut cursor = Cursor(frame);
-        let ethertype = cursor.skip_bytes(12).and_then(|()| cursor.read_u16());
-        Self::parse_ethertype(ethertype.ok_or(SkipReason::Truncated)?, cursor.0)
-    }
-
-    /// Parses `bytes`, which follow `ethertype`, through any VLAN tags, MPLS labels and PPPoE.
-    pub fn parse_ethertype(mut ethertype: u16, bytes: &'a [u8]) -> Result<Self, SkipReason> {
-        let mut cursor = Cursor(bytes);
-        let mut read_word = || cursor.read_u32().ok_or(SkipReason::Truncated);
-        while ETHERTYPES_VLAN.contains(&ethertype) {
-            ethertype = read_word()? as u16;
-        }
-        match ethertype {
-            ETHERTYPE_IPV4 | ETHERTYPE_IPV6 => {}
-            ETHERTYPE_MPLS | ETHERTYPE_MPLS_MULTICAST => {
-                const BOTTOM_OF_STACK: u32 = 0x100;
-                while read_word()? & BOTTOM_OF_STACK == 0 {}
-            }
-            ETHERTYPE_PPPOE_SESSION => {
-                const PPP_IP_PROTOCOLS: [u16; 2] = [0x0021, 0x0057];
-                let (_session, length_and_protocol) = (read_word()?, read_word()?);
-                if !PPP_IP_PROTOCOLS.contains(&(length_and_protocol as u16)) {
-                    return Err(SkipReason::NotIp);
-                }
-            }
-            _ => return Err(SkipReason::NotIp),
-        }
-        Self::parse_ip(cursor.0)
-    }
-
     pub fn parse_ip(bytes: &'a [u8]) -> Result<Self, SkipReason> {
         match bytes.first() {
             Some(0x45..=0x4f) => Self::parse_ipv4(bytes).ok_or(SkipReason::Truncated),
@@ -91,6 +62,8 @@ impl<'a> IpPacket<'a> {
                 has_more: flags_and_offset & 0x2000 != 0,
             },
             payload: strip_trailer(bytes, total_length).get(header_length..).unwrap_or_default(),
+            length: total_length.into(),
+            is_truncated: bytes.len() < total_length.into(),
         })
     }
 
@@ -105,6 +78,8 @@ impl<'a> IpPacket<'a> {
             protocol,
             fragment: Fragment::default(),
             payload: strip_trailer(cursor.0, payload_length),
+            length: u32::from(payload_length) + 40,
+            is_truncated: cursor.0.len() < payload_length.into(),
         };
         while packet.fragment.offset == 0 && packet.skip_extension_header().is_some() {}
         Some(packet)
@@ -139,19 +114,35 @@ impl<'a> IpPacket<'a> {
         Some(())
     }
 
-    /// Makes `record` describe this one packet. The fields that its exporter supplies are kept.
-    pub fn fill_record(&self, record: &mut FlowRecord) {
-        (record.src_addr, record.dst_addr) = (self.src_addr, self.dst_addr);
-        record.protocol = Some(self.protocol);
-        record.is_later_fragment = self.fragment.offset != 0;
-        record.packets = Some(1);
+    /// Makes `record` describe this packet, or with `space` the one that it tunnels. The fields that
+    /// the exporter supplies are kept, unless they describe the tunnel.
+    pub fn fill_record(
+        self,
+        space: Option<&AddressSpace>,
+        record: &mut FlowRecord,
+    ) -> Result<(), SkipReason> {
+        let packet = self.remove_tunnels(space)?;
+        let packets = record.packets.unwrap_or(1).max(1);
+        if packet.length != self.length {
+            (record.bytes, record.src_port, record.dst_port) = (None, None, None);
+        }
+        let stated_bytes = packets.checked_mul(packet.length.into()).filter(|&bytes| bytes > 0);
+        record.bytes = record.bytes.filter(|&bytes| bytes > 0).or(stated_bytes);
+        record.packets = Some(packets);
+        (record.src_addr, record.dst_addr) = (packet.src_addr, packet.dst_addr);
+        record.protocol = Some(packet.protocol);
+        record.is_later_fragment = packet.fragment.offset != 0;
 
-        let header = if record.is_later_fragment { &[] } else { self.payload };
-        let has_ports = matches!(self.protocol, protocol::TCP | protocol::UDP);
-        let mut ports = Cursor(if has_ports { header } else { &[] });
-        (record.src_port, record.dst_port) = (ports.read_u16(), ports.read_u16());
-        record.tcp_flags = header.get(13).copied().filter(|_| self.protocol == protocol::TCP);
-        record.icmp_type = header.first().copied().filter(|_| record.is_icmp());
+        let header = if record.is_later_fragment { &[] } else { packet.payload };
+        let has_ports = matches!(packet.protocol, protocol::TCP | protocol::UDP);
+        let mut ports = Cursor(header);
+        record.src_port = ports.read_u16().or(record.src_port).filter(|_| has_ports);
+        record.dst_port = ports.read_u16().or(record.dst_port).filter(|_| has_ports);
+        let tcp_flags = header.get(13).copied().or(record.tcp_flags);
+        record.tcp_flags = tcp_flags.filter(|_| packet.protocol == protocol::TCP);
+        record.icmp_type =
+            header.first().copied().or(record.icmp_type).filter(|_| record.is_icmp());
+        Ok(())
     }
 }
 

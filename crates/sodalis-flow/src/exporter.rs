@@ -1,0 +1,123 @@
+//! Applies one exporter's settings to its records, and keeps its health.
+
+use std::net::IpAddr;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+
+use crate::address_space::AddressSpace;
+use crate::health::MAX_USUAL_INTERVAL;
+use crate::packet::Tunnel;
+use crate::{Coverage, ExporterHealth, ExporterSettings, FlowRecord};
+
+/// The highest default of a known device, that of Arista's sFlow agent.
+const MAX_PLAUSIBLE_INTERVAL: u32 = 1 << 20;
+/// The longest usual active timeout, within which an exporter reports each of its flows.
+const MAX_ACTIVE_TIMEOUT_MILLIS: u64 = 30 * 60_000;
+/// After this many records, only one of each datagram is compared with the address space.
+const MAX_COVERAGE_RECORDS: u64 = 1 << 20;
+
+/// Returns whether `interval` is more probably an exporter's fault than its setting. NetFlow and
+/// IPFIX exporters that write a usual interval in little-endian order give a multiple of 65,536.
+pub(crate) fn is_implausible(interval: NonZeroU32, is_sflow: bool) -> bool {
+    let interval = interval.get();
+    interval > MAX_PLAUSIBLE_INTERVAL
+        || interval > MAX_USUAL_INTERVAL && interval.is_multiple_of(1 << 16) && !is_sflow
+}
+
+pub(crate) struct Exporter {
+    pub settings: Arc<ExporterSettings>,
+    pub health: ExporterHealth,
+    pub sends_sflow: bool,
+    allows_inference: bool,
+    first_arrival_unix_millis: Option<u64>,
+}
+
+impl Exporter {
+    pub fn new(address: IpAddr, settings: Arc<ExporterSettings>, allows_inference: bool) -> Self {
+        let health = ExporterHealth::new(address);
+        Self {
+            settings,
+            health,
+            sends_sflow: false,
+            allows_inference,
+            first_arrival_unix_millis: None,
+        }
+    }
+
+    /// Returns whether a flow that has had no record yet may be older than the first datagram.
+    pub fn is_new_at(&mut self, arrival_unix_millis: u64) -> bool {
+        let first_millis = *self.first_arrival_unix_millis.get_or_insert(arrival_unix_millis);
+        arrival_unix_millis.saturating_sub(first_millis) <= MAX_ACTIVE_TIMEOUT_MILLIS
+    }
+
+    /// Filters, corrects and counts `records[first_index..]`.
+    pub fn admit_records(
+        &mut self,
+        records: &mut Vec<FlowRecord>,
+        first_index: usize,
+        address_space: Option<&AddressSpace>,
+    ) {
+        if self.settings.filters_records() {
+            let removed =
+                records.extract_if(first_index.., |new| !self.settings.accepts_record(new));
+            self.health.counters.filtered_records += removed.count() as u64;
+        }
+        if let Some(offset) = records[first_index..].iter().position(is_unusual) {
+            let is_removed = |new: &mut _| is_unusual(new) && !self.admit_unusual_record(new);
+            records.extract_if(first_index + offset.., is_removed).for_each(drop);
+        }
+        let new_records = &mut records[first_index..];
+        if self.settings.corrects_records() {
+            new_records.iter_mut().for_each(|record| self.settings.correct_record(record));
+        }
+        if let Some(space) = address_space.filter(|_| self.health.coverage != Coverage::Member) {
+            self.update_coverage(new_records, space);
+        }
+        self.health.counters.count_records(new_records);
+        if let Some(record) = new_records.last() {
+            self.health.sampling_interval = record.sampling_interval;
+        }
+    }
+
+    /// Returns whether `record` counts.
+    fn admit_unusual_record(&mut self, record: &mut FlowRecord) -> bool {
+        let counters = &mut self.health.counters;
+        if self.allows_inference && record.is_empty() {
+            counters.records_without_traffic += 1;
+            return false;
+        }
+        counters.count_missing_fields(record);
+        if self.settings.sampling_interval.is_none()
+            && record.sampling_interval.is_some_and(|n| is_implausible(n, self.sends_sflow))
+        {
+            counters.records_with_implausible_interval += 1;
+            self.health.implausible_interval = record.sampling_interval;
+            record.sampling_interval.take_if(|_| self.allows_inference);
+        }
+        true
+    }
+
+    fn update_coverage(&mut self, records: &[FlowRecord], space: &AddressSpace) {
+        let is_sampled = self.health.counters.records > MAX_COVERAGE_RECORDS;
+        for record in records.iter().take(if is_sampled { 1 } else { usize::MAX }) {
+            let tunnel = Tunnel::identify_transport(record.protocol.unwrap_or(0), record.dst_port);
+            let coverage = match (space.contains_address(record.dst_addr), tunnel) {
+                (false, _) => Coverage::OtherNetworks,
+                (true, Some(_)) => Coverage::Tunnels,
+                (true, None) => Coverage::Member,
+            };
+            self.health.coverage = self.health.coverage.max(coverage);
+        }
+    }
+}
+
+/// Returns whether `record` may lack a field, be empty, or have an implausible interval.
+#[inline(always)]
+fn is_unusual(record: &FlowRecord) -> bool {
+    record.protocol.is_none()
+        | record.src_port.is_none()
+        | record.dst_port.is_none()
+        | record.packets.is_none()
+        | (record.bytes.unwrap_or(0) == 0)
+        | (record.sampling_interval.map_or(0, u32::from) > MAX_USUAL_INTERVAL)
+}

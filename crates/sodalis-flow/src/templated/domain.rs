@@ -1,0 +1,83 @@
+//! The options of one observation domain, by source port.
+//!
+//! A router may send its options from another port than its flows. But behind a relay, each port is
+//! another router. So a port's options serve other ports only if it sends no flows itself.
+
+use std::collections::BTreeMap;
+
+use super::element::Field;
+use super::options::{DomainOptions, Precedence};
+use super::template::Template;
+
+const MAX_PORTS: usize = 256;
+/// The longest usual refresh interval. A port that has announced nothing for longer is out of use.
+const MAX_REFRESH_MILLIS: u64 = 30 * 60_000;
+
+#[derive(Default)]
+pub(super) struct Port {
+    pub options: DomainOptions,
+    /// Whether one of its flow templates has a sampler ID.
+    pub names_samplers: bool,
+    sends_flows: bool,
+    refresh_unix_millis: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Domain {
+    pub ports: BTreeMap<u16, Port>,
+    /// Applies where the options of a record's own port state nothing.
+    pub fallback: DomainOptions,
+}
+
+/// How and when an options record arrived.
+#[derive(Clone, Copy)]
+pub(super) struct Announcement {
+    pub port: u16,
+    pub unix_millis: u64,
+    pub precedence: Precedence,
+}
+
+impl Domain {
+    pub fn get_or_insert_port(&mut self, number: u16, now_unix_millis: u64) -> &mut Port {
+        if self.ports.len() >= MAX_PORTS
+            && !self.ports.contains_key(&number)
+            && let Some((&oldest, _)) =
+                self.ports.iter().min_by_key(|(_, port)| port.refresh_unix_millis)
+        {
+            self.ports.remove(&oldest);
+        }
+        let port = self.ports.entry(number).or_default();
+        port.refresh_unix_millis = now_unix_millis;
+        port
+    }
+
+    pub fn learn_options(&mut self, options: &DomainOptions, announcement: Announcement) {
+        let port = self.get_or_insert_port(announcement.port, announcement.unix_millis);
+        port.options.merge_options(options, announcement.precedence);
+        if !port.sends_flows {
+            self.fallback.merge_options(options, announcement.precedence);
+            self.resolve_conflicts(options, announcement.unix_millis);
+        }
+    }
+
+    /// Records that port `number` has defined the flow template `template`.
+    pub fn learn_template(&mut self, number: u16, template: &Template, now_unix_millis: u64) {
+        let port = self.get_or_insert_port(number, now_unix_millis);
+        port.names_samplers |= template.has_field(Field::SamplerId);
+        if !std::mem::replace(&mut port.sends_flows, true) {
+            let options = port.options.clone();
+            self.fallback.remove_options(&options);
+            self.resolve_conflicts(&options, now_unix_millis);
+        }
+    }
+
+    /// Gives the scopes of `changed` the lowest interval of the ports without flows, because one that
+    /// is too high would invent a flood.
+    fn resolve_conflicts(&mut self, changed: &DomainOptions, now_unix_millis: u64) {
+        for port in self.ports.values().filter(|port| !port.sends_flows) {
+            if now_unix_millis.saturating_sub(port.refresh_unix_millis) <= MAX_REFRESH_MILLIS {
+                self.fallback.lower_intervals(&port.options, changed);
+            }
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Flows that are exported more than once, as running totals or as a firewall's events. Each of
+//! their records is reduced to the packets that no earlier one has counted.
+
+use std::hash::{BuildHasher, Hash};
+
+use crate::FlowRecord;
+use crate::bounded_map::BoundedMap;
+
+/// About 32 MiB. An evicted flow's next total is spread over the flow's whole duration.
+const MAX_FLOWS: usize = 1 << 18;
+/// Cisco ASA exports a flow's last update and its deletion together, with the same packets.
+const MAX_DUPLICATE_DELAY_MILLIS: u64 = 1000;
+
+/// What a record states about the life of its flow.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Stage {
+    Created,
+    Updated,
+    Deleted,
+    /// A record that is no event, of a flow that may continue.
+    Active,
+    /// A record that is no event, of a flow that has left the exporter's cache.
+    Expired,
+}
+
+/// The meaning of one record's counters.
+#[derive(Clone, Copy)]
+pub(super) struct Semantics {
+    pub stage: Stage,
+    pub has_total_packets: bool,
+    pub has_total_bytes: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Reduction {
+    /// The flow's first record, which is unchanged.
+    First,
+    /// The record now holds the packets since the previous one.
+    Increment,
+    /// The record has no new packet.
+    Repetition,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Flow {
+    /// The sums of what the exporter has stated.
+    packets: u64,
+    bytes: u64,
+    last_packets: u64,
+    end_unix_millis: u64,
+    is_counted: bool,
+    is_created: bool,
+    is_ended: bool,
+}
+
+pub(super) struct FlowTable {
+    /// Keyed by a randomly seeded hash, which takes a tenth of the memory of a flow's key.
+    flows: BoundedMap<u64, Flow>,
+    hasher: foldhash::quality::RandomState,
+}
+
+impl FlowTable {
+    pub fn new() -> Self {
+        Self { flows: BoundedMap::new(MAX_FLOWS), hasher: Default::default() }
+    }
+
+    /// Subtracts from `record` what the earlier records of the flow `key` have counted.
+    pub fn reduce_record(
+        &mut self,
+        key: impl Hash,
+        semantics: Semantics,
+        record: &mut FlowRecord,
+    ) -> Reduction {
+        let Semantics { stage, has_total_packets, has_total_bytes } = semantics;
+        let flow = self.flows.get_or_insert_with(self.hasher.hash_one(key), Flow::default);
+        let has_decreased = has_total_packets && record.packets.is_some_and(|n| n < flow.packets)
+            || has_total_bytes && record.bytes.is_some_and(|bytes| bytes < flow.bytes);
+        if has_decreased && record.end_unix_millis < flow.end_unix_millis {
+            // Datagrams were reordered, and the later total has counted these packets.
+            return Reduction::Repetition;
+        }
+        let is_key_reused = match stage {
+            Stage::Created => flow.is_created,
+            Stage::Updated => false,
+            Stage::Deleted | Stage::Active | Stage::Expired => flow.is_ended,
+        };
+        if is_key_reused || has_decreased {
+            *flow = Flow::default();
+        }
+        let previous = *flow;
+        if has_total_packets {
+            record.packets = record.packets.map(|total| total - previous.packets);
+        }
+        if has_total_bytes {
+            record.bytes = record.bytes.map(|total| total - previous.bytes);
+        }
+        let (packets, bytes) = (record.packets.unwrap_or(0), record.bytes.unwrap_or(0));
+        let is_event = !matches!(stage, Stage::Active | Stage::Expired);
+        *flow = Flow {
+            packets: previous.packets.saturating_add(packets),
+            bytes: previous.bytes.saturating_add(bytes),
+            last_packets: packets,
+            end_unix_millis: record.end_unix_millis,
+            is_counted: previous.is_counted || is_event || !record.is_empty(),
+            is_created: previous.is_created || stage == Stage::Created,
+            is_ended: previous.is_ended || matches!(stage, Stage::Deleted | Stage::Expired),
+        };
+        if !previous.is_counted {
+            if is_event && record.is_empty() {
+                // A packet caused the event.
+                record.packets = Some(1);
+            }
+            return Reduction::First;
+        }
+
+        let elapsed_millis = record.end_unix_millis.saturating_sub(previous.end_unix_millis);
+        record.duration_millis = elapsed_millis.try_into().ok();
+        let is_duplicate = stage == Stage::Deleted
+            && !has_total_packets
+            && elapsed_millis <= MAX_DUPLICATE_DELAY_MILLIS
+            && [previous.last_packets, previous.packets].contains(&packets);
+        // A first record without packets has counted as one.
+        let new_packets = packets.saturating_sub(u64::from(previous.packets == 0));
+        if new_packets > 0 && !is_duplicate {
+            record.scale_to_packets(new_packets);
+            Reduction::Increment
+        } else if record.packets.is_none() && !is_event && bytes > 0 {
+            Reduction::Increment
+        } else {
+            Reduction::Repetition
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Turns biflows, events and running totals into what detection counts: the new packets of one
+//! direction. Only the templates that have such elements take this path.
+
+use super::data::SetContext;
+use super::element::Field::{self, *};
+use super::element::Format;
+use super::flow_table::{FlowTable, Reduction, Semantics, Stage};
+use super::run::RecordView;
+use crate::decoder::Output;
+use crate::{FlowRecord, protocol};
+
+/// A template with one of these fields, or with running totals, is normalized.
+pub(super) const NORMALIZED_FIELDS: [Field; 7] =
+    [FirewallEvent, NatEvent, ReversePackets, ReverseBytes, SynCount, PacketLength, PostPackets];
+
+const TCP_ACK: u8 = 0x10;
+const FLAG_COUNTERS: [(Field, u8); 4] =
+    [(FinCount, 0x01), (SynCount, 0x02), (RstCount, 0x04), (AckCount, TCP_ACK)];
+/// The value of `firewallEvent` for a packet that created no flow.
+const FLOW_DENIED: u64 = 3;
+/// The value of `biflowDirection` if the destination is the initiator.
+const REVERSE_INITIATOR: u64 = 2;
+
+impl SetContext<'_> {
+    /// Appends up to two records for `record`, which was decoded from `view`.
+    pub fn normalize_record(
+        &self,
+        view: RecordView,
+        mut record: FlowRecord,
+        flows: &mut FlowTable,
+        output: &mut Output,
+    ) {
+        derive_missing_fields(view, &mut record);
+        let Some(stage) = read_stage(view, &record) else {
+            output.counters.records_without_traffic += 1;
+            return;
+        };
+        if view.get_integer(FirewallEvent) == Some(FLOW_DENIED) {
+            record.packets = record.packets.map(|packets| packets.max(1));
+            output.records.push(record);
+            return;
+        }
+        let reverse = self.split_biflow(view, &mut record);
+        let directions = [(Some(record), Packets, Bytes), (reverse, ReversePackets, ReverseBytes)];
+        for (record, packets_field, bytes_field) in directions {
+            let Some(mut record) = record else { continue };
+            let [has_total_packets, has_total_bytes] =
+                [packets_field, bytes_field].map(|f| self.template.get_format(f) == Format::Total);
+            let is_event = !matches!(stage, Stage::Active | Stage::Expired);
+            if is_event || has_total_packets || has_total_bytes {
+                // The events of one flow have different templates, which share only its identity.
+                let meter = (!is_event).then(|| {
+                    let fields = [StartTime, OutputInterface, ClassOfService, Vlan];
+                    let point = (self.key.template_id, record.input_interface, record.direction);
+                    (point, record.icmp_type, fields.map(|field| view.get_integer(field)))
+                });
+                let key = (
+                    (self.key.domain, self.key.port, packets_field as u8, meter),
+                    (record.src_addr, record.dst_addr, record.src_port, record.dst_port),
+                    (record.protocol, view.get_integer(FlowId)),
+                );
+                let semantics = Semantics { stage, has_total_packets, has_total_bytes };
+                match flows.reduce_record(key, semantics, &mut record) {
+                    Reduction::Repetition => {
+                        output.counters.records_without_traffic += 1;
+                        continue;
+                    }
+                    // The total may have accumulated for days before the decoder started.
+                    Reduction::First
+                        if has_total_packets
+                            && stage == Stage::Active
+                            && output.is_new_exporter
+                            && record.duration_millis.is_none()
+                            && record.packets > Some(MAX_UNTIMED_TOTAL) =>
+                    {
+                        output.counters.totals_without_start += 1;
+                        record.scale_to_packets(MAX_UNTIMED_TOTAL);
+                    }
+                    _ => {}
+                }
+            }
+            output.records.push(record);
+        }
+    }
+
+    /// Returns the reverse direction of a biflow (RFC 5103) or connection, if it has traffic.
+    fn split_biflow(&self, view: RecordView, forward: &mut FlowRecord) -> Option<FlowRecord> {
+        let is_by_role = |field| self.template.get_format(field) == Format::ByRole;
+        let has_roles = is_by_role(ReversePackets) || is_by_role(ReverseBytes);
+        if has_roles && !is_by_role(Packets) && !is_by_role(Bytes) {
+            // A unidirectional record that also describes its connection.
+            return None;
+        }
+        let mut counters = (view.get_integer(ReversePackets), view.get_integer(ReverseBytes));
+        if has_roles && view.get_integer(BiflowDirection) == Some(REVERSE_INITIATOR) {
+            (counters, (forward.packets, forward.bytes)) =
+                ((forward.packets, forward.bytes), counters);
+        }
+        let (packets, bytes) = counters;
+        let tcp_flags = view.get_integer(ReverseTcpFlags).map(|flags| flags as u8);
+        let type_code = view.get_integer(ReverseIcmpTypeCode).filter(|&type_code| type_code != 0);
+        let echo_reply = if forward.protocol == Some(protocol::ICMP) { 0 } else { 129 };
+        let output_interface = view.get_integer(OutputInterface).filter(|&index| index != 0);
+        (packets.max(bytes) > Some(0)).then(|| FlowRecord {
+            src_addr: forward.dst_addr,
+            dst_addr: forward.src_addr,
+            src_port: forward.dst_port,
+            dst_port: forward.src_port,
+            tcp_flags: tcp_flags.or(forward.get_tcp_flags().map(|_| TCP_ACK)),
+            icmp_type: (forward.is_icmp())
+                .then(|| type_code.map_or(echo_reply, |type_code| (type_code >> 8) as u8)),
+            packets,
+            bytes,
+            input_interface: output_interface.map(|index| index as u32).or(forward.input_interface),
+            direction: None,
+            ..*forward
+        })
+    }
+}
+
+/// The packets that count of a first total without a start time: enough for the scan rule, and for
+/// the flood rule to take the flow for a stream.
+const MAX_UNTIMED_TOTAL: u64 = 8;
+
+/// Returns `None` for an event that describes no packet, such as an alert or a NAT's port block.
+fn read_stage(view: RecordView, record: &FlowRecord) -> Option<Stage> {
+    // The values are those of IANA's registries for the three elements.
+    match (view.get_integer(FirewallEvent), view.get_integer(NatEvent)) {
+        (Some(1 | FLOW_DENIED), _) | (None | Some(0), Some(1 | 4 | 6)) => Some(Stage::Created),
+        (Some(2), _) | (None | Some(0), Some(2 | 5 | 7)) => Some(Stage::Deleted),
+        (Some(5), _) => Some(Stage::Updated),
+        (Some(1..), _) | (_, Some(1..)) => None,
+        (Some(0), _) | (_, Some(0)) if record.packets.is_none() => None,
+        _ if matches!(view.get_integer(EndReason), Some(1 | 3..=5)) => Some(Stage::Expired),
+        _ => Some(Stage::Active),
+    }
+}
+
+fn derive_missing_fields(view: RecordView, record: &mut FlowRecord) {
+    if record.is_empty() && view.get_integer(PostPackets).is_some() {
+        (record.packets, record.bytes) =
+            (view.get_integer(PostPackets), view.get_integer(PostBytes));
+    }
+    let packets = record.packets.unwrap_or(1);
+    record.bytes = record.bytes.or_else(|| view.get_integer(PacketLength)?.checked_mul(packets));
+    // Without the number of ACKs, every connection would look like a lone SYN.
+    if record.tcp_flags.is_none()
+        && view.get_integer(SynCount).and(view.get_integer(AckCount)).is_some()
+    {
+        let counted = FLAG_COUNTERS.iter().filter(|(field, _)| view.get_integer(*field) > Some(0));
+        record.tcp_flags = Some(counted.map(|(_, flag)| flag).sum());
+    }
+}
