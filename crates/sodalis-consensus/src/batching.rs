@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use sodalis_base::rpc::encode_value;
 use sodalis_net::CallError;
-use sodalis_protocol::rpc::encode_value;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use openraft::SnapshotPolicy;
+use sodalis_base::{Name, Party};
 use sodalis_net::Peer;
-use sodalis_protocol::{Name, Party};
 
 use crate::types::NodeId;
 

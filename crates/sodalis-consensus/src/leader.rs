@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::{ChangeMembers, Instant as _};
+use sodalis_base::rpc::decode_value;
 use sodalis_net::CallError;
-use sodalis_protocol::rpc::decode_value;
 use tokio::time::Instant;
 
 use crate::StateMachine;

@@ -21,7 +21,7 @@ mod types;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sodalis_protocol::rpc::{DecodeError, decode_value};
+use sodalis_base::rpc::{DecodeError, decode_value};
 
 pub use config::{ConfigError, MIN_TOLERANT_VOTER_COUNT, ReplicaConfig, Timeouts};
 pub use replica::{ProposeError, Replica};

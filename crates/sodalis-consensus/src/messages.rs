@@ -7,8 +7,8 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
-use sodalis_protocol::Name;
-use sodalis_protocol::rpc::{Access, Lane, Rpc};
+use sodalis_base::Name;
+use sodalis_base::rpc::{Access, Lane, Rpc};
 
 use crate::storage::LogSummary;
 use crate::types::{EncodedRecords, LogId, NodeId, RaftTypes, Snapshot, Vote};

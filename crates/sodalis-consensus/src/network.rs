@@ -15,8 +15,8 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
+use sodalis_base::rpc::Rpc;
 use sodalis_net::{CallError, Client, Peer};
-use sodalis_protocol::rpc::Rpc;
 
 use crate::messages::{Addressed, InstallSnapshot, RequestVote};
 use crate::pacing::{Pacer, Pacing};

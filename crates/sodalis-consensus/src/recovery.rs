@@ -20,7 +20,7 @@ use futures::future::join_all;
 use openraft::EntryPayload;
 use openraft::entry::RaftEntry;
 use openraft::impls::leader_id_adv::LeaderId;
-use sodalis_protocol::Name;
+use sodalis_base::Name;
 use tokio::time::Instant;
 
 use crate::StateMachine;

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use sodalis_base::Name;
+use sodalis_base::rpc::encode_value;
 use sodalis_host::Host;
 use sodalis_net::{Client, Router};
-use sodalis_protocol::Name;
-use sodalis_protocol::rpc::encode_value;
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;

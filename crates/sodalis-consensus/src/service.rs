@@ -6,8 +6,8 @@ use openraft::raft::{
     AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
     TransferLeaderResponse, VoteResponse,
 };
+use sodalis_base::rpc::Rpc;
 use sodalis_net::{CallError, Router};
-use sodalis_protocol::rpc::Rpc;
 
 use crate::StateMachine;
 use crate::leader::execute_command;

@@ -1,7 +1,7 @@
 //! What a replica knows about its group.
 
 use serde::{Deserialize, Serialize};
-use sodalis_protocol::Name;
+use sodalis_base::Name;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {

@@ -7,7 +7,7 @@ use openraft::TokioRuntime;
 use openraft::alias::{EntryOf, LogIdOf, MembershipOf, SnapshotMetaOf, VoteOf};
 use openraft::rt::deterministic_rng::DeterministicRng;
 use serde::{Deserialize, Serialize};
-use sodalis_protocol::Name;
+use sodalis_base::Name;
 
 use crate::storage::StateStore;
 

@@ -64,7 +64,10 @@ enum PollError {
 impl PollError {
     /// Such a response may have been expensive to decode, so the next poll is delayed.
     fn is_invalid_response(&self) -> bool {
-        matches!(self, Self::Call(CallError::Invalid(_)) | Self::Ledger(_))
+        matches!(
+            self,
+            Self::Call(CallError::Invalid(_) | CallError::Misbehaved(_)) | Self::Ledger(_)
+        )
     }
 }
 

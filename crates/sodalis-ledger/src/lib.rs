@@ -9,6 +9,7 @@ mod body_fetcher;
 mod entries;
 mod error;
 mod follower;
+mod keyring;
 mod ledger;
 mod participant;
 mod retention;
@@ -17,6 +18,7 @@ mod versions;
 
 pub use bodies::BodyId;
 pub use error::LedgerError;
+pub use keyring::read_keyring;
 pub use ledger::Ledger;
 pub use participant::Participant;
 pub use retention::{InvalidRetention, Retention};

@@ -10,12 +10,12 @@ use anyhow::Context;
 use prometheus_client::registry::Registry;
 use sodalis_host::{Host, SystemHost, parse_file};
 use sodalis_net::tls::TlsTransport;
-use sodalis_net::{Client, Router, read_keyring};
+use sodalis_net::{Client, Router};
 use sodalis_protocol::{Consortium, Keyring, Party};
 use tokio::sync::watch;
 
-use crate::Ledger;
 use crate::versions::VersionStore;
+use crate::{Ledger, read_keyring};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -6,7 +6,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, PKCS_ED25519, SanType,
 };
-use sodalis_protocol::{Digest, Name};
+use sodalis_base::{Digest, Name};
 use zeroize::Zeroizing;
 
 /// A certificate names its process in a URI subject alternative name with this prefix.

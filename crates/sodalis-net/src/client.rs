@@ -4,11 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sodalis_protocol::Party;
-use sodalis_protocol::rpc::{Access, Lane, Rpc, decode_value, encode_value};
+use parking_lot::Mutex;
+use sodalis_base::Party;
+use sodalis_base::rpc::{Access, Lane, Rpc, decode_value, encode_value};
+use tokio::time::Instant;
 
+use crate::candidates::CallStatistics;
+use crate::message::count_bytes;
 use crate::time_budget::{TimeBudget, run_within_budget};
-use crate::{CallError, Message, Peer};
+use crate::{Backoff, CallError, Message, Peer};
 
 /// A request with more goes on the bulk lane, whatever its procedure. This much fits in TCP's
 /// initial window, so it needs no extra round trip on a connection that was idle.
@@ -30,6 +34,11 @@ pub trait Transport: Send + Sync + 'static {
     /// Starts to connect to `peer`, so that the first request does not wait for a handshake.
     fn prepare_connection(&self, _peer: &Peer, _lane: Lane) {}
 
+    /// Returns a random number that is not secret.
+    fn draw_jitter_seed(&self) -> u64 {
+        0
+    }
+
     /// Returns the budget that the connections to `party` share, if they have one.
     fn find_time_budget(&self, _party: &Party) -> Option<Arc<TimeBudget>> {
         None
@@ -38,16 +47,24 @@ pub trait Transport: Send + Sync + 'static {
 
 /// Makes typed calls over a [`Transport`].
 #[derive(Clone)]
-pub struct Client(Arc<dyn Transport>);
+pub struct Client {
+    transport: Arc<dyn Transport>,
+    pub(crate) statistics: Arc<Mutex<CallStatistics>>,
+}
 
 impl Client {
     pub fn new(transport: Arc<dyn Transport>) -> Self {
-        Self(transport)
+        Self { transport, statistics: Arc::default() }
+    }
+
+    /// Returns a [`Backoff`] with jitter of its own, which a simulation reproduces.
+    pub fn create_backoff(&self, min_delay: Duration, max_delay: Duration) -> Backoff {
+        Backoff::new(min_delay, max_delay, self.transport.draw_jitter_seed())
     }
 
     /// See [`Transport::prepare_connection`].
     pub fn prepare_connection(&self, peer: &Peer, lane: Lane) {
-        self.0.prepare_connection(peer, lane);
+        self.transport.prepare_connection(peer, lane);
     }
 
     pub async fn call_rpc<R: Rpc>(
@@ -73,7 +90,7 @@ impl Client {
     /// Runs `work`, whose cost `party` chooses, within the time that its connections may take.
     /// Each poll of `work` should be short, because only a whole poll can be suspended.
     pub async fn run_within_budget<F: Future>(&self, party: &Party, work: F) -> F::Output {
-        run_within_budget(self.0.find_time_budget(party).as_deref(), work).await
+        run_within_budget(self.transport.find_time_budget(party).as_deref(), work).await
     }
 
     /// `peer` is charged for decoding its response, and for freeing what `map` discards.
@@ -89,20 +106,21 @@ impl Client {
         let lane = if is_bulk { Lane::Bulk } else { R::LANE };
         let request = Message { body: encode_value(request).into(), attachments };
         let call = async {
-            let response = self.0.send_request(peer, lane, R::METHOD, request).await?;
+            let response = self.transport.send_request(peer, lane, R::METHOD, request).await?;
             let decode = async move {
                 let Message { body, attachments } = check_response_size::<R>(response)?;
-                Ok(map(decode_value(&body).map_err(CallError::from_invalid_request)?, attachments))
+                Ok(map(decode_value(&body).map_err(CallError::from_misbehavior)?, attachments))
             };
             self.run_within_budget(&peer.party, decode).await
         };
         let result = tokio::time::timeout(timeout, call).await;
-        result.map_err(|_| CallError::Timeout(timeout.as_millis() as u64))?
+        result.map_err(|_| CallError::from_timeout(timeout))?
     }
 }
 
-fn count_bytes(attachments: &[Bytes]) -> usize {
-    attachments.iter().map(Bytes::len).sum()
+/// Saturates at a day, so that `Duration::MAX` is a valid `timeout`.
+pub(crate) fn compute_deadline(timeout: Duration) -> Instant {
+    Instant::now() + timeout.min(Duration::from_secs(86_400))
 }
 
 fn check_response_size<R: Rpc>(response: Message) -> Result<Message, CallError> {
@@ -111,7 +129,7 @@ fn check_response_size<R: Rpc>(response: Message) -> Result<Message, CallError> 
         ("attachment", count_bytes(&response.attachments), R::MAX_FOREIGN_ATTACHMENT_BYTES),
     ] {
         if R::ACCESS != Access::OwnParty && length > limit {
-            return Err(CallError::Invalid(format!(
+            return Err(CallError::Misbehaved(format!(
                 "a response {part} of {length} bytes exceeds the limit of {limit}"
             )));
         }
@@ -121,10 +139,10 @@ fn check_response_size<R: Rpc>(response: Message) -> Result<Message, CallError> 
 
 #[cfg(test)]
 mod tests {
-    use sodalis_protocol::GroupId;
-    use sodalis_protocol::member_api::GetGroupStatus;
+    use sodalis_base::GroupId;
 
     use super::*;
+    use crate::testing::Echo;
 
     struct OversizedResponder;
 
@@ -138,7 +156,7 @@ mod tests {
             _: Message,
         ) -> Result<Message, CallError> {
             Ok(Message {
-                body: vec![0; GetGroupStatus::MAX_FOREIGN_RESPONSE_BYTES + 1].into(),
+                body: vec![0; Echo::MAX_FOREIGN_RESPONSE_BYTES + 1].into(),
                 attachments: Vec::new(),
             })
         }
@@ -148,8 +166,7 @@ mod tests {
     async fn oversized_response_body_is_rejected_before_decoding() {
         let peer = Peer { party: Party::Group(GroupId::A), address: "a.invalid:7400".to_owned() };
         let client = Client::new(Arc::new(OversizedResponder));
-        let error =
-            client.call_rpc(&peer, &GetGroupStatus, Duration::from_secs(60)).await.unwrap_err();
+        let error = client.call_rpc(&peer, &Echo, Duration::from_secs(60)).await.unwrap_err();
         assert!(error.to_string().contains("exceeds the limit"), "{error}");
     }
 }

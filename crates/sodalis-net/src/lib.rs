@@ -3,19 +3,27 @@
 //! A [`Client`] encodes a request and hands it to a [`Transport`]. The serving side authenticates
 //! the [`Caller`] and hands the request to a [`Router`], which authorizes and dispatches it.
 
+mod backoff;
+mod candidates;
 pub mod certificates;
 mod client;
 pub mod http;
-mod keyring;
+mod latency;
 mod listener;
 mod message;
+mod rate_limiter;
 mod router;
+#[cfg(test)]
+mod testing;
 mod time_budget;
+pub mod timeouts;
 pub mod tls;
 
+pub use backoff::Backoff;
+pub use candidates::AnyResponse;
 pub use client::{Client, Transport};
-pub use keyring::read_keyring;
 pub use listener::bind_listener;
-pub use message::{CallError, Caller, Message, Peer};
+pub use message::{CallError, Caller, ErrorClass, Message, Peer};
+pub use rate_limiter::RateLimiter;
 pub use router::Router;
 pub use time_budget::TimeBudget;

@@ -1,10 +1,11 @@
 //! What travels between a client and a server.
 
 use std::fmt;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sodalis_protocol::{Name, Party};
+use sodalis_base::{Name, Party};
 
 const MAX_ERROR_TEXT_LENGTH: usize = 1000;
 
@@ -33,6 +34,10 @@ pub struct Message {
     pub attachments: Vec<Bytes>,
 }
 
+pub(crate) fn count_bytes(parts: &[Bytes]) -> usize {
+    parts.iter().map(Bytes::len).sum()
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CallError {
     #[error("connection failed: {0}")]
@@ -41,15 +46,49 @@ pub enum CallError {
     Timeout(u64),
     #[error("not authorized: {0}")]
     Unauthorized(String),
-    /// The request or response is malformed, so a retry gives the same error.
+    /// The request is malformed or too large, so a retry gives the same error.
     #[error("invalid message: {0}")]
     Invalid(String),
     /// The server cannot answer now; retry later or on another node.
     #[error("unavailable: {0}")]
     Unavailable(String),
+    /// The response is malformed, too large or fails verification.
+    #[error("invalid response: {0}")]
+    Misbehaved(String),
+}
+
+/// What a caller should do after a [`CallError`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorClass {
+    /// The same request may succeed later, or on another node.
+    Retryable,
+    /// No node of that party will accept the request.
+    Refused,
+    /// The peer has violated the protocol. Only another peer is worth a call.
+    PeerMisbehaved,
 }
 
 impl CallError {
+    pub fn get_class(&self) -> ErrorClass {
+        match self {
+            Self::Connection(_) | Self::Timeout(_) | Self::Unavailable(_) => ErrorClass::Retryable,
+            Self::Unauthorized(_) | Self::Invalid(_) => ErrorClass::Refused,
+            Self::Misbehaved(_) => ErrorClass::PeerMisbehaved,
+        }
+    }
+
+    pub fn is_retryable(&self) -> bool {
+        self.get_class() == ErrorClass::Retryable
+    }
+
+    pub fn from_misbehavior(cause: impl fmt::Display) -> Self {
+        Self::Misbehaved(cause.to_string())
+    }
+
+    pub fn from_timeout(timeout: Duration) -> Self {
+        Self::Timeout(timeout.as_millis() as u64)
+    }
+
     pub fn from_invalid_request(cause: impl fmt::Display) -> Self {
         Self::Invalid(cause.to_string())
     }
@@ -63,6 +102,7 @@ impl CallError {
         if let Self::Connection(text)
         | Self::Unauthorized(text)
         | Self::Invalid(text)
+        | Self::Misbehaved(text)
         | Self::Unavailable(text) = &mut self
         {
             text.truncate(text.floor_char_boundary(MAX_ERROR_TEXT_LENGTH));

@@ -6,8 +6,8 @@ use std::future::ready;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
-use sodalis_protocol::Party;
-use sodalis_protocol::rpc::{Access, Rpc, decode_value, encode_value};
+use sodalis_base::Party;
+use sodalis_base::rpc::{Access, Rpc, decode_value, encode_value};
 
 use crate::{CallError, Caller, Message};
 

@@ -5,17 +5,18 @@
 
 pub mod config;
 pub mod epoch;
-mod ids;
 pub mod ledger;
 pub mod member_api;
 pub mod quorum;
-pub mod rpc;
 mod signing;
 pub mod submission;
 pub mod testing;
+mod trust;
 
 pub use config::{Configuration, Consortium, DetectionSettings, DetectionSettingsError};
 pub use ids::{Digest, Epoch, GroupId, Name, NameError, Party, PerGroup, is_network_address};
 pub use signing::{
     KeyError, Keyring, PublicKey, Signature, SignatureError, Signed, SigningKey, Statement,
 };
+use sodalis_base::ids;
+pub use sodalis_base::rpc;

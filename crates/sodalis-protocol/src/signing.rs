@@ -9,7 +9,7 @@ use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::ids::hex_array;
+use crate::ids::{generate_random_bytes, hex_array};
 use crate::{Consortium, Digest, Epoch, Party};
 
 const KEY_FILE_PREFIX: &str = "sodalis-signing-key-v1 ";
@@ -94,12 +94,6 @@ impl fmt::Debug for SigningKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("SigningKey(<redacted>)")
     }
-}
-
-pub(crate) fn generate_random_bytes() -> [u8; 32] {
-    let mut bytes = [0; 32];
-    aws_lc_rs::rand::fill(&mut bytes).expect("the system random generator failed");
-    bytes
 }
 
 /// A claim that one party makes about one epoch.

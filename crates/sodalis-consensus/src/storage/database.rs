@@ -5,8 +5,8 @@ use std::io::{self, ErrorKind};
 use openraft::EntryPayload;
 use redb::{ReadableTable, TableDefinition, WriteTransaction};
 use serde::de::DeserializeOwned;
+use sodalis_base::rpc::{DecodeError, decode_value, encode_value};
 use sodalis_host::Disk;
-use sodalis_protocol::rpc::{DecodeError, decode_value, encode_value};
 
 use super::contents::{Change, Contents};
 use crate::StateMachine;

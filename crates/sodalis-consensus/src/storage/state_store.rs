@@ -8,7 +8,7 @@ use futures::{Stream, TryStreamExt};
 use openraft::alias::{SnapshotOf, StoredMembershipOf};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, StoredMembership};
-use sodalis_protocol::rpc::{decode_value, encode_value};
+use sodalis_base::rpc::{decode_value, encode_value};
 use tokio::sync::watch;
 
 use super::{Change, LogStore};

@@ -100,7 +100,7 @@ fn damaged_database_opens_with_intact_entries_or_empty() {
             let (_, contents) = Database::open_on_disk::<EmptyState>(&disk).unwrap();
             assert!([0, 30].contains(&contents.entries.len()));
             for (index, entry) in contents.entries {
-                let encode_entry = sodalis_protocol::rpc::encode_value::<Entry>;
+                let encode_entry = sodalis_base::rpc::encode_value::<Entry>;
                 assert_eq!(encode_entry(&entry), encode_entry(&create_entry(index)));
             }
         }

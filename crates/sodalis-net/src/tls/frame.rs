@@ -10,7 +10,7 @@ use std::io;
 use bytes::{Buf, BufMut, Bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sodalis_protocol::rpc::decode_value;
+use sodalis_base::rpc::decode_value;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::task::coop::consume_budget;
 

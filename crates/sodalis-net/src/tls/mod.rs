@@ -32,9 +32,10 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use rustls::pki_types::UnixTime;
-use sodalis_protocol::epoch::MAX_NODE_COUNT;
-use sodalis_protocol::rpc::Lane;
-use sodalis_protocol::{Consortium, Party};
+use sodalis_base::MAX_NODE_COUNT;
+use sodalis_base::Party;
+use sodalis_base::rpc::Lane;
+use sodalis_base::trust::TrustSource;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -79,7 +80,7 @@ impl TlsTransport {
     /// Reads the credentials in `key_directory`, and trusts the authorities of `consortium`.
     pub fn open_with_keys(
         key_directory: &Path,
-        consortium: watch::Receiver<Arc<Consortium>>,
+        consortium: watch::Receiver<Arc<impl TrustSource>>,
         pacing_mbit_per_second: Option<NonZeroU32>,
     ) -> anyhow::Result<Arc<Self>> {
         let path = key_directory.join(Credentials::CERTIFICATE_FILE);
@@ -160,6 +161,10 @@ impl Transport for TlsTransport {
 
     fn prepare_connection(&self, peer: &Peer, lane: Lane) {
         self.get_link(peer, lane);
+    }
+
+    fn draw_jitter_seed(&self) -> u64 {
+        rand::random()
     }
 
     /// This process's own party has no budget.

@@ -7,7 +7,7 @@ use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 
-use sodalis_protocol::{Party, PerGroup};
+use sodalis_base::{Party, PerGroup};
 use tokio::sync::Semaphore;
 
 use crate::Peer;
@@ -45,7 +45,7 @@ impl Resolver {
 mod tests {
     use std::time::Duration;
 
-    use sodalis_protocol::GroupId;
+    use sodalis_base::GroupId;
     use tokio::time::timeout;
 
     use super::*;

@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use sodalis_protocol::rpc::{Access, Rpc};
-use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Configuration, Epoch, GroupId, Party, SigningKey};
+use sodalis_base::rpc::{Access, Rpc};
+use sodalis_base::trust::TrustSet;
+use sodalis_base::{GroupId, Party};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -20,19 +20,10 @@ use super::frame::{FrameHeader, FrameKind};
 use super::*;
 use crate::Client;
 use crate::certificates::{CertificateAndKey, create_authority, issue_certificate};
+use crate::testing::Echo;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const SERVER: Party = Party::Group(GroupId::A);
-
-/// Returns the caller and the attachments.
-#[derive(Serialize, Deserialize)]
-struct Echo;
-
-impl Rpc for Echo {
-    const METHOD: &'static str = "test.echo.v1";
-    const ACCESS: Access = Access::Consortium;
-    type Response = (Party, String);
-}
 
 /// Returns once the test adds a permit to `Fixture::releases`.
 #[derive(Serialize, Deserialize)]
@@ -45,7 +36,7 @@ impl Rpc for Block {
 }
 
 fn get_member(index: usize) -> Party {
-    Party::Member(TestConsortium::get_member_name(index))
+    Party::Member(format!("m{index}").parse().unwrap())
 }
 
 fn issue_credentials(authority: &CertificateAndKey) -> Credentials {
@@ -56,7 +47,7 @@ fn issue_credentials(authority: &CertificateAndKey) -> Credentials {
 /// A server of group A, in a consortium of two members.
 struct Fixture {
     authorities: BTreeMap<Party, CertificateAndKey>,
-    consortium: watch::Sender<Arc<Consortium>>,
+    consortium: watch::Sender<Arc<TrustSet>>,
     peer: Peer,
     arrivals: Arc<Semaphore>,
     releases: Arc<Semaphore>,
@@ -67,17 +58,11 @@ impl Fixture {
     async fn start_servers(change_limits: impl FnOnce(&mut ServerLimits)) -> Self {
         let parties = [SERVER, get_member(0), get_member(1)];
         let authorities = BTreeMap::from(parties.map(|party| (party, create_authority().unwrap())));
-        let consortium = TestConsortium::with_changes(2, |configuration| {
-            configuration.first_epoch = Epoch(1);
-            configuration.groups.a.authorities = vec![authorities[&SERVER].certificate_pem.clone()];
-            for (name, member) in &mut configuration.members {
-                let authority = &authorities[&Party::Member(name.clone())];
-                member.authorities = vec![authority.certificate_pem.clone()];
-            }
-        });
+        let pems = authorities.iter().map(|(id, pair)| (id.clone(), pair.certificate_pem.clone()));
+        let trusted = TrustSet { authorities: pems.collect(), ..TrustSet::default() };
         let mut fixture = Self {
             authorities,
-            consortium: watch::Sender::new(consortium.consortium),
+            consortium: watch::Sender::new(Arc::new(trusted)),
             peer: Peer { party: SERVER, address: "127.0.0.1:0".to_owned() },
             arrivals: Arc::new(Semaphore::new(0)),
             releases: Arc::new(Semaphore::new(0)),
@@ -199,14 +184,7 @@ async fn removing_a_member_closes_its_connections_only() {
     let remaining_call = fixture.start_blocked_call(&clients[1], 0).await;
 
     fixture.consortium.send_modify(|consortium| {
-        let mut next = Configuration {
-            version: 2,
-            previous_hash: consortium.get_fingerprint(),
-            first_epoch: Epoch(2),
-            ..consortium.get_latest().clone()
-        };
-        next.members.pop_first();
-        Arc::make_mut(consortium).append_version(TestConsortium::sign_configuration(next)).unwrap();
+        Arc::make_mut(consortium).authorities.retain(|(party, _)| *party != get_member(0));
     });
     assert_error_contains(removed_call.await.unwrap(), "connection failed");
     assert_error_contains(fixture.call_echo(&clients[0], 0).await, "connection failed");
@@ -273,7 +251,7 @@ async fn malformed_frames_close_only_their_connection() {
         [&bytes, payload].concat()
     };
     let head = frame::Head { subject: Echo::METHOD, part_lengths: vec![0, 2] };
-    let head = sodalis_protocol::rpc::encode_value(&head);
+    let head = sodalis_base::rpc::encode_value(&head);
     let head = encode_frame(FrameKind::Head, head.len(), &head);
     let inputs = [
         vec![0xff; frame::HEADER_LENGTH],
@@ -358,15 +336,6 @@ fn key_files_must_be_private_and_match() {
     assert_error_contains(Credentials::load_directory(directory.path()), "does not belong");
     write_file("tls.key", &issued.key_pem, 0o600);
     Credentials::load_directory(directory.path()).unwrap();
-
-    assert_error_contains(crate::read_keyring(directory.path()), "no signing*.key");
-    let key = SigningKey::generate_random();
-    write_file("signing-2.key", &key.encode_file(), 0o604);
-    assert_error_contains(crate::read_keyring(directory.path()), "mode 604");
-    write_file("signing-2.key", &key.encode_file(), 0o600);
-    assert!(
-        crate::read_keyring(directory.path()).unwrap().find_key(key.get_public_key()).is_some()
-    );
 }
 
 #[tokio::test]

@@ -2,22 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ipnet::IpNet;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
-use sodalis_protocol::{Consortium, GroupId, Party};
+use sodalis_base::trust::{TrustSet, TrustSource};
+use sodalis_base::{GroupId, Party};
+use sodalis_host::get_unix_millis;
 use tokio::sync::watch;
 use webpki::{EndEntityCert, KeyUsage};
 
 use crate::Caller;
 use crate::certificates::NAME_URI_PREFIX;
 
-/// How long a superseded configuration stays trusted, so that its last epochs can finish.
-const GRACE_SECONDS: u64 = 60;
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -45,8 +44,6 @@ struct Authorities {
     anchors: Vec<TrustAnchor<'static>>,
     /// Where the nodes of each group may be. A group without an entry may be anywhere.
     networks: BTreeMap<GroupId, Vec<IpNet>>,
-    /// The indices of the configuration versions that supplied them.
-    versions: Range<usize>,
 }
 
 impl TrustStore {
@@ -61,14 +58,12 @@ impl TrustStore {
         Ok(Self(watch::Sender::new(parsed)))
     }
 
-    /// Trusts the authorities of the configuration in effect, of later ones, and for a minute
-    /// those of its predecessor, but none of a replaced group. When an authority drops out, its
-    /// connections close.
+    /// Follows the trust set of `consortium`. When an authority drops out, its connections close.
     ///
     /// Starts a task on the current runtime.
-    pub fn follow_consortium(mut consortium: watch::Receiver<Arc<Consortium>>) -> Self {
-        let authorities = Authorities::select_current(&consortium.borrow(), UnixTime::now());
-        let sender = watch::Sender::new(authorities);
+    pub fn follow_consortium(mut consortium: watch::Receiver<Arc<impl TrustSource>>) -> Self {
+        let mut trusted = consortium.borrow().get_trust_set(get_unix_millis());
+        let sender = watch::Sender::new(Authorities::parse_set(&trusted));
         let trust = Self(sender.clone());
         tokio::spawn(async move {
             loop {
@@ -76,10 +71,10 @@ impl TrustStore {
                     Ok(()) = consortium.changed() => {}
                     () = tokio::time::sleep(REFRESH_INTERVAL) => {}
                 }
-                let versions = find_trusted_versions(&consortium.borrow(), UnixTime::now());
-                if versions != sender.borrow().versions {
-                    let consortium = consortium.borrow().clone();
-                    sender.send_replace(Authorities::select_current(&consortium, UnixTime::now()));
+                let current = consortium.borrow().get_trust_set(get_unix_millis());
+                if current != trusted {
+                    sender.send_replace(Authorities::parse_set(&current));
+                    trusted = current;
                 }
             }
         });
@@ -133,25 +128,11 @@ impl TrustStore {
 
 impl Authorities {
     /// Skips an unusable authority, so that one party's mistake does not lock out the others.
-    fn select_current(consortium: &Consortium, now: UnixTime) -> Self {
-        let versions = find_trusted_versions(consortium, now);
-        let mut authorities = Self { versions: versions.clone(), ..Self::default() };
-        for version in &consortium.get_versions()[versions] {
-            let first_epoch = version.configuration.first_epoch;
-            let is_replaced = |party: &Party| {
-                matches!(party, Party::Group(group)
-                    if consortium.list_later_handovers(*group, first_epoch).next().is_some())
-            };
-            for (id, group) in version.configuration.groups.iter_by_group() {
-                if !is_replaced(&Party::Group(id)) {
-                    authorities.networks.entry(id).or_default().extend(&group.networks);
-                }
-            }
-            let listed = version.configuration.list_authorities();
-            for (party, pem) in listed.filter(|(party, _)| !is_replaced(party)) {
-                if let Err(error) = authorities.add_authority(party, pem) {
-                    tracing::error!(%error, "ignoring a certificate authority");
-                }
+    fn parse_set(trusted: &TrustSet) -> Self {
+        let mut authorities = Self { networks: trusted.networks.clone(), ..Self::default() };
+        for (party, pem) in &trusted.authorities {
+            if let Err(error) = authorities.add_authority(party.clone(), pem) {
+                tracing::error!(%error, "ignoring a certificate authority");
             }
         }
         authorities
@@ -184,12 +165,6 @@ impl Authorities {
     }
 }
 
-fn find_trusted_versions(consortium: &Consortium, now: UnixTime) -> Range<usize> {
-    let cutoff_millis = now.as_secs().saturating_sub(GRACE_SECONDS) * 1000;
-    let oldest = consortium.get_configuration(consortium.get_epoch_at(cutoff_millis));
-    oldest.version as usize - 1..consortium.get_versions().len()
-}
-
 fn parse_anchor(pem: &str) -> anyhow::Result<TrustAnchor<'static>> {
     let certificate = CertificateDer::from_pem_slice(pem.as_bytes())?;
     Ok(webpki::anchor_from_trusted_cert(&certificate)?.to_owned())
@@ -197,8 +172,6 @@ fn parse_anchor(pem: &str) -> anyhow::Result<TrustAnchor<'static>> {
 
 #[cfg(test)]
 mod tests {
-    use sodalis_protocol::testing::TestConsortium;
-
     use super::*;
     use crate::Peer;
     use crate::certificates::{create_authority, issue_certificate};
@@ -254,11 +227,11 @@ mod tests {
     async fn client_opens_no_connection_outside_the_networks_of_a_group() {
         let authority = create_authority().unwrap();
         let issued = issue_certificate(&authority.key_pem, &"node".parse().unwrap()).unwrap();
-        let test = TestConsortium::with_changes(5, |configuration| {
-            configuration.groups.a.authorities = vec![authority.certificate_pem];
-            configuration.groups.a.networks = vec!["127.0.9.0/24".parse().unwrap()];
-        });
-        let trust = TrustStore::follow_consortium(watch::channel(test.consortium).1);
+        let trusted = TrustSet {
+            authorities: vec![(PARTY, authority.certificate_pem)],
+            networks: [(GroupId::A, vec!["127.0.9.0/24".parse().unwrap()])].into(),
+        };
+        let trust = TrustStore::follow_consortium(watch::channel(Arc::new(trusted)).1);
         let credentials = Credentials::from_pem(&issued.certificate_pem, &issued.key_pem).unwrap();
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use prometheus_client::metrics::counter::Counter;
 use serde::Serialize;
-use sodalis_protocol::rpc::encode_value;
+use sodalis_base::rpc::encode_value;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 

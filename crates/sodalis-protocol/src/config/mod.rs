@@ -17,8 +17,8 @@ pub use detection::{DetectionSettings, DetectionSettingsError, deserialize_prefi
 pub use history::{Consortium, SignedConfiguration};
 pub use timing::{ClockKind, Timing};
 
+use crate::ids::generate_random_bytes;
 use crate::ids::{hex_array, is_network_address};
-use crate::signing::generate_random_bytes;
 use crate::{Digest, Epoch, GroupId, Name, Party, PerGroup, PublicKey};
 
 /// The `hash_version` of new configurations. A release that adds a setting increments it, and keeps

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Epoch, Name, is_network_address};
 
 /// The largest supported group.
-pub const MAX_NODE_COUNT: usize = 256;
+pub const MAX_NODE_COUNT: usize = sodalis_base::MAX_NODE_COUNT;
 /// The most entries of [`Roster::weights`].
 pub(super) const MAX_WEIGHT_CHANGE_COUNT: usize = 4;
 /// The low bits of a generation, which hold Unix milliseconds.

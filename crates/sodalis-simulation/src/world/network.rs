@@ -27,6 +27,10 @@ pub struct Exchange<'a> {
 
 #[async_trait::async_trait]
 impl Transport for Process {
+    fn draw_jitter_seed(&self) -> u64 {
+        sodalis_host::Host::generate_public_random(self)
+    }
+
     async fn send_request(
         &self,
         peer: &Peer,

@@ -6,9 +6,9 @@ use anyhow::{Context, ensure};
 use jiff::Timestamp;
 use sodalis_aggregator::NodeConfig;
 use sodalis_detect::Detector;
+use sodalis_ledger::read_keyring;
 use sodalis_member::collector::CollectorConfig;
 use sodalis_member::gateway::GatewayConfig;
-use sodalis_net::read_keyring;
 use sodalis_protocol::Party;
 
 use crate::administration::connection::Connection;

@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use sodalis_host::{get_unix_millis, parse_file, read_toml_file};
-use sodalis_net::read_keyring;
+use sodalis_ledger::read_keyring;
 use sodalis_protocol::config::SignedConfiguration;
 use sodalis_protocol::{
     Configuration, Consortium, Digest, GroupId, Keyring, Name, Party, PerGroup, Signature,

@@ -12,9 +12,10 @@ use std::sync::Arc;
 use sodalis_detect::Detector;
 use sodalis_host::{SystemHost, parse_file};
 use sodalis_ledger::Ledger;
+use sodalis_ledger::read_keyring;
 use sodalis_member::gateway::submission::{Uploader, list_configured_peers};
+use sodalis_net::Client;
 use sodalis_net::tls::TlsTransport;
-use sodalis_net::{Client, read_keyring};
 use sodalis_protocol::{Consortium, Keyring, Name};
 use tokio::sync::{mpsc, watch};
 

@@ -208,7 +208,7 @@ pub struct Digest(#[serde(with = "hex_array")] pub [u8; 32]);
 impl Digest {
     /// Returns 32 bytes from the system's secure random generator.
     pub fn generate_random() -> Self {
-        Self(crate::signing::generate_random_bytes())
+        Self(generate_random_bytes())
     }
 
     /// Hashes `bytes` in the domain `context`.
@@ -242,8 +242,15 @@ impl FromStr for Digest {
     }
 }
 
+/// Reads the system's secure random generator.
+pub fn generate_random_bytes() -> [u8; 32] {
+    let mut bytes = [0; 32];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the system random generator failed");
+    bytes
+}
+
 /// Serializes a byte array as lowercase hexadecimal in text formats, and as bytes otherwise.
-pub(crate) mod hex_array {
+pub mod hex_array {
     use serde::de::Error;
     use serde::{Deserialize, Deserializer, Serializer};
 

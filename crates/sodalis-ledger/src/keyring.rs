@@ -20,3 +20,24 @@ pub fn read_keyring(key_directory: &Path) -> anyhow::Result<Keyring> {
     ensure!(!keys.is_empty(), "{} contains no signing*.key", key_directory.display());
     Ok(Keyring::new(keys))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, Permissions};
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn signing_key_must_exist_and_be_private() {
+        let directory = tempfile::tempdir().unwrap();
+        let read_error = || format!("{:#}", read_keyring(directory.path()).err().unwrap());
+        assert!(read_error().contains("no signing*.key"));
+        let (key, path) = (SigningKey::generate_random(), directory.path().join("signing-2.key"));
+        fs::write(&path, key.encode_file().as_bytes()).unwrap();
+        fs::set_permissions(&path, Permissions::from_mode(0o604)).unwrap();
+        assert!(read_error().contains("mode 604"));
+        fs::set_permissions(&path, Permissions::from_mode(0o600)).unwrap();
+        assert!(read_keyring(directory.path()).unwrap().find_key(key.get_public_key()).is_some());
+    }
+}

@@ -1,0 +1,33 @@
+//! Derives the network layer's trust from the configuration history.
+
+use sodalis_base::trust::{TrustSet, TrustSource};
+
+use crate::{Consortium, Party};
+
+/// How long a superseded configuration stays trusted, so that its last epochs can finish.
+const GRACE_MILLIS: u64 = 60_000;
+
+impl TrustSource for Consortium {
+    /// Trusts the authorities of the configuration in effect, of later ones, and for
+    /// `GRACE_MILLIS` those of its predecessor, but none of a replaced group.
+    fn get_trust_set(&self, unix_millis: u64) -> TrustSet {
+        let oldest_epoch = self.get_epoch_at(unix_millis.saturating_sub(GRACE_MILLIS));
+        let oldest_index = self.get_configuration(oldest_epoch).version as usize - 1;
+        let mut trusted = TrustSet::default();
+        for version in &self.get_versions()[oldest_index..] {
+            let configuration = &version.configuration;
+            let is_replaced = |party: &Party| {
+                matches!(party, Party::Group(group)
+                    if self.list_later_handovers(*group, configuration.first_epoch).next().is_some())
+            };
+            for (id, group) in configuration.groups.iter_by_group() {
+                if !is_replaced(&Party::Group(id)) {
+                    trusted.networks.entry(id).or_default().extend(&group.networks);
+                }
+            }
+            let listed = configuration.list_authorities().filter(|(party, _)| !is_replaced(party));
+            trusted.authorities.extend(listed.map(|(party, pem)| (party, pem.to_owned())));
+        }
+        trusted
+    }
+}
