@@ -91,7 +91,7 @@ few epochs cannot exclude a difference of a millisecond, which an operator with 
 
 ## The start, to a tenth of a millisecond
 
-    taskset -c 6,7 cargo run --release -p sodalis-member --example upload_timing -- --generator-cpu 8
+    taskset -c 6,7 cargo run --release -p sodalis-gateway --example upload_timing -- --generator-cpu 8
 
 The example runs a gateway and its collector with epochs of 1 s, an offset of 250 ms and the default
 layout. It sends the generator's outbreak, at a requested 2M records a second, in alternate blocks of ten

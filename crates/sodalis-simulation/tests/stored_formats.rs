@@ -12,15 +12,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use prometheus_client::registry::Registry;
+use sodalis_gateway::{Gateway, GatewayParameters, SubmissionSettings};
 use sodalis_host::Disk;
-use sodalis_member::gateway::submission::{Inclusion, SubmissionState};
-use sodalis_member::gateway::{Gateway, GatewayParameters, SubmissionSettings};
 use sodalis_protocol::ledger::{EpochResult, Status};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch, GroupId};
 use sodalis_simulation::cluster::{Cluster, ClusterShape};
 use sodalis_simulation::faults::Fault;
 use sodalis_simulation::world::{Machine, World, run_simulation};
+use sodalis_submitter::{Inclusion, SubmissionState};
 use tokio::sync::watch;
 use tokio::time::sleep;
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sodalis_member::gateway::GatewayConfig;
-use sodalis_member::gateway::http::ApiToken;
+use sodalis_gateway::GatewayConfig;
+use sodalis_gateway::http::ApiToken;
 use ureq::http::{Method, Request, header};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);

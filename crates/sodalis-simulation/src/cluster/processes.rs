@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use prometheus_client::registry::Registry;
 use sodalis_aggregator::{Node, NodeParameters};
+use sodalis_gateway::{Gateway, GatewayParameters, SubmissionSettings};
 use sodalis_ledger::{BodyId, Ledger, VersionStore};
-use sodalis_member::gateway::{Gateway, GatewayParameters, SubmissionSettings};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch, Name};
 use sodalis_sketch::Findings;

@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
-use sodalis_member::gateway::ReportSource;
+use sodalis_gateway::ReportSource;
 use sodalis_mpc::merge_plaintext;
 use sodalis_protocol::ledger::Manifest;
 use sodalis_protocol::{Consortium, Epoch, Name};

@@ -11,7 +11,6 @@ use prometheus_client::registry::Registry;
 use sodalis_aggregator::{Node, NodeParameters};
 use sodalis_consensus::{ReplicaConfig, Timeouts};
 use sodalis_ledger::{BodyId, GetBody};
-use sodalis_member::gateway::submission::Submission;
 use sodalis_mpc::merge_plaintext;
 use sodalis_net::{CallError, Client, Message, Peer, Transport};
 use sodalis_protocol::ledger::Entry;
@@ -22,6 +21,7 @@ use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch, GroupId, Name, Party};
 use sodalis_simulation::world::{Machine, Process, World, run_simulation};
 use sodalis_sketch::{Attributes, Findings, Report, Sketch, build_sketch};
+use sodalis_submitter::Submission;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 

@@ -7,13 +7,13 @@ use sodalis_aggregator::peer_api::{
     FetchCommonComponent, Hello, LookUpShares, ShardQuery, StorePart,
 };
 use sodalis_host::Host;
-use sodalis_member::gateway::submission::Submission;
 use sodalis_net::CallError;
 use sodalis_protocol::ledger::AbortReason;
 use sodalis_protocol::member_api::{GetReceipt, Submit, SubmitResponse, UploadState};
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::{Digest, Epoch, GroupId};
+use sodalis_submitter::Submission;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, EPOCH, assert_error_contains, run_cluster_test};

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use sodalis_member::gateway::submission::{Inclusion, SubmissionState, Violation};
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::{Digest, GroupId};
 use sodalis_simulation::world::run_simulation;
+use sodalis_submitter::{Inclusion, SubmissionState, Violation};
 use tokio::time::sleep;
 
 use crate::fixture::{Behavior, FIRST_EPOCH, Fixture};

@@ -3,13 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sodalis_member::gateway::submission::{
-    Submission, SubmissionState, Uploader, list_configured_peers,
-};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{GroupId, Party};
 use sodalis_simulation::world::run_simulation;
 use sodalis_sketch::{Sketch, get_component_size};
+use sodalis_submitter::{Submission, SubmissionState, Uploader, list_configured_peers};
 use tokio::sync::watch;
 
 use crate::fixture::{Behavior, FIRST_EPOCH, Fixture, ON_TIME_MILLIS};

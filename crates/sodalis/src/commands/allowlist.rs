@@ -3,7 +3,7 @@
 use anyhow::Context;
 use ipnet::IpNet;
 use jiff::{Span, SpanRelativeTo};
-use sodalis_member::gateway::blocklist::{AllowlistEntry, AllowlistRequest, parse_prefix};
+use sodalis_blocklist::{AllowlistEntry, AllowlistRequest, parse_prefix};
 use ureq::http::Method;
 
 use crate::gateway_client::GatewayArguments;

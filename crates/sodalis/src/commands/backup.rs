@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use futures::future::join_all;
+use sodalis_blocklist::ALLOWLIST_FILE;
 use sodalis_host::{SystemHost, ignore_not_found};
 use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE};
-use sodalis_member::gateway::blocklist::ALLOWLIST_FILE;
 use sodalis_net::Peer;
 use sodalis_protocol::{Epoch, GroupId};
 use tokio::sync::watch;

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use sodalis_member::collector::{CollectorConfig, run_collector};
+use sodalis_collector::{CollectorConfig, run_collector};
 
 #[derive(clap::Args)]
 pub struct Arguments {

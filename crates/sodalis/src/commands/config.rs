@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use jiff::Timestamp;
 use sodalis_aggregator::NodeConfig;
+use sodalis_collector::CollectorConfig;
 use sodalis_detect::Detector;
+use sodalis_gateway::GatewayConfig;
 use sodalis_ledger::read_keyring;
-use sodalis_member::collector::CollectorConfig;
-use sodalis_member::gateway::GatewayConfig;
 use sodalis_protocol::Party;
 
 use crate::administration::connection::Connection;

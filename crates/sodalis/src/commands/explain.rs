@@ -2,8 +2,8 @@
 
 use std::net::IpAddr;
 
-use sodalis_member::gateway::blocklist::{Action, BlocklistEntry};
-use sodalis_member::gateway::http::{Explanation, OwnVote, Release};
+use sodalis_blocklist::{Action, BlocklistEntry};
+use sodalis_gateway::http::{Explanation, OwnVote, Release};
 use ureq::http::Method;
 
 use super::allowlist::format_entry;

@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use sodalis_member::gateway::blocklist::withdraw_entries;
-use sodalis_member::gateway::{GatewayConfig, create_gateway_runtime, run_gateway};
+use sodalis_gateway::blocklist::withdraw_entries;
+use sodalis_gateway::{GatewayConfig, create_gateway_runtime, run_gateway};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -13,10 +13,10 @@ use sodalis_detect::Detector;
 use sodalis_host::{SystemHost, parse_file};
 use sodalis_ledger::Ledger;
 use sodalis_ledger::read_keyring;
-use sodalis_member::gateway::submission::{Uploader, list_configured_peers};
 use sodalis_net::Client;
 use sodalis_net::tls::TlsTransport;
 use sodalis_protocol::{Consortium, Keyring, Name};
+use sodalis_submitter::{Uploader, list_configured_peers};
 use tokio::sync::{mpsc, watch};
 
 use crate::local_cluster::{ClusterDirectory, Role};

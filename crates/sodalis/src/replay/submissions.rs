@@ -8,10 +8,10 @@ use anyhow::ensure;
 use futures::future::{join_all, try_join_all};
 use rayon::prelude::*;
 use sodalis_detect::{Detector, EpochReport};
-use sodalis_member::gateway::submission::{Submission, SubmissionState, list_configured_peers};
 use sodalis_protocol::member_api::AdvanceClock;
 use sodalis_protocol::{Epoch, GroupId, Party};
 use sodalis_sketch::build_sketch;
+use sodalis_submitter::{Submission, SubmissionState, list_configured_peers};
 use tokio::sync::mpsc;
 
 use super::Replay;

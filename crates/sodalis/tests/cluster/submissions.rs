@@ -2,9 +2,9 @@
 
 use std::io::Write;
 
-use sodalis_member::gateway::submission::{Submission, SubmissionState};
 use sodalis_protocol::ledger::Status;
 use sodalis_protocol::{Epoch, GroupId};
+use sodalis_submitter::{Submission, SubmissionState};
 
 use crate::support::{
     TestCluster, TestMember, create_command, create_probes, format_all, list_prefixes, wait_until,

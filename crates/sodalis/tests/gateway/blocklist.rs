@@ -1,8 +1,8 @@
 //! The blocklist's policy, the allowlist and `explain`.
 
 use serde_json::{Value, json};
+use sodalis_blocklist::BlocklistSettings;
 use sodalis_generator::FlowRecord;
-use sodalis_member::gateway::blocklist::BlocklistSettings;
 use sodalis_sketch::{Attributes, Kind, Level, Source, Vector};
 
 use crate::support::*;

@@ -13,9 +13,9 @@ use crate::support::*;
 
 #[test]
 fn dashboard_works_in_a_browser_while_cut_off() {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../sodalis-member/dashboard");
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../sodalis-gateway/dashboard");
     let has_packages = directory.join("node_modules").is_dir().then_some(());
-    let browser = require_or_skip(has_packages, "`npm ci` in crates/sodalis-member/dashboard")
+    let browser = require_or_skip(has_packages, "`npm ci` in crates/sodalis-gateway/dashboard")
         .and_then(|()| find_program("node"))
         .and_then(|_| find_program("chromium"));
     let Some(browser) = browser else { return };

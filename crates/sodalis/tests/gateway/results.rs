@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
 
 use serde_json::Value;
-use sodalis_member::gateway::GatewayConfig;
+use sodalis_gateway::GatewayConfig;
 use sodalis_protocol::ledger::EpochResult;
 use sodalis_sketch::{Source, Vector};
 

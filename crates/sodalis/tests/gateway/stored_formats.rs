@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
-use sodalis_member::gateway::Alarm;
-use sodalis_member::gateway::submission::{Inclusion, SubmissionRecord, Violation};
+use sodalis_gateway::Alarm;
 use sodalis_net::tls::Credentials;
 use sodalis_protocol::Digest;
 use sodalis_protocol::ledger::Outcome;
 use sodalis_protocol::testing::TestConsortium;
+use sodalis_submitter::{Inclusion, SubmissionRecord, Violation};
 use tempfile::TempDir;
 
 use crate::support::*;

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use sodalis_aggregator::peer_api::{FetchCommonComponent, ShardQuery};
-use sodalis_member::gateway::GatewayConfig;
-use sodalis_member::gateway::submission::list_configured_peers;
+use sodalis_gateway::GatewayConfig;
 use sodalis_net::certificates::{create_authority, issue_certificate};
 use sodalis_net::tls::{Credentials, TlsTransport, TrustStore};
 use sodalis_net::{CallError, Client, Message, Peer, Transport};
 use sodalis_protocol::member_api::AdvanceClock;
 use sodalis_protocol::rpc::Lane;
 use sodalis_protocol::{Consortium, Digest, GroupId, Name, Party};
+use sodalis_submitter::list_configured_peers;
 
 use crate::fixtures::{ProxiedGroup, SteppedCluster, assert_published, open_transport};
 use crate::support::{TIMEOUT, TestCluster, wait_until};

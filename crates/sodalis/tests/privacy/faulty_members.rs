@@ -8,13 +8,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::Rng;
 use sodalis_ledger::GetEntries;
-use sodalis_member::gateway::submission::{Submission, SubmissionState};
 use sodalis_net::tls::ServerLimits;
 use sodalis_net::{CallError, Client};
 use sodalis_protocol::GroupId::{A, B, C};
 use sodalis_protocol::member_api::{Submit, SubmitResponse};
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::{Epoch, GroupId};
+use sodalis_submitter::{Submission, SubmissionState};
 use tokio::task::JoinSet;
 
 use crate::fixtures::{

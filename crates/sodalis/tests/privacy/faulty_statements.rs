@@ -5,9 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use sodalis_aggregator::peer_api::Hello;
+use sodalis_gateway::Alarm;
 use sodalis_ledger::{BodyOffer, EntryBatch, fetch_entries};
-use sodalis_member::gateway::Alarm;
-use sodalis_member::gateway::submission::Violation;
 use sodalis_net::CallError;
 use sodalis_protocol::GroupId::{A, B, C};
 use sodalis_protocol::epoch::{EpochStatements, Seal, StatementSet};
@@ -18,6 +17,7 @@ use sodalis_protocol::ledger::{
 use sodalis_protocol::member_api::GetGroupStatus;
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::{Digest, Epoch, GroupId, Party, Signed};
+use sodalis_submitter::Violation;
 
 use crate::fixtures::{ProxiedGroup, Signer, SteppedCluster, TWO_REPORTER_HOST, assert_published};
 use crate::support::{TIMEOUT, TestCluster, wait_until};

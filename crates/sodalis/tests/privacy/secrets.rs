@@ -4,9 +4,9 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use sodalis_aggregator::peer_api::Hello;
-use sodalis_member::gateway::submission::Submission;
 use sodalis_protocol::GroupId;
 use sodalis_protocol::ledger::AbortReason;
+use sodalis_submitter::Submission;
 
 use crate::fixtures::{
     ProxiedGroup, SEED_RANGE, SteppedCluster, assert_published, contains_bytes, list_files,

@@ -3,14 +3,12 @@
 use std::sync::Arc;
 
 use sodalis_ledger::read_keyring;
-use sodalis_member::gateway::submission::{
-    Submission, SubmissionRecord, Uploader, list_configured_peers,
-};
 use sodalis_net::Client;
 use sodalis_net::tls::TlsTransport;
 use sodalis_protocol::member_api::GetGroupStatus;
 use sodalis_protocol::{Epoch, GroupId, Keyring, Name, Party};
 use sodalis_sketch::{Attributes, Kind, Measure, Report, Sketch, build_sketch};
+use sodalis_submitter::{Submission, SubmissionRecord, Uploader, list_configured_peers};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 

@@ -1,9 +1,9 @@
 //! Deliberate leaks, which show that the statistical tests can fail.
 
-use sodalis_member::gateway::submission::Submission;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::submission::find_explicit_component;
 use sodalis_sketch::open_component;
+use sodalis_submitter::Submission;
 
 use crate::fixtures::{SEED_RANGE, commit_components};
 use crate::support::TestMember;

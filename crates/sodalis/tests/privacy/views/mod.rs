@@ -9,10 +9,10 @@ mod statistics;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::seq::SliceRandom;
-use sodalis_member::gateway::submission::Submission;
 use sodalis_protocol::ledger::EpochResult;
 use sodalis_protocol::member_api::{GetGroupStatus, Submit};
 use sodalis_protocol::{Epoch, GroupId};
+use sodalis_submitter::Submission;
 
 use self::leaks::{SeedLeak, create_leaking_submission};
 use self::recording::{ReceivedView, add_changes, measure_disks, measure_monitoring};

@@ -1,0 +1,87 @@
+//! Static routes for an `include` in a BIRD 2 configuration. They go into tables of their own, so
+//! they reach only the BGP sessions that the operator attaches to those tables.
+
+use std::io::{self, Write};
+
+use super::{IpVersion, ReflectedTraffic, list_reflected_traffic, write_header};
+use crate::{Blocklist, BlocklistSettings};
+
+/// NO_EXPORT (RFC 1997).
+const NO_EXPORT: &str = "bgp_community.add((65535, 65281));";
+/// BLACKHOLE (RFC 7999).
+const BLACKHOLE: &str = "bgp_community.add((65535, 666));";
+
+pub fn write_blackhole_routes(output: &mut impl Write, blocklist: &Blocklist) -> io::Result<()> {
+    write_header(output, blocklist)?;
+    for version in IpVersion::ALL {
+        let (channel, name) =
+            (format!("ipv{}", version as u8), format!("blackhole{}", version as u8));
+        write_protocol_start(
+            output,
+            blocklist,
+            &channel,
+            &name,
+            &format!("{BLACKHOLE} {NO_EXPORT}"),
+        )?;
+        for entry in blocklist.list_blocked().filter(|entry| version.matches_prefix(entry.prefix)) {
+            writeln!(output, "\troute {} blackhole;", entry.prefix)?;
+        }
+        writeln!(output, "}}")?;
+    }
+    Ok(())
+}
+
+pub fn write_flowspec_routes(
+    output: &mut impl Write,
+    blocklist: &Blocklist,
+    settings: &BlocklistSettings,
+) -> io::Result<()> {
+    write_header(output, blocklist)?;
+    let (discard, limit) =
+        (format_traffic_rate(0), format_traffic_rate(settings.reflector_bytes_per_second));
+    for version in IpVersion::ALL {
+        let channel = format!("flow{}", version as u8);
+        let udp = if version == IpVersion::V4 { "proto = 17" } else { "next header = 17" };
+        write_protocol_start(output, blocklist, &channel, &channel, NO_EXPORT)?;
+        for entry in blocklist.list_blocked().filter(|entry| version.matches_prefix(entry.prefix)) {
+            writeln!(output, "\troute {channel} {{ src {}; }} {discard};", entry.prefix)?;
+        }
+        for (vector, traffic) in list_reflected_traffic() {
+            let condition = match traffic {
+                ReflectedTraffic::UdpSourcePort(port) => format!("{udp}; sport = {port};"),
+                ReflectedTraffic::Fragments => format!("{udp}; fragment is_fragment;"),
+            };
+            let entries =
+                blocklist.entries.iter().filter(|entry| entry.vectors.contains_flag(vector));
+            for entry in entries.filter(|entry| version.matches_prefix(entry.prefix)) {
+                let prefix = entry.prefix;
+                writeln!(output, "\troute {channel} {{ src {prefix}; {condition} }} {limit};")?;
+            }
+        }
+        writeln!(output, "}}")?;
+    }
+    Ok(())
+}
+
+/// In a dry run the import filter rejects every route, which `show route filtered` still lists.
+fn write_protocol_start(
+    output: &mut impl Write,
+    blocklist: &Blocklist,
+    channel: &str,
+    name: &str,
+    attributes: &str,
+) -> io::Result<()> {
+    let import = match blocklist.summary.enforce {
+        true => format!("import filter {{ {attributes} accept; }};"),
+        false => "import none;".to_owned(),
+    };
+    writeln!(output, "{channel} table sodalis_{name};")?;
+    writeln!(output, "protocol static sodalis_{name}_routes {{")?;
+    writeln!(output, "\t{channel} {{ table sodalis_{name}; import keep filtered; {import} }};")
+}
+
+/// Returns the traffic-rate-bytes action (RFC 8955, section 7.1), whose rate is an IEEE float.
+fn format_traffic_rate(bytes_per_second: u32) -> String {
+    let rate = (bytes_per_second as f32).to_bits();
+    format!("{{ bgp_ext_community.add((generic, 0x80060000, {rate:#010x})); }}")
+}

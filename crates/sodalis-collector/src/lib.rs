@@ -1,0 +1,116 @@
+//! The collector: receives export datagrams, and turns them into counts of suspicious traffic.
+//!
+//! Each listener has its own thread, decoder and counter. Counts go to a [`CountSink`]: the
+//! gateway's [`Intake`](crate::intake::Intake) in the same process, or an [`Uplink`] to it.
+
+mod config;
+mod forwarder;
+mod health;
+pub mod intake;
+mod listener;
+mod meter;
+mod metrics;
+mod process;
+mod sink;
+mod socket;
+mod template_file;
+mod uplink;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::Context;
+use sodalis_flow::{Decoder, ExporterPolicy};
+use sodalis_host::Host;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+pub use config::{CollectorConfig, CollectorSettings, ForwardSettings};
+pub use health::{CollectorHealth, ListenerHealth};
+pub use meter::{TrafficTotals, WatchedSources};
+pub(crate) use metrics::register_health_metrics;
+pub use process::run_collector;
+pub use sink::{Assignment, CountSink};
+pub use uplink::Uplink;
+
+use self::forwarder::Forwarder;
+use self::listener::{Listener, Snapshot};
+use self::socket::FlowSocket;
+use self::template_file::TemplateFile;
+
+/// The running listeners. Dropping it stops them.
+pub struct Collector {
+    addresses: Vec<SocketAddr>,
+    /// A listener thread exits when the task that receives its snapshots ends.
+    _supervisors: JoinSet<()>,
+}
+
+impl Collector {
+    /// Binds the sockets and starts their threads. Must be called inside a Tokio runtime.
+    pub fn start_listeners(
+        settings: &CollectorSettings,
+        host: Arc<dyn Host>,
+        sink: Arc<dyn CountSink>,
+    ) -> anyhow::Result<Self> {
+        settings.validate_fields()?;
+        let mut addresses = Vec::new();
+        let mut supervisors = JoinSet::new();
+        for &address in &settings.listen {
+            let socket = FlowSocket::bind_address(address, settings.get_receive_buffer_bytes())
+                .with_context(|| format!("cannot listen for flows on UDP {address}"))?;
+            let health = ListenerHealth::new(&socket, settings.get_receive_buffer_bytes());
+            addresses.push(health.address);
+
+            let template_file = TemplateFile::new(host.clone(), health.address);
+            let mut decoder = Decoder::new(ExporterPolicy::new(settings.exporters.clone()));
+            decoder.restore_templates(template_file.load_templates());
+
+            let (snapshots, receiver) = watch::channel(Snapshot::default());
+            let inode = socket.get_inode()?;
+            supervisors.spawn(supervise_listener(
+                receiver,
+                health,
+                inode,
+                template_file,
+                host.clone(),
+                sink.clone(),
+            ));
+            let forwarder = Forwarder::new(settings.forward.clone());
+            let listener = Listener::new(decoder, forwarder, sink.clone(), snapshots);
+            let thread = std::thread::Builder::new().name("listener".into());
+            thread.spawn(move || listener.receive_datagrams(socket))?;
+        }
+        Ok(Self { addresses, _supervisors: supervisors })
+    }
+
+    /// Returns the bound addresses, in the order of `listen`.
+    pub fn get_addresses(&self) -> &[SocketAddr] {
+        &self.addresses
+    }
+}
+
+/// Does the work that may block on behalf of a listener thread.
+async fn supervise_listener(
+    mut snapshots: watch::Receiver<Snapshot>,
+    mut health: ListenerHealth,
+    socket_inode: u64,
+    mut template_file: TemplateFile,
+    host: Arc<dyn Host>,
+    sink: Arc<dyn CountSink>,
+) {
+    let mut warnings = health::WarningLog::default();
+    loop {
+        warnings.log_changes(&health);
+        sink.update_health(health.clone());
+        if snapshots.changed().await.is_err() {
+            return;
+        }
+        let snapshot = snapshots.borrow_and_update().clone();
+        health.exporters = snapshot.exporters;
+        health.rejections = snapshot.rejections;
+        health.forward_failures = snapshot.forward_failures;
+        health.kernel_drops =
+            host.run_blocking(move || socket::read_drop_count(socket_inode)).await;
+        template_file.save_templates(snapshot.templates).await;
+    }
+}

@@ -1,0 +1,165 @@
+//! A gateway's intake with a settable clock, and a link to it that can lose messages.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sodalis_collector::intake::{Intake, IntakeParameters};
+use sodalis_collector::{CountSink, Uplink};
+use sodalis_detect::{Counter, Counts, MemberSettings};
+use sodalis_flow::FlowRecord;
+use sodalis_host::{Host, SystemHost};
+use sodalis_net::{CallError, Caller, Client, Message, Peer, Router, Transport};
+use sodalis_protocol::rpc::Lane;
+use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{Epoch, Party};
+use tempfile::TempDir;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+pub const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
+pub const UNUSED_ADDRESS: &str = "10.0.200.1";
+/// Long enough that the real time that a test takes never ends an epoch.
+const EPOCH_SECONDS: u64 = 600;
+
+pub async fn wait_until(condition: &str, mut is_met: impl FnMut() -> bool) {
+    let poll = async {
+        while !is_met() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(120), poll).await;
+    assert!(result.is_ok(), "timed out waiting until {condition}");
+}
+
+fn get_member_settings() -> MemberSettings {
+    MemberSettings {
+        address_space: vec!["10.0.0.0/16".parse().unwrap()],
+        unused_space: vec!["10.0.128.0/17".parse().unwrap()],
+        ..MemberSettings::default()
+    }
+}
+
+fn get_party() -> Party {
+    Party::Member(TestConsortium::get_member_name(0))
+}
+
+/// Returns the counts of `record_count` SYN records of `packets` each.
+pub fn count_syns(source: &str, destination: &str, record_count: usize, packets: u64) -> Counts {
+    let record = FlowRecord {
+        src_addr: source.parse().unwrap(),
+        dst_addr: destination.parse().unwrap(),
+        protocol: Some(6),
+        src_port: Some(50_000),
+        dst_port: Some(23),
+        tcp_flags: Some(2),
+        packets: Some(packets),
+        ..FlowRecord::EMPTY
+    };
+    let member = get_member_settings();
+    let mut counter = Counter::new(&member.address_space, &member.unused_space);
+    counter.add_records(&vec![record; record_count]);
+    counter.take_counts()
+}
+
+pub fn count_probes(source: &str, probe_count: usize) -> Counts {
+    count_syns(source, UNUSED_ADDRESS, probe_count, 1)
+}
+
+/// An in-memory connection to the gateway's current incarnation.
+#[derive(Default)]
+pub struct Link {
+    router: Mutex<Option<Arc<Router>>>,
+    /// While set, requests are delivered and their responses are lost.
+    pub loses_responses: Mutex<bool>,
+    pub lost_response_count: AtomicU64,
+}
+
+#[async_trait::async_trait]
+impl Transport for Link {
+    async fn send_request(
+        &self,
+        _: &Peer,
+        _: Lane,
+        method: &'static str,
+        request: Message,
+    ) -> Result<Message, CallError> {
+        let router = self.router.lock().clone().unwrap();
+        let caller = Caller { party: get_party(), name: "edge".parse().unwrap() };
+        let response = router.handle_request(caller, method, request).await;
+        if *self.loses_responses.lock() {
+            self.lost_response_count.fetch_add(1, Ordering::SeqCst);
+            return Err(CallError::Timeout(0));
+        }
+        response
+    }
+}
+
+pub struct TestGateway {
+    pub intake: Intake,
+    pub host: Arc<dyn Host>,
+    pub link: Arc<Link>,
+    pub merge_timeout: Duration,
+    epoch: Arc<AtomicU64>,
+    _directory: TempDir,
+}
+
+impl TestGateway {
+    /// Starts a gateway whose close waits for its collectors for longer than any test takes.
+    pub fn start_gateway() -> Self {
+        let directory = TempDir::new().unwrap();
+        let host = SystemHost::open_directory(directory.path()).unwrap();
+        let (link, epoch) = (Arc::default(), Arc::new(AtomicU64::new(FIRST_EPOCH.0)));
+        let intake = start_intake(&host, &link, &epoch);
+        let merge_timeout = Duration::from_secs(200);
+        Self { intake, host, link, merge_timeout, epoch, _directory: directory }
+    }
+
+    pub fn restart_gateway(&mut self) {
+        self.intake = start_intake(&self.host, &self.link, &self.epoch);
+    }
+
+    pub fn set_epoch(&self, epoch: Epoch) {
+        self.epoch.store(epoch.0, Ordering::SeqCst);
+    }
+
+    /// Closes `epoch` at its end, and returns its probe count and reported prefixes.
+    pub async fn close_epoch(&self, epoch: Epoch) -> (u64, Vec<String>) {
+        self.set_epoch(epoch + 1);
+        self.intake.close_epoch(epoch, self.merge_timeout).await;
+        let evidence = self.intake.get_status().evidence;
+        let prefixes = evidence.sources.iter().map(|source| source.prefix.to_string());
+        (evidence.probe_count, prefixes.collect())
+    }
+
+    /// Returns a connected uplink, and its task.
+    pub async fn connect_uplink(&self) -> (Arc<Uplink>, AbortOnDropHandle<()>) {
+        let uplink = Uplink::new(&*self.host);
+        let (client, sender) = (Client::new(self.link.clone()), uplink.clone());
+        let gateway = Peer { party: get_party(), address: "gateway.invalid:1".into() };
+        let task =
+            tokio::spawn(async move { match sender.send_counts(&client, &gateway).await {} });
+        wait_until("the uplink is connected", || uplink.get_assignment().is_some()).await;
+        (uplink, AbortOnDropHandle::new(task))
+    }
+}
+
+fn start_intake(host: &Arc<dyn Host>, link: &Link, epoch: &Arc<AtomicU64>) -> Intake {
+    let test_consortium = TestConsortium::with_changes(5, |configuration| {
+        configuration.timing.epoch_seconds = EPOCH_SECONDS;
+        configuration.detection.scan_window_seconds = 3600;
+    });
+    // The clock stands in the middle of the epoch.
+    let epoch = epoch.clone();
+    let parameters = IntakeParameters {
+        host: host.clone(),
+        consortium: watch::channel(test_consortium.consortium).1,
+        member: get_member_settings(),
+        clock: Arc::new(move || (epoch.load(Ordering::SeqCst) * 2 + 1) * EPOCH_SECONDS * 500),
+    };
+    let mut router = Router::new(get_party());
+    let intake = Intake::start_with_parameters(parameters, &mut router).unwrap();
+    *link.router.lock() = Some(Arc::new(router));
+    intake
+}

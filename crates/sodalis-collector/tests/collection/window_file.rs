@@ -1,0 +1,92 @@
+//! The scan window across a restart of the gateway.
+
+use std::fs;
+use std::path::Path;
+
+use sodalis_collector::CountSink;
+use sodalis_protocol::Epoch;
+
+use crate::support::*;
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
+const WINDOW_FILE: &str = "scan-window-v1";
+const SCANNER: &str = "11.0.0.7";
+
+#[tokio::test]
+async fn saved_window_keeps_closed_epochs_and_repeats_no_probe() {
+    // The threshold is 5 probes, and the saved epoch has 3.
+    for (new_probe_count, is_reported) in [(1, false), (2, true)] {
+        let mut gateway = TestGateway::start_gateway();
+        gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 3));
+        gateway.close_epoch(FIRST_EPOCH).await;
+        gateway.intake.push_counts(FIRST_EPOCH + 1, count_probes(SCANNER, 100));
+        for _ in 0..2 {
+            gateway.intake.save_window().await;
+            gateway.restart_gateway();
+            gateway.intake.restore_window().await;
+        }
+        gateway.intake.push_counts(FIRST_EPOCH + 1, count_probes(SCANNER, new_probe_count));
+        let (_, prefixes) = gateway.close_epoch(FIRST_EPOCH + 1).await;
+        assert_eq!(prefixes.len(), usize::from(is_reported), "new_probe_count={new_probe_count}");
+    }
+}
+
+#[tokio::test]
+async fn saved_window_is_used_only_if_it_is_intact_and_recent() {
+    type Damage = fn(&mut Vec<u8>);
+    let cases: [(Damage, i64, u32); 5] = [
+        (|_| {}, 1, 3),
+        (|_| {}, 1000, 0),
+        (|_| {}, -2, 0),
+        (|bytes| bytes.truncate(10), 1, 0),
+        (|bytes| bytes[40] ^= 1, 1, 0),
+    ];
+    for (index, (damage, epoch_offset, expected)) in cases.into_iter().enumerate() {
+        let mut gateway = TestGateway::start_gateway();
+        gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 3));
+        gateway.close_epoch(FIRST_EPOCH).await;
+        gateway.intake.save_window().await;
+        let mut bytes = gateway.host.get_disk().read_file(WINDOW_FILE).unwrap();
+        damage(&mut bytes);
+        let epoch = Epoch(FIRST_EPOCH.0.strict_add_signed(epoch_offset));
+        assert_eq!(count_restored_probes(&mut gateway, &bytes, epoch).await, expected, "{index}");
+    }
+}
+
+/// Restarts `gateway` in `epoch` on the window file `bytes`, and closes that epoch.
+async fn count_restored_probes(gateway: &mut TestGateway, bytes: &[u8], epoch: Epoch) -> u32 {
+    gateway.host.get_disk().write_file(WINDOW_FILE, &[bytes]).unwrap();
+    gateway.set_epoch(epoch);
+    gateway.restart_gateway();
+    gateway.intake.restore_window().await;
+    gateway.close_epoch(epoch).await;
+    gateway.intake.count_window_probes(SCANNER.parse().unwrap()).await
+}
+
+#[tokio::test]
+async fn window_fixture_of_every_release_is_restored() {
+    let paths = fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().path());
+    let releases: Vec<_> = paths.filter(|path| path.is_dir()).collect();
+    assert!(!releases.is_empty());
+    for release in releases {
+        let bytes = fs::read(release.join("intake").join(WINDOW_FILE)).unwrap();
+        let probe_count =
+            count_restored_probes(&mut TestGateway::start_gateway(), &bytes, FIRST_EPOCH + 1).await;
+        assert_eq!(probe_count, 3, "{release:?}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "writes this version's fixture, unless it exists"]
+async fn write_fixture() {
+    let directory = Path::new(FIXTURES).join(env!("CARGO_PKG_VERSION")).join("intake");
+    if !directory.exists() {
+        let gateway = TestGateway::start_gateway();
+        gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 3));
+        gateway.close_epoch(FIRST_EPOCH).await;
+        gateway.intake.save_window().await;
+        let bytes = gateway.host.get_disk().read_file(WINDOW_FILE).unwrap();
+        fs::create_dir_all(&directory).unwrap();
+        fs::write(directory.join(WINDOW_FILE), bytes).unwrap();
+    }
+}

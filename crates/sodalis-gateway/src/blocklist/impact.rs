@@ -1,0 +1,95 @@
+//! How much of the member's own traffic comes from blocked sources. In a dry run, it is the traffic
+//! that enforcement would have dropped.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use ipnet::IpNet;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
+use serde::Serialize;
+use sodalis_collector::TrafficTotals;
+
+use super::BlocklistService;
+use crate::metrics::add_metric;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SAMPLE_COUNT: usize = 600;
+
+/// Estimates from all flow records, scaled by their sampling intervals.
+#[derive(Clone, Copy, Serialize)]
+pub struct BlocklistImpact {
+    /// The length of the period, which ends now.
+    seconds: u64,
+    packets: u64,
+    bytes: u64,
+    /// The part of `packets` whose source had the action `block` when it arrived.
+    blocked_packets: u64,
+    blocked_bytes: u64,
+}
+
+pub(super) struct ImpactMeter {
+    samples: Mutex<VecDeque<TrafficTotals>>,
+    packets: Counter,
+    bytes: Counter,
+    blocked_packets: Counter,
+    blocked_bytes: Counter,
+}
+
+impl ImpactMeter {
+    pub fn register_metrics(registry: &mut Registry) -> Self {
+        Self {
+            samples: Mutex::default(),
+            packets: add_metric(registry, "observed_packets", "Estimated packets in all flows"),
+            bytes: add_metric(registry, "observed_bytes", "Estimated bytes in all flows"),
+            blocked_packets: add_metric(registry, "blocked_packets", "Those of blocked sources"),
+            blocked_bytes: add_metric(registry, "blocked_bytes", "Those of blocked sources"),
+        }
+    }
+
+    fn add_sample(&self, sample: TrafficTotals) {
+        self.packets.inc_by(sample.packets);
+        self.bytes.inc_by(sample.bytes);
+        self.blocked_packets.inc_by(sample.watched_packets);
+        self.blocked_bytes.inc_by(sample.watched_bytes);
+        let mut samples = self.samples.lock();
+        if samples.len() == MAX_SAMPLE_COUNT {
+            samples.pop_front();
+        }
+        samples.push_back(sample);
+    }
+}
+
+impl BlocklistService {
+    pub fn compute_impact(&self) -> BlocklistImpact {
+        let (samples, mut totals) = (self.impact.samples.lock(), TrafficTotals::default());
+        samples.iter().for_each(|&sample| totals += sample);
+        BlocklistImpact {
+            seconds: samples.len() as u64 * SAMPLE_INTERVAL.as_secs(),
+            packets: totals.packets,
+            bytes: totals.bytes,
+            blocked_packets: totals.watched_packets,
+            blocked_bytes: totals.watched_bytes,
+        }
+    }
+
+    pub async fn measure_impact(&self) -> Infallible {
+        let (mut current, mut watched) = (self.current.subscribe(), None);
+        let mut interval = tokio::time::interval(SAMPLE_INTERVAL);
+        current.mark_changed();
+        loop {
+            tokio::select! {
+                _ = interval.tick() => self.impact.add_sample(self.intake.take_traffic()),
+                _ = current.changed() => {
+                    let blocklist = current.borrow_and_update().clone().unwrap_or_default();
+                    let prefixes: Vec<IpNet> = blocklist.list_blocked().map(|e| e.prefix).collect();
+                    if watched.as_ref() != Some(&prefixes) {
+                        self.intake.set_watched_sources(watched.insert(prefixes).clone()).await;
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! Keeps a [`sodalis_blocklist::Blocklist`] current, writes its outputs and measures its impact.
+
+mod impact;
+mod outputs;
+mod service;
+
+pub(super) use impact::BlocklistImpact;
+pub(super) use outputs::OutputHealth;
+pub use outputs::withdraw_entries;
+pub(super) use service::{AllowlistError, BlocklistService};

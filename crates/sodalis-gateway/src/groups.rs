@@ -1,0 +1,144 @@
+//! Polls each group for its time and live nodes, and announces the member when a group asks.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use serde::Serialize;
+use sodalis_net::{CallError, Peer};
+use sodalis_protocol::member_api::{Announce, GetGroupStatus};
+use sodalis_protocol::{GroupId, Party};
+use sodalis_submitter::list_configured_peers;
+use tokio::time::{Instant, sleep};
+
+use super::Gateway;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// Applies while a closed epoch lacks its entry, or this gateway is not in contact.
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_POLLS_PER_EPOCH: u32 = 5;
+/// The position in the epoch of the poll that learns whether to announce the member. A group may
+/// ask for that as late as the middle.
+const ANNOUNCEMENT_PERCENT: u64 = 60;
+/// Bounds the age of the clock samples and of the health status, with long epochs too.
+const MAX_IDLE_POLL_INTERVAL: Duration = Duration::from_secs(5);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// The gateway's view of one group.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct GroupHealth {
+    /// Whether one of the group's nodes answered in the last round of polls.
+    pub is_reachable: bool,
+    pub live_node_count: usize,
+    /// The newest configuration version that the group knows.
+    pub configuration_version: u32,
+    /// Why the last poll failed. It may quote a peer.
+    pub error: Option<String>,
+}
+
+impl Gateway {
+    pub(super) async fn poll_group(&self, group: GroupId) -> Infallible {
+        let mut node_index = self.host.generate_public_random() as usize;
+        let mut failure_count = 0;
+        loop {
+            let consortium = self.get_consortium();
+            let epoch_length = Duration::from_secs(consortium.get_latest().timing.epoch_seconds);
+            let poll_interval = MAX_POLL_INTERVAL.min(epoch_length / MIN_POLLS_PER_EPOCH);
+            let mut candidates = self.peers.borrow().clone();
+            if failure_count > 0 {
+                // Every node of the last roster may have been replaced.
+                candidates.extend(list_configured_peers(&consortium));
+                candidates.sort();
+                candidates.dedup();
+            }
+            candidates.retain(|peer| peer.party == Party::Group(group));
+            let result = match node_index.checked_rem(candidates.len()) {
+                Some(index) => self.query_node(group, &candidates[index]).await,
+                None => Err(CallError::from_unavailability("the group has no known node")),
+            };
+            let Err(error) = result else {
+                failure_count = 0;
+                self.wait_for_next_poll(poll_interval).await;
+                continue;
+            };
+            (node_index, failure_count) = (node_index.wrapping_add(1), failure_count + 1);
+            let has_tried_all = failure_count >= candidates.len();
+            self.record_failure(group, &error, has_tried_all);
+            // Decoding an invalid response may have been expensive, and a group could repeat it.
+            let is_urgent = !has_tried_all && !matches!(error, CallError::Invalid(_));
+            sleep(if is_urgent { MIN_RETRY_DELAY } else { poll_interval / 4 }).await;
+        }
+    }
+
+    /// Between epochs, polls only for an announcement, and at the close for the upload's roster.
+    async fn wait_for_next_poll(&self, poll_interval: Duration) {
+        let timeout = sleep(MAX_IDLE_POLL_INTERVAL);
+        let timing = self.get_consortium().get_latest().timing;
+        let epoch = timing.get_epoch_at(self.clock.get_unix_millis());
+        let announcement_millis =
+            timing.get_start_millis(epoch) + timing.get_epoch_millis() * ANNOUNCEMENT_PERCENT / 100;
+        let poll_millis = match self.clock.get_unix_millis() < announcement_millis {
+            true => announcement_millis,
+            false => timing.get_close_millis(epoch),
+        };
+        let idle_wait = async {
+            sleep(poll_interval).await;
+            if self.clock.is_synchronized() && self.ledger.get_head().next_epoch == epoch {
+                timeout.await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.clock.sleep_until(poll_millis) => {}
+            () = idle_wait => {}
+        }
+    }
+
+    async fn query_node(&self, group: GroupId, peer: &Peer) -> Result<(), CallError> {
+        let sent_at = Instant::now();
+        let status = self.client.call_rpc(peer, &GetGroupStatus, STATUS_TIMEOUT).await?;
+        if !status.roster.is_well_formed() {
+            return Err(CallError::from_invalid_request("the roster is malformed"));
+        }
+        self.clock.add_sample(group, status.unix_millis, sent_at);
+        self.first_reported_heads.lock()[group].get_or_insert(status.head.next_epoch);
+        let skew_millis = self.host.get_unix_millis() as f64 - self.clock.get_unix_millis() as f64;
+        self.metrics.clock_skew_seconds.set(skew_millis / 1000.0);
+        let party = Party::Group(group);
+        let live_peers: Vec<_> = (status.roster.list_live_nodes())
+            .map(|node| Peer { party: party.clone(), address: node.address.clone() })
+            .collect();
+        let health = GroupHealth {
+            is_reachable: true,
+            live_node_count: live_peers.len(),
+            configuration_version: status.configuration_version,
+            error: None,
+        };
+        if !std::mem::replace(&mut self.group_health.lock()[group], health).is_reachable {
+            tracing::info!("{party} is reachable");
+        }
+        self.metrics.set_group_reachable(group, true);
+        self.uploader.set_overloaded(group, status.is_overloaded);
+        self.peers.send_if_modified(|peers| {
+            let known_peers = peers.iter().filter(|peer| peer.party == party);
+            let has_changed = !live_peers.is_empty() && known_peers.ne(&live_peers);
+            if has_changed {
+                peers.retain(|peer| peer.party != party);
+                peers.extend(live_peers);
+            }
+            has_changed
+        });
+        if let Some(epoch) = status.epoch_to_announce {
+            self.client.call_rpc(peer, &Announce { epoch }, STATUS_TIMEOUT).await?;
+        }
+        Ok(())
+    }
+
+    fn record_failure(&self, group: GroupId, error: &CallError, has_tried_all: bool) {
+        let health = &mut self.group_health.lock()[group];
+        health.error = Some(error.to_string());
+        if has_tried_all && std::mem::take(&mut health.is_reachable) {
+            tracing::warn!(error = health.error, "group {group} is unreachable");
+            self.metrics.set_group_reachable(group, false);
+        }
+    }
+}

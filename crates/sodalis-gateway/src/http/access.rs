@@ -1,0 +1,109 @@
+//! Who may call the API.
+
+use std::net::IpAddr;
+use std::path::Path;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use rand::distr::{Alphanumeric, SampleString};
+use sodalis_host::{Disk, write_durably};
+use subtle::ConstantTimeEq;
+use zeroize::Zeroizing;
+
+use super::error::ApiError;
+use crate::config::{DEFAULT_TOKEN_FILE, GatewayConfig};
+
+const MIN_TOKEN_LENGTH: usize = 16;
+/// 190 bits.
+const GENERATED_TOKEN_LENGTH: usize = 32;
+
+/// The secret that API clients present.
+pub struct ApiToken(Zeroizing<String>);
+
+#[derive(Debug, thiserror::Error)]
+#[error("an API token is one line of at least {MIN_TOKEN_LENGTH} visible ASCII characters")]
+pub struct TokenError;
+
+impl FromStr for ApiToken {
+    type Err = TokenError;
+
+    fn from_str(text: &str) -> Result<Self, TokenError> {
+        let token = text.trim_start_matches('\u{feff}').trim();
+        if token.len() < MIN_TOKEN_LENGTH || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(TokenError);
+        }
+        Ok(Self(Zeroizing::new(token.to_owned())))
+    }
+}
+
+impl ApiToken {
+    /// Returns the token that `config` requires, and creates the default file if it is absent.
+    /// `disk` is the data directory, which the caller has locked.
+    pub fn load_or_create(config: &GatewayConfig, disk: &dyn Disk) -> anyhow::Result<Option<Self>> {
+        let Some(path) = config.find_token_path() else { return Ok(None) };
+        if config.api_token_file.is_none() && !path.try_exists()? {
+            let token = Alphanumeric.sample_string(&mut rand::rng(), GENERATED_TOKEN_LENGTH);
+            write_durably(disk, DEFAULT_TOKEN_FILE, &[Zeroizing::new(token).as_bytes(), b"\n"])?;
+            tracing::info!("created the API token in {}", path.display());
+        }
+        Self::read_file(&path).map(Some)
+    }
+
+    /// Fails if other users have access to the file.
+    pub fn read_file(path: &Path) -> anyhow::Result<Self> {
+        sodalis_host::parse_private_file(path, str::parse)
+    }
+
+    /// Returns the value of an `Authorization` header.
+    pub fn format_authorization(&self) -> String {
+        format!("Bearer {}", self.0.as_str())
+    }
+
+    /// Accepts a bearer token, or the header that CrowdSec bouncers send.
+    fn is_presented_in(&self, headers: &HeaderMap) -> bool {
+        let get_header = |name: &str| headers.get(name)?.to_str().ok();
+        let bearer = get_header("authorization")
+            .and_then(|value| value.split_once(' '))
+            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+        let presented = bearer.map(|(_, token)| token).or_else(|| get_header("x-api-key"));
+        presented.is_some_and(|token| token.trim().as_bytes().ct_eq(self.0.as_bytes()).into())
+    }
+}
+
+/// Requires `token`. Without one, the server is on loopback, and requires a loopback `Host`: a web
+/// page could otherwise read the API through a DNS name that it rebinds to 127.0.0.1.
+pub async fn check_access(
+    State(token): State<Option<Arc<ApiToken>>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    match token {
+        _ if request.uri().path() == "/healthz" => next.run(request).await,
+        Some(token) if !token.is_presented_in(request.headers()) => {
+            let cause = "send 'Authorization: Bearer TOKEN'; the token is in api_token_file, by \
+                         default api-token in data_directory";
+            let error = ApiError(StatusCode::UNAUTHORIZED, cause.to_owned());
+            ([(header::WWW_AUTHENTICATE, "Bearer")], error).into_response()
+        }
+        None if !has_loopback_host(request.headers()) => {
+            let cause = "without a token, Host must be localhost or a loopback address";
+            ApiError(StatusCode::FORBIDDEN, cause.to_owned()).into_response()
+        }
+        _ => next.run(request).await,
+    }
+}
+
+fn has_loopback_host(headers: &HeaderMap) -> bool {
+    // Browsers always send the header.
+    let Some(value) = headers.get(header::HOST) else { return true };
+    Authority::try_from(value.as_bytes()).is_ok_and(|authority| {
+        let host = authority.host().trim_matches(['[', ']']);
+        host.eq_ignore_ascii_case("localhost")
+            || host.parse().is_ok_and(|a: IpAddr| a.is_loopback())
+    })
+}

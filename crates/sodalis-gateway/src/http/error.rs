@@ -1,0 +1,44 @@
+//! Error responses: a status code and `{"error": "<cause>"}`.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use sodalis_ledger::LedgerError;
+
+use crate::results::ResultError;
+
+pub struct ApiError(pub StatusCode, pub String);
+
+pub type ApiResult<T> = Result<T, ApiError>;
+
+impl ApiError {
+    pub fn from_missing_resource(cause: String) -> Self {
+        Self(StatusCode::NOT_FOUND, cause)
+    }
+
+    pub fn from_unavailability(cause: impl std::fmt::Display) -> Self {
+        Self(StatusCode::SERVICE_UNAVAILABLE, cause.to_string())
+    }
+
+    pub fn from_invalid_request(cause: impl std::fmt::Display) -> Self {
+        Self(StatusCode::BAD_REQUEST, cause.to_string())
+    }
+}
+
+impl From<ResultError> for ApiError {
+    fn from(error: ResultError) -> Self {
+        Self::from_unavailability(error)
+    }
+}
+
+impl From<LedgerError> for ApiError {
+    fn from(error: LedgerError) -> Self {
+        Self::from_unavailability(error)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        (self.0, Json(serde_json::json!({ "error": self.1 }))).into_response()
+    }
+}

@@ -1,0 +1,224 @@
+//! A member's gateway: it submits the member's sketch every epoch, verifies the ledger, and serves
+//! the results to the member's own tools. It opens only outbound connections to the consortium.
+//!
+//! [`Gateway`] is the part that takes part in the protocol, and runs in a simulation too.
+//! [`Frontend`] derives the blocklist and the dashboard's figures from it, and [`run_gateway`]
+//! adds the sockets and configuration files of a real process.
+
+pub mod blocklist;
+mod candidates;
+mod clock;
+mod config;
+mod deadline;
+mod delivery;
+mod frontend;
+mod groups;
+pub mod http;
+mod metrics;
+mod outbox;
+mod pending_votes;
+mod process;
+mod results;
+mod scheduler;
+mod watchdog;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::select_all;
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use sodalis_host::Host;
+use sodalis_ledger::Ledger;
+use sodalis_net::{Client, Peer};
+use sodalis_protocol::{Consortium, Epoch, GroupId, Keyring, Name, PerGroup};
+use sodalis_submitter::{SubmissionRecord, Uploader, list_configured_peers};
+use tokio::sync::watch;
+
+pub use clock::ConsortiumClock;
+pub use config::GatewayConfig;
+pub use frontend::Frontend;
+use groups::GroupHealth;
+use metrics::Metrics;
+pub use outbox::Alarm;
+use outbox::Outbox;
+pub use process::{create_gateway_runtime, run_gateway};
+pub use results::EpochSummary;
+use results::ResultSlot;
+pub use scheduler::{ReportSource, SubmissionSettings};
+
+const MAX_RECORD_REMOVAL_INTERVAL: Duration = Duration::from_secs(3600);
+
+pub struct GatewayParameters {
+    pub host: Arc<dyn Host>,
+    /// Authenticated as `member`.
+    pub client: Client,
+    pub member: Name,
+    pub keyring: watch::Receiver<Keyring>,
+    pub consortium: watch::Receiver<Arc<Consortium>>,
+    pub settings: SubmissionSettings,
+    /// How long results and receipts are kept.
+    pub retention: Duration,
+}
+
+pub struct Gateway {
+    host: Arc<dyn Host>,
+    client: Client,
+    member: Name,
+    keyring: watch::Receiver<Keyring>,
+    consortium: watch::Receiver<Arc<Consortium>>,
+    settings: SubmissionSettings,
+    retention: Duration,
+    clock: ConsortiumClock,
+    ledger: Ledger,
+    outbox: Outbox,
+    uploader: Uploader,
+    metrics: Metrics,
+    /// The live nodes of all groups.
+    peers: watch::Sender<Vec<Peer>>,
+    group_health: Mutex<PerGroup<GroupHealth>>,
+    /// The first epoch without an entry, as each group first reported it to this process.
+    first_reported_heads: Mutex<PerGroup<Option<Epoch>>>,
+    /// The submissions in the outbox; `None` until a restarted gateway has read the files.
+    open_records: Mutex<BTreeMap<Epoch, Option<SubmissionRecord>>>,
+    alarms: Mutex<BTreeMap<Epoch, Alarm>>,
+    /// For recent epochs, the milliseconds from the close until the result was verified.
+    latencies: Mutex<BTreeMap<Epoch, u64>>,
+    /// The newest decoded result, and the older one that was requested last.
+    result_cache: [ResultSlot; 2],
+}
+
+impl Gateway {
+    /// Opens the gateway's files and registers its metrics. It is idle until [`Self::run_tasks`].
+    pub async fn open_with_parameters(
+        parameters: GatewayParameters,
+        registry: &mut Registry,
+    ) -> anyhow::Result<Arc<Self>> {
+        let GatewayParameters { host, client, member, keyring, consortium, settings, retention } =
+            parameters;
+        // The database's lock also keeps a second gateway out of the data directory.
+        let ledger = Ledger::open_on_host(host.clone(), consortium.clone()).await?;
+        let disk = host.get_disk();
+        let open_outbox = move || -> std::io::Result<_> {
+            let outbox = Outbox::open_on_disk(disk)?;
+            Ok((outbox.list_open_epochs()?, outbox.read_alarms()?, outbox))
+        };
+        let (open_epochs, alarms, outbox) = host.run_blocking(open_outbox).await?;
+        let metrics = Metrics::register_metrics(registry);
+        metrics.alarms.set(alarms.len() as i64);
+        let peers = watch::Sender::new(list_configured_peers(&consortium.borrow()));
+        let uploader =
+            Uploader::new(client.clone(), consortium.borrow().clone(), peers.subscribe());
+        Ok(Arc::new(Self {
+            first_reported_heads: Mutex::default(),
+            clock: ConsortiumClock::new(host.get_unix_millis()),
+            group_health: Mutex::default(),
+            open_records: Mutex::new(open_epochs.into_iter().map(|epoch| (epoch, None)).collect()),
+            alarms: Mutex::new(alarms.into_iter().map(|a| (a.entry.epoch, a)).collect()),
+            latencies: Mutex::default(),
+            result_cache: Default::default(),
+            host,
+            client,
+            member,
+            keyring,
+            consortium,
+            settings,
+            retention,
+            ledger,
+            outbox,
+            uploader,
+            metrics,
+            peers,
+        }))
+    }
+
+    /// Submits what `source` reports and follows the ledger, until the future is dropped.
+    pub async fn run_tasks(self: Arc<Self>, source: Arc<dyn ReportSource>) -> Infallible {
+        let polls = GroupId::ALL.map(|group| Box::pin(self.poll_group(group)));
+        tokio::select! {
+            biased;
+            never = self.clone().submit_epochs(source) => never,
+            never = self.ledger.follow_peers(self.client.clone(), self.peers.subscribe()) => never,
+            never = self.observe_results() => never,
+            (never, ..) = select_all(polls) => never,
+            never = self.ledger.enforce_retention(self.retention) => never,
+            never = self.remove_expired_records() => never,
+        }
+    }
+
+    /// Succeeds if the ledger has caught up, and the two groups that a submission needs at least
+    /// are reachable.
+    pub fn check_health(&self) -> Result<(), String> {
+        let health = self.group_health.lock();
+        let unreachable = health.iter_by_group().filter(|(_, health)| !health.is_reachable);
+        let names: Vec<_> = unreachable.map(|(group, _)| group.to_string()).collect();
+        if names.len() > 1 {
+            return Err(format!("groups {} are unreachable", names.join(", ")));
+        }
+        self.check_catch_up()
+    }
+
+    /// Succeeds once the ledger has reached the heads that two groups reported after this process
+    /// started. Until then the disk may be an old one, which lacks results served before.
+    pub fn check_catch_up(&self) -> Result<(), String> {
+        let (own_head, heads) = (self.ledger.get_head(), *self.first_reported_heads.lock());
+        let is_reached =
+            |head: &Option<Epoch>| head.is_some_and(|head| head <= own_head.next_epoch);
+        if heads.iter_by_group().filter(|(_, head)| is_reached(head)).count() < 2 {
+            return Err("the ledger has not caught up with two groups since the start".to_owned());
+        }
+        Ok(())
+    }
+
+    pub fn get_clock(&self) -> &ConsortiumClock {
+        &self.clock
+    }
+
+    pub fn get_ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Returns this member's submission for `epoch`, if it made one and still retains it.
+    pub async fn find_submission(&self, epoch: Epoch) -> std::io::Result<Option<SubmissionRecord>> {
+        if let Some(Some(record)) = self.open_records.lock().get(&epoch) {
+            return Ok(Some(record.clone()));
+        }
+        let outbox = self.outbox.clone();
+        self.host.run_blocking(move || outbox.read_record(epoch)).await
+    }
+
+    /// Returns every contradiction between this member's receipts and the ledger.
+    pub fn list_alarms(&self) -> Vec<Alarm> {
+        self.alarms.lock().values().cloned().collect()
+    }
+
+    fn get_consortium(&self) -> Arc<Consortium> {
+        self.consortium.borrow().clone()
+    }
+
+    fn get_time(&self) -> jiff::Timestamp {
+        clock::convert_to_timestamp(self.clock.get_unix_millis())
+    }
+
+    fn get_current_epoch(&self) -> Epoch {
+        self.get_consortium().get_epoch_at(self.clock.get_unix_millis())
+    }
+
+    /// Returns the time at which a group without the result of `epoch` votes to abort it.
+    fn get_expiry_millis(&self, epoch: Epoch) -> u64 {
+        let timing = self.get_consortium().get_configuration(epoch).timing;
+        timing.get_close_millis(epoch).saturating_add(timing.vote_deadline_ms)
+    }
+
+    async fn remove_expired_records(&self) -> Infallible {
+        loop {
+            let epoch_seconds = self.get_consortium().get_latest().timing.epoch_seconds;
+            let retained_count = self.retention.as_secs() / epoch_seconds;
+            let epoch = Epoch(self.ledger.get_head().next_epoch.0.saturating_sub(retained_count));
+            self.update_outbox(epoch, move |outbox| outbox.remove_records_before(epoch)).await;
+            tokio::time::sleep(MAX_RECORD_REMOVAL_INTERVAL.min(self.retention / 10)).await;
+        }
+    }
+}

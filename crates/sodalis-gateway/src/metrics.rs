@@ -1,0 +1,115 @@
+//! The gateway's metrics. They describe the member's traffic, so they stay with the member.
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::{Metric, Registry};
+use sodalis_protocol::GroupId;
+use sodalis_protocol::ledger::Status;
+use sodalis_sketch::Overflow;
+use sodalis_submitter::SubmissionState;
+
+type Label = [(&'static str, String); 1];
+
+const SECONDS_BUCKETS: [f64; 12] = [0.1, 0.2, 0.35, 0.5, 0.75, 1.0, 1.5, 2.0, 3.0, 6.0, 12.0, 30.0];
+
+#[derive(Clone)]
+pub(super) struct Metrics {
+    submissions: Family<Label, Counter>,
+    results: Family<Label, Counter>,
+    group_reachable: Family<Label, Gauge>,
+    dropped_votes: Counter,
+    dropped_rows: Counter,
+    pub late_sketches: Counter,
+    pub expired_reports: Counter,
+    pub outbox_errors: Counter,
+    pub alarms: Gauge,
+    pub sketch_ready_seconds: Histogram,
+    pub result_latency_seconds: Histogram,
+    pub last_result_timestamp_seconds: Gauge,
+    pub missing_bodies: Gauge,
+    pub clock_skew_seconds: Gauge<f64, AtomicU64>,
+}
+
+/// Registers a metric at its default value, and returns a handle to it.
+pub(super) fn add_metric<M: Metric + Clone + Default>(
+    registry: &mut Registry,
+    name: &str,
+    help: &str,
+) -> M {
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+fn add_histogram(registry: &mut Registry, name: &str, help: &str) -> Histogram {
+    let histogram = Histogram::new(SECONDS_BUCKETS);
+    registry.register(name, help, histogram.clone());
+    histogram
+}
+
+impl Metrics {
+    pub fn register_metrics(registry: &mut Registry) -> Self {
+        let registry = registry.sub_registry_with_prefix("gateway");
+        let metrics = Self {
+            submissions: add_metric(registry, "submissions", "Submissions by their final state"),
+            results: add_metric(registry, "results", "Verified results by status"),
+            group_reachable: add_metric(registry, "group_reachable", "Whether a group answers"),
+            dropped_votes: add_metric(registry, "dropped_votes", "Votes over a sketch's capacity"),
+            dropped_rows: add_metric(registry, "dropped_rows", "Rows over a sketch's capacity"),
+            late_sketches: add_metric(
+                registry,
+                "late_sketches",
+                "Sketches that missed their upload",
+            ),
+            expired_reports: add_metric(registry, "expired_reports", "Reports never uploaded"),
+            outbox_errors: add_metric(registry, "outbox_errors", "Failed writes to the outbox"),
+            alarms: add_metric(registry, "alarms", "Entries that contradict signed receipts"),
+            sketch_ready_seconds: add_histogram(
+                registry,
+                "sketch_ready_seconds",
+                "Time from an epoch's close to its signed submission",
+            ),
+            result_latency_seconds: add_histogram(
+                registry,
+                "result_latency_seconds",
+                "Time from an epoch's close to its verified result",
+            ),
+            last_result_timestamp_seconds: add_metric(
+                registry,
+                "last_result_timestamp_seconds",
+                "The close of the newest epoch in the ledger",
+            ),
+            missing_bodies: add_metric(registry, "missing_bodies", "Results not yet downloaded"),
+            clock_skew_seconds: add_metric(
+                registry,
+                "clock_skew_seconds",
+                "The wall clock minus consortium time",
+            ),
+        };
+        GroupId::ALL.into_iter().for_each(|group| metrics.set_group_reachable(group, false));
+        metrics
+    }
+
+    pub fn count_submission(&self, state: SubmissionState) {
+        self.submissions.get_or_create(&[("state", format!("{state:?}").to_lowercase())]).inc();
+    }
+
+    pub fn count_result(&self, status: Status) {
+        self.results.get_or_create(&[("status", status.to_string())]).inc();
+    }
+
+    pub fn set_group_reachable(&self, group: GroupId, is_reachable: bool) {
+        self.group_reachable
+            .get_or_create(&[("group", group.to_string())])
+            .set(is_reachable.into());
+    }
+
+    pub fn record_overflow(&self, overflow: &Overflow) {
+        self.dropped_votes.inc_by(overflow.dropped_vote_count as u64);
+        self.dropped_rows.inc_by(overflow.dropped_row_count as u64);
+    }
+}

@@ -1,0 +1,140 @@
+//! The gateway's files about its own submissions. Every function blocks on the disk.
+//!
+//! `outbox-v1/` holds the shares and the record of each epoch that is not final. At finalization
+//! the shares are deleted, and the record moves to `submissions-v1/`.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use sodalis_host::{Disk, ignore_not_found, write_durably};
+use sodalis_protocol::ledger::Entry;
+use sodalis_protocol::{Consortium, Epoch};
+use sodalis_submitter::{Submission, SubmissionRecord, Violation};
+use zeroize::Zeroizing;
+
+const OUTBOX_DIRECTORY: &str = "outbox-v1";
+const ARCHIVE_DIRECTORY: &str = "submissions-v1";
+const ALARM_DIRECTORY: &str = "alarms-v1";
+
+/// The evidence of a [`Violation`], which anyone with `consortium.toml` can verify.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Alarm {
+    pub violation: Violation,
+    pub submission: SubmissionRecord,
+    pub entry: Entry,
+}
+
+#[derive(Clone)]
+pub(super) struct Outbox(Arc<dyn Disk>);
+
+impl Outbox {
+    pub fn open_on_disk(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        for directory in [OUTBOX_DIRECTORY, ARCHIVE_DIRECTORY, ALARM_DIRECTORY] {
+            disk.create_directory(directory)?;
+            // A crash may have come between a rename and the sync that makes it durable.
+            disk.sync_path(directory)?;
+        }
+        for name in disk.list_directory(OUTBOX_DIRECTORY)? {
+            if name.ends_with(".tmp") {
+                disk.remove_file(&format!("{OUTBOX_DIRECTORY}/{name}"))?;
+            }
+        }
+        Ok(Self(disk))
+    }
+
+    pub fn list_open_epochs(&self) -> io::Result<BTreeSet<Epoch>> {
+        self.list_epochs(OUTBOX_DIRECTORY)
+    }
+
+    pub fn write_shares(&self, submission: &Submission) -> io::Result<()> {
+        let parts = submission.encode_parts();
+        let parts: Vec<&[u8]> = parts.iter().map(Bytes::as_ref).collect();
+        write_durably(&*self.0, &get_shares_path(submission.header.epoch), &parts)
+    }
+
+    pub fn read_shares(
+        &self,
+        epoch: Epoch,
+        consortium: &Consortium,
+    ) -> anyhow::Result<Option<Submission>> {
+        let bytes = ignore_not_found(self.0.read_file(&get_shares_path(epoch)))?;
+        let bytes = bytes.map(|bytes| Bytes::from_owner(Zeroizing::new(bytes)));
+        bytes.map(|bytes| Submission::decode_bytes(bytes, consortium)).transpose()
+    }
+
+    pub fn remove_shares(&self, epoch: Epoch) -> io::Result<()> {
+        ignore_not_found(self.0.remove_file(&get_shares_path(epoch))).map(drop)
+    }
+
+    pub fn write_open_record(&self, record: &SubmissionRecord) -> io::Result<()> {
+        self.write_json(OUTBOX_DIRECTORY, record.epoch, record)
+    }
+
+    /// Returns the record of a final or open epoch.
+    pub fn read_record(&self, epoch: Epoch) -> io::Result<Option<SubmissionRecord>> {
+        match self.read_json(ARCHIVE_DIRECTORY, epoch)? {
+            None => self.read_json(OUTBOX_DIRECTORY, epoch),
+            record => Ok(record),
+        }
+    }
+
+    pub fn archive_record(&self, record: &SubmissionRecord) -> io::Result<()> {
+        self.write_json(ARCHIVE_DIRECTORY, record.epoch, record)?;
+        self.remove_open_record(record.epoch)
+    }
+
+    pub fn remove_open_record(&self, epoch: Epoch) -> io::Result<()> {
+        ignore_not_found(self.0.remove_file(&get_json_path(OUTBOX_DIRECTORY, epoch))).map(drop)
+    }
+
+    pub fn remove_records_before(&self, first_epoch: Epoch) -> io::Result<()> {
+        let epochs = self.list_epochs(ARCHIVE_DIRECTORY)?;
+        (epochs.range(..first_epoch))
+            .try_for_each(|&epoch| self.0.remove_file(&get_json_path(ARCHIVE_DIRECTORY, epoch)))
+    }
+
+    /// Stores `alarm` until an administrator deletes its file.
+    pub fn write_alarm(&self, alarm: &Alarm) -> io::Result<()> {
+        self.write_json(ALARM_DIRECTORY, alarm.entry.epoch, alarm)
+    }
+
+    pub fn read_alarms(&self) -> io::Result<Vec<Alarm>> {
+        let epochs = self.list_epochs(ALARM_DIRECTORY)?.into_iter();
+        epochs.filter_map(|epoch| self.read_json(ALARM_DIRECTORY, epoch).transpose()).collect()
+    }
+
+    fn list_epochs(&self, directory: &str) -> io::Result<BTreeSet<Epoch>> {
+        let parse_epoch = |name: &String| {
+            let (number, extension) = name.split_once('.')?;
+            number.parse().ok().filter(|_| matches!(extension, "json" | "shares")).map(Epoch)
+        };
+        Ok(self.0.list_directory(directory)?.iter().filter_map(parse_epoch).collect())
+    }
+
+    fn write_json(&self, directory: &str, epoch: Epoch, value: &impl Serialize) -> io::Result<()> {
+        write_durably(&*self.0, &get_json_path(directory, epoch), &[&serde_json::to_vec(value)?])
+    }
+
+    fn read_json<T: DeserializeOwned>(
+        &self,
+        directory: &str,
+        epoch: Epoch,
+    ) -> io::Result<Option<T>> {
+        let path = get_json_path(directory, epoch);
+        let bytes = ignore_not_found(self.0.read_file(&path))?;
+        let value = bytes.map(|bytes| serde_json::from_slice(&bytes)).transpose();
+        value.map_err(|error| io::Error::other(format!("invalid {path}: {error}")))
+    }
+}
+
+fn get_shares_path(epoch: Epoch) -> String {
+    format!("{OUTBOX_DIRECTORY}/{epoch}.shares")
+}
+
+fn get_json_path(directory: &str, epoch: Epoch) -> String {
+    format!("{directory}/{epoch}.json")
+}

@@ -1,0 +1,128 @@
+//! Runs a gateway as a process: opens its files and sockets, and serves until a signal.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use prometheus_client::registry::Registry;
+use sodalis_collector::Collector;
+use sodalis_collector::intake::{Intake, IntakeParameters};
+use sodalis_host::{shorten_time_slice, start_compute_threads, wait_for_termination};
+use sodalis_ledger::Participant;
+use sodalis_net::http::create_monitoring_router;
+use sodalis_net::tls::ServerLimits;
+use sodalis_net::{Router, bind_listener};
+use sodalis_protocol::{Consortium, Epoch, Party};
+use sodalis_sketch::Report;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
+
+use super::http::{ApiToken, serve_api};
+use super::watchdog::notify_watchdog;
+use super::{Frontend, Gateway, GatewayConfig, GatewayParameters, ReportSource};
+
+#[async_trait::async_trait]
+impl ReportSource for Intake {
+    async fn close_epoch(&self, epoch: Epoch, merge_timeout: Duration) -> Report {
+        Intake::close_epoch(self, epoch, merge_timeout).await
+    }
+}
+
+/// Returns a runtime whose threads preempt others when they wake, so that load moves an upload less.
+pub fn create_gateway_runtime() -> std::io::Result<Runtime> {
+    let prepare_thread = || {
+        if let Err(error) = shorten_time_slice() {
+            tracing::warn!(%error, "cannot shorten a thread's time slice; load may delay uploads");
+        }
+    };
+    Builder::new_multi_thread().enable_all().on_thread_start(prepare_thread).build()
+}
+
+pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
+    start_compute_threads(config.compute_niceness).context("cannot apply compute_niceness")?;
+    let party = Party::Member(config.member.clone());
+    let participant = Participant::open_for_party(
+        &party,
+        &config.consortium,
+        &config.key_directory,
+        &config.data_directory,
+        Some(config.upload_mbit_per_second),
+    )?;
+    config.check_seal_deadline(participant.watch_consortium().borrow().get_latest())?;
+    let http_listener = bind_listener("http_listen", config.http_listen).await?;
+    let collector_listener = match config.collector_listen {
+        Some(address) => Some(bind_listener("collector_listen", address).await?),
+        None => None,
+    };
+
+    let host = participant.host.clone();
+    let (mut router, mut registry) = (Router::new(party), Registry::default());
+    let prefixed_registry = registry.sub_registry_with_prefix("sodalis");
+    participant.register_metrics(prefixed_registry);
+    let parameters = GatewayParameters {
+        host: host.clone(),
+        client: participant.create_client(),
+        member: config.member.clone(),
+        keyring: participant.watch_keyring(),
+        consortium: participant.watch_consortium(),
+        settings: config.submission,
+        retention: config.retention.get_duration(),
+    };
+    let gateway = Gateway::open_with_parameters(parameters, prefixed_registry).await?;
+    let token = ApiToken::load_or_create(&config, &*host.get_disk())?;
+    let clock = gateway.get_clock().clone();
+    let parameters = IntakeParameters {
+        host: host.clone(),
+        consortium: participant.watch_consortium(),
+        member: config.get_member_settings(),
+        clock: Arc::new(move || clock.get_unix_millis()),
+    };
+    let intake = Intake::start_with_parameters(parameters, &mut router)?;
+    intake.restore_window().await;
+    let frontend =
+        Frontend::open_for_gateway(gateway.clone(), intake.clone(), &config, prefixed_registry)
+            .await?;
+    intake.register_metrics(&mut registry);
+    let _collector = (config.collector.as_ref())
+        .map(|settings| Collector::start_listeners(settings, host, Arc::new(intake.clone())))
+        .transpose()?;
+
+    let monitored_gateway = gateway.clone();
+    let monitoring = create_monitoring_router(registry, move || monitored_gateway.check_health());
+    let serve_collectors = async {
+        match collector_listener {
+            Some(listener) => {
+                participant.transport.serve_router(listener, router, ServerLimits::default()).await
+            }
+            None => std::future::pending().await,
+        }
+    };
+    tracing::info!("the gateway of {} serves http://{}", config.member, config.http_listen);
+    tokio::select! {
+        terminated = wait_for_termination() => terminated?,
+        never = gateway.clone().run_tasks(Arc::new(intake.clone())) => match never {},
+        never = check_new_versions(&config, participant.watch_consortium()) => match never {},
+        never = serve_collectors => match never {},
+        never = participant.follow_changes(gateway.get_ledger()) => match never {},
+        served = serve_api(http_listener, frontend.clone(), monitoring, token) => served?,
+        never = intake.save_window_periodically() => match never {},
+        never = frontend.clone().run_tasks() => match never {},
+        never = notify_watchdog(&frontend.blocklist) => match never {},
+    }
+    intake.save_window().await;
+    Ok(())
+}
+
+/// Logs each new configuration version whose seal deadline the gateway cannot meet.
+async fn check_new_versions(
+    config: &GatewayConfig,
+    mut consortium: watch::Receiver<Arc<Consortium>>,
+) -> Infallible {
+    while consortium.changed().await.is_ok() {
+        if let Err(error) = config.check_seal_deadline(consortium.borrow().get_latest()) {
+            tracing::error!("uploads will be refused: {error}");
+        }
+    }
+    std::future::pending().await
+}

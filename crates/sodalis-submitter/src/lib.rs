@@ -1,0 +1,111 @@
+//! Creating and uploading one member's submission. It needs neither a gateway nor a disk.
+
+mod record;
+#[cfg(test)]
+mod tests;
+mod upload;
+
+use std::fmt;
+
+use bytes::Bytes;
+use sodalis_protocol::rpc::{decode_value, encode_value};
+use sodalis_protocol::submission::{
+    SubmissionHeader, compute_share_context, find_explicit_component,
+};
+use sodalis_protocol::{
+    Consortium, Digest, Epoch, GroupId, Keyring, Name, SignatureError, Signed, Statement,
+};
+use sodalis_sketch::{COMPONENT_COUNT, ShardPosition, Sketch, get_component_size, split_sketch};
+
+pub use record::{Inclusion, SubmissionRecord, SubmissionState, Violation};
+pub use upload::{UploadSender, Uploader, list_configured_peers};
+
+/// One shard of a submission. Its three components together disclose that part of the sketch.
+#[derive(Clone)]
+pub struct ShardShares {
+    pub commitments: [[u8; 32]; COMPONENT_COUNT],
+    pub components: [Bytes; COMPONENT_COUNT],
+}
+
+/// A signed header and all three components of every shard, which together disclose the sketch.
+pub struct Submission {
+    pub header: Signed<SubmissionHeader>,
+    pub id: Digest,
+    /// Indexed by shard, then by component.
+    pub components: Vec<[Bytes; COMPONENT_COUNT]>,
+}
+
+impl fmt::Debug for Submission {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Submission({:?}, <redacted>)", self.id)
+    }
+}
+
+impl Submission {
+    /// Splits `sketch`, which has the layout of `epoch`, into fresh shares and signs their
+    /// commitments. Fails if `member` or its key is not in the configuration of `epoch`.
+    pub fn from_sketch(
+        consortium: &Consortium,
+        keyring: &Keyring,
+        member: &Name,
+        epoch: Epoch,
+        sketch: &Sketch,
+    ) -> Result<Self, SignatureError> {
+        // For an unknown member, signing reports the error.
+        let explicit_component = find_explicit_component(consortium, epoch, member).unwrap_or(0);
+        let context = compute_share_context(consortium, epoch, member);
+        let shards = split_sketch(sketch, explicit_component, &context);
+        let header = SubmissionHeader {
+            epoch,
+            member: member.clone(),
+            configuration_hash: consortium.get_configuration_hash(epoch),
+            is_partial: false,
+            descriptors: shards.iter().map(|shard| shard.descriptor).collect(),
+        };
+        Ok(Self {
+            id: header.compute_digest(consortium),
+            header: keyring.sign_statement(header, consortium)?,
+            components: (shards.into_iter()).map(|shard| shard.blobs).collect(),
+        })
+    }
+
+    /// Returns the attachments of the `Submit` request for `group`.
+    pub fn list_attachments(&self, group: GroupId) -> Vec<Bytes> {
+        let indexes = [group.get_index(), group.get_next().get_index()];
+        self.components.iter().flat_map(|shard| indexes.map(|index| shard[index].clone())).collect()
+    }
+
+    /// Returns the parts of the stored form: the header's length, the header, and the components.
+    pub fn encode_parts(&self) -> Vec<Bytes> {
+        let header = encode_value(&self.header);
+        let length = (header.len() as u32).to_le_bytes().to_vec();
+        let components = self.components.iter().flatten().cloned();
+        [length.into(), header.into()].into_iter().chain(components).collect()
+    }
+
+    /// Decodes the stored form, and checks the signature and every commitment.
+    pub fn decode_bytes(mut bytes: Bytes, consortium: &Consortium) -> anyhow::Result<Self> {
+        let mut take_bytes = |length: usize| {
+            anyhow::ensure!(length <= bytes.len(), "the file is truncated");
+            Ok(bytes.split_to(length))
+        };
+        let header_length = u32::from_le_bytes(take_bytes(4)?[..].try_into()?);
+        let header: Signed<SubmissionHeader> = decode_value(&take_bytes(header_length as usize)?)?;
+        let id = header.validate_header(consortium)?;
+        let (epoch, member) = (header.epoch, &header.member);
+        let layout = consortium.get_configuration(epoch).create_layout(epoch);
+        let explicit_component = find_explicit_component(consortium, epoch, member).unwrap_or(0);
+        let context = compute_share_context(consortium, epoch, member);
+        let mut components = vec![<[Bytes; COMPONENT_COUNT]>::default(); header.descriptors.len()];
+        for (shard, descriptor) in header.descriptors.iter().enumerate() {
+            let position = ShardPosition { layout: &layout, context, shard, explicit_component };
+            for component in 0..COMPONENT_COUNT {
+                let is_explicit = component == explicit_component;
+                let blob = take_bytes(get_component_size(&layout, shard, is_explicit))?;
+                descriptor.check_component(&position, component, &blob)?;
+                components[shard][component] = blob;
+            }
+        }
+        Ok(Self { header, id, components })
+    }
+}
