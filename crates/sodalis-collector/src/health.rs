@@ -15,7 +15,7 @@ const MAX_LOGGED_WARNINGS: usize = 20;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CollectorHealth {
     pub listeners: Vec<ListenerHealth>,
-    /// Batches of counts that were discarded because the gateway was unreachable or restarted.
+    /// Batches of counts that were discarded from a full queue, or after their epoch had closed.
     pub discarded_batches: u64,
 }
 

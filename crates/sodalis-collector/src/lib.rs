@@ -4,6 +4,7 @@
 //! gateway's [`Intake`](crate::intake::Intake) in the same process, or an [`Uplink`] to it.
 
 mod config;
+mod epoch_counter;
 mod forwarder;
 mod health;
 pub mod intake;
@@ -11,6 +12,7 @@ mod listener;
 mod meter;
 mod metrics;
 mod process;
+mod progress;
 mod sink;
 mod socket;
 mod template_file;
@@ -33,6 +35,7 @@ pub use process::run_collector;
 pub use sink::{Assignment, CountSink};
 pub use uplink::Uplink;
 
+use self::epoch_counter::EpochCounter;
 use self::forwarder::Forwarder;
 use self::listener::{Listener, Snapshot};
 use self::socket::FlowSocket;
@@ -76,7 +79,9 @@ impl Collector {
                 sink.clone(),
             ));
             let forwarder = Forwarder::new(settings.forward.clone());
-            let listener = Listener::new(decoder, forwarder, sink.clone(), snapshots);
+            let read_drop_count = move || socket::read_drop_count(inode);
+            let counter = EpochCounter::new(socket.address, sink.clone(), read_drop_count);
+            let listener = Listener::new(decoder, forwarder, counter, snapshots);
             let thread = std::thread::Builder::new().name("listener".into());
             thread.spawn(move || listener.receive_datagrams(socket))?;
         }

@@ -1,28 +1,21 @@
 //! The thread of one socket. It blocks on nothing but that socket.
 
 use std::io::ErrorKind;
-use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use sodalis_detect::Counter;
 use sodalis_flow::{
     DatagramError, Decoder, ExporterHealth, FlowRecord, Rejections, SavedTemplates,
 };
-use sodalis_protocol::Epoch;
 use tokio::sync::watch;
 
+use super::epoch_counter::EpochCounter;
 use super::forwarder::Forwarder;
-use super::socket::{FlowSocket, Metadata, ReceiveBuffers};
-use super::{Assignment, CountSink, TrafficTotals};
+use super::socket::{FlowSocket, Metadata, RECEIVE_TIMEOUT, ReceiveBuffers};
 
 /// Decoded records are classified while they are still in the first-level cache.
 const CLASSIFY_RECORD_COUNT: usize = 128;
-const FLUSH_BYTE_COUNT: usize = 1 << 20;
-const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(500);
-/// Datagrams that arrived within this time of each other get the same epoch.
-const ARRIVAL_RESOLUTION: Duration = Duration::from_millis(5);
 const MAX_BATCHING_DELAY: Duration = Duration::from_millis(4);
 
 /// Returns the pause after the socket is drained. Without one, the thread would be woken for every
@@ -40,43 +33,11 @@ pub(super) struct Snapshot {
     pub templates: SavedTemplates,
 }
 
-/// The counts that have not been pushed to the sink, all of one epoch.
-struct PendingCounts {
-    assignment: Arc<Assignment>,
-    epoch: Epoch,
-    counter: Counter,
-    traffic: TrafficTotals,
-    last_flush: Instant,
-}
-
-impl PendingCounts {
-    fn new(assignment: Arc<Assignment>, epoch: Epoch) -> Self {
-        let counter = Counter::new(&assignment.address_space, &assignment.unused_space);
-        Self {
-            assignment,
-            epoch,
-            counter,
-            traffic: TrafficTotals::default(),
-            last_flush: Instant::now(),
-        }
-    }
-
-    fn flush_counts(&mut self, sink: &dyn CountSink) {
-        let counts = self.counter.take_counts();
-        if !counts.is_empty() {
-            sink.push_counts(self.epoch, counts);
-        }
-        sink.add_traffic(std::mem::take(&mut self.traffic));
-        self.last_flush = Instant::now();
-    }
-}
-
 pub(super) struct Listener {
     decoder: Decoder,
     forwarder: Forwarder,
     records: Vec<FlowRecord>,
-    pending: Option<PendingCounts>,
-    sink: Arc<dyn CountSink>,
+    counter: EpochCounter,
     snapshots: watch::Sender<Snapshot>,
 }
 
@@ -84,87 +45,46 @@ impl Listener {
     pub fn new(
         decoder: Decoder,
         forwarder: Forwarder,
-        sink: Arc<dyn CountSink>,
+        counter: EpochCounter,
         snapshots: watch::Sender<Snapshot>,
     ) -> Self {
-        Self { decoder, forwarder, records: Vec::new(), pending: None, sink, snapshots }
+        Self { decoder, forwarder, records: Vec::new(), counter, snapshots }
     }
 
     /// Runs until the receiver of the snapshots is dropped.
     pub fn receive_datagrams(mut self, socket: FlowSocket) {
         let mut buffers = ReceiveBuffers::new();
         let mut last_snapshot = Instant::now();
-        // Every queued datagram arrived after this time.
-        let mut last_drain = Instant::now();
         while !self.snapshots.is_closed() {
             let start = Instant::now();
-            let is_drained = match socket.receive_batch(&mut buffers) {
+            // The kernel rounds the timeout up, and a blocked call would confirm the close late.
+            let may_block = self.counter.get_time_to_close() > 2 * RECEIVE_TIMEOUT;
+            let is_drained = match socket.receive_batch(&mut buffers, may_block) {
                 Ok(is_drained) => is_drained,
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 Err(error) => {
                     tracing::error!(address = %socket.address, %error, "cannot receive datagrams");
-                    std::thread::sleep(FLUSH_INTERVAL);
+                    std::thread::sleep(RETRY_DELAY);
                     continue;
                 }
             };
-            self.count_datagrams(socket.address, &buffers, last_drain.elapsed());
-            if is_drained {
-                last_drain = start;
-                self.advance_epoch(socket.address, Duration::ZERO);
-            }
+            self.counter.start_batch();
+            self.count_datagrams(&buffers);
+            self.counter.finish_batch(is_drained.then_some(start));
             if last_snapshot.elapsed() >= SNAPSHOT_INTERVAL {
                 self.publish_snapshot();
                 last_snapshot = Instant::now();
             }
-            if is_drained && !buffers.is_empty() {
-                std::thread::sleep(compute_batching_delay(socket.receive_buffer_bytes));
+            if is_drained && !(may_block && buffers.is_empty()) {
+                let delay = compute_batching_delay(socket.receive_buffer_bytes);
+                std::thread::sleep(delay.min(self.counter.get_time_to_close()));
             }
         }
     }
 
-    /// Flushes the pending counts if they are due, and assigns the following ones to the epoch
-    /// that was current `age` ago.
-    fn advance_epoch(&mut self, address: SocketAddr, age: Duration) {
-        let Some((assignment, unix_millis)) = self.sink.get_assignment() else { return };
-        let epoch =
-            assignment.timing.get_epoch_at(unix_millis.saturating_sub(age.as_millis() as u64));
-        if let Some(pending) = &mut self.pending {
-            let is_current =
-                pending.epoch == epoch && Arc::ptr_eq(&pending.assignment, &assignment);
-            if !is_current
-                || pending.counter.get_byte_count() >= FLUSH_BYTE_COUNT
-                || pending.last_flush.elapsed() >= FLUSH_INTERVAL
-            {
-                pending.flush_counts(&*self.sink);
-            }
-            if is_current {
-                return;
-            }
-        }
-        self.sink.advance_watermark(address, epoch);
-        match &mut self.pending {
-            Some(pending) if Arc::ptr_eq(&pending.assignment, &assignment) => pending.epoch = epoch,
-            _ => self.pending = Some(PendingCounts::new(assignment, epoch)),
-        }
-    }
-
-    /// Counts each datagram in the epoch of its arrival. Otherwise a backlog, after a stall, would
-    /// look like a flood. `max_age` bounds the effect of a step of the wall clock.
-    fn count_datagrams(
-        &mut self,
-        address: SocketAddr,
-        buffers: &ReceiveBuffers,
-        max_age: Duration,
-    ) {
-        let now = SystemTime::now();
-        let mut assigned_age = Duration::MAX;
+    fn count_datagrams(&mut self, buffers: &ReceiveBuffers) {
         for (Metadata { source, arrival, .. }, datagrams) in buffers.list_messages() {
-            let age = now.duration_since(arrival).unwrap_or_default().min(max_age);
-            if age.abs_diff(assigned_age) > ARRIVAL_RESOLUTION {
-                self.classify_records();
-                self.advance_epoch(address, age);
-                assigned_age = age;
-            }
+            self.counter.add_arrival(arrival, &mut self.records);
             let since_1970 = arrival.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
             let arrival = since_1970.as_millis() as u64;
             for datagram in datagrams {
@@ -175,22 +95,11 @@ impl Listener {
                     self.forwarder.forward_datagram(source, datagram);
                 }
                 if self.records.len() >= CLASSIFY_RECORD_COUNT {
-                    self.classify_records();
+                    self.counter.count_records(&mut self.records);
                 }
             }
         }
-        self.classify_records();
-    }
-
-    /// Without an assignment the records are discarded, but their templates have been learned.
-    fn classify_records(&mut self) {
-        if let Some(pending) = &mut self.pending {
-            pending.counter.add_records(&self.records);
-            if let Some(watched) = &pending.assignment.watched_sources {
-                pending.traffic += watched.measure_records(&self.records);
-            }
-        }
-        self.records.clear();
+        self.counter.count_records(&mut self.records);
     }
 
     fn publish_snapshot(&self) {

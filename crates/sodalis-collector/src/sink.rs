@@ -6,8 +6,8 @@ use std::sync::Arc;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_detect::Counts;
-use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
+use sodalis_protocol::{Epoch, LossCause};
 
 use super::{ListenerHealth, TrafficTotals, WatchedSources};
 
@@ -34,6 +34,9 @@ pub trait CountSink: Send + Sync + 'static {
     fn push_counts(&self, epoch: Epoch, counts: Counts);
 
     fn add_traffic(&self, traffic: TrafficTotals);
+
+    /// States that records of `epoch` are lost. It precedes the watermark that passes `epoch`.
+    fn record_loss(&self, epoch: Epoch, cause: LossCause);
 
     /// States that `listener` has pushed all its counts of the epochs before `epoch`.
     fn advance_watermark(&self, listener: SocketAddr, epoch: Epoch);

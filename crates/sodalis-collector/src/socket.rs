@@ -22,7 +22,7 @@ const TARGET_BATCH_BYTES: usize = 64 << 10;
 /// spreads the slots over the cache sets. Pages that no datagram reaches are never touched.
 const SLOT_LENGTH: usize = 65_536 + 1536;
 /// Bounds the time for which an idle listener holds counts.
-const RECEIVE_TIMEOUT: Duration = Duration::from_millis(25);
+pub(super) const RECEIVE_TIMEOUT: Duration = Duration::from_millis(25);
 
 pub(super) struct FlowSocket {
     socket: Socket,
@@ -94,9 +94,9 @@ impl FlowSocket {
         Ok(nix::sys::stat::fstat(&self.socket)?.st_ino)
     }
 
-    /// Waits for a datagram or the timeout, reads what is queued, and returns whether that drained
-    /// the socket. Resuming a stopped process interrupts the call.
-    pub fn receive_batch(&self, buffers: &mut ReceiveBuffers) -> io::Result<bool> {
+    /// Reads what is queued, and returns whether that drained the socket. With `may_block`, it first
+    /// waits for a datagram or `RECEIVE_TIMEOUT`. Resuming a stopped process interrupts the call.
+    pub fn receive_batch(&self, buffers: &mut ReceiveBuffers, may_block: bool) -> io::Result<bool> {
         let ReceiveBuffers { slots, received, max_message_count } = buffers;
         // A call shortens the control buffer of each header to what it used, so none is reused.
         let control_buffer = Some(nix::cmsg_space!(TimeVal, i32));
@@ -105,7 +105,8 @@ impl FlowSocket {
         let slots = slots.chunks_mut(SLOT_LENGTH).take(*max_message_count);
         let mut slices: Vec<_> = slots.map(|slot| [IoSliceMut::new(slot)]).collect();
         let descriptor = self.socket.as_raw_fd();
-        match recvmmsg(descriptor, headers, &mut slices, MsgFlags::MSG_WAITFORONE, None) {
+        let flags = if may_block { MsgFlags::MSG_WAITFORONE } else { MsgFlags::MSG_DONTWAIT };
+        match recvmmsg(descriptor, headers, &mut slices, flags, None) {
             Ok(messages) => received.extend(messages.map(read_metadata)),
             Err(Errno::EAGAIN) => {}
             Err(error) => return Err(error.into()),

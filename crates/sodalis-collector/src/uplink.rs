@@ -1,6 +1,5 @@
 //! The connection of a collector process to its gateway.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -10,19 +9,21 @@ use parking_lot::Mutex;
 use sodalis_detect::Counts;
 use sodalis_host::Host;
 use sodalis_net::{CallError, Client, Peer};
-use sodalis_protocol::Epoch;
+use sodalis_protocol::{Epoch, LossCause};
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{Assignment, CollectorHealth, CountSink, ListenerHealth, TrafficTotals};
-use crate::intake::{BatchQueue, GatewayState, PushCounts};
+use crate::intake::{BatchQueue, COLLECTOR_TIMEOUT, GatewayState, Heartbeat, PushCounts};
+use crate::progress::{ListenerWatermarks, Progress};
 
 const MAX_QUEUE_BYTES: usize = 256 << 20;
 const MAX_REQUEST_BYTES: usize = 4 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// The longest time between two requests, and between two reports of health.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// Also the delay before a failed request is repeated.
+const HEARTBEAT_INTERVAL: Duration = COLLECTOR_TIMEOUT.checked_div(5).unwrap();
+/// The longest time between two `PushCounts`, and the time between two reports of health.
+const HEALTH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The consortium's time as the gateway states it, continued by the monotonic clock. The
 /// collector's own wall clock is never used.
@@ -33,22 +34,25 @@ struct RemoteClock {
 }
 
 impl RemoteClock {
-    /// Adds a reading that was taken at some time in the last `round_trip`. The previous estimate
-    /// moves only as far as the reading requires, so a slow call does not disturb it.
-    fn add_reading(previous: Option<Self>, unix_millis: u64, round_trip: Duration) -> Self {
-        let latest = unix_millis.saturating_add(round_trip.as_millis() as u64);
-        let estimate = previous.map_or(unix_millis, Self::get_unix_millis);
-        Self { instant: Instant::now(), unix_millis: estimate.clamp(unix_millis, latest) }
+    /// Adds a reading that was taken at some time after `sent_at`. The previous estimate moves
+    /// only as far as the reading requires, so a slow call does not disturb it.
+    fn add_reading(previous: Option<Self>, unix_millis: u64, sent_at: Instant) -> Self {
+        let instant = Instant::now();
+        let latest = Self { instant: sent_at, unix_millis }.get_unix_millis(instant);
+        let estimate = previous.map_or(unix_millis, |clock| clock.get_unix_millis(instant));
+        Self { instant, unix_millis: estimate.clamp(unix_millis, latest) }
     }
 
-    fn get_unix_millis(self) -> u64 {
-        self.unix_millis.saturating_add(self.instant.elapsed().as_millis() as u64)
+    fn get_unix_millis(self, instant: Instant) -> u64 {
+        self.unix_millis.saturating_add((instant - self.instant).as_millis() as u64)
     }
 }
 
 struct State {
     queue: BatchQueue,
-    watermarks: BTreeMap<SocketAddr, Epoch>,
+    watermarks: ListenerWatermarks,
+    /// What the listeners have added to `queue`.
+    progress: Progress,
     /// Known once the gateway has answered.
     gateway: Option<(Arc<Assignment>, RemoteClock)>,
     traffic: TrafficTotals,
@@ -57,7 +61,7 @@ struct State {
     failure: Option<String>,
 }
 
-/// Queues counts, and delivers each batch to the gateway at most once.
+/// Queues counts, and delivers each batch to each gateway process at most once.
 pub struct Uplink {
     state: Mutex<State>,
     has_output: Notify,
@@ -68,7 +72,8 @@ impl Uplink {
     pub fn new(host: &dyn Host) -> Arc<Self> {
         let state = State {
             queue: BatchQueue::new(MAX_QUEUE_BYTES),
-            watermarks: BTreeMap::new(),
+            watermarks: ListenerWatermarks::default(),
+            progress: Progress::default(),
             gateway: None,
             traffic: TrafficTotals::default(),
             health: CollectorHealth::default(),
@@ -79,66 +84,59 @@ impl Uplink {
     }
 
     pub fn get_health(&self) -> CollectorHealth {
-        let state = self.state.lock();
-        let discarded_batches = state.queue.discarded_batch_count;
-        CollectorHealth { discarded_batches, ..state.health.clone() }
+        self.state.lock().health.clone()
     }
 
     pub fn check_connection(&self) -> Result<(), String> {
         self.state.lock().failure.clone().map_or(Ok(()), Err)
     }
 
-    /// Sends the queued counts to `gateway`, one request at a time.
+    /// Sends heartbeats and the queued counts to `gateway`.
     pub async fn send_counts(&self, client: &Client, gateway: &Peer) -> Infallible {
-        let mut request = PushCounts {
-            instance: self.instance,
-            sequence_number: 0,
-            gateway_incarnation: None,
-            assignment_version: 0,
-            batches: Vec::new(),
-            watermark: None,
-            traffic: TrafficTotals::default(),
-            health: None,
+        let send_heartbeats = async {
+            loop {
+                // `send_batches` reports an unreachable gateway.
+                let heartbeat = Heartbeat { instance: self.instance };
+                let _ = client.call_rpc(gateway, &heartbeat, COLLECTOR_TIMEOUT).await;
+                sleep(HEARTBEAT_INTERVAL).await;
+            }
         };
-        let mut next_heartbeat = Instant::now();
-        loop {
-            request.sequence_number += 1;
-            if request.batches.is_empty() && request.gateway_incarnation.is_some() {
-                self.fill_request(&mut request, next_heartbeat).await;
-            }
-            request.assignment_version = self.get_assignment().map_or(0, |known| known.0.version);
-            request.traffic = std::mem::take(&mut self.state.lock().traffic);
-            request.health = (Instant::now() >= next_heartbeat).then(|| {
-                next_heartbeat = Instant::now() + HEARTBEAT_INTERVAL;
-                self.get_health()
-            });
-
-            let mut is_retry = false;
-            let incarnation = loop {
-                match self.call_gateway(client, gateway, &request).await {
-                    Ok(incarnation) => break incarnation,
-                    Err(error) => self.record_failure(gateway, &error),
-                }
-                is_retry = true;
-                tokio::time::sleep(RETRY_DELAY).await;
-            };
-            if request.gateway_incarnation.replace(incarnation) == Some(incarnation) {
-                request.batches.clear();
-            } else if is_retry {
-                // The gateway's previous incarnation may have counted an earlier attempt.
-                self.state.lock().queue.discarded_batch_count += request.batches.len() as u64;
-                request.batches.clear();
-            }
+        tokio::select! {
+            never = send_heartbeats => never,
+            never = self.send_batches(client, gateway) => never,
         }
     }
 
-    /// Waits until there are batches or a new watermark for `request`, or until `deadline`.
-    async fn fill_request(&self, request: &mut PushCounts, deadline: Instant) {
-        let previous_watermark = request.watermark;
+    /// Sends one request at a time, and repeats it until it is answered.
+    async fn send_batches(&self, client: &Client, gateway: &Peer) -> Infallible {
+        let mut request = PushCounts { instance: self.instance, ..PushCounts::default() };
+        let mut next_health_time = Instant::now();
         loop {
-            (request.batches, request.watermark) = self.take_batches();
+            request.sequence_number += 1;
+            self.fill_request(&mut request, next_health_time).await;
+            request.assignment_version = self.get_assignment().map_or(0, |known| known.0.version);
+            request.traffic = std::mem::take(&mut self.state.lock().traffic);
+            request.health = (Instant::now() >= next_health_time).then(|| {
+                next_health_time = Instant::now() + HEALTH_INTERVAL;
+                self.get_health()
+            });
+            request.gateway_incarnation = loop {
+                match self.call_gateway(client, gateway, &request).await {
+                    Ok(incarnation) => break Some(incarnation),
+                    Err(error) => self.record_failure(gateway, &error),
+                }
+                sleep(HEARTBEAT_INTERVAL).await;
+            };
+        }
+    }
+
+    /// Waits until there are batches or new progress for `request`, or until `deadline`.
+    async fn fill_request(&self, request: &mut PushCounts, deadline: Instant) {
+        let previous_progress = request.progress.clone();
+        loop {
+            (request.batches, request.progress) = self.take_batches();
             if !request.batches.is_empty()
-                || request.watermark != previous_watermark
+                || request.progress != previous_progress
                 || tokio::time::timeout_at(deadline, self.has_output.notified()).await.is_err()
             {
                 return;
@@ -146,14 +144,15 @@ impl Uplink {
         }
     }
 
-    /// Returns the oldest batches, and the watermark that holds once they are delivered.
-    fn take_batches(&self) -> (Vec<(Epoch, Counts)>, Option<Epoch>) {
-        let Some((assignment, now)) = self.get_assignment() else { return Default::default() };
-        let epoch = assignment.timing.get_epoch_at(now);
-        let State { queue, watermarks, .. } = &mut *self.state.lock();
-        queue.discard_expired(epoch);
-        let batches = queue.take_batches(Epoch(0)..=epoch + 1, MAX_REQUEST_BYTES);
-        (batches, watermarks.values().copied().chain(queue.get_first_epoch()).min())
+    /// Returns the oldest batches, and the progress that holds once they are delivered.
+    fn take_batches(&self) -> (Vec<(Epoch, Counts)>, Progress) {
+        let mut state = self.state.lock();
+        let batches = state.queue.take_batches(Epoch(0)..=Epoch(u64::MAX), MAX_REQUEST_BYTES);
+        let mut progress = state.progress.clone();
+        if let Some(queued_epoch) = state.queue.get_first_epoch() {
+            progress.watermark = progress.watermark.min(queued_epoch);
+        }
+        (batches, progress)
     }
 
     /// Returns the gateway's incarnation.
@@ -163,15 +162,17 @@ impl Uplink {
         gateway: &Peer,
         request: &PushCounts,
     ) -> Result<u64, CallError> {
-        let start = Instant::now();
-        let GatewayState { incarnation, unix_millis, assignment } =
+        let sent_at = Instant::now();
+        let GatewayState { incarnation, unix_millis, first_usable_epoch, assignment } =
             client.call_rpc(gateway, request, CALL_TIMEOUT).await?;
         if assignment.as_ref().is_some_and(|assignment| assignment.timing.epoch_seconds == 0) {
             return Err(CallError::from_invalid_request("epoch_seconds is 0"));
         }
         let mut state = self.state.lock();
+        state.health.discarded_batches +=
+            state.queue.retain_epochs(first_usable_epoch..=Epoch(u64::MAX));
         let (previous_assignment, previous_clock) = state.gateway.take().unzip();
-        let clock = RemoteClock::add_reading(previous_clock, unix_millis, start.elapsed());
+        let clock = RemoteClock::add_reading(previous_clock, unix_millis, sent_at);
         let assignment = assignment.or(previous_assignment);
         state.gateway = assignment.map(|assignment| (assignment, clock));
         if state.failure.take().is_some() {
@@ -191,11 +192,19 @@ impl Uplink {
 impl CountSink for Uplink {
     fn get_assignment(&self) -> Option<(Arc<Assignment>, u64)> {
         let (assignment, clock) = self.state.lock().gateway.clone()?;
-        Some((assignment, clock.get_unix_millis()))
+        Some((assignment, clock.get_unix_millis(Instant::now())))
     }
 
     fn push_counts(&self, epoch: Epoch, counts: Counts) {
-        self.state.lock().queue.push_batch(epoch, counts);
+        let State { queue, progress, health, failure, .. } = &mut *self.state.lock();
+        let cause = match failure {
+            Some(_) => LossCause::CollectorUnreachable,
+            None => LossCause::QueueFull,
+        };
+        for discarded_epoch in queue.push_batch(epoch, counts) {
+            progress.record_loss(discarded_epoch, cause);
+            health.discarded_batches += 1;
+        }
         self.has_output.notify_one();
     }
 
@@ -203,8 +212,13 @@ impl CountSink for Uplink {
         self.state.lock().traffic += traffic;
     }
 
+    fn record_loss(&self, epoch: Epoch, cause: LossCause) {
+        self.state.lock().progress.record_loss(epoch, cause);
+    }
+
     fn advance_watermark(&self, listener: SocketAddr, epoch: Epoch) {
-        self.state.lock().watermarks.insert(listener, epoch);
+        let State { watermarks, progress, .. } = &mut *self.state.lock();
+        watermarks.advance_listener(listener, epoch, progress);
         self.has_output.notify_one();
     }
 

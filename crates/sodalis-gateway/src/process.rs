@@ -24,8 +24,8 @@ use super::{Frontend, Gateway, GatewayConfig, GatewayParameters, ReportSource};
 
 #[async_trait::async_trait]
 impl ReportSource for Intake {
-    async fn close_epoch(&self, epoch: Epoch, merge_timeout: Duration) -> Report {
-        Intake::close_epoch(self, epoch, merge_timeout).await
+    async fn close_epoch(&self, epoch: Epoch, _: Duration) -> Report {
+        Arc::unwrap_or_clone(Intake::close_epoch(self, epoch).await.report)
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod config_file;
 mod disk;
+mod json_file;
 mod signals;
 mod system;
 mod time_slice;
@@ -17,6 +18,7 @@ use tokio::task::JoinHandle;
 
 pub use config_file::{parse_file, parse_private_file, read_toml_file, resolve_paths};
 pub use disk::{Disk, SystemDisk, create_directory_durably, ignore_not_found, write_durably};
+pub use json_file::{read_json_file, write_json_file};
 pub use signals::wait_for_termination;
 pub use system::{SystemHost, get_compute_thread_count, get_unix_millis, start_compute_threads};
 pub use time_slice::shorten_time_slice;

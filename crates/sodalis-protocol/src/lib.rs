@@ -6,6 +6,7 @@
 pub mod config;
 pub mod epoch;
 pub mod ledger;
+mod loss;
 pub mod member_api;
 pub mod quorum;
 mod signing;
@@ -15,6 +16,7 @@ mod trust;
 
 pub use config::{Configuration, Consortium, DetectionSettings, DetectionSettingsError};
 pub use ids::{Digest, Epoch, GroupId, Name, NameError, Party, PerGroup, is_network_address};
+pub use loss::{Loss, LossCause};
 pub use signing::{
     KeyError, Keyring, PublicKey, Signature, SignatureError, Signed, SigningKey, Statement,
 };

@@ -73,8 +73,7 @@ pub async fn serve_until_end_of_input(kind: ReceiverKind) -> anyhow::Result<()> 
             break;
         }
         let start = Instant::now();
-        let offset = Duration::from_millis(consortium.get_latest().timing.upload_offset_ms);
-        intake.close_epoch(epoch, offset / 2).await;
+        intake.close_epoch(epoch).await;
         max_close_millis = max_close_millis.max(start.elapsed().as_millis() as u64);
         epoch = epoch + 1;
     }

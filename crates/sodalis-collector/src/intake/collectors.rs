@@ -1,83 +1,182 @@
-//! The collectors that a gateway has heard from.
+//! The collectors whose counts a gateway expects, and what each has delivered. No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use serde::Serialize;
-use sodalis_protocol::Name;
-use sodalis_protocol::config::Timing;
-use tokio::time::Instant;
+use sodalis_protocol::{Epoch, Loss, LossCause, Name};
 
+use crate::progress::Progress;
 use crate::{CollectorHealth, ListenerHealth};
 
-const EMBEDDED_NAME: &str = "embedded";
-/// A lost collector stays visible for this long.
-const MIN_RETENTION: Duration = Duration::from_secs(3600);
+/// A collector that is silent for this long is down or unreachable. It is shorter than the time
+/// from the close to the default late slot, in which the gateway then submits without it.
+pub const COLLECTOR_TIMEOUT: Duration = Duration::from_secs(1);
+/// Two of the longest epochs, so that a forgotten process cannot repeat usable counts.
+const INSTANCE_RETENTION: Duration = Duration::from_secs(7200);
+
+static EMBEDDED_NAME: LazyLock<Name> =
+    LazyLock::new(|| "embedded".parse().expect("the constant is a valid name"));
 
 #[derive(Clone, Debug, Serialize)]
 pub struct CollectorStatus {
     /// The name in the collector's certificate, or `embedded`.
     pub name: Name,
-    /// The time since its last message. A running collector sends one every second.
+    /// Whether `silent_millis` is less than [`COLLECTOR_TIMEOUT`].
+    pub is_reachable: bool,
+    /// The time since its last message, or since the gateway's start.
     pub silent_millis: u64,
     pub warnings: Vec<String>,
     pub health: CollectorHealth,
 }
 
+impl CollectorStatus {
+    pub(super) fn new((name, silence, health): CollectorSnapshot) -> Self {
+        Self {
+            name,
+            is_reachable: silence < COLLECTOR_TIMEOUT,
+            silent_millis: silence.as_millis() as u64,
+            warnings: health.listeners.iter().flat_map(ListenerHealth::list_warnings).collect(),
+            health: Arc::unwrap_or_clone(health),
+        }
+    }
+}
+
+/// A collector's name, silence and health, which are cheap to copy while the table is locked.
+pub(super) type CollectorSnapshot = (Name, Duration, Arc<CollectorHealth>);
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum RemovalError {
+    #[error("this gateway expects no collector named {0}")]
+    Unknown(Name),
+    #[error("the collector {0} is running; stop it first")]
+    Running(Name),
+}
+
+/// One process of a collector.
+#[derive(Default)]
+pub(super) struct Instance {
+    pub sequence_number: u64,
+    pub progress: Progress,
+    silence: Duration,
+}
+
+#[derive(Default)]
+struct Collector {
+    instances: BTreeMap<u64, Instance>,
+    silence: Duration,
+    health: Arc<CollectorHealth>,
+}
+
+impl Collector {
+    /// Returns `None` while a process that may be running has not confirmed the close of `epoch`.
+    fn list_losses(&self, epoch: Epoch) -> Option<Vec<LossCause>> {
+        let (confirmed, unconfirmed): (Vec<_>, Vec<_>) =
+            self.instances.values().partition(|instance| instance.progress.watermark > epoch);
+        if unconfirmed.iter().any(|instance| instance.silence < COLLECTOR_TIMEOUT)
+            || confirmed.is_empty() && self.silence < COLLECTOR_TIMEOUT
+        {
+            return None;
+        }
+        let is_lost =
+            confirmed.is_empty() || unconfirmed.iter().any(|lost| lost.progress.watermark == epoch);
+        let causes = confirmed.iter().flat_map(|instance| instance.progress.list_losses(epoch));
+        Some(causes.chain(is_lost.then_some(LossCause::CollectorUnreachable)).collect())
+    }
+}
+
+#[derive(Default)]
 pub(super) struct CollectorTable {
-    /// The time and sequence number of each instance's last request.
-    instances: BTreeMap<u64, (Instant, u64)>,
-    healths: BTreeMap<Name, (Instant, CollectorHealth)>,
-    /// Longer than counts stay usable, so a forgotten instance cannot repeat any.
-    retention: Duration,
+    embedded: Option<Collector>,
+    /// A collector stays until an administrator removes it.
+    remote: BTreeMap<Name, Collector>,
+    /// Whether any collector has reported a decoded record to this process.
+    pub has_records: bool,
 }
 
 impl CollectorTable {
-    pub fn new(timing: Timing) -> Self {
-        let retention = MIN_RETENTION.max(Duration::from_secs(4 * timing.epoch_seconds));
-        Self { instances: BTreeMap::new(), healths: BTreeMap::new(), retention }
-    }
-
-    /// Records a request, and returns whether it is new.
-    pub fn admit_request(
-        &mut self,
-        name: Name,
-        instance: u64,
-        sequence_number: u64,
-        health: Option<CollectorHealth>,
-    ) -> bool {
-        match self.instances.get(&instance) {
-            Some(&(_, last_number)) if sequence_number <= last_number => return false,
-            Some(_) => {}
-            None => {
-                tracing::info!(collector = %name, "collector connected");
-                self.instances.retain(|_, (time, _)| time.elapsed() < self.retention);
-                self.healths.retain(|_, (time, _)| time.elapsed() < self.retention);
-            }
+    /// Expects `names`, which an earlier process of the gateway knew.
+    pub fn expect_collectors(&mut self, names: BTreeSet<Name>) {
+        for name in names {
+            self.remote.entry(name).or_default();
         }
-        self.instances.insert(instance, (Instant::now(), sequence_number));
-        if let Some(health) = health {
-            self.healths.insert(name, (Instant::now(), health));
+    }
+
+    pub fn list_remote_names(&self) -> BTreeSet<Name> {
+        self.remote.keys().cloned().collect()
+    }
+
+    pub fn remove_collector(&mut self, name: &Name) -> Result<(), RemovalError> {
+        let collector = self.remote.get(name).ok_or_else(|| RemovalError::Unknown(name.clone()))?;
+        if collector.silence < COLLECTOR_TIMEOUT {
+            return Err(RemovalError::Running(name.clone()));
         }
-        true
+        self.remote.remove(name);
+        Ok(())
     }
 
-    pub fn update_embedded(&mut self, listener: ListenerHealth) {
-        let name = EMBEDDED_NAME.parse().expect("the constant is a valid name");
-        let entry =
-            self.healths.entry(name).or_insert_with(|| (Instant::now(), Default::default()));
-        entry.0 = Instant::now();
-        entry.1.update_listener(listener);
+    /// Records a message from the process `instance` of the collector `name`.
+    pub fn record_message(&mut self, name: &Name, instance: u64) -> &mut Instance {
+        let collector = self.remote.entry(name.clone()).or_default();
+        let was_unreachable = std::mem::take(&mut collector.silence) >= COLLECTOR_TIMEOUT;
+        if was_unreachable || !collector.instances.contains_key(&instance) {
+            tracing::info!(collector = %name, "collector connected");
+        }
+        let instance = collector.instances.entry(instance).or_default();
+        instance.silence = Duration::ZERO;
+        instance
     }
 
-    pub fn list_collectors(&self) -> Vec<CollectorStatus> {
-        let recent = self.healths.iter().filter(|(_, (time, _))| time.elapsed() < self.retention);
-        let statuses = recent.map(|(name, (time, health))| CollectorStatus {
-            name: name.clone(),
-            silent_millis: time.elapsed().as_millis() as u64,
-            warnings: health.listeners.iter().flat_map(ListenerHealth::list_warnings).collect(),
-            health: health.clone(),
-        });
-        statuses.collect()
+    pub fn update_health(&mut self, name: Name, health: CollectorHealth) {
+        self.has_records |= health.listeners.iter().any(has_records);
+        self.remote.entry(name).or_default().health = Arc::new(health);
     }
+
+    pub fn get_embedded_progress(&mut self) -> &mut Progress {
+        &mut self.embedded.get_or_insert_default().instances.entry(0).or_default().progress
+    }
+
+    pub fn update_embedded_health(&mut self, listener: ListenerHealth) {
+        self.has_records |= has_records(&listener);
+        Arc::make_mut(&mut self.embedded.get_or_insert_default().health).update_listener(listener);
+    }
+
+    /// Adds `duration`, during which the gateway was running, to the silence of each collector.
+    pub fn add_silence(&mut self, duration: Duration) {
+        for collector in self.remote.values_mut() {
+            collector.silence += duration;
+            collector.instances.retain(|_, instance| {
+                instance.silence += duration;
+                instance.silence < INSTANCE_RETENTION
+            });
+        }
+    }
+
+    /// Returns what the collectors lost of `epoch`, or `None` while one is still delivering it.
+    pub fn list_losses(&self, epoch: Epoch) -> Option<BTreeSet<Loss>> {
+        let mut losses = BTreeSet::new();
+        for (name, collector) in self.iter_collectors() {
+            let causes = collector.list_losses(epoch)?.into_iter();
+            losses.extend(causes.map(|cause| Loss { cause, collector: Some(name.clone()) }));
+        }
+        if self.iter_collectors().next().is_none() {
+            losses.insert(LossCause::NoCollector.into());
+        }
+        Some(losses)
+    }
+
+    pub fn list_snapshots(&self) -> Vec<CollectorSnapshot> {
+        self.iter_collectors()
+            .map(|(name, c)| (name.clone(), c.silence, c.health.clone()))
+            .collect()
+    }
+
+    fn iter_collectors(&self) -> impl Iterator<Item = (&Name, &Collector)> {
+        self.embedded.iter().map(|embedded| (&*EMBEDDED_NAME, embedded)).chain(&self.remote)
+    }
+}
+
+fn has_records(listener: &ListenerHealth) -> bool {
+    listener.exporters.iter().any(|exporter| exporter.counters.records > 0)
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use sodalis_detect::{Counts, EpochReport};
 use sodalis_protocol::Epoch;
-use tokio::time::Instant;
 
 use super::Shared;
 use super::merger::Merger;
@@ -18,37 +17,16 @@ const MERGE_STEP_BYTES: usize = 1 << 20;
 const PREPARATION_LEAD_DIVISOR: u64 = 16;
 
 impl Shared {
-    /// Removes the next batches up to `last_epoch`. Late batches come last: they have no flood
-    /// packets to add, so under a lasting overload they would displace all that do.
-    fn take_merge_step(&self, merger: &Merger, last_epoch: Epoch) -> Vec<(Epoch, Counts)> {
-        let mut queue = self.queue.lock();
-        let batches = queue.take_batches(merger.get_open_epoch()..=last_epoch, MERGE_STEP_BYTES);
-        match batches.is_empty() {
-            true => queue.take_batches(Epoch(0)..=last_epoch, MERGE_STEP_BYTES),
-            false => batches,
-        }
+    fn take_merge_step(&self, last_epoch: Epoch) -> Vec<(Epoch, Counts)> {
+        self.queue.lock().take_batches(Epoch(0)..=last_epoch, MERGE_STEP_BYTES)
     }
 
-    /// Merges until `deadline`, and at least one step, and then closes `epoch`.
-    pub(super) fn close_detector(
-        &self,
-        merger: &mut Merger,
-        epoch: Epoch,
-        deadline: Instant,
-    ) -> EpochReport {
-        loop {
-            let batches = self.take_merge_step(merger, epoch);
-            let is_last = batches.is_empty();
-            merger.add_batches(batches);
-            if is_last || Instant::now() >= deadline {
-                break;
-            }
-        }
+    /// Merges every queued batch of `epoch`, however long that takes, and then closes it.
+    pub(super) fn close_detector(&self, merger: &mut Merger, epoch: Epoch) -> Option<EpochReport> {
+        let batches = self.queue.lock().take_batches(Epoch(0)..=epoch, usize::MAX);
+        merger.add_batches(batches);
         let (consortium, member) = (self.consortium.borrow().clone(), self.member.lock().clone());
-        let report =
-            merger.close_epoch(epoch, &consortium.get_configuration(epoch).detection, &member);
-        self.update_queue(|queue| queue.discard_expired(self.get_current_epoch()));
-        report
+        merger.close_epoch(epoch, &consortium.get_configuration(epoch).detection, &member)
     }
 
     /// Feeds the open epoch's batches to the detector as they arrive, so that little work is left
@@ -56,7 +34,7 @@ impl Shared {
     pub(super) async fn merge_batches(self: Arc<Self>) -> Infallible {
         loop {
             let mut merger = self.merger.clone().lock_owned().await;
-            let batches = self.take_merge_step(&merger, merger.get_open_epoch());
+            let batches = self.take_merge_step(merger.get_open_epoch());
             if batches.is_empty() {
                 drop(merger);
                 self.has_batches.notified().await;
@@ -78,7 +56,12 @@ impl Shared {
         loop {
             self.sleep_until_phase(epoch_millis, lead_millis).await;
             let mut merger = self.merger.clone().lock_owned().await;
-            self.host.run_compute(move || merger.prepare_close()).await;
+            let previous_report = self.reports.send_replace(None);
+            let prepare = move || {
+                merger.prepare_close();
+                drop((merger, previous_report));
+            };
+            self.host.run_compute(prepare).await;
         }
     }
 }

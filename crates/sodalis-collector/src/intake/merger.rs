@@ -47,13 +47,13 @@ impl Merger {
     }
 
     /// Adds batches in epoch order. A batch of a later epoch closes the open one unreported, so
-    /// that the counts of skipped epochs reach the window but no other epoch's flood rates.
+    /// that the counts of skipped epochs reach the window but no other epoch's flood rates. A
+    /// batch of a closed epoch is discarded, because it would vote in the wrong one.
     pub fn add_batches(&mut self, batches: Vec<(Epoch, Counts)>) {
         for (epoch, counts) in batches {
             self.skip_to_epoch(epoch);
             if epoch < self.open_epoch {
                 self.late_batches.inc();
-                self.detector.add_late_counts(&counts);
             } else {
                 self.detector.add_counts(&counts);
             }
@@ -64,16 +64,19 @@ impl Merger {
         self.detector.prepare_close();
     }
 
-    /// Closes `epoch` with the given settings.
+    /// Closes `epoch` with the given settings. Returns `None` if it precedes the open epoch,
+    /// because the gateway started after it or the clock has stepped back.
     pub fn close_epoch(
         &mut self,
         epoch: Epoch,
         consortium: &DetectionSettings,
         member: &MemberSettings,
-    ) -> EpochReport {
-        // The gateway started after this epoch, or has closed it already.
-        if epoch + 1 == self.open_epoch {
-            return EpochReport::default();
+    ) -> Option<EpochReport> {
+        if epoch < self.open_epoch {
+            if std::mem::replace(&mut self.open_epoch, epoch + 1) != epoch + 1 {
+                self.detector.close_epoch(epoch);
+            }
+            return None;
         }
         self.skip_to_epoch(epoch);
         if (&self.settings.0, &self.settings.1) != (consortium, member) {
@@ -81,7 +84,7 @@ impl Merger {
             self.detector.update_settings(consortium, member);
         }
         self.open_epoch = epoch + 1;
-        self.detector.close_epoch(epoch)
+        Some(self.detector.close_epoch(epoch))
     }
 
     fn skip_to_epoch(&mut self, epoch: Epoch) {

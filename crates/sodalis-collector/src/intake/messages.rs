@@ -1,4 +1,4 @@
-//! The procedure between a collector process and its gateway.
+//! The procedures between a collector process and its gateway.
 
 use std::sync::Arc;
 
@@ -7,11 +7,12 @@ use sodalis_detect::Counts;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 
+use crate::progress::Progress;
 use crate::{Assignment, CollectorHealth, TrafficTotals};
 
-/// Delivers counts. The gateway counts them only if `gateway_incarnation` is its own and
-/// `sequence_number` is new, so neither a retry nor a restart counts them twice.
-#[derive(Serialize, Deserialize)]
+/// Delivers counts. The gateway ignores a `sequence_number` that it has seen, and counts of epochs
+/// that closed before it started, so neither a retry nor a restart counts them twice.
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct PushCounts {
     /// Drawn at the collector's start.
     pub instance: u64,
@@ -22,8 +23,8 @@ pub(crate) struct PushCounts {
     pub assignment_version: u64,
     /// Counts with the epoch in which their records arrived.
     pub batches: Vec<(Epoch, Counts)>,
-    /// Later requests hold no counts of the epochs before this one.
-    pub watermark: Option<Epoch>,
+    /// What the collector has delivered, `batches` included.
+    pub progress: Progress,
     /// Measured since the previous request.
     pub traffic: TrafficTotals,
     pub health: Option<CollectorHealth>,
@@ -35,13 +36,28 @@ pub(crate) struct GatewayState {
     pub incarnation: u64,
     /// The consortium's time.
     pub unix_millis: u64,
+    /// The gateway would discard the counts of earlier epochs.
+    pub first_usable_epoch: Epoch,
     /// Present if the request named another incarnation or assignment version.
     pub assignment: Option<Arc<Assignment>>,
 }
 
 impl Rpc for PushCounts {
-    const METHOD: &'static str = "intake.push_counts.v1";
+    const METHOD: &'static str = "intake.push_counts.v2";
     const ACCESS: Access = Access::OwnParty;
     const LANE: Lane = Lane::Bulk;
     type Response = GatewayState;
+}
+
+/// Shows that a collector is running. It never queues behind [`PushCounts`], so the gateway can
+/// tell a backlog, for which it waits, from an outage, which makes its submission partial.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub instance: u64,
+}
+
+impl Rpc for Heartbeat {
+    const METHOD: &'static str = "intake.heartbeat.v1";
+    const ACCESS: Access = Access::OwnParty;
+    type Response = ();
 }

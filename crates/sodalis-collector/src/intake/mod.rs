@@ -3,7 +3,9 @@
 //!
 //! Collectors label counts with the epoch in which their records arrived. The counts wait in a
 //! queue until that epoch is the open one, and a background task then feeds them to the detector.
+//! An epoch closes when every running collector has confirmed it, and all its counts are merged.
 
+mod collector_file;
 mod collectors;
 mod merge_tasks;
 mod merger;
@@ -11,37 +13,44 @@ mod messages;
 mod queue;
 mod window_file;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::future::ready;
 use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ipnet::IpNet;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
 use sodalis_detect::{Counts, EpochReport, Evidence, MemberPolicy, MemberSettings, SettingsError};
 use sodalis_host::Host;
 use sodalis_net::{Caller, Router};
 use sodalis_protocol::config::Timing;
-use sodalis_protocol::{Consortium, Epoch};
+use sodalis_protocol::{Consortium, Epoch, Loss, LossCause, Name};
 use sodalis_sketch::{Parallelism, Report};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use collectors::CollectorStatus;
-pub(crate) use messages::{GatewayState, PushCounts};
+pub use collectors::{COLLECTOR_TIMEOUT, CollectorStatus, RemovalError};
+pub(crate) use messages::{GatewayState, Heartbeat, PushCounts};
 pub(crate) use queue::BatchQueue;
 
+use self::collector_file::SavedCollectors;
 use self::collectors::CollectorTable;
 use self::merger::Merger;
+use crate::progress::ListenerWatermarks;
 use crate::{Assignment, CountSink, ListenerHealth, TrafficTotals, register_health_metrics};
 
 const MAX_QUEUE_BYTES: usize = 512 << 20;
+/// Silence is counted in steps, so that the time for which the gateway is suspended adds only one.
+const SILENCE_STEP: Duration = COLLECTOR_TIMEOUT.checked_div(10).unwrap();
 
 /// Returns the consortium's time in Unix milliseconds. It must not block.
 pub type Clock = Arc<dyn Fn() -> u64 + Send + Sync>;
@@ -62,11 +71,25 @@ pub struct IntakeStatus {
     pub evidence: Arc<Evidence>,
 }
 
-/// A stream of counts with its own watermark.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Stream {
-    EmbeddedListener(SocketAddr),
-    CollectorInstance(u64),
+/// What the member reports for one epoch.
+#[derive(Clone, Default)]
+pub struct ClosedEpoch {
+    pub report: Arc<Report>,
+    pub losses: BTreeSet<Loss>,
+}
+
+impl From<Report> for ClosedEpoch {
+    fn from(report: Report) -> Self {
+        Self { report: Arc::new(report), losses: BTreeSet::new() }
+    }
+}
+
+/// When a gateway last received a flow record.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum FlowHistory {
+    Never,
+    BeforeStart,
+    SinceStart,
 }
 
 struct Shared {
@@ -74,17 +97,24 @@ struct Shared {
     consortium: watch::Receiver<Arc<Consortium>>,
     clock: Clock,
     incarnation: u64,
+    start_time: Instant,
     timing: Timing,
     assignment: Mutex<Arc<Assignment>>,
     traffic: Mutex<TrafficTotals>,
     member: Mutex<MemberSettings>,
     queue: Mutex<BatchQueue>,
     has_batches: Notify,
-    /// The epoch whose counts each stream is delivering.
-    watermarks: watch::Sender<BTreeMap<Stream, Epoch>>,
+    /// The epoch after the one that was closed last.
+    open_epoch: Mutex<Epoch>,
+    /// The open epochs of which the full `queue` has discarded counts.
+    queue_losses: Mutex<BTreeSet<Epoch>>,
+    embedded_watermarks: Mutex<ListenerWatermarks>,
     merger: Arc<tokio::sync::Mutex<Merger>>,
     window_file_lock: Arc<tokio::sync::Mutex<()>>,
-    collectors: Mutex<CollectorTable>,
+    collectors: watch::Sender<CollectorTable>,
+    saved_collectors: Mutex<SavedCollectors>,
+    reachability_gauges: Family<[(&'static str, String); 1], Gauge>,
+    reports: watch::Sender<Option<(Epoch, Arc<Report>)>>,
     evidence: Mutex<(Option<Epoch>, Arc<Evidence>)>,
     late_batches: Counter,
     discarded_batches: Counter,
@@ -93,7 +123,7 @@ struct Shared {
 #[derive(Clone)]
 pub struct Intake {
     shared: Arc<Shared>,
-    _tasks: Arc<[AbortOnDropHandle<Infallible>; 2]>,
+    _tasks: Arc<[AbortOnDropHandle<Infallible>; 3]>,
 }
 
 impl Intake {
@@ -132,10 +162,16 @@ impl Intake {
             member: Mutex::new(member),
             queue: Mutex::new(BatchQueue::new(MAX_QUEUE_BYTES)),
             has_batches: Notify::new(),
-            watermarks: watch::Sender::default(),
+            start_time: Instant::now(),
+            open_epoch: Mutex::new(epoch),
+            queue_losses: Mutex::default(),
+            embedded_watermarks: Mutex::default(),
             merger: Arc::new(merger.into()),
             window_file_lock: Arc::default(),
-            collectors: Mutex::new(CollectorTable::new(timing)),
+            collectors: watch::Sender::default(),
+            saved_collectors: Mutex::default(),
+            reachability_gauges: Family::default(),
+            reports: watch::Sender::default(),
             evidence: Mutex::default(),
             late_batches,
             discarded_batches: Counter::default(),
@@ -143,7 +179,12 @@ impl Intake {
         router.add_route(&shared, |shared, caller, request| {
             ready(Ok(shared.handle_push(caller, request)))
         });
+        router.add_route(&shared, |shared, caller: Caller, Heartbeat { instance }| {
+            shared.collectors.send_modify(|table| _ = table.record_message(&caller.name, instance));
+            ready(Ok(()))
+        });
         let tasks = [
+            tokio::spawn(shared.clone().measure_silence()),
             tokio::spawn(shared.clone().merge_batches()),
             tokio::spawn(shared.clone().prepare_closes()),
         ];
@@ -152,22 +193,65 @@ impl Intake {
 
     /// Returns the report of `epoch`. Call it at the epoch's close.
     ///
-    /// It waits for the collectors' last counts, and merges queued counts, until `merge_timeout`.
-    /// The remaining counts go into the next epoch.
-    pub async fn close_epoch(&self, epoch: Epoch, merge_timeout: Duration) -> Report {
-        let (shared, deadline) = (&self.shared, Instant::now() + merge_timeout);
-        let _ = timeout_at(deadline, shared.wait_for_streams(epoch)).await;
+    /// It waits until each collector has delivered the epoch or is unreachable, and then merges
+    /// all counts. It has no timeout: with a backlog, the report is not ready.
+    pub async fn close_epoch(&self, epoch: Epoch) -> ClosedEpoch {
+        let shared = &self.shared;
+        let mut losses = shared.wait_for_collectors(epoch).await;
         let (mut merger, job_shared) = (shared.merger.clone().lock_owned().await, shared.clone());
-        let close = move || job_shared.close_detector(&mut merger, epoch, deadline);
-        let EpochReport { report, evidence } = shared.host.run_compute(close).await;
-        // The next epoch's batches can now be merged.
+        let close = move || job_shared.close_detector(&mut merger, epoch);
+        let output = shared.host.run_compute(close).await;
+        *shared.open_epoch.lock() = epoch + 1;
+        let usable_epochs = shared.get_usable_epochs();
+        shared.discarded_batches.inc_by(shared.queue.lock().retain_epochs(usable_epochs));
         shared.has_batches.notify_one();
+
+        let has_started = output.is_none() || epoch <= shared.get_start_epoch();
+        let EpochReport { mut report, evidence } = output.unwrap_or_default();
+        let causes = [
+            (LossCause::GatewayStarted, has_started),
+            (LossCause::QueueFull, shared.queue_losses.lock().remove(&epoch)),
+            (LossCause::MemoryLimit, report.activity.is_incomplete),
+        ];
+        losses.extend(causes.iter().filter(|cause| cause.1).map(|cause| Loss::from(cause.0)));
+        report.activity.is_incomplete = losses.iter().any(|loss| loss.cause.depends_on_traffic());
+        let report = Arc::new(report);
+        shared.reports.send_replace(Some((epoch, report.clone())));
         let mut latest = shared.evidence.lock();
         for warning in evidence.list_new_warnings(&latest.1) {
             tracing::warn!(epoch = epoch.0, "{warning}");
         }
         *latest = (Some(epoch), Arc::new(evidence));
-        report
+        ClosedEpoch { report, losses }
+    }
+
+    /// Yields each report, from its close until shortly before the next one.
+    pub fn watch_reports(&self) -> watch::Receiver<Option<(Epoch, Arc<Report>)>> {
+        self.shared.reports.subscribe()
+    }
+
+    /// Stops expecting a collector that has been shut down for good.
+    pub fn remove_collector(&self, name: &Name) -> Result<(), RemovalError> {
+        let mut result = Ok(());
+        self.shared.collectors.send_modify(|table| result = table.remove_collector(name));
+        result?;
+        self.shared.reachability_gauges.remove(&[("collector", name.to_string())]);
+        tracing::info!(collector = %name, "collector removed");
+        Ok(())
+    }
+
+    pub fn list_unreachable_collectors(&self) -> Vec<Name> {
+        let snapshots = self.shared.collectors.borrow().list_snapshots().into_iter();
+        snapshots.filter(|(_, silence, _)| *silence >= COLLECTOR_TIMEOUT).map(|c| c.0).collect()
+    }
+
+    pub fn get_flow_history(&self) -> FlowHistory {
+        let had_records = self.shared.saved_collectors.lock().has_records;
+        match (self.shared.collectors.borrow().has_records, had_records) {
+            (true, _) => FlowHistory::SinceStart,
+            (false, true) => FlowHistory::BeforeStart,
+            (false, false) => FlowHistory::Never,
+        }
     }
 
     /// Replaces the member's thresholds and allowlist, from the next close on.
@@ -201,11 +285,9 @@ impl Intake {
 
     pub fn get_status(&self) -> IntakeStatus {
         let (epoch, evidence) = self.shared.evidence.lock().clone();
-        IntakeStatus {
-            collectors: self.shared.collectors.lock().list_collectors(),
-            epoch,
-            evidence,
-        }
+        let snapshots = self.shared.collectors.borrow().list_snapshots();
+        let collectors = snapshots.into_iter().map(CollectorStatus::new).collect();
+        IntakeStatus { collectors, epoch, evidence }
     }
 
     pub fn register_metrics(&self, registry: &mut Registry) {
@@ -217,12 +299,17 @@ impl Intake {
         );
         registry.register(
             "sodalis_intake_discarded_batches",
-            "Batches of counts that were over an epoch late, or exceeded the queue",
+            "Batches of counts that were for a future epoch, or exceeded the queue",
             shared.discarded_batches.clone(),
         );
+        registry.register(
+            "sodalis_intake_collector_up",
+            "Whether an expected collector is running and reachable",
+            shared.reachability_gauges.clone(),
+        );
         register_health_metrics(registry, move || {
-            let collectors = shared.collectors.lock().list_collectors();
-            collectors.into_iter().map(|status| (status.name, status.health)).collect()
+            let snapshots = shared.collectors.borrow().list_snapshots().into_iter();
+            snapshots.map(|(name, _, health)| (name, Arc::unwrap_or_clone(health))).collect()
         });
     }
 }
@@ -232,51 +319,84 @@ impl Shared {
         self.timing.get_epoch_at((self.clock)())
     }
 
-    fn update_queue(&self, update: impl FnOnce(&mut BatchQueue)) {
-        let mut queue = self.queue.lock();
-        update(&mut queue);
-        self.discarded_batches.inc_by(std::mem::take(&mut queue.discarded_batch_count));
+    /// Returns the epoch of this process's start, by the clock as it has been corrected since.
+    fn get_start_epoch(&self) -> Epoch {
+        let uptime_millis = self.start_time.elapsed().as_millis() as u64;
+        self.timing.get_epoch_at((self.clock)().saturating_sub(uptime_millis))
+    }
+
+    /// Counts of closed epochs can still enter the scan window, unless an earlier process may have
+    /// counted them. One epoch ahead allows for the error of a collector's clock.
+    fn get_usable_epochs(&self) -> RangeInclusive<Epoch> {
+        let current_epoch = self.get_current_epoch();
+        let window_seconds = self.consortium.borrow().get_latest().detection.scan_window_seconds;
+        let window_count = u64::from(window_seconds) / self.timing.epoch_seconds;
+        let window_start = Epoch(current_epoch.0.saturating_sub(window_count));
+        window_start.max(self.get_start_epoch()).min(*self.open_epoch.lock())..=current_epoch + 1
     }
 
     fn push_batch(&self, epoch: Epoch, counts: Counts) {
-        if queue::is_epoch_usable(epoch, self.get_current_epoch()) {
-            self.update_queue(|queue| queue.push_batch(epoch, counts));
-            self.has_batches.notify_one();
-        } else {
+        let usable_epochs = self.get_usable_epochs();
+        if epoch < *usable_epochs.start() {
+            self.late_batches.inc();
+        } else if epoch > *usable_epochs.end() {
             self.discarded_batches.inc();
+        } else {
+            // The lock keeps a close from seeing neither a batch nor its loss.
+            let mut queue = self.queue.lock();
+            let discarded_epochs = queue.push_batch(epoch, counts);
+            self.discarded_batches.inc_by(discarded_epochs.len() as u64);
+            self.queue_losses.lock().extend(discarded_epochs);
+            self.has_batches.notify_one();
         }
     }
 
-    fn advance_watermark(&self, stream: Stream, epoch: Epoch) {
-        self.watermarks.send_if_modified(|epochs| epochs.insert(stream, epoch) != Some(epoch));
+    async fn wait_for_collectors(&self, epoch: Epoch) -> BTreeSet<Loss> {
+        let mut table = self.collectors.subscribe();
+        loop {
+            if let Some(losses) = table.borrow_and_update().list_losses(epoch) {
+                return losses;
+            }
+            // The sender lives as long as `self`.
+            let _ = table.changed().await;
+        }
     }
 
-    /// Waits until no stream is delivering `epoch`. A stream that is further behind is not
-    /// awaited, so a lost collector delays one close only.
-    async fn wait_for_streams(&self, epoch: Epoch) {
-        self.watermarks.send_modify(|epochs| epochs.retain(|_, current| *current >= epoch));
-        let mut watermarks = self.watermarks.subscribe();
-        let _ =
-            watermarks.wait_for(|epochs| epochs.values().all(|current| *current != epoch)).await;
+    async fn measure_silence(self: Arc<Self>) -> Infallible {
+        loop {
+            tokio::time::sleep(SILENCE_STEP).await;
+            self.collectors.send_modify(|table| {
+                table.add_silence(SILENCE_STEP);
+                for (name, silence, _) in table.list_snapshots() {
+                    let labels = [("collector", name.to_string())];
+                    let is_reachable = silence < COLLECTOR_TIMEOUT;
+                    self.reachability_gauges.get_or_create(&labels).set(is_reachable.into());
+                }
+            });
+        }
     }
 
     fn handle_push(&self, caller: Caller, request: PushCounts) -> GatewayState {
-        let PushCounts { instance, sequence_number, batches, health, .. } = request;
-        let is_current = request.gateway_incarnation == Some(self.incarnation);
+        let PushCounts { instance, sequence_number, batches, progress, health, .. } = request;
         // The lock keeps a later request from advancing the watermark before these counts are queued.
-        let mut collectors = self.collectors.lock();
-        if collectors.admit_request(caller.name, instance, sequence_number, health) && is_current {
-            batches.into_iter().for_each(|(epoch, counts)| self.push_batch(epoch, counts));
-            *self.traffic.lock() += request.traffic;
-            if let Some(epoch) = request.watermark {
-                self.advance_watermark(Stream::CollectorInstance(instance), epoch);
+        self.collectors.send_modify(|table| {
+            let instance = table.record_message(&caller.name, instance);
+            if sequence_number > instance.sequence_number {
+                (instance.sequence_number, instance.progress) = (sequence_number, progress);
+                batches.into_iter().for_each(|(epoch, counts)| self.push_batch(epoch, counts));
+                *self.traffic.lock() += request.traffic;
+                if let Some(health) = health {
+                    table.update_health(caller.name, health);
+                }
             }
-        }
+        });
+        let is_current = request.gateway_incarnation == Some(self.incarnation);
         let assignment = self.assignment.lock().clone();
         let is_known = is_current && request.assignment_version == assignment.version;
         GatewayState {
             incarnation: self.incarnation,
             unix_millis: (self.clock)(),
+            first_usable_epoch: *self.get_usable_epochs().start(),
             assignment: (!is_known).then_some(assignment),
         }
     }
@@ -295,11 +415,19 @@ impl CountSink for Intake {
         *self.shared.traffic.lock() += traffic;
     }
 
+    fn record_loss(&self, epoch: Epoch, cause: LossCause) {
+        let collectors = &self.shared.collectors;
+        collectors.send_modify(|table| table.get_embedded_progress().record_loss(epoch, cause));
+    }
+
     fn advance_watermark(&self, listener: SocketAddr, epoch: Epoch) {
-        self.shared.advance_watermark(Stream::EmbeddedListener(listener), epoch);
+        self.shared.collectors.send_modify(|table| {
+            let progress = table.get_embedded_progress();
+            self.shared.embedded_watermarks.lock().advance_listener(listener, epoch, progress);
+        });
     }
 
     fn update_health(&self, health: ListenerHealth) {
-        self.shared.collectors.lock().update_embedded(health);
+        self.shared.collectors.send_modify(|table| table.update_embedded_health(health));
     }
 }

@@ -9,12 +9,6 @@ use sodalis_protocol::Epoch;
 /// Charged for each batch, so that the bound also holds for many small ones.
 const BATCH_OVERHEAD_BYTES: usize = 1024;
 
-/// Returns whether counts of `epoch` can still be used in `current_epoch`. Older ones would present
-/// a past attack as current. One epoch ahead allows for the error of a collector's clock.
-pub(crate) fn is_epoch_usable(epoch: Epoch, current_epoch: Epoch) -> bool {
-    epoch.0.abs_diff(current_epoch.0) <= 1
-}
-
 fn get_batch_size(counts: &Counts) -> usize {
     counts.get_byte_count() + BATCH_OVERHEAD_BYTES
 }
@@ -26,28 +20,21 @@ pub(crate) struct BatchQueue {
     pushed_batch_count: u64,
     byte_count: usize,
     max_byte_count: usize,
-    pub discarded_batch_count: u64,
 }
 
 impl BatchQueue {
     pub fn new(max_byte_count: usize) -> Self {
-        Self {
-            batches: BTreeMap::new(),
-            pushed_batch_count: 0,
-            byte_count: 0,
-            max_byte_count,
-            discarded_batch_count: 0,
-        }
+        Self { batches: BTreeMap::new(), pushed_batch_count: 0, byte_count: 0, max_byte_count }
     }
 
-    pub fn push_batch(&mut self, epoch: Epoch, counts: Counts) {
+    /// Returns the epoch of each batch that it discarded.
+    pub fn push_batch(&mut self, epoch: Epoch, counts: Counts) -> Vec<Epoch> {
         self.pushed_batch_count += 1;
         self.byte_count += get_batch_size(&counts);
         self.batches.insert((epoch, self.pushed_batch_count), counts);
-        while self.byte_count > self.max_byte_count {
-            self.pop_batch(&(Epoch(0)..=Epoch(u64::MAX)));
-            self.discarded_batch_count += 1;
-        }
+        let excess_byte_count = self.byte_count.saturating_sub(self.max_byte_count);
+        let discarded = self.take_batches(Epoch(0)..=Epoch(u64::MAX), excess_byte_count);
+        discarded.into_iter().map(|(epoch, _)| epoch).collect()
     }
 
     /// Removes the oldest batches of `epochs`, until they reach `max_byte_count`.
@@ -68,13 +55,13 @@ impl BatchQueue {
         self.batches.first_key_value().map(|((epoch, _), _)| *epoch)
     }
 
-    pub fn discard_expired(&mut self, current_epoch: Epoch) {
-        let is_expired =
-            |key: &(Epoch, u64), _: &mut Counts| !is_epoch_usable(key.0, current_epoch);
-        for (_, counts) in self.batches.extract_if(.., is_expired) {
+    /// Discards the batches of all other epochs, and returns their number.
+    pub fn retain_epochs(&mut self, epochs: RangeInclusive<Epoch>) -> u64 {
+        let initial_count = self.batches.len();
+        for (_, counts) in self.batches.extract_if(.., |key, _| !epochs.contains(&key.0)) {
             self.byte_count -= get_batch_size(&counts);
-            self.discarded_batch_count += 1;
         }
+        (initial_count - self.batches.len()) as u64
     }
 
     fn pop_batch(&mut self, epochs: &RangeInclusive<Epoch>) -> Option<(Epoch, Counts)> {

@@ -1,7 +1,7 @@
 //! Keeps the scan window across a restart.
 //!
-//! The file holds only closed epochs, and no collector resends counts that an earlier process may
-//! have merged. So a file of any age can lack probes, but never repeats one.
+//! The file holds only closed epochs, and a process accepts no counts of the epochs that closed
+//! before its start. So a file of any age can lack probes, but never repeats one.
 
 use std::convert::Infallible;
 
@@ -16,8 +16,9 @@ use super::Intake;
 const PATH: &str = "scan-window-v1";
 /// The file is a hash with this context, and then the encoded window.
 const HASH_CONTEXT: &str = "sodalis scan window v1";
-/// A crash loses the probes of this interval. An outbreak's window is tens of megabytes.
-const SAVE_INTERVAL_MILLIS: u64 = 30_000;
+/// The time from a close to the save, by which the upload has normally ended. A crash before it
+/// loses the closed epoch's probes from the window.
+const MAX_SAVE_DELAY_MILLIS: u64 = 1000;
 
 impl Intake {
     /// Loads the window of an earlier process, if it is intact. Call it before the first close.
@@ -32,13 +33,12 @@ impl Intake {
         }
     }
 
-    /// Saves the window until the future is dropped. It does so in the middle of an epoch, where
-    /// it delays neither a close nor an upload.
+    /// Saves the window after every close, until the future is dropped.
     pub async fn save_window_periodically(&self) -> Infallible {
         let epoch_millis = self.shared.timing.get_epoch_millis();
-        let interval_millis = SAVE_INTERVAL_MILLIS.next_multiple_of(epoch_millis);
+        let delay_millis = MAX_SAVE_DELAY_MILLIS.min(epoch_millis / 2);
         loop {
-            self.shared.sleep_until_phase(interval_millis, epoch_millis / 2).await;
+            self.shared.sleep_until_phase(epoch_millis, epoch_millis - delay_millis).await;
             self.save_window().await;
         }
     }

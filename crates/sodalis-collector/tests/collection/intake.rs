@@ -1,6 +1,5 @@
 //! The assignment of counts to epochs, and their delivery from collector processes.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -9,7 +8,6 @@ use sodalis_protocol::Epoch;
 
 use crate::support::*;
 
-const LISTENER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 2055);
 const SCANNER: &str = "11.0.0.7";
 
 fn expect_reported(probe_count: u64) -> (u64, Vec<String>) {
@@ -39,7 +37,7 @@ async fn counts_of_the_next_epoch_wait_for_it() {
 }
 
 #[tokio::test]
-async fn late_probes_count_in_the_next_epoch_and_late_floods_do_not() {
+async fn late_counts_make_no_vote_in_a_later_epoch() {
     let gateway = TestGateway::start_gateway();
     let count_flood = || count_syns("11.0.9.1", "10.0.0.1", 100, 1_000_000);
     gateway.intake.push_counts(FIRST_EPOCH, count_flood());
@@ -47,10 +45,7 @@ async fn late_probes_count_in_the_next_epoch_and_late_floods_do_not() {
 
     gateway.intake.push_counts(FIRST_EPOCH, count_flood());
     gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 5));
-    assert_eq!(gateway.close_epoch(FIRST_EPOCH + 1).await, expect_reported(5));
-
-    gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 5));
-    assert_eq!(gateway.close_epoch(FIRST_EPOCH + 2).await, (0, vec![]));
+    assert_eq!(gateway.close_epoch(FIRST_EPOCH + 1).await, (0, vec![]));
 }
 
 #[tokio::test]
@@ -64,16 +59,17 @@ async fn skipped_epochs_reach_only_the_window() {
 }
 
 #[tokio::test]
-async fn epoch_before_the_start_is_empty_and_a_corrected_clock_loses_nothing() {
+async fn epoch_before_the_start_or_of_a_clock_correction_is_empty() {
     let gateway = TestGateway::start_gateway();
     gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 5));
     assert_eq!(gateway.close_epoch(Epoch(FIRST_EPOCH.0 - 1)).await, (0, vec![]));
     assert_eq!(gateway.close_epoch(FIRST_EPOCH).await, expect_reported(5));
 
     let corrected = Epoch(FIRST_EPOCH.0 - 100);
-    gateway.set_epoch(corrected);
-    gateway.intake.push_counts(corrected, count_probes(SCANNER, 6));
-    assert_eq!(gateway.close_epoch(corrected).await, expect_reported(6));
+    gateway.intake.push_counts(FIRST_EPOCH + 1, count_probes(SCANNER, 5));
+    assert_eq!(gateway.close_epoch(corrected).await, (0, vec![]));
+    gateway.intake.push_counts(corrected + 1, count_probes(SCANNER, 6));
+    assert_eq!(gateway.close_epoch(corrected + 1).await, expect_reported(6));
 }
 
 #[tokio::test]
@@ -96,8 +92,7 @@ async fn close_waits_for_the_last_counts_of_every_collector() {
 
 #[tokio::test]
 async fn lost_collector_costs_only_its_own_counts() {
-    let mut gateway = TestGateway::start_gateway();
-    gateway.merge_timeout = Duration::from_millis(10);
+    let gateway = TestGateway::start_gateway();
     let (uplink, task) = gateway.connect_uplink().await;
     uplink.advance_watermark(LISTENER, FIRST_EPOCH);
     uplink.push_counts(FIRST_EPOCH, count_probes(SCANNER, 2));
@@ -109,22 +104,15 @@ async fn lost_collector_costs_only_its_own_counts() {
 }
 
 #[tokio::test]
-async fn backlog_at_the_merge_timeout_counts_in_the_next_epoch() {
+async fn close_merges_the_whole_backlog() {
     const BATCH_COUNT: u64 = 3000;
-    let mut gateway = TestGateway::start_gateway();
+    let gateway = TestGateway::start_gateway();
     // The batches of an epoch wait in the queue until the previous epoch is closed.
     gateway.set_epoch(FIRST_EPOCH + 1);
     for _ in 0..BATCH_COUNT {
         gateway.intake.push_counts(FIRST_EPOCH + 1, count_probes(SCANNER, 1));
     }
-    let full_timeout = std::mem::take(&mut gateway.merge_timeout);
-    let (merged_count, prefixes) = gateway.close_epoch(FIRST_EPOCH + 1).await;
-    assert!(merged_count < BATCH_COUNT, "the close merged all {merged_count} batches");
-    assert_eq!(prefixes, ["11.0.0.0/24"]);
-
-    gateway.merge_timeout = full_timeout;
-    let expected = expect_reported(BATCH_COUNT - merged_count);
-    assert_eq!(gateway.close_epoch(FIRST_EPOCH + 2).await, expected);
+    assert_eq!(gateway.close_epoch(FIRST_EPOCH + 1).await, expect_reported(BATCH_COUNT));
 }
 
 /// Delivers 3 probes at least twice, while the uplink never learns that it did.
@@ -144,31 +132,24 @@ async fn retried_request_counts_once() {
     assert!(uplink.check_connection().is_err());
     *gateway.link.loses_responses.lock() = false;
     uplink.push_counts(FIRST_EPOCH, count_probes(SCANNER, 1));
-    wait_for_delivery(&gateway, &uplink).await;
+    uplink.advance_watermark(LISTENER, FIRST_EPOCH + 1);
     assert_eq!(gateway.close_epoch(FIRST_EPOCH).await, (4, vec![]));
 }
 
 #[tokio::test]
-async fn restarted_gateway_gets_only_counts_that_its_predecessor_cannot_have() {
-    let mut gateway = TestGateway::start_gateway();
-    let (uplink, _task) = gateway.connect_uplink().await;
-    deliver_without_response(&gateway, &uplink).await;
-    uplink.push_counts(FIRST_EPOCH, count_probes(SCANNER, 7));
-    gateway.restart_gateway();
-    *gateway.link.loses_responses.lock() = false;
-    wait_for_delivery(&gateway, &uplink).await;
-    assert_eq!(gateway.close_epoch(FIRST_EPOCH).await, expect_reported(7));
-    assert_eq!(uplink.get_health().discarded_batches, 1);
-}
-
-#[tokio::test]
-async fn first_request_after_an_unnoticed_restart_is_sent_again() {
-    let mut gateway = TestGateway::start_gateway();
-    let (uplink, _task) = gateway.connect_uplink().await;
-    gateway.restart_gateway();
-    uplink.push_counts(FIRST_EPOCH, count_probes(SCANNER, 5));
-    wait_for_delivery(&gateway, &uplink).await;
-    assert_eq!(gateway.close_epoch(FIRST_EPOCH).await, expect_reported(5));
+async fn restarted_gateway_counts_a_retry_unless_its_epoch_closed_before_the_start() {
+    for (start_epoch, expected_count) in [(FIRST_EPOCH, 10), (FIRST_EPOCH + 1, 7)] {
+        let mut gateway = TestGateway::start_gateway();
+        let (uplink, _task) = gateway.connect_uplink().await;
+        deliver_without_response(&gateway, &uplink).await;
+        gateway.set_epoch(start_epoch);
+        gateway.restart_gateway();
+        uplink.push_counts(start_epoch, count_probes(SCANNER, 7));
+        uplink.advance_watermark(LISTENER, start_epoch + 1);
+        *gateway.link.loses_responses.lock() = false;
+        wait_for_delivery(&gateway, &uplink).await;
+        assert_eq!(gateway.close_epoch(start_epoch).await, expect_reported(expected_count));
+    }
 }
 
 #[tokio::test]

@@ -13,7 +13,7 @@ use sodalis_collector::{
 use sodalis_detect::Counts;
 use sodalis_flow::ExporterSettings;
 use sodalis_generator::{Exporter, FlowRecord, Format, UdpSink};
-use sodalis_protocol::Epoch;
+use sodalis_protocol::{Epoch, LossCause};
 
 use crate::support::*;
 
@@ -138,6 +138,8 @@ impl CountSink for StallingSink {
     fn push_counts(&self, _: Epoch, _: Counts) {}
 
     fn add_traffic(&self, _: TrafficTotals) {}
+
+    fn record_loss(&self, _: Epoch, _: LossCause) {}
 
     fn advance_watermark(&self, _: SocketAddr, _: Epoch) {}
 

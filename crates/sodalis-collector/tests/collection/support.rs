@@ -1,5 +1,6 @@
 //! A gateway's intake with a settable clock, and a link to it that can lose messages.
 
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -9,19 +10,21 @@ use sodalis_collector::intake::{Intake, IntakeParameters};
 use sodalis_collector::{CountSink, Uplink};
 use sodalis_detect::{Counter, Counts, MemberSettings};
 use sodalis_flow::FlowRecord;
-use sodalis_host::{Host, SystemHost};
+use sodalis_host::{Disk, Host, Job, SystemHost};
 use sodalis_net::{CallError, Caller, Client, Message, Peer, Router, Transport};
 use sodalis_protocol::rpc::Lane;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, Party};
+use sodalis_protocol::{Epoch, LossCause, Party};
 use tempfile::TempDir;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 pub const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
+pub const LISTENER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 2055);
 pub const UNUSED_ADDRESS: &str = "10.0.200.1";
 /// Long enough that the real time that a test takes never ends an epoch.
-const EPOCH_SECONDS: u64 = 600;
+pub const EPOCH_SECONDS: u64 = 600;
 
 pub async fn wait_until(condition: &str, mut is_met: impl FnMut() -> bool) {
     let poll = async {
@@ -96,24 +99,47 @@ impl Transport for Link {
     }
 }
 
+/// Computes on the test's own runtime, so that paused time does not advance during a job.
+struct TestHost(Arc<dyn Host>);
+
+impl Host for TestHost {
+    fn get_disk(&self) -> Arc<dyn Disk> {
+        self.0.get_disk()
+    }
+
+    fn get_unix_millis(&self) -> u64 {
+        self.0.get_unix_millis()
+    }
+
+    fn generate_public_random(&self) -> u64 {
+        self.0.generate_public_random()
+    }
+
+    fn get_compute_runtime(&self) -> Handle {
+        Handle::current()
+    }
+
+    fn spawn_blocking(&self, job: Job) {
+        self.0.spawn_blocking(job);
+    }
+}
+
 pub struct TestGateway {
     pub intake: Intake,
     pub host: Arc<dyn Host>,
     pub link: Arc<Link>,
-    pub merge_timeout: Duration,
     epoch: Arc<AtomicU64>,
     _directory: TempDir,
 }
 
 impl TestGateway {
-    /// Starts a gateway whose close waits for its collectors for longer than any test takes.
     pub fn start_gateway() -> Self {
         let directory = TempDir::new().unwrap();
-        let host = SystemHost::open_directory(directory.path()).unwrap();
+        let host: Arc<dyn Host> =
+            Arc::new(TestHost(SystemHost::open_directory(directory.path()).unwrap()));
         let (link, epoch) = (Arc::default(), Arc::new(AtomicU64::new(FIRST_EPOCH.0)));
         let intake = start_intake(&host, &link, &epoch);
-        let merge_timeout = Duration::from_secs(200);
-        Self { intake, host, link, merge_timeout, epoch, _directory: directory }
+        Self { intake, host, link, epoch, _directory: directory }
     }
 
     pub fn restart_gateway(&mut self) {
@@ -127,10 +153,20 @@ impl TestGateway {
     /// Closes `epoch` at its end, and returns its probe count and reported prefixes.
     pub async fn close_epoch(&self, epoch: Epoch) -> (u64, Vec<String>) {
         self.set_epoch(epoch + 1);
-        self.intake.close_epoch(epoch, self.merge_timeout).await;
+        self.intake.close_epoch(epoch).await;
         let evidence = self.intake.get_status().evidence;
         let prefixes = evidence.sources.iter().map(|source| source.prefix.to_string());
         (evidence.probe_count, prefixes.collect())
+    }
+
+    /// Closes `epoch` at its end, and returns the causes of its losses.
+    pub async fn list_loss_causes(&self, epoch: Epoch) -> Vec<LossCause> {
+        self.set_epoch(epoch + 1);
+        let closed = self.intake.close_epoch(epoch).await;
+        let causes: Vec<_> = closed.losses.iter().map(|loss| loss.cause).collect();
+        let expected = causes.iter().any(|cause| cause.depends_on_traffic());
+        assert_eq!(closed.report.activity.is_incomplete, expected, "causes={causes:?}");
+        causes
     }
 
     /// Returns a connected uplink, and its task.

@@ -1,0 +1,82 @@
+//! What a close reports as lost when collectors and gateways stop and start, in virtual time.
+
+use std::time::Duration;
+
+use sodalis_collector::intake::{COLLECTOR_TIMEOUT, RemovalError};
+use sodalis_collector::{CountSink, Uplink};
+use sodalis_protocol::LossCause::{self, *};
+use sodalis_protocol::Name;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::support::*;
+
+const EPOCH_DURATION: Duration = Duration::from_secs(EPOCH_SECONDS);
+
+/// Lets `uplinks` count epoch `index` to its end, and returns the causes of its losses.
+async fn run_epoch(gateway: &TestGateway, index: u64, uplinks: &[&Uplink]) -> Vec<LossCause> {
+    let epoch = FIRST_EPOCH + index;
+    uplinks.iter().for_each(|uplink| uplink.advance_watermark(LISTENER, epoch));
+    sleep(EPOCH_DURATION).await;
+    uplinks.iter().for_each(|uplink| uplink.advance_watermark(LISTENER, epoch + 1));
+    gateway.list_loss_causes(epoch).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_epoch_that_a_collector_did_not_wholly_count_has_a_loss() {
+    let gateway = TestGateway::start_gateway();
+    assert_eq!(run_epoch(&gateway, 0, &[]).await, [GatewayStarted, NoCollector]);
+    let (uplink, task) = gateway.connect_uplink().await;
+    assert_eq!(run_epoch(&gateway, 1, &[&uplink]).await, [CollectorStarted]);
+    assert_eq!(run_epoch(&gateway, 2, &[&uplink]).await, []);
+
+    drop(task);
+    assert_eq!(run_epoch(&gateway, 3, &[]).await, [CollectorUnreachable]);
+    sleep(20 * EPOCH_DURATION).await;
+    let start_time = Instant::now();
+    assert_eq!(gateway.list_loss_causes(FIRST_EPOCH + 23).await, [CollectorUnreachable]);
+    assert_eq!(start_time.elapsed(), Duration::ZERO, "the close waited for a dead collector");
+
+    let (uplink, _task) = gateway.connect_uplink().await;
+    assert_eq!(run_epoch(&gateway, 24, &[&uplink]).await, [CollectorStarted]);
+    assert_eq!(run_epoch(&gateway, 25, &[&uplink]).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn close_waits_for_a_backlog_but_not_for_an_outage() {
+    let gateway = TestGateway::start_gateway();
+    let (uplink, task) = gateway.connect_uplink().await;
+    run_epoch(&gateway, 0, &[&uplink]).await;
+    sleep(EPOCH_DURATION).await;
+    let mut close = std::pin::pin!(gateway.list_loss_causes(FIRST_EPOCH + 1));
+    assert!(timeout(30 * COLLECTOR_TIMEOUT, &mut close).await.is_err());
+    drop(task);
+    assert_eq!(timeout(2 * COLLECTOR_TIMEOUT, close).await.unwrap(), [CollectorUnreachable]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_socket_is_a_loss_of_its_own_epoch_only() {
+    let gateway = TestGateway::start_gateway();
+    let (uplink, _task) = gateway.connect_uplink().await;
+    run_epoch(&gateway, 0, &[&uplink]).await;
+    uplink.record_loss(FIRST_EPOCH + 1, SocketFull);
+    assert_eq!(run_epoch(&gateway, 1, &[&uplink]).await, [SocketFull]);
+    assert_eq!(run_epoch(&gateway, 2, &[&uplink]).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_gateway_expects_its_collectors_until_they_are_removed() {
+    let mut gateway = TestGateway::start_gateway();
+    let (_uplink, task) = gateway.connect_uplink().await;
+    let name: Name = "edge".parse().unwrap();
+    assert_eq!(gateway.intake.remove_collector(&name), Err(RemovalError::Running(name.clone())));
+    gateway.intake.save_collectors().await.unwrap();
+    drop(task);
+
+    gateway.restart_gateway();
+    gateway.intake.restore_collectors().await;
+    run_epoch(&gateway, 0, &[]).await;
+    assert_eq!(run_epoch(&gateway, 1, &[]).await, [CollectorUnreachable]);
+    assert_eq!(gateway.intake.list_unreachable_collectors(), std::slice::from_ref(&name));
+    gateway.intake.remove_collector(&name).unwrap();
+    assert_eq!(run_epoch(&gateway, 2, &[]).await, [NoCollector]);
+}
