@@ -100,13 +100,14 @@ impl Gateway {
             parameters;
         // The database's lock also keeps a second gateway out of the data directory.
         let ledger = Ledger::open_on_host(host.clone(), consortium.clone()).await?;
-        let disk = host.get_disk();
+        ledger.enable_write_behind();
+        let metrics = Metrics::register_metrics(registry);
+        let (disk, damaged_files) = (host.get_disk(), metrics.damaged_files.clone());
         let open_outbox = move || -> std::io::Result<_> {
-            let outbox = Outbox::open_on_disk(disk)?;
+            let outbox = Outbox::open_on_disk(disk, damaged_files)?;
             Ok((outbox.list_open_epochs()?, outbox.read_alarms()?, outbox))
         };
         let (open_epochs, alarms, outbox) = host.run_blocking(open_outbox).await?;
-        let metrics = Metrics::register_metrics(registry);
         metrics.alarms.set(alarms.len() as i64);
         let peers = watch::Sender::new(list_configured_peers(&consortium.borrow()));
         let uploader =

@@ -26,6 +26,7 @@ pub(super) struct Metrics {
     pub late_sketches: Counter,
     pub expired_reports: Counter,
     pub outbox_errors: Counter,
+    pub damaged_files: Counter,
     pub alarms: Gauge,
     pub sketch_ready_seconds: Histogram,
     pub result_latency_seconds: Histogram,
@@ -67,6 +68,7 @@ impl Metrics {
             ),
             expired_reports: add_metric(registry, "expired_reports", "Reports never uploaded"),
             outbox_errors: add_metric(registry, "outbox_errors", "Failed writes to the outbox"),
+            damaged_files: add_metric(registry, "damaged_files", "Records and alarms set aside"),
             alarms: add_metric(registry, "alarms", "Entries that contradict signed receipts"),
             sketch_ready_seconds: add_histogram(
                 registry,

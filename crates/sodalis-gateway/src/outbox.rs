@@ -1,16 +1,18 @@
 //! The gateway's files about its own submissions. Every function blocks on the disk.
 //!
 //! `outbox-v1/` holds the shares and the record of each epoch that is not final. At finalization
-//! the shares are deleted, and the record moves to `submissions-v1/`.
+//! the shares are deleted, and the record moves to `submissions-v1/`. A damaged record or alarm is
+//! set aside, and then counts as absent.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use prometheus_client::metrics::counter::Counter;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sodalis_host::{Disk, ignore_not_found, write_durably};
+use sodalis_host::{Disk, ignore_not_found, read_json_file, write_durably, write_json_file};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::{Consortium, Epoch};
 use sodalis_submitter::{Submission, SubmissionRecord, Violation};
@@ -29,10 +31,13 @@ pub struct Alarm {
 }
 
 #[derive(Clone)]
-pub(super) struct Outbox(Arc<dyn Disk>);
+pub(super) struct Outbox {
+    disk: Arc<dyn Disk>,
+    damaged_files: Counter,
+}
 
 impl Outbox {
-    pub fn open_on_disk(disk: Arc<dyn Disk>) -> io::Result<Self> {
+    pub fn open_on_disk(disk: Arc<dyn Disk>, damaged_files: Counter) -> io::Result<Self> {
         for directory in [OUTBOX_DIRECTORY, ARCHIVE_DIRECTORY, ALARM_DIRECTORY] {
             disk.create_directory(directory)?;
             // A crash may have come between a rename and the sync that makes it durable.
@@ -43,7 +48,7 @@ impl Outbox {
                 disk.remove_file(&format!("{OUTBOX_DIRECTORY}/{name}"))?;
             }
         }
-        Ok(Self(disk))
+        Ok(Self { disk, damaged_files })
     }
 
     pub fn list_open_epochs(&self) -> io::Result<BTreeSet<Epoch>> {
@@ -53,7 +58,7 @@ impl Outbox {
     pub fn write_shares(&self, submission: &Submission) -> io::Result<()> {
         let parts = submission.encode_parts();
         let parts: Vec<&[u8]> = parts.iter().map(Bytes::as_ref).collect();
-        write_durably(&*self.0, &get_shares_path(submission.header.epoch), &parts)
+        write_durably(&*self.disk, &get_shares_path(submission.header.epoch), &parts)
     }
 
     pub fn read_shares(
@@ -61,13 +66,13 @@ impl Outbox {
         epoch: Epoch,
         consortium: &Consortium,
     ) -> anyhow::Result<Option<Submission>> {
-        let bytes = ignore_not_found(self.0.read_file(&get_shares_path(epoch)))?;
+        let bytes = ignore_not_found(self.disk.read_file(&get_shares_path(epoch)))?;
         let bytes = bytes.map(|bytes| Bytes::from_owner(Zeroizing::new(bytes)));
         bytes.map(|bytes| Submission::decode_bytes(bytes, consortium)).transpose()
     }
 
     pub fn remove_shares(&self, epoch: Epoch) -> io::Result<()> {
-        ignore_not_found(self.0.remove_file(&get_shares_path(epoch))).map(drop)
+        ignore_not_found(self.disk.remove_file(&get_shares_path(epoch))).map(drop)
     }
 
     pub fn write_open_record(&self, record: &SubmissionRecord) -> io::Result<()> {
@@ -76,8 +81,9 @@ impl Outbox {
 
     /// Returns the record of a final or open epoch.
     pub fn read_record(&self, epoch: Epoch) -> io::Result<Option<SubmissionRecord>> {
-        match self.read_json(ARCHIVE_DIRECTORY, epoch)? {
-            None => self.read_json(OUTBOX_DIRECTORY, epoch),
+        let is_valid = |record: &SubmissionRecord| record.epoch == epoch && record.is_consistent();
+        match self.read_json(ARCHIVE_DIRECTORY, epoch, is_valid)? {
+            None => self.read_json(OUTBOX_DIRECTORY, epoch, is_valid),
             record => Ok(record),
         }
     }
@@ -88,13 +94,13 @@ impl Outbox {
     }
 
     pub fn remove_open_record(&self, epoch: Epoch) -> io::Result<()> {
-        ignore_not_found(self.0.remove_file(&get_json_path(OUTBOX_DIRECTORY, epoch))).map(drop)
+        ignore_not_found(self.disk.remove_file(&get_json_path(OUTBOX_DIRECTORY, epoch))).map(drop)
     }
 
     pub fn remove_records_before(&self, first_epoch: Epoch) -> io::Result<()> {
         let epochs = self.list_epochs(ARCHIVE_DIRECTORY)?;
         (epochs.range(..first_epoch))
-            .try_for_each(|&epoch| self.0.remove_file(&get_json_path(ARCHIVE_DIRECTORY, epoch)))
+            .try_for_each(|&epoch| self.disk.remove_file(&get_json_path(ARCHIVE_DIRECTORY, epoch)))
     }
 
     /// Stores `alarm` until an administrator deletes its file.
@@ -104,7 +110,10 @@ impl Outbox {
 
     pub fn read_alarms(&self) -> io::Result<Vec<Alarm>> {
         let epochs = self.list_epochs(ALARM_DIRECTORY)?.into_iter();
-        epochs.filter_map(|epoch| self.read_json(ALARM_DIRECTORY, epoch).transpose()).collect()
+        let is_valid = |alarm: &Alarm| alarm.submission.is_consistent();
+        epochs
+            .filter_map(|epoch| self.read_json(ALARM_DIRECTORY, epoch, is_valid).transpose())
+            .collect()
     }
 
     fn list_epochs(&self, directory: &str) -> io::Result<BTreeSet<Epoch>> {
@@ -112,22 +121,27 @@ impl Outbox {
             let (number, extension) = name.split_once('.')?;
             number.parse().ok().filter(|_| matches!(extension, "json" | "shares")).map(Epoch)
         };
-        Ok(self.0.list_directory(directory)?.iter().filter_map(parse_epoch).collect())
+        Ok(self.disk.list_directory(directory)?.iter().filter_map(parse_epoch).collect())
     }
 
     fn write_json(&self, directory: &str, epoch: Epoch, value: &impl Serialize) -> io::Result<()> {
-        write_durably(&*self.0, &get_json_path(directory, epoch), &[&serde_json::to_vec(value)?])
+        write_json_file(&*self.disk, &get_json_path(directory, epoch), value)
     }
 
     fn read_json<T: DeserializeOwned>(
         &self,
         directory: &str,
         epoch: Epoch,
+        is_valid: impl FnOnce(&T) -> bool,
     ) -> io::Result<Option<T>> {
-        let path = get_json_path(directory, epoch);
-        let bytes = ignore_not_found(self.0.read_file(&path))?;
-        let value = bytes.map(|bytes| serde_json::from_slice(&bytes)).transpose();
-        value.map_err(|error| io::Error::other(format!("invalid {path}: {error}")))
+        match read_json_file(&*self.disk, &get_json_path(directory, epoch), is_valid) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::error!(epoch = epoch.0, "{error}");
+                self.damaged_files.inc();
+                Ok(None)
+            }
+            result => result,
+        }
     }
 }
 

@@ -220,17 +220,9 @@ impl Follower {
         if entries.is_empty() && bodies.is_empty() {
             return Ok(());
         }
-        let import = self.ledger.run_job(move |storage| {
-            storage.append_entries(entries, gap_policy)?;
-            for (id, body) in bodies {
-                let is_missing = storage.bodies.index.borrow().missing.contains(&id);
-                if is_missing && id.matches_body(&body) {
-                    storage.bodies.write_body(id, &body)?;
-                }
-            }
-            Ok(())
-        });
-        import.await
+        self.ledger
+            .run_job(move |storage| storage.import_results(entries, bodies, gap_policy))
+            .await
     }
 }
 

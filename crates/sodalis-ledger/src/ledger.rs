@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +19,8 @@ use crate::{BodyId, LedgerError};
 /// The encoded size at which [`Ledger::read_entries`] ends a batch.
 const MAX_BATCH_BYTES: usize = 1 << 20;
 const RETENTION_INTERVAL: Duration = Duration::from_secs(60);
+/// Three days of default epochs. Beyond it, the head waits for the disk.
+const MAX_UNSAVED_ENTRY_COUNT: usize = 25_920;
 
 /// A durable chain of verified entries, with their bodies. Clones share one store.
 #[derive(Clone)]
@@ -35,6 +38,12 @@ pub(crate) struct Storage {
     head: watch::Sender<ChainHead>,
     /// The entry before `head`, which every follower requests at the same time.
     last_entry: Mutex<Option<Entry>>,
+    /// See [`Ledger::enable_write_behind`].
+    is_write_behind: AtomicBool,
+    /// The entries at the end of the chain that are not in the database. Its lock is taken after
+    /// that of `entries`, and is held while `head` changes.
+    unsaved_entries: Mutex<Vec<Entry>>,
+    write_error: Mutex<Option<String>>,
     pub bodies: BodyStore,
 }
 
@@ -58,7 +67,19 @@ impl Ledger {
         Ok(Self { host, storage: Arc::new(storage) })
     }
 
-    /// Returns the end of the durable chain. It moves back only if the database becomes corrupt.
+    /// Makes [`Self::follow_peers`] serve each verified result before it writes it, and from memory
+    /// while the disk fails. Only for a party that promises nobody that its ledger is durable.
+    pub fn enable_write_behind(&self) {
+        self.storage.is_write_behind.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns why the last result from [`Self::follow_peers`] is in memory only.
+    pub fn get_write_error(&self) -> Option<String> {
+        self.storage.write_error.lock().clone()
+    }
+
+    /// Returns the end of the chain, which is durable without [`Self::enable_write_behind`].
+    /// It moves back only if the database becomes corrupt.
     pub fn get_head(&self) -> ChainHead {
         *self.storage.head.borrow()
     }
@@ -87,10 +108,7 @@ impl Ledger {
         {
             return Ok(vec![entry.clone()]);
         }
-        self.run_job(move |storage| {
-            storage.use_store(|store| store.read_entries(first_epoch, max_count, MAX_BATCH_BYTES))
-        })
-        .await
+        self.run_job(move |storage| storage.read_entries(first_epoch, max_count)).await
     }
 
     pub async fn read_entry(&self, epoch: Epoch) -> Result<Option<Entry>, LedgerError> {
@@ -171,8 +189,17 @@ impl Storage {
     ) -> Result<Self, LedgerError> {
         let bodies = BodyStore::open_on_disk(host.get_disk())?;
         let (entries, head) = (Mutex::default(), watch::Sender::default());
-        let storage =
-            Self { host, consortium, entries, head, last_entry: Mutex::default(), bodies };
+        let storage = Self {
+            host,
+            consortium,
+            entries,
+            head,
+            last_entry: Mutex::default(),
+            is_write_behind: AtomicBool::new(false),
+            unsaved_entries: Mutex::default(),
+            write_error: Mutex::default(),
+            bodies,
+        };
         storage.use_store(|_| Ok(()))?;
         Ok(storage)
     }
@@ -198,7 +225,10 @@ impl Storage {
         let genesis = self.consortium.borrow().get_genesis();
         let (store, summary) = EntryStore::open_on_disk(&*self.host.get_disk(), genesis.hash)?;
         let body_ids = summary.body_hashes.into_iter().map(|(epoch, hash)| BodyId { epoch, hash });
-        self.publish_head(summary.last_entry, body_ids);
+        let unsaved_entries = self.unsaved_entries.lock();
+        if unsaved_entries.is_empty() {
+            self.publish_head(summary.last_entry, body_ids);
+        }
         Ok(store)
     }
 
@@ -213,39 +243,128 @@ impl Storage {
         self.head.send_replace(head);
     }
 
-    pub fn append_entries(
+    fn read_entries(
+        &self,
+        first_epoch: Epoch,
+        max_count: usize,
+    ) -> Result<Vec<Entry>, LedgerError> {
+        let unsaved: Vec<_> = (self.unsaved_entries.lock().iter())
+            .skip_while(|entry| entry.epoch < first_epoch)
+            .take(max_count)
+            .cloned()
+            .collect();
+        if unsaved.first().is_some_and(|entry| entry.epoch == first_epoch) {
+            return Ok(unsaved);
+        }
+        let stored =
+            self.use_store(|store| store.read_entries(first_epoch, max_count, MAX_BATCH_BYTES))?;
+        Ok(if stored.is_empty() { unsaved } else { stored })
+    }
+
+    fn append_entries(
         &self,
         mut entries: Vec<Entry>,
         gap_policy: GapPolicy,
     ) -> Result<(), LedgerError> {
-        let consortium = self.consortium.borrow().clone();
         self.use_store(|store| {
-            let mut head = *self.head.borrow();
-            entries.retain(|entry| entry.epoch >= head.next_epoch);
-            if let Some(first) = entries.first()
-                && first.epoch > head.next_epoch
-                && gap_policy == GapPolicy::Allow
-            {
-                head = ChainHead { next_epoch: first.epoch, hash: first.previous_hash };
-            }
-            let mut valid_count = 0;
-            let verification = entries.iter().try_for_each(|entry| {
-                let (expected, received) = (head.next_epoch, entry.epoch);
-                if received > expected {
-                    return Err(LedgerError::Gap { expected, received });
-                }
-                head.advance_to_entry(entry, &consortium)?;
-                valid_count += 1;
-                Ok(())
-            });
-            if valid_count > 0 {
-                let valid_entries = &entries[..valid_count];
-                store.write_entries(valid_entries)?;
-                let body_ids = valid_entries.iter().filter_map(BodyId::from_entry);
-                self.publish_head(valid_entries.last().cloned(), body_ids);
+            let mut unsaved_entries = self.unsaved_entries.lock();
+            let verification = self.retain_valid_entries(&mut entries, gap_policy);
+            if !entries.is_empty() {
+                store.write_entries(&[&unsaved_entries[..], &entries].concat())?;
+                unsaved_entries.clear();
+                self.publish_entries(&entries);
             }
             verification
         })
+    }
+
+    /// Appends `entries` from a peer, and stores those of `bodies` that they name.
+    pub fn import_results(
+        &self,
+        mut entries: Vec<Entry>,
+        mut bodies: Vec<(BodyId, Bytes)>,
+        gap_policy: GapPolicy,
+    ) -> Result<(), LedgerError> {
+        let is_needed = |(id, body): &(BodyId, Bytes)| {
+            let is_missing = self.bodies.index.borrow().missing.contains(id);
+            is_missing && id.matches_body(body)
+        };
+        let mut unsaved_entries = self.unsaved_entries.lock();
+        if !self.is_write_behind.load(Ordering::Relaxed)
+            || unsaved_entries.len() >= MAX_UNSAVED_ENTRY_COUNT
+        {
+            drop(unsaved_entries);
+            self.append_entries(entries, gap_policy)?;
+            bodies.retain(is_needed);
+            return self.write_bodies(&bodies);
+        }
+        let verification = self.retain_valid_entries(&mut entries, gap_policy);
+        unsaved_entries.extend_from_slice(&entries);
+        self.publish_entries(&entries);
+        drop(unsaved_entries);
+        bodies.retain(is_needed);
+        if !entries.is_empty() || !bodies.is_empty() {
+            let result = self.write_bodies(&bodies).and(self.save_entries());
+            *self.write_error.lock() = result.err().map(|error| error.to_string());
+        }
+        verification
+    }
+
+    /// Caches every body, even after an error.
+    fn write_bodies(&self, bodies: &[(BodyId, Bytes)]) -> Result<(), LedgerError> {
+        let mut result = Ok(());
+        for (id, body) in bodies {
+            result = result.and(self.bodies.write_body(*id, body));
+        }
+        Ok(result?)
+    }
+
+    fn save_entries(&self) -> Result<(), LedgerError> {
+        self.use_store(|store| {
+            let entries = self.unsaved_entries.lock().clone();
+            if !entries.is_empty() {
+                store.write_entries(&entries)?;
+                self.unsaved_entries.lock().drain(..entries.len());
+            }
+            Ok(())
+        })
+    }
+
+    fn publish_entries(&self, entries: &[Entry]) {
+        if let Some(last_entry) = entries.last() {
+            self.publish_head(
+                Some(last_entry.clone()),
+                entries.iter().filter_map(BodyId::from_entry),
+            );
+        }
+    }
+
+    /// Reduces `entries` to those that continue the chain, and returns why the next one does not.
+    fn retain_valid_entries(
+        &self,
+        entries: &mut Vec<Entry>,
+        gap_policy: GapPolicy,
+    ) -> Result<(), LedgerError> {
+        let (consortium, mut head) = (self.consortium.borrow().clone(), *self.head.borrow());
+        entries.retain(|entry| entry.epoch >= head.next_epoch);
+        if let Some(first) = entries.first()
+            && first.epoch > head.next_epoch
+            && gap_policy == GapPolicy::Allow
+        {
+            head = ChainHead { next_epoch: first.epoch, hash: first.previous_hash };
+        }
+        let mut valid_count = 0;
+        let verification = entries.iter().try_for_each(|entry| {
+            let (expected, received) = (head.next_epoch, entry.epoch);
+            if received > expected {
+                return Err(LedgerError::Gap { expected, received });
+            }
+            head.advance_to_entry(entry, &consortium)?;
+            valid_count += 1;
+            Ok(())
+        });
+        entries.truncate(valid_count);
+        verification
     }
 
     fn remove_expired(&self, retention: Duration) -> Result<(), LedgerError> {

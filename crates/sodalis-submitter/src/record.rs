@@ -1,11 +1,11 @@
 //! What a member knows about one of its submissions, and the check of the ledger against that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::submission::{Receipt, Verdict};
-use sodalis_protocol::{Digest, Epoch, GroupId, Name, Signed};
+use sodalis_protocol::{Digest, Epoch, GroupId, Loss, Name, Signed};
 
 use super::Submission;
 
@@ -18,6 +18,9 @@ pub struct SubmissionRecord {
     pub receipts: BTreeMap<GroupId, Signed<Receipt>>,
     /// Set once the epoch is final.
     pub inclusion: Option<Inclusion>,
+    /// Why the submission may lack votes.
+    #[serde(default)]
+    pub losses: BTreeSet<Loss>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -62,7 +65,16 @@ impl SubmissionRecord {
             submission_id: submission.id,
             receipts: BTreeMap::new(),
             inclusion: None,
+            losses: BTreeSet::new(),
         }
+    }
+
+    /// Returns whether every receipt is for this submission, as it is unless the record is damaged.
+    pub fn is_consistent(&self) -> bool {
+        self.receipts.iter().all(|(&group, receipt)| {
+            (receipt.group, receipt.epoch, &receipt.member, receipt.submission_id)
+                == (group, self.epoch, &self.member, self.submission_id)
+        })
     }
 
     pub fn get_state(&self) -> SubmissionState {

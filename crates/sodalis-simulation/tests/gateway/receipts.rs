@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use sodalis_host::Host;
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::{Digest, GroupId};
 use sodalis_simulation::world::run_simulation;
@@ -207,4 +208,60 @@ fn record_that_meets_a_full_disk_is_served_and_stored_later() {
         fixture.sleep_until(FIRST_EPOCH, 9500).await;
         assert_eq!(fixture.get_record(FIRST_EPOCH).await, record);
     });
+}
+
+#[test]
+fn results_continue_from_memory_on_a_full_disk_and_are_stored_later() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        let machine = fixture.get_machine("m01");
+        for (index, is_full) in (0..).zip([true, true, true, false]) {
+            fixture.sleep_until(FIRST_EPOCH + index, 1000).await;
+            machine.file_system.lock().is_full = is_full;
+            fixture.finalize_epoch(None).await;
+            fixture.sleep_until(FIRST_EPOCH + index, 1200).await;
+            let ledger = fixture.get_gateway().get_ledger().clone();
+            assert_eq!(ledger.read_entries(FIRST_EPOCH, 10).await.unwrap().len() as u64, index + 1);
+            assert_eq!(ledger.get_write_error().is_some(), is_full, "index={index}");
+        }
+        world.list_machines().iter().for_each(|machine| machine.cut_power());
+        machine.start_process();
+        fixture.sleep_until(FIRST_EPOCH + 3, 2000).await;
+        let entries = fixture.get_gateway().get_ledger().read_entries(FIRST_EPOCH, 10).await;
+        assert_eq!(entries.unwrap().len(), 4);
+    });
+}
+
+#[test]
+fn damaged_record_and_alarm_are_set_aside_without_a_false_alarm() {
+    // Without receipts, only the checksum reveals the damage.
+    for behavior in [Behavior::Answer(Verdict::Accepted), Behavior::Expire] {
+        run_simulation(0, async |world| {
+            let behaviors = ["a", "b", "c"].map(|name| (name, behavior));
+            let fixture =
+                Fixture::start_servers(&world, |f| f.state.lock().behaviors.extend(behaviors));
+            fixture.sleep_until(FIRST_EPOCH, 1000).await;
+            let submission_id = fixture.get_record(FIRST_EPOCH).await.submission_id;
+            let (mut damaged_id, machine) = (submission_id, fixture.get_machine("m01"));
+            damaged_id.0[0] ^= 1;
+            let disk = machine.get_process().unwrap().get_disk();
+            let paths = ["outbox-v1", "alarms-v1"].map(|name| format!("{name}/{FIRST_EPOCH}.json"));
+            let text = String::from_utf8(disk.read_file(&paths[0]).unwrap()).unwrap();
+            let text = text.replacen(&submission_id.to_string(), &damaged_id.to_string(), 1);
+            disk.write_file(&paths[0], &[text.as_bytes()]).unwrap();
+            disk.write_file(&paths[1], &[b"{\"violation\":"]).unwrap();
+
+            machine.kill_process();
+            fixture.finalize_epoch(Some(submission_id)).await;
+            machine.start_process();
+            fixture.sleep_until(FIRST_EPOCH, 5000).await;
+            assert_eq!(fixture.get_gateway().list_alarms(), []);
+            assert_eq!(fixture.get_record(FIRST_EPOCH).await.inclusion, Some(Inclusion::Included));
+            let files = machine.file_system.lock().list_files();
+            assert!(
+                paths.iter().all(|path| files.contains(&format!("{path}.corrupt"))),
+                "{files:?}"
+            );
+        });
+    }
 }

@@ -134,6 +134,7 @@ fn write_gateway_fixture(directory: &Path) {
     let alarm = Alarm {
         violation: Violation::ForeignSubmission,
         submission: SubmissionRecord {
+            losses: Default::default(),
             epoch: FIRST_EPOCH,
             member: TestConsortium::get_member_name(0),
             submission_id: Digest([3; 32]),

@@ -199,7 +199,7 @@ impl TestGateway {
     pub fn close_own_epoch(&self) -> Report {
         let epoch = self.keys.consortium.get_epoch_at(self.gateway.get_clock().get_unix_millis());
         self.set_time(epoch, 0);
-        self.runtime.block_on(self.intake.close_epoch(epoch, Duration::from_secs(60)))
+        Arc::unwrap_or_clone(self.runtime.block_on(self.intake.close_epoch(epoch)).report)
     }
 
     pub fn send_request(
