@@ -10,7 +10,7 @@ use sodalis_host::Host;
 use sodalis_ledger::Ledger;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::config::ClockKind;
-use sodalis_protocol::epoch::{GroupState, Record, version1};
+use sodalis_protocol::epoch::{GroupState, MAX_NODE_COUNT, Record, version1};
 use sodalis_protocol::rpc::DecodeError;
 use sodalis_protocol::{Consortium, Epoch, GroupId, Keyring, Name, Party};
 use sodalis_sketch::Layout;
@@ -24,6 +24,8 @@ pub struct ReplicatedState(pub GroupState);
 
 impl StateMachine for ReplicatedState {
     type Record = Record;
+
+    const MAX_NODE_COUNT: usize = MAX_NODE_COUNT;
 
     fn apply(&mut self, record: Record) {
         self.0.apply_record(record);

@@ -9,7 +9,7 @@ use sodalis_host::Host;
 use sodalis_ledger::Ledger;
 use sodalis_net::{CallError, Client, Router};
 use sodalis_protocol::epoch::GroupState;
-use sodalis_protocol::{Consortium, GroupId, Keyring, Party};
+use sodalis_protocol::{Consortium, Keyring, Party};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -89,24 +89,7 @@ impl Node {
 
     /// Succeeds if the node is live in its group, and knows live nodes of both other groups.
     pub fn check_health(&self) -> Result<(), CallError> {
-        let context = &self.context;
-        let state = context.get_current_state()?;
-        context.get_group_millis()?;
-        context.check_majority()?;
-        if context.replica.get_status().leader.is_none() {
-            return Err(CallError::from_unavailability("the group has no leader"));
-        }
-        if !state.get_roster(context.group).list_live_nodes().any(|node| node.name == context.name)
-        {
-            return Err(CallError::from_unavailability(
-                "the leader does not count this node as live",
-            ));
-        }
-        let is_unknown = |group: &GroupId| state.get_roster(*group).list_live_nodes().count() == 0;
-        match context.group.get_others().into_iter().find(is_unknown) {
-            Some(group) => Err(CallError::Unavailable(format!("no contact with group {group}"))),
-            None => Ok(()),
-        }
+        self.context.check_health()
     }
 
     /// Hands over the leadership, if this node has it, and leaves the group's live nodes.

@@ -34,7 +34,7 @@ pub struct ReplicaConfig {
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {
     /// How long a leader may go without hearing from a majority. Its followers start an election
-    /// after 1.5 to 2 times as long, and heartbeats are sent 4 times as often.
+    /// after 1.025 to 1.1 times as long, and heartbeats are sent 4 times as often.
     pub election: Duration,
     /// The time after which [`Replica::propose_records`](crate::Replica::propose) gives up.
     pub proposal: Duration,
@@ -49,6 +49,12 @@ impl Default for Timeouts {
 impl Timeouts {
     pub(crate) fn get_heartbeat_interval(&self) -> Duration {
         self.election / 4
+    }
+
+    /// Returns how long a follower waits for its leader. The part beyond `election` covers the other
+    /// voters' later receipt of the last heartbeat, and separates the candidates.
+    pub(crate) fn draw_silence_timeout(&self, random: u64) -> Duration {
+        self.election * (1_025 + (random % 76) as u32) / 1_000
     }
 
     /// Returns how long a learner may lack a committed entry that is not urgent.

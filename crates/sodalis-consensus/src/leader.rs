@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use openraft::async_runtime::watch::WatchReceiver;
+use openraft::metrics::RaftServerMetrics;
 use openraft::{ChangeMembers, Instant as _};
+use sodalis_base::Name;
 use sodalis_base::rpc::decode_value;
 use sodalis_net::CallError;
 use tokio::time::Instant;
@@ -15,7 +17,7 @@ use crate::config::{MIN_TOLERANT_VOTER_COUNT, check_voter_count};
 use crate::messages::{Command, CommandOutcome};
 use crate::node::Node;
 use crate::session::Session;
-use crate::types::{LogId, NodeId};
+use crate::types::{LogId, NodeId, RaftTypes};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -126,6 +128,33 @@ impl<S: StateMachine> Session<S> {
         Ok(response.map_err(CallError::from_unavailability)?.log_id)
     }
 
+    /// Completes each change of the voters whose caller or leader was lost between its two steps.
+    /// Until then, the group would need a majority of the old voters too.
+    pub async fn complete_voter_changes(&self) {
+        let mut metrics = self.raft.server_metrics();
+        let find_new_voters = |metrics: &RaftServerMetrics<RaftTypes>| match &metrics
+            .membership_config
+            .membership()
+            .get_joint_config()[..]
+        {
+            [_, .., voters] if metrics.state.is_leader() => Some(voters.clone()),
+            _ => None,
+        };
+        while metrics.wait_until(|metrics| find_new_voters(metrics).is_some()).await.is_ok() {
+            let guard = self.membership_lock.lock().await;
+            let is_committed = self.commit_blank_entry().await.is_ok();
+            let new_voters = find_new_voters(&metrics.borrow_watched()).filter(|_| is_committed);
+            if let Some(voters) = new_voters
+                && let Err(error) =
+                    self.change_membership(ChangeMembers::ReplaceAllVoters(voters)).await
+            {
+                tracing::warn!(%error, "cannot complete the change of the voters yet");
+            }
+            drop(guard);
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
     async fn admit_node(
         &self,
         node_id: NodeId,
@@ -153,7 +182,20 @@ impl<S: StateMachine> Session<S> {
         let mut batch: Vec<_> =
             self.pending_joins.lock().drain(..).filter_map(|join| join.upgrade()).collect();
         // It is no longer queued if an earlier change failed.
-        batch.push(join);
+        batch.insert(0, join.clone());
+        let membership = self.raft.metrics().borrow_watched().membership_config.clone();
+        let mut node_ids: BTreeSet<_> = membership.nodes().map(|(id, _)| id.clone()).collect();
+        batch.retain(|join| {
+            node_ids.contains(&join.node_id)
+                || (node_ids.len() < S::MAX_NODE_COUNT && node_ids.insert(join.node_id.clone()))
+        });
+        if !node_ids.contains(&join.node_id) {
+            return Err(CallError::Invalid(format!(
+                "{} cannot join: the group has its maximum of {} nodes; remove one first",
+                join.node_id,
+                S::MAX_NODE_COUNT
+            )));
+        }
         let nodes = batch.iter().map(|join| (join.node_id.clone(), join.address.clone()));
         let log_id = self.change_membership(ChangeMembers::SetNodes(nodes.collect())).await?;
         for join in batch {
@@ -211,9 +253,14 @@ impl<S: StateMachine> Session<S> {
         node_ids
     }
 
-    /// Asks the most up-to-date responsive voter to take over. Returns whether there is one.
-    pub async fn transfer_leadership(&self, timeout: Duration) -> bool {
-        let voters: BTreeSet<_> = self.raft.voter_ids().collect();
+    /// Asks the most up-to-date responsive, eligible voter to take over. Returns whether there is one.
+    pub async fn transfer_leadership(
+        &self,
+        timeout: Duration,
+        is_eligible: impl Fn(&Name) -> bool,
+    ) -> bool {
+        let voters: BTreeSet<_> =
+            self.raft.voter_ids().filter(|voter| is_eligible(&voter.0)).collect();
         let successor = (self.list_responsive_nodes(timeout).into_iter())
             .find(|node_id| node_id != self.raft.node_id() && voters.contains(node_id));
         match successor {

@@ -31,6 +31,9 @@ pub use status::{GroupNode, ReplicaStatus};
 pub trait StateMachine: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     type Record: Clone + Serialize + DeserializeOwned + Send + Sync + 'static;
 
+    /// The leader refuses a node that would make the group larger than this.
+    const MAX_NODE_COUNT: usize = usize::MAX;
+
     /// Applies a committed record, deterministically.
     ///
     /// A proposal that is retried across a leader change may commit twice, also after later

@@ -21,6 +21,7 @@ use openraft::EntryPayload;
 use openraft::entry::RaftEntry;
 use openraft::impls::leader_id_adv::LeaderId;
 use sodalis_base::Name;
+use sodalis_net::CallError;
 use tokio::time::Instant;
 
 use crate::StateMachine;
@@ -194,7 +195,12 @@ async fn join_leader<S: StateMachine>(
     let timeouts = node.config.timeouts;
     // With a complete survey to fall back on, a leader that cannot commit must not delay the start.
     let timeout = survey.find_recovery_point().map_or(timeouts.proposal, |_| timeouts.election);
-    node.network.create_client(leader, address).call_node(command, timeout).await.ok()
+    let response = node.network.create_client(leader, address).call_node(command, timeout).await;
+    if let Err(error @ CallError::Invalid(_)) = &response {
+        tracing::error!(%error, "the leader refused this node");
+        tokio::time::sleep(timeouts.proposal).await;
+    }
+    response.ok()
 }
 
 /// Returns the entry that creates the group. Every voter derives the same log id and voters.

@@ -114,13 +114,17 @@ impl<S: StateMachine> Replica<S> {
         self.commit_command(Command::RemoveLearner(NodeId(name))).await
     }
 
+    /// Returns whether this node leads, and has asked an eligible voter to take over.
+    pub async fn transfer_leadership(&self, is_eligible: impl Fn(&Name) -> bool) -> bool {
+        let Ok(session) = self.node.get_session() else { return false };
+        let timeout = self.node.config.timeouts.election;
+        session.raft.is_leader() && session.transfer_leadership(timeout, is_eligible).await
+    }
+
     /// Transfers the leadership, if this node has it, and stops the replica.
     pub async fn shut_down(&self) {
         let timeouts = self.node.config.timeouts;
-        if let Ok(session) = self.node.get_session()
-            && session.raft.is_leader()
-            && session.transfer_leadership(timeouts.election).await
-        {
+        if self.transfer_leadership(|_| true).await {
             let mut status = self.watch_status();
             let own_name = &self.node.config.name;
             let handed_over = status

@@ -10,7 +10,7 @@ use openraft::{Instant as _, RaftMetrics, ServerState};
 use parking_lot::Mutex;
 use sodalis_net::CallError;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::batching::QueuedProposal;
 use crate::leader::{PendingJoin, submit_command};
@@ -19,7 +19,7 @@ use crate::node::Node;
 use crate::recovery::recover_node;
 use crate::storage::{LogStore, StateStore};
 use crate::types::{LogId, Membership, NodeId, Raft, RaftTypes, SeededRuntime};
-use crate::{GroupNode, StateMachine};
+use crate::{GroupNode, ReplicaStatus, StateMachine};
 
 pub struct Session<S: StateMachine> {
     pub raft: Raft<S>,
@@ -103,8 +103,12 @@ async fn run_session<S: StateMachine>(
     });
     *node.session.lock() = Some(session.clone());
     let batches = async { Ok(session.commit_batches(proposals).await) };
-    let (never, ..) =
-        tokio::try_join!(session.monitor_raft(node), session.catch_up(node), batches)?;
+    let voter_tasks = async {
+        session.catch_up(node).await?;
+        tokio::join!(biased; session.replace_silent_leaders(node), session.complete_voter_changes());
+        Ok(())
+    };
+    let (never, ..) = tokio::try_join!(session.monitor_raft(node), voter_tasks, batches)?;
     Ok(never)
 }
 
@@ -139,6 +143,32 @@ impl<S: StateMachine> Session<S> {
         Ok(())
     }
 
+    /// Starts an election as soon as a silent leader's lease has ended at the other voters. Raft's own
+    /// timer adds 50% to 100% of `Timeouts::election`, and remains for the retries.
+    async fn replace_silent_leaders(&self, node: &Node<S>) {
+        let (timeouts, metrics) = (node.config.timeouts, self.raft.metrics());
+        let find_last_contact = || metrics.borrow_watched().last_leader_contact;
+        let mut statuses = node.status.subscribe();
+        let is_follower = |status: &ReplicaStatus| {
+            status.is_voter(&node.config.name)
+                && status.leader.as_ref().is_some_and(|leader| *leader != node.config.name)
+        };
+        while statuses.wait_for(is_follower).await.is_ok() {
+            let timeout = timeouts.draw_silence_timeout(node.host.generate_public_random());
+            let contact = find_last_contact();
+            sleep(timeout.saturating_sub(contact.map(|time| time.elapsed()).unwrap_or_default()))
+                .await;
+            if contact.is_some()
+                && find_last_contact() == contact
+                && is_follower(&statuses.borrow())
+            {
+                // It fails only if Raft has stopped, which `monitor_raft` reports.
+                let _ = self.raft.trigger().elect(true).await;
+                let _ = metrics.clone().wait_until(|now| now.last_leader_contact != contact).await;
+            }
+        }
+    }
+
     /// Publishes the status until Raft fails.
     async fn monitor_raft(&self, node: &Node<S>) -> Result<Infallible, SessionError> {
         let timeouts = node.config.timeouts;
@@ -169,7 +199,7 @@ impl<S: StateMachine> Session<S> {
                 (is_voter, metrics.state == ServerState::Leader)
             };
             if is_leader && !is_voter {
-                self.transfer_leadership(timeouts.election).await;
+                self.transfer_leadership(timeouts.election, |_| true).await;
                 tokio::time::sleep(timeouts.get_heartbeat_interval()).await;
             }
             // Only a leader's status changes with time alone.

@@ -19,6 +19,10 @@ pub struct ReplicaStatus {
 }
 
 impl ReplicaStatus {
+    pub fn is_voter(&self, name: &Name) -> bool {
+        self.members.iter().any(|node| node.is_voter && node.name == *name)
+    }
+
     pub fn get_leader_node(&self) -> Option<&GroupNode> {
         self.members.iter().find(|member| Some(&member.name) == self.leader.as_ref())
     }

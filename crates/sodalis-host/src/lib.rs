@@ -6,6 +6,7 @@
 mod config_file;
 mod disk;
 mod json_file;
+mod scheduler;
 mod signals;
 mod system;
 mod time_slice;
@@ -19,6 +20,7 @@ use tokio::task::JoinHandle;
 pub use config_file::{parse_file, parse_private_file, read_toml_file, resolve_paths};
 pub use disk::{Disk, SystemDisk, create_directory_durably, ignore_not_found, write_durably};
 pub use json_file::{read_json_file, write_json_file};
+pub use scheduler::SchedulerTimes;
 pub use signals::wait_for_termination;
 pub use system::{SystemHost, get_compute_thread_count, get_unix_millis, start_compute_threads};
 pub use time_slice::shorten_time_slice;
@@ -50,6 +52,11 @@ pub trait Host: Send + Sync + 'static {
     /// Starts `task` on the compute runtime. A simulation overrides this to charge CPU time.
     fn spawn_compute(&self, task: Task) -> JoinHandle<()> {
         self.get_compute_runtime().spawn(task)
+    }
+
+    /// Returns how long the process has run, and has waited for a core.
+    fn get_scheduler_times(&self) -> SchedulerTimes {
+        SchedulerTimes::default()
     }
 
     /// Starts work that blocks on the disk outside the asynchronous runtime.

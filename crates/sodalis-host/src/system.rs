@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::{Disk, Host, Job, SystemDisk};
+use crate::{Disk, Host, Job, SchedulerTimes, SystemDisk};
 
 static COMPUTE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let runtime = Builder::new_multi_thread().thread_name("compute").enable_time().build();
@@ -63,6 +63,10 @@ impl Host for SystemHost {
 
     fn get_compute_runtime(&self) -> Handle {
         COMPUTE_RUNTIME.handle().clone()
+    }
+
+    fn get_scheduler_times(&self) -> SchedulerTimes {
+        SchedulerTimes::read_from_kernel()
     }
 
     fn spawn_blocking(&self, job: Job) {

@@ -24,6 +24,8 @@ pub struct History(pub Vec<u64>);
 impl StateMachine for History {
     type Record = u64;
 
+    const MAX_NODE_COUNT: usize = 48;
+
     fn apply(&mut self, record: u64) {
         self.0.push(record);
     }

@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use sodalis_consensus::ProposeError;
+use sodalis_consensus::{ProposeError, StateMachine};
 use sodalis_simulation::faults::Fault;
-use sodalis_simulation::raft_group::RaftGroup;
+use sodalis_simulation::raft_group::{History, RaftGroup};
 use sodalis_simulation::world::{FileSystem, run_simulation};
 use tokio::time::{Instant, sleep};
 
@@ -54,11 +54,11 @@ fn concurrent_proposals_share_their_fsyncs() {
 }
 
 #[test]
-fn proposal_survives_the_loss_of_the_leader_within_a_second() {
+fn proposal_survives_the_loss_of_the_leader_within_half_a_second() {
     for voter_count in [3, 5] {
         check_group(voter_count, 0, async |group, leader| {
             group.machines[leader].cut_power();
-            assert!(measure_proposal(group, (leader + 1) % voter_count).await < ONE_SECOND);
+            assert!(measure_proposal(group, (leader + 1) % voter_count).await < ONE_SECOND / 2);
         });
     }
 }
@@ -293,4 +293,47 @@ fn learners_that_start_together_share_membership_changes() {
         assert!(start_duration < ONE_SECOND * 3, "{start_duration:?}");
     });
     assert_eq!(report.violations, [""; 0]);
+}
+
+#[test]
+fn stalls_of_250_ms_cause_no_election() {
+    check_group(3, 0, async |group, leader| {
+        let get_term = || group.get_replica(leader).unwrap().get_status().term;
+        let term = get_term();
+        for machine in group.machines.iter().cycle().take(12) {
+            Fault::Pause.inject_into(machine, ONE_SECOND / 4).await;
+            sleep(group.world.draw_millis(100..=300)).await;
+        }
+        assert_eq!(get_term(), term);
+    });
+}
+
+#[test]
+fn leader_completes_a_change_of_the_voters_that_its_caller_abandoned() {
+    check_group(3, 2, async |group, leader| {
+        let set_disk_delay = |delay| {
+            for machine in &group.machines[3..] {
+                machine.conditions.send_modify(|conditions| conditions.disk_delay = delay);
+            }
+        };
+        set_disk_delay(ONE_SECOND * 8);
+        let result = group.get_replica(leader).unwrap().set_voters(group.collect_names(2..5)).await;
+        assert!(matches!(result, Err(ProposeError::Timeout { .. })), "{result:?}");
+        set_disk_delay(Duration::ZERO);
+        sleep(ONE_SECOND * 15).await;
+        group.machines[..2].iter().for_each(|machine| machine.kill_process());
+        assert!(group.propose_record(2).await);
+    });
+}
+
+#[test]
+fn node_beyond_the_size_limit_cannot_join() {
+    run_simulation(0, async |world| {
+        let group = RaftGroup::new(&world, 3, History::MAX_NODE_COUNT - 2);
+        group.machines.iter().for_each(|machine| machine.start_process());
+        sleep(ONE_SECOND * 5).await;
+        let ready_count = group.machines.iter().filter(|machine| machine.is_ready()).count();
+        assert_eq!(ready_count, History::MAX_NODE_COUNT);
+        assert!(group.propose_record(0).await);
+    });
 }

@@ -40,8 +40,10 @@ impl ClockLimit {
         own_millis.min(limits.max().unwrap_or(0))
     }
 
+    /// Every voter polls, so that a new leader has samples, and open connections to the other groups.
     pub async fn poll_other_groups(&self, context: &NodeContext) {
-        loop {
+        let mut statuses = context.replica.watch_status();
+        while statuses.wait_for(|status| status.is_voter(&context.name)).await.is_ok() {
             let is_limiting = (context.get_group_millis())
                 .is_ok_and(|millis| self.limit_millis(context, millis) < millis);
             let is_due = |group: &GroupId| {

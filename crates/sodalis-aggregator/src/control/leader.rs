@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sodalis_consensus::ReplicaStatus;
-use sodalis_protocol::Epoch;
 use sodalis_protocol::epoch::{
     EvaluationQueue, GroupState, Planner, Record, RosterNode, StatementSet, StatementSigner,
     StatementStore,
 };
+use sodalis_protocol::{Epoch, Name};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -26,18 +26,38 @@ const RETAINED_FINAL_EPOCH_COUNT: u64 = 16;
 
 pub async fn lead_group(context: Arc<NodeContext>, store: watch::Sender<StatementStore>) {
     let mut status = context.replica.watch_status();
-    // Outlives a leadership, so that a leader that briefly lost its majority can act at once.
     let clock_limit = ClockLimit::default();
-    while status.wait_for(|status| status.is_leader).await.is_ok() {
-        tracing::info!("leading group {}", context.group);
-        let statement_set = watch::Sender::new(StatementSet::default());
-        tokio::select! {
-            biased;
-            _ = status.wait_for(|status| !status.is_leader) => {}
-            () = send_statement_sets(&context, statement_set.subscribe()) => {}
-            () = adopt_stored_entries(&context) => {}
-            () = clock_limit.poll_other_groups(&context) => {}
-            () = propose_records(&context, &store, &statement_set, &clock_limit) => {}
+    let leaderships = async {
+        while status.wait_for(|status| status.is_leader).await.is_ok() {
+            tracing::info!("leading group {}", context.group);
+            let statement_set = watch::Sender::new(StatementSet::default());
+            tokio::select! {
+                biased;
+                _ = status.wait_for(|status| !status.is_leader) => {}
+                () = send_statement_sets(&context, statement_set.subscribe()) => {}
+                () = adopt_stored_entries(&context) => {}
+                () = hand_over_while_slow(&context) => {}
+                () = propose_records(&context, &store, &statement_set, &clock_limit) => {}
+            }
+        }
+    };
+    tokio::join!(biased; leaderships, clock_limit.poll_other_groups(&context));
+}
+
+/// Transfers the leadership to a voter that is not demoted, whenever this node is.
+async fn hand_over_while_slow(context: &NodeContext) {
+    let mut states = context.replica.watch_state();
+    loop {
+        if let Some(resource) = context.find_slow_resource() {
+            let roster = states.borrow_and_update().get_roster(context.group).clone();
+            let is_eligible =
+                |name: &Name| roster.find_node(name).is_some_and(RosterNode::is_usable);
+            if context.replica.transfer_leadership(is_eligible).await {
+                tracing::warn!(%resource, "this node is slow; transferring the leadership");
+            }
+            sleep(IDLE_TICK).await;
+        } else if states.changed().await.is_err() {
+            return;
         }
     }
 }
@@ -74,14 +94,23 @@ async fn propose_records(
         let mut records = Vec::new();
         if let Ok(unix_millis) = context.get_group_millis() {
             let status = context.replica.get_status();
-            records.extend(plan_roster(context, &state, &status, unix_millis));
+            let limited_millis = clock_limit.limit_millis(context, unix_millis);
+            // The first roster precedes any contact with another group.
+            let roster_millis = if limited_millis == 0 { unix_millis } else { limited_millis };
+            let observations = context.probes.list_observations(&status);
+            let roster = state.get_roster(context.group).plan_successor(
+                &observations,
+                &consortium,
+                roster_millis,
+            );
+            records.extend(roster.map(|roster| Record::SetRoster { group: context.group, roster }));
             records.extend(plan_compaction(context, &state, &status));
             let planner = Planner {
                 group: context.group,
                 consortium: &consortium,
                 state: &state,
                 store: &store_changes.borrow_and_update(),
-                unix_millis: clock_limit.limit_millis(context, unix_millis),
+                unix_millis: limited_millis,
                 leadership_millis: elected_at.elapsed().as_millis() as u64,
                 queue: &queue,
             };
@@ -100,43 +129,10 @@ async fn propose_records(
             biased;
             Ok(()) = states.changed() => {}
             Ok(()) = store_changes.changed() => {}
-            () = context.probes.liveness_change.notified() => {}
+            () = context.probes.observation_change.notified() => {}
             () = sleep(context.compute_time_until_close().clamp(TICK, IDLE_TICK)) => {}
         }
     }
-}
-
-fn plan_roster(
-    context: &NodeContext,
-    state: &GroupState,
-    status: &ReplicaStatus,
-    unix_millis: u64,
-) -> Option<Record> {
-    let committed = state.get_roster(context.group);
-    let current_epoch = context.get_consortium().get_epoch_at(unix_millis);
-    let nodes = status.members.iter().map(|node| {
-        let known = committed.list_live_nodes().find(|known| known.name == node.name);
-        let is_live = context.probes.find_liveness(&node.name).unwrap_or(known.is_some());
-        RosterNode {
-            name: node.name.clone(),
-            address: node.address.clone(),
-            is_voter: node.is_voter,
-            slow_resource: None,
-            live_since: is_live
-                .then(|| known.and_then(|known| known.live_since).unwrap_or(current_epoch)),
-        }
-    });
-    let nodes: Vec<_> = nodes.collect();
-    // The planner raises the version of an existing roster.
-    let version = if committed.nodes.is_empty() {
-        context.get_consortium().get_latest().version
-    } else {
-        committed.get_configuration_version()
-    };
-    (nodes != committed.nodes).then(|| Record::SetRoster {
-        group: context.group,
-        roster: committed.create_successor(nodes, version, unix_millis),
-    })
 }
 
 fn plan_compaction(

@@ -3,11 +3,13 @@
 mod administration;
 mod body_broadcast;
 mod clock_limit;
+mod health;
 mod leader;
 mod ledger_sync;
 mod member_api;
 mod metrics;
 mod probes;
+mod speed;
 mod statements;
 
 use std::sync::Arc;
@@ -33,6 +35,7 @@ pub fn start_control_plane(
 ) {
     let store = watch::Sender::new(StatementStore::default());
     router.add_route(context, probes::answer_probe);
+    router.add_route_with_attachments(context, speed::answer_echo);
     router.add_route(context, member_api::get_group_status);
     router.add_route(context, member_api::announce_member);
     router.add_route(context, member_api::record_abstention);
@@ -43,6 +46,7 @@ pub fn start_control_plane(
     router.add_route(&receiver_state, statements::receive_relayed_statement_set);
     router.add_route_with_attachments(context, body_broadcast::receive_body);
     registry.register_collector(Box::new(metrics::ControlMetrics(context.clone())));
+    tasks.spawn(speed::measure_periodically(context.clone()));
     tasks.spawn(probes::probe_nodes(context.clone()));
     tasks.spawn(statements::send_overdue_statement_sets(context.clone()));
     tasks.spawn(leader::lead_group(context.clone(), store));

@@ -13,10 +13,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_consensus::{GroupNode, ReplicaStatus};
 use sodalis_net::{CallError, Caller};
+use sodalis_protocol::epoch::{Measurement, NodeObservation, SpeedHistory};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, Name};
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep};
 
 use crate::context::{NodeContext, create_peer};
 
@@ -27,20 +28,21 @@ const LEARNER_INTERVAL: Duration = Duration::from_secs(4);
 /// A node whose response is this late loses its shards.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(800);
 /// For a new leader's first probe of its predecessor, which was silent for a whole election.
-const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(100);
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(60);
 
 #[derive(Serialize, Deserialize)]
 pub struct Probe {
-    /// How long the node delays its response, unless it stops being caught up.
+    /// How long the node delays its response, unless it stops being caught up or measures its speed.
     delay: Duration,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ProbeResponse {
     unix_millis: u64,
     is_caught_up: bool,
     /// The first epoch that the node's ledger lacks.
     next_stored_epoch: Epoch,
+    speed: SpeedHistory,
 }
 
 impl Rpc for Probe {
@@ -63,13 +65,32 @@ struct Observation {
 #[derive(Default)]
 pub struct Probes {
     observations: Mutex<BTreeMap<Name, Observation>>,
-    pub liveness_change: Notify,
+    /// Signals a change of any node's liveness or speed.
+    pub observation_change: Notify,
+    pub own_speed: watch::Sender<SpeedHistory>,
 }
 
 impl Probes {
     /// Returns whether `name` answered its last probe and has caught up; `None` before the first.
     pub fn find_liveness(&self, name: &Name) -> Option<bool> {
         self.observations.lock().get(name)?.is_live
+    }
+
+    pub fn add_measurement(&self, measurement: Measurement) {
+        tracing::debug!(?measurement, "measured link delay, link rate, CPU and disk");
+        self.own_speed.send_modify(|speed| speed.add_measurement(measurement));
+    }
+
+    pub fn list_observations(&self, status: &ReplicaStatus) -> Vec<NodeObservation> {
+        let observations = self.observations.lock();
+        let observe_node = |GroupNode { name, address, is_voter }| {
+            let observation = observations.get(&name);
+            let response = observation.and_then(|observation| observation.last_response.as_ref());
+            let is_live = observation.and_then(|observation| observation.is_live);
+            let speed = response.map(|(response, _)| response.speed.clone()).unwrap_or_default();
+            NodeObservation { name, address, is_voter, is_live, speed }
+        };
+        status.members.iter().cloned().map(observe_node).collect()
     }
 
     /// Returns whether so many voters failed their last probe that the rest are no majority.
@@ -95,9 +116,12 @@ impl Probes {
     fn record_response(&self, name: &Name, response: Option<ProbeResponse>) {
         let mut observations = self.observations.lock();
         let observation = observations.entry(name.clone()).or_default();
-        let is_live = response.is_some_and(|response| response.is_caught_up);
-        if observation.is_live.replace(is_live) != Some(is_live) {
-            self.liveness_change.notify_one();
+        let is_live = response.as_ref().is_some_and(|response| response.is_caught_up);
+        let last_speed = observation.last_response.as_ref().map(|(last, _)| &last.speed);
+        if observation.is_live.replace(is_live) != Some(is_live)
+            || response.as_ref().is_some_and(|response| Some(&response.speed) != last_speed)
+        {
+            self.observation_change.notify_one();
         }
         if let Some(response) = response {
             observation.last_response = Some((response, Instant::now()));
@@ -108,14 +132,14 @@ impl Probes {
     fn compute_majority_value<T: Ord + Copy>(
         &self,
         status: &ReplicaStatus,
-        get_value: impl Fn(ProbeResponse, Instant) -> T,
+        get_value: impl Fn(&ProbeResponse, Instant) -> T,
     ) -> Option<T> {
         let observations = self.observations.lock();
         let voters = status.members.iter().filter(|node| node.is_voter);
         let voter_count = voters.clone().count();
         let mut values: Vec<T> = voters
-            .filter_map(|voter| observations.get(&voter.name)?.last_response)
-            .map(|(response, received_at)| get_value(response, received_at))
+            .filter_map(|voter| observations.get(&voter.name)?.last_response.as_ref())
+            .map(|(response, received_at)| get_value(response, *received_at))
             .collect();
         values.sort_unstable_by(|first, second| second.cmp(first));
         values.get(voter_count / 2).copied()
@@ -133,12 +157,19 @@ pub async fn answer_probe(
 async fn create_response(context: &NodeContext, Probe { delay }: Probe) -> ProbeResponse {
     if !delay.is_zero() {
         let mut statuses = context.replica.watch_status();
-        let _ = timeout(delay, statuses.wait_for(|status| !status.is_caught_up)).await;
+        let mut speeds = context.probes.own_speed.subscribe();
+        tokio::select! {
+            biased;
+            _ = statuses.wait_for(|status| !status.is_caught_up) => {}
+            _ = speeds.changed() => {}
+            () = sleep(delay) => {}
+        }
     }
     ProbeResponse {
         unix_millis: context.host.get_unix_millis(),
         is_caught_up: context.replica.get_status().is_caught_up,
         next_stored_epoch: context.ledger.get_head().next_epoch,
+        speed: context.probes.own_speed.borrow().clone(),
     }
 }
 
@@ -217,7 +248,7 @@ async fn probe_node(
         };
         timeout = PROBE_TIMEOUT;
         context.probes.record_response(&node.name, response);
-        if response.is_some_and(|response| response.is_caught_up) {
+        if context.probes.find_liveness(&node.name) == Some(true) {
             delay = get_interval();
         } else {
             delay = Duration::ZERO;

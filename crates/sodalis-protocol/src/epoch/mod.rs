@@ -14,6 +14,7 @@
 mod abbreviation;
 mod admission;
 mod handover;
+mod node_speed;
 mod placement;
 mod planner;
 mod record;
@@ -26,6 +27,7 @@ pub mod version1;
 
 pub use abbreviation::AbbreviatedRecord;
 pub use admission::EvaluationQueue;
+pub use node_speed::{Measurement, NodeObservation, SpeedHistory};
 pub use placement::{Placement, rank_nodes_from};
 pub use planner::Planner;
 pub use record::{LocalVote, Record, UnsignedEntry};

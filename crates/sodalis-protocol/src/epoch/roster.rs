@@ -65,6 +65,11 @@ impl RosterNode {
     pub fn is_live(&self) -> bool {
         self.live_since.is_some()
     }
+
+    /// Returns whether the node is live and not demoted.
+    pub fn is_usable(&self) -> bool {
+        self.is_live() && self.slow_resource.is_none()
+    }
 }
 
 impl Roster {
@@ -84,6 +89,10 @@ impl Roster {
     /// Returns the newest configuration version that the roster's author knew.
     pub fn get_configuration_version(&self) -> u32 {
         (self.generation >> TIME_BITS) as u32
+    }
+
+    pub fn find_node(&self, name: &Name) -> Option<&RosterNode> {
+        self.nodes.iter().find(|node| node.name == *name)
     }
 
     pub fn list_live_nodes(&self) -> impl Iterator<Item = &RosterNode> + Clone {

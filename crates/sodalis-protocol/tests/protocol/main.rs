@@ -4,6 +4,7 @@ mod configuration;
 mod epoch_rules;
 mod group;
 mod model_check;
+mod node_speed;
 mod placement;
 mod results;
 mod sealing;

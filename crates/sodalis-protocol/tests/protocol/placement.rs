@@ -22,13 +22,13 @@ fn list_nodes(group: GroupId, roster: &Roster, epoch: Epoch, rank: usize) -> Vec
     shards.map(|shard| placement.rank_nodes(shard)[rank].name.clone()).collect()
 }
 
-fn list_evaluators(roster: &Roster, epoch: Epoch) -> Vec<Name> {
+pub fn list_evaluators(roster: &Roster, epoch: Epoch) -> Vec<Name> {
     list_nodes(GroupId::A, roster, epoch, 0)
 }
 
 /// Returns the bytes that each live node evaluates.
-fn compute_loads(roster: &Roster) -> Vec<usize> {
-    let (layout, evaluators) = (create_layout(), list_evaluators(roster, EPOCH));
+pub fn compute_loads(roster: &Roster, epoch: Epoch) -> Vec<usize> {
+    let (layout, evaluators) = (create_layout(), list_evaluators(roster, epoch));
     let loads = roster.list_live_nodes().map(|node| {
         let shards = (0..evaluators.len()).filter(|&shard| evaluators[shard] == node.name);
         shards.map(|shard| layout.get_shard_size(shard)).sum()
@@ -42,7 +42,7 @@ fn loads_differ_by_at_most_one_shard() {
     let sizes = (0..layout.get_shard_count()).map(|shard| layout.get_shard_size(shard));
     let largest_size = sizes.max().unwrap();
     for (node_count, dead_indices) in [(3, &[][..]), (3, &[0]), (8, &[]), (8, &[5]), (40, &[1])] {
-        let loads = compute_loads(&create_roster(node_count, dead_indices));
+        let loads = compute_loads(&create_roster(node_count, dead_indices), EPOCH);
         assert_eq!(loads.iter().sum::<usize>(), layout.get_sketch_size());
         assert!(loads.iter().max().unwrap() - loads.iter().min().unwrap() <= largest_size);
     }

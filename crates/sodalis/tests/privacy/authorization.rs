@@ -33,6 +33,8 @@ const NODE_METHODS: &[(&str, &[&str])] = &[
     ("group.announce.v1", MEMBERS),
     ("group.broadcast_body.v1", OWN_GROUP),
     ("group.statements.v1", GROUPS),
+    ("group.abstain.v1", MEMBERS),
+    ("group.echo.v1", OWN_GROUP),
     ("group.change_nodes.v1", OWN_GROUP),
     ("group.probe.v1", OWN_GROUP),
     ("group.relay_statement_set.v1", OWN_GROUP),

@@ -1,0 +1,235 @@
+//! A node's measurements of its own links, CPU and disk. The leader compares those of all nodes.
+//!
+//! One runs before each close, while the group is idle, and further ones while an epoch is late.
+
+use std::collections::VecDeque;
+use std::hint::black_box;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use sodalis_host::SchedulerTimes;
+use sodalis_net::{CallError, Caller, Peer};
+use sodalis_protocol::config::ClockKind;
+use sodalis_protocol::epoch::{Measurement, Resource, rank_nodes_from};
+use sodalis_protocol::rpc::{Access, Lane, Rpc};
+use sodalis_protocol::{Digest, Epoch};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+
+use crate::context::{NodeContext, create_peer};
+
+const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(3);
+/// A probe that takes longer counts as taking this long.
+const MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(300);
+/// An epoch is late after this, and after 1.25 times the shortest of the recent epochs' durations.
+const MIN_LATE_OFFSET: Duration = Duration::from_secs(1);
+const RECENT_EPOCH_COUNT: usize = 3;
+/// Divides the durations that are measured during an epoch, whose own load lengthens them.
+const LOAD_ALLOWANCE: u32 = 2;
+/// With 20% loss, two of this many round trips wait for a retransmission in 97% of the probes.
+const ROUND_TRIP_COUNT: u32 = 24;
+/// Hashing `PAYLOAD` this many times takes about `MIN_HASH_DURATION` on a fast core.
+const HASH_COUNT: usize = 10;
+const MIN_HASH_DURATION: Duration = Duration::from_millis(1);
+/// A node that was demoted for its CPU has no load that would show a quota or a busy neighbour, so
+/// it runs this many hash jobs at once.
+const CPU_LOAD_JOB_COUNT: usize = 150;
+const DISK_PROBE_PATH: &str = "disk-probe";
+
+static PAYLOAD: [u8; 512 << 10] = [0; _];
+
+/// Returns its attachments.
+#[derive(Serialize, Deserialize)]
+pub struct Echo;
+
+impl Rpc for Echo {
+    const METHOD: &'static str = "group.echo.v1";
+    const ACCESS: Access = Access::OwnParty;
+    const LANE: Lane = Lane::Bulk;
+    type Response = ();
+}
+
+pub async fn answer_echo(
+    _: Arc<NodeContext>,
+    _: Caller,
+    _: Echo,
+    attachments: Vec<Bytes>,
+) -> Result<((), Vec<Bytes>), CallError> {
+    Ok(((), attachments))
+}
+
+pub async fn measure_periodically(context: Arc<NodeContext>) {
+    let timing = context.get_consortium().get_latest().timing;
+    if timing.clock == ClockKind::Logical {
+        return;
+    }
+    // Longer than the quarter of an epoch by which new weights must precede a close.
+    let lead_millis = timing.get_epoch_millis() / 3;
+    let lead = Duration::from_millis(lead_millis);
+    let mut meter =
+        Meter { scheduler_times: context.host.get_scheduler_times(), context: &context };
+    let mut next_time = Instant::now();
+    let mut epoch_durations = VecDeque::new();
+    loop {
+        let Ok(now_millis) = context.get_group_millis() else {
+            sleep(lead).await;
+            continue;
+        };
+        let epoch = timing.get_epoch_at(now_millis.saturating_add(lead_millis / 2));
+        let close_millis = timing.get_close_millis(epoch);
+        let close_time = Instant::now() + Duration::from_millis(close_millis - now_millis);
+        sleep_until(close_time - lead).await;
+        if Instant::now() >= next_time {
+            next_time = Instant::now() + MIN_MEASUREMENT_INTERVAL;
+            meter.measure_before_close(epoch).await;
+        }
+        sleep_until(close_time).await;
+        let late_offset = epoch_durations.iter().min().map_or(lead, |shortest| *shortest * 5 / 4);
+        let end_time = close_time + 2 * lead;
+        let late_measurements = meter.measure_while_late(epoch, close_time, late_offset);
+        let _ = timeout_at(end_time, late_measurements).await;
+        epoch_durations.push_front(close_time.elapsed());
+        epoch_durations.truncate(RECENT_EPOCH_COUNT);
+    }
+}
+
+struct Meter<'a> {
+    context: &'a NodeContext,
+    /// At the end of the last measurement before a close.
+    scheduler_times: SchedulerTimes,
+}
+
+impl Meter<'_> {
+    async fn measure_before_close(&mut self, epoch: Epoch) {
+        let context = self.context;
+        if context.find_slow_resource() == Some(Resource::Cpu) {
+            self.scheduler_times = context.host.get_scheduler_times();
+            join_all((0..CPU_LOAD_JOB_COUNT).map(|_| self.run_hash_job())).await;
+        }
+        let is_loaded = context.replica.get_state().get_head().next_epoch < epoch;
+        context.probes.add_measurement(self.measure_resources(is_loaded).await);
+        self.scheduler_times = context.host.get_scheduler_times();
+    }
+
+    /// Measures at doubling offsets from `close_time`, and returns once `epoch` is final.
+    async fn measure_while_late(&self, epoch: Epoch, close_time: Instant, late_offset: Duration) {
+        let mut states = self.context.replica.watch_state();
+        let measurements = async {
+            let mut offset = late_offset.max(MIN_LATE_OFFSET);
+            loop {
+                sleep_until(close_time + offset).await;
+                let measurement = self.measure_resources(true).await;
+                // A value under load can demote a node, but is too inexact for a weight.
+                if !measurement.is_acceptable() {
+                    self.context.probes.add_measurement(measurement);
+                }
+                offset *= 2;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = states.wait_for(|state| state.get_head().next_epoch > epoch) => {}
+            () = measurements => {}
+        }
+    }
+
+    async fn measure_resources(&self, is_loaded: bool) -> Measurement {
+        let (mut measurement, cpu, disk) =
+            tokio::join!(biased; self.measure_links(), self.measure_cpu(), self.measure_disk());
+        (measurement[Resource::Cpu], measurement[Resource::Disk]) = (cpu, disk);
+        let divisor = if is_loaded { LOAD_ALLOWANCE } else { 1 };
+        Measurement(measurement.0.map(|duration| duration / divisor))
+    }
+
+    /// Takes the best of the links to up to three nodes, so that a slow peer does not count.
+    async fn measure_links(&self) -> Measurement {
+        let context = self.context;
+        let roster = context.replica.get_state().get_roster(context.group).clone();
+        let own_index = roster.nodes.iter().position(|node| node.name == context.name);
+        let mut nodes = rank_nodes_from(&roster, own_index.unwrap_or(0));
+        nodes.retain(|node| node.name != context.name && node.is_usable());
+        let mut links = (nodes.iter().cycle())
+            .map(|node| self.measure_link(create_peer(context.group, &node.address)));
+        let mut results = join_all(links.next()).await;
+        if !results.iter().flatten().any(Measurement::is_acceptable) {
+            results.extend(join_all(Vec::from_iter(links.take(nodes.len().min(2)))).await);
+        }
+        let rank_result = |result: &Measurement| {
+            (
+                !result.is_acceptable(),
+                result[Resource::LinkDelay] * ROUND_TRIP_COUNT + result[Resource::LinkRate],
+            )
+        };
+        results.into_iter().flatten().min_by_key(rank_result).unwrap_or_default()
+    }
+
+    /// Returns `None` if a call fails before its timeout, as it does at a crashed `peer`.
+    async fn measure_link(&self, peer: Peer) -> Option<Measurement> {
+        // Returns the mean duration of the calls that end within `MEASUREMENT_TIMEOUT`.
+        let measure_calls = async |attachments: Vec<Bytes>, max_count: u32| {
+            let (start_time, mut count) = (Instant::now(), 0);
+            while count < max_count {
+                let client = &self.context.client;
+                let call = client.call_with_attachments(
+                    &peer,
+                    &Echo,
+                    attachments.clone(),
+                    2 * MEASUREMENT_TIMEOUT,
+                );
+                match timeout_at(start_time + MEASUREMENT_TIMEOUT, call).await {
+                    Ok(response) => count += response.map(|_| 1).ok()?,
+                    Err(_) => break,
+                }
+            }
+            Some(start_time.elapsed() / count.max(1))
+        };
+        let mut result = Measurement::default();
+        result[Resource::LinkDelay] = measure_calls(Vec::new(), ROUND_TRIP_COUNT).await?;
+        if result.is_acceptable() {
+            result[Resource::LinkRate] =
+                measure_calls(vec![Bytes::from_static(&PAYLOAD)], 1).await?;
+        }
+        Some(result)
+    }
+
+    /// Multiplies the time of a fixed job by the factor by which waiting for a core has lengthened
+    /// the process's work. A short job alone shows neither a CPU quota nor a busy neighbour.
+    async fn measure_cpu(&self) -> Duration {
+        let slowdown =
+            self.context.host.get_scheduler_times().compute_slowdown(self.scheduler_times);
+        let jobs = async { self.run_hash_job().await.min(self.run_hash_job().await) };
+        // A job that is still queued behind an evaluation says nothing about the core.
+        let duration = timeout(MEASUREMENT_TIMEOUT, jobs).await.unwrap_or_default();
+        duration.max(MIN_HASH_DURATION).mul_f64(slowdown)
+    }
+
+    async fn run_hash_job(&self) -> Duration {
+        let job = self.context.host.run_compute(|| {
+            let start_time = Instant::now();
+            for _ in 0..HASH_COUNT {
+                black_box(Digest::hash_bytes("sodalis cpu probe", black_box(&PAYLOAD)));
+            }
+            start_time.elapsed()
+        });
+        job.await
+    }
+
+    /// A slow write is repeated once. A failed one counts by its time too: Raft handles that disk.
+    async fn measure_disk(&self) -> Duration {
+        let measure_write = async || {
+            let (start_time, disk) = (Instant::now(), self.context.host.get_disk());
+            let write = self.context.host.run_blocking(move || {
+                disk.write_file(DISK_PROBE_PATH, &[&[0]])
+                    .and_then(|()| disk.sync_path(DISK_PROBE_PATH))
+            });
+            let _ = timeout(MEASUREMENT_TIMEOUT, write).await;
+            start_time.elapsed()
+        };
+        match measure_write().await {
+            duration if duration <= Resource::Disk.get_acceptable_duration() => duration,
+            duration => duration.min(measure_write().await),
+        }
+    }
+}

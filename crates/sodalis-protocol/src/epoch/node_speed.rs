@@ -1,0 +1,220 @@
+//! Turns the nodes' liveness and measured speed into the group's next roster.
+//!
+//! Nodes measure only themselves and their links within the group, so no other party's timing
+//! changes a weight. See `journal/slow-nodes.md`.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::num::NonZeroU8;
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::roster::MAX_WEIGHT_CHANGE_COUNT;
+use super::{NodeWeights, Resource, Roster, RosterNode};
+use crate::{Consortium, Epoch, Name};
+
+/// A node is demoted once a probe takes this many times the group's median.
+const DEMOTION_RATIO: u32 = 3;
+/// A demoted node returns after this many measurements below two thirds of the limit.
+const RECOVERY_MEASUREMENT_COUNT: usize = 3;
+/// A weight follows the median of this many measurements.
+const HISTORY_LENGTH: usize = 5;
+/// At most one node in this many is demoted.
+const DEMOTED_SHARE_DIVISOR: usize = 3;
+const MIN_WEIGHT: f64 = 3.0;
+const MEDIAN_WEIGHT: f64 = 8.0;
+const MAX_WEIGHT: f64 = 10.0;
+/// A smaller difference from the committed weight counts as noise.
+const MIN_WEIGHT_CHANGE: u8 = 2;
+/// New weights apply to the epochs that close at least an epoch's length divided by this later.
+const WEIGHT_NOTICE_DIVISOR: u64 = 4;
+
+impl Resource {
+    /// Returns the duration of a probe below which no node is demoted, however fast the others are.
+    pub fn get_acceptable_duration(self) -> Duration {
+        Duration::from_millis(match self {
+            Self::LinkDelay => 15,
+            // 240 Mbit/s.
+            Self::LinkRate => 35,
+            Self::Cpu => 4,
+            Self::Disk => 100,
+        })
+    }
+}
+
+/// The duration of the probe of each [`Resource`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Measurement(pub [Duration; Resource::ALL.len()]);
+
+impl Measurement {
+    pub fn is_acceptable(&self) -> bool {
+        Resource::ALL.iter().all(|&resource| self[resource] <= resource.get_acceptable_duration())
+    }
+}
+
+impl Index<Resource> for Measurement {
+    type Output = Duration;
+
+    fn index(&self, resource: Resource) -> &Duration {
+        &self.0[resource as usize]
+    }
+}
+
+impl IndexMut<Resource> for Measurement {
+    fn index_mut(&mut self, resource: Resource) -> &mut Duration {
+        &mut self.0[resource as usize]
+    }
+}
+
+/// A node's latest measurements, newest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpeedHistory(Vec<Measurement>);
+
+impl SpeedHistory {
+    pub fn add_measurement(&mut self, measurement: Measurement) {
+        self.0.insert(0, measurement);
+        self.0.truncate(HISTORY_LENGTH);
+    }
+
+    /// Returns the durations of the probes of `resource`, newest first.
+    pub fn list_durations(&self, resource: Resource) -> impl Iterator<Item = Duration> {
+        self.0.iter().map(move |measurement| measurement[resource])
+    }
+}
+
+/// What a leader knows about one node.
+#[derive(Clone, Debug)]
+pub struct NodeObservation {
+    pub name: Name,
+    pub address: String,
+    pub is_voter: bool,
+    /// `None` until this leader's first probe of the node has ended.
+    pub is_live: Option<bool>,
+    pub speed: SpeedHistory,
+}
+
+impl Roster {
+    /// Returns the roster that `observations` call for at `unix_millis`, unless it is this one.
+    pub fn plan_successor(
+        &self,
+        observations: &[NodeObservation],
+        consortium: &Consortium,
+        unix_millis: u64,
+    ) -> Option<Self> {
+        let epoch = consortium.get_epoch_at(unix_millis);
+        let demotions = self.choose_demotions(observations);
+        let nodes = observations.iter().map(|observed| {
+            let known = self.find_node(&observed.name);
+            let slow_resource = demotions.get(&observed.name).copied();
+            // A recovered node gets no shard of a closed epoch.
+            let live_since = known
+                .filter(|known| known.slow_resource.is_none() || slow_resource.is_some())
+                .and_then(|known| known.live_since);
+            let is_live = observed.is_live.unwrap_or(known.is_some_and(RosterNode::is_live));
+            RosterNode {
+                name: observed.name.clone(),
+                address: observed.address.clone(),
+                is_voter: observed.is_voter,
+                // It is later than `epoch` only if the group's clocks had jumped ahead.
+                live_since: is_live.then(|| live_since.map_or(epoch, |since| since.min(epoch))),
+                slow_resource,
+            }
+        });
+        // The planner raises the version of an existing roster.
+        let version = match self.nodes.is_empty() {
+            true => consortium.get_latest().version,
+            false => self.get_configuration_version(),
+        };
+        let mut successor = self.create_successor(nodes.collect(), version, unix_millis);
+        let notice_millis =
+            consortium.get_latest().timing.get_epoch_millis() / WEIGHT_NOTICE_DIVISOR;
+        successor.schedule_weights(
+            consortium.get_epoch_at(unix_millis.saturating_add(notice_millis)),
+            successor.compute_weights(observations),
+        );
+        (successor.nodes != self.nodes || successor.weights != self.weights).then_some(successor)
+    }
+
+    /// Returns the slowest nodes among those over a limit, each with its slowest resource.
+    fn choose_demotions(&self, observations: &[NodeObservation]) -> BTreeMap<Name, Resource> {
+        let limits = Measurement(Resource::ALL.map(|resource| {
+            let live = observations.iter().filter(|node| node.is_live != Some(false));
+            let median =
+                find_median(live.filter_map(|node| node.speed.list_durations(resource).next()));
+            (median.unwrap_or_default().saturating_mul(DEMOTION_RATIO))
+                .max(resource.get_acceptable_duration())
+        }));
+        let candidates = observations.iter().filter_map(|node| {
+            let known_resource = self.find_node(&node.name).and_then(|known| known.slow_resource);
+            let (count, limit_percent) = match known_resource {
+                Some(_) => (RECOVERY_MEASUREMENT_COUNT, 66),
+                None => (1, 100),
+            };
+            let compute_percent = |resource: Resource| {
+                let slowest = node.speed.list_durations(resource).take(count).max();
+                slowest.unwrap_or_default().as_micros() * 100 / limits[resource].as_micros()
+            };
+            let resource =
+                Resource::ALL.into_iter().max_by_key(|&resource| compute_percent(resource))?;
+            let is_slow = |resource: &Resource| compute_percent(*resource) > limit_percent;
+            let is_unprobed = node.is_live.is_none();
+            let cause = (known_resource.filter(|known| is_unprobed || is_slow(known)))
+                .or(Some(resource).filter(is_slow))?;
+            // The demoted nodes keep their rank, so that two slow nodes do not alternate.
+            let rank = compute_percent(resource) * if known_resource.is_some() { 2 } else { 1 };
+            Some(((node.is_live == Some(false), Reverse(rank)), (node.name.clone(), cause)))
+        });
+        let mut candidates: Vec<_> = candidates.collect();
+        candidates.sort_by_key(|(rank, _)| *rank);
+        candidates.truncate(observations.len() / DEMOTED_SHARE_DIVISOR);
+        candidates.into_iter().map(|(_, demotion)| demotion).collect()
+    }
+
+    /// A shard's time is taken to be half transfer and half computation.
+    fn compute_weights(&self, observations: &[NodeObservation]) -> NodeWeights {
+        let usable = (self.nodes.iter().zip(observations))
+            .filter(|(node, _)| node.is_usable())
+            .map(|(_, observed)| observed);
+        // Differences far below the acceptable duration do not affect an epoch.
+        let find_duration = |node: &NodeObservation, resource: Resource| {
+            let median = find_median(node.speed.list_durations(resource))?;
+            Some(median.max(resource.get_acceptable_duration() / 4))
+                .filter(|_| node.speed.0.len() > HISTORY_LENGTH / 2)
+        };
+        let medians = [Resource::LinkRate, Resource::Cpu].map(|resource| {
+            (resource, find_median(usable.clone().filter_map(|node| find_duration(node, resource))))
+        });
+        let weights = usable.map(|node| {
+            let [transfer, computation] = medians.map(|(resource, median)| {
+                let durations = find_duration(node, resource).zip(median);
+                durations.map_or(1.0, |(own, median)| own.div_duration_f64(median))
+            });
+            let weight = 2.0 * MEDIAN_WEIGHT / (transfer + computation);
+            let known = self.weights.values().next_back().and_then(|known| known.get(&node.name));
+            let known = known.map_or(MEDIAN_WEIGHT as u8, |known| known.get());
+            let weight = weight.clamp(MIN_WEIGHT, MAX_WEIGHT).round() as u8;
+            let weight = if weight.abs_diff(known) < MIN_WEIGHT_CHANGE { known } else { weight };
+            (node.name.clone(), NonZeroU8::new(weight).expect("weights are at least MIN_WEIGHT"))
+        });
+        weights.collect()
+    }
+
+    fn schedule_weights(&mut self, first_epoch: Epoch, weights: NodeWeights) {
+        self.weights.retain(|epoch, _| *epoch < first_epoch);
+        if !weights.is_empty() && self.weights.values().next_back() != Some(&weights) {
+            self.weights.insert(first_epoch, weights);
+        }
+        if self.weights.len() > MAX_WEIGHT_CHANGE_COUNT {
+            self.weights.pop_first();
+        }
+    }
+}
+
+/// Returns the lower of two middle values, so that one of two nodes can count as slow.
+fn find_median(durations: impl Iterator<Item = Duration>) -> Option<Duration> {
+    let mut durations: Vec<_> = durations.collect();
+    durations.sort_unstable();
+    durations.get(durations.len().checked_sub(1)? / 2).copied()
+}

@@ -1,0 +1,156 @@
+//! Demotion and weights.
+
+use std::time::Duration;
+
+use sodalis_protocol::epoch::{
+    Measurement, NodeObservation, Resource, Roster, RosterNode, SpeedHistory,
+};
+use sodalis_protocol::testing::{TestConsortium, create_roster};
+use sodalis_protocol::{Epoch, Name};
+
+use crate::placement::{compute_loads, list_evaluators};
+
+const NORMAL_MILLIS: [u64; 4] = [1, 14, 2, 5];
+
+struct Leader {
+    test: TestConsortium,
+    roster: Roster,
+    observations: Vec<NodeObservation>,
+    /// The clock is 500 ms past this epoch's close.
+    closed_epoch: Epoch,
+}
+
+impl Leader {
+    fn new(node_count: usize) -> Self {
+        let observe_node = |RosterNode { name, address, is_voter, .. }| NodeObservation {
+            name,
+            address,
+            is_voter,
+            is_live: Some(true),
+            speed: SpeedHistory::default(),
+        };
+        let mut leader = Self {
+            test: TestConsortium::new(5),
+            roster: Roster::default(),
+            observations: create_roster(node_count, &[])
+                .nodes
+                .into_iter()
+                .map(observe_node)
+                .collect(),
+            closed_epoch: TestConsortium::FIRST_EPOCH,
+        };
+        (0..5).for_each(|_| leader.run_epoch(&[]));
+        leader
+    }
+
+    fn update_roster(&mut self) {
+        let unix_millis = self.test.consortium.get_close_millis(self.closed_epoch) + 500;
+        let plan = |roster: &Roster| {
+            roster.plan_successor(&self.observations, &self.test.consortium, unix_millis)
+        };
+        if let Some(roster) = plan(&self.roster) {
+            assert!(roster.is_well_formed());
+            assert_eq!(plan(&roster), None, "the roster must be stable");
+            self.roster = roster;
+        }
+    }
+
+    /// Each of `slowdowns` is a node's index, a resource and the factor of its duration.
+    fn run_epoch(&mut self, slowdowns: &[(usize, Resource, f64)]) {
+        for (index, node) in self.observations.iter_mut().enumerate() {
+            let mut measurement = Measurement(NORMAL_MILLIS.map(Duration::from_millis));
+            for &(_, resource, factor) in slowdowns.iter().filter(|slowdown| slowdown.0 == index) {
+                measurement[resource] = measurement[resource].mul_f64(factor);
+            }
+            node.speed.add_measurement(measurement);
+        }
+        self.closed_epoch = self.closed_epoch + 1;
+        self.update_roster();
+    }
+
+    fn list_evaluators(&self, epoch_offset: u64) -> Vec<Name> {
+        list_evaluators(&self.roster, self.closed_epoch + epoch_offset)
+    }
+
+    fn count_shards(&self, index: usize, epoch_offset: u64) -> usize {
+        let evaluators = self.list_evaluators(epoch_offset).into_iter();
+        evaluators.filter(|name| *name == self.observations[index].name).count()
+    }
+
+    fn list_demoted_indexes(&self) -> Vec<usize> {
+        let nodes = &self.roster.nodes;
+        (0..nodes.len()).filter(|&index| nodes[index].slow_resource.is_some()).collect()
+    }
+}
+
+#[test]
+fn slow_node_loses_its_shards_at_once_and_regains_them_after_three_good_measurements() {
+    for resource in Resource::ALL {
+        let mut leader = Leader::new(3);
+        leader.run_epoch(&[(1, resource, 50.0)]);
+        for _ in 0..3 {
+            assert_eq!(leader.roster.nodes[1].slow_resource, Some(resource));
+            assert_eq!([0, 1].map(|offset| leader.count_shards(1, offset)), [0, 0]);
+            leader.run_epoch(&[]);
+        }
+        assert_eq!(leader.count_shards(1, 0), 0);
+        assert!(leader.count_shards(1, 1) > 0);
+    }
+}
+
+#[test]
+fn only_the_slowest_third_is_demoted_and_nobody_if_all_are_slow() {
+    let mut leader = Leader::new(8);
+    leader.run_epoch(&Vec::from_iter((0..8).map(|index| (index, Resource::Cpu, 20.0))));
+    assert_eq!(leader.list_demoted_indexes(), [0; 0]);
+    leader.run_epoch(&[
+        (1, Resource::Cpu, 30.0),
+        (2, Resource::Cpu, 10.0),
+        (5, Resource::Cpu, 40.0),
+    ]);
+    assert_eq!(leader.list_demoted_indexes(), [1, 5]);
+}
+
+#[test]
+fn node_at_half_speed_gets_fewer_shards_and_noise_changes_nothing() {
+    let mut leader = Leader::new(4);
+    let slow_down = |factor| [(0, Resource::Cpu, factor), (0, Resource::LinkRate, factor)];
+    (0..5).for_each(|_| leader.run_epoch(&slow_down(2.0)));
+    let loads = compute_loads(&leader.roster, leader.closed_epoch);
+    assert!(
+        loads[1..].iter().all(|load| (load / 3..load * 2 / 3).contains(&loads[0])),
+        "{loads:?}"
+    );
+    let generation = leader.roster.generation;
+    [1.7, 2.9, 1.0, 1.7, 1.7, 2.4, 2.4]
+        .into_iter()
+        .for_each(|factor| leader.run_epoch(&slow_down(factor)));
+    assert_eq!(leader.roster.generation, generation);
+}
+
+#[test]
+fn removal_and_join_move_no_other_shard_of_a_closed_epoch() {
+    let mut leader = Leader::new(8);
+    let before = leader.list_evaluators(0);
+    let removed = leader.observations.remove(2);
+    leader.update_roster();
+    let after = leader.list_evaluators(0);
+    assert!(before.iter().zip(&after).all(|(old, new)| (old != new) == (*old == removed.name)));
+    leader.observations.push(NodeObservation { name: "n9".parse().unwrap(), ..removed });
+    leader.update_roster();
+    assert_eq!(leader.list_evaluators(0), after);
+    assert!(leader.count_shards(7, 1) > 0);
+}
+
+#[test]
+fn node_that_returns_during_a_clock_jump_gets_shards_once_the_clock_is_right() {
+    let mut leader = Leader::new(3);
+    leader.observations[0].is_live = Some(false);
+    leader.run_epoch(&[]);
+    leader.observations[0].is_live = Some(true);
+    for epoch in [leader.closed_epoch + 1_000, leader.closed_epoch + 1] {
+        leader.closed_epoch = epoch;
+        leader.update_roster();
+    }
+    assert!(leader.count_shards(0, 1) > 0);
+}
