@@ -9,9 +9,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use sodalis_detect::Counter;
 use sodalis_flow::FlowRecord;
+use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
 use sodalis_protocol::{Epoch, LossCause};
 
-use crate::intake::COLLECTOR_TIMEOUT;
 use crate::progress::MAX_LOSS_COUNT;
 use crate::{Assignment, CountSink, TrafficTotals};
 

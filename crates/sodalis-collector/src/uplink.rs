@@ -8,20 +8,20 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sodalis_detect::Counts;
 use sodalis_host::Host;
+use sodalis_net::timeouts::{
+    COLLECTOR_HEARTBEAT_INTERVAL, COLLECTOR_TIMEOUT, COUNT_DELIVERY_TIMEOUT,
+};
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::{Epoch, LossCause};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::{Assignment, CollectorHealth, CountSink, ListenerHealth, TrafficTotals};
-use crate::intake::{BatchQueue, COLLECTOR_TIMEOUT, GatewayState, Heartbeat, PushCounts};
+use crate::intake::{BatchQueue, GatewayState, Heartbeat, PushCounts};
 use crate::progress::{ListenerWatermarks, Progress};
 
 const MAX_QUEUE_BYTES: usize = 256 << 20;
 const MAX_REQUEST_BYTES: usize = 4 << 20;
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// Also the delay before a failed request is repeated.
-const HEARTBEAT_INTERVAL: Duration = COLLECTOR_TIMEOUT.checked_div(5).unwrap();
 /// The longest time between two `PushCounts`, and the time between two reports of health.
 const HEALTH_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -98,7 +98,7 @@ impl Uplink {
                 // `send_batches` reports an unreachable gateway.
                 let heartbeat = Heartbeat { instance: self.instance };
                 let _ = client.call_rpc(gateway, &heartbeat, COLLECTOR_TIMEOUT).await;
-                sleep(HEARTBEAT_INTERVAL).await;
+                sleep(COLLECTOR_HEARTBEAT_INTERVAL).await;
             }
         };
         tokio::select! {
@@ -125,7 +125,7 @@ impl Uplink {
                     Ok(incarnation) => break Some(incarnation),
                     Err(error) => self.record_failure(gateway, &error),
                 }
-                sleep(HEARTBEAT_INTERVAL).await;
+                sleep(COLLECTOR_HEARTBEAT_INTERVAL).await;
             };
         }
     }
@@ -164,7 +164,7 @@ impl Uplink {
     ) -> Result<u64, CallError> {
         let sent_at = Instant::now();
         let GatewayState { incarnation, unix_millis, first_usable_epoch, assignment } =
-            client.call_rpc(gateway, request, CALL_TIMEOUT).await?;
+            client.call_rpc(gateway, request, COUNT_DELIVERY_TIMEOUT).await?;
         if assignment.as_ref().is_some_and(|assignment| assignment.timing.epoch_seconds == 0) {
             return Err(CallError::from_invalid_request("epoch_seconds is 0"));
         }

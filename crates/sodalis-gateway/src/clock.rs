@@ -3,16 +3,21 @@
 //! The median lies between the two honest groups' times whatever the third reports. The wall clock
 //! is read once, and stands in for groups that have not answered yet.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use jiff::Timestamp;
+use parking_lot::Mutex;
 use sodalis_protocol::{GroupId, PerGroup};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
-/// A sample's error is up to half its round trip, so a slower one replaces only an old sample.
-const MAX_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// A sample's error is up to half its round trip, and shifts every slot. So a slower sample
+/// replaces another only if its round trip is longer by at most this fraction of the other's age.
+const DRIFT_DIVISOR: u32 = 2000;
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(60);
+/// After a larger step, the arrival times of records no longer tell their epoch.
+const MAX_CORRECTION_MILLIS: u64 = 1000;
 
 #[derive(Clone)]
 pub struct ConsortiumClock {
@@ -20,6 +25,7 @@ pub struct ConsortiumClock {
     /// The wall clock at `origin`.
     wall_origin_millis: u64,
     samples: watch::Sender<PerGroup<Option<Sample>>>,
+    last_step: Arc<Mutex<Option<[u64; 2]>>>,
 }
 
 #[derive(Clone, Copy)]
@@ -33,7 +39,12 @@ struct Sample {
 impl ConsortiumClock {
     pub fn new(wall_millis: u64) -> Self {
         let samples = watch::Sender::default();
-        Self { origin: Instant::now(), wall_origin_millis: wall_millis, samples }
+        Self {
+            origin: Instant::now(),
+            wall_origin_millis: wall_millis,
+            samples,
+            last_step: Arc::default(),
+        }
     }
 
     /// Returns consortium time. It steps when a sample moves the median.
@@ -57,9 +68,22 @@ impl ConsortiumClock {
         self.origin + Duration::from_millis(unix_millis.saturating_sub(self.get_origin_millis()))
     }
 
+    /// Returns the times before and after the last step of over `MAX_CORRECTION_MILLIS`.
+    pub fn get_last_step(&self) -> Option<[u64; 2]> {
+        *self.last_step.lock()
+    }
+
     /// Returns whether two groups have reported their time, so that they outvote the wall clock.
     pub fn is_synchronized(&self) -> bool {
         self.samples.borrow().iter_by_group().filter(|(_, sample)| sample.is_some()).count() >= 2
+    }
+
+    pub async fn wait_until_synchronized(&self) {
+        let mut samples = self.samples.subscribe();
+        while !self.is_synchronized() {
+            // The sender lives as long as `self`.
+            let _ = samples.changed().await;
+        }
     }
 
     /// Records that `group` has just answered a request from `sent_at` with `unix_millis`.
@@ -67,9 +91,11 @@ impl ConsortiumClock {
         let (received_at, round_trip) = (Instant::now(), sent_at.elapsed());
         let midpoint_millis = (sent_at + round_trip / 2 - self.origin).as_millis() as u64;
         let origin_millis = unix_millis.saturating_sub(midpoint_millis);
+        // The lock keeps a task that the step wakes from missing it.
+        let (mut last_step, previous_millis) = (self.last_step.lock(), self.get_origin_millis());
         self.samples.send_if_modified(|samples| {
             let is_better = samples[group].is_none_or(|old| {
-                round_trip <= MAX_ROUND_TRIP.max(old.round_trip)
+                round_trip <= old.round_trip + old.received_at.elapsed() / DRIFT_DIVISOR
                     || old.received_at.elapsed() > MAX_SAMPLE_AGE
                     // The old sample is wrong if the error bounds of the two do not overlap.
                     || u128::from(origin_millis.abs_diff(old.origin_millis))
@@ -80,6 +106,11 @@ impl ConsortiumClock {
             }
             is_better
         });
+        let origins = [previous_millis, self.get_origin_millis()];
+        if origins[0].abs_diff(origins[1]) > MAX_CORRECTION_MILLIS {
+            let uptime_millis = self.origin.elapsed().as_millis() as u64;
+            *last_step = Some(origins.map(|millis| millis.saturating_add(uptime_millis)));
+        }
     }
 
     /// Waits until `is_done` holds for the current time, or the time reaches `unix_millis`.

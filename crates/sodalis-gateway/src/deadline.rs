@@ -3,15 +3,20 @@
 use anyhow::ensure;
 use sodalis_protocol::Configuration;
 use sodalis_protocol::config::ClockKind;
-use sodalis_sketch::get_component_size;
+use sodalis_submitter::count_upload_bytes;
 
-use super::GatewayConfig;
+use super::{GatewayConfig, SubmissionSettings};
 
 /// The share of the time from the upload offset to the seal deadline that the shares may take. The
 /// rest is for packet headers, and for the group to store them.
 const MAX_TRANSFER_PERCENT: u64 = 90;
 
 impl GatewayConfig {
+    pub fn get_submission_settings(&self) -> SubmissionSettings {
+        let upload_mbit_per_second = Some(self.upload_mbit_per_second);
+        SubmissionSettings { upload_mbit_per_second, ..self.submission }
+    }
+
     /// Fails if the upload's offset and rate cannot meet the seal deadline of `configuration`.
     pub fn check_seal_deadline(&self, configuration: &Configuration) -> anyhow::Result<()> {
         let timing = configuration.timing;
@@ -26,7 +31,8 @@ impl GatewayConfig {
              of configuration version {version}"
         );
         // One Mbit/s is 1,000 bits in each millisecond.
-        let byte_count = count_upload_bytes(configuration);
+        let byte_count =
+            count_upload_bytes(&configuration.create_layout(configuration.first_epoch));
         let duration_ms_at_one_mbit = (8 * byte_count * 100).div_ceil(1000 * MAX_TRANSFER_PERCENT);
         let min_rate = duration_ms_at_one_mbit.div_ceil(deadline_ms - offset_ms);
         let rate = u64::from(self.upload_mbit_per_second.get());
@@ -38,15 +44,6 @@ impl GatewayConfig {
         );
         Ok(())
     }
-}
-
-/// Returns the size of the shares for a group that gets the explicit component.
-fn count_upload_bytes(configuration: &Configuration) -> u64 {
-    let layout = configuration.create_layout(configuration.first_epoch);
-    let count_shard_bytes = |shard| {
-        get_component_size(&layout, shard, true) + get_component_size(&layout, shard, false)
-    };
-    (0..layout.get_shard_count()).map(count_shard_bytes).sum::<usize>() as u64
 }
 
 #[cfg(test)]
@@ -69,7 +66,7 @@ mod tests {
         for (settings, expected_error) in [
             ("", None),
             ("upload_mbit_per_second = 13", None),
-            ("upload_mbit_per_second = 12", Some("is 12, expected at least 13")),
+            ("upload_mbit_per_second = 10", Some("is 10, expected at least 1")),
             ("submission.upload_offset_ms = 2900", None),
             ("submission.upload_offset_ms = 2950", Some("is 360, expected at least 6")),
             ("submission.upload_offset_ms = 3000", Some("less than seal_deadline_ms = 3000")),

@@ -1,18 +1,19 @@
 //! The life of one submission: outbox, upload, receipts, deletion, and the check of its entry.
 //!
-//! A delivery continues if its disk write is slow or fails. Only the selected submission reaches the
-//! outbox, and a restarted gateway never creates one for an epoch that has closed, so neither a
-//! crash nor a lost file can cause a second one.
+//! A delivery continues if its disk write is slow or fails. Only a submission whose header was sent
+//! reaches the outbox, and a restarted gateway never creates one for an epoch that has closed, so
+//! neither a crash nor a lost file can cause a second one.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use sodalis_protocol::{Epoch, GroupId};
-use sodalis_submitter::{Submission, SubmissionRecord, SubmissionState};
-use tokio::time::{Instant, sleep, sleep_until};
+use futures::stream::BoxStream;
+use sodalis_protocol::submission::Receipt;
+use sodalis_protocol::{Epoch, Signed};
+use sodalis_submitter::{Submission, SubmissionRecord, SubmissionState, UploadSender};
+use tokio::time::sleep;
 
 use super::Gateway;
 use super::outbox::{Alarm, Outbox};
@@ -23,18 +24,37 @@ const RECEIPT_GRACE_PERIOD: Duration = Duration::from_secs(2);
 const MIN_ARCHIVE_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_ARCHIVE_RETRY_DELAY: Duration = Duration::from_secs(3600);
 
+/// Polling it drives an upload. It may be polled after its end.
+pub(super) type ReceiptStream = BoxStream<'static, Signed<Receipt>>;
+
 impl Gateway {
-    /// Stores the selected submission, and uploads it at `start_time`. The upload does not wait for
-    /// the disk, whose latency may depend on the member's traffic.
+    pub(super) fn start_upload(&self, epoch: Epoch) -> (UploadSender, ReceiptStream) {
+        let mut uploader = self.uploader.clone();
+        uploader.consortium = self.get_consortium();
+        let (sender, receipts) = uploader.start_upload(epoch);
+        (sender, receipts.fuse().boxed())
+    }
+
+    /// Stores a submission that has been sent, and collects its `receipts`. The upload does not
+    /// wait for the disk, whose latency may depend on the member's traffic.
     pub(super) async fn start_delivery(
-        self: Arc<Self>,
+        &self,
         submission: Submission,
-        start_time: Instant,
+        record: SubmissionRecord,
+        receipts: ReceiptStream,
     ) {
-        let (record, submission) = (SubmissionRecord::new(&submission), Arc::new(submission));
-        let (epoch, stored) = (record.epoch, submission.clone());
-        let storage = self.update_outbox(epoch, move |outbox| outbox.write_shares(&stored));
-        self.deliver_submission(record, Some(submission), start_time, storage).await;
+        let write_shares = move |outbox: &Outbox| outbox.write_shares(&submission);
+        let storage = self.update_outbox(record.epoch, write_shares);
+        self.deliver_submission(record, Some(receipts), storage).await;
+    }
+
+    fn resend_submission(&self, submission: Submission) -> ReceiptStream {
+        let (mut sender, receipts) = self.start_upload(submission.header.epoch);
+        for shard_index in 0..submission.components.len() {
+            sender.send_shard(shard_index, submission.get_shard(shard_index));
+        }
+        sender.send_header(submission.header);
+        receipts
     }
 
     /// Continues with what an earlier process left in the outbox.
@@ -54,15 +74,16 @@ impl Gateway {
             };
             return self.update_outbox(epoch, remove_files).await;
         };
-        self.deliver_submission(record, submission.map(Arc::new), Instant::now(), async {}).await;
+        let submission = submission.filter(|_| record.get_state() == SubmissionState::Pending);
+        let receipts = submission.map(|submission| self.resend_submission(submission));
+        self.deliver_submission(record, receipts, async {}).await;
     }
 
     /// `storage` writes the shares to the outbox.
     async fn deliver_submission(
         &self,
         mut record: SubmissionRecord,
-        submission: Option<Arc<Submission>>,
-        start_time: Instant,
+        receipts: Option<ReceiptStream>,
         storage: impl Future<Output = ()>,
     ) {
         let epoch = record.epoch;
@@ -73,9 +94,8 @@ impl Gateway {
             self.update_outbox(epoch, move |outbox| outbox.remove_shares(epoch)).await;
         };
         let upload = async {
-            if let Some(submission) = submission {
-                sleep_until(start_time).await;
-                self.collect_receipts(&submission, &mut record).await;
+            if let Some(receipts) = receipts {
+                self.collect_receipts(receipts, &mut record).await;
             }
         };
         futures::join!(upload, deletion);
@@ -87,9 +107,7 @@ impl Gateway {
     async fn wait_until_obsolete(&self, epoch: Epoch) {
         let expiry = async {
             // Until then, the time may be that of a wrong wall clock.
-            while !self.clock.is_synchronized() {
-                sleep(LEDGER_RETRY_DELAY).await;
-            }
+            self.clock.wait_until_synchronized().await;
             self.clock.sleep_until(self.get_expiry_millis(epoch)).await;
         };
         tokio::select! {
@@ -99,20 +117,15 @@ impl Gateway {
         }
     }
 
-    async fn collect_receipts(&self, submission: &Submission, record: &mut SubmissionRecord) {
+    async fn collect_receipts(&self, receipts: ReceiptStream, record: &mut SubmissionRecord) {
         let epoch = record.epoch;
-        let mut uploader = self.uploader.clone();
-        uploader.consortium = self.get_consortium();
-        let groups = GroupId::ALL.into_iter().filter(|group| !record.receipts.contains_key(group));
-        let uploads: FuturesUnordered<_> =
-            groups.map(|group| uploader.upload_to_group(submission, group)).collect();
-        let mut uploads = std::pin::pin!(uploads.take_until(async {
+        let mut receipts = std::pin::pin!(receipts.take_until(async {
             self.wait_until_obsolete(epoch).await;
             sleep(RECEIPT_GRACE_PERIOD).await;
         }));
         let mut is_stored = false;
-        while let Some(receipt) = uploads.next().await {
-            record.receipts.extend(receipt.map(|receipt| (receipt.group, receipt)));
+        while let Some(receipt) = receipts.next().await {
+            record.receipts.entry(receipt.group).or_insert(receipt);
             // A state other than `Pending` is shown only once it is durable, or the write failed.
             is_stored = record.get_state() != SubmissionState::Pending;
             if is_stored {
@@ -203,6 +216,7 @@ impl Gateway {
         if let Err(error) = &result {
             tracing::error!(epoch = epoch.0, %error, "cannot update the outbox");
             self.metrics.outbox_errors.inc();
+            *self.outbox_error.lock() = Some((self.get_current_epoch(), error.to_string()));
         }
         result.is_ok()
     }

@@ -19,6 +19,8 @@ const MIN_POLLS_PER_EPOCH: u32 = 5;
 /// The position in the epoch of the poll that learns whether to announce the member. A group may
 /// ask for that as late as the middle.
 const ANNOUNCEMENT_PERCENT: u64 = 60;
+/// The position of the poll that gets the roster for the upload.
+const ROSTER_PERCENT: u64 = 90;
 /// Bounds the age of the clock samples and of the health status, with long epochs too.
 const MAX_IDLE_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -69,17 +71,19 @@ impl Gateway {
         }
     }
 
-    /// Between epochs, polls only for an announcement, and at the close for the upload's roster.
+    /// Between epochs, polls only for an announcement, for the upload's roster, and at the close.
     async fn wait_for_next_poll(&self, poll_interval: Duration) {
         let timeout = sleep(MAX_IDLE_POLL_INTERVAL);
         let timing = self.get_consortium().get_latest().timing;
-        let epoch = timing.get_epoch_at(self.clock.get_unix_millis());
-        let announcement_millis =
-            timing.get_start_millis(epoch) + timing.get_epoch_millis() * ANNOUNCEMENT_PERCENT / 100;
-        let poll_millis = match self.clock.get_unix_millis() < announcement_millis {
-            true => announcement_millis,
-            false => timing.get_close_millis(epoch),
-        };
+        let now_millis = self.clock.get_unix_millis();
+        let epoch = timing.get_epoch_at(now_millis);
+        let poll_millis = [ANNOUNCEMENT_PERCENT, ROSTER_PERCENT]
+            .into_iter()
+            .map(|percent| {
+                timing.get_start_millis(epoch) + timing.get_epoch_millis() * percent / 100
+            })
+            .find(|&poll_millis| now_millis < poll_millis)
+            .unwrap_or(timing.get_close_millis(epoch));
         let idle_wait = async {
             sleep(poll_interval).await;
             if self.clock.is_synchronized() && self.ledger.get_head().next_epoch == epoch {

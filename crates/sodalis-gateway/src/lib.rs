@@ -5,21 +5,22 @@
 //! [`Frontend`] derives the blocklist and the dashboard's figures from it, and [`run_gateway`]
 //! adds the sockets and configuration files of a real process.
 
+mod abstention;
 pub mod blocklist;
-mod candidates;
 mod clock;
 mod config;
 mod deadline;
 mod delivery;
 mod frontend;
 mod groups;
+mod health;
 pub mod http;
 mod metrics;
 mod outbox;
-mod pending_votes;
 mod process;
 mod results;
 mod scheduler;
+mod slots;
 mod watchdog;
 
 use std::collections::BTreeMap;
@@ -37,10 +38,13 @@ use sodalis_protocol::{Consortium, Epoch, GroupId, Keyring, Name, PerGroup};
 use sodalis_submitter::{SubmissionRecord, Uploader, list_configured_peers};
 use tokio::sync::watch;
 
+pub use abstention::AbstentionCause;
 pub use clock::ConsortiumClock;
 pub use config::GatewayConfig;
 pub use frontend::Frontend;
 use groups::GroupHealth;
+pub use health::Problem;
+use health::ResultHealth;
 use metrics::Metrics;
 pub use outbox::Alarm;
 use outbox::Outbox;
@@ -84,6 +88,10 @@ pub struct Gateway {
     /// The submissions in the outbox; `None` until a restarted gateway has read the files.
     open_records: Mutex<BTreeMap<Epoch, Option<SubmissionRecord>>>,
     alarms: Mutex<BTreeMap<Epoch, Alarm>>,
+    abstentions: Mutex<BTreeMap<Epoch, AbstentionCause>>,
+    result_health: Mutex<ResultHealth>,
+    /// The last failure to update the outbox, and the epoch in which it occurred.
+    outbox_error: Mutex<Option<(Epoch, String)>>,
     /// For recent epochs, the milliseconds from the close until the result was verified.
     latencies: Mutex<BTreeMap<Epoch, u64>>,
     /// The newest decoded result, and the older one that was requested last.
@@ -118,6 +126,9 @@ impl Gateway {
             group_health: Mutex::default(),
             open_records: Mutex::new(open_epochs.into_iter().map(|epoch| (epoch, None)).collect()),
             alarms: Mutex::new(alarms.into_iter().map(|a| (a.entry.epoch, a)).collect()),
+            abstentions: Mutex::default(),
+            result_health: Mutex::default(),
+            outbox_error: Mutex::default(),
             latencies: Mutex::default(),
             result_cache: Default::default(),
             host,
@@ -147,18 +158,6 @@ impl Gateway {
             never = self.ledger.enforce_retention(self.retention) => never,
             never = self.remove_expired_records() => never,
         }
-    }
-
-    /// Succeeds if the ledger has caught up, and the two groups that a submission needs at least
-    /// are reachable.
-    pub fn check_health(&self) -> Result<(), String> {
-        let health = self.group_health.lock();
-        let unreachable = health.iter_by_group().filter(|(_, health)| !health.is_reachable);
-        let names: Vec<_> = unreachable.map(|(group, _)| group.to_string()).collect();
-        if names.len() > 1 {
-            return Err(format!("groups {} are unreachable", names.join(", ")));
-        }
-        self.check_catch_up()
     }
 
     /// Succeeds once the ledger has reached the heads that two groups reported after this process
@@ -205,6 +204,11 @@ impl Gateway {
 
     fn get_current_epoch(&self) -> Epoch {
         self.get_consortium().get_epoch_at(self.clock.get_unix_millis())
+    }
+
+    /// Returns the epoch in which this process started.
+    fn get_start_epoch(&self) -> Epoch {
+        self.get_consortium().get_epoch_at(self.clock.get_origin_millis())
     }
 
     /// Returns the time at which a group without the result of `epoch` votes to abort it.

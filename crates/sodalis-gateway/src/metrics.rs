@@ -10,11 +10,12 @@ use prometheus_client::registry::{Metric, Registry};
 use sodalis_protocol::GroupId;
 use sodalis_protocol::ledger::Status;
 use sodalis_sketch::Overflow;
-use sodalis_submitter::SubmissionState;
+use sodalis_submitter::{SubmissionRecord, SubmissionState};
 
 type Label = [(&'static str, String); 1];
 
-const SECONDS_BUCKETS: [f64; 12] = [0.1, 0.2, 0.35, 0.5, 0.75, 1.0, 1.5, 2.0, 3.0, 6.0, 12.0, 30.0];
+const SECONDS_BUCKETS: [f64; 15] =
+    [0.025, 0.05, 0.075, 0.1, 0.2, 0.35, 0.5, 0.75, 1.0, 1.5, 2.0, 3.0, 6.0, 12.0, 30.0];
 
 #[derive(Clone)]
 pub(super) struct Metrics {
@@ -24,7 +25,11 @@ pub(super) struct Metrics {
     dropped_votes: Counter,
     dropped_rows: Counter,
     pub late_sketches: Counter,
-    pub expired_reports: Counter,
+    pub abstentions: Counter,
+    partial_submissions: Counter,
+    incomplete_submissions: Counter,
+    problems: Family<Label, Gauge>,
+    pub first_shard_ready_seconds: Histogram,
     pub outbox_errors: Counter,
     pub damaged_files: Counter,
     pub alarms: Gauge,
@@ -61,12 +66,24 @@ impl Metrics {
             group_reachable: add_metric(registry, "group_reachable", "Whether a group answers"),
             dropped_votes: add_metric(registry, "dropped_votes", "Votes over a sketch's capacity"),
             dropped_rows: add_metric(registry, "dropped_rows", "Rows over a sketch's capacity"),
-            late_sketches: add_metric(
+            late_sketches: add_metric(registry, "late_sketches", "Sketches that missed a slot"),
+            abstentions: add_metric(registry, "abstentions", "Epochs without a submission"),
+            partial_submissions: add_metric(
                 registry,
-                "late_sketches",
-                "Sketches that missed their upload",
+                "partial_submissions",
+                "Submissions that lack records because of a start or an outage",
             ),
-            expired_reports: add_metric(registry, "expired_reports", "Reports never uploaded"),
+            incomplete_submissions: add_metric(
+                registry,
+                "incomplete_submissions",
+                "Submissions that lack votes because the traffic exceeded a limit",
+            ),
+            problems: add_metric(registry, "problem", "Whether a problem of this kind exists"),
+            first_shard_ready_seconds: add_histogram(
+                registry,
+                "first_shard_ready_seconds",
+                "Time from an epoch's close to the shares of its first shard",
+            ),
             outbox_errors: add_metric(registry, "outbox_errors", "Failed writes to the outbox"),
             damaged_files: add_metric(registry, "damaged_files", "Records and alarms set aside"),
             alarms: add_metric(registry, "alarms", "Entries that contradict signed receipts"),
@@ -110,7 +127,14 @@ impl Metrics {
             .set(is_reachable.into());
     }
 
-    pub fn record_overflow(&self, overflow: &Overflow) {
+    pub fn set_problem(&self, kind: &str, exists: bool) {
+        self.problems.get_or_create(&[("kind", kind.to_owned())]).set(exists.into());
+    }
+
+    pub fn record_losses(&self, record: &SubmissionRecord, overflow: &Overflow) {
+        let mut causes = record.losses.iter().map(|loss| loss.cause);
+        self.partial_submissions.inc_by(causes.clone().any(|c| !c.depends_on_traffic()).into());
+        self.incomplete_submissions.inc_by(causes.any(|c| c.depends_on_traffic()).into());
         self.dropped_votes.inc_by(overflow.dropped_vote_count as u64);
         self.dropped_rows.inc_by(overflow.dropped_row_count as u64);
     }

@@ -2,19 +2,17 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use prometheus_client::registry::Registry;
 use sodalis_collector::Collector;
-use sodalis_collector::intake::{Intake, IntakeParameters};
+use sodalis_collector::intake::{ClosedEpoch, Intake, IntakeParameters};
 use sodalis_host::{shorten_time_slice, start_compute_threads, wait_for_termination};
 use sodalis_ledger::Participant;
 use sodalis_net::http::create_monitoring_router;
 use sodalis_net::tls::ServerLimits;
 use sodalis_net::{Router, bind_listener};
 use sodalis_protocol::{Consortium, Epoch, Party};
-use sodalis_sketch::Report;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
@@ -24,8 +22,8 @@ use super::{Frontend, Gateway, GatewayConfig, GatewayParameters, ReportSource};
 
 #[async_trait::async_trait]
 impl ReportSource for Intake {
-    async fn close_epoch(&self, epoch: Epoch, _: Duration) -> Report {
-        Arc::unwrap_or_clone(Intake::close_epoch(self, epoch).await.report)
+    async fn close_epoch(&self, epoch: Epoch) -> ClosedEpoch {
+        Intake::close_epoch(self, epoch).await
     }
 }
 
@@ -66,7 +64,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         member: config.member.clone(),
         keyring: participant.watch_keyring(),
         consortium: participant.watch_consortium(),
-        settings: config.submission,
+        settings: config.get_submission_settings(),
         retention: config.retention.get_duration(),
     };
     let gateway = Gateway::open_with_parameters(parameters, prefixed_registry).await?;
@@ -80,6 +78,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     };
     let intake = Intake::start_with_parameters(parameters, &mut router)?;
     intake.restore_window().await;
+    intake.restore_collectors().await;
     let frontend =
         Frontend::open_for_gateway(gateway.clone(), intake.clone(), &config, prefixed_registry)
             .await?;
@@ -88,8 +87,10 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         .map(|settings| Collector::start_listeners(settings, host, Arc::new(intake.clone())))
         .transpose()?;
 
-    let monitored_gateway = gateway.clone();
-    let monitoring = create_monitoring_router(registry, move || monitored_gateway.check_health());
+    let (monitored_gateway, monitored_intake) = (gateway.clone(), intake.clone());
+    let monitoring = create_monitoring_router(registry, move || {
+        monitored_gateway.check_health(&monitored_intake)
+    });
     let serve_collectors = async {
         match collector_listener {
             Some(listener) => {
@@ -106,6 +107,8 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         never = serve_collectors => match never {},
         never = participant.follow_changes(gateway.get_ledger()) => match never {},
         served = serve_api(http_listener, frontend.clone(), monitoring, token) => served?,
+        never = gateway.monitor_health(&intake) => match never {},
+        never = intake.save_collectors_continuously() => match never {},
         never = intake.save_window_periodically() => match never {},
         never = frontend.clone().run_tasks() => match never {},
         never = notify_watchdog(&frontend.blocklist) => match never {},

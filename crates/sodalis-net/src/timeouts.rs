@@ -55,4 +55,13 @@ assert_increasing!(MIN_RETRY_DELAY, MAX_RETRY_DELAY, MAX_HEDGE_DELAY, LATENCY_ES
 
 // Gateways and collectors.
 
+/// Between a collector's heartbeats, and before it repeats a failed request.
+pub const COLLECTOR_HEARTBEAT_INTERVAL: Duration = from_millis(200);
+/// A collector that is silent for this long is down or unreachable. Its gateway then submits
+/// without it, in the late slot at the latest, which is 1.6 s after the close by default.
+pub const COLLECTOR_TIMEOUT: Duration = from_millis(1_000);
+/// For one request with up to 5 MiB of a collector's counts.
+pub const COUNT_DELIVERY_TIMEOUT: Duration = from_millis(5_000);
+assert_increasing!(COLLECTOR_HEARTBEAT_INTERVAL, COLLECTOR_TIMEOUT, COUNT_DELIVERY_TIMEOUT);
+
 // Administration commands.

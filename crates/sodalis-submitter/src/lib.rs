@@ -1,6 +1,9 @@
 //! Creating and uploading one member's submission. It needs neither a gateway nor a disk.
 
+mod builder;
 mod record;
+mod schedule;
+mod scheduled_upload;
 #[cfg(test)]
 mod tests;
 mod upload;
@@ -15,17 +18,15 @@ use sodalis_protocol::submission::{
 use sodalis_protocol::{
     Consortium, Digest, Epoch, GroupId, Keyring, Name, SignatureError, Signed, Statement,
 };
-use sodalis_sketch::{COMPONENT_COUNT, ShardPosition, Sketch, get_component_size, split_sketch};
+use sodalis_sketch::{
+    COMPONENT_COUNT, ShardPosition, Sketch, SplitShard, get_component_size, split_sketch,
+};
 
+pub use builder::{BuiltSubmission, PartSink, SubmissionBuilder, UploadPart};
 pub use record::{Inclusion, SubmissionRecord, SubmissionState, Violation};
+pub use schedule::{UploadSchedule, count_upload_bytes};
+pub use scheduled_upload::{ScheduledUpload, UploadAction};
 pub use upload::{UploadSender, Uploader, list_configured_peers};
-
-/// One shard of a submission. Its three components together disclose that part of the sketch.
-#[derive(Clone)]
-pub struct ShardShares {
-    pub commitments: [[u8; 32]; COMPONENT_COUNT],
-    pub components: [Bytes; COMPONENT_COUNT],
-}
 
 /// A signed header and all three components of every shard, which together disclose the sketch.
 pub struct Submission {
@@ -55,11 +56,23 @@ impl Submission {
         let explicit_component = find_explicit_component(consortium, epoch, member).unwrap_or(0);
         let context = compute_share_context(consortium, epoch, member);
         let shards = split_sketch(sketch, explicit_component, &context);
+        Self::from_shards(consortium, keyring, member, epoch, shards, false)
+    }
+
+    /// Signs the header of `shards`, which are in the order of their indexes.
+    fn from_shards(
+        consortium: &Consortium,
+        keyring: &Keyring,
+        member: &Name,
+        epoch: Epoch,
+        shards: Vec<SplitShard>,
+        is_partial: bool,
+    ) -> Result<Self, SignatureError> {
         let header = SubmissionHeader {
             epoch,
             member: member.clone(),
             configuration_hash: consortium.get_configuration_hash(epoch),
-            is_partial: false,
+            is_partial,
             descriptors: shards.iter().map(|shard| shard.descriptor).collect(),
         };
         Ok(Self {
@@ -67,6 +80,11 @@ impl Submission {
             header: keyring.sign_statement(header, consortium)?,
             components: (shards.into_iter()).map(|shard| shard.blobs).collect(),
         })
+    }
+
+    pub fn get_shard(&self, shard_index: usize) -> SplitShard {
+        let blobs = self.components[shard_index].clone();
+        SplitShard { descriptor: self.header.descriptors[shard_index], blobs }
     }
 
     /// Returns the attachments of the `Submit` request for `group`.

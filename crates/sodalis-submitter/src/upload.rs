@@ -17,10 +17,11 @@ use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::member_api::{GetReceipt, Submit, SubmitResponse, UploadState};
 use sodalis_protocol::submission::{Receipt, SubmissionHeader, find_explicit_component};
 use sodalis_protocol::{Consortium, Epoch, GroupId, Party, PerGroup, Signed, Statement};
+use sodalis_sketch::SplitShard;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{ShardShares, Submission, SubmissionRecord};
+use super::{Submission, SubmissionRecord};
 
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
@@ -88,12 +89,12 @@ pub fn list_configured_peers(consortium: &Consortium) -> Vec<Peer> {
 
 /// Takes the parts of one submission. No method blocks.
 pub struct UploadSender {
-    shards: BTreeMap<usize, ShardShares>,
-    submission: oneshot::Sender<(Signed<SubmissionHeader>, BTreeMap<usize, ShardShares>)>,
+    shards: BTreeMap<usize, SplitShard>,
+    submission: oneshot::Sender<(Signed<SubmissionHeader>, BTreeMap<usize, SplitShard>)>,
 }
 
 impl UploadSender {
-    pub fn send_shard(&mut self, shard_index: usize, shard: ShardShares) {
+    pub fn send_shard(&mut self, shard_index: usize, shard: SplitShard) {
         self.shards.insert(shard_index, shard);
     }
 
@@ -152,7 +153,7 @@ impl Uploader {
             let (header, shards) = receiver.await.ok()?;
             assert_eq!(header.epoch, epoch, "the header belongs to another upload");
             let id = header.compute_digest(&uploader.consortium);
-            let components = shards.into_values().map(|shard| shard.components).collect();
+            let components = shards.into_values().map(|shard| shard.blobs).collect();
             let submission = Arc::new(Submission { header, id, components });
             Some(FuturesUnordered::from_iter(GroupId::ALL.map(|group| {
                 let (uploader, submission) = (uploader.clone(), submission.clone());

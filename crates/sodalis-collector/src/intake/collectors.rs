@@ -5,14 +5,12 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use serde::Serialize;
+use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
 use sodalis_protocol::{Epoch, Loss, LossCause, Name};
 
 use crate::progress::Progress;
 use crate::{CollectorHealth, ListenerHealth};
 
-/// A collector that is silent for this long is down or unreachable. It is shorter than the time
-/// from the close to the default late slot, in which the gateway then submits without it.
-pub const COLLECTOR_TIMEOUT: Duration = Duration::from_secs(1);
 /// Two of the longest epochs, so that a forgotten process cannot repeat usable counts.
 const INSTANCE_RETENTION: Duration = Duration::from_secs(7200);
 

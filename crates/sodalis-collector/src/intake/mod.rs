@@ -30,6 +30,7 @@ use prometheus_client::registry::Registry;
 use serde::Serialize;
 use sodalis_detect::{Counts, EpochReport, Evidence, MemberPolicy, MemberSettings, SettingsError};
 use sodalis_host::Host;
+use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
 use sodalis_net::{Caller, Router};
 use sodalis_protocol::config::Timing;
 use sodalis_protocol::{Consortium, Epoch, Loss, LossCause, Name};
@@ -38,7 +39,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use collectors::{COLLECTOR_TIMEOUT, CollectorStatus, RemovalError};
+pub use collectors::{CollectorStatus, RemovalError};
 pub(crate) use messages::{GatewayState, Heartbeat, PushCounts};
 pub(crate) use queue::BatchQueue;
 

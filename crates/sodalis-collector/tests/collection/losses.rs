@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use sodalis_collector::intake::{COLLECTOR_TIMEOUT, RemovalError};
+use sodalis_collector::intake::RemovalError;
 use sodalis_collector::{CountSink, Uplink};
+use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
 use sodalis_protocol::LossCause::{self, *};
 use sodalis_protocol::Name;
 use tokio::time::{Instant, sleep, timeout};

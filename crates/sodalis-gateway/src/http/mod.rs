@@ -3,6 +3,7 @@
 mod access;
 mod assets;
 mod blocklist;
+mod collectors;
 mod epochs;
 mod error;
 mod explain;
@@ -46,6 +47,7 @@ pub async fn serve_api(
         .route("/v1/decisions/stream", get(blocklist::stream_decisions))
         .route("/v1/allowlist", get(blocklist::list_allowlist).post(blocklist::add_to_allowlist))
         .route("/v1/allowlist/{*prefix}", delete(blocklist::remove_from_allowlist))
+        .route("/v1/collectors/{name}", delete(collectors::remove_collector))
         .route("/v1/explain/{address}", get(explain::explain_address))
         .layer(Extension(Arc::<parking_lot::Mutex<blocklist::Bouncers>>::default()))
         .with_state(frontend)

@@ -110,6 +110,15 @@ paths:
                           Follows from the receipts alone, and is final once `inclusion` is set. A
                           `pending` submission can be `included`.
         default: { $ref: "#/components/responses/error" }
+  /v1/collectors/{name}:
+    delete:
+      operationId: removeCollector
+      summary: Stops expecting a collector that has been shut down for good
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+      responses:
+        "204": { description: Its absence no longer makes submissions partial. }
+        default: { $ref: "#/components/responses/error" }
   /v1/alarms:
     get:
       operationId: listAlarms
@@ -404,6 +413,17 @@ components:
               statement: { type: object, properties: { verdict: { enum: [accepted, late, conflict] } } }
               signature: { type: string }
         inclusion: { enum: [included, excluded, replaced, epoch_failed, null] }
+        losses:
+          type: array
+          description: Why the submission may lack votes. The first five causes make it partial.
+          items:
+            type: object
+            required: [cause, collector]
+            properties:
+              cause:
+                enum: [gateway_started, no_collector, collector_started, collector_unreachable,
+                  collector_suspended, socket_full, queue_full, memory_limit, sketch_capacity]
+              collector: { type: [string, "null"] }
     BlocklistSummary:
       type: object
       required: [epoch, stale, enforce, entry_count, protected_count, omitted_count]

@@ -24,7 +24,10 @@ pub async fn get_submission(
 ) -> ApiResult<Json<SubmissionView>> {
     let record = gateway.find_submission(epoch).await.map_err(ApiError::from_unavailability)?;
     let record = record.ok_or_else(|| {
-        ApiError::from_missing_resource(format!("this gateway has no record for epoch {epoch}"))
+        ApiError::from_missing_resource(match gateway.find_abstention(epoch) {
+            Some(cause) => format!("this gateway did not submit for epoch {epoch}: {cause}"),
+            None => format!("this gateway has no record for epoch {epoch}"),
+        })
     })?;
     Ok(Json(SubmissionView { state: record.get_state(), record }))
 }

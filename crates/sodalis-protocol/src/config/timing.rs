@@ -19,7 +19,7 @@ pub enum ClockKind {
 pub struct Timing {
     pub clock: ClockKind,
     pub epoch_seconds: u64,
-    /// Gateways start their upload at this offset, whatever their traffic.
+    /// Gateways send their first shard at this offset, whatever their traffic.
     pub upload_offset_ms: u64,
     /// A group stops waiting for submissions at this offset.
     pub seal_deadline_ms: u64,
@@ -34,7 +34,7 @@ impl Default for Timing {
         Self {
             clock: ClockKind::System,
             epoch_seconds: 10,
-            upload_offset_ms: 500,
+            upload_offset_ms: 100,
             seal_deadline_ms: 3_000,
             max_seal_deadline_ms: 10_000,
             vote_deadline_ms: 20_000,

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
-use std::time::Duration;
 
+use sodalis_collector::intake::ClosedEpoch;
 use sodalis_gateway::ReportSource;
 use sodalis_mpc::merge_plaintext;
 use sodalis_protocol::ledger::Manifest;
@@ -47,8 +47,8 @@ pub struct GeneratedReports(pub Vec<Name>);
 
 #[async_trait::async_trait]
 impl ReportSource for GeneratedReports {
-    async fn close_epoch(&self, epoch: Epoch, _: Duration) -> Report {
-        create_report(&self.0, epoch)
+    async fn close_epoch(&self, epoch: Epoch) -> ClosedEpoch {
+        create_report(&self.0, epoch).into()
     }
 }
 

@@ -119,7 +119,7 @@ pub(super) async fn disrupt_gateways(cluster: &Cluster, end_time: Duration) {
 pub async fn run_stragglers(world: World) {
     let cluster = start_cluster(&world).await;
     let timing = Timing::default();
-    let pause_offset_millis = timing.upload_offset_ms - 100;
+    let pause_offset_millis = timing.upload_offset_ms - 10;
     sleep(
         Duration::from_millis(timing.get_epoch_millis() + pause_offset_millis)
             - world.get_elapsed_time(),

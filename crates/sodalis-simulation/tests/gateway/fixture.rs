@@ -1,6 +1,6 @@
 //! One real gateway, and three groups of three mock nodes that record its uploads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,10 +9,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
+use sodalis_collector::intake::ClosedEpoch;
 use sodalis_gateway::{Gateway, GatewayParameters, ReportSource, SubmissionSettings};
 use sodalis_host::{Disk, Host, Job};
 use sodalis_ledger::Ledger;
 use sodalis_net::CallError;
+use sodalis_protocol::epoch::Abstain;
 use sodalis_protocol::epoch::{Roster, RosterNode};
 use sodalis_protocol::ledger::{Contributors, Manifest, Outcome};
 use sodalis_protocol::member_api::{
@@ -20,7 +22,7 @@ use sodalis_protocol::member_api::{
 };
 use sodalis_protocol::submission::{Receipt, Verdict};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Digest, Epoch, GroupId, Name, Party};
+use sodalis_protocol::{Digest, Epoch, GroupId, Loss, Name, Party};
 use sodalis_simulation::world::{Machine, Process, World};
 use sodalis_sketch::{Attributes, Report};
 use sodalis_submitter::SubmissionRecord;
@@ -29,8 +31,9 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 pub const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
-/// The upload offset, plus the network's delay.
-pub const ON_TIME_MILLIS: Range<i64> = 505..520;
+/// The last slot, in which the header leaves, plus the network's delay.
+pub const ON_TIME_MILLIS: Range<i64> = 240..275;
+pub const LATE_SLOT_MILLIS: Range<i64> = 1625..1650;
 
 #[derive(Clone, Debug)]
 pub struct Upload {
@@ -40,6 +43,7 @@ pub struct Upload {
     /// The arrival, in milliseconds after the close.
     pub offset_millis: i64,
     pub submission_id: Digest,
+    pub is_partial: bool,
     pub components: Vec<Bytes>,
     pub descriptors: Vec<sodalis_sketch::ShardDescriptor>,
 }
@@ -65,10 +69,13 @@ pub struct State {
     pub epoch_to_announce: Option<Epoch>,
     /// The time that the close of an epoch takes. The default is zero.
     pub report_delays: BTreeMap<Epoch, Duration>,
+    pub losses: BTreeSet<Loss>,
     /// Replaces the gateway's compute runtime.
     pub compute_runtime: Option<Handle>,
     pub uploads: Vec<Upload>,
     pub announcements: Vec<(GroupId, Epoch)>,
+    /// Each with its arrival, in milliseconds after the close.
+    pub abstentions: Vec<(Epoch, u64)>,
     ledgers: Vec<Ledger>,
     gateway: Option<Arc<Gateway>>,
 }
@@ -113,12 +120,12 @@ pub fn get_reported_host(epoch: Epoch) -> IpAddr {
 
 #[async_trait::async_trait]
 impl ReportSource for Fixture {
-    async fn close_epoch(&self, epoch: Epoch, _: Duration) -> Report {
+    async fn close_epoch(&self, epoch: Epoch) -> ClosedEpoch {
         let delay = self.state.lock().report_delays.get(&epoch).copied().unwrap_or_default();
         sleep(delay).await;
         let mut report = Report::default();
         report.add_host(get_reported_host(epoch), 5, Attributes::default());
-        report
+        ClosedEpoch { losses: self.state.lock().losses.clone(), ..report.into() }
     }
 }
 
@@ -176,6 +183,19 @@ impl Fixture {
             offsets.len() == 3 && offsets.iter().all(|offset| expected.contains(offset)),
             "epoch {epoch}: expected 3 uploads at {expected:?} ms, got {offsets:?}"
         );
+    }
+
+    /// Asserts that each group received no header for `epoch`, and an abstention within `expected`.
+    #[track_caller]
+    pub fn assert_abstained_at(&self, epoch: Epoch, expected: Range<u64>) {
+        let abstentions = self.state.lock().abstentions.clone().into_iter();
+        let offsets: Vec<_> =
+            abstentions.filter(|a| a.0 == epoch).map(|(_, offset)| offset).collect();
+        assert!(
+            offsets.len() == 3 && offsets.iter().all(|offset| expected.contains(offset)),
+            "epoch {epoch}: expected 3 abstentions at {expected:?} ms, got {offsets:?}"
+        );
+        assert_eq!(self.list_uploads(epoch).len(), 0, "epoch={epoch}");
     }
 
     pub fn has_shares(&self, epoch: Epoch) -> bool {
@@ -237,6 +257,14 @@ impl Fixture {
             fixture.state.lock().announcements.push((group, request.epoch));
             Ok(())
         });
+        router.add_route(&node, async |(fixture, ..), _, Abstain(abstention)| {
+            let consortium = &fixture.keys.consortium;
+            abstention.verify_signature(consortium).unwrap();
+            let offset_millis =
+                fixture.world.get_unix_millis() - consortium.get_close_millis(abstention.epoch);
+            fixture.state.lock().abstentions.push((abstention.epoch, offset_millis));
+            Ok(())
+        });
         router.add_route_with_attachments(
             &node,
             async |(fixture, machine, group), _, request, parts| {
@@ -287,6 +315,7 @@ impl Fixture {
                 node,
                 offset_millis,
                 submission_id,
+                is_partial: header.is_partial,
                 components,
                 descriptors: header.descriptors.clone(),
             });

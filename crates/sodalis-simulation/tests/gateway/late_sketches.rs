@@ -1,14 +1,14 @@
-//! An upload starts on time however slow the gateway is, and late votes go into a later upload.
+//! A submission holds its own epoch's votes, and leaves on time, in the late slot, or not at all.
 
 use std::time::Duration;
 
 use sodalis_mpc::merge_plaintext;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Epoch};
+use sodalis_protocol::{Consortium, Epoch, LossCause};
 use sodalis_simulation::world::run_simulation;
 use sodalis_sketch::{Sketch, open_component};
 
-use crate::fixture::{FIRST_EPOCH, Fixture, ON_TIME_MILLIS, get_reported_host};
+use crate::fixture::{FIRST_EPOCH, Fixture, LATE_SLOT_MILLIS, ON_TIME_MILLIS, get_reported_host};
 
 fn reconstruct_sketch(fixture: &Fixture, epoch: Epoch) -> Sketch {
     let layout = fixture.keys.consortium.get_configuration(epoch).create_layout(epoch);
@@ -56,46 +56,66 @@ fn first_upload_of_a_new_member_has_no_votes_from_before_its_membership() {
 }
 
 #[test]
-fn slow_reports_delay_their_votes_and_never_an_upload() {
-    let cases: [(&[u64], &[&[u64]]); 6] = [
-        (&[0, 470], &[&[0], &[1], &[2]]),
-        // The last uploaded report stands in for a late one, unless an earlier one is pending.
-        (&[480, 0, 510, 9000], &[&[], &[0, 1], &[1], &[2], &[3, 4], &[5]]),
-        // A lasting overload delays every report by one epoch.
-        (&[700, 700, 700], &[&[], &[0], &[1], &[2, 3], &[4]]),
-        (&[10_200], &[&[], &[0, 1], &[2]]),
-        (&[25_000], &[&[], &[], &[], &[0, 1, 2, 3], &[4]]),
-        // Votes expire after three epochs.
-        (&[0, 35_000], &[&[0], &[0], &[0], &[0], &[], &[2, 3, 4, 5]]),
+fn slow_report_leaves_in_a_fixed_slot_of_its_own_epoch_or_never() {
+    let [on_time, late] = [ON_TIME_MILLIS, LATE_SLOT_MILLIS].map(Some);
+    let cases = [
+        (0, &on_time),
+        (95, &on_time),
+        (105, &late),
+        (1600, &late),
+        (1650, &None),
+        (0, &on_time),
+        // This report also delays the next two.
+        (20_500, &None),
+        (0, &None),
+        (0, &late),
+        (0, &on_time),
     ];
-    for (delays_millis, expected) in cases {
-        run_simulation(0, async |world| {
-            let delays = (0..).zip(delays_millis);
-            let delays =
-                delays.map(|(index, &ms)| (FIRST_EPOCH + index, Duration::from_millis(ms)));
-            let fixture =
-                Fixture::start_servers(&world, |f| f.state.lock().report_delays.extend(delays));
-            for (epoch, expected) in (0..).map(|index| FIRST_EPOCH + index).zip(expected) {
-                fixture.sleep_until(epoch, 9000).await;
-                fixture.assert_uploaded_at(epoch, ON_TIME_MILLIS);
-                let carried = list_carried_epochs(&fixture, epoch);
-                assert_eq!(carried, *expected, "delays_millis={delays_millis:?}");
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        for (index, (delay_millis, expected)) in (0..).zip(cases) {
+            let epoch = FIRST_EPOCH + index;
+            fixture.state.lock().report_delays.insert(epoch, Duration::from_millis(delay_millis));
+            fixture.sleep_until(epoch, 9000).await;
+            if let Some(expected) = expected {
+                fixture.assert_uploaded_at(epoch, expected.clone());
+                assert_eq!(list_carried_epochs(&fixture, epoch), [index]);
+            } else {
+                fixture.assert_abstained_at(epoch, 1625..1650);
             }
-        });
-    }
+        }
+    });
 }
 
 #[test]
-fn uploads_start_on_time_while_no_compute_job_runs() {
+fn gateway_abstains_on_time_while_no_compute_job_runs() {
     // Nothing drives this runtime.
     let stalled_runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     run_simulation(0, async |world| {
         let handle = Some(stalled_runtime.handle().clone());
         let fixture = Fixture::start_servers(&world, |f| f.state.lock().compute_runtime = handle);
-        for epoch in (0..5).map(|index| FIRST_EPOCH + index) {
+        for epoch in (0..3).map(|index| FIRST_EPOCH + index) {
+            fixture.sleep_until(epoch, 3000).await;
+            fixture.assert_abstained_at(epoch, 1625..1650);
+        }
+    });
+}
+
+#[test]
+fn only_a_loss_that_is_independent_of_traffic_makes_the_header_partial() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        let cases = [
+            (LossCause::GatewayStarted, true),
+            (LossCause::CollectorUnreachable, true),
+            (LossCause::SocketFull, false),
+            (LossCause::MemoryLimit, false),
+        ];
+        for (epoch, (cause, expected)) in (0..).map(|index| FIRST_EPOCH + index).zip(cases) {
+            fixture.state.lock().losses = [cause.into()].into();
             fixture.sleep_until(epoch, 1000).await;
-            fixture.assert_uploaded_at(epoch, ON_TIME_MILLIS);
-            assert_eq!(list_carried_epochs(&fixture, epoch), [0; 0]);
+            assert_eq!(fixture.list_uploads(epoch)[0].is_partial, expected, "{cause}");
+            assert_eq!(fixture.get_record(epoch).await.losses, [cause.into()].into());
         }
     });
 }
@@ -114,41 +134,37 @@ fn slow_disk_delays_neither_the_upload_nor_the_votes() {
 }
 
 #[test]
-fn gateway_that_was_suspended_past_the_offset_takes_a_fixed_time() {
-    for (delay_millis, expected) in [(0, &[0][..]), (400, &[0]), (900, &[])] {
-        run_simulation(0, async |world| {
-            let delays = [(FIRST_EPOCH, Duration::from_millis(delay_millis))];
-            let fixture =
-                Fixture::start_servers(&world, |f| f.state.lock().report_delays.extend(delays));
-            tokio::time::sleep(Duration::from_millis(9900)).await;
-            // No timer fires during the jump.
-            tokio::time::advance(Duration::from_millis(1100)).await;
-            fixture.sleep_until(FIRST_EPOCH, 3000).await;
-            fixture.assert_uploaded_at(FIRST_EPOCH, 1505..1520);
-            assert_eq!(list_carried_epochs(&fixture, FIRST_EPOCH), expected);
-        });
-    }
+fn gateway_that_was_suspended_at_the_close_uses_the_late_slot() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        tokio::time::sleep(Duration::from_millis(9990)).await;
+        // No timer fires during the jump.
+        tokio::time::advance(Duration::from_millis(490)).await;
+        fixture.sleep_until(FIRST_EPOCH + 1, 1000).await;
+        fixture.assert_uploaded_at(FIRST_EPOCH, LATE_SLOT_MILLIS);
+        assert_eq!(list_carried_epochs(&fixture, FIRST_EPOCH), [0]);
+        assert_eq!(list_carried_epochs(&fixture, FIRST_EPOCH + 1), [1]);
+    });
 }
 
 #[test]
-fn crash_at_any_time_lets_one_submission_leave() {
-    let crash_offsets = [100, 474, 476, 478, 480, 499, 501, 503, 506, 700];
-    for (seed, crash_millis) in (0..).zip(crash_offsets) {
+fn gateway_that_restarts_after_the_close_resends_its_submission_or_abstains_at_once() {
+    for (seed, crash_millis) in (0..).zip([1, 99, 150, 240, 246, 248, 250, 252, 256, 270, 700]) {
         run_simulation(seed, async |world| {
-            // The submission of the second epoch holds the first epoch's votes, and not its own.
-            let delays = [FIRST_EPOCH, FIRST_EPOCH + 1].map(|e| (e, Duration::from_millis(600)));
-            let fixture =
-                Fixture::start_servers(&world, |f| f.state.lock().report_delays.extend(delays));
-            fixture.sleep_until(FIRST_EPOCH + 1, crash_millis).await;
+            let fixture = Fixture::start_servers(&world, |_| {});
+            fixture.sleep_until(FIRST_EPOCH, crash_millis).await;
             fixture.get_machine("m01").cut_power();
+            let has_shares = fixture.has_shares(FIRST_EPOCH);
             fixture.get_machine("m01").start_process();
-            fixture.sleep_until(FIRST_EPOCH + 2, 1000).await;
+            fixture.sleep_until(FIRST_EPOCH, crash_millis + 200).await;
+            let abstention_count = fixture.state.lock().abstentions.len();
+            assert_eq!(abstention_count, if has_shares { 0 } else { 3 }, "seed={seed}");
+            fixture.sleep_until(FIRST_EPOCH + 1, 1000).await;
 
-            let mut uploads = fixture.list_uploads(FIRST_EPOCH + 1);
+            let mut uploads = fixture.list_uploads(FIRST_EPOCH);
             uploads.dedup_by_key(|upload| upload.submission_id);
-            assert!(uploads.len() <= 1, "crash_millis={crash_millis}");
-            assert!(uploads.len() == 1 || crash_millis < 499, "crash_millis={crash_millis}");
-            assert_eq!(list_carried_epochs(&fixture, FIRST_EPOCH + 2), [2]);
+            assert!((usize::from(has_shares)..=1).contains(&uploads.len()), "seed={seed}");
+            assert_eq!(list_carried_epochs(&fixture, FIRST_EPOCH + 1), [1]);
         });
     }
 }

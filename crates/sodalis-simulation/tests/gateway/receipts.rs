@@ -147,7 +147,7 @@ fn gateway_with_a_disk_from_before_the_receipts_recovers_them_or_shows_the_inclu
             };
             let delay = Behavior::Delay(Duration::from_millis(400));
             let fixture = Fixture::start_servers(&world, |fixture| set_behavior(fixture, delay));
-            fixture.sleep_until(FIRST_EPOCH, 700).await;
+            fixture.sleep_until(FIRST_EPOCH, 450).await;
             let machine = fixture.get_machine("m01");
             let backup = machine.file_system.lock().take_backup();
             let submission_id = fixture.get_record(FIRST_EPOCH).await.submission_id;
@@ -172,7 +172,7 @@ fn acknowledgement_survives_a_power_loss_as_soon_as_it_is_shown() {
     for seed in 0..10 {
         run_simulation(seed, async |world| {
             let fixture = Fixture::start_servers(&world, |_| {});
-            fixture.sleep_until(FIRST_EPOCH, 490).await;
+            fixture.sleep_until(FIRST_EPOCH, 252).await;
             let get_state = async || fixture.get_record(FIRST_EPOCH).await.get_state();
             while get_state().await == SubmissionState::Pending {
                 sleep(Duration::from_millis(1)).await;

@@ -22,8 +22,6 @@ use crate::local_cluster::{
 
 const RECORDS_PER_SECOND: u64 = 2_000;
 const PRINTED_SOURCE_COUNT: usize = 8;
-/// Traffic starts in the current epoch if at least this part of it remains.
-const MIN_REMAINING_PERCENT: u64 = 40;
 /// The time that the last result may take from its epoch's close.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -61,8 +59,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut supervisor = Supervisor::start_local(arguments.dir.as_deref(), specification)?;
     supervisor.wait_until_healthy(&shutdown)?;
 
-    let first_epoch = timing
-        .get_epoch_at(get_unix_millis() + timing.get_epoch_millis() * MIN_REMAINING_PERCENT / 100);
+    // The epoch in which a gateway started is partial.
+    let first_epoch = timing.get_epoch_at(get_unix_millis()) + 1;
     let traffic_arguments = TrafficArguments {
         seed: arguments.seed,
         scenario: Scenario::Light,

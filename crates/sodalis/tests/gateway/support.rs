@@ -6,13 +6,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use ipnet::IpNet;
 use prometheus_client::registry::Registry;
 use serde_json::Value;
 use sodalis_collector::Collector;
-use sodalis_collector::intake::{Intake, IntakeParameters};
+use sodalis_collector::intake::{ClosedEpoch, Intake, IntakeParameters};
 use sodalis_gateway::http::{ApiToken, serve_api};
 use sodalis_gateway::{Frontend, Gateway, GatewayConfig, GatewayParameters, ReportSource};
 use sodalis_generator::{Exporter, FlowRecord, Format, UdpSink};
@@ -83,8 +82,8 @@ impl Transport for Disconnected {
 
 #[async_trait::async_trait]
 impl ReportSource for Disconnected {
-    async fn close_epoch(&self, _: Epoch, _: Duration) -> Report {
-        Report::default()
+    async fn close_epoch(&self, _: Epoch) -> ClosedEpoch {
+        ClosedEpoch::default()
     }
 }
 

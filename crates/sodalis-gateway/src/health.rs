@@ -1,0 +1,163 @@
+//! What is wrong with a gateway. One list feeds its log, `/healthz`, `/v1/status` and metrics.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use serde::Serialize;
+use sodalis_collector::intake::{FlowHistory, Intake};
+use sodalis_protocol::Epoch;
+use sodalis_protocol::ledger::{Entry, Status};
+
+use super::Gateway;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Exporters commonly repeat their templates once a minute.
+const NO_FLOWS_TIMEOUT_MILLIS: u64 = 60_000;
+/// Withheld epochs are critical once there are this many in a row, and they span
+/// `MIN_CRITICAL_WITHHELD_SECONDS`. Fewer follow from every restart in a small consortium.
+const MIN_CRITICAL_WITHHELD_COUNT: u64 = 3;
+const MIN_CRITICAL_WITHHELD_SECONDS: u64 = 30;
+/// Every epoch has a write, so a disk that still fails renews its error within this many.
+const DISK_ERROR_EPOCH_COUNT: u64 = 2;
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Problem {
+    /// The label of `sodalis_gateway_problem`.
+    pub kind: &'static str,
+    pub message: String,
+    /// Whether it makes `/healthz` fail.
+    pub is_critical: bool,
+}
+
+/// The `message` and `is_critical` of a [`Problem`], if there is one.
+type Finding = Option<(String, bool)>;
+
+/// What the newest results of epochs that this process has wholly seen say about the member.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ResultHealth {
+    /// The first and the last epoch that were withheld since the last published one.
+    withheld_epochs: Option<(Epoch, Epoch)>,
+    is_absent: bool,
+}
+
+impl Gateway {
+    pub fn list_problems(&self, intake: &Intake) -> Vec<Problem> {
+        let create_problem = |(kind, finding): (_, Finding)| {
+            finding.map(|(message, is_critical)| Problem { kind, message, is_critical })
+        };
+        self.run_checks(intake).into_iter().filter_map(create_problem).collect()
+    }
+
+    /// Fails with the critical problems, one on each line.
+    pub fn check_health(&self, intake: &Intake) -> Result<(), String> {
+        let problems = self.list_problems(intake).into_iter().filter(|problem| problem.is_critical);
+        let messages: Vec<_> = problems.map(|problem| problem.message).collect();
+        if messages.is_empty() { Ok(()) } else { Err(messages.join("\n")) }
+    }
+
+    /// Logs each problem when it begins and ends, and keeps its metric current.
+    pub async fn monitor_health(&self, intake: &Intake) -> Infallible {
+        // Every process starts without contact to the groups, which is not worth a warning.
+        let mut previous = self.run_checks(intake);
+        loop {
+            if let Some(epoch) = self.ledger.get_head().next_epoch.get_previous()
+                && epoch > self.get_start_epoch()
+                && let Ok(Some(entry)) = self.ledger.read_entry(epoch).await
+            {
+                self.update_result_health(&entry);
+            }
+            let current = self.run_checks(intake);
+            for ((kind, finding), (_, previous_finding)) in current.iter().zip(&previous) {
+                self.metrics.set_problem(kind, finding.is_some());
+                match finding {
+                    _ if finding == previous_finding => {}
+                    Some((message, true)) => tracing::error!(kind, "{message}"),
+                    Some((message, false)) => tracing::warn!(kind, "{message}"),
+                    None => tracing::info!(kind, "the problem has ended"),
+                }
+            }
+            previous = current;
+            tokio::time::sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    fn update_result_health(&self, entry: &Entry) {
+        let Some(manifest) = entry.outcome.get_manifest() else { return };
+        let mut health = self.result_health.lock();
+        health.is_absent = !manifest.contributors.contains_key(&self.member);
+        let first_epoch = health.withheld_epochs.map_or(entry.epoch, |(first, _)| first);
+        let is_withheld = entry.outcome.get_status() == Status::Withheld;
+        health.withheld_epochs = is_withheld.then_some((first_epoch, entry.epoch));
+    }
+
+    fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 7] {
+        let is_absent = self.result_health.lock().is_absent;
+        let absence = "the newest result lacks this member; /v1/submissions/{epoch} has the cause";
+        [
+            ("groups_unreachable", self.check_groups()),
+            ("catching_up", self.check_catch_up().err().map(|message| (message, true))),
+            ("collector_unreachable", check_collectors(intake)),
+            ("no_flows", self.check_flows(intake)),
+            ("epochs_withheld", self.check_withheld_epochs()),
+            ("member_absent", is_absent.then(|| (absence.to_owned(), false))),
+            ("disk_failing", self.check_disk()),
+        ]
+    }
+
+    /// A submission needs at least two groups.
+    fn check_groups(&self) -> Finding {
+        let health = self.group_health.lock();
+        let unreachable = health.iter_by_group().filter(|(_, health)| !health.is_reachable);
+        let names: Vec<_> = unreachable.map(|(group, _)| group.to_string()).collect();
+        (names.len() > 1).then(|| (format!("groups {} are unreachable", names.join(", ")), true))
+    }
+
+    /// A gateway that has never had flows stays healthy, because it is set up before its exporters.
+    fn check_flows(&self, intake: &Intake) -> Finding {
+        let uptime_millis =
+            self.clock.get_unix_millis().saturating_sub(self.clock.get_origin_millis());
+        let history = intake.get_flow_history();
+        let message = "no flow record has arrived since the gateway started; check the exporters";
+        (history != FlowHistory::SinceStart && uptime_millis >= NO_FLOWS_TIMEOUT_MILLIS)
+            .then(|| (message.to_owned(), history == FlowHistory::BeforeStart))
+    }
+
+    fn check_withheld_epochs(&self) -> Finding {
+        let (first_epoch, last_epoch) = self.result_health.lock().withheld_epochs?;
+        let consortium = self.get_consortium();
+        let configuration = consortium.get_configuration(last_epoch);
+        let epoch_count = last_epoch.0.saturating_sub(first_epoch.0) + 1;
+        let is_critical = epoch_count >= MIN_CRITICAL_WITHHELD_COUNT
+            && epoch_count * configuration.timing.epoch_seconds >= MIN_CRITICAL_WITHHELD_SECONDS;
+        let message = format!(
+            "results are withheld since epoch {first_epoch}: fewer than min_contributors = {} \
+             members contribute in full",
+            configuration.min_contributors
+        );
+        Some((message, is_critical))
+    }
+
+    fn check_disk(&self) -> Finding {
+        let current_epoch = self.get_current_epoch();
+        let outbox_error = self.outbox_error.lock().clone();
+        let recent_error = outbox_error
+            .filter(|(epoch, _)| epoch.0.abs_diff(current_epoch.0) < DISK_ERROR_EPOCH_COUNT);
+        let error = self.ledger.get_write_error().or(recent_error.map(|(_, error)| error))?;
+        let message = format!(
+            "cannot write to the data directory ({error}); new results and receipts are in memory \
+             only"
+        );
+        Some((message, true))
+    }
+}
+
+fn check_collectors(intake: &Intake) -> Finding {
+    let names: Vec<_> =
+        intake.list_unreachable_collectors().iter().map(|n| n.to_string()).collect();
+    let message = format!(
+        "submissions are partial while these collectors are down or unreachable: {}; start each, \
+         or remove it with DELETE /v1/collectors/{{name}}",
+        names.join(", ")
+    );
+    (!names.is_empty()).then_some((message, true))
+}

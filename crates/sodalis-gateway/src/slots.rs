@@ -1,0 +1,170 @@
+//! Runs one epoch's [`ScheduledUpload`]: its timer, its builds and its uploads.
+//!
+//! The timer never waits for a report, the compute threads, the network or the disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::Shared;
+use futures::{FutureExt, StreamExt};
+use sodalis_collector::intake::ClosedEpoch;
+use sodalis_protocol::Epoch;
+use sodalis_sketch::Parallelism;
+use sodalis_submitter::{
+    BuiltSubmission, PartSink, ScheduledUpload, SubmissionBuilder, UploadAction, UploadPart,
+    UploadSchedule,
+};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Gateway;
+use super::abstention::AbstentionCause;
+use super::delivery::ReceiptStream;
+
+/// What an upload needs that does not depend on the report.
+pub(super) struct PreparedUpload {
+    builder: Arc<SubmissionBuilder>,
+    upload: ScheduledUpload<UploadPart>,
+}
+
+/// A submission that is being built. Dropping it cancels the shards that have not been started.
+struct Build {
+    parts: mpsc::UnboundedReceiver<(usize, UploadPart)>,
+    _task: AbortOnDropHandle<()>,
+}
+
+/// The compute threads' end of a [`Build`].
+struct BuildSink {
+    gateway: Arc<Gateway>,
+    close_time: Instant,
+    parts: mpsc::UnboundedSender<(usize, UploadPart)>,
+}
+
+impl PartSink for BuildSink {
+    fn is_closed(&self) -> bool {
+        self.parts.is_closed()
+    }
+
+    fn add_part(&self, slot_index: usize, part: UploadPart) {
+        let (metrics, seconds) = (&self.gateway.metrics, self.close_time.elapsed().as_secs_f64());
+        let is_last = part.completion.is_some();
+        let is_awaited = self.parts.send((slot_index, part)).is_ok();
+        if is_awaited && slot_index == 0 {
+            metrics.first_shard_ready_seconds.observe(seconds);
+        } else if is_awaited && is_last {
+            metrics.sketch_ready_seconds.observe(seconds);
+        }
+        tracing::trace!(slot_index, seconds, "shard ready");
+    }
+}
+
+impl Gateway {
+    /// Takes a few milliseconds on the calling thread, because the compute threads may all be busy.
+    pub(super) fn prepare_upload(&self, epoch: Epoch) -> PreparedUpload {
+        let builder = SubmissionBuilder::new(self.get_consortium(), self.member.clone(), epoch);
+        let configuration = builder.consortium.get_configuration(epoch);
+        let offset = Duration::from_millis(self.settings.get_offset_millis(&configuration.timing));
+        let schedule =
+            UploadSchedule::new(configuration, offset, self.settings.upload_mbit_per_second);
+        let upload = ScheduledUpload::new(schedule, builder.create_filler());
+        PreparedUpload { builder: Arc::new(builder), upload }
+    }
+
+    /// Delivers the submission for `epoch`, which has just closed, or abstains.
+    pub(super) async fn submit_epoch(
+        self: Arc<Self>,
+        epoch: Epoch,
+        mut prepared: PreparedUpload,
+        closed_epoch: oneshot::Receiver<ClosedEpoch>,
+    ) {
+        let hash = self.get_consortium().get_configuration_hash(epoch);
+        let builder = &prepared.builder;
+        if builder.epoch != epoch || builder.consortium.get_configuration_hash(epoch) != hash {
+            prepared = self.prepare_upload(epoch);
+        }
+        let Some((built, receipts)) = self.run_slots(prepared, closed_epoch.shared()).await else {
+            return self.abstain_from_epoch(epoch, AbstentionCause::NotReady).await;
+        };
+        let BuiltSubmission { submission, record, overflow } = *built;
+        self.metrics.record_losses(&record, &overflow);
+        for loss in &record.losses {
+            let is_partial = !loss.cause.depends_on_traffic();
+            tracing::warn!(epoch = epoch.0, is_partial, "the submission may lack votes: {loss}");
+        }
+        self.start_delivery(submission, record, receipts).await;
+    }
+
+    /// Returns the submission whose header it has sent, if there is one.
+    async fn run_slots(
+        self: &Arc<Self>,
+        PreparedUpload { builder, mut upload }: PreparedUpload,
+        closed_epoch: Shared<oneshot::Receiver<ClosedEpoch>>,
+    ) -> Option<(Box<BuiltSubmission>, ReceiptStream)> {
+        let epoch = builder.epoch;
+        let close_time = self.clock.convert_to_instant(builder.consortium.get_close_millis(epoch));
+        let start_build = || self.start_build(builder.clone(), closed_epoch.clone(), close_time);
+        let (mut build, mut is_late) = (start_build(), false);
+        let (mut sender, mut receipts) = self.start_upload(epoch);
+        let mut abandoned_upload = None;
+        let mut record_lateness = || {
+            if !std::mem::replace(&mut is_late, true) {
+                tracing::warn!(epoch = epoch.0, "a shard of the sketch missed its slot");
+                self.metrics.late_sketches.inc();
+            }
+        };
+        while let Some(timeout) = upload.get_timeout() {
+            // No receipt precedes the header, so this only drives the uploads.
+            let streams = abandoned_upload.iter_mut().chain([&mut receipts]);
+            let mut streams = futures::stream::select_all(streams);
+            tokio::select! {
+                biased;
+                () = sleep_until(close_time + timeout) => {}
+                Some(_) = streams.next() => {}
+            }
+            drop(streams);
+            while let Ok((slot_index, part)) = build.parts.try_recv() {
+                upload.add_part(slot_index, part);
+            }
+            for action in upload.handle_timeout(close_time.elapsed()) {
+                match action {
+                    UploadAction::Send(UploadPart { shard_index, shard, completion }) => {
+                        sender.send_shard(shard_index, shard);
+                        if let Some(built) = completion {
+                            sender.send_header(built.submission.header.clone());
+                            return Some((built, receipts));
+                        }
+                    }
+                    UploadAction::Rebuild => {
+                        abandoned_upload = Some(receipts);
+                        ((sender, receipts), build) = (self.start_upload(epoch), start_build());
+                        record_lateness();
+                    }
+                    UploadAction::Abstain => record_lateness(),
+                }
+            }
+        }
+        None
+    }
+
+    fn start_build(
+        self: &Arc<Self>,
+        builder: Arc<SubmissionBuilder>,
+        closed_epoch: Shared<oneshot::Receiver<ClosedEpoch>>,
+        close_time: Instant,
+    ) -> Build {
+        let (sender, parts) = mpsc::unbounded_channel();
+        let sink = BuildSink { gateway: self.clone(), close_time, parts: sender };
+        let (host, keyring) = (self.host.clone(), self.keyring.borrow().clone());
+        let parallelism = Parallelism::new(host.get_job_thread_count());
+        let task = tokio::spawn(async move {
+            let Ok(ClosedEpoch { report, losses }) = closed_epoch.await else { return };
+            let epoch = builder.epoch.0;
+            let build = move || builder.build_parts(&report, losses, &keyring, parallelism, &sink);
+            if let Err(error) = host.run_compute(build).await {
+                tracing::error!(epoch, %error, "cannot sign the submission");
+            }
+        });
+        Build { parts, _task: AbortOnDropHandle::new(task) }
+    }
+}

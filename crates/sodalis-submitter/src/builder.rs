@@ -1,0 +1,113 @@
+//! Turns a report into a submission, shard by shard, in the order of the slots.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use sodalis_protocol::submission::{compute_share_context, find_explicit_component};
+use sodalis_protocol::{Consortium, Epoch, Keyring, Loss, LossCause, Name, SignatureError};
+use sodalis_sketch::{
+    Layout, Level, Overflow, Parallelism, Report, SketchBuilder, SplitShard, create_filler_shard,
+    split_shard,
+};
+
+use crate::{Submission, SubmissionRecord};
+
+/// What one slot sends.
+pub struct UploadPart {
+    pub shard_index: usize,
+    pub shard: SplitShard,
+    /// Present in the last slot, unless the shard is filler.
+    pub completion: Option<Box<BuiltSubmission>>,
+}
+
+pub struct BuiltSubmission {
+    pub submission: Submission,
+    pub record: SubmissionRecord,
+    pub overflow: Overflow,
+}
+
+/// Takes the parts of one build as they become ready.
+pub trait PartSink: Sync {
+    /// Returns whether the remaining parts are no longer needed.
+    fn is_closed(&self) -> bool;
+
+    fn add_part(&self, slot_index: usize, part: UploadPart);
+}
+
+/// Builds one member's shares for one epoch.
+pub struct SubmissionBuilder {
+    pub consortium: Arc<Consortium>,
+    pub epoch: Epoch,
+    member: Name,
+    layout: Layout,
+    explicit_component: usize,
+    context: [u8; 32],
+}
+
+impl SubmissionBuilder {
+    pub fn new(consortium: Arc<Consortium>, member: Name, epoch: Epoch) -> Self {
+        Self {
+            layout: consortium.get_configuration(epoch).create_layout(epoch),
+            // For an unknown member, signing reports the error.
+            explicit_component: find_explicit_component(&consortium, epoch, &member).unwrap_or(0),
+            context: compute_share_context(&consortium, epoch, &member),
+            consortium,
+            epoch,
+            member,
+        }
+    }
+
+    /// Returns a part without votes for each slot. No group can tell it from a real one.
+    pub fn create_filler(&self) -> Vec<UploadPart> {
+        let Self { layout, explicit_component, context, .. } = self;
+        let create_part = |shard_index| {
+            let shard = create_filler_shard(layout, shard_index, *explicit_component, context);
+            UploadPart { shard_index, shard, completion: None }
+        };
+        layout.list_upload_order().into_iter().map(create_part).collect()
+    }
+
+    /// Builds a submission of `report`, with new table seeds and shares in each call.
+    pub fn build_parts(
+        &self,
+        report: &Report,
+        mut losses: BTreeSet<Loss>,
+        keyring: &Keyring,
+        parallelism: Parallelism,
+        sink: &impl PartSink,
+    ) -> Result<(), SignatureError> {
+        let vote_count = Level::ALL.iter().map(|&level| report.count_votes(level)).sum();
+        let parallelism = parallelism.limit_to_elements(vote_count);
+        let sketch = SketchBuilder::new(&self.layout, &[report], parallelism);
+        let build_shard =
+            |index| split_shard(&sketch.build_shard(index), self.explicit_component, &self.context);
+        let mut order = self.layout.list_upload_order();
+        // The last shard tells whether any other overflowed.
+        let last_index = order.pop().expect("a layout has shards");
+        let build_part = |(slot_index, &shard_index): (usize, &usize)| {
+            let shard = (!sink.is_closed()).then(|| build_shard(shard_index))?;
+            let part = UploadPart { shard_index, shard: shard.clone(), completion: None };
+            sink.add_part(slot_index, part);
+            Some((shard_index, shard))
+        };
+        let shards = parallelism.map_tasks(order.iter().enumerate(), build_part);
+        let Some(mut shards) = shards.into_iter().collect::<Option<Vec<_>>>() else {
+            return Ok(());
+        };
+        let shard = build_shard(last_index);
+        shards.push((last_index, shard.clone()));
+        shards.sort_by_key(|(shard_index, _)| *shard_index);
+
+        let is_partial = losses.iter().any(|loss| !loss.cause.depends_on_traffic());
+        let shards = shards.into_iter().map(|(_, shard)| shard).collect();
+        let Self { consortium, member, epoch, .. } = self;
+        let submission =
+            Submission::from_shards(consortium, keyring, member, *epoch, shards, is_partial)?;
+        let overflow = sketch.sum_overflow();
+        losses.extend((overflow != Overflow::default()).then(|| LossCause::SketchCapacity.into()));
+        let record = SubmissionRecord { losses, ..SubmissionRecord::new(&submission) };
+        let completion = Some(Box::new(BuiltSubmission { submission, record, overflow }));
+        sink.add_part(order.len(), UploadPart { shard_index: last_index, shard, completion });
+        Ok(())
+    }
+}

@@ -1,0 +1,95 @@
+//! When each shard leaves. The times depend only on public values.
+
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use sodalis_protocol::Configuration;
+use sodalis_sketch::{Layout, get_component_size};
+
+/// The time from the first slot to the last, unless the rate needs more or the deadline allows
+/// less. A group of 8 nodes at 0.7 Gbit/s takes about as long to receive 40 submissions.
+const SLOT_SPAN: Duration = Duration::from_millis(150);
+/// The slots take at most this fraction of the time from the first one to the seal deadline.
+const MAX_SPAN_DIVISOR: u32 = 4;
+
+/// Times after an epoch's close.
+#[derive(Clone, Debug, PartialEq)]
+pub struct UploadSchedule {
+    /// One for each shard of [`Layout::list_upload_order`]. The header follows the last shard.
+    pub slots: Vec<Duration>,
+    /// When a gateway that missed a slot sends a whole submission. It is halfway between the last
+    /// slot and the latest start that meets the seal deadline, and absent if there is no such time.
+    pub late_slot: Option<Duration>,
+}
+
+impl UploadSchedule {
+    /// `mbit_per_second` is the highest sending rate to one group.
+    pub fn new(
+        configuration: &Configuration,
+        first_slot: Duration,
+        mbit_per_second: Option<NonZeroU32>,
+    ) -> Self {
+        let layout = configuration.create_layout(configuration.first_epoch);
+        let compute_transfer_time = |byte_count: u64| {
+            Duration::from_micros(
+                mbit_per_second.map_or(0, |r| 8 * byte_count / u64::from(r.get())),
+            )
+        };
+        let deadline = Duration::from_millis(configuration.timing.seal_deadline_ms);
+        let total_byte_count = count_upload_bytes(&layout);
+        let transfer_time = compute_transfer_time(total_byte_count);
+        let max_span = deadline.saturating_sub(first_slot) / MAX_SPAN_DIVISOR;
+        let span = SLOT_SPAN.min(max_span).max(transfer_time);
+        let mut sent_byte_count = 0;
+        let compute_slot = |shard| {
+            let delay_millis = span.as_millis() as u64 * sent_byte_count / total_byte_count;
+            sent_byte_count += count_shard_bytes(&layout, shard);
+            first_slot + Duration::from_millis(delay_millis)
+        };
+        let slots = layout.list_upload_order().into_iter().map(compute_slot).collect();
+        let end = first_slot + span;
+        let late_slot = deadline.checked_sub(end + transfer_time).map(|slack| end + slack / 2);
+        Self { slots, late_slot }
+    }
+}
+
+/// Returns the size of the shares for a group that gets the explicit component.
+pub fn count_upload_bytes(layout: &Layout) -> u64 {
+    (0..layout.get_shard_count()).map(|shard| count_shard_bytes(layout, shard)).sum()
+}
+
+fn count_shard_bytes(layout: &Layout, shard: usize) -> u64 {
+    (get_component_size(layout, shard, true) + get_component_size(layout, shard, false)) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use sodalis_protocol::testing::TestConsortium;
+
+    use super::*;
+
+    #[test]
+    fn slots_follow_the_offset_and_the_rate_and_meet_the_deadline() {
+        let keys = TestConsortium::with_changes(5, |c| c.layout = Default::default());
+        for (offset_millis, rate, expected_last_millis, expected_late_millis) in [
+            (100, 360, 240..=250, Some(1550..=1625)),
+            (500, 360, 640..=650, Some(1750..=1825)),
+            (100, 30, 800..=1100, Some(1540..=1560)),
+            (100, 13, 1800..=2400, None),
+            (5000, 360, 5050..=5100, None),
+        ] {
+            let offset = Duration::from_millis(offset_millis);
+            let schedule =
+                UploadSchedule::new(keys.consortium.get_latest(), offset, NonZeroU32::new(rate));
+            let UploadSchedule { slots, late_slot } = &schedule;
+            assert!(slots[0] == offset && slots.is_sorted(), "{schedule:?}");
+            let last_millis = slots[slots.len() - 1].as_millis();
+            assert!(expected_last_millis.contains(&last_millis), "{schedule:?}");
+            match (expected_late_millis, late_slot) {
+                (Some(expected), Some(slot)) if expected.contains(&slot.as_millis()) => {}
+                (None, None) => {}
+                (expected, _) => panic!("expected a late slot in {expected:?}, got {schedule:?}"),
+            }
+        }
+    }
+}
