@@ -48,3 +48,30 @@ later valid entry looked safe, but a liar can withhold its signature on one fail
 for the next, which would leave a hole that nobody can fill. The leader now adopts entries from its
 own ledger, which skips only when two groups no longer retain an epoch, and the second fetch path is
 gone.
+
+## Replacing a version
+
+Each version had to start after the previous one. One installed with `--start-in 4800h` thus froze every
+key for 200 days. And a version that nodes refused as late stayed in the operators' histories, so its
+repetition was built on it and refused too.
+
+| Option | Verdict |
+| --- | --- |
+| Sign another version with the same number | Two valid histories fork. Each process needs a rule to order them, and a replayed file could undo the replacement. |
+| A later version overrides those that start after it | No new field, but it can neither postpone a version nor drop a late one. |
+| A version names its base; those in between are cancelled | Chosen. The chain still only grows. |
+
+The base's keys sign, so a pending version has no say over its replacement. One number carries the safety
+argument: the first epoch to which the old and the extended history give different versions. For a
+postponement that is the *cancelled* version's start, which a check of the new version's start would miss.
+A node takes a file only while that epoch is more than one away, and no process takes an extension under
+which a stored entry fails. That check used to race with the ledger's appends, and read only 256 entries; it
+now holds the ledger's lock and reads all. A group that learns of an extension late aborts from that epoch.
+
+A base could let three retired keys sign again. Stored entries contradict that, and a node with an empty
+ledger cancels a started version only on the word of its own group or of two groups. The successor of a
+cancelled handover may already have signed entries, so its key stays valid for the epochs before the
+replacement, while its certificates are distrusted at once.
+
+`propose` is offline, and cannot know that nodes refused a version. It takes a repetition of the same
+changes as the sign. If it guesses wrong, nodes refuse, and name the right `--base-version`.

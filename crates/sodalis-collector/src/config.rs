@@ -28,7 +28,7 @@ pub struct CollectorConfig {
 
 impl CollectorConfig {
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
-        let mut config: Self = sodalis_host::read_toml_file(path)?;
+        let mut config: Self = sodalis_host::read_settings_file(path)?;
         config.validate_fields().with_context(|| format!("invalid {}", path.display()))?;
         let paths = [&mut config.consortium, &mut config.key_directory, &mut config.data_directory];
         sodalis_host::resolve_paths(path, paths);

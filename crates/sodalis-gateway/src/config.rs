@@ -79,7 +79,7 @@ fn get_default_upload_rate() -> NonZeroU32 {
 
 impl GatewayConfig {
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
-        let mut config: Self = sodalis_host::read_toml_file(path)?;
+        let mut config: Self = sodalis_host::read_settings_file(path)?;
         config.validate_settings().with_context(|| format!("invalid {}", path.display()))?;
         let output_paths = config.blocklist.outputs.iter_mut().map(|output| &mut output.path);
         let paths = [&mut config.consortium, &mut config.key_directory, &mut config.data_directory];

@@ -5,7 +5,9 @@
 
 mod config_file;
 mod disk;
+mod duration;
 mod json_file;
+mod list_file;
 mod scheduler;
 mod signals;
 mod system;
@@ -19,7 +21,9 @@ use tokio::task::JoinHandle;
 
 pub use config_file::{parse_file, parse_private_file, read_toml_file, resolve_paths};
 pub use disk::{Disk, SystemDisk, create_directory_durably, ignore_not_found, write_durably};
+pub use duration::parse_duration;
 pub use json_file::{read_json_file, write_json_file};
+pub use list_file::{read_list_file, read_settings_file, split_list};
 pub use scheduler::SchedulerTimes;
 pub use signals::wait_for_termination;
 pub use system::{SystemHost, get_compute_thread_count, get_unix_millis, start_compute_threads};

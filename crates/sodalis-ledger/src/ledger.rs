@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sodalis_host::Host;
-use sodalis_protocol::ledger::{ChainHead, Entry, compute_body_hash};
+use sodalis_protocol::ledger::{ChainHead, Entry, EntryError, compute_body_hash};
 use sodalis_protocol::{Consortium, Epoch};
 use tokio::sync::watch;
 
@@ -365,6 +365,29 @@ impl Storage {
         });
         entries.truncate(valid_count);
         verification
+    }
+
+    /// Calls `adopt` if the entries from `first_epoch` on are valid under `consortium`. No entry is
+    /// appended in between.
+    pub fn adopt_history<T>(
+        &self,
+        consortium: &Consortium,
+        mut first_epoch: Epoch,
+        adopt: impl FnOnce() -> T,
+    ) -> Result<Result<T, EntryError>, LedgerError> {
+        let verify = |entry: &Entry| entry.verify_signatures(consortium);
+        self.use_store(|store| {
+            while let entries = store.read_entries(first_epoch, usize::MAX, MAX_BATCH_BYTES)?
+                && let Some(last) = entries.last()
+            {
+                if let Err(error) = entries.iter().try_for_each(verify) {
+                    return Ok(Err(error));
+                }
+                first_epoch = last.epoch + 1;
+            }
+            let unsaved_entries = self.unsaved_entries.lock();
+            Ok(unsaved_entries.iter().try_for_each(verify).map(|()| adopt()))
+        })
     }
 
     fn remove_expired(&self, retention: Duration) -> Result<(), LedgerError> {

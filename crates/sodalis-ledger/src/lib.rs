@@ -23,4 +23,4 @@ pub use ledger::Ledger;
 pub use participant::Participant;
 pub use retention::{InvalidRetention, Retention};
 pub use service::{BodyOffer, EntryBatch, GetBody, GetEntries, StoreBody, fetch_entries};
-pub use versions::{STORED_CONSORTIUM_FILE, VersionStore};
+pub use versions::{GetVersionReport, STORED_CONSORTIUM_FILE, VersionReport, VersionStore};

@@ -4,7 +4,6 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-use jiff::{Span, SpanRelativeTo};
 use serde::{Deserialize, Serialize};
 
 const MIN_RETENTION: Duration = Duration::from_secs(60);
@@ -37,9 +36,7 @@ impl FromStr for Retention {
     type Err = InvalidRetention;
 
     fn from_str(text: &str) -> Result<Self, InvalidRetention> {
-        (text.parse::<Span>())
-            .and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()))
-            .and_then(Duration::try_from)
+        sodalis_host::parse_duration(text)
             .ok()
             .filter(|duration| *duration >= MIN_RETENTION)
             .map(Self)

@@ -3,6 +3,8 @@
 //! A version reaches a process from the file that its administrator installs, or from the
 //! aggregator nodes. The stored copy pins the history: nothing that contradicts it is accepted.
 
+mod admission;
+mod service;
 #[cfg(test)]
 mod tests;
 
@@ -11,46 +13,27 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use futures::future::select_all;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use serde::{Deserialize, Serialize};
 use sodalis_host::{Host, write_durably};
 use sodalis_net::{Client, Peer, Router};
 use sodalis_protocol::config::SignedConfiguration;
-use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Consortium, Digest, GroupId, Party, PerGroup};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
+use self::admission::Source;
+use self::service::{GetNextVersions, POLL_DURATION};
+pub use self::service::{GetVersionReport, VersionReport};
 use crate::{Ledger, LedgerError};
 
 /// The accepted history, in the data directory.
 pub const STORED_CONSORTIUM_FILE: &str = "consortium.toml";
-const POLL_DURATION: Duration = Duration::from_secs(20);
 const POLL_TIMEOUT: Duration = POLL_DURATION.saturating_add(Duration::from_secs(3));
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Returns a configuration version, after waiting up to 20 s for it.
-#[derive(Serialize, Deserialize)]
-struct GetConfiguration {
-    version: u32,
-}
-
-impl Rpc for GetConfiguration {
-    const METHOD: &'static str = "consortium.get_configuration.v1";
-    const ACCESS: Access = Access::Consortium;
-    const LANE: Lane = Lane::LongPoll;
-    type Response = Option<SignedConfiguration>;
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Source {
-    InstalledFile,
-    Peer,
-}
 
 /// The configuration history that one process has accepted.
 pub struct VersionStore {
@@ -60,7 +43,7 @@ pub struct VersionStore {
     append_lock: tokio::sync::Mutex<()>,
     /// The hash of the version that each group served last.
     served_hashes: Mutex<PerGroup<Option<Digest>>>,
-    last_refusal: Mutex<String>,
+    report: Arc<Mutex<VersionReport>>,
     version: Gauge,
     refused_version: Gauge,
 }
@@ -108,7 +91,7 @@ impl VersionStore {
             consortium: watch::Sender::new(Arc::new(consortium)),
             append_lock: tokio::sync::Mutex::default(),
             served_hashes: Mutex::default(),
-            last_refusal: Mutex::default(),
+            report: Arc::default(),
             version,
             refused_version: Gauge::default(),
         })
@@ -129,14 +112,7 @@ impl VersionStore {
     }
 
     pub fn add_routes(&self, router: &mut Router) {
-        router.add_route(&self.watch_consortium(), async |mut consortium, _, request| {
-            let GetConfiguration { version } = request;
-            let known = consortium.wait_for(|known| known.get_latest().version >= version);
-            let Ok(Ok(known)) = timeout(POLL_DURATION, known).await else {
-                return Ok(None);
-            };
-            Ok(known.get_versions().get((version as usize).wrapping_sub(1)).cloned())
-        });
+        service::add_routes(router, self.watch_consortium(), self.report.clone());
     }
 
     /// Offers the versions of the installed file that the stored history lacks. Retries while the
@@ -146,9 +122,11 @@ impl VersionStore {
         if let Err(error) = stored.check_consistency(installed) {
             return self.report_refusal(installed.get_latest().version, &error.into());
         }
-        for version in installed.get_versions().iter().skip(stored.get_versions().len()) {
+        let mut known_version = stored.get_latest().version;
+        while let versions @ [.., last] = installed.get_next_versions(known_version) {
+            known_version = last.configuration.version;
             while let Err(error) =
-                self.offer_version(version.clone(), Source::InstalledFile, ledger).await
+                self.offer_versions(versions, Source::InstalledFile, ledger).await
             {
                 if !error.is::<io::Error>() && !error.is::<LedgerError>() {
                     return;
@@ -182,19 +160,29 @@ impl VersionStore {
         ledger: &Ledger,
     ) -> Infallible {
         let mut endpoint_index = self.host.generate_public_random() as usize;
+        let mut changes = self.watch_consortium();
         loop {
-            let consortium = self.consortium.borrow().clone();
+            let consortium = changes.borrow_and_update().clone();
             let endpoints = &consortium.get_latest().groups[group].endpoints;
             let address =
                 endpoints[fixed_index.unwrap_or(endpoint_index) % endpoints.len()].clone();
             let peer = Peer { party: Party::Group(group), address };
-            let request = GetConfiguration { version: consortium.get_latest().version + 1 };
-            let is_accepted = match client.call_rpc(&peer, &request, POLL_TIMEOUT).await {
-                Ok(Some(version)) => {
-                    self.record_served_version(group, &version)
-                        && self.offer_version(version, Source::Peer, ledger).await.is_ok()
-                }
-                Ok(None) | Err(_) => {
+            let request = GetNextVersions { known_version: consortium.get_latest().version };
+            let response = tokio::select! {
+                biased;
+                // The next poll tells the group which version this process has.
+                _ = changes.changed() => continue,
+                response = client.call_rpc(&peer, &request, POLL_TIMEOUT) => response,
+            };
+            let is_accepted = match response.as_deref() {
+                Ok(versions @ [.., last]) => match self.record_served_version(group, last) {
+                    Some(source) => {
+                        self.offer_versions(versions, source, ledger).await.is_ok()
+                            && last.configuration.version > request.known_version
+                    }
+                    None => false,
+                },
+                Ok([]) | Err(_) => {
                     endpoint_index = endpoint_index.wrapping_add(1);
                     false
                 }
@@ -205,72 +193,76 @@ impl VersionStore {
         }
     }
 
-    /// Returns whether enough groups have served `signed`.
+    /// Returns who vouches for `signed`, or `None` if too few groups have served it.
     ///
     /// A gateway needs two. The group that signs a version last could otherwise show it to chosen
     /// gateways only, whose submissions the other groups would then refuse.
-    fn record_served_version(&self, group: GroupId, signed: &SignedConfiguration) -> bool {
+    fn record_served_version(
+        &self,
+        group: GroupId,
+        signed: &SignedConfiguration,
+    ) -> Option<Source> {
         let hash = Some(signed.configuration.compute_hash());
         let mut served_hashes = self.served_hashes.lock();
         served_hashes[group] = hash;
-        matches!(self.party, Party::Group(_))
+        if self.party == Party::Group(group)
             || group.get_others().iter().any(|&other| served_hashes[other] == hash)
+        {
+            return Some(Source::TrustedPeers);
+        }
+        matches!(self.party, Party::Group(_)).then_some(Source::OtherGroup)
     }
 
-    /// Succeeds if the history now has the version.
-    async fn offer_version(
+    /// Succeeds if the history now has `versions`.
+    async fn offer_versions(
         &self,
-        signed: SignedConfiguration,
+        versions: &[SignedConfiguration],
         source: Source,
         ledger: &Ledger,
     ) -> anyhow::Result<()> {
         let _guard = self.append_lock.lock().await;
-        let version = signed.configuration.version;
-        let known = self.consortium.borrow().clone();
-        if known.get_versions().contains(&signed) {
-            return Ok(());
-        }
-        let appended = self.append_version(&known, signed, source, ledger).await;
+        let version = versions.last().map_or(0, |last| last.configuration.version);
+        let appended = self.append_versions(versions, source, ledger).await;
         appended.inspect_err(|error| self.report_refusal(version, error))
     }
 
-    async fn append_version(
+    async fn append_versions(
         &self,
-        known: &Consortium,
-        signed: SignedConfiguration,
+        versions: &[SignedConfiguration],
         source: Source,
         ledger: &Ledger,
     ) -> anyhow::Result<()> {
-        let mut extended = known.clone();
-        extended.append_version(signed)?;
+        let known = self.consortium.borrow().clone();
+        let mut extended = (*known).clone();
+        for signed in versions.iter().filter(|signed| !known.get_versions().contains(signed)) {
+            extended.append_version(signed.clone())?;
+        }
+        let Some(changed_epoch) = extended.find_first_changed_epoch(known.get_latest().version)
+        else {
+            return Ok(());
+        };
+        let current_epoch = known.get_epoch_at(self.host.get_unix_millis());
+        let change =
+            admission::Change { known: &known, extended: &extended, changed_epoch, current_epoch };
+        change.check_admission(&self.party, source)?;
+        let remedy = change.describe_remedy();
+
         let (version, first_epoch) =
             (extended.get_latest().version, extended.get_latest().first_epoch);
-        match (&self.party, source) {
-            (Party::Member(_), Source::Peer) => {
-                for party in GroupId::ALL.map(Party::Group).iter().chain([&self.party]) {
-                    ensure!(
-                        !extended.get_latest().has_new_keys(party, known.get_latest()),
-                        "it has new keys for {party}; approve it with `sodalis consortium install`"
-                    );
-                }
-            }
-            // All three groups must have a version before any of them uses it. If they did, a
-            // node that missed it gets it from them.
-            (Party::Group(_), Source::InstalledFile) => ensure!(
-                known.get_epoch_at(self.host.get_unix_millis()) + 1 < first_epoch,
-                "its first_epoch {first_epoch} is less than one epoch away; propose it again"
-            ),
-            _ => {}
-        }
-        for entry in ledger.read_entries(first_epoch, 256).await? {
-            entry.verify_signatures(&extended).context("the ledger has continued without it")?;
-        }
-        let (disk, text) = (self.host.get_disk(), extended.encode_file());
-        let write = move || write_durably(&*disk, STORED_CONSORTIUM_FILE, &[text.as_bytes()]);
-        self.host.run_blocking(write).await?;
-        self.consortium.send_replace(Arc::new(extended));
+        let (disk, sender, extended) =
+            (self.host.get_disk(), self.consortium.clone(), Arc::new(extended));
+        let adoption = ledger.run_job(move |storage| {
+            storage.adopt_history(&extended, changed_epoch, || {
+                write_durably(&*disk, STORED_CONSORTIUM_FILE, &[extended.encode_file().as_bytes()])
+                    .map(|()| drop(sender.send_replace(extended.clone())))
+            })
+        });
+        adoption
+            .await?
+            .with_context(|| format!("the ledger has continued without it; {remedy}"))??;
         self.version.set(version.into());
         self.refused_version.set(0);
+        self.report.lock().refusal = None;
         tracing::info!("configuration version {version} takes effect in epoch {first_epoch}");
         Ok(())
     }
@@ -278,7 +270,7 @@ impl VersionStore {
     fn report_refusal(&self, version: u32, error: &anyhow::Error) {
         let message = format!("refusing configuration version {version}: {error:#}");
         self.refused_version.set(version.into());
-        if std::mem::replace(&mut *self.last_refusal.lock(), message.clone()) != message {
+        if self.report.lock().refusal.replace(message.clone()).as_ref() != Some(&message) {
             tracing::warn!("{}", message.escape_debug());
         }
     }

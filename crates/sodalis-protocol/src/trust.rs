@@ -12,10 +12,10 @@ impl TrustSource for Consortium {
     /// `GRACE_MILLIS` those of its predecessor, but none of a replaced group.
     fn get_trust_set(&self, unix_millis: u64) -> TrustSet {
         let oldest_epoch = self.get_epoch_at(unix_millis.saturating_sub(GRACE_MILLIS));
-        let oldest_index = self.get_configuration(oldest_epoch).version as usize - 1;
+        let oldest_version = self.get_configuration(oldest_epoch).version;
         let mut trusted = TrustSet::default();
-        for version in &self.get_versions()[oldest_index..] {
-            let configuration = &version.configuration;
+        for configuration in self.list_effective_versions().filter(|c| c.version >= oldest_version)
+        {
             let is_replaced = |party: &Party| {
                 matches!(party, Party::Group(group)
                     if self.list_later_handovers(*group, configuration.first_epoch).next().is_some())

@@ -1,11 +1,14 @@
 //! Which versions a gateway or node accepts from the groups.
 
+use sodalis_base::trust::TrustSource;
 use sodalis_host::SystemHost;
 use sodalis_net::{CallError, Message, Transport};
-use sodalis_protocol::Configuration;
-use sodalis_protocol::rpc::encode_value;
+use sodalis_protocol::ledger::Outcome;
+use sodalis_protocol::rpc::{Lane, encode_value};
 use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{Configuration, Epoch};
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use super::*;
 
@@ -30,7 +33,7 @@ impl Transport for MockGroups {
         tokio::task::yield_now().await;
         let is_served = self.serving_groups.iter().any(|&group| peer.party == Party::Group(group));
         self.responses.add_permits(is_served.into());
-        let body = encode_value(&is_served.then_some(&self.version)).into();
+        let body = encode_value(&Vec::from_iter(is_served.then_some(&self.version))).into();
         Ok(Message { body, attachments: Vec::new() })
     }
 }
@@ -95,7 +98,7 @@ impl Transport for MockEndpoint {
         if peer.address != self.address {
             std::future::pending::<()>().await;
         }
-        Ok(Message { body: encode_value(&Some(&self.version)).into(), attachments: Vec::new() })
+        Ok(Message { body: encode_value(&vec![&self.version]).into(), attachments: Vec::new() })
     }
 }
 
@@ -123,4 +126,101 @@ async fn node_learns_a_version_from_any_endpoint_of_its_group_before_a_poll_ends
         }
         assert_eq!(changes.borrow().get_latest().version, 3);
     }
+}
+
+/// Appends a version on `base_version` that starts in `first_epoch`.
+fn extend_history(history: &Consortium, base_version: u32, first_epoch: Epoch) -> Consortium {
+    let successor = history.get_latest().create_successor(first_epoch);
+    let successor = Configuration { base_version: Some(base_version), ..successor };
+    let mut extended = history.clone();
+    extended.append_version(TestConsortium::sign_configuration(successor)).unwrap();
+    extended
+}
+
+/// Tries every history of four versions within six epochs, at every time.
+#[test]
+fn installed_version_never_changes_a_started_epoch() {
+    let epochs = || (0..6).map(|offset| TestConsortium::FIRST_EPOCH + offset);
+    let mut histories = vec![(*TestConsortium::new(0).consortium).clone()];
+    let mut cancellation_count = 0;
+    while let Some(known) = histories.pop() {
+        for base in known.get_versions().iter().map(|signed| &signed.configuration) {
+            for first_epoch in epochs().filter(|&epoch| epoch > base.first_epoch) {
+                let extended = extend_history(&known, base.version, first_epoch);
+                let known_version = known.get_latest().version;
+                let changed_epoch = extended.find_first_changed_epoch(known_version).unwrap();
+                let is_unchanged = |epoch| {
+                    known.get_configuration_hash(epoch) == extended.get_configuration_hash(epoch)
+                };
+                for current_epoch in epochs() {
+                    assert_eq!(is_unchanged(current_epoch), current_epoch < changed_epoch);
+                    let change = admission::Change {
+                        known: &known,
+                        extended: &extended,
+                        changed_epoch,
+                        current_epoch,
+                    };
+                    let is_admitted =
+                        |source| change.check_admission(&Party::Group(GroupId::A), source).is_ok();
+                    assert_eq!(is_admitted(Source::InstalledFile), is_unchanged(current_epoch + 1));
+                    let started_version = known.get_configuration(current_epoch).version;
+                    assert!(
+                        extended.is_effective(started_version) || !is_admitted(Source::OtherGroup)
+                    );
+                }
+                cancellation_count += usize::from(!extended.is_effective(known_version));
+                histories.extend((known_version < 3).then_some(extended));
+            }
+        }
+    }
+    assert!(cancellation_count > 100, "{cancellation_count}");
+}
+
+#[tokio::test]
+async fn version_that_governs_a_stored_entry_is_never_cancelled() {
+    let first_epoch = TestConsortium::FIRST_EPOCH;
+    let second = extend_history(&TestConsortium::new(5).consortium, 1, first_epoch + 1);
+    let data_directory = tempfile::tempdir().unwrap();
+    let host = SystemHost::open_directory(data_directory.path()).unwrap();
+    let party = Party::Member(TestConsortium::get_member_name(0));
+    let store = VersionStore::open_on_host(host.clone(), party, second.clone()).unwrap();
+    let ledger = Ledger::open_on_host(host, store.watch_consortium()).await.unwrap();
+    let signer = TestConsortium { consortium: Arc::new(second.clone()) };
+    for epoch in [first_epoch, first_epoch + 1] {
+        let outcome = Outcome::Published {
+            manifest: signer.create_manifest(epoch),
+            body_hash: Digest::default(),
+        };
+        ledger.append_entries(vec![signer.create_entry(ledger.get_head(), outcome)]).await.unwrap();
+    }
+
+    let cancelling = extend_history(&second, 1, first_epoch + 9);
+    store.offer_installed(&cancelling, &ledger).await;
+    assert_eq!(**store.watch_consortium().borrow(), second);
+    let restoring = extend_history(&cancelling, 2, first_epoch + 9);
+    store.offer_installed(&restoring, &ledger).await;
+    assert_eq!(**store.watch_consortium().borrow(), restoring);
+}
+
+#[test]
+fn cancelled_handover_keeps_earlier_signatures_valid_and_has_no_other_authority() {
+    let (first_epoch, party) = (TestConsortium::FIRST_EPOCH, Party::Group(GroupId::C));
+    let mut history = (*TestConsortium::new(5).consortium).clone();
+    let original_key = history.get_latest().groups.c.signing_key;
+    let successor_key = TestConsortium::get_rotated_key(&party);
+    let mut handover = history.get_latest().create_successor(first_epoch + 1000);
+    handover.replaced_group = Some(GroupId::C);
+    handover.groups.c.signing_key = successor_key.get_public_key();
+    handover.groups.c.authorities.push("the successor's authority".to_owned());
+    let mut signed = TestConsortium::sign_configuration(handover);
+    signed.signatures.c = successor_key.sign_digest(signed.configuration.compute_hash());
+    history.append_version(signed).unwrap();
+
+    let replaced = extend_history(&history, 1, first_epoch + 10);
+    assert_eq!(
+        replaced.list_signing_keys(&party, first_epoch + 9),
+        history.list_signing_keys(&party, first_epoch + 9)
+    );
+    assert_eq!(replaced.list_signing_keys(&party, first_epoch + 10), [original_key]);
+    assert!(replaced.get_trust_set(0).authorities.is_empty());
 }

@@ -1,4 +1,7 @@
 //! The signed chain of configuration versions, which `consortium.toml` stores.
+//!
+//! The chain only grows, so two valid copies never fork. A version replaces others by naming an
+//! earlier `base_version`. The newest version and its bases are *effective*, the rest *cancelled*.
 
 use std::str::FromStr;
 
@@ -40,6 +43,8 @@ struct ConsortiumFile {
 pub struct Consortium {
     versions: Vec<SignedConfiguration>,
     hashes: Vec<Digest>,
+    /// The indexes of the effective versions, whose first epochs ascend.
+    effective: Vec<usize>,
 }
 
 impl Consortium {
@@ -47,7 +52,8 @@ impl Consortium {
         if versions.is_empty() {
             return Err(ConfigurationError::NoVersion);
         }
-        let mut consortium = Self { versions: Vec::new(), hashes: Vec::new() };
+        let mut consortium =
+            Self { versions: Vec::new(), hashes: Vec::new(), effective: Vec::new() };
         versions.into_iter().try_for_each(|version| consortium.append_version(version))?;
         Ok(consortium)
     }
@@ -58,11 +64,11 @@ impl Consortium {
         version: SignedConfiguration,
     ) -> Result<(), ConfigurationError> {
         let configuration = &version.configuration;
-        let previous = self.versions.last().map(|previous| &previous.configuration);
-        configuration.check_successor_of(previous)?;
+        configuration.check_successor_of((!self.versions.is_empty()).then_some(self))?;
+        let base = self.find_base(configuration);
         let hash = configuration.compute_hash();
         for (id, signature) in version.signatures.iter_by_group() {
-            if !configuration.get_approving_key(id, previous).is_valid_signature(hash, signature) {
+            if !configuration.get_approving_key(id, base).is_valid_signature(hash, signature) {
                 return Err(configuration.create_error(format!(
                     "the signature of group {id} is invalid; was the file edited after signing?"
                 )));
@@ -70,7 +76,51 @@ impl Consortium {
         }
         self.versions.push(version);
         self.hashes.push(hash);
+        let bases = self.list_bases(self.get_latest().version);
+        self.effective = bases.map(|base| base.version as usize - 1).collect();
+        self.effective.reverse();
         Ok(())
+    }
+
+    pub fn find_version(&self, version: u32) -> Option<&Configuration> {
+        Some(&self.versions.get((version as usize).checked_sub(1)?)?.configuration)
+    }
+
+    /// Returns the version that `configuration` changes, unless it is the first.
+    pub fn find_base(&self, configuration: &Configuration) -> Option<&Configuration> {
+        self.find_version(configuration.base_version.or(configuration.version.checked_sub(1))?)
+    }
+
+    /// Returns `version`, its base, and so on to version 1.
+    fn list_bases(&self, version: u32) -> impl Iterator<Item = &Configuration> {
+        std::iter::successors(self.find_version(version), |later| self.find_base(later))
+    }
+
+    /// Returns the versions that are not cancelled, oldest first.
+    pub fn list_effective_versions(&self) -> impl DoubleEndedIterator<Item = &Configuration> {
+        self.effective.iter().map(|&index| &self.versions[index].configuration)
+    }
+
+    pub fn is_effective(&self, version: u32) -> bool {
+        self.effective.binary_search(&(version as usize).wrapping_sub(1)).is_ok()
+    }
+
+    /// Returns the versions after `known_version`, up to the next effective one. A process adopts
+    /// them together, so that it never runs under a cancelled one.
+    pub fn get_next_versions(&self, known_version: u32) -> &[SignedConfiguration] {
+        let start_index = known_version as usize;
+        let last_index = self.effective.iter().find(|&&index| index >= start_index);
+        last_index.map_or(&[], |&last_index| &self.versions[start_index..=last_index])
+    }
+
+    /// Returns the first epoch that another version governs than when `known_version` was the
+    /// newest. That is true of every later epoch too.
+    pub fn find_first_changed_epoch(&self, known_version: u32) -> Option<Epoch> {
+        let known: Vec<_> = self.list_bases(known_version).collect();
+        let is_known = |version| known.iter().any(|known| known.version == version);
+        let added = self.list_effective_versions().filter(|new| !is_known(new.version));
+        let cancelled = known.iter().copied().filter(|old| !self.is_effective(old.version));
+        added.chain(cancelled).map(|configuration| configuration.first_epoch).min()
     }
 
     /// Returns the contents of `consortium.toml`, which [`FromStr`] reads.
@@ -107,7 +157,8 @@ impl Consortium {
     }
 
     fn find_version_index(&self, epoch: Epoch) -> usize {
-        self.versions[1..].partition_point(|version| version.configuration.first_epoch <= epoch)
+        let has_started = |&index: &usize| self.versions[index].configuration.first_epoch <= epoch;
+        self.effective[self.effective[1..].partition_point(has_started)]
     }
 
     /// Checks that one of the two histories continues the other.
@@ -127,9 +178,24 @@ impl Consortium {
         group: GroupId,
         epoch: Epoch,
     ) -> impl Iterator<Item = &Configuration> {
+        self.list_effective_versions().skip(1).filter(move |configuration| {
+            configuration.replaced_group == Some(group) && configuration.first_epoch > epoch
+        })
+    }
+
+    /// Returns the cancelled handovers of `group` whose successor may have signed for `epoch` before
+    /// they were cancelled. Those signatures must stay valid.
+    fn list_cancelled_handovers(
+        &self,
+        group: GroupId,
+        epoch: Epoch,
+    ) -> impl Iterator<Item = &Configuration> {
         let later_versions = self.versions[self.find_version_index(epoch) + 1..].iter();
-        (later_versions.map(|version| &version.configuration))
-            .filter(move |configuration| configuration.replaced_group == Some(group))
+        later_versions.map(|version| &version.configuration).filter(move |configuration| {
+            configuration.replaced_group == Some(group)
+                && configuration.first_epoch > epoch
+                && !self.is_effective(configuration.version)
+        })
     }
 
     /// Returns the keys with which `party` may sign statements about `epoch`. The successor of a
@@ -137,7 +203,9 @@ impl Consortium {
     pub fn list_signing_keys(&self, party: &Party, epoch: Epoch) -> Vec<PublicKey> {
         let mut keys = Vec::from_iter(self.get_configuration(epoch).find_signing_key(party));
         if let Party::Group(group) = *party {
-            let handovers = self.list_later_handovers(group, epoch);
+            let handovers = self
+                .list_later_handovers(group, epoch)
+                .chain(self.list_cancelled_handovers(group, epoch));
             keys.extend(handovers.map(|handover| handover.groups[group].signing_key));
         }
         keys

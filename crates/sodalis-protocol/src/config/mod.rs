@@ -48,6 +48,9 @@ pub struct Configuration {
     pub version: u32,
     /// The hash of the preceding version; all zeros in version 1.
     pub previous_hash: Digest,
+    /// The version that this one changes, if not the preceding one. The versions in between are
+    /// cancelled: they stay in the history, and govern no epoch.
+    pub base_version: Option<u32>,
     /// The first epoch that this version governs.
     pub first_epoch: Epoch,
     /// Makes this version a handover: the group was lost, and `groups` names its successor.
@@ -125,6 +128,7 @@ impl Configuration {
             consortium_id: Digest::generate_random(),
             version: 1,
             previous_hash: Digest::default(),
+            base_version: None,
             first_epoch,
             replaced_group: None,
             monitored_prefix_count: 64,
@@ -146,6 +150,7 @@ impl Configuration {
             hash_version: HASH_VERSION,
             version,
             previous_hash,
+            base_version: None,
             first_epoch,
             replaced_group: None,
             ..self.clone()
@@ -162,11 +167,11 @@ impl Configuration {
             || matches!(*party, Party::Group(id) if self.groups[id].networks != previous.groups[id].networks)
     }
 
-    /// Returns the key with which `group` signs this version: its key in `previous`, unless this
+    /// Returns the key with which `group` signs this version: its key in `base`, unless this
     /// version is the first or replaces the group.
-    pub fn get_approving_key(&self, group: GroupId, previous: Option<&Self>) -> PublicKey {
-        let previous = previous.filter(|_| self.replaced_group != Some(group));
-        previous.unwrap_or(self).groups[group].signing_key
+    pub fn get_approving_key(&self, group: GroupId, base: Option<&Self>) -> PublicKey {
+        let base = base.filter(|_| self.replaced_group != Some(group));
+        base.unwrap_or(self).groups[group].signing_key
     }
 
     /// Returns the fingerprint that the groups sign.
@@ -204,14 +209,18 @@ impl Configuration {
             .flat_map(|(party, pems)| pems.iter().map(move |pem| (party.clone(), pem.as_str())))
     }
 
-    /// Checks this version's contents, and that it can follow `previous` or else be the first.
-    pub fn check_successor_of(&self, previous: Option<&Self>) -> Result<(), ConfigurationError> {
+    /// Checks this version's contents, and that it can follow `history` or else be the first.
+    pub fn check_successor_of(
+        &self,
+        history: Option<&Consortium>,
+    ) -> Result<(), ConfigurationError> {
         (self.check_settings().and_then(|()| self.check_parties()))
-            .and_then(|()| self.check_position(previous))
+            .and_then(|()| self.check_position(history))
             .map_err(|cause| self.create_error(cause))
     }
 
-    fn check_position(&self, previous: Option<&Self>) -> Result<(), String> {
+    fn check_position(&self, history: Option<&Consortium>) -> Result<(), String> {
+        let previous = history.map(Consortium::get_latest);
         let expected_version = previous.map_or(1, |previous| previous.version + 1);
         if self.version != expected_version {
             return Err(format!("expected version {expected_version}"));
@@ -220,20 +229,26 @@ impl Configuration {
         if self.previous_hash != expected_hash {
             return Err(format!("previous_hash must be {expected_hash}"));
         }
-        let Some(previous) = previous else {
+        if let Some(base) = self.base_version.filter(|base| !(1..self.version).contains(base)) {
+            return Err(format!("base_version {base} is not an earlier version"));
+        }
+        let Some(base) = history.and_then(|history| history.find_base(self)) else {
             return Ok(());
         };
-        if self.first_epoch <= previous.first_epoch {
-            return Err(format!("first_epoch must be after {}", previous.first_epoch));
+        if self.first_epoch <= base.first_epoch {
+            let Self { first_epoch, version, .. } = base;
+            return Err(format!(
+                "first_epoch must be after {first_epoch}, that of version {version}"
+            ));
         }
         let get_fixed_fields = |Self { consortium_id, timing, .. }: &Self| {
             (*consortium_id, timing.clock, timing.epoch_seconds)
         };
-        if get_fixed_fields(self) != get_fixed_fields(previous) {
+        if get_fixed_fields(self) != get_fixed_fields(base) {
             return Err("consortium_id, clock and epoch_seconds cannot change".to_owned());
         }
         match self.replaced_group {
-            Some(id) if self.groups[id].signing_key == previous.groups[id].signing_key => {
+            Some(id) if self.groups[id].signing_key == base.groups[id].signing_key => {
                 Err(format!("the successor of group {id} needs its own signing_key"))
             }
             _ => Ok(()),

@@ -76,13 +76,14 @@ impl Planner<'_> {
         if roster.nodes.is_empty() || known_version >= latest_version || self.unix_millis == 0 {
             return Vec::new();
         }
+        let changed_epoch = self.consortium.find_first_changed_epoch(known_version);
         let window = self.state.get_window();
         let end_epoch = window.end.min(self.consortium.get_epoch_at(self.unix_millis) + 1);
         let vote = LocalVote::Abort(AbortReason::LateConfiguration);
         let roster =
             roster.create_successor(roster.nodes.clone(), latest_version, self.unix_millis);
         ((window.start.0..end_epoch.0).map(Epoch))
-            .filter(|&epoch| self.consortium.get_configuration(epoch).version > known_version)
+            .filter(|&epoch| changed_epoch.is_some_and(|changed_epoch| epoch >= changed_epoch))
             .map(|epoch| Record::Vote { epoch, vote })
             .chain([Record::SetRoster { group: self.group, roster }])
             .collect()

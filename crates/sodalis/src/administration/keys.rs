@@ -18,7 +18,7 @@ use super::{IfExists, write_private_file};
 const PUBLIC_FILE_FORMAT: u32 = 1;
 
 /// `public.toml`: everything that a party gives to the others.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PublicFile {
     format: u32,

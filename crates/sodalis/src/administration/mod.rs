@@ -2,8 +2,10 @@
 
 pub mod connection;
 pub mod keys;
+pub mod prefixes;
 pub mod proposal;
 pub mod sample;
+pub mod version_status;
 
 use std::fs::File;
 use std::io::Write;

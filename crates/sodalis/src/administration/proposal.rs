@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use jiff::Timestamp;
 use sodalis_net::tls::TrustStore;
 use sodalis_protocol::config::{GroupConfiguration, MemberConfiguration};
-use sodalis_protocol::{Configuration, Digest, Epoch, GroupId, Name, Party, PerGroup};
+use sodalis_protocol::{Configuration, Consortium, Digest, Epoch, GroupId, Name, Party, PerGroup};
 use toml::{Table, Value};
 
 use super::keys::PublicFile;
@@ -31,17 +31,68 @@ pub struct Changes {
     pub settings: Table,
     /// The version takes effect with the first epoch that starts after this time.
     pub start: Timestamp,
+    /// The version to change; see [`select_base`] for the default.
+    pub base_version: Option<u32>,
 }
 
-/// Returns the successor of `current`, or else the first version.
+/// Returns the next version of `history`, or else the first.
 pub fn create_proposal(
+    history: Option<&Consortium>,
+    changes: &Changes,
+) -> anyhow::Result<Configuration> {
+    let base = history.map(|history| select_base(history, changes)).transpose()?;
+    let mut proposal = apply_changes(base, changes)?;
+    proposal.first_epoch = compute_first_epoch(&proposal, changes.start)?;
+    if let Some((latest, base)) = history.map(Consortium::get_latest).zip(base) {
+        (proposal.version, proposal.previous_hash) = (latest.version + 1, latest.compute_hash());
+        proposal.base_version = (base.version != latest.version).then_some(base.version);
+    }
+    proposal.check_successor_of(history)?;
+    check_authorities(&proposal)?;
+    Ok(proposal)
+}
+
+fn compute_first_epoch(configuration: &Configuration, start: Timestamp) -> anyhow::Result<Epoch> {
+    let start_millis = u64::try_from(start.as_millisecond()).context("the start is before 1970")?;
+    Ok(Epoch(start_millis.checked_div(configuration.timing.get_epoch_millis()).unwrap_or(0)) + 1)
+}
+
+/// By default, returns the newest version that starts before the proposal. If that version made the
+/// same changes, it is being proposed again, so its own base is returned.
+fn select_base<'a>(
+    history: &'a Consortium,
+    changes: &Changes,
+) -> anyhow::Result<&'a Configuration> {
+    if let Some(version) = changes.base_version {
+        return history
+            .find_version(version)
+            .with_context(|| format!("the history has no version {version}"));
+    }
+    let first_epoch = compute_first_epoch(history.get_latest(), changes.start)?;
+    let newest = history.list_effective_versions().rfind(|old| old.first_epoch < first_epoch);
+    let newest = newest.context(
+        "version 1 starts after --start-in, and cannot be replaced; to start earlier, every party \
+         deletes consortium.toml and its data directories, and version 1 is proposed again",
+    )?;
+    let is_repeated = |base: &&Configuration| {
+        let values = [Some(newest), Some(*base), apply_changes(Some(base), changes).ok().as_ref()]
+            .map(|configuration| flatten_configuration(configuration?).ok());
+        let [newest, base, repeated] = values;
+        repeated == newest && repeated != base
+    };
+    Ok(history.find_base(newest).filter(is_repeated).unwrap_or(newest))
+}
+
+fn apply_changes(
     current: Option<&Configuration>,
-    changes: Changes,
+    changes: &Changes,
 ) -> anyhow::Result<Configuration> {
     let mut groups = PerGroup::from_fn(|id| current.map(|current| current.groups[id].clone()));
     let mut members = current.map(|current| current.members.clone()).unwrap_or_default();
     let mut seen_parties = BTreeSet::new();
-    for PublicFile { party, signing_key, authorities, endpoints, networks, .. } in changes.parties {
+    for PublicFile { party, signing_key, authorities, endpoints, networks, .. } in
+        changes.parties.clone()
+    {
         ensure!(seen_parties.insert(party.clone()), "two public files are for {party}");
         match party {
             Party::Group(id) => {
@@ -53,8 +104,8 @@ pub fn create_proposal(
             }
         }
     }
-    for name in changes.removed_members {
-        members.remove(&name).with_context(|| format!("{name} is not a member"))?;
+    for name in &changes.removed_members {
+        members.remove(name).with_context(|| format!("{name} is not a member"))?;
     }
     let PerGroup { a: Some(a), b: Some(b), c: Some(c) } = groups else {
         bail!("the first version needs the public files of groups a, b and c");
@@ -64,15 +115,8 @@ pub fn create_proposal(
         Some(current) => Configuration { groups, members, ..current.create_successor(Epoch(0)) },
         None => Configuration::create_initial(Epoch(0), groups, members),
     };
-    let mut proposal = apply_settings(&base, changes.settings)?;
-    let start_millis =
-        u64::try_from(changes.start.as_millisecond()).context("the start is before 1970")?;
-    proposal.first_epoch =
-        Epoch(start_millis.checked_div(proposal.timing.get_epoch_millis()).unwrap_or(0)) + 1;
-    proposal.replaced_group = changes.replaced_group;
-    proposal.check_successor_of(current)?;
-    check_authorities(&proposal)?;
-    Ok(proposal)
+    let proposal = apply_settings(&base, changes.settings.clone())?;
+    Ok(Configuration { replaced_group: changes.replaced_group, ..proposal })
 }
 
 fn apply_settings(configuration: &Configuration, settings: Table) -> anyhow::Result<Configuration> {
@@ -90,13 +134,10 @@ fn apply_settings(configuration: &Configuration, settings: Table) -> anyhow::Res
     table.try_into().context("invalid settings")
 }
 
-/// Reads a proposal, and checks that it can follow `current`.
-pub fn read_proposal(
-    path: &Path,
-    current: Option<&Configuration>,
-) -> anyhow::Result<Configuration> {
+/// Reads a proposal, and checks that it can follow `history`.
+pub fn read_proposal(path: &Path, history: Option<&Consortium>) -> anyhow::Result<Configuration> {
     let proposal: Configuration = sodalis_host::read_toml_file(path)?;
-    proposal.check_successor_of(current).with_context(|| {
+    proposal.check_successor_of(history).with_context(|| {
         format!("{} does not continue the history that --consortium names", path.display())
     })?;
     check_authorities(&proposal)?;
@@ -110,14 +151,34 @@ fn check_authorities(proposal: &Configuration) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Prints the fingerprint of `proposal`, its start, and each value that differs from `current`.
+pub fn find_base<'a>(
+    history: Option<&'a Consortium>,
+    proposal: &Configuration,
+) -> Option<&'a Configuration> {
+    let history = history?;
+    history.find_base(proposal).or(Some(history.get_latest()))
+}
+
+/// Prints the fingerprint of `proposal`, its start, the versions of `history` that it cancels, and
+/// each value that differs from the version that is otherwise in effect before it.
 pub fn print_differences(
     proposal: &Configuration,
-    current: Option<&Configuration>,
+    history: Option<&Consortium>,
 ) -> anyhow::Result<()> {
     let start_millis = proposal.timing.get_start_millis(proposal.first_epoch);
     let start = Timestamp::from_millisecond(start_millis.try_into()?)?;
     println!("version {}, from epoch {} ({start})", proposal.version, proposal.first_epoch);
+    let mut current = find_base(history, proposal);
+    if let Some(history) = history {
+        while let Some(base) = current.filter(|base| !history.is_effective(base.version)) {
+            println!("  restores version {}, from epoch {}", base.version, base.first_epoch);
+            current = history.find_base(base);
+        }
+        let cancelled_versions = current.map_or(0, |base| base.version) + 1..proposal.version;
+        for version in cancelled_versions.filter(|&version| history.is_effective(version)) {
+            println!("  cancels version {version}, which must not have taken effect");
+        }
+    }
     let new_values = flatten_configuration(proposal)?;
     let old_values = current.map(flatten_configuration).transpose()?.unwrap_or_default();
     for key in old_values.keys().chain(new_values.keys()).collect::<BTreeSet<_>>() {
@@ -136,13 +197,29 @@ pub fn print_differences(
 fn flatten_configuration(
     configuration: &Configuration,
 ) -> anyhow::Result<BTreeMap<String, String>> {
-    let mut pending = Vec::from_iter(Table::try_from(configuration)?);
+    flatten_table(Table::try_from(configuration)?)
+}
+
+/// Returns the values of `file` as [`print_differences`] shows them.
+pub fn flatten_public_file(file: &PublicFile) -> anyhow::Result<BTreeMap<String, String>> {
+    let mut table = Table::try_from(file)?;
+    table.retain(|key, _| !["format", "party"].contains(&key));
+    let key = match &file.party {
+        Party::Group(group) => format!("groups.{group}"),
+        Party::Member(member) => format!("members.{member}"),
+    };
+    flatten_table(Table::from_iter([(key, table.into())]))
+}
+
+fn flatten_table(table: Table) -> anyhow::Result<BTreeMap<String, String>> {
+    let mut pending = Vec::from_iter(table);
     let mut values = BTreeMap::new();
     while let Some((key, value)) = pending.pop() {
         match value {
             Value::Table(table) => pending
                 .extend(table.into_iter().map(|(child, value)| (format!("{key}.{child}"), value))),
-            _ if ["version", "previous_hash", "first_epoch"].contains(&key.as_str()) => {}
+            _ if ["version", "hash_version", "previous_hash", "base_version", "first_epoch"]
+                .contains(&key.as_str()) => {}
             value if key == "layout_key" || key.ends_with(".authorities") => {
                 let hash =
                     Digest::hash_bytes("sodalis displayed value v1", value.to_string().as_bytes());

@@ -12,6 +12,29 @@ use sodalis_protocol::Digest;
 /// The most /24s or /48s that one prefix of the unused space may hold.
 const MAX_SPLIT_BITS: u8 = 24;
 
+/// Returns the length of the prefixes that are drawn from `prefix`.
+fn get_sample_length(prefix: &IpNet) -> u8 {
+    prefix.prefix_len().max(if prefix.addr().is_ipv6() { 48 } else { 24 })
+}
+
+/// Fails if a sample of `count` prefixes would be all of `unused_space` in one address family.
+pub fn check_sample_size(unused_space: &[IpNet], count: usize) -> anyhow::Result<()> {
+    let prefixes = IpNet::aggregate(&unused_space.to_vec());
+    for (is_ipv6, unit) in [(false, "IPv4 /24s"), (true, "IPv6 /48s")] {
+        let candidate_count = (prefixes.iter().filter(|prefix| prefix.addr().is_ipv6() == is_ipv6))
+            .map(|prefix| 1 << (get_sample_length(prefix) - prefix.prefix_len()))
+            .fold(0, u64::saturating_add);
+        ensure!(
+            !(1..=count as u64).contains(&candidate_count),
+            "the unused space has {candidate_count} {unit} and monitored_prefix_count is {count}, so \
+             all of it would be monitored, and probing would show how much there is; list more \
+             unused space, omit this address family, have the consortium lower \
+             monitored_prefix_count, or accept the disclosure with --allow-whole-space"
+        );
+    }
+    Ok(())
+}
+
 /// Returns `count` IPv4 /24s and `count` IPv6 /48s of `unused_space`, or all if it has fewer.
 ///
 /// They are those with the lowest hashes under `seed`, so a repeated call returns the same sample,
@@ -24,7 +47,7 @@ pub fn draw_sample(
     let mut samples = [BinaryHeap::new(), BinaryHeap::new()];
     for prefix in IpNet::aggregate(&unused_space.to_vec()) {
         let is_ipv6 = prefix.addr().is_ipv6();
-        let length = prefix.prefix_len().max(if is_ipv6 { 48 } else { 24 });
+        let length = get_sample_length(&prefix);
         ensure!(
             length - prefix.prefix_len() <= MAX_SPLIT_BITS,
             "{prefix} is too large; the shortest IPv6 prefix is /{}",

@@ -2,10 +2,10 @@
 
 use anyhow::Context;
 use ipnet::IpNet;
-use jiff::{Span, SpanRelativeTo};
 use sodalis_blocklist::{AllowlistEntry, AllowlistRequest, parse_prefix};
 use ureq::http::Method;
 
+use crate::administration::prefixes::PrefixArguments;
 use crate::gateway_client::GatewayArguments;
 
 #[derive(clap::Args)]
@@ -18,11 +18,10 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Stop blocking an address or prefix at once, and reporting it from the next epoch on
+    /// Stop blocking addresses or prefixes at once, and reporting them from the next epoch on
     Add {
-        /// An address or prefix
-        #[arg(value_parser = parse_prefix)]
-        prefix: IpNet,
+        #[command(flatten)]
+        prefixes: PrefixArguments,
         /// Why, for the next operator who reads the list
         #[arg(long)]
         reason: String,
@@ -42,14 +41,16 @@ enum Action {
 
 pub fn run_command(Arguments { gateway, action }: Arguments) -> anyhow::Result<()> {
     match action {
-        Action::Add { prefix, reason, expires } => {
-            let request = AllowlistRequest {
-                prefix: prefix.to_string(),
-                reason,
-                expires_in_seconds: expires,
-            };
-            let entry = gateway.call_api(Method::POST, "/v1/allowlist", Some(&request))?;
-            println!("added {}", format_entry(&entry));
+        Action::Add { prefixes, reason, expires } => {
+            for prefix in prefixes.read_prefixes()? {
+                let request = AllowlistRequest {
+                    prefix: prefix.to_string(),
+                    reason: reason.clone(),
+                    expires_in_seconds: expires,
+                };
+                let entry = gateway.call_api(Method::POST, "/v1/allowlist", Some(&request))?;
+                println!("added {}", format_entry(&entry));
+            }
         }
         Action::Remove { prefix } => {
             let path = format!("/v1/allowlist/{prefix}");
@@ -70,8 +71,6 @@ pub fn format_entry(AllowlistEntry { prefix, reason, expires, .. }: &AllowlistEn
 }
 
 fn parse_seconds(text: &str) -> anyhow::Result<u32> {
-    let span: Span = text.to_lowercase().parse().ok().context("expected a duration such as 12h")?;
-    let duration = span.to_duration(SpanRelativeTo::days_are_24_hours()).ok();
-    let seconds = duration.context("expected weeks or a smaller unit")?.as_secs();
-    seconds.try_into().context("expected a positive duration of at most 100 years")
+    let seconds = sodalis_host::parse_duration(text)?.as_secs();
+    seconds.try_into().context("expected at most 100 years")
 }

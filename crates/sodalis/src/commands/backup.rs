@@ -1,22 +1,27 @@
 //! `sodalis backup`.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use futures::future::join_all;
+use serde::de::IgnoredAny;
 use sodalis_blocklist::ALLOWLIST_FILE;
-use sodalis_host::{SystemHost, ignore_not_found};
+use sodalis_host::{SystemHost, create_directory_durably, ignore_not_found};
 use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE};
 use sodalis_net::Peer;
 use sodalis_protocol::{Epoch, GroupId};
+use tempfile::NamedTempFile;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::administration::connection::{Connection, ConnectionArguments};
 use crate::administration::{IfExists, write_private_file};
 
+/// A gateway's receipts of final epochs, and its alarms, which exist nowhere else.
+const RECORD_DIRECTORIES: [&str; 2] = ["submissions-v1", "alarms-v1"];
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -35,6 +40,12 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let connection = Connection::open_with_config(&arguments.connection.find_config_path()?)?;
     copy_allowlist(&connection.data_directory, &arguments.output)?;
+    for name in RECORD_DIRECTORIES {
+        let (source, destination) =
+            (connection.data_directory.join(name), arguments.output.join(name));
+        copy_records(&source, &destination)
+            .with_context(|| format!("cannot copy {}", source.display()))?;
+    }
     let answers = join_all(GroupId::ALL.map(|group| connection.query_group(group))).await;
     let (peers, statuses): (Vec<Peer>, Vec<_>) = answers.into_iter().flatten().unzip();
     let mut heads: Vec<_> = statuses.iter().map(|status| status.head.next_epoch).collect();
@@ -72,6 +83,28 @@ fn copy_allowlist(data_directory: &Path, output_directory: &Path) -> anyhow::Res
         None => println!("no allowlist is copied, because {} does not exist", path.display()),
     }
     Ok(())
+}
+
+/// Copies the intact JSON files of `source` that differ from those in `destination`.
+fn copy_records(source: &Path, destination: &Path) -> anyhow::Result<()> {
+    let Some(entries) = ignore_not_found(source.read_dir())? else { return Ok(()) };
+    create_directory_durably(destination)?;
+    for entry in entries {
+        let name = entry?.file_name();
+        let (path, copy_path) = (source.join(&name), destination.join(&name));
+        // The gateway may delete a file meanwhile.
+        if path.extension() == Some("json".as_ref())
+            && let Some(bytes) = ignore_not_found(fs::read(&path))?
+            && fs::read(&copy_path).ok().as_ref() != Some(&bytes)
+            && serde_json::from_slice::<IgnoredAny>(&bytes).is_ok()
+        {
+            let mut file = NamedTempFile::new_in(destination)?;
+            file.write_all(&bytes)?;
+            file.persist(copy_path)?;
+        }
+    }
+    // A week has 60,480 receipts, too many to sync one by one.
+    Ok(nix::unistd::syncfs(File::open(destination)?)?)
 }
 
 async fn wait_until_complete(ledger: &Ledger, end_epoch: Epoch) -> anyhow::Result<()> {

@@ -1,11 +1,13 @@
 //! `sodalis config`.
 
-use std::path::{Path, PathBuf};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, ensure};
+use ipnet::IpNet;
 use jiff::Timestamp;
 use sodalis_aggregator::NodeConfig;
-use sodalis_collector::CollectorConfig;
+use sodalis_collector::{CollectorConfig, CollectorSettings};
 use sodalis_detect::Detector;
 use sodalis_gateway::GatewayConfig;
 use sodalis_ledger::read_keyring;
@@ -30,7 +32,7 @@ pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result
         config.create_replica_config().validate_fields()?;
         ("node", check_keys(&file, Party::Group(config.group), &config.key_directory)?)
     } else if table.contains_key("gateway") {
-        CollectorConfig::read_file(&file)?;
+        check_exporters(&CollectorConfig::read_file(&file)?.collector)?;
         ("collector", Connection::open_with_config(&file)?)
     } else {
         let config = GatewayConfig::read_file(&file)?;
@@ -43,7 +45,8 @@ pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result
             latest.timing.epoch_seconds as u32,
         )?;
         config.check_seal_deadline(latest)?;
-        config.collector.iter().try_for_each(|collector| collector.validate_fields())?;
+        config.collector.iter().try_for_each(CollectorSettings::validate_fields)?;
+        check_gateway(&config).with_context(|| format!("invalid {}", file.display()))?;
         ("gateway", connection)
     };
     let latest = connection.consortium.get_latest();
@@ -52,6 +55,47 @@ pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result
     println!(
         "the certificate expires at {}",
         Timestamp::from_second(connection.transport.get_expiry_seconds())?
+    );
+    Ok(())
+}
+
+/// Finds the settings with which a gateway starts, but cannot do its job.
+fn check_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
+    let address_space = IpNet::aggregate(&config.address_space);
+    for unused in &config.unused_space {
+        ensure!(
+            address_space.iter().any(|prefix| prefix.contains(unused)),
+            "unused_space has {unused}, which is outside address_space"
+        );
+    }
+    ensure!(
+        config.collector.is_some() || config.collector_listen.is_some(),
+        "the gateway has no collector, so it would count no flows; add a [collector] table, or \
+         collector_listen for separate collectors"
+    );
+    config.collector.iter().try_for_each(check_exporters)?;
+    ensure!(
+        config.collector_listen != Some(config.http_listen),
+        "collector_listen and http_listen are both {}",
+        config.http_listen
+    );
+    for path in config.blocklist.outputs.iter().map(|output| &output.path) {
+        let name = path.display();
+        ensure!(!path.is_dir(), "the blocklist output {name} is a directory");
+        ensure!(
+            absolute(path)?.parent().is_some_and(Path::is_dir),
+            "the directory of the blocklist output {name} does not exist"
+        );
+    }
+    Ok(())
+}
+
+fn check_exporters(settings: &CollectorSettings) -> anyhow::Result<()> {
+    let receives_loopback =
+        |listen: &SocketAddr| listen.ip().is_loopback() || listen.ip().is_unspecified();
+    ensure!(
+        !settings.exporters.is_empty() || settings.listen.iter().any(receives_loopback),
+        "collector.exporters is empty, so every router's datagrams would be rejected"
     );
     Ok(())
 }

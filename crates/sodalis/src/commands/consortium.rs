@@ -1,11 +1,12 @@
 //! `sodalis consortium`.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use jiff::{SignedDuration, Timestamp};
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use sodalis_host::{get_unix_millis, parse_file, read_toml_file};
+use sodalis_host::{get_unix_millis, parse_file, read_settings_file, read_toml_file};
 use sodalis_ledger::read_keyring;
 use sodalis_protocol::config::SignedConfiguration;
 use sodalis_protocol::{
@@ -13,7 +14,9 @@ use sodalis_protocol::{
 };
 
 use crate::administration::keys::{KeyDirectory, PublicFile};
-use crate::administration::proposal::{Changes, create_proposal, print_differences, read_proposal};
+use crate::administration::proposal::{
+    Changes, create_proposal, find_base, print_differences, read_proposal,
+};
 use crate::administration::{IfExists, write_private_file};
 
 #[derive(clap::Args)]
@@ -83,8 +86,12 @@ struct ProposeArguments {
     #[arg(long, value_name = "FILE")]
     settings: Option<PathBuf>,
     /// How long from now the version takes effect, such as 30m or 48h
-    #[arg(long, value_name = "DURATION")]
-    start_in: SignedDuration,
+    #[arg(long, value_name = "DURATION", value_parser = sodalis_host::parse_duration)]
+    start_in: Duration,
+    /// Change this version, and cancel those after it [default: the newest that starts earlier,
+    /// unless it made the same changes]
+    #[arg(long, value_name = "VERSION")]
+    base_version: Option<u32>,
     /// The proposal to write
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -102,23 +109,23 @@ struct SignatureFile {
 pub fn run_command(Arguments { consortium: path, action }: Arguments) -> anyhow::Result<()> {
     let history: Option<Consortium> =
         path.exists().then(|| parse_file(&path, str::parse)).transpose()?;
-    let current = history.as_ref().map(Consortium::get_latest);
+    let history = history.as_ref();
     match action {
-        Action::Propose(arguments) => propose_version(current, arguments),
+        Action::Propose(arguments) => propose_version(history, arguments),
         Action::Compare { proposal } => {
-            print_differences(&read_proposal(&proposal, current)?, current)
+            print_differences(&read_proposal(&proposal, history)?, history)
         }
         Action::Sign { proposal, keys, output } => {
-            let proposal = read_proposal(&proposal, current)?;
-            print_differences(&proposal, current)?;
-            let file = sign_proposal(&proposal, current, keys)?;
+            let proposal = read_proposal(&proposal, history)?;
+            print_differences(&proposal, history)?;
+            let file = sign_proposal(&proposal, find_base(history, &proposal), keys)?;
             write_private_file(&output, &toml::to_string(&file)?, IfExists::Replace)
         }
         Action::Assemble { proposal, signatures, output } => {
-            let configuration = read_proposal(&proposal, current)?;
+            let configuration = read_proposal(&proposal, history)?;
             let signatures = read_signatures(&signatures, configuration.compute_hash())?;
             let mut versions =
-                history.iter().flat_map(Consortium::get_versions).cloned().collect::<Vec<_>>();
+                history.into_iter().flat_map(Consortium::get_versions).cloned().collect::<Vec<_>>();
             versions.push(SignedConfiguration { signatures, configuration });
             write_private_file(
                 &output,
@@ -128,16 +135,16 @@ pub fn run_command(Arguments { consortium: path, action }: Arguments) -> anyhow:
         }
         Action::Install { history: source, fingerprint, keys } => {
             let approved: Consortium = parse_file(&source, str::parse)?;
-            check_installation(&approved, history.as_ref(), fingerprint)?;
-            check_member_keys(&approved, history.as_ref(), keys)?;
-            print_differences(approved.get_latest(), current)?;
+            check_installation(&approved, history, fingerprint)?;
+            check_member_keys(&approved, history, keys)?;
+            print_differences(approved.get_latest(), history)?;
             write_private_file(&path, &approved.encode_file(), IfExists::Replace)
         }
     }
 }
 
 fn propose_version(
-    current: Option<&Configuration>,
+    history: Option<&Consortium>,
     arguments: ProposeArguments,
 ) -> anyhow::Result<()> {
     let changes = Changes {
@@ -151,13 +158,14 @@ fn propose_version(
         settings: arguments
             .settings
             .as_deref()
-            .map(read_toml_file)
+            .map(read_settings_file)
             .transpose()?
             .unwrap_or_default(),
         start: Timestamp::now().checked_add(arguments.start_in)?,
+        base_version: arguments.base_version,
     };
-    let proposal = create_proposal(current, changes)?;
-    print_differences(&proposal, current)?;
+    let proposal = create_proposal(history, &changes)?;
+    print_differences(&proposal, history)?;
     write_private_file(&arguments.output, &toml::to_string(&proposal)?, IfExists::Replace)
 }
 
@@ -215,11 +223,12 @@ fn check_member_keys(
         return Ok(());
     }
     let epoch = approved.get_epoch_at(get_unix_millis());
-    let superseded_count = approved.get_configuration(epoch).version as usize - 1;
-    let installed_count = current.map_or(0, |current| current.get_versions().len());
-    for version in &approved.get_versions()[installed_count.max(superseded_count)..] {
-        let current = current.map(Consortium::get_latest);
-        check_own_keys(&version.configuration, current, &own, &keyring)?;
+    let is_new = |version| {
+        version >= approved.get_configuration(epoch).version
+            && current.is_none_or(|current| !current.is_effective(version))
+    };
+    for configuration in approved.list_effective_versions().filter(|new| is_new(new.version)) {
+        check_own_keys(configuration, find_base(current, configuration), &own, &keyring)?;
     }
     Ok(())
 }

@@ -1,11 +1,12 @@
 //! `sodalis keys`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use ipnet::IpNet;
-use sodalis_protocol::{GroupId, Name, Party};
+use sodalis_protocol::{Consortium, GroupId, Name, Party};
 
 use crate::administration::keys::KeyDirectory;
+use crate::administration::proposal::flatten_public_file;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -44,6 +45,13 @@ enum Action {
         #[arg(long)]
         collector: bool,
     },
+    /// Print this party's values as `consortium compare` shows them to those who confirm them
+    #[command(visible_alias = "show", alias = "fingerprints")]
+    Fingerprint {
+        /// The installed history, whose newest fingerprint is printed too if it exists
+        #[arg(long, value_name = "FILE", default_value = "consortium.toml")]
+        consortium: PathBuf,
+    },
     /// Add a new signing key, and name it in public.toml
     Rotate {
         /// Add a new certificate authority instead
@@ -67,6 +75,7 @@ pub fn run_command(Arguments { keys, action }: Arguments) -> anyhow::Result<()> 
             directory.issue_certificate(&name, &output)?;
             return if collector { Ok(()) } else { directory.copy_signing_keys(&output) };
         }
+        Action::Fingerprint { consortium } => return print_fingerprints(&directory, &consortium),
         Action::Rotate { authority } => {
             let mut file = directory.read_public_file()?;
             if authority {
@@ -81,5 +90,17 @@ pub fn run_command(Arguments { keys, action }: Arguments) -> anyhow::Result<()> 
         "give {} to the operator who proposes the next version",
         directory.get_public_path().display()
     );
+    Ok(())
+}
+
+fn print_fingerprints(directory: &KeyDirectory, consortium_path: &Path) -> anyhow::Result<()> {
+    for (key, value) in flatten_public_file(&directory.read_public_file()?)? {
+        println!("{key} = {value}");
+    }
+    if consortium_path.exists() {
+        let consortium: Consortium = sodalis_host::parse_file(consortium_path, str::parse)?;
+        let latest = consortium.get_latest();
+        println!("installed version {}, fingerprint {}", latest.version, latest.compute_hash());
+    }
     Ok(())
 }

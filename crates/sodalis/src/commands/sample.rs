@@ -2,18 +2,21 @@
 
 use std::path::PathBuf;
 
-use ipnet::IpNet;
 use sodalis_host::{parse_file, parse_private_file};
 use sodalis_protocol::{Consortium, Digest};
 
-use crate::administration::sample::draw_sample;
+use crate::administration::prefixes::PrefixArguments;
+use crate::administration::sample::{check_sample_size, draw_sample};
 use crate::administration::{IfExists, write_private_file};
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// All of the member's unused address space
-    #[arg(required = true, value_name = "PREFIX", value_delimiter = ',')]
-    unused_space: Vec<IpNet>,
+    #[command(flatten)]
+    unused_space: PrefixArguments,
+    /// Accept space that is no larger than the sample, although probing then shows its size
+    #[arg(long)]
+    allow_whole_space: bool,
     /// The consortium's configuration, which sets the sample's size
     #[arg(long, value_name = "FILE", default_value = "consortium.toml")]
     consortium: PathBuf,
@@ -25,6 +28,11 @@ pub struct Arguments {
 /// Prints the `unused_space` line of a gateway's configuration.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let consortium: Consortium = parse_file(&arguments.consortium, str::parse)?;
+    let count = consortium.get_latest().monitored_prefix_count;
+    let unused_space = arguments.unused_space.read_prefixes()?;
+    if !arguments.allow_whole_space {
+        check_sample_size(&unused_space, count)?;
+    }
     let seed_path = arguments.keys.join("sample.key");
     if !seed_path.exists() {
         write_private_file(
@@ -36,8 +44,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let seed = parse_private_file(&seed_path, |text| {
         text.trim().parse().map_err(std::io::Error::other::<String>)
     })?;
-    let count = consortium.get_latest().monitored_prefix_count;
-    let sample = draw_sample(&arguments.unused_space, count, seed)?;
+    let sample = draw_sample(&unused_space, count, seed)?;
     println!("unused_space = {}", toml::Value::try_from(sample)?);
     Ok(())
 }

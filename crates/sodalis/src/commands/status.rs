@@ -8,6 +8,7 @@ use sodalis_protocol::member_api::GroupStatus;
 use sodalis_protocol::{Consortium, Epoch, GroupId, Name};
 
 use crate::administration::connection::{CALL_TIMEOUT, Connection, ConnectionArguments};
+use crate::administration::version_status::print_versions;
 
 pub type Arguments = ConnectionArguments;
 
@@ -27,6 +28,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             }
         };
     }
+    print_versions(&connection).await;
     if let Some((peer, status)) =
         answers.iter().flatten().max_by_key(|(_, status)| status.head.next_epoch)
     {

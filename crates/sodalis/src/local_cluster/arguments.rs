@@ -83,7 +83,7 @@ impl ClusterArguments {
         let mut settings: Settings = self
             .settings
             .as_deref()
-            .map(sodalis_host::read_toml_file)
+            .map(sodalis_host::read_settings_file)
             .transpose()?
             .unwrap_or_default();
         let timing = &mut settings.timing;

@@ -8,7 +8,7 @@ use ipnet::IpNet;
 use serde::Deserialize;
 use sodalis_detect::{Detector, MemberPolicy, MemberSettings};
 use sodalis_flow::{ExporterSettings, is_flow_file};
-use sodalis_host::read_toml_file;
+use sodalis_host::read_settings_file;
 use sodalis_protocol::DetectionSettings;
 use sodalis_protocol::config::{Timing, deserialize_prefixes};
 
@@ -41,7 +41,7 @@ impl MemberDirectory {
     pub fn open_path(path: &Path, detection: &DetectionSettings) -> anyhow::Result<Self> {
         let settings_path = path.join(SETTINGS_FILE);
         let SettingsFile { address_space, unused_space, detection: policy, exporters } =
-            read_toml_file(&settings_path)?;
+            read_settings_file(&settings_path)?;
         let settings = MemberSettings { address_space, unused_space, detection: policy };
         settings
             .validate_fields(detection)
@@ -88,7 +88,7 @@ impl MemberDirectory {
 /// Reads and checks a `detection.toml`, or returns the defaults for `None`.
 pub fn read_detection_settings(path: Option<&Path>) -> anyhow::Result<DetectionSettings> {
     let Some(path) = path else { return Ok(DetectionSettings::default()) };
-    let settings: DetectionSettings = read_toml_file(path)?;
+    let settings: DetectionSettings = read_settings_file(path)?;
     settings.validate_fields().with_context(|| format!("invalid {}", path.display()))?;
     Ok(settings)
 }

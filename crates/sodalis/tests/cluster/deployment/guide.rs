@@ -82,10 +82,19 @@ impl Guide {
         let script = SUBSTITUTIONS
             .iter()
             .fold(self.blocks[&block].to_owned(), |script, (old, new)| script.replace(old, new));
+        self.try_script(party, &script, variables)
+    }
+
+    pub fn try_script(
+        &self,
+        party: &str,
+        script: &str,
+        variables: &[(&str, &str)],
+    ) -> Result<String, String> {
         let binary_directory = Path::new(env!("CARGO_BIN_EXE_sodalis")).parent().unwrap();
         fs::create_dir_all(self.get_path(party)).unwrap();
         let output = Command::new("sh")
-            .args(["-euc", &script])
+            .args(["-euc", script])
             .current_dir(self.get_path(party))
             .env("PATH", format!("{}:/usr/bin:/bin", binary_directory.display()))
             .env("EXCHANGE", self.get_path("exchange"))

@@ -1,5 +1,6 @@
 //! Three operators and their members follow the deployment guide, each in its own directory.
 
+mod commands;
 mod guide;
 
 use std::fs;
@@ -206,8 +207,19 @@ impl Deployment {
         deployment
     }
 
+    fn wait_for_status(&mut self, expected: &str) -> String {
+        wait_until(expected, || {
+            let status = self.guide.try_block("m2", ("Set up a gateway", 1), &[]).ok();
+            status.filter(|status| status.contains(expected))
+        })
+    }
+
+    /// The first attempt is installed too late.
     fn add_member(&mut self) {
         self.create_member("m6");
+        self.agree_on_version((CHANGE, 0), "m6", "0s");
+        self.install_on_node(self.operators[0]);
+        self.wait_for_status("group a: refusing configuration version 2");
         let first_epoch = self.agree_on_version((CHANGE, 0), "m6", "8s");
         self.operators.into_iter().for_each(|operator| self.install_on_node(operator));
         self.start_gateway("m6");
@@ -223,16 +235,23 @@ impl Deployment {
         self.run_as_operator(operator, (CHANGE_NODES, 1), &[]);
     }
 
-    /// Rotates the signing key of group b, and restarts its nodes with their new certificates.
+    /// Rotates the signing key of group b, in place of a distant version, and restarts its nodes
+    /// with their new certificates.
     fn rotate_key(&mut self) {
         let operator = self.operators[1];
+        self.agree_on_version((CHANGE, 0), "b", "200d");
+        self.install_on_node(operator);
+        let status = self.wait_for_status("missing at: none");
+        assert!(status.contains("version 4 is pending"), "{status}");
         self.run_as_operator(operator, ("Rotate a key", 0), &[("NODES", "b1 b2 b3")]);
         let first_epoch = self.agree_on_version((CHANGE, 0), "b", "10s");
         self.install_on_node(operator);
         wait_until("a gateway refuses the unapproved key", || {
             let metrics = self.wait_for_gateway_text("m1", "/metrics");
-            metrics.contains("sodalis_refused_configuration_version 3").then_some(())
+            metrics.contains("sodalis_refused_configuration_version 5").then_some(())
         });
+        let status = self.wait_for_status("missing at: member m1, member m2");
+        assert!(status.contains("0 members have version 5, so every epoch"), "{status}");
         self.approve_at_gateways();
         for number in 1..=3 {
             let directory = format!("second/b{number}");
@@ -319,7 +338,13 @@ fn guide_deploys_and_changes_a_consortium_without_losing_an_epoch() {
     let backup = fs::read_dir(deployment.guide.get_path("m1/backup")).unwrap();
     let mut names: Vec<_> = backup.map(|entry| entry.unwrap().file_name()).collect();
     names.sort();
-    assert_eq!(names, ["allowlist-v1.json", "consortium.toml", "ledger"]);
+    assert_eq!(
+        names,
+        ["alarms-v1", "allowlist-v1.json", "consortium.toml", "ledger", "submissions-v1"]
+    );
+    assert!(
+        deployment.guide.get_path(&format!("m1/backup/submissions-v1/{first_epoch}.json")).exists()
+    );
     deployment.assert_keys_are_private();
     deployment.guide.assert_all_blocks_executed();
 }
@@ -336,15 +361,29 @@ fn operator_refuses_to_sign_a_foreign_key_for_its_group() {
     assert!(error.contains("not this operator's"), "{error}");
 }
 
-/// Creates the keys of the three groups and of member `m1`, whose public file then has the
-/// authority that `create_authority` returns as an additional one.
-fn create_keys_with_added_authority(create_authority: impl FnOnce(&Guide) -> String) -> Guide {
+/// Creates the keys of the three groups and of member `m1`.
+fn create_keys() -> Guide {
     let mut guide = Guide::new();
     for group in ["a", "b", "c"] {
         let variables = [("GROUP", group), ("HOST1", "x"), ("HOST2", "y"), ("HOST3", "z")];
         guide.run_block(group, ("Create keys", 0), &variables);
     }
     guide.run_block("m1", ("Create keys", 1), &[("MEMBER", "m1")]);
+    guide
+}
+
+/// Returns the output of `compare`, which ends with the fingerprint.
+fn assemble_first_version(guide: &mut Guide) -> String {
+    guide.run_block("a", (AGREE, 0), &[("START_IN", "60m")]);
+    let [comparison, ..] =
+        ["a", "b", "c"].map(|group| guide.run_block(group, (AGREE, 1), &[("GROUP", group)]));
+    guide.run_block("a", (AGREE, 2), &[]);
+    comparison
+}
+
+/// Adds the authority that `create_authority` returns to the public file of member `m1`.
+fn create_keys_with_added_authority(create_authority: impl FnOnce(&Guide) -> String) -> Guide {
+    let guide = create_keys();
     let path = guide.get_path("exchange/m1.public.toml");
     let mut file: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
     file["authorities"].as_array_mut().unwrap().push(create_authority(&guide).into());
@@ -356,11 +395,8 @@ fn create_keys_with_added_authority(create_authority: impl FnOnce(&Guide) -> Str
 fn member_refuses_to_install_a_foreign_authority_in_its_name() {
     let mut guide =
         create_keys_with_added_authority(|_| create_authority().unwrap().certificate_pem);
-    guide.run_block("a", (AGREE, 0), &[("START_IN", "1h")]);
-    let outputs =
-        ["a", "b", "c"].map(|group| guide.run_block(group, (AGREE, 1), &[("GROUP", group)]));
-    guide.run_block("a", (AGREE, 2), &[]);
-    let fingerprint = outputs[0].split_whitespace().last().unwrap();
+    let comparison = assemble_first_version(&mut guide);
+    let fingerprint = comparison.split_whitespace().last().unwrap();
     let error = guide.try_block("m1", (AGREE, 3), &[("FINGERPRINT", fingerprint)]).unwrap_err();
     assert!(error.contains("gives member m1 a signing key or authority"), "{error}");
 }

@@ -1,0 +1,70 @@
+//! Which validly signed extensions of its history a process accepts.
+
+use anyhow::ensure;
+use sodalis_protocol::{Consortium, Epoch, GroupId, Party};
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Source {
+    InstalledFile,
+    /// The process's own group, or two groups. So an honest node has accepted the extension.
+    TrustedPeers,
+    OtherGroup,
+}
+
+pub(super) struct Change<'a> {
+    pub known: &'a Consortium,
+    pub extended: &'a Consortium,
+    /// The first epoch that the two histories give different versions.
+    pub changed_epoch: Epoch,
+    pub current_epoch: Epoch,
+}
+
+impl Change<'_> {
+    pub fn check_admission(&self, party: &Party, source: Source) -> anyhow::Result<()> {
+        let Self { known, extended, changed_epoch, current_epoch } = *self;
+        match (party, source) {
+            (Party::Member(_), Source::InstalledFile) | (Party::Group(_), Source::TrustedPeers) => {
+            }
+            (Party::Member(_), _) => self.check_keys(party)?,
+            // All three groups must have a version before any of them uses it. If they did, a
+            // node that missed it gets it from them.
+            (Party::Group(_), Source::InstalledFile) => ensure!(
+                current_epoch + 1 < changed_epoch,
+                "it changes epoch {changed_epoch}, which is less than one epoch away; {}",
+                self.describe_remedy()
+            ),
+            // Retired keys can sign on top of an old base, and a node with an empty ledger has no
+            // entry that contradicts them.
+            (Party::Group(_), Source::OtherGroup) => {
+                let version = known.get_configuration(current_epoch).version;
+                ensure!(
+                    extended.is_effective(version),
+                    "it cancels version {version}, which has started, and only one group serves it"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Whoever holds two groups' keys can read a member's sketches, so the member approves new ones.
+    fn check_keys(&self, member: &Party) -> anyhow::Result<()> {
+        let Self { known, extended, .. } = *self;
+        for added in
+            extended.list_effective_versions().filter(|new| !known.is_effective(new.version))
+        {
+            let approved = [known.get_latest(), known.get_configuration(self.current_epoch)];
+            for party in GroupId::ALL.map(Party::Group).iter().chain([member]) {
+                ensure!(
+                    approved.iter().any(|approved| !added.has_new_keys(party, approved)),
+                    "it has new keys for {party}; approve it with `sodalis consortium install`"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    pub fn describe_remedy(&self) -> String {
+        let version = self.known.get_configuration(self.current_epoch + 1).version;
+        format!("propose it again with `--base-version {version}`")
+    }
+}
