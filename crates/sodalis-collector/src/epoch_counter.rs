@@ -148,6 +148,10 @@ impl EpochCounter {
         })
     }
 
+    pub fn get_assignment(&self) -> Option<&Arc<Assignment>> {
+        self.pending.as_ref().map(|pending| &pending.assignment)
+    }
+
     /// Reads the clocks and the assignment. Call it after the batch has been received.
     pub fn start_batch(&mut self) {
         let Some((assignment, clocks)) = ClockReading::read_clocks(&*self.sink) else { return };

@@ -1,6 +1,7 @@
 //! The thread of one socket. It blocks on nothing but that socket.
 
 use std::io::ErrorKind;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
 use sodalis_flow::{
@@ -8,6 +9,7 @@ use sodalis_flow::{
 };
 use tokio::sync::watch;
 
+use super::Assignment;
 use super::epoch_counter::EpochCounter;
 use super::forwarder::Forwarder;
 use super::socket::{FlowSocket, Metadata, RECEIVE_TIMEOUT, ReceiveBuffers};
@@ -35,6 +37,8 @@ pub(super) struct Snapshot {
 
 pub(super) struct Listener {
     decoder: Decoder,
+    /// The assignment whose address space `decoder` has.
+    assignment: Weak<Assignment>,
     forwarder: Forwarder,
     records: Vec<FlowRecord>,
     counter: EpochCounter,
@@ -48,7 +52,14 @@ impl Listener {
         counter: EpochCounter,
         snapshots: watch::Sender<Snapshot>,
     ) -> Self {
-        Self { decoder, forwarder, records: Vec::new(), counter, snapshots }
+        Self {
+            decoder,
+            assignment: Weak::new(),
+            forwarder,
+            records: Vec::new(),
+            counter,
+            snapshots,
+        }
     }
 
     /// Runs until the receiver of the snapshots is dropped.
@@ -69,6 +80,7 @@ impl Listener {
                 }
             };
             self.counter.start_batch();
+            self.update_address_space();
             self.count_datagrams(&buffers);
             self.counter.finish_batch(is_drained.then_some(start));
             if last_snapshot.elapsed() >= SNAPSHOT_INTERVAL {
@@ -79,6 +91,16 @@ impl Listener {
                 let delay = compute_batching_delay(socket.receive_buffer_bytes);
                 std::thread::sleep(delay.min(self.counter.get_time_to_close()));
             }
+        }
+    }
+
+    fn update_address_space(&mut self) {
+        if let Some(assignment) = self.counter.get_assignment()
+            && Arc::as_ptr(assignment) != self.assignment.as_ptr()
+        {
+            self.assignment = Arc::downgrade(assignment);
+            let Assignment { address_space, unused_space, .. } = &**assignment;
+            self.decoder.set_address_space([&address_space[..], unused_space].concat());
         }
     }
 
