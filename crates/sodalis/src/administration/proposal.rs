@@ -160,26 +160,33 @@ pub fn find_base<'a>(
 }
 
 /// Prints the fingerprint of `proposal`, its start, the versions of `history` that it cancels, and
-/// each value that differs from the version that is otherwise in effect before it.
+/// each value that differs from its base, or from the version that it repeats.
 pub fn print_differences(
     proposal: &Configuration,
     history: Option<&Consortium>,
 ) -> anyhow::Result<()> {
     let start_millis = proposal.timing.get_start_millis(proposal.first_epoch);
     let start = Timestamp::from_millisecond(start_millis.try_into()?)?;
-    println!("version {}, from epoch {} ({start})", proposal.version, proposal.first_epoch);
+    print!("version {}, from epoch {} ({start})", proposal.version, proposal.first_epoch);
+    let new_values = flatten_configuration(proposal)?;
     let mut current = find_base(history, proposal);
     if let Some(history) = history {
         while let Some(base) = current.filter(|base| !history.is_effective(base.version)) {
-            println!("  restores version {}, from epoch {}", base.version, base.first_epoch);
+            print!(", restores version {} from epoch {}", base.version, base.first_epoch);
             current = history.find_base(base);
         }
-        let cancelled_versions = current.map_or(0, |base| base.version) + 1..proposal.version;
-        for version in cancelled_versions.filter(|&version| history.is_effective(version)) {
-            println!("  cancels version {version}, which must not have taken effect");
+        let versions = current.map_or(0, |base| base.version) + 1..proposal.version;
+        for cancelled in
+            history.list_effective_versions().filter(|old| versions.contains(&old.version))
+        {
+            print!(", cancels version {}", cancelled.version);
+            if flatten_configuration(cancelled)? == new_values {
+                print!(" and repeats its changes");
+                current = Some(cancelled);
+            }
         }
     }
-    let new_values = flatten_configuration(proposal)?;
+    println!();
     let old_values = current.map(flatten_configuration).transpose()?.unwrap_or_default();
     for key in old_values.keys().chain(new_values.keys()).collect::<BTreeSet<_>>() {
         match (old_values.get(key), new_values.get(key)) {
