@@ -2,8 +2,11 @@
 //! `docs/blocklist.md` states its rules.
 
 mod allowlist;
+mod evidence;
 mod formats;
 mod listing;
+mod name_servers;
+mod policy;
 mod protection;
 mod settings;
 mod snapshot;
@@ -12,9 +15,13 @@ pub use allowlist::{
     ALLOWLIST_FILE, AllowlistEntry, AllowlistRequest, MAX_ALLOWLIST_LENGTH, parse_prefix,
     read_allowlist, write_allowlist,
 };
-pub use formats::Format;
-pub use formats::crowdsec::{DecisionLog, DecisionStream};
-pub use listing::{Action, Listing, Listings};
-pub use protection::{PrefixSet, Protection, ProtectionReason, list_protections};
-pub use settings::{BlocklistSettings, OutputSettings};
+pub use evidence::{Action, Evidence};
+pub use formats::crowdsec::{Decision, DecisionFilter, DecisionLog, DecisionStream, Poll};
+pub use formats::misp::MispEvent;
+pub use formats::{Format, FormatContext, format_address_or_prefix};
+pub use listing::{Listing, Listings};
+pub use name_servers::{RootZoneError, parse_root_zone};
+pub use policy::OutputPolicy;
+pub use protection::{PrefixSet, Protection, ProtectionReason, find_overlapping, list_protections};
+pub use settings::{BlocklistSettings, OutputSettings, list_member_bands};
 pub use snapshot::{Blocklist, BlocklistEntry, BlocklistSummary};

@@ -1,123 +1,157 @@
-//! The sources that recent results released, before the member's allowlists apply.
+//! The sources that recent results released, before the member's allowlists and limits apply.
+//!
+//! Evidence is kept with the last epoch that stated it, and expires with that epoch. So a listing
+//! depends only on the unexpired results, and a restarted gateway computes the same one.
 
 use std::cmp::Reverse;
 
 use ipnet::IpNet;
-use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
-use sodalis_sketch::{FlagSet, Kind, Service, Source, Vector};
+use sodalis_sketch::Source;
 
-use super::{BlocklistSettings, PrefixSet};
+use crate::{BlocklistSettings, Evidence};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Action {
-    Block,
-    /// The source is a server that an attacker abuses, so only the abused service is limited.
-    RateLimit,
-    /// The results do not rule out that the source is a reflector, nor name its vector.
-    Monitor,
-}
+/// Bounds the memory at 256 MiB. It exceeds 60 epochs of 65,536 hosts that never recur.
+const MAX_OBSERVATION_COUNT: usize = 4 << 20;
 
-/// Everything that the results of one expiry period say about a host or prefix.
-#[derive(Clone, Debug, PartialEq)]
+/// What some consecutive results say about a host or prefix.
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Listing {
     pub prefix: IpNet,
+    /// The epoch since which `prefix` has been listed without interruption.
     pub first_epoch: Epoch,
     pub last_epoch: Epoch,
-    pub min_members: u16,
-    pub min_packets: u64,
-    pub kinds: FlagSet<Kind>,
-    pub vectors: FlagSet<Vector>,
-    pub services: FlagSet<Service>,
-}
-
-/// Large amplified responses arrive as fragments, which have no port to name their protocol.
-fn is_reflection(vector: Vector) -> bool {
-    !matches!(vector, Vector::Syn | Vector::Icmp | Vector::Udp)
+    pub evidence: Evidence,
 }
 
 impl Listing {
-    fn new(prefix: IpNet, epoch: Epoch, source: &Source) -> Self {
-        let Source { min_members, min_packets, kinds, vectors, services, .. } = *source;
-        let (first_epoch, last_epoch) = (epoch, epoch);
-        Self { prefix, first_epoch, last_epoch, min_members, min_packets, kinds, vectors, services }
-    }
-
-    pub fn get_action(&self) -> Action {
-        let has_unnamed_flood = self.kinds.contains_flag(Kind::Flood) && self.vectors.is_empty();
-        if self.vectors.iter_flags().any(is_reflection) {
-            Action::RateLimit
-        } else if self.kinds.is_empty() || has_unnamed_flood {
-            Action::Monitor
-        } else {
-            Action::Block
-        }
-    }
-
-    /// Flags accumulate, so that a reflector that also scans never becomes a plain block.
-    fn merge_newer(&mut self, newer: &Self) {
-        self.last_epoch = newer.last_epoch;
-        self.min_members = self.min_members.max(newer.min_members);
-        self.min_packets = self.min_packets.max(newer.min_packets);
-        self.kinds = FlagSet::from_bits(self.kinds.to_bits() | newer.kinds.to_bits());
-        self.vectors = FlagSet::from_bits(self.vectors.to_bits() | newer.vectors.to_bits());
-        self.services = FlagSet::from_bits(self.services.to_bits() | newer.services.to_bits());
+    fn merge_newer(self, newer: Self) -> Self {
+        Self { evidence: self.evidence.merge_with(newer.evidence), ..newer }
     }
 }
 
-/// Listings, sorted by prefix.
 #[derive(Default)]
 pub struct Listings {
-    pub entries: Vec<Listing>,
-    /// How many unprotected listings `max_entries` has discarded since the last published epoch.
-    pub omitted_count: usize,
+    /// Sorted by prefix, then by `last_epoch`. None is implied by a later one of its prefix.
+    observations: Vec<Listing>,
 }
 
 impl Listings {
-    /// Adds the `sources` of a published `epoch`, which follows all earlier ones.
-    pub fn add_sources(&mut self, epoch: Epoch, sources: &[Source], settings: &BlocklistSettings) {
+    /// Adds the `sources` of a published `epoch`, which follows all earlier ones, and forgets the
+    /// epochs before `first_unexpired_epoch`.
+    pub fn add_sources(
+        &mut self,
+        epoch: Epoch,
+        sources: &[Source],
+        first_unexpired_epoch: Epoch,
+        settings: &BlocklistSettings,
+    ) {
+        let previous = std::mem::take(&mut self.observations);
+        let merged = &mut self.observations;
+        merged.reserve(previous.len());
+        let mut previous =
+            previous.into_iter().filter(|old| old.last_epoch >= first_unexpired_epoch).peekable();
         for source in sources.iter().filter(|source| source.min_members >= settings.min_members) {
+            let evidence = Evidence::from(source);
             let prefixes = settings.include_prefixes.then_some(&source.prefix).into_iter();
-            let listings = prefixes.chain(&source.hosts).map(|&p| Listing::new(p, epoch, source));
-            self.entries.extend(listings);
-        }
-        // The sort is stable, and linear for these two sorted runs.
-        self.entries.sort_by_key(|listing| listing.prefix);
-        self.entries.dedup_by(|newer, older| {
-            let is_duplicate = newer.prefix == older.prefix;
-            if is_duplicate {
-                older.merge_newer(newer);
+            for &prefix in prefixes.chain(&source.hosts) {
+                let mut first_epoch = epoch;
+                while let Some(old) = previous.next_if(|old| old.prefix <= prefix) {
+                    if old.prefix == prefix {
+                        first_epoch = old.first_epoch;
+                    }
+                    if old.prefix != prefix || evidence.merge_with(old.evidence) != evidence {
+                        merged.push(old);
+                    }
+                }
+                merged.push(Listing { prefix, first_epoch, last_epoch: epoch, evidence });
             }
-            is_duplicate
-        });
-        self.omitted_count = 0;
+        }
+        merged.extend(previous);
+        if merged.len() > MAX_OBSERVATION_COUNT {
+            // Merged evidence expires late, which never turns a reflector into a block.
+            let mut listings = self.list_unexpired(Epoch(0)).collect();
+            retain_strongest(&mut listings, MAX_OBSERVATION_COUNT / 2, |&listing| listing);
+            self.observations = listings;
+        }
     }
 
-    /// Keeps the `max_entries` strongest listings outside `protected`. Those inside have a limit of
-    /// their own, so that they displace no entry, and are listed if their protection ends.
-    pub fn enforce_limit(&mut self, max_entries: usize, protected: &PrefixSet) {
-        if self.entries.len() <= max_entries {
-            return;
+    /// Returns one listing a prefix, in ascending order, from the epochs since `first_epoch`.
+    pub fn list_unexpired(&self, first_epoch: Epoch) -> impl Iterator<Item = Listing> {
+        let groups = self.observations.chunk_by(|first, second| first.prefix == second.prefix);
+        groups.filter_map(move |group| {
+            let unexpired = group.iter().filter(|listing| listing.last_epoch >= first_epoch);
+            unexpired.copied().reduce(Listing::merge_newer)
+        })
+    }
+
+    /// Returns the first epoch from `first_epoch` on whose expiry removes evidence.
+    pub fn find_next_expiring_epoch(&self, first_epoch: Epoch) -> Option<Epoch> {
+        let epochs = self.observations.iter().map(|listing| listing.last_epoch);
+        epochs.filter(|&epoch| epoch >= first_epoch).min()
+    }
+
+    /// Moves each `first_epoch` back to the one that the prefix had before a restart.
+    pub fn restore_first_epochs(&mut self, find_first_epoch: impl Fn(IpNet) -> Option<Epoch>) {
+        for listing in &mut self.observations {
+            if let Some(epoch) = find_first_epoch(listing.prefix) {
+                listing.first_epoch = listing.first_epoch.min(epoch);
+            }
         }
-        let is_protected = |listing: &mut Listing| protected.overlaps_prefix(listing.prefix);
-        let mut protected_listings = self.entries.extract_if(.., is_protected).collect();
-        self.omitted_count += self.entries.len().saturating_sub(max_entries);
-        retain_strongest(&mut self.entries, max_entries);
-        retain_strongest(&mut protected_listings, max_entries);
-        self.entries.extend(protected_listings);
-        self.entries.shrink_to_fit();
-        self.entries.sort_by_key(|listing| listing.prefix);
     }
 }
 
-fn retain_strongest(listings: &mut Vec<Listing>, max_count: usize) {
-    if listings.len() > max_count {
-        listings.select_nth_unstable_by_key(max_count, |listing| {
-            // Among equals, the older listing stays, which avoids churn in the firewall.
-            let strength = (listing.min_members, listing.last_epoch, listing.min_packets);
-            (Reverse(strength), listing.first_epoch, listing.prefix)
+/// Keeps the `max_count` items that rank highest by members, then recency, then packets, in
+/// ascending order of prefix. Returns the number removed.
+pub(crate) fn retain_strongest<T>(
+    items: &mut Vec<T>,
+    max_count: usize,
+    get_listing: impl Fn(&T) -> Listing,
+) -> usize {
+    let removed_count = items.len().saturating_sub(max_count);
+    if removed_count > 0 {
+        items.select_nth_unstable_by_key(max_count, |item| {
+            let Listing { prefix, last_epoch, evidence, .. } = get_listing(item);
+            (Reverse((evidence.min_members, last_epoch, evidence.min_packets)), prefix)
         });
-        listings.truncate(max_count);
+        items.truncate(max_count);
+        items.sort_unstable_by_key(|item| get_listing(item).prefix);
+    }
+    removed_count
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use sodalis_sketch::Attributes;
+
+    use super::*;
+
+    const WINDOW_EPOCH_COUNT: u64 = 4;
+
+    fn list_after_epochs(results: &[Vec<Source>], start_index: usize) -> Vec<(IpNet, Evidence)> {
+        let settings = BlocklistSettings { include_prefixes: true, ..Default::default() };
+        let (mut listings, mut first_epoch) = (Listings::default(), Epoch(0));
+        for (sources, epoch) in results.iter().zip(0u64..).skip(start_index) {
+            first_epoch = Epoch((epoch + 1).saturating_sub(WINDOW_EPOCH_COUNT));
+            listings.add_sources(Epoch(epoch), sources, first_epoch, &settings);
+        }
+        // The clock has expired one more epoch.
+        listings.list_unexpired(first_epoch + 1).map(|l| (l.prefix, l.evidence)).collect()
+    }
+
+    proptest! {
+        #[test]
+        fn listings_depend_only_on_the_unexpired_epochs(epochs: [[Option<(u64, u64, u8)>; 3]; 12]) {
+            let create_source = |(source, index): (Option<(u64, u64, u8)>, u8)| {
+                let (bits, mask, host) = source?;
+                let prefix = IpNet::new_assert([11, 0, index, 0].into(), 24);
+                let hosts = vec![IpNet::new_assert([11, 0, index, host % 2].into(), 32)];
+                Some(Source { hosts, ..Source::new(prefix, 3, Attributes::from_bits(bits & mask)) })
+            };
+            let results =
+                epochs.map(|sources| sources.into_iter().zip(0..).filter_map(create_source).collect());
+            prop_assert_eq!(list_after_epochs(&results, 0), list_after_epochs(&results, 9));
+        }
     }
 }

@@ -8,34 +8,9 @@ use sodalis_detect::{MemberSettings, list_reserved_prefixes};
 use sodalis_protocol::Configuration;
 
 use super::AllowlistEntry;
-
-/// The addresses in IANA's root hints file.
-#[rustfmt::skip]
-const ROOT_NAME_SERVERS: &[&str] = &[
-    "198.41.0.4/32", "2001:503:ba3e::2:30/128",
-    "170.247.170.2/32", "2801:1b8:10::b/128",
-    "192.33.4.12/32", "2001:500:2::c/128",
-    "199.7.91.13/32", "2001:500:2d::d/128",
-    "192.203.230.10/32", "2001:500:a8::e/128",
-    "192.5.5.241/32", "2001:500:2f::f/128",
-    "192.112.36.4/32", "2001:500:12::d0d/128",
-    "198.97.190.53/32", "2001:500:1::53/128",
-    "192.36.148.17/32", "2001:7fe::53/128",
-    "192.58.128.30/32", "2001:503:c27::2:30/128",
-    "193.0.14.129/32", "2001:7fd::1/128",
-    "199.7.83.42/32", "2001:500:9f::42/128",
-    "202.12.27.33/32", "2001:dc3::35/128",
-];
-
-/// Google, Cloudflare, Quad9, OpenDNS and AdGuard, one line each.
-#[rustfmt::skip]
-const PUBLIC_RESOLVERS: &[&str] = &[
-    "8.8.8.0/24", "8.8.4.0/24", "2001:4860:4860::/48",
-    "1.1.1.0/24", "1.0.0.0/24", "2606:4700:4700::/48",
-    "9.9.9.0/24", "149.112.112.0/24", "2620:fe::/48",
-    "208.67.222.0/24", "208.67.220.0/24", "2620:119:35::/48", "2620:119:53::/48",
-    "94.140.14.0/23", "2a10:50c0::/48",
-];
+use crate::name_servers::{
+    PUBLIC_RESOLVERS, ROOT_NAME_SERVERS, TLD_NAME_SERVERS, parse_built_in_list,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -47,6 +22,7 @@ pub enum ProtectionReason {
     ConfiguredAllowlist,
     AggregatorNetwork,
     RootNameServer,
+    TldNameServer,
     PublicResolver,
     ReservedAddress,
 }
@@ -59,6 +35,7 @@ impl fmt::Display for ProtectionReason {
             Self::ConfiguredAllowlist => "detection.allowlist",
             Self::AggregatorNetwork => "an aggregator group's network",
             Self::RootNameServer => "a root name server",
+            Self::TldNameServer => "a top-level domain's name server",
             Self::PublicResolver => "a public resolver",
             Self::ReservedAddress => "private or reserved addresses",
         })
@@ -84,8 +61,19 @@ impl PrefixSet {
     }
 
     pub fn overlaps_prefix(&self, prefix: IpNet) -> bool {
-        let index = self.0.partition_point(|member| member.broadcast() < prefix.network());
-        self.0.get(index).is_some_and(|member| member.network() <= prefix.broadcast())
+        !find_overlapping(&self.0, prefix, |&member| member).is_empty()
+    }
+}
+
+/// Returns the `items` that overlap `range`. Their prefixes must be disjoint and in ascending order.
+pub fn find_overlapping<T>(items: &[T], range: IpNet, get_prefix: impl Fn(&T) -> IpNet) -> &[T] {
+    let start = items.partition_point(|item| get_prefix(item) < range);
+    match start.checked_sub(1).filter(|&index| get_prefix(&items[index]).contains(&range)) {
+        Some(index) => &items[index..start],
+        None => {
+            let inside = items[start..].iter().take_while(|item| range.contains(&get_prefix(item)));
+            &items[start..start + inside.count()]
+        }
     }
 }
 
@@ -93,10 +81,8 @@ pub fn list_protections(
     member: &MemberSettings,
     configuration: &Configuration,
     allowlist: &[AllowlistEntry],
+    root_zone: &[IpNet],
 ) -> Vec<Protection> {
-    let parse_all = |texts: &[&str]| -> Vec<IpNet> {
-        texts.iter().map(|text| text.parse().expect("a valid constant")).collect()
-    };
     let networks = configuration.groups.iter_by_group().flat_map(|(_, group)| &group.networks);
     let configured = [&member.detection.allowlist[..], &configuration.detection.allowlist];
     [
@@ -107,8 +93,12 @@ pub fn list_protections(
         (ProtectionReason::Allowlist, allowlist.iter().map(|entry| entry.prefix).collect()),
         (ProtectionReason::ConfiguredAllowlist, configured.concat()),
         (ProtectionReason::AggregatorNetwork, networks.copied().collect()),
-        (ProtectionReason::RootNameServer, parse_all(ROOT_NAME_SERVERS)),
-        (ProtectionReason::PublicResolver, parse_all(PUBLIC_RESOLVERS)),
+        (ProtectionReason::RootNameServer, parse_built_in_list(ROOT_NAME_SERVERS)),
+        (
+            ProtectionReason::TldNameServer,
+            [&parse_built_in_list(TLD_NAME_SERVERS), root_zone].concat(),
+        ),
+        (ProtectionReason::PublicResolver, parse_built_in_list(PUBLIC_RESOLVERS)),
         (ProtectionReason::ReservedAddress, list_reserved_prefixes().collect()),
     ]
     .into_iter()

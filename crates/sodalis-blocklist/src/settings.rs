@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+use sodalis_protocol::Configuration;
+use sodalis_sketch::list_upper_bands;
 
-use super::Format;
+use crate::{Format, OutputPolicy, parse_root_zone};
 
 const MAX_EXPIRY_SECONDS: u64 = 86_400;
 const MAX_ENTRY_LIMIT: usize = 1_000_000;
@@ -28,6 +31,8 @@ pub struct BlocklistSettings {
     pub min_members: u16,
     /// The limit of each rule that matches reflected traffic.
     pub reflector_bytes_per_second: u32,
+    /// A copy of the DNS root zone, whose name servers are protected like the built-in ones.
+    pub root_zone_file: Option<PathBuf>,
     pub outputs: Vec<OutputSettings>,
 }
 
@@ -40,6 +45,7 @@ impl Default for BlocklistSettings {
             max_entries: 50_000,
             min_members: 3,
             reflector_bytes_per_second: 1_250_000,
+            root_zone_file: None,
             outputs: Vec::new(),
         }
     }
@@ -54,6 +60,22 @@ pub struct OutputSettings {
     /// A program and its arguments, run after each update without a shell.
     #[serde(default)]
     pub command: Vec<String>,
+    #[serde(default)]
+    pub policy: OutputPolicy,
+}
+
+/// Returns the values of `min_members` that a result can have under `configuration`.
+pub fn list_member_bands(configuration: &Configuration) -> Vec<usize> {
+    let upper_bands = list_upper_bands(configuration.members.len(), configuration.min_reporters);
+    std::iter::once(configuration.min_reporters).chain(upper_bands).collect()
+}
+
+impl OutputSettings {
+    /// Returns `policy`, limited to the actions that `format` can express.
+    pub fn resolve_policy(&self) -> anyhow::Result<OutputPolicy> {
+        let mut policy = self.policy.clone();
+        self.format.restrict_actions(&mut policy).map(|()| policy)
+    }
 }
 
 impl BlocklistSettings {
@@ -72,9 +94,43 @@ impl BlocklistSettings {
             "blocklist.reflector_bytes_per_second must be at least 1"
         );
         let mut paths = BTreeSet::new();
-        for OutputSettings { path, .. } in &self.outputs {
-            ensure!(paths.insert(path), "two blocklist.outputs have the path {}", path.display());
+        for output in &self.outputs {
+            let path = output.path.display();
+            ensure!(paths.insert(&output.path), "two blocklist.outputs have the path {path}");
+            output
+                .resolve_policy()
+                .with_context(|| format!("invalid policy.actions for {path}"))?;
         }
         Ok(())
+    }
+
+    /// Fails if a `min_members` lies between the bands that results state, because it would exclude
+    /// sources that meet it. Returns a warning if it is a band that needs a larger consortium.
+    pub fn check_member_bands(
+        &self,
+        configuration: &Configuration,
+    ) -> anyhow::Result<Option<String>> {
+        let (bands, mut warning) = (list_member_bands(configuration), None);
+        let outputs =
+            self.outputs.iter().map(|output| ("outputs.policy.", output.policy.min_members));
+        for (table, value) in outputs.chain([("", self.min_members)]) {
+            let (value, member_count) = (usize::from(value), configuration.members.len());
+            if value > bands[0] && !bands.contains(&value) {
+                let cause = format!(
+                    "blocklist.{table}min_members = {value}, but the results of {member_count} \
+                     members state only the bands {bands:?}"
+                );
+                let is_higher_band = list_upper_bands(2 * value, 0).any(|band| band == value);
+                ensure!(is_higher_band, "{cause}; a band is min_reporters, or 5, 10, 20 and so on");
+                warning = Some(format!("{cause}, so it selects no source"));
+            }
+        }
+        Ok(warning)
+    }
+
+    /// Returns the addresses in `root_zone_file`.
+    pub fn read_root_zone(&self) -> anyhow::Result<Vec<IpNet>> {
+        let path = self.root_zone_file.as_deref();
+        path.map_or(Ok(Vec::new()), |path| sodalis_host::parse_file(path, parse_root_zone))
     }
 }

@@ -1,56 +1,39 @@
 //! The blocklist at one moment, after the member's policy.
 
 use ipnet::IpNet;
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
-use sodalis_sketch::{FlagSet, Kind, Service, Vector};
 
-use super::listing::Listing;
-use super::{Action, PrefixSet};
+use crate::listing::retain_strongest;
+use crate::{Action, BlocklistSettings, Evidence, Listing, PrefixSet};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BlocklistEntry {
     pub prefix: IpNet,
     pub action: Action,
+    /// The close of `first_epoch`.
+    pub since: Timestamp,
     pub expires: Timestamp,
     pub first_epoch: Epoch,
     pub last_epoch: Epoch,
-    pub min_members: u16,
-    pub kinds: FlagSet<Kind>,
-    pub vectors: FlagSet<Vector>,
-    pub services: FlagSet<Service>,
-    /// The evidence is packets without a handshake, which anyone could have sent in the source's
-    /// name. A reflector's responses are its own.
+    #[serde(flatten)]
+    pub evidence: Evidence,
+    /// The evidence may be packets without a handshake, which anyone could have sent in the
+    /// source's name. A reflector's responses are its own.
     pub spoofable: bool,
     pub reflector: bool,
 }
 
 impl BlocklistEntry {
-    fn new(listing: &Listing, expires: Timestamp) -> Self {
-        let Listing {
-            prefix, first_epoch, last_epoch, min_members, kinds, vectors, services, ..
-        } = *listing;
-        let action = listing.get_action();
-        let reflector = action == Action::RateLimit;
-        Self {
-            prefix,
-            action,
-            expires,
-            first_epoch,
-            last_epoch,
-            min_members,
-            kinds,
-            vectors,
-            services,
-            spoofable: !reflector,
-            reflector,
-        }
+    pub(crate) fn to_listing(self) -> Listing {
+        let Self { prefix, first_epoch, last_epoch, evidence, .. } = self;
+        Listing { prefix, first_epoch, last_epoch, evidence }
     }
 }
 
 /// Returns the time until `expires`, rounded up. It is at least 1, since 0 means "never" to nftables.
-pub fn count_remaining_seconds(expires: Timestamp, now: Timestamp) -> u64 {
+pub(crate) fn count_remaining_seconds(expires: Timestamp, now: Timestamp) -> u64 {
     let remaining_millis = expires.as_millisecond() - now.as_millisecond();
     remaining_millis.max(1).unsigned_abs().div_ceil(1000)
 }
@@ -67,6 +50,8 @@ pub struct BlocklistSummary {
     pub protected_count: usize,
     /// Released sources that did not fit in `max_entries`.
     pub omitted_count: usize,
+    /// Entries that an output's policy does not select.
+    pub filtered_count: usize,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -78,36 +63,60 @@ pub struct Blocklist {
 }
 
 impl Blocklist {
-    /// Takes listings with their expiry. Drops those that overlap `protected`, and the hosts of a
-    /// prefix that remains.
-    pub fn from_listings<'a>(
-        mut summary: BlocklistSummary,
-        listings: impl Iterator<Item = (&'a Listing, Timestamp)>,
+    /// Drops the `listings` that overlap `protected`, the hosts of a prefix that remains, and then
+    /// the weakest beyond `max_entries`. The summary's `epoch` and `stale` are left to the caller.
+    pub fn from_listings(
+        listings: impl Iterator<Item = Listing>,
         protected: &PrefixSet,
+        settings: &BlocklistSettings,
+        get_close_time: impl Fn(Epoch) -> Timestamp,
     ) -> Self {
-        let mut entries: Vec<BlocklistEntry> = Vec::new();
-        for (listing, expires) in listings {
+        let mut summary = BlocklistSummary { enforce: settings.enforce, ..Default::default() };
+        let mut selected: Vec<Listing> = Vec::new();
+        for listing in listings {
             if protected.overlaps_prefix(listing.prefix) {
                 summary.protected_count += 1;
-            } else if entries.last().is_none_or(|last| !last.prefix.contains(&listing.prefix)) {
-                entries.push(BlocklistEntry::new(listing, expires));
+            } else if selected.last().is_none_or(|last| !last.prefix.contains(&listing.prefix)) {
+                selected.push(listing);
             }
         }
-        summary.entry_count = entries.len();
-        Self { summary, entries }
+        summary.omitted_count = retain_strongest(&mut selected, settings.max_entries, |&l| l);
+        summary.entry_count = selected.len();
+        let lifetime = SignedDuration::from_secs(settings.expiry_seconds as i64);
+        let create_entry = |&Listing { prefix, first_epoch, last_epoch, evidence }: &Listing| {
+            let action = evidence.get_action();
+            BlocklistEntry {
+                prefix,
+                action,
+                since: get_close_time(first_epoch),
+                expires: get_close_time(last_epoch).checked_add(lifetime).unwrap_or(Timestamp::MAX),
+                first_epoch,
+                last_epoch,
+                evidence,
+                spoofable: action != Action::RateLimit,
+                reflector: action == Action::RateLimit,
+            }
+        };
+        Self { summary, entries: selected.iter().map(create_entry).collect() }
     }
 
     /// Returns whether the list is empty for lack of results, and not because nothing is listed.
     pub fn is_unknown(&self) -> bool {
-        self.summary.stale && self.entries.is_empty() && self.summary.protected_count == 0
+        let BlocklistSummary { stale, protected_count, filtered_count, .. } = self.summary;
+        stale && self.entries.len() + protected_count + filtered_count == 0
     }
 
     pub fn list_blocked(&self) -> impl Iterator<Item = &BlocklistEntry> {
         self.entries.iter().filter(|entry| entry.action == Action::Block)
     }
 
+    /// Returns the entries that contain `prefix` or lie inside it.
+    pub fn find_overlapping(&self, prefix: IpNet) -> &[BlocklistEntry] {
+        crate::find_overlapping(&self.entries, prefix, |entry| entry.prefix)
+    }
+
+    /// Returns the entry that contains `prefix`.
     pub fn find_entry(&self, prefix: IpNet) -> Option<&BlocklistEntry> {
-        let index = self.entries.partition_point(|entry| entry.prefix <= prefix).checked_sub(1)?;
-        Some(&self.entries[index]).filter(|entry| entry.prefix.contains(&prefix))
+        self.find_overlapping(prefix).first().filter(|entry| entry.prefix.contains(&prefix))
     }
 }

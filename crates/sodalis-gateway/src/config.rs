@@ -14,7 +14,7 @@ use sodalis_ledger::Retention;
 use sodalis_protocol::Name;
 use sodalis_protocol::config::deserialize_prefixes;
 
-use super::SubmissionSettings;
+use super::{SubmissionSettings, WebhookSettings};
 
 /// The token that a gateway without `api_token_file` creates in its data directory.
 pub(super) const DEFAULT_TOKEN_FILE: &str = "api-token";
@@ -34,6 +34,8 @@ pub struct GatewayConfig {
     pub http_listen: SocketAddr,
     /// A file with the token that API clients must send. By default the gateway creates one.
     pub api_token_file: Option<PathBuf>,
+    /// The same for the token of clients that change nothing, such as Prometheus and bouncers.
+    pub api_read_token_file: Option<PathBuf>,
     /// Serves the API on loopback without a token. Off by default, because every local user can
     /// then read the member's counts and change its allowlist. For test clusters.
     #[serde(default)]
@@ -60,6 +62,8 @@ pub struct GatewayConfig {
     pub submission: SubmissionSettings,
     #[serde(default)]
     pub blocklist: BlocklistSettings,
+    #[serde(default)]
+    pub webhooks: Vec<WebhookSettings>,
     /// The embedded collector.
     pub collector: Option<CollectorSettings>,
 }
@@ -84,6 +88,10 @@ impl GatewayConfig {
         let output_paths = config.blocklist.outputs.iter_mut().map(|output| &mut output.path);
         let paths = [&mut config.consortium, &mut config.key_directory, &mut config.data_directory];
         let paths = paths.into_iter().chain(&mut config.api_token_file).chain(output_paths);
+        let paths = (paths
+            .chain(&mut config.api_read_token_file)
+            .chain(&mut config.blocklist.root_zone_file))
+        .chain(config.webhooks.iter_mut().flat_map(|webhook| &mut webhook.token_file));
         sodalis_host::resolve_paths(path, paths);
         Ok(config)
     }
@@ -96,11 +104,12 @@ impl GatewayConfig {
                 self.http_listen
             );
             ensure!(
-                self.api_token_file.is_none(),
-                "set either allow_unauthenticated_api or api_token_file, not both"
+                self.api_token_file.is_none() && self.api_read_token_file.is_none(),
+                "set either allow_unauthenticated_api or api_token_file and api_read_token_file, not both"
             );
         }
         self.blocklist.validate_fields()?;
+        self.webhooks.iter().try_for_each(|webhook| webhook.parse_host().map(drop))?;
         let (retention, expiry_seconds) = (self.retention, self.blocklist.expiry_seconds);
         ensure!(
             retention.get_duration().as_secs() >= expiry_seconds,

@@ -41,7 +41,7 @@ use tokio::sync::watch;
 pub use abstention::AbstentionCause;
 pub use clock::ConsortiumClock;
 pub use config::GatewayConfig;
-pub use frontend::Frontend;
+pub use frontend::{Frontend, WebhookSettings};
 use groups::GroupHealth;
 pub use health::Problem;
 use health::ResultHealth;

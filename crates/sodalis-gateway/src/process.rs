@@ -16,7 +16,7 @@ use sodalis_protocol::{Consortium, Epoch, Party};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
-use super::http::{ApiToken, serve_api};
+use super::http::{ApiTokens, serve_api};
 use super::watchdog::notify_watchdog;
 use super::{Frontend, Gateway, GatewayConfig, GatewayParameters, ReportSource};
 
@@ -68,7 +68,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         retention: config.retention.get_duration(),
     };
     let gateway = Gateway::open_with_parameters(parameters, prefixed_registry).await?;
-    let token = ApiToken::load_or_create(&config, &*host.get_disk())?;
+    let token = ApiTokens::load_or_create(&config, &*host.get_disk())?;
     let clock = gateway.get_clock().clone();
     let parameters = IntakeParameters {
         host: host.clone(),

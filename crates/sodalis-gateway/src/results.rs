@@ -6,20 +6,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ipnet::IpNet;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sodalis_ledger::{BodyId, Ledger, LedgerError};
 use sodalis_protocol::ledger::{AbortReason, Entry, EpochResult, Status};
 use sodalis_protocol::{Digest, Epoch, Name};
-use sodalis_sketch::{Findings, FindingsError, Source};
+use sodalis_sketch::{Findings, FindingsError};
 use tokio::time::{sleep, timeout};
 
 use super::Gateway;
 
 const MAX_LATENCY_COUNT: usize = 8640;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
-const READ_BATCH_COUNT: usize = 256;
+/// Each API client's cursor buffers this many entries.
+const READ_BATCH_COUNT: usize = 16;
 pub(super) const LEDGER_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) type ResultSlot = tokio::sync::Mutex<Option<Arc<EpochResult>>>;
@@ -33,6 +33,8 @@ pub struct EpochSummary {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<AbortReason>,
     pub contributors: Vec<Name>,
+    #[serde(default)]
+    pub partial_contributors: Vec<Name>,
     pub hash: Digest,
     /// From the close until this process had verified the result, if it was running at the close.
     pub latency_ms: Option<u64>,
@@ -115,7 +117,7 @@ impl Gateway {
     }
 
     /// Waits until the result of `entry` is complete, and returns its body if it has one.
-    async fn wait_for_body(&self, entry: &Entry) -> Result<Option<Bytes>, ResultError> {
+    pub(super) async fn wait_for_body(&self, entry: &Entry) -> Result<Option<Bytes>, ResultError> {
         let mut body = None;
         if let Some(id) = BodyId::from_entry(entry) {
             let received = timeout(BODY_TIMEOUT, self.ledger.wait_for_body(id)).await;
@@ -144,21 +146,27 @@ impl Gateway {
     }
 
     pub(super) fn summarize_entry(&self, entry: &Entry) -> EpochSummary {
-        let EpochResult { epoch, start, status, reason, contributors, hash, .. } =
-            EpochResult::new(entry, Findings::default(), &self.get_consortium());
+        let EpochResult {
+            epoch,
+            start,
+            status,
+            reason,
+            contributors,
+            partial_contributors,
+            hash,
+            ..
+        } = EpochResult::new(entry, Findings::default(), &self.get_consortium());
         let latency_ms = self.latencies.lock().get(&epoch).copied();
-        EpochSummary { epoch, start, status, reason, contributors, hash, latency_ms }
-    }
-
-    /// Returns the source of `entry` that contains `host`. See [`Findings::find_encoded_source`].
-    pub(super) async fn find_source(
-        &self,
-        entry: &Entry,
-        host: IpNet,
-    ) -> Result<Option<Source>, ResultError> {
-        let Some(body) = self.wait_for_body(entry).await? else { return Ok(None) };
-        let source = self.host.run_compute(move || Findings::find_encoded_source(&body, host));
-        source.await.map_err(|error| ResultError::Findings(entry.epoch, error))
+        EpochSummary {
+            epoch,
+            start,
+            status,
+            reason,
+            contributors,
+            partial_contributors,
+            hash,
+            latency_ms,
+        }
     }
 
     /// Waits until the result of `entry` is complete, and decodes it.
@@ -169,12 +177,14 @@ impl Gateway {
         if let Some(result) = slot.lock().await.clone().filter(is_requested) {
             return Ok(result);
         }
-        let body = self.wait_for_body(entry).await?;
+        // A missing body must not block the lock, and readers that queue for it hold no body.
+        self.wait_for_body(entry).await?;
         // Holding the lock makes concurrent readers of one result share its decoding.
         let mut cached = slot.lock().await;
         if let Some(result) = cached.clone().filter(is_requested) {
             return Ok(result);
         }
+        let body = self.wait_for_body(entry).await?;
         let (entry, consortium, evicted) = (entry.clone(), self.get_consortium(), cached.take());
         let decode = move || {
             drop(evicted);
@@ -183,6 +193,7 @@ impl Gateway {
             findings
                 .map(|findings| EpochResult::new(&entry, findings.unwrap_or_default(), &consortium))
         };
-        Ok(cached.insert(Arc::new(self.host.run_compute(decode).await?)).clone())
+        // The caller's blocking pool has its priority; the compute threads are for sketches.
+        Ok(cached.insert(Arc::new(self.host.run_blocking(decode).await?)).clone())
     }
 }

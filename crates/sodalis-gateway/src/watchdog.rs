@@ -10,8 +10,8 @@ use super::blocklist::BlocklistService;
 const WATCHDOG_TIMEOUT: Duration = Duration::from_secs(60);
 const NOTIFICATION_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Notifies systemd for as long as `blocklist` can apply expiries. It must run in the same task as
-/// the blocklist's loops. Without systemd it has no effect.
+/// Notifies systemd for as long as `blocklist` can apply expiries.
+/// Without systemd it has no effect.
 pub(super) async fn notify_watchdog(blocklist: &BlocklistService) -> Infallible {
     // The gateway sets the timeout itself, because the other roles share its unit.
     let timeout = NotifyState::WatchdogUsec(WATCHDOG_TIMEOUT.as_micros() as u32);

@@ -6,6 +6,7 @@
 mod config_file;
 mod disk;
 mod duration;
+mod idle_thread;
 mod json_file;
 mod list_file;
 mod scheduler;
@@ -22,6 +23,7 @@ use tokio::task::JoinHandle;
 pub use config_file::{parse_file, parse_private_file, read_toml_file, resolve_paths};
 pub use disk::{Disk, SystemDisk, create_directory_durably, ignore_not_found, write_durably};
 pub use duration::parse_duration;
+pub use idle_thread::run_at_idle_priority;
 pub use json_file::{read_json_file, write_json_file};
 pub use list_file::{read_list_file, read_settings_file, split_list};
 pub use scheduler::SchedulerTimes;

@@ -3,7 +3,7 @@
 
 use std::io::{self, Write};
 
-use super::{IpVersion, ReflectedTraffic, list_reflected_traffic, write_header};
+use super::{IpVersion, REFLECTED_TRAFFIC, ReflectedTraffic, write_header};
 use crate::{Blocklist, BlocklistSettings};
 
 /// NO_EXPORT (RFC 1997).
@@ -23,7 +23,7 @@ pub fn write_blackhole_routes(output: &mut impl Write, blocklist: &Blocklist) ->
             &name,
             &format!("{BLACKHOLE} {NO_EXPORT}"),
         )?;
-        for entry in blocklist.list_blocked().filter(|entry| version.matches_prefix(entry.prefix)) {
+        for entry in version.list_blocked(blocklist) {
             writeln!(output, "\troute {} blackhole;", entry.prefix)?;
         }
         writeln!(output, "}}")?;
@@ -41,19 +41,20 @@ pub fn write_flowspec_routes(
         (format_traffic_rate(0), format_traffic_rate(settings.reflector_bytes_per_second));
     for version in IpVersion::ALL {
         let channel = format!("flow{}", version as u8);
-        let udp = if version == IpVersion::V4 { "proto = 17" } else { "next header = 17" };
+        let protocol = if version == IpVersion::V4 { "proto" } else { "next header" };
         write_protocol_start(output, blocklist, &channel, &channel, NO_EXPORT)?;
-        for entry in blocklist.list_blocked().filter(|entry| version.matches_prefix(entry.prefix)) {
+        for entry in version.list_blocked(blocklist) {
             writeln!(output, "\troute {channel} {{ src {}; }} {discard};", entry.prefix)?;
         }
-        for (vector, traffic) in list_reflected_traffic() {
+        for &(vector, traffic) in &*REFLECTED_TRAFFIC {
             let condition = match traffic {
-                ReflectedTraffic::UdpSourcePort(port) => format!("{udp}; sport = {port};"),
-                ReflectedTraffic::Fragments => format!("{udp}; fragment is_fragment;"),
+                ReflectedTraffic::UdpSourcePort(port) => {
+                    format!("{protocol} = 17; sport = {port};")
+                }
+                ReflectedTraffic::Fragments => format!("{protocol} = 17; fragment is_fragment;"),
+                ReflectedTraffic::TcpSynAck => format!("{protocol} = 6; tcp flags 0x12/0x12;"),
             };
-            let entries =
-                blocklist.entries.iter().filter(|entry| entry.vectors.contains_flag(vector));
-            for entry in entries.filter(|entry| version.matches_prefix(entry.prefix)) {
+            for entry in version.list_reflectors(blocklist, vector) {
                 let prefix = entry.prefix;
                 writeln!(output, "\troute {channel} {{ src {prefix}; {condition} }} {limit};")?;
             }

@@ -3,17 +3,22 @@
 
 mod bird;
 pub mod crowdsec;
+pub mod misp;
 mod nftables;
 
 use std::io::{self, Write};
+use std::sync::LazyLock;
 
 use ipnet::IpNet;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sodalis_detect::get_amplification_vector;
-use sodalis_sketch::Vector;
+use sodalis_protocol::{Digest, Name};
+use sodalis_sketch::{Flag, Vector};
 
-use super::{Blocklist, BlocklistSettings};
+use crate::{
+    Action, Blocklist, BlocklistEntry, BlocklistSettings, Evidence, MispEvent, OutputPolicy,
+};
 
 const STALE_COMMENT: &str = "# The newest epoch is not published, so sources may be missing.";
 
@@ -24,12 +29,24 @@ pub enum Format {
     Text,
     #[default]
     Json,
+    /// RFC 4180, with a header.
+    Csv,
+    /// One MISP event.
+    Misp,
     /// A script for `nft -f`.
     Nftables,
     /// BIRD 2 blackhole routes.
     Bird,
     /// BIRD 2 FlowSpec routes.
     Flowspec,
+}
+
+/// What a format needs besides the list.
+#[derive(Clone, Copy)]
+pub struct FormatContext<'a> {
+    pub member: &'a Name,
+    pub settings: &'a BlocklistSettings,
+    pub now: Timestamp,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -44,6 +61,20 @@ impl IpVersion {
     fn matches_prefix(self, prefix: IpNet) -> bool {
         matches!(prefix, IpNet::V4(_)) == (self == Self::V4)
     }
+
+    fn list_blocked(self, blocklist: &Blocklist) -> impl Iterator<Item = &BlocklistEntry> {
+        blocklist.list_blocked().filter(move |entry| self.matches_prefix(entry.prefix))
+    }
+
+    fn list_reflectors(
+        self,
+        blocklist: &Blocklist,
+        vector: Vector,
+    ) -> impl Iterator<Item = &BlocklistEntry> {
+        blocklist.entries.iter().filter(move |entry| {
+            entry.evidence.vectors.contains_flag(vector) && self.matches_prefix(entry.prefix)
+        })
+    }
 }
 
 /// What distinguishes reflected traffic from a reflector's other traffic.
@@ -52,46 +83,106 @@ enum ReflectedTraffic {
     UdpSourcePort(u16),
     /// UDP fragments other than the first.
     Fragments,
+    TcpSynAck,
 }
 
-fn list_reflected_traffic() -> Vec<(Vector, ReflectedTraffic)> {
+static REFLECTED_TRAFFIC: LazyLock<Vec<(Vector, ReflectedTraffic)>> = LazyLock::new(|| {
     let by_port = (0..=u16::MAX).filter_map(|port| {
         Some((get_amplification_vector(port)?, ReflectedTraffic::UdpSourcePort(port)))
     });
-    by_port.chain([(Vector::Fragment, ReflectedTraffic::Fragments)]).collect()
-}
+    let syn_ack = Vector::ALL.iter().find(|vector| vector.get_name() == "syn_ack");
+    let syn_ack = syn_ack.map(|&vector| (vector, ReflectedTraffic::TcpSynAck));
+    by_port.chain([(Vector::Fragment, ReflectedTraffic::Fragments)]).chain(syn_ack).collect()
+});
 
 impl Format {
     pub fn get_content_type(self) -> &'static str {
-        if self == Self::Json { "application/json" } else { "text/plain; charset=utf-8" }
+        match self {
+            Self::Json | Self::Misp => "application/json",
+            Self::Csv => "text/csv; charset=utf-8",
+            _ => "text/plain; charset=utf-8",
+        }
     }
 
     /// Returns whether each entry states its expiry. Otherwise it stays until it is withdrawn.
     pub fn has_expiries(self) -> bool {
-        matches!(self, Self::Json | Self::Nftables)
+        matches!(self, Self::Json | Self::Csv | Self::Nftables)
+    }
+
+    /// Makes `policy` select only entries that the format writes, so that no other entry counts
+    /// towards its `max_entries`. Fails if it names another action.
+    pub fn restrict_actions(self, policy: &mut OutputPolicy) -> anyhow::Result<()> {
+        let supported: &[Action] = match self {
+            Self::Text | Self::Bird => &[Action::Block],
+            Self::Nftables | Self::Flowspec => &[Action::Block, Action::RateLimit],
+            Self::Json | Self::Csv | Self::Misp => return Ok(()),
+        };
+        if let Some(action) = policy.actions.iter().find(|action| !supported.contains(action)) {
+            let format = format!("{self:?}").to_lowercase();
+            anyhow::bail!("the format {format} cannot express the action {}", action.get_name());
+        }
+        if policy.actions.is_empty() {
+            policy.actions = supported.to_vec();
+        }
+        Ok(())
     }
 
     pub fn write_blocklist(
         self,
         output: &mut impl Write,
         blocklist: &Blocklist,
-        settings: &BlocklistSettings,
-        now: Timestamp,
+        context: FormatContext,
     ) -> io::Result<()> {
         match self {
             Self::Text if blocklist.is_unknown() => writeln!(output, "{STALE_COMMENT}"),
             Self::Text => {
                 blocklist.list_blocked().try_for_each(|entry| writeln!(output, "{}", entry.prefix))
             }
-            Self::Json => {
-                serde_json::to_writer(&mut *output, blocklist)?;
-                writeln!(output)
+            Self::Json => write_json(output, blocklist),
+            Self::Csv => write_csv(output, blocklist),
+            Self::Misp => {
+                write_json(output, &MispEvent::new(context).add_entries(blocklist, context))
             }
-            Self::Nftables => nftables::write_script(output, blocklist, settings, now),
+            Self::Nftables => nftables::write_script(output, blocklist, context),
             Self::Bird => bird::write_blackhole_routes(output, blocklist),
-            Self::Flowspec => bird::write_flowspec_routes(output, blocklist, settings),
+            Self::Flowspec => bird::write_flowspec_routes(output, blocklist, context.settings),
         }
     }
+
+    /// Returns the contents of a file output. A `text` file has no entries in a dry run, because
+    /// the program that loads it could not tell them from enforced ones.
+    pub fn render_file(self, blocklist: &Blocklist, context: FormatContext) -> Vec<u8> {
+        let mut contents = Vec::new();
+        let written = match self {
+            Self::Text if !blocklist.summary.enforce => write_header(&mut contents, blocklist),
+            _ => self.write_blocklist(&mut contents, blocklist, context),
+        };
+        written.expect("a Vec accepts any number of bytes");
+        contents
+    }
+
+    /// Hashes what a program loads from [`Self::render_file`], apart from comments and the time.
+    pub fn hash_rules(self, blocklist: &Blocklist, context: FormatContext) -> Digest {
+        let contents =
+            self.render_file(blocklist, FormatContext { now: Timestamp::UNIX_EPOCH, ..context });
+        let lines = contents.split(|&byte| byte == b'\n').filter(|line| !line.starts_with(b"#"));
+        Digest::hash_value("sodalis output rules v1", &Vec::from_iter(lines))
+    }
+}
+
+fn write_json(output: &mut impl Write, value: &impl Serialize) -> io::Result<()> {
+    serde_json::to_writer(&mut *output, value)?;
+    writeln!(output)
+}
+
+fn write_csv(output: &mut impl Write, blocklist: &Blocklist) -> io::Result<()> {
+    write!(output, "prefix,action,enforce,since,expires,{}\r\n", Evidence::CSV_HEADER)?;
+    let enforce = blocklist.summary.enforce;
+    for BlocklistEntry { prefix, action, since, expires, evidence, .. } in &blocklist.entries {
+        write!(output, "{prefix},{},{enforce},{since},{expires},", action.get_name())?;
+        evidence.finish_csv_row(output)?;
+    }
+    Ok(())
 }
 
 /// Writes the `#` comment that starts a firewall or router configuration.
@@ -104,4 +195,22 @@ fn write_header(output: &mut impl Write, blocklist: &Blocklist) -> io::Result<()
         writeln!(output, "# Dry run: nothing is dropped until blocklist.enforce is true.")?;
     }
     Ok(())
+}
+
+/// Returns `prefix`, without its length if it is one address.
+pub fn format_address_or_prefix(prefix: IpNet) -> String {
+    if prefix == prefix.addr().into() { prefix.addr().to_string() } else { prefix.to_string() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn exactly_the_reflection_vectors_have_a_rate_limit_rule() {
+        for &vector in Vector::ALL {
+            let has_rule = REFLECTED_TRAFFIC.iter().any(|&(other, _)| other == vector);
+            assert_eq!(has_rule, crate::evidence::is_reflection(vector), "vector={vector}");
+        }
+    }
 }

@@ -76,14 +76,12 @@ impl BlocklistService {
     }
 
     pub async fn measure_impact(&self) -> Infallible {
-        let (mut current, mut watched) = (self.current.subscribe(), None);
+        let (mut versions, mut watched) = (self.follow_versions(), None);
         let mut interval = tokio::time::interval(SAMPLE_INTERVAL);
-        current.mark_changed();
         loop {
             tokio::select! {
                 _ = interval.tick() => self.impact.add_sample(self.intake.take_traffic()),
-                _ = current.changed() => {
-                    let blocklist = current.borrow_and_update().clone().unwrap_or_default();
+                blocklist = versions.wait_for_next() => {
                     let prefixes: Vec<IpNet> = blocklist.list_blocked().map(|e| e.prefix).collect();
                     if watched.as_ref() != Some(&prefixes) {
                         self.intake.set_watched_sources(watched.insert(prefixes).clone()).await;

@@ -1,7 +1,7 @@
 //! Writes the blocklist to files, and runs the commands that load them.
 
 use std::convert::Infallible;
-use std::io::{self, BufWriter};
+use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -12,11 +12,13 @@ use anyhow::{Context, ensure};
 use futures::future::join_all;
 use jiff::Timestamp;
 use serde::Serialize;
-use sodalis_blocklist::{Blocklist, BlocklistSettings, BlocklistSummary, Format, OutputSettings};
+use sodalis_blocklist::{Blocklist, BlocklistSummary, Format, FormatContext, OutputSettings};
+use sodalis_protocol::Digest;
 use tokio::process::Command;
 use tokio::time::timeout;
 
 use super::BlocklistService;
+use crate::GatewayConfig;
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -24,19 +26,20 @@ const MAX_ERROR_LENGTH: usize = 500;
 /// A routing daemon or firewall helper runs as another user.
 const FILE_MODE: u32 = 0o644;
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct OutputHealth {
     format: Format,
     path: PathBuf,
-    /// The time of the last successful update.
+    /// The time of the last successful update, and the list that it wrote.
     updated: Option<Timestamp>,
+    blocklist: Option<BlocklistSummary>,
     /// Why the last update failed.
     error: Option<String>,
 }
 
 impl From<&OutputSettings> for OutputHealth {
     fn from(output: &OutputSettings) -> Self {
-        Self { format: output.format, path: output.path.clone(), updated: None, error: None }
+        Self { format: output.format, path: output.path.clone(), ..Self::default() }
     }
 }
 
@@ -48,48 +51,64 @@ impl BlocklistService {
     }
 
     async fn follow_blocklist(&self, index: usize, output: &OutputSettings) {
-        let mut current = self.current.subscribe();
-        // While the state is unknown, a file keeps its last list only if that expires by itself.
-        let is_written =
-            |list: &Arc<Blocklist>| !(list.is_unknown() && output.format.has_expiries());
+        let path = output.path.display().to_string();
+        let failing_gauge =
+            self.failing_output_gauges.get_or_create_owned(&[("output", index + 1)]);
+        let (mut versions, mut loaded_hash) = (self.follow_versions(), None);
+        let mut blocklist = versions.wait_for_next().await;
         loop {
-            let blocklist = current.borrow_and_update().clone();
-            if let Some(blocklist) = blocklist.filter(is_written) {
-                let result = self.update_output(output, blocklist).await;
-                let error = result.err().map(|error| format!("{error:#}"));
-                self.output_health.lock()[index].error = error.clone();
-                if let Some(error) = error {
-                    tracing::error!(path = %output.path.display(), error, "blocklist update failed");
+            // While the state is unknown, a file keeps its last list only if that expires by itself.
+            if !(blocklist.is_unknown() && output.format.has_expiries()) {
+                let result = self.update_output(output, blocklist.clone(), &mut loaded_hash).await;
+                failing_gauge.set(result.is_err().into());
+                let health = &mut self.output_health.lock()[index];
+                health.error = result.as_ref().err().map(|error| format!("{error:#}"));
+                if let Ok(summary) = result {
+                    (health.updated, health.blocklist) =
+                        (Some(self.gateway.get_time()), Some(summary));
+                } else {
+                    tracing::error!(path, error = health.error, "blocklist update failed");
                     self.failed_update_count.inc();
-                    let _ = timeout(RETRY_DELAY, current.changed()).await;
-                    continue;
                 }
-                self.output_health.lock()[index].updated = Some(self.gateway.get_time());
             }
-            let _ = current.changed().await;
+            let delay = if failing_gauge.get() > 0 { RETRY_DELAY } else { Duration::MAX };
+            blocklist = timeout(delay, versions.wait_for_next()).await.unwrap_or(blocklist);
         }
     }
 
+    /// Replaces the file. It runs the command only if the rules differ from those of `loaded_hash`,
+    /// because a reload has side effects: BIRD enables its disabled sessions again.
     async fn update_output(
         &self,
         output: &OutputSettings,
         blocklist: Arc<Blocklist>,
-    ) -> anyhow::Result<()> {
-        let (file, settings, now) =
-            (output.clone(), self.settings.clone(), self.gateway.get_time());
-        let write = move || write_file(&file, &blocklist, &settings, now);
+        loaded_hash: &mut Option<Digest>,
+    ) -> anyhow::Result<BlocklistSummary> {
+        let blocklist = output.resolve_policy()?.select_entries(&blocklist, &blocklist.entries);
+        let context = self.get_format_context();
+        let (path, contents) =
+            (output.path.clone(), output.format.render_file(&blocklist, context));
+        let write = move || write_file(&path, &contents);
         self.gateway.host.run_blocking(write).await.context("cannot write the file")?;
-        run_command(&output.command).await
+        let hash = output.format.hash_rules(&blocklist, context);
+        if loaded_hash.take() != Some(hash) {
+            run_command(&output.command).await?;
+        }
+        *loaded_hash = Some(hash);
+        Ok(blocklist.summary)
     }
 }
 
 /// Empties and reloads the outputs whose entries cannot expire while the gateway is not
 /// running. An output that fails does not stop the others.
-pub async fn withdraw_entries(settings: &BlocklistSettings) -> anyhow::Result<()> {
+pub async fn withdraw_entries(config: &GatewayConfig) -> anyhow::Result<()> {
+    let settings = &config.blocklist;
+    let context = FormatContext { member: &config.member, settings, now: Timestamp::now() };
     let summary = BlocklistSummary { stale: true, enforce: settings.enforce, ..Default::default() };
     let blocklist = Blocklist { summary, entries: Vec::new() };
     let withdraw_output = async |output: &OutputSettings| {
-        write_file(output, &blocklist, settings, Timestamp::now())?;
+        let blocklist = output.policy.select_entries(&blocklist, &[]);
+        write_file(&output.path, &output.format.render_file(&blocklist, context))?;
         run_command(&output.command).await
     };
     let mut result = Ok(());
@@ -101,19 +120,12 @@ pub async fn withdraw_entries(settings: &BlocklistSettings) -> anyhow::Result<()
     result
 }
 
-fn write_file(
-    output: &OutputSettings,
-    blocklist: &Blocklist,
-    settings: &BlocklistSettings,
-    now: Timestamp,
-) -> io::Result<()> {
-    let directory = output.path.parent().unwrap_or(Path::new("."));
-    let mut file = BufWriter::new(tempfile::NamedTempFile::new_in(directory)?);
-    output.format.write_blocklist(&mut file, blocklist, settings, now)?;
-    let file = file.into_inner().map_err(|error| error.into_error())?;
+fn write_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(Path::new(".")))?;
+    file.write_all(contents)?;
     file.as_file().set_permissions(PermissionsExt::from_mode(FILE_MODE))?;
     file.as_file().sync_all()?;
-    Ok(file.persist(&output.path).map(drop)?)
+    Ok(file.persist(path).map(drop)?)
 }
 
 async fn run_command(command: &[String]) -> anyhow::Result<()> {

@@ -1,5 +1,6 @@
 //! Keeps the blocklist current as results arrive, time passes and the allowlist changes.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,23 +8,25 @@ use std::time::Duration;
 use ipnet::IpNet;
 use jiff::Timestamp;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use sodalis_blocklist::{
-    AllowlistEntry, AllowlistRequest, Blocklist, BlocklistSettings, BlocklistSummary, Listings,
-    MAX_ALLOWLIST_LENGTH, PrefixSet, Protection, list_protections, read_allowlist, write_allowlist,
+    Action, AllowlistEntry, AllowlistRequest, Blocklist, BlocklistSettings, FormatContext,
+    Listings, MAX_ALLOWLIST_LENGTH, PrefixSet, Protection, list_protections, read_allowlist,
+    write_allowlist,
 };
 use sodalis_collector::intake::Intake;
 use sodalis_detect::MemberSettings;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{EpochResult, Status};
-use tokio::sync::{Mutex, OwnedMutexGuard, watch};
+use tokio::sync::{Mutex, Notify, OwnedMutexGuard, watch};
 
 use super::OutputHealth;
 use super::impact::ImpactMeter;
-use crate::Gateway;
 use crate::clock::convert_to_timestamp;
 use crate::metrics::add_metric;
+use crate::{Gateway, GatewayConfig};
 
 /// A result is promised within this time of its epoch's close.
 const MAX_RESULT_DELAY_MILLIS: u64 = 30_000;
@@ -44,22 +47,42 @@ pub struct BlocklistService {
     pub(super) intake: Intake,
     member: MemberSettings,
     pub settings: BlocklistSettings,
+    root_zone: Vec<IpNet>,
+    expiry_checked: Notify,
     state: Arc<Mutex<State>>,
     /// `None` until the results in the ledger have been read.
-    pub(super) current: watch::Sender<Option<Arc<Blocklist>>>,
+    current: watch::Sender<Option<Arc<Blocklist>>>,
     pub(super) output_health: parking_lot::Mutex<Vec<OutputHealth>>,
     pub(super) failed_update_count: Counter,
+    /// By an output's position in the configuration.
+    pub(super) failing_output_gauges: Family<[(&'static str, usize); 1], Gauge>,
     pub(super) impact: ImpactMeter,
     entry_gauge: Gauge,
+    action_gauges: Family<[(&'static str, &'static str); 1], Gauge>,
+    omitted_gauge: Gauge,
     stale_gauge: Gauge,
+}
+
+/// Yields the current blocklist, and then each later one. A slow reader skips to the newest.
+pub struct BlocklistVersions(watch::Receiver<Option<Arc<Blocklist>>>);
+
+impl BlocklistVersions {
+    pub async fn wait_for_next(&mut self) -> Arc<Blocklist> {
+        while self.0.changed().await.is_ok() {
+            if let Some(blocklist) = self.0.borrow_and_update().clone() {
+                return blocklist;
+            }
+        }
+        std::future::pending().await
+    }
 }
 
 #[derive(Default)]
 struct State {
     listings: Listings,
     allowlist: Vec<AllowlistEntry>,
-    /// What was protected when the blocklist last changed.
-    protected: PrefixSet,
+    /// The `first_epoch` of the entries before the start, until the ledger has been read.
+    restored_first_epochs: BTreeMap<IpNet, Epoch>,
     newest_epoch: Option<Epoch>,
     newest_published_epoch: Option<Epoch>,
     is_loaded: bool,
@@ -71,10 +94,13 @@ impl BlocklistService {
     pub async fn open_for_gateway(
         gateway: Arc<Gateway>,
         intake: Intake,
-        member: MemberSettings,
-        settings: BlocklistSettings,
+        config: &GatewayConfig,
         registry: &mut Registry,
     ) -> anyhow::Result<Self> {
+        let (member, settings) = (config.get_member_settings(), config.blocklist.clone());
+        if let Some(warning) = settings.check_member_bands(gateway.get_consortium().get_latest())? {
+            tracing::error!("{warning}");
+        }
         let disk = gateway.host.get_disk();
         let allowlist = gateway.host.run_blocking(move || read_allowlist(&*disk)).await?;
         let registry = registry.sub_registry_with_prefix("blocklist");
@@ -85,6 +111,15 @@ impl BlocklistService {
             state: Arc::new(Mutex::new(State { allowlist, ..State::default() })),
             current: watch::Sender::new(None),
             failed_update_count: add_metric(registry, "failed_updates", "Failed output updates"),
+            failing_output_gauges: add_metric(
+                registry,
+                "output_failing",
+                "Whether an output's last update failed",
+            ),
+            root_zone: settings.read_root_zone()?,
+            expiry_checked: Notify::new(),
+            action_gauges: add_metric(registry, "entries_by_action", "Entries by action"),
+            omitted_gauge: add_metric(registry, "omitted_entries", "Entries over max_entries"),
             impact: ImpactMeter::register_metrics(registry),
             entry_gauge: add_metric(registry, "entries", "Entries in the blocklist"),
             stale_gauge: add_metric(registry, "stale", "Whether the newest epoch is unpublished"),
@@ -102,6 +137,24 @@ impl BlocklistService {
         self.current.borrow().clone()
     }
 
+    pub fn follow_versions(&self) -> BlocklistVersions {
+        let mut receiver = self.current.subscribe();
+        receiver.mark_changed();
+        BlocklistVersions(receiver)
+    }
+
+    pub async fn wait_for_blocklist(&self) -> Arc<Blocklist> {
+        self.follow_versions().wait_for_next().await
+    }
+
+    pub fn get_format_context(&self) -> FormatContext<'_> {
+        FormatContext {
+            member: &self.gateway.member,
+            settings: &self.settings,
+            now: self.gateway.get_time(),
+        }
+    }
+
     pub fn list_output_health(&self) -> Vec<OutputHealth> {
         self.output_health.lock().clone()
     }
@@ -112,28 +165,36 @@ impl BlocklistService {
         self.settings.expiry_seconds.div_ceil(epoch_seconds)
     }
 
+    /// Returns the first of those epochs if `newest_epoch` is the last.
+    pub fn get_window_start(&self, newest_epoch: Epoch) -> Epoch {
+        Epoch((newest_epoch + 1).0.saturating_sub(self.get_window_epoch_count()))
+    }
+
     /// Adds the next result. It takes effect at the next [`Self::publish_results`].
     pub async fn add_result(&self, result: Arc<EpochResult>) {
         let mut state = self.lock_state().await;
-        let (settings, window_count) = (self.settings.clone(), self.get_window_epoch_count());
+        let (settings, window_start) = (self.settings.clone(), self.get_window_start(result.epoch));
         let add_sources = move || {
-            let epoch = result.epoch;
-            state.newest_epoch = Some(epoch);
+            state.newest_epoch = Some(result.epoch);
             if result.status == Status::Published {
-                state.newest_published_epoch = Some(epoch);
-                state.listings.entries.retain(|listing| listing.last_epoch + window_count > epoch);
-                state.listings.add_sources(epoch, &result.sources, &settings);
-                let State { listings, protected, .. } = &mut *state;
-                listings.enforce_limit(settings.max_entries, protected);
+                state.newest_published_epoch = Some(result.epoch);
+                state.listings.add_sources(result.epoch, &result.sources, window_start, &settings);
             }
         };
-        self.gateway.host.run_compute(add_sources).await;
+        self.gateway.host.run_blocking(add_sources).await;
+    }
+
+    pub async fn restore_first_epochs(&self, first_epochs: BTreeMap<IpNet, Epoch>) {
+        self.lock_state().await.restored_first_epochs = first_epochs;
     }
 
     /// Called when every result in the ledger has been added, so that no partial list is served.
     pub async fn publish_results(&self) {
         let mut state = self.lock_state().await;
-        state.is_loaded = true;
+        if !std::mem::replace(&mut state.is_loaded, true) {
+            let first_epochs = std::mem::take(&mut state.restored_first_epochs);
+            state.listings.restore_first_epochs(|prefix| first_epochs.get(&prefix).copied());
+        }
         self.publish_changes(state).await;
     }
 
@@ -144,36 +205,42 @@ impl BlocklistService {
             if !state.valid_millis.contains(&self.gateway.clock.get_unix_millis()) {
                 self.publish_changes(state).await;
             }
+            self.expiry_checked.notify_waiters();
         }
     }
 
-    /// Returns once no update of the blocklist is in progress. A stuck one stops all expiries.
+    /// Returns after the next check for expiries, which a stuck update or thread prevents.
     pub async fn wait_for_update(&self) {
-        drop(self.lock_state().await);
+        self.expiry_checked.notified().await;
     }
 
     pub async fn list_allowlist(&self) -> Vec<AllowlistEntry> {
         self.list_active_entries(&*self.state.lock().await)
     }
 
-    /// Adds an entry, or replaces the one for the same prefix.
+    /// Adds an entry for each request, or replaces the one for the same prefix.
     pub async fn add_to_allowlist(
         &self,
-        request: AllowlistRequest,
-    ) -> Result<AllowlistEntry, AllowlistError> {
-        let entry = AllowlistEntry::from_request(request, self.gateway.get_time());
-        let entry = entry.map_err(AllowlistError::Invalid)?;
+        requests: Vec<AllowlistRequest>,
+    ) -> Result<Vec<AllowlistEntry>, AllowlistError> {
+        let now = self.gateway.get_time();
+        let additions =
+            requests.into_iter().map(|request| AllowlistEntry::from_request(request, now));
+        let additions: Vec<_> =
+            additions.collect::<Result<_, _>>().map_err(AllowlistError::Invalid)?;
         let state = self.lock_state().await;
-        let mut entries = self.list_active_entries(&state);
-        entries.retain(|other| other.prefix != entry.prefix);
-        if entries.len() >= MAX_ALLOWLIST_LENGTH {
-            let error = anyhow::anyhow!("the allowlist is at its limit of {MAX_ALLOWLIST_LENGTH}");
+        let entries = self.list_active_entries(&state).into_iter().chain(additions.clone());
+        let entries = BTreeMap::from_iter(entries.map(|entry| (entry.prefix, entry)));
+        if entries.len() > MAX_ALLOWLIST_LENGTH {
+            let error =
+                anyhow::anyhow!("the allowlist would exceed its limit of {MAX_ALLOWLIST_LENGTH}");
             return Err(AllowlistError::Invalid(error));
         }
-        entries.insert(entries.partition_point(|other| other.prefix < entry.prefix), entry.clone());
-        self.replace_allowlist(state, entries).await?;
-        tracing::info!(prefix = %entry.prefix, reason = entry.reason, "added to the allowlist");
-        Ok(entry)
+        self.replace_allowlist(state, entries.into_values().collect()).await?;
+        for entry in &additions {
+            tracing::info!(prefix = %entry.prefix, reason = entry.reason, "added to the allowlist");
+        }
+        Ok(additions)
     }
 
     pub async fn remove_from_allowlist(
@@ -190,7 +257,12 @@ impl BlocklistService {
     }
 
     pub fn list_protections(&self, allowlist: &[AllowlistEntry]) -> Vec<Protection> {
-        list_protections(&self.member, self.gateway.get_consortium().get_latest(), allowlist)
+        list_protections(
+            &self.member,
+            self.gateway.get_consortium().get_latest(),
+            allowlist,
+            &self.root_zone,
+        )
     }
 
     async fn lock_state(&self) -> OwnedMutexGuard<State> {
@@ -219,7 +291,7 @@ impl BlocklistService {
     }
 
     /// Applies the allowlist to the member's reports and to the blocklist.
-    async fn publish_changes(&self, mut state: OwnedMutexGuard<State>) {
+    async fn publish_changes(&self, state: OwnedMutexGuard<State>) {
         let allowlist = self.list_active_entries(&state);
         let mut policy = self.member.detection.clone();
         policy.allowlist.extend(allowlist.iter().map(|entry| entry.prefix));
@@ -229,40 +301,48 @@ impl BlocklistService {
         let protections = self.list_protections(&allowlist);
         let protected = PrefixSet::new(protections.iter().map(|protection| protection.prefix));
         let (consortium, now) = (self.gateway.get_consortium(), self.gateway.get_time());
-        let (enforce, expiry_millis) = (self.settings.enforce, self.settings.expiry_seconds * 1000);
-        let max_entries = self.settings.max_entries;
+        let settings = self.settings.clone();
         let build = move || {
-            state.listings.enforce_limit(max_entries, &protected);
             let get_time_after = |epoch, millis: u64| {
                 convert_to_timestamp(consortium.get_close_millis(epoch).saturating_add(millis))
             };
-            let get_expiry = |epoch| get_time_after(epoch, expiry_millis);
+            let (now_millis, expiry_millis) =
+                (now.as_millisecond() as u64, settings.expiry_seconds * 1000);
+            let first_unexpired_epoch =
+                consortium.get_epoch_at(now_millis.saturating_sub(expiry_millis));
+            let listings = state.listings.list_unexpired(first_unexpired_epoch);
+            let mut blocklist =
+                Blocklist::from_listings(listings, &protected, &settings, |epoch| {
+                    get_time_after(epoch, 0)
+                });
             let epoch = state.newest_published_epoch;
             let overdue_time =
                 epoch.map(|epoch| get_time_after(epoch + 1, MAX_RESULT_DELAY_MILLIS));
-            let is_current = epoch == state.newest_epoch && overdue_time.is_some_and(|t| now < t);
-            let omitted_count = state.listings.omitted_count;
-            let summary = BlocklistSummary {
-                epoch,
-                stale: !is_current,
-                enforce,
-                omitted_count,
-                ..Default::default()
-            };
-            let listings = state.listings.entries.iter().map(|l| (l, get_expiry(l.last_epoch)));
-            let listings = listings.filter(|&(_, expires)| now < expires);
-            let blocklist = Blocklist::from_listings(summary, listings.clone(), &protected);
-            let next_change = (listings.map(|(_, expires)| expires))
-                .chain(allowlist.iter().filter_map(|entry| entry.expires))
-                .chain(overdue_time.filter(|&time| now < time))
+            let overdue_time = overdue_time.filter(|&time| now < time);
+            blocklist.summary.epoch = epoch;
+            blocklist.summary.stale = epoch != state.newest_epoch || overdue_time.is_none();
+            let expiring_epoch = state.listings.find_next_expiring_epoch(first_unexpired_epoch);
+            let next_change = (allowlist.iter().filter_map(|entry| entry.expires))
+                .chain(expiring_epoch.map(|epoch| get_time_after(epoch, expiry_millis)))
+                .chain(overdue_time)
                 .min();
-            state.protected = protected;
-            (state, blocklist, next_change.unwrap_or(Timestamp::MAX))
+            (
+                state,
+                blocklist,
+                now_millis..next_change.unwrap_or(Timestamp::MAX).as_millisecond() as u64,
+            )
         };
-        let (mut state, blocklist, next_change) = self.gateway.host.run_compute(build).await;
-        state.valid_millis = now.as_millisecond() as u64..next_change.as_millisecond() as u64;
+        let (mut state, blocklist, valid_millis) = self.gateway.host.run_blocking(build).await;
+        state.valid_millis = valid_millis;
         if state.is_loaded {
+            for action in Action::ALL {
+                let count = blocklist.entries.iter().filter(|entry| entry.action == action).count();
+                self.action_gauges
+                    .get_or_create(&[("action", action.get_name())])
+                    .set(count as i64);
+            }
             self.entry_gauge.set(blocklist.entries.len() as i64);
+            self.omitted_gauge.set(blocklist.summary.omitted_count as i64);
             self.stale_gauge.set(blocklist.summary.stale.into());
             self.current.send_replace(Some(Arc::new(blocklist)));
         }

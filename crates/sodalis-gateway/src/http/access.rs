@@ -18,6 +18,7 @@ use zeroize::Zeroizing;
 use super::error::ApiError;
 use crate::config::{DEFAULT_TOKEN_FILE, GatewayConfig};
 
+const DEFAULT_READ_TOKEN_FILE: &str = "api-read-token";
 const MIN_TOKEN_LENGTH: usize = 16;
 /// 190 bits.
 const GENERATED_TOKEN_LENGTH: usize = 32;
@@ -41,19 +42,39 @@ impl FromStr for ApiToken {
     }
 }
 
-impl ApiToken {
-    /// Returns the token that `config` requires, and creates the default file if it is absent.
+pub struct ApiTokens {
+    full: ApiToken,
+    /// It permits only `GET` and `HEAD`.
+    read_only: ApiToken,
+}
+
+impl ApiTokens {
+    /// Returns the tokens that `config` requires, and creates the default files if they are absent.
     /// `disk` is the data directory, which the caller has locked.
     pub fn load_or_create(config: &GatewayConfig, disk: &dyn Disk) -> anyhow::Result<Option<Self>> {
-        let Some(path) = config.find_token_path() else { return Ok(None) };
-        if config.api_token_file.is_none() && !path.try_exists()? {
-            let token = Alphanumeric.sample_string(&mut rand::rng(), GENERATED_TOKEN_LENGTH);
-            write_durably(disk, DEFAULT_TOKEN_FILE, &[Zeroizing::new(token).as_bytes(), b"\n"])?;
-            tracing::info!("created the API token in {}", path.display());
+        if config.allow_unauthenticated_api {
+            return Ok(None);
         }
-        Self::read_file(&path).map(Some)
+        let load_token = |configured_path: Option<&Path>, default_file: &str| {
+            let default_path = config.data_directory.join(default_file);
+            if configured_path.is_none() && !default_path.try_exists()? {
+                let token = Alphanumeric.sample_string(&mut rand::rng(), GENERATED_TOKEN_LENGTH);
+                write_durably(disk, default_file, &[Zeroizing::new(token).as_bytes(), b"\n"])?;
+                tracing::info!("created the API token in {}", default_path.display());
+            }
+            ApiToken::read_file(configured_path.unwrap_or(&default_path))
+        };
+        let full = load_token(config.api_token_file.as_deref(), DEFAULT_TOKEN_FILE)?;
+        let read_only = load_token(config.api_read_token_file.as_deref(), DEFAULT_READ_TOKEN_FILE)?;
+        anyhow::ensure!(
+            full.0 != read_only.0,
+            "api_token_file and api_read_token_file have the same token"
+        );
+        Ok(Some(Self { full, read_only }))
     }
+}
 
+impl ApiToken {
     /// Fails if other users have access to the file.
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
         sodalis_host::parse_private_file(path, str::parse)
@@ -75,16 +96,23 @@ impl ApiToken {
     }
 }
 
-/// Requires `token`. Without one, the server is on loopback, and requires a loopback `Host`: a web
+/// Requires a token. Without any, the server is on loopback, and requires a loopback `Host`: a web
 /// page could otherwise read the API through a DNS name that it rebinds to 127.0.0.1.
 pub async fn check_access(
-    State(token): State<Option<Arc<ApiToken>>>,
+    State(tokens): State<Option<Arc<ApiTokens>>>,
     request: Request,
     next: Next,
 ) -> Response {
-    match token {
+    match tokens {
         _ if request.uri().path() == "/healthz" => next.run(request).await,
-        Some(token) if !token.is_presented_in(request.headers()) => {
+        Some(tokens) if tokens.read_only.is_presented_in(request.headers()) => {
+            if request.method().is_safe() {
+                return next.run(request).await;
+            }
+            let cause = "this token is read-only; changes need the one in api_token_file";
+            ApiError(StatusCode::FORBIDDEN, cause.to_owned()).into_response()
+        }
+        Some(tokens) if !tokens.full.is_presented_in(request.headers()) => {
             let cause = "send 'Authorization: Bearer TOKEN'; the token is in api_token_file, by \
                          default api-token in data_directory";
             let error = ApiError(StatusCode::UNAUTHORIZED, cause.to_owned());

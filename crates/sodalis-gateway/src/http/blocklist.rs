@@ -1,49 +1,60 @@
-//! `/v1/blocklist`, `/v1/allowlist` and the CrowdSec decision stream.
+//! `/v1/blocklist`, `/v1/misp` and `/v1/allowlist`.
 
-use std::collections::VecDeque;
-use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::num::NonZeroUsize;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
-use axum::extract::{ConnectInfo, Path, Query, State};
-use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use axum::{Extension, Json};
-use jiff::Timestamp;
-use parking_lot::Mutex;
-use serde::Deserialize;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use sodalis_blocklist::{
-    AllowlistEntry, AllowlistRequest, Blocklist, DecisionLog, DecisionStream, Format, parse_prefix,
+    AllowlistEntry, AllowlistRequest, Blocklist, Format, MispEvent, parse_prefix,
 };
 
+use super::Api;
+use super::budget::SharedValues;
 use super::error::{ApiError, ApiResult};
-use super::streaming::stream_response;
+use super::search::{Filter, FilteredQuery, PageQuery};
 use crate::Frontend;
 use crate::blocklist::AllowlistError;
 
-const MAX_BOUNCER_COUNT: usize = 256;
+/// How long a request waits for a restarted gateway's list. A bouncer exits if its first one fails.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// A bouncer's address and `User-Agent`.
-type BouncerId = (IpAddr, Option<HeaderValue>);
+pub type SharedRenderings = SharedValues<RenderingKey, Bytes>;
 
-#[derive(Default)]
-pub struct Bouncers {
-    log: DecisionLog,
-    /// The most recent caller last.
-    last_polls: VecDeque<(BouncerId, Timestamp)>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct BlocklistQuery {
-    #[serde(default)]
+#[derive(PartialEq)]
+pub struct RenderingKey {
+    blocklist: BlocklistIdentity,
+    filter: Filter,
     format: Format,
+    /// The current second, if the format states it.
+    second: Option<i64>,
 }
 
-/// Bouncers also send filters, which are ignored.
-#[derive(Deserialize)]
-pub struct DecisionQuery {
-    #[serde(default)]
-    startup: bool,
+struct BlocklistIdentity(Weak<Blocklist>);
+
+impl PartialEq for BlocklistIdentity {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.ptr_eq(&other.0)
+    }
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BlocklistQuery {
+    format: Format,
+    max_entries: Option<NonZeroUsize>,
+}
+
+#[derive(Serialize)]
+pub struct EntryPage {
+    #[serde(flatten)]
+    page: Blocklist,
+    match_count: usize,
 }
 
 impl From<AllowlistError> for ApiError {
@@ -57,67 +68,84 @@ impl From<AllowlistError> for ApiError {
     }
 }
 
-fn get_loaded_blocklist(frontend: &Frontend) -> ApiResult<Arc<Blocklist>> {
-    let blocklist = frontend.blocklist.get_blocklist();
-    blocklist
-        .ok_or_else(|| ApiError::from_unavailability("the gateway is still reading its ledger"))
+impl Api {
+    pub async fn wait_for_blocklist(&self) -> ApiResult<Arc<Blocklist>> {
+        let blocklist =
+            tokio::time::timeout(LOAD_TIMEOUT, self.frontend.blocklist.wait_for_blocklist());
+        blocklist
+            .await
+            .map_err(|_| ApiError::from_unavailability("the gateway is still reading its ledger"))
+    }
+
+    async fn load_known_blocklist(&self) -> ApiResult<Arc<Blocklist>> {
+        let blocklist = Some(self.wait_for_blocklist().await?).filter(|list| !list.is_unknown());
+        let cause =
+            "the blocklist is unknown, because the newest epoch is failed, withheld or overdue";
+        blocklist.ok_or_else(|| ApiError::from_unavailability(cause))
+    }
+
+    async fn render_blocklist(&self, filter: Filter, format: Format) -> ApiResult<Response> {
+        let blocklist = self.load_known_blocklist().await?;
+        let context = self.frontend.blocklist.get_format_context();
+        let key = RenderingKey {
+            blocklist: BlocklistIdentity(Arc::downgrade(&blocklist)),
+            filter: filter.clone(),
+            format,
+            second: matches!(format, Format::Nftables | Format::Misp)
+                .then(|| context.now.as_second()),
+        };
+        let rendering = self.renderings.find_or_create(key, || {
+            let candidates = filter.select_range(&blocklist.entries, |entry| entry.prefix);
+            let (selected, mut bytes) =
+                (filter.policy.select_entries(&blocklist, candidates), Vec::new());
+            format
+                .write_blocklist(&mut bytes, &selected, context)
+                .map_err(ApiError::from_unavailability)?;
+            self.budget.charge_bytes(bytes)
+        })?;
+        let headers = [
+            ("content-type", format.get_content_type().to_owned()),
+            ("sodalis-stale", blocklist.summary.stale.to_string()),
+            ("sodalis-enforce", blocklist.summary.enforce.to_string()),
+        ];
+        Ok((headers, rendering.into_body()).into_response())
+    }
 }
 
 pub async fn get_blocklist(
-    State(frontend): State<Arc<Frontend>>,
-    Query(BlocklistQuery { format }): Query<BlocklistQuery>,
+    State(api): State<Api>,
+    FilteredQuery(mut filter, query): FilteredQuery<BlocklistQuery>,
 ) -> ApiResult<Response> {
-    let blocklist = get_loaded_blocklist(&frontend)?;
-    if blocklist.is_unknown() {
-        return Err(ApiError::from_unavailability(
-            "the newest epoch is failed, withheld or overdue",
-        ));
-    }
-    let headers = [("sodalis-stale", blocklist.summary.stale.to_string())];
-    let (settings, now) = (frontend.blocklist.settings.clone(), frontend.gateway.get_time());
-    let response = stream_response(format.get_content_type(), |body| async move {
-        let write =
-            move |writer: &mut _| format.write_blocklist(writer, &blocklist, &settings, now);
-        Ok(body.send_output(write).await?)
-    });
-    Ok((headers, response).into_response())
+    filter.policy.max_entries = query.max_entries;
+    query.format.restrict_actions(&mut filter.policy).map_err(ApiError::from_invalid_request)?;
+    api.render_blocklist(filter, query.format).await
 }
 
-/// The response is a list of changes, so an unknown state deletes only the bans that have expired.
-pub async fn stream_decisions(
-    State(frontend): State<Arc<Frontend>>,
-    Extension(bouncers): Extension<Arc<Mutex<Bouncers>>>,
-    ConnectInfo(client): ConnectInfo<SocketAddr>,
-    Query(query): Query<DecisionQuery>,
-    headers: HeaderMap,
-) -> ApiResult<Response> {
-    get_loaded_blocklist(&frontend)?;
-    let id = (client.ip(), headers.get(header::USER_AGENT).cloned());
-    Ok(stream_response("application/json", |body| async move {
-        let write = move |writer: &mut _| {
-            let changes = bouncers.lock().poll_changes(&frontend, id, query.startup);
-            Ok(serde_json::to_writer(writer, &changes)?)
-        };
-        Ok(body.send_output(write).await?)
+pub async fn search_entries(
+    State(api): State<Api>,
+    FilteredQuery(filter, page): FilteredQuery<PageQuery>,
+) -> ApiResult<Json<EntryPage>> {
+    let blocklist = api.load_known_blocklist().await?;
+    let candidates = filter.select_range(&blocklist.entries, |entry| entry.prefix);
+    let (match_count, entries) =
+        page.select_page(candidates, &filter.policy, |entry| entry.evidence)?;
+    Ok(Json(EntryPage {
+        page: Blocklist { summary: blocklist.summary.clone(), entries },
+        match_count,
     }))
 }
 
-impl Bouncers {
-    fn poll_changes(
-        &mut self,
-        frontend: &Frontend,
-        id: BouncerId,
-        is_startup: bool,
-    ) -> DecisionStream {
-        let now = frontend.gateway.get_time();
-        self.log.record_changes(&frontend.blocklist.get_blocklist().unwrap_or_default(), now);
-        let index = self.last_polls.iter().position(|(known_id, _)| *known_id == id);
-        let last_poll = index.and_then(|index| self.last_polls.remove(index));
-        if self.last_polls.len() == MAX_BOUNCER_COUNT {
-            self.last_polls.pop_front();
-        }
-        self.last_polls.push_back((id, now));
-        self.log.list_changes(last_poll.filter(|_| !is_startup).map(|(_, time)| time), now)
+pub async fn get_misp_file(
+    State(api): State<Api>,
+    Path(file_name): Path<String>,
+) -> ApiResult<Response> {
+    let event = MispEvent::new(api.frontend.blocklist.get_format_context());
+    if file_name == "manifest.json" {
+        Ok(Json(event.into_manifest()).into_response())
+    } else if file_name == event.format_file_name() {
+        api.render_blocklist(Filter::default(), Format::Misp).await
+    } else {
+        Err(ApiError::from_missing_resource(format!("the MISP feed has no file {file_name:?}")))
     }
 }
 
@@ -130,7 +158,15 @@ pub async fn add_to_allowlist(
     State(frontend): State<Arc<Frontend>>,
     Json(request): Json<AllowlistRequest>,
 ) -> ApiResult<Json<AllowlistEntry>> {
-    Ok(Json(frontend.blocklist.add_to_allowlist(request).await?))
+    Ok(Json(frontend.blocklist.add_to_allowlist(vec![request]).await?.remove(0)))
+}
+
+/// Adds all of `requests`, or none.
+pub async fn extend_allowlist(
+    State(frontend): State<Arc<Frontend>>,
+    Json(requests): Json<Vec<AllowlistRequest>>,
+) -> ApiResult<Json<Vec<AllowlistEntry>>> {
+    Ok(Json(frontend.blocklist.add_to_allowlist(requests).await?))
 }
 
 pub async fn remove_from_allowlist(

@@ -1,6 +1,5 @@
 //! `/v1/epochs` and `/v1/stream`.
 
-use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,14 +9,22 @@ use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{Entry, EpochResult};
-use tokio::time::timeout;
+use sodalis_sketch::Findings;
+use tokio::time::{Instant, sleep};
 
+use super::Api;
+use super::budget::{Charged, SharedValues};
 use super::error::{ApiError, ApiResult};
-use super::streaming::{BodySender, stream_response};
-use crate::results::{EntryCursor, ResultError};
+use super::server::STALL_TIMEOUT;
+use super::streaming::{
+    BodySender, JSON_LINES, SERVER_SENT_EVENTS, parse_last_event_id, stream_response,
+};
+use crate::results::EntryCursor;
 use crate::{EpochSummary, Gateway};
 
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
+const BUDGET_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub type SharedResults = SharedValues<Epoch, Arc<EpochResult>>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -35,39 +42,96 @@ pub struct RangeQuery {
     summary: bool,
 }
 
-#[derive(Serialize)]
-#[serde(untagged)]
 enum Document {
-    Full(Arc<EpochResult>),
+    Full {
+        /// The JSON of `result`, with its two long lists empty.
+        skeleton: String,
+        result: Arc<Charged<Arc<EpochResult>>>,
+    },
     Summary(EpochSummary),
 }
 
-impl Document {
-    async fn load_entry(
-        gateway: &Gateway,
-        entry: &Entry,
-        is_summary: bool,
-    ) -> Result<Self, ResultError> {
-        Ok(match is_summary {
-            true => Self::Summary(gateway.load_summary(entry).await?),
-            false => Self::Full(gateway.load_result(entry).await?),
-        })
+impl Api {
+    /// Returns the result of `entry` for a response to hold. If the budget is used up, it waits for
+    /// as long as stalled clients can hold it.
+    pub async fn hold_result(&self, entry: &Entry) -> ApiResult<Arc<Charged<Arc<EpochResult>>>> {
+        let deadline = Instant::now() + STALL_TIMEOUT;
+        loop {
+            if let Some(result) = self.results.find_value(&entry.epoch) {
+                return Ok(result);
+            }
+            let result = self.frontend.gateway.load_result(entry).await?;
+            let charged = self.results.find_or_create(entry.epoch, || {
+                let host_bytes = result.sources.iter().map(|source| size_of_val(&*source.hosts));
+                let byte_count = size_of_val(&*result.sources)
+                    + size_of_val(&*result.intermediate_prefixes)
+                    + host_bytes.sum::<usize>();
+                self.budget.charge_value(result, byte_count)
+            });
+            if charged.is_ok() || Instant::now() > deadline {
+                return charged;
+            }
+            sleep(BUDGET_RETRY_DELAY).await;
+        }
     }
 
+    async fn load_document(&self, entry: &Entry, is_summary: bool) -> ApiResult<Document> {
+        let gateway = &self.frontend.gateway;
+        if is_summary {
+            return Ok(Document::Summary(gateway.load_summary(entry).await?));
+        }
+        let result = self.hold_result(entry).await?;
+        let skeleton = serde_json::to_string(&EpochResult {
+            activity: result.value.activity.clone(),
+            truncated: result.value.truncated,
+            invalid_shards: result.value.invalid_shards.clone(),
+            ..EpochResult::new(entry, Findings::default(), &gateway.get_consortium())
+        });
+        Ok(Document::Full { skeleton: skeleton.map_err(ApiError::from_unavailability)?, result })
+    }
+}
+
+impl Document {
     /// Sends `prefix`, the document on one line, and `suffix`.
     async fn send_to_body(
         self,
         body: &BodySender,
-        prefix: String,
-        suffix: &'static str,
+        prefix: &str,
+        suffix: &str,
     ) -> anyhow::Result<()> {
-        let output = body.send_output(move |writer| {
-            writer.write_all(prefix.as_bytes())?;
-            serde_json::to_writer(&mut *writer, &self)?;
-            writer.write_all(suffix.as_bytes())
-        });
-        Ok(output.await?)
+        let tail = match self {
+            Self::Summary(summary) => format!("{prefix}{}", serde_json::to_string(&summary)?),
+            Self::Full { skeleton, result } => {
+                let (text, result) = (format!("{prefix}{skeleton}"), &result.value);
+                let text = send_through_list(body, text, "sources", &result.sources).await?;
+                send_through_list(
+                    body,
+                    text,
+                    "intermediate_prefixes",
+                    &result.intermediate_prefixes,
+                )
+                .await?
+            }
+        };
+        Ok(body.send_bytes(tail + suffix).await?)
     }
+}
+
+/// Sends the JSON `text` up to its empty list `field`, then `items`. Returns the unsent text.
+async fn send_through_list<T: Serialize + Sync>(
+    body: &BodySender,
+    mut text: String,
+    field: &str,
+    items: &[T],
+) -> std::io::Result<String> {
+    let start = format!("\"{field}\":[");
+    let rest = text.split_off(text.find(&start).expect("a field of EpochResult") + start.len());
+    body.send_bytes(text).await?;
+    let write_item = |chunk: &mut Vec<u8>, index| {
+        chunk.extend((index > 0).then_some(b','));
+        Ok(serde_json::to_writer(chunk, &items[index])?)
+    };
+    body.send_items(0..items.len(), write_item).await.map(|()| rest)
 }
 
 /// Returns the entry that a path segment names: an epoch number or `latest`.
@@ -93,32 +157,28 @@ pub async fn find_entry(gateway: &Gateway, selector: &str) -> ApiResult<Entry> {
 }
 
 pub async fn get_epoch(
-    State(gateway): State<Arc<Gateway>>,
+    State(api): State<Api>,
     Path(selector): Path<String>,
     Query(query): Query<EpochQuery>,
 ) -> ApiResult<Response> {
-    let entry = find_entry(&gateway, &selector).await?;
-    let document = Document::load_entry(&gateway, &entry, query.summary).await?;
+    let entry = find_entry(&api.frontend.gateway, &selector).await?;
+    let document = api.load_document(&entry, query.summary).await?;
     Ok(stream_response("application/json", |body| async move {
-        document.send_to_body(&body, String::new(), "\n").await
+        document.send_to_body(&body, "", "\n").await
     }))
 }
 
-pub async fn list_epochs(
-    State(gateway): State<Arc<Gateway>>,
-    Query(query): Query<RangeQuery>,
-) -> Response {
-    let ledger = gateway.get_ledger();
+pub async fn list_epochs(State(api): State<Api>, Query(query): Query<RangeQuery>) -> Response {
+    let ledger = api.frontend.gateway.get_ledger();
     let mut cursor = EntryCursor::new(ledger, query.after.map_or(Epoch(0), |after| after + 1));
     let end_epoch = ledger.get_head().next_epoch;
-    stream_response("application/x-ndjson", |body| async move {
+    stream_response(JSON_LINES, |body| async move {
         let mut remaining_count = query.limit.unwrap_or(usize::MAX);
         while remaining_count > 0
             && cursor.get_next_epoch() < end_epoch
             && let Some(entry) = cursor.read_next().await?
         {
-            let document = Document::load_entry(&gateway, &entry, query.summary).await?;
-            document.send_to_body(&body, String::new(), "\n").await?;
+            api.load_document(&entry, query.summary).await?.send_to_body(&body, "", "\n").await?;
             remaining_count -= 1;
         }
         Ok(())
@@ -126,30 +186,21 @@ pub async fn list_epochs(
 }
 
 pub async fn stream_epochs(
-    State(gateway): State<Arc<Gateway>>,
+    State(api): State<Api>,
     Query(query): Query<RangeQuery>,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
-    let last_event_id = headers.get("last-event-id").map(|value| {
-        let epoch = value.to_str().ok().and_then(|text| text.trim().parse().ok());
-        epoch
-            .map(Epoch)
-            .ok_or_else(|| ApiError::from_invalid_request("Last-Event-ID is not an epoch number"))
-    });
-    let ledger = gateway.get_ledger();
-    let after = last_event_id.transpose()?.or(query.after);
+    let ledger = api.frontend.gateway.get_ledger();
+    let after = parse_last_event_id(&headers)?.map(Epoch).or(query.after);
     let mut cursor =
         EntryCursor::new(ledger, after.map_or(ledger.get_head().next_epoch, |after| after + 1));
-    Ok(stream_response("text/event-stream", |body| async move {
+    let permit = api.budget.admit_stream()?;
+    Ok(stream_response(SERVER_SENT_EVENTS, |body| async move {
+        let _permit = permit;
         for _ in 0..query.limit.unwrap_or(usize::MAX) {
-            let entry = loop {
-                match timeout(KEEP_ALIVE_INTERVAL, cursor.wait_for_next()).await {
-                    Ok(entry) => break entry,
-                    Err(_) => body.send_bytes(":\n\n").await?,
-                }
-            };
-            let document = Document::load_entry(&gateway, &entry, query.summary).await?;
-            document.send_to_body(&body, format!("id: {}\ndata: ", entry.epoch), "\n\n").await?;
+            let entry = body.keep_alive_until(cursor.wait_for_next()).await?;
+            let document = api.load_document(&entry, query.summary).await?;
+            document.send_to_body(&body, &format!("id: {}\ndata: ", entry.epoch), "\n\n").await?;
         }
         Ok(())
     }))

@@ -1,12 +1,16 @@
 //! Error responses: a status code and `{"error": "<cause>"}`.
 
 use axum::Json;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use sodalis_ledger::LedgerError;
 
 use crate::results::ResultError;
 
+const RETRY_AFTER_SECONDS: u32 = 5;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{1}")]
 pub struct ApiError(pub StatusCode, pub String);
 
 pub type ApiResult<T> = Result<T, ApiError>;
@@ -17,7 +21,7 @@ impl ApiError {
     }
 
     pub fn from_unavailability(cause: impl std::fmt::Display) -> Self {
-        Self(StatusCode::SERVICE_UNAVAILABLE, cause.to_string())
+        Self(StatusCode::SERVICE_UNAVAILABLE, format!("{cause:#}"))
     }
 
     pub fn from_invalid_request(cause: impl std::fmt::Display) -> Self {
@@ -39,6 +43,8 @@ impl From<LedgerError> for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        (self.0, Json(serde_json::json!({ "error": self.1 }))).into_response()
+        let is_temporary = self.0 == StatusCode::SERVICE_UNAVAILABLE;
+        let headers = is_temporary.then_some([(header::RETRY_AFTER, RETRY_AFTER_SECONDS)]);
+        (self.0, headers, Json(serde_json::json!({ "error": self.1 }))).into_response()
     }
 }

@@ -1,22 +1,29 @@
-//! `/v1/explain/{address}`: why an address is or is not in the blocklist.
+//! `/v1/explain` and `/v1/history`: why an address or prefix is or is not in the blocklist.
 
 use std::net::IpAddr;
-use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use ipnet::IpNet;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use sodalis_blocklist::{AllowlistEntry, BlocklistEntry, BlocklistSummary, Protection};
+use sodalis_blocklist::{
+    AllowlistEntry, BlocklistEntry, BlocklistSummary, Protection, parse_prefix,
+};
+use sodalis_history::AddressHistory;
 use sodalis_protocol::{Digest, Epoch, GroupId};
-use sodalis_sketch::{Kind, Source, Vector};
+use sodalis_sketch::{Findings, Kind, Source, Vector};
 
+use super::Api;
 use super::error::{ApiError, ApiResult};
-use crate::results::EntryCursor;
-use crate::{EpochSummary, Frontend};
+use crate::clock::convert_to_timestamp;
+use crate::{EpochSummary, Frontend, Gateway};
 
 const MAX_EPOCH_COUNT: u64 = 86_400;
+/// Without `epochs`, the search for signed releases ends after this many bytes of results, which
+/// takes about 0.2 s.
+const DEFAULT_SEARCH_BYTES: usize = 48 << 20;
+const MAX_ENTRY_COUNT: usize = 100;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,13 +34,14 @@ pub struct ExplainQuery {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Explanation {
     pub address: IpAddr,
-    /// The /32 or /64 of `address`.
+    /// The /32 or /64 of `address`, or the requested prefix if that is shorter.
     pub host: IpNet,
     pub searched_epoch_count: usize,
     /// The searched epochs that released the /24 or /48 of `address`.
     pub releases: Vec<Release>,
     pub own_evidence: OwnEvidence,
     pub policy: AppliedPolicy,
+    pub history: AddressHistory,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -66,7 +74,11 @@ pub struct OwnVote {
 pub struct AppliedPolicy {
     /// `None` while the gateway is reading its ledger.
     pub blocklist: Option<BlocklistSummary>,
+    /// The entry that contains the host.
     pub entry: Option<BlocklistEntry>,
+    /// The entries that overlap it. `entries` has the first 100.
+    pub entry_count: usize,
+    pub entries: Vec<BlocklistEntry>,
     /// The protected prefixes that overlap the host.
     pub protections: Vec<Protection>,
     pub allowlist: Vec<AllowlistEntry>,
@@ -75,34 +87,88 @@ pub struct AppliedPolicy {
     pub expiry_seconds: u64,
 }
 
-pub async fn explain_address(
-    State(frontend): State<Arc<Frontend>>,
-    Path(address): Path<IpAddr>,
+pub async fn get_history(
+    State(api): State<Api>,
+    Path(text): Path<String>,
+) -> ApiResult<Json<AddressHistory>> {
+    let prefix = parse_prefix(&text).map_err(ApiError::from_invalid_request)?;
+    let _guard = api.lookup_lock.lock().await;
+    read_history(&api.frontend, prefix).await.map(Json)
+}
+
+pub async fn explain_prefix(
+    State(api): State<Api>,
+    Path(text): Path<String>,
     Query(query): Query<ExplainQuery>,
 ) -> ApiResult<Json<Explanation>> {
-    let address = address.to_canonical();
-    let host = IpNet::new_assert(address, if address.is_ipv4() { 32 } else { 64 }).trunc();
-    let epoch_count = query.epochs.unwrap_or(frontend.blocklist.get_window_epoch_count());
-    if epoch_count > MAX_EPOCH_COUNT {
-        return Err(ApiError::from_invalid_request(format!(
-            "epochs = {epoch_count} exceeds {MAX_EPOCH_COUNT}"
-        )));
-    }
-    let ledger = frontend.gateway.get_ledger();
-    let end_epoch = ledger.get_head().next_epoch;
-    let mut cursor = EntryCursor::new(ledger, Epoch(end_epoch.0.saturating_sub(epoch_count)));
-    let (mut releases, mut searched_epoch_count) = (Vec::new(), 0);
-    while let Some(entry) = cursor.read_next().await?.filter(|entry| entry.epoch < end_epoch) {
-        if let Some(source) = frontend.gateway.find_source(&entry, host).await? {
-            let EpochSummary { epoch, start, hash, .. } = frontend.gateway.summarize_entry(&entry);
-            let signed_by = entry.signatures.into_keys().collect();
-            releases.push(Release { epoch, start, hash, signed_by, source });
+    let prefix = parse_prefix(&text).map_err(ApiError::from_invalid_request)?;
+    let (frontend, address) = (&api.frontend, prefix.addr());
+    let (epoch_count, max_bytes) = match query.epochs {
+        None => (frontend.blocklist.get_window_epoch_count(), DEFAULT_SEARCH_BYTES),
+        Some(count) if count <= MAX_EPOCH_COUNT => (count, usize::MAX),
+        Some(count) => {
+            return Err(ApiError::from_invalid_request(format!(
+                "epochs = {count} exceeds {MAX_EPOCH_COUNT}"
+            )));
         }
-        searched_epoch_count += 1;
+    };
+    let _guard = api.lookup_lock.lock().await;
+    let history = read_history(frontend, prefix).await?;
+    let (releases, searched_epoch_count) =
+        search_releases(&frontend.gateway, &history, epoch_count, max_bytes).await?;
+    Ok(Json(Explanation {
+        address,
+        host: history.prefix,
+        searched_epoch_count,
+        releases,
+        own_evidence: collect_own_evidence(frontend, address).await,
+        policy: describe_policy(frontend, history.prefix).await,
+        history,
+    }))
+}
+
+async fn read_history(frontend: &Frontend, prefix: IpNet) -> ApiResult<AddressHistory> {
+    AddressHistory::check_prefix(prefix).map_err(ApiError::from_invalid_request)?;
+    let index = frontend.history.addresses.clone();
+    let history = frontend.gateway.host.run_blocking(move || index.read_history(prefix));
+    history.await.map_err(ApiError::from_unavailability)
+}
+
+/// Searches the newest `epoch_count` results backwards, and reads only those that `history` does
+/// not exclude. Returns the releases in order, and the number of epochs searched.
+async fn search_releases(
+    gateway: &Gateway,
+    history: &AddressHistory,
+    epoch_count: u64,
+    max_bytes: usize,
+) -> ApiResult<(Vec<Release>, usize)> {
+    let (ledger, consortium) = (gateway.get_ledger(), gateway.get_consortium());
+    let end_epoch = ledger.get_head().next_epoch;
+    let oldest_epoch =
+        ledger.read_entries(Epoch(0), 1).await?.first().map_or(end_epoch, |entry| entry.epoch);
+    let (mut releases, mut searched_count, mut read_bytes) = (Vec::new(), 0, 0);
+    for epoch in (oldest_epoch.0..end_epoch.0).rev().take(epoch_count as usize).map(Epoch) {
+        searched_count += 1;
+        if !history.excludes_epoch(epoch, convert_to_timestamp(consortium.get_start_millis(epoch)))
+            && let Some(entry) = ledger.read_entry(epoch).await?
+            && let Some(body) = gateway.wait_for_body(&entry).await?
+        {
+            read_bytes += body.len();
+            let host = history.prefix;
+            let source =
+                gateway.host.run_blocking(move || Findings::find_encoded_source(&body, host)).await;
+            if let Some(source) = source.map_err(ApiError::from_unavailability)? {
+                let EpochSummary { epoch, start, hash, .. } = gateway.summarize_entry(&entry);
+                let signed_by = entry.signatures.into_keys().collect();
+                releases.push(Release { epoch, start, hash, signed_by, source });
+            }
+            if read_bytes > max_bytes {
+                break;
+            }
+        }
     }
-    let own_evidence = collect_own_evidence(&frontend, address).await;
-    let policy = describe_policy(&frontend, host).await;
-    Ok(Json(Explanation { address, host, searched_epoch_count, releases, own_evidence, policy }))
+    releases.reverse();
+    Ok((releases, searched_count))
 }
 
 async fn collect_own_evidence(frontend: &Frontend, address: IpAddr) -> OwnEvidence {
@@ -114,7 +180,11 @@ async fn collect_own_evidence(frontend: &Frontend, address: IpAddr) -> OwnEviden
         estimated_packets: source.estimated_packets,
     });
     let votes = votes.collect();
-    OwnEvidence { window_probe_count: frontend.intake.count_window_probes(address).await, votes }
+    // An idle-priority thread that held the detector's lock could delay the close.
+    let intake = frontend.intake.clone();
+    let count_probes = async move { intake.count_window_probes(address).await };
+    let window_probe_count = frontend.gateway.host.get_compute_runtime().spawn(count_probes).await;
+    OwnEvidence { window_probe_count: window_probe_count.unwrap_or_default(), votes }
 }
 
 async fn describe_policy(frontend: &Frontend, host: IpNet) -> AppliedPolicy {
@@ -125,7 +195,10 @@ async fn describe_policy(frontend: &Frontend, host: IpNet) -> AppliedPolicy {
     let mut protections = service.list_protections(&allowlist);
     protections.retain(|protection| overlaps_host(protection.prefix));
     let blocklist = service.get_blocklist();
+    let entries = blocklist.as_ref().map_or(&[][..], |blocklist| blocklist.find_overlapping(host));
     AppliedPolicy {
+        entry_count: entries.len(),
+        entries: entries.iter().take(MAX_ENTRY_COUNT).copied().collect(),
         entry: blocklist.as_ref().and_then(|blocklist| blocklist.find_entry(host)).cloned(),
         blocklist: blocklist.map(|blocklist| blocklist.summary.clone()),
         protections,

@@ -1,61 +1,117 @@
 //! The HTTP API and dashboard for the member's own operators. `openapi.yaml` describes the API.
+//!
+//! One idle-priority thread serves all clients, so they cannot delay a submission. `server` and
+//! `budget` bound their memory.
 
 mod access;
 mod assets;
 mod blocklist;
+mod bouncers;
+mod budget;
 mod collectors;
 mod epochs;
 mod error;
+mod events;
 mod explain;
+mod search;
+mod server;
 mod sources;
 mod status;
 mod streaming;
 mod submissions;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
-use axum::middleware::from_fn_with_state;
+use axum::Router;
+use axum::extract::FromRef;
+use axum::http::header;
+use axum::middleware::{from_fn_with_state, map_response, map_response_with_state};
+use axum::response::Response;
 use axum::routing::{delete, get};
-use axum::serve::ListenerExt;
-use axum::{Extension, Router};
 use tokio::net::TcpListener;
 
-pub use access::ApiToken;
+pub use access::{ApiToken, ApiTokens};
 pub use explain::{AppliedPolicy, Explanation, OwnEvidence, OwnVote, Release};
 
-use super::Frontend;
+use crate::{Frontend, Gateway};
+
+/// The state of the handlers.
+#[derive(Clone)]
+struct Api {
+    frontend: Arc<Frontend>,
+    budget: budget::Budget,
+    results: Arc<epochs::SharedResults>,
+    renderings: Arc<blocklist::SharedRenderings>,
+    bouncers: Arc<tokio::sync::Mutex<bouncers::Bouncers>>,
+    /// Admits one address lookup at a time, because each may read many results.
+    lookup_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl FromRef<Api> for Arc<Frontend> {
+    fn from_ref(api: &Api) -> Self {
+        api.frontend.clone()
+    }
+}
+
+impl FromRef<Api> for Arc<Gateway> {
+    fn from_ref(api: &Api) -> Self {
+        api.frontend.gateway.clone()
+    }
+}
 
 /// Serves the API, the dashboard and the routes of `monitoring`.
 pub async fn serve_api(
     listener: TcpListener,
     frontend: Arc<Frontend>,
     monitoring: Router,
-    token: Option<ApiToken>,
+    tokens: Option<ApiTokens>,
 ) -> std::io::Result<()> {
-    let ledger_routes = Router::new()
+    let api = Api {
+        frontend,
+        budget: Default::default(),
+        results: Default::default(),
+        renderings: Default::default(),
+        bouncers: Default::default(),
+        lookup_lock: Default::default(),
+    };
+    let forbid_caching =
+        async |response: Response| ([(header::CACHE_CONTROL, "no-store")], response);
+    let router = Router::new()
+        .route("/v1/status", get(status::get_status))
         .route("/v1/epochs", get(epochs::list_epochs))
         .route("/v1/epochs/{epoch}", get(epochs::get_epoch))
         .route("/v1/epochs/{epoch}/sources", get(sources::search_sources))
+        .route("/v1/epochs/{epoch}/sources.csv", get(sources::export_sources))
         .route("/v1/stream", get(epochs::stream_epochs))
+        .route("/v1/events", get(events::list_events))
+        .route("/v1/events/stream", get(events::stream_events))
         .route("/v1/submissions/{epoch}", get(submissions::get_submission))
         .route("/v1/alarms", get(submissions::list_alarms))
-        .with_state(frontend.gateway.clone());
-    let router = Router::new()
-        .route("/v1/status", get(status::get_status))
-        .route("/v1/blocklist", get(blocklist::get_blocklist))
-        .route("/v1/decisions/stream", get(blocklist::stream_decisions))
-        .route("/v1/allowlist", get(blocklist::list_allowlist).post(blocklist::add_to_allowlist))
+        .route("/v1/blocklist/entries", get(blocklist::search_entries))
+        .route("/v1/decisions", get(bouncers::list_decisions))
+        .route(
+            "/v1/allowlist",
+            get(blocklist::list_allowlist)
+                .post(blocklist::add_to_allowlist)
+                .patch(blocklist::extend_allowlist),
+        )
         .route("/v1/allowlist/{*prefix}", delete(blocklist::remove_from_allowlist))
         .route("/v1/collectors/{name}", delete(collectors::remove_collector))
-        .route("/v1/explain/{address}", get(explain::explain_address))
-        .layer(Extension(Arc::<parking_lot::Mutex<blocklist::Bouncers>>::default()))
-        .with_state(frontend)
-        .merge(ledger_routes)
+        .route("/v1/explain/{*prefix}", get(explain::explain_prefix))
+        .route("/v1/history/{*prefix}", get(explain::get_history))
+        .layer(map_response_with_state(api.budget.clone(), budget::charge_response))
+        // These handlers charge their responses themselves.
+        .route("/v1/blocklist", get(blocklist::get_blocklist))
+        .route("/v1/misp/{file_name}", get(blocklist::get_misp_file))
+        .route("/v1/decisions/stream", get(bouncers::stream_decisions))
+        .with_state(api)
         .merge(monitoring)
-        .route_layer(from_fn_with_state(token.map(Arc::new), access::check_access))
+        .route_layer(from_fn_with_state(tokens.map(Arc::new), access::check_access))
+        .route_layer(map_response(forbid_caching))
         .merge(assets::create_asset_router());
-    // An event must not wait for the acknowledgement of the previous chunk.
-    let listener = listener.tap_io(|socket| drop(socket.set_nodelay(true)));
-    axum::serve(listener, router.into_make_service_with_connect_info::<SocketAddr>()).await
+    let listener = listener.into_std()?;
+    let serve = async {
+        match server::accept_connections(TcpListener::from_std(listener)?, router).await {}
+    };
+    sodalis_host::run_at_idle_priority("api", serve).await
 }

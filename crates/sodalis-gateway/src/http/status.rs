@@ -6,15 +6,17 @@ use axum::Json;
 use axum::extract::State;
 use jiff::Timestamp;
 use serde::Serialize;
-use sodalis_blocklist::BlocklistSummary;
+use sodalis_blocklist::{BlocklistSummary, list_member_bands};
 use sodalis_collector::intake::IntakeStatus;
+use sodalis_history::ListValue;
 use sodalis_protocol::{Epoch, Name, PerGroup};
 use sodalis_sketch::Activity;
 
 use crate::Frontend;
 use crate::blocklist::{BlocklistImpact, OutputHealth};
-use crate::frontend::{EpochStatistics, OwnSource};
+use crate::frontend::{EpochStatistics, OwnSource, WebhookHealth};
 use crate::groups::GroupHealth;
+use crate::health::Problem;
 
 #[derive(Serialize)]
 pub struct GatewayStatus {
@@ -24,7 +26,11 @@ pub struct GatewayStatus {
     epoch_seconds: u64,
     /// The members in the current configuration.
     members: Vec<Name>,
+    min_contributors: usize,
+    /// The values that a source's `min_members` can have.
+    member_bands: Vec<usize>,
     groups: PerGroup<GroupHealth>,
+    problems: Vec<Problem>,
     epochs: Vec<EpochStatistics>,
     /// Of the last of `epochs`.
     activity: Activity,
@@ -33,6 +39,10 @@ pub struct GatewayStatus {
     blocklist: Option<BlocklistSummary>,
     blocklist_impact: BlocklistImpact,
     blocklist_outputs: Vec<OutputHealth>,
+    blocklist_value: ListValue,
+    blocklist_warning: Option<String>,
+    webhooks: Vec<WebhookHealth>,
+    history_errors: Vec<String>,
     intake: IntakeStatus,
     detection_warnings: Vec<String>,
 }
@@ -41,21 +51,29 @@ pub async fn get_status(State(frontend): State<Arc<Frontend>>) -> Json<GatewaySt
     let gateway = &frontend.gateway;
     let consortium = gateway.get_consortium();
     let configuration = consortium.get_configuration(gateway.get_current_epoch());
-    let epochs: Vec<_> = frontend.timeline.lock().iter().cloned().collect();
+    let epochs = frontend.timeline.list_epochs();
     let intake = frontend.intake.get_status();
     Json(GatewayStatus {
         member: gateway.member.clone(),
         time: gateway.get_time(),
         epoch_seconds: configuration.timing.epoch_seconds,
         members: configuration.members.keys().cloned().collect(),
+        min_contributors: configuration.min_contributors,
+        member_bands: list_member_bands(configuration),
         groups: gateway.group_health.lock().clone(),
         activity: epochs.last().map(|newest| newest.activity.clone()).unwrap_or_default(),
         epochs,
+        problems: gateway.list_problems(&frontend.intake),
         alarm_epochs: gateway.alarms.lock().keys().copied().collect(),
-        own_sources: frontend.own_sources.lock().values().cloned().collect(),
+        own_sources: frontend.own_sources.list_recent(),
         blocklist: frontend.blocklist.get_blocklist().map(|list| list.summary.clone()),
         blocklist_impact: frontend.blocklist.compute_impact(),
         blocklist_outputs: frontend.blocklist.list_output_health(),
+        blocklist_value: *frontend.history.value.lock(),
+        blocklist_warning: (frontend.blocklist.settings.check_member_bands(configuration))
+            .unwrap_or_else(|error| Some(error.to_string())),
+        webhooks: frontend.webhooks.iter().map(|webhook| webhook.get_health()).collect(),
+        history_errors: frontend.storage_errors.lock().values().cloned().collect(),
         detection_warnings: intake.evidence.warnings.iter().map(ToString::to_string).collect(),
         intake,
     })

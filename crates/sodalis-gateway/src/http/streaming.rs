@@ -1,26 +1,26 @@
 //! Response bodies that are written while they are sent. A result of 1M sources is about 200 MB
-//! of JSON, which is never in memory as a whole.
+//! of JSON, of which a connection holds a few chunks.
 
-use std::io::{self, BufWriter, Write};
+use std::io;
+use std::str::FromStr;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::header;
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use tokio::runtime::Handle;
 use tokio::sync::mpsc;
+use tokio::time::timeout;
 
-const CHUNK_BYTES: usize = 128 << 10;
-const QUEUED_CHUNK_COUNT: usize = 4;
-/// A client that reads nothing for this long is disconnected, which frees a thread.
-const SEND_TIMEOUT: Duration = Duration::from_secs(60);
+use super::error::{ApiError, ApiResult};
 
-/// `None` marks the complete end of a body.
-type Chunk = Option<Bytes>;
+pub const JSON_LINES: &str = "application/x-ndjson";
+pub const SERVER_SENT_EVENTS: &str = "text/event-stream";
+const CHUNK_BYTES: usize = 16 << 10;
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
-#[derive(Clone)]
-pub struct BodySender(mpsc::Sender<Chunk>);
+/// Sends chunks, and then `None` to mark the complete end of a body.
+pub struct BodySender(mpsc::Sender<Option<Bytes>>);
 
 /// Returns a response whose body `produce` writes. If it fails, the connection is closed without
 /// the final chunk, so that a client cannot take a partial body for a complete one.
@@ -31,7 +31,7 @@ pub fn stream_response<F>(
 where
     F: Future<Output = anyhow::Result<()>> + Send + 'static,
 {
-    let (sender, mut receiver) = mpsc::channel(QUEUED_CHUNK_COUNT);
+    let (sender, mut receiver) = mpsc::channel(1);
     let production = produce(BodySender(sender.clone()));
     tokio::spawn(async move {
         tokio::select! {
@@ -49,33 +49,51 @@ where
             None => Some(Err(io::Error::other("the response is incomplete"))),
         })
     });
-    let headers = [(header::CONTENT_TYPE, content_type), (header::CACHE_CONTROL, "no-store")];
+    // The second header makes nginx pass each chunk on at once.
+    let headers = [(header::CONTENT_TYPE.as_str(), content_type), ("x-accel-buffering", "no")];
     (headers, Body::from_stream(chunks)).into_response()
 }
 
 impl BodySender {
     pub async fn send_bytes(&self, bytes: impl Into<Bytes>) -> io::Result<()> {
-        let sent = self.0.send_timeout(Some(bytes.into()), SEND_TIMEOUT).await;
-        sent.map_err(|error| io::Error::new(io::ErrorKind::BrokenPipe, error.to_string()))
+        self.0.send(Some(bytes.into())).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 
-    /// Runs `write` on a blocking thread, and sends its output.
-    pub async fn send_output(
+    /// Sends what `write_item` appends for each of `items`.
+    pub async fn send_items<T>(
         &self,
-        write: impl FnOnce(&mut BufWriter<BodySender>) -> io::Result<()> + Send + 'static,
+        items: impl IntoIterator<Item = T>,
+        write_item: impl Fn(&mut Vec<u8>, T) -> io::Result<()>,
     ) -> io::Result<()> {
-        let mut writer = BufWriter::with_capacity(CHUNK_BYTES, self.clone());
-        tokio::task::spawn_blocking(move || write(&mut writer).and_then(|()| writer.flush()))
-            .await?
+        let mut chunk = Vec::new();
+        for item in items {
+            write_item(&mut chunk, item)?;
+            if chunk.len() >= CHUNK_BYTES {
+                self.send_bytes(Bytes::copy_from_slice(&chunk)).await?;
+                chunk.clear();
+            }
+        }
+        self.send_bytes(chunk).await
+    }
+
+    /// Waits for `event`, and meanwhile sends the comments that keep an event stream open.
+    pub async fn keep_alive_until<T>(&self, event: impl Future<Output = T>) -> io::Result<T> {
+        let mut event = std::pin::pin!(event);
+        loop {
+            match timeout(KEEP_ALIVE_INTERVAL, &mut event).await {
+                Ok(output) => return Ok(output),
+                Err(_) => self.send_bytes(":\n\n").await?,
+            }
+        }
     }
 }
 
-impl Write for BodySender {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        Handle::current().block_on(self.send_bytes(bytes.to_vec())).map(|()| bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
+pub fn parse_last_event_id(headers: &HeaderMap) -> ApiResult<Option<u64>> {
+    let id = headers.get("last-event-id").map(|value| {
+        let id = value.to_str().ok().and_then(|text| u64::from_str(text.trim()).ok());
+        id.ok_or_else(|| {
+            ApiError::from_invalid_request(format!("Last-Event-ID {value:?} is not a number"))
+        })
+    });
+    id.transpose()
 }

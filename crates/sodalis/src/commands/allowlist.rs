@@ -42,15 +42,16 @@ enum Action {
 pub fn run_command(Arguments { gateway, action }: Arguments) -> anyhow::Result<()> {
     match action {
         Action::Add { prefixes, reason, expires } => {
-            for prefix in prefixes.read_prefixes()? {
-                let request = AllowlistRequest {
-                    prefix: prefix.to_string(),
-                    reason: reason.clone(),
-                    expires_in_seconds: expires,
-                };
-                let entry = gateway.call_api(Method::POST, "/v1/allowlist", Some(&request))?;
-                println!("added {}", format_entry(&entry));
-            }
+            let create_request = |prefix: IpNet| AllowlistRequest {
+                prefix: prefix.to_string(),
+                reason: reason.clone(),
+                expires_in_seconds: expires,
+            };
+            let requests =
+                Vec::from_iter(prefixes.read_prefixes()?.into_iter().map(create_request));
+            let entries: Vec<_> =
+                gateway.call_api(Method::PATCH, "/v1/allowlist", Some(&requests))?;
+            entries.iter().for_each(|entry| println!("added {}", format_entry(entry)));
         }
         Action::Remove { prefix } => {
             let path = format!("/v1/allowlist/{prefix}");

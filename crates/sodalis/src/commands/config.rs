@@ -47,6 +47,10 @@ pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result
         config.check_seal_deadline(latest)?;
         config.collector.iter().try_for_each(CollectorSettings::validate_fields)?;
         check_gateway(&config).with_context(|| format!("invalid {}", file.display()))?;
+        if let Some(warning) = config.blocklist.check_member_bands(latest)? {
+            eprintln!("warning: {warning}");
+        }
+        config.blocklist.read_root_zone()?;
         ("gateway", connection)
     };
     let latest = connection.consortium.get_latest();

@@ -1,23 +1,24 @@
 //! `sodalis explain`.
 
-use std::net::IpAddr;
-
-use sodalis_blocklist::{Action, BlocklistEntry};
+use ipnet::IpNet;
+use sodalis_blocklist::{Action, BlocklistEntry, Evidence, parse_prefix};
 use sodalis_gateway::http::{Explanation, OwnVote, Release};
+use sodalis_history::{AddressHistory, PrefixReleases, Releases};
 use ureq::http::Method;
 
 use super::allowlist::format_entry;
 use crate::gateway_client::GatewayArguments;
 
-const MAX_PRINTED_RELEASE_COUNT: usize = 10;
+const MAX_PRINTED_ROW_COUNT: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The source address to look up
-    address: IpAddr,
+    /// The source address or prefix to look up
+    #[arg(value_parser = parse_prefix)]
+    address: IpNet,
     #[command(flatten)]
     gateway: GatewayArguments,
-    /// How many of the newest epochs to search [default: the blocklist's expiry period]
+    /// How many of the newest epochs to search for signed releases [default: the blocklist's expiry period]
     #[arg(long, value_name = "N")]
     epochs: Option<u64>,
     /// Print the complete answer as JSON
@@ -33,29 +34,45 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         println!("{}", serde_json::to_string_pretty(&explanation)?);
         return Ok(());
     }
-    print_policy(&explanation);
-    print_releases(&explanation);
-    print_own_evidence(&explanation);
+    print_policy(arguments.address, &explanation);
+    print_history(&explanation.history);
+    let is_host =
+        sodalis_sketch::Prefix::from_network(explanation.host).is_some_and(|p| p.level.is_host());
+    if is_host || !explanation.releases.is_empty() {
+        print_releases(&explanation);
+    }
+    if is_host {
+        print_own_evidence(&explanation);
+    }
     Ok(())
 }
 
-fn print_policy(Explanation { address, policy, releases, .. }: &Explanation) {
+fn print_policy(prefix: IpNet, Explanation { policy, history, .. }: &Explanation) {
+    let address = sodalis_blocklist::format_address_or_prefix(prefix);
     let Some(blocklist) = &policy.blocklist else {
         return println!("{address}: the gateway is still reading its ledger");
     };
     if let Some(entry) = &policy.entry {
-        print_entry(*address, entry);
-        if !blocklist.enforce {
-            println!("  This is a dry run: nothing is dropped until blocklist.enforce is true.");
+        print_entry(&address, entry);
+    } else if policy.entry_count > 0 {
+        println!("{address} is not listed as a whole; entries inside it: {}", policy.entry_count);
+        for entry in policy.entries.iter().take(MAX_PRINTED_ROW_COUNT) {
+            println!("  {} until {:.0}: {}", entry.prefix, entry.expires, entry.action.get_name());
         }
     } else {
         println!("{address} is not in the blocklist");
     }
-    for protection in &policy.protections {
+    if policy.entry_count > 0 && !blocklist.enforce {
+        println!("  This is a dry run: nothing is dropped until blocklist.enforce is true.");
+    }
+    for protection in policy.protections.iter().take(MAX_PRINTED_ROW_COUNT) {
         println!("  {} is protected: {}", protection.prefix, protection.reason);
     }
     policy.allowlist.iter().for_each(|entry| println!("  Allowlist: {}", format_entry(entry)));
-    if policy.entry.is_none() && policy.protections.is_empty() && !releases.is_empty() {
+    if policy.entry_count == 0
+        && policy.protections.is_empty()
+        && (history.total.is_some() || history.enclosing_source.is_some())
+    {
         println!(
             "  The policy lists released {} of at least {} members for {} s; {} are over its limit.",
             if policy.include_prefixes { "hosts and prefixes" } else { "hosts" },
@@ -69,35 +86,74 @@ fn print_policy(Explanation { address, policy, releases, .. }: &Explanation) {
     }
 }
 
-fn print_entry(address: IpAddr, entry: &BlocklistEntry) {
+fn print_entry(address: &str, entry: &BlocklistEntry) {
     let action = match entry.action {
         Action::Block => "block",
         Action::RateLimit => "limit the rate of its reflected traffic",
         Action::Monitor => "monitor only, because it may be a reflector",
     };
     println!("{address} is listed as {} until {:.0}: {action}", entry.prefix, entry.expires);
+    println!("  Listed since {:.0}, for: {}", entry.since, format_evidence(&entry.evidence));
     if entry.spoofable {
         println!("  The evidence is spoofable: another sender may have used this address.");
     }
 }
 
+fn format_evidence(evidence: &Evidence) -> String {
+    format!("{}+ members  {}", evidence.min_members, evidence.format_flags())
+}
+
+fn print_history(history: &AddressHistory) {
+    let Some(searched) = &history.searched else { return };
+    println!("\nHistory from {} to {}", searched.start, searched.end);
+    let format_period = |Releases { first_seen, last_seen, .. }: &Releases| {
+        format!("first seen {first_seen}, last seen {last_seen}")
+    };
+    match &history.total {
+        Some(total) => println!("  {}: {}", history.prefix, format_period(total)),
+        None => println!("  {} was never released", history.prefix),
+    }
+    for day in &history.days {
+        let counts = day.releases.counts;
+        println!(
+            "  {}  {:4} epochs  {}",
+            day.date,
+            counts.epoch_count,
+            format_evidence(&counts.evidence)
+        );
+    }
+    if let Some(source) = history.enclosing_source.as_ref().filter(|_| history.total.is_none()) {
+        println!("  Its prefix {} was: {}", source.prefix, format_period(&source.releases));
+    }
+    for (heading, count, rows) in [
+        ("Released hosts inside it", history.host_count, &history.hosts),
+        ("Released neighbours", history.neighbor_count, &history.neighbors),
+    ] {
+        if rows.iter().any(|row| row.prefix != history.prefix) {
+            println!("  {heading}: {count}");
+            for PrefixReleases { prefix, releases } in rows.iter().take(MAX_PRINTED_ROW_COUNT) {
+                println!(
+                    "    {prefix}  {} epochs, {}",
+                    releases.counts.epoch_count,
+                    format_period(releases)
+                );
+            }
+        }
+    }
+}
+
 fn print_releases(Explanation { releases, searched_epoch_count, .. }: &Explanation) {
     println!("\nReleased in {} of the last {searched_epoch_count} epochs", releases.len());
-    let omitted_count = releases.len().saturating_sub(MAX_PRINTED_RELEASE_COUNT);
+    let omitted_count = releases.len().saturating_sub(MAX_PRINTED_ROW_COUNT);
     if omitted_count > 0 {
         println!("  ({omitted_count} earlier ones are in the output of --json)");
     }
     for Release { epoch, start, hash, signed_by, source } in &releases[omitted_count..] {
         let prefix = source.hosts.first().unwrap_or(&source.prefix);
-        let labels: Vec<_> = (source.services.iter_flags().map(|service| service.to_string()))
-            .chain(source.vectors.iter_flags().map(|vector| vector.to_string()))
-            .chain(source.kinds.iter_flags().map(|kind| kind.to_string()))
-            .collect();
         let signers: Vec<_> = signed_by.iter().map(ToString::to_string).collect();
         println!(
-            "  {epoch}  {start}  {prefix}  {}+ members  {}  entry {hash:?} signed by {}",
-            source.min_members,
-            labels.join(" "),
+            "  {epoch}  {start}  {prefix}  {}  entry {hash:?} signed by {}",
+            format_evidence(&source.into()),
             signers.join(", ")
         );
     }

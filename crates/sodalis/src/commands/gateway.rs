@@ -20,7 +20,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let config = GatewayConfig::read_file(&arguments.config)?;
     let runtime = create_gateway_runtime()?;
     if arguments.withdraw {
-        return runtime.block_on(withdraw_entries(&config.blocklist));
+        return runtime.block_on(withdraw_entries(&config));
     }
     runtime.block_on(run_gateway(config))
 }

@@ -1,7 +1,6 @@
 //! The blocklist's policy, the allowlist and `explain`.
 
 use serde_json::{Value, json};
-use sodalis_blocklist::BlocklistSettings;
 use sodalis_generator::FlowRecord;
 use sodalis_sketch::{Attributes, Kind, Level, Source, Vector};
 
@@ -80,6 +79,39 @@ fn reflectors_and_unclassified_sources_are_never_blocked() {
 }
 
 #[test]
+fn action_follows_only_the_unexpired_epochs_with_or_without_a_restart() {
+    let settings = "blocklist.expiry_seconds = 40";
+    let mut gateway = TestGateway::start_gateway(settings);
+    gateway.publish_sources(vec![create_flooder("11.0.0.1", &[Vector::Ntp])]);
+    for expected in ["rate_limit", "rate_limit", "rate_limit", "block"] {
+        gateway.publish_sources(vec![create_scanner("11.0.0.1")]);
+        assert_eq!(gateway.fetch_json("/v1/blocklist")["entries"][0]["action"], expected);
+    }
+    wait_until("the change is an event", || {
+        gateway.fetch_text("/v1/events").find("source_changed")
+    });
+    let blocklist = gateway.fetch_json("/v1/blocklist");
+    gateway = gateway.restart_gateway(settings);
+    assert_eq!(gateway.fetch_json("/v1/blocklist"), blocklist);
+}
+
+#[test]
+fn tld_servers_are_protected_by_default_and_by_a_root_zone() {
+    let gateway = TestGateway::start_gateway("");
+    let servers = ["192.5.6.30", "2001:503:a83e::2:30", "199.19.56.1", "194.0.0.53", "11.0.0.53"];
+    gateway.publish_sources(servers.map(create_scanner).into());
+    assert_eq!(gateway.list_blocked(), ["11.0.0.53/32"]);
+    std::fs::write(gateway.get_path("root.zone"), "a.nic.example. 172800 IN A 11.0.0.53\n")
+        .unwrap();
+    let gateway = gateway.restart_gateway("blocklist.root_zone_file = 'root.zone'");
+    assert_eq!(gateway.list_blocked(), [""; 0]);
+    assert_contains(
+        &gateway.run_command("explain 11.0.0.53").unwrap(),
+        "top-level domain's name server",
+    );
+}
+
+#[test]
 fn size_limit_keeps_the_sources_with_the_most_members() {
     let gateway = TestGateway::start_gateway("blocklist.max_entries = 2");
     let strong = Source { min_members: 10, ..create_scanner("11.0.9.1") };
@@ -101,13 +133,6 @@ fn protected_sources_do_not_count_towards_the_size_limit() {
     assert_eq!(gateway.fetch_json("/v1/blocklist")["omitted_count"], 1);
     gateway.run_command("allowlist remove 11.0.9.1").unwrap();
     assert_eq!(gateway.list_blocked(), ["11.0.0.1/32", "11.0.9.1/32"]);
-}
-
-#[test]
-fn outputs_with_the_same_path_are_refused() {
-    let output = "[[outputs]]\nformat = 'text'\npath = 'list'\n";
-    let settings: BlocklistSettings = toml::from_str(&output.repeat(2)).unwrap();
-    assert_contains(&settings.validate_fields().unwrap_err().to_string(), "have the path list");
 }
 
 #[test]
@@ -213,7 +238,12 @@ fn explain_shows_epochs_own_evidence_and_policy() {
     gateway.publish_sources(Vec::new());
     report_probes(&gateway, &["11.0.0.1"]);
 
+    wait_until("the history has the host", || {
+        gateway.fetch_json("/v1/history/11.0.0.1")["total"].as_object().map(drop)
+    });
     let listed = gateway.run_command("explain 11.0.0.1").unwrap();
+    assert_contains(&listed, "first seen 2027-01-15T08:00:00Z, last seen 2027-01-15T08:00:10Z");
+    assert_contains(&listed, "2027-01-15     1 epochs  3+ members  telnet scan");
     assert_contains(&listed, "11.0.0.1 is listed as 11.0.0.1/32 until 2027-01-15T08:10:10Z: block");
     assert_contains(&listed, "This is a dry run");
     assert_contains(&listed, "Released in 1 of the last 2 epochs");
@@ -225,6 +255,11 @@ fn explain_shows_epochs_own_evidence_and_policy() {
     assert_contains(&listed, "reported its prefix in the last epoch: scan");
     let neighbor = gateway.run_command("explain 11.0.0.2").unwrap();
     assert_contains(&neighbor, "11.0.0.2 is not in the blocklist");
+    assert_contains(&neighbor, "11.0.0.2/32 was never released");
+    assert_contains(&neighbor, "Released neighbours: 1\n    11.0.0.1/32");
+    let wide = gateway.run_command("explain 11.0.0.0/16").unwrap();
+    assert_contains(&wide, "entries inside it: 1\n  11.0.0.1/32 until");
+    assert_contains(&gateway.run_command("explain 0.0.0.0/0").unwrap_err(), "too wide");
     assert_contains(&neighbor, "11.0.0.0/24  3+ members");
     assert_contains(&neighbor, "11.0.0.2/32 sent 0 probes");
     assert_contains(
@@ -259,65 +294,22 @@ fn dry_run_measures_own_traffic_from_blocked_sources() {
 }
 
 #[test]
-fn decision_stream_sends_changes_to_each_bouncer() {
-    let gateway = TestGateway::start_gateway("blocklist.enforce = true");
-    let fetch_values = |user_agent, query| {
-        let path = format!("/v1/decisions/stream?{query}");
-        let mut response = gateway.send_with_token(&path, &[("User-Agent", user_agent)]);
-        let stream: Value = response.body_mut().read_json().unwrap();
-        let format_decision = |decision: &Value| json!([decision["scope"], decision["value"]]);
-        json!(["new", "deleted"].map(|name| Value::from_iter(
-            stream[name].as_array().unwrap().iter().map(format_decision)
-        )))
+fn value_counts_entries_that_the_member_reported_later_or_never() {
+    let wait_for_value = |gateway: &TestGateway, expected: Value| {
+        wait_until(&format!("the value figures are {expected}"), || {
+            let value = &gateway.fetch_json("/v1/status")["blocklist_value"];
+            (json!([value["entry_count"], value["unreported_count"], value["listed_first_count"]])
+                == expected)
+                .then_some(())
+        });
     };
-    let (host, range) = (json!(["Ip", "11.0.0.1"]), json!(["Range", "2a00:1::/64"]));
-    let reflector = create_flooder("11.0.1.1", &[Vector::Dns]);
-    gateway.publish_sources(vec![
-        create_scanner("11.0.0.1"),
-        create_scanner("2a00:1::1"),
-        reflector,
-    ]);
-    assert_eq!(fetch_values("first", "startup=true&scopes=ip,range"), json!([[host, range], []]));
-    // Another bouncer with the same address and `User-Agent`, or a lost response.
-    assert_eq!(fetch_values("first", "startup=false"), json!([[host, range], []]));
-    (0..4).for_each(|_| _ = gateway.fail_epoch());
-    assert_eq!(fetch_values("first", ""), json!([[host, range], []]));
-    assert_eq!(fetch_values("first", ""), json!([[], []]));
-
-    gateway.run_command("allowlist add 11.0.0.1 --reason customer").unwrap();
-    assert_eq!(fetch_values("second", ""), json!([[range], [host]]));
-    (0..10).for_each(|_| _ = gateway.fail_epoch());
-    gateway.publish_sources(vec![create_scanner("2a00:1::1")]);
-    assert_eq!(fetch_values("first", ""), json!([[range], [host]]));
-}
-
-#[test]
-fn text_file_loses_expired_entries_while_the_list_is_unknown() {
-    let gateway =
-        TestGateway::start_gateway(r#"blocklist.outputs = [{ format = "text", path = "list" }]"#);
-    let wait_for_text = |expected: &str| {
-        wait_until(&format!("the file contains {expected:?}"), || {
-            std::fs::read_to_string(gateway.get_path("list")).ok().filter(|text| text == expected)
-        })
-    };
-    let epoch = gateway.publish_sources(vec![create_scanner("11.0.0.1")]);
-    wait_for_text("11.0.0.1/32\n");
-    gateway.set_time(epoch, 600);
-    wait_for_text("# The newest epoch is not published, so sources may be missing.\n");
-}
-
-#[test]
-fn output_file_follows_the_list_and_failures_are_reported() {
-    let gateway = TestGateway::start_gateway(
-        r#"blocklist.outputs = [{ format = "text", path = "list.txt", command = ["false"] }]"#,
-    );
-    gateway.publish_sources(vec![create_scanner("11.0.0.1")]);
-    wait_until("the file lists the scanner", || {
-        let text = std::fs::read_to_string(gateway.get_path("list.txt")).ok()?;
-        (text == "11.0.0.1/32\n").then_some(())
-    });
-    let error = wait_until("the command has failed", || {
-        Some(gateway.fetch_json("/v1/status")["blocklist_outputs"][0]["error"].as_str()?.to_owned())
-    });
-    assert_contains(&error, "false ended with exit status: 1");
+    let gateway = TestGateway::start_gateway("");
+    report_probes(&gateway, &["11.0.0.1"]);
+    let report_epoch = gateway.intake.get_status().epoch.unwrap();
+    while gateway.fail_epoch() < report_epoch {}
+    gateway.publish_sources(create_scanners(4));
+    wait_for_value(&gateway, json!([4, 3, 0]));
+    report_probes(&gateway, &["11.0.1.1"]);
+    wait_for_value(&gateway, json!([4, 2, 1]));
+    wait_for_value(&gateway.restart_gateway(""), json!([4, 2, 1]));
 }

@@ -2,7 +2,7 @@
 
 use std::net::UdpSocket;
 use std::path::Path;
-use std::process::{Child, Command};
+use std::process::Command;
 use std::sync::Arc;
 
 use sodalis_sketch::Vector;
@@ -92,7 +92,19 @@ fn nftables_drops_a_listed_host_only_when_enforced() {
     publish_attackers(&gateway);
     link.wait_for_ruleset(|rules| rules.contains(SCANNER));
     assert_eq!(link.count_delivered(SCANNER, 4000), 20);
-    link.wait_for_ruleset(|rules| rules.contains("@blocked_v4 counter packets 20 "));
+    // A new base chain would make the kernel drop other programs' queued packets.
+    let list_handles = || {
+        let listing = link.receiver.run_command("nft --handle list chains");
+        listing + link.receiver.run_command("nft --handle list ruleset").lines().next().unwrap()
+    };
+    let handles = list_handles();
+    gateway.publish_sources(vec![create_scanner("11.0.9.1")]);
+    link.wait_for_ruleset(|rules| rules.contains("11.0.9.1"));
+    assert_eq!(list_handles(), handles);
+    assert_contains(
+        &link.receiver.run_command("nft list counter inet sodalis blocked_v4"),
+        "packets 20 ",
+    );
 
     let gateway = gateway.restart_gateway(&format!("blocklist.enforce = true\n{settings}"));
     link.wait_for_ruleset(|rules| rules.contains("drop") && rules.contains("2a00:1::/64 timeout"));
@@ -103,32 +115,35 @@ fn nftables_drops_a_listed_host_only_when_enforced() {
     gateway.run_command(&format!("allowlist add {SCANNER} --reason customer")).unwrap();
     link.wait_for_ruleset(|rules| !rules.contains(SCANNER));
     assert_eq!(link.count_delivered(SCANNER, 4000), 20);
+
+    // The new intervals overlap the flushed ones.
+    let gateway =
+        gateway.restart_gateway(&format!("blocklist.include_prefixes = true\n{settings}"));
+    link.wait_for_ruleset(|rules| rules.contains("11.0.2.0/24") && !rules.contains("drop"));
+    gateway.run_command("allowlist add 11.0.0.0/16 --reason customer").unwrap();
+    link.wait_for_ruleset(|rules| !rules.contains("11.0."));
 }
 
-/// A BIRD process with one BGP session to the other one, over loopback.
-struct Bird(Child);
-
-impl Bird {
-    fn start_daemon(namespace: &Namespace, directory: &Path, number: u16, prelude: &str) -> Self {
-        let other = 3 - number;
-        let channels = [
-            ("ipv4", "blackhole4"),
-            ("ipv6", "blackhole6"),
-            ("flow4", "flow4"),
-            ("flow6", "flow6"),
-        ]
-        .map(|(channel, table)| {
-            let next_hop = match channel {
-                "ipv4" => "next hop address 192.0.2.1;",
-                "ipv6" => "next hop address 100::1;",
-                _ => "",
-            };
-            let direction =
-                if number == 1 { "import none; export all;" } else { "import all; export none;" };
-            format!("{channel} {{ table sodalis_{table}; {direction} {next_hop} }};")
-        });
-        let config = format!(
-            "router id 127.0.0.{number};\nprotocol device {{}}\n{prelude}
+/// Starts a BIRD process with one BGP session to the other one, over loopback.
+fn start_bird(namespace: &Namespace, directory: &Path, number: u16, prelude: &str) -> Daemon {
+    let other = 3 - number;
+    let channels =
+        [("ipv4", "blackhole4"), ("ipv6", "blackhole6"), ("flow4", "flow4"), ("flow6", "flow6")]
+            .map(|(channel, table)| {
+                let next_hop = match channel {
+                    "ipv4" => "next hop address 192.0.2.1;",
+                    "ipv6" => "next hop address 100::1;",
+                    _ => "",
+                };
+                let direction = if number == 1 {
+                    "import none; export all;"
+                } else {
+                    "import all; export none;"
+                };
+                format!("{channel} {{ table sodalis_{table}; {direction} {next_hop} }};")
+            });
+    let config = format!(
+        "router id 127.0.0.{number};\nprotocol device {{}}\n{prelude}
             protocol bgp {{
                 local 127.0.0.{number} port {} as 64512;
                 neighbor 127.0.0.{other} port {} as 64512;
@@ -136,24 +151,16 @@ impl Bird {
                 connect retry time 1;
                 {}
             }}",
-            1790 + number,
-            1790 + other,
-            channels.join("\n")
-        );
-        let [config_path, socket_path] =
-            ["conf", "ctl"].map(|kind| directory.join(format!("{number}.{kind}")));
-        std::fs::write(&config_path, config).unwrap();
-        let mut command = Command::new("bird");
-        command.arg("-f").arg("-c").arg(config_path).arg("-s").arg(socket_path);
-        Self(namespace.run_inside(|| command.spawn().unwrap()))
-    }
-}
-
-impl Drop for Bird {
-    fn drop(&mut self) {
-        self.0.kill().unwrap();
-        self.0.wait().unwrap();
-    }
+        1790 + number,
+        1790 + other,
+        channels.join("\n")
+    );
+    let [config_path, socket_path] =
+        ["conf", "ctl"].map(|kind| directory.join(format!("{number}.{kind}")));
+    std::fs::write(&config_path, config).unwrap();
+    let mut command = Command::new("bird");
+    command.arg("-f").arg("-c").arg(config_path).arg("-s").arg(socket_path);
+    namespace.run_inside(|| Daemon::spawn_command(&mut command))
 }
 
 #[test]
@@ -178,7 +185,7 @@ fn bird_announces_and_withdraws_routes() {
     let tables = "ipv4 table sodalis_blackhole4; ipv6 table sodalis_blackhole6;
         flow4 table sodalis_flow4; flow6 table sodalis_flow6;";
     let _routers = [(1, &*includes), (2, tables)]
-        .map(|(number, prelude)| Bird::start_daemon(&namespace, directory.path(), number, prelude));
+        .map(|(number, prelude)| start_bird(&namespace, directory.path(), number, prelude));
     let show_routes = |number: u16, options: &str| {
         let (socket, query) =
             (format!("{path}/{number}.ctl"), format!("show route table all {options}"));
@@ -213,9 +220,33 @@ fn bird_announces_and_withdraws_routes() {
     ] {
         assert_contains(&routes, expected);
     }
+    // Epochs that change no route do not reload BIRD, which would enable the protocol again.
+    let run_birdc =
+        |command: &str| namespace.run_command(&format!("birdc -s {path}/1.ctl {command}"));
+    let wait_for_outputs = || {
+        wait_until("both outputs have the current list", || {
+            let status = gateway.fetch_json("/v1/status");
+            let get_version =
+                |list: &serde_json::Value| [list["epoch"].clone(), list["stale"].clone()];
+            let mut outputs = status["blocklist_outputs"].as_array()?.iter();
+            outputs
+                .all(|output| {
+                    get_version(&output["blocklist"]) == get_version(&status["blocklist"])
+                })
+                .then_some(())
+        })
+    };
+    wait_for_outputs();
+    run_birdc("disable device1");
+    gateway.fail_epoch();
+    wait_for_outputs();
+    publish_attackers(&gateway);
+    wait_for_outputs();
+    assert_contains(&run_birdc("disable device1"), "already disabled");
+
     gateway.run_command(&format!("allowlist add {SCANNER} --reason customer")).unwrap();
     assert!(!wait_for_routes(6).contains(SCANNER));
-    gateway.set_time(FIRST_EPOCH, 600);
+    gateway.set_time(FIRST_EPOCH + 2, 600);
     wait_for_routes(0);
 
     let gateway =

@@ -108,6 +108,25 @@ fn token_guards_every_documented_path_except_health() {
 }
 
 #[test]
+fn read_only_token_changes_nothing() {
+    let gateway = TestGateway::start_gateway("api_read_token_file = 'token'");
+    gateway.run_command("allowlist add 11.0.0.1 --reason customer").unwrap();
+    for path in ["/metrics", "/v1/status", "/v1/allowlist"] {
+        assert_eq!(gateway.send_request(path, &[("X-Api-Key", TOKEN)]).status(), 200);
+    }
+    let settings = gateway.read_file("gateway.toml").replace("api_read_token", "api_token");
+    std::fs::write(gateway.get_path("gateway.toml"), settings).unwrap();
+    for arguments in ["add 0.0.0.0/0 --reason all", "remove 11.0.0.1"] {
+        let error = gateway.run_command(&format!("allowlist {arguments}")).unwrap_err();
+        assert_contains(&error, "this token is read-only");
+    }
+    assert_eq!(
+        gateway.run_command("allowlist list").unwrap(),
+        "11.0.0.1/32 (permanent): customer\n"
+    );
+}
+
+#[test]
 fn default_token_is_random_private_and_kept_across_restarts() {
     let gateway = TestGateway::start_gateway("");
     let mode = gateway.get_path("data/api-token").metadata().unwrap().permissions().mode();

@@ -12,7 +12,7 @@ use prometheus_client::registry::Registry;
 use serde_json::Value;
 use sodalis_collector::Collector;
 use sodalis_collector::intake::{ClosedEpoch, Intake, IntakeParameters};
-use sodalis_gateway::http::{ApiToken, serve_api};
+use sodalis_gateway::http::{ApiTokens, serve_api};
 use sodalis_gateway::{Frontend, Gateway, GatewayConfig, GatewayParameters, ReportSource};
 use sodalis_generator::{Exporter, FlowRecord, Format, UdpSink};
 use sodalis_host::SystemHost;
@@ -31,6 +31,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 pub use crate::common::{TIMEOUT, wait_until};
+pub use crate::servers::{Daemon, HttpServer};
 
 pub const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 pub const TOKEN: &str = "token-for-tests-0123456789";
@@ -41,7 +42,7 @@ member = "m01"
 consortium = "consortium.toml"
 key_directory = "keys"
 data_directory = "data"
-address_space = ["198.18.0.0/16", "45.0.0.0/16"]
+address_space = ["198.18.0.0/16", "45.0.0.0/16", "45.1.0.0/25"]
 unused_space = ["198.18.128.0/18"]
 collector.listen = ["127.0.0.1:0"]
 "#;
@@ -97,6 +98,7 @@ pub struct TestGateway {
     collector: Collector,
     pub runtime: Runtime,
     directory: Arc<TempDir>,
+    listener: std::net::TcpListener,
 }
 
 impl TestGateway {
@@ -105,20 +107,32 @@ impl TestGateway {
         Self::start_in(Arc::new(TempDir::new().unwrap()), settings)
     }
 
-    /// Starts again on the same files, at the start of the first epoch without an entry.
+    /// Starts again on the same files and port, at the start of the first epoch without an entry.
     pub fn restart_gateway(self, settings: &str) -> Self {
-        let directory = self.directory.clone();
+        let (directory, listener) = (self.directory.clone(), self.listener.try_clone().unwrap());
         drop(self);
-        Self::start_in(directory, settings)
+        Self::start_on_listener(directory, listener, settings)
     }
 
     pub fn start_in(directory: Arc<TempDir>, settings: &str) -> Self {
+        Self::start_on_listener(
+            directory,
+            std::net::TcpListener::bind("127.0.0.1:0").unwrap(),
+            settings,
+        )
+    }
+
+    fn start_on_listener(
+        directory: Arc<TempDir>,
+        listener: std::net::TcpListener,
+        settings: &str,
+    ) -> Self {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
             .enable_all()
             .build()
             .unwrap();
-        let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        listener.set_nonblocking(true).unwrap();
         let address: SocketAddr = listener.local_addr().unwrap();
         let [config_path, token_path] =
             ["gateway.toml", "token"].map(|name| directory.path().join(name));
@@ -128,7 +142,8 @@ impl TestGateway {
         std::fs::set_permissions(&token_path, PermissionsExt::from_mode(0o600)).unwrap();
         let (config, keys) =
             (GatewayConfig::read_file(&config_path).unwrap(), TestConsortium::new(5));
-        let (gateway, intake, collector) = runtime.block_on(start_tasks(&config, &keys, listener));
+        let (gateway, intake, collector) =
+            runtime.block_on(start_tasks(&config, &keys, listener.try_clone().unwrap()));
         let token = config.find_token_path().map(|path| std::fs::read_to_string(path).unwrap());
         Self {
             url: format!("http://{address}"),
@@ -139,11 +154,16 @@ impl TestGateway {
             collector,
             runtime,
             directory,
+            listener,
         }
     }
 
     pub fn get_path(&self, file_name: &str) -> PathBuf {
         self.directory.path().join(file_name)
+    }
+
+    pub fn read_file(&self, file_name: &str) -> String {
+        std::fs::read_to_string(self.get_path(file_name)).unwrap()
     }
 
     /// Moves consortium time to `seconds` after the close of `epoch`.
@@ -153,8 +173,11 @@ impl TestGateway {
 
     pub fn publish_sources(&self, mut sources: Vec<Source>) -> Epoch {
         sources.sort_by_key(|source| source.prefix);
-        let (ledger, body) =
-            (self.gateway.get_ledger(), Findings { sources, ..Findings::default() }.encode_bytes());
+        self.publish_findings(&Findings { sources, ..Findings::default() })
+    }
+
+    pub fn publish_findings(&self, findings: &Findings) -> Epoch {
+        let (ledger, body) = (self.gateway.get_ledger(), findings.encode_bytes());
         let epoch = ledger.get_head().next_epoch;
         let body_hash = self.runtime.block_on(ledger.store_body(epoch, body.into())).unwrap().hash;
         self.append_outcome(Outcome::Published {
@@ -264,7 +287,7 @@ impl TestGateway {
 async fn start_tasks(
     config: &GatewayConfig,
     keys: &TestConsortium,
-    listener: TcpListener,
+    listener: std::net::TcpListener,
 ) -> (Arc<Gateway>, Intake, Collector) {
     let (host, party) = (
         SystemHost::open_directory(&config.data_directory).unwrap(),
@@ -283,7 +306,7 @@ async fn start_tasks(
         retention: config.retention.get_duration(),
     };
     let gateway = Gateway::open_with_parameters(parameters, &mut registry).await.unwrap();
-    let token = ApiToken::load_or_create(config, &*host.get_disk()).unwrap();
+    let token = ApiTokens::load_or_create(config, &*host.get_disk()).unwrap();
     tokio::spawn(gateway.clone().run_tasks(disconnected.clone()));
     // The groups' answers must not move the clock after the test has set it.
     wait_until("every group has answered", || {
@@ -313,7 +336,12 @@ async fn start_tasks(
             .await
             .unwrap();
     let monitoring = create_monitoring_router(registry, || Ok(()));
-    tokio::spawn(serve_api(listener, frontend.clone(), monitoring, token));
+    tokio::spawn(serve_api(
+        TcpListener::from_std(listener).unwrap(),
+        frontend.clone(),
+        monitoring,
+        token,
+    ));
     tokio::spawn(frontend.run_tasks());
     (gateway, intake, collector)
 }
@@ -337,6 +365,12 @@ pub fn create_source(host: &str, attributes: Attributes) -> Source {
 pub fn create_scanner(host: &str) -> Source {
     let services = [Service::Telnet].into_iter().collect();
     create_source(host, Attributes::default().with_kind(Kind::Scan).with_services(services))
+}
+
+/// Returns scanners in consecutive /24s from 11.0.0.0 on, each with the host `.1`.
+pub fn create_scanners(count: u32) -> Vec<Source> {
+    let get_host = |index: u32| std::net::Ipv4Addr::from_bits((11 << 24) + (index << 8) + 1);
+    (0..count).map(|index| create_scanner(&get_host(index).to_string())).collect()
 }
 
 pub fn create_flooder(host: &str, vectors: &[Vector]) -> Source {

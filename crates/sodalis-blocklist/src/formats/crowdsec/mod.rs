@@ -1,0 +1,88 @@
+//! The decisions of CrowdSec's Local API: `/v1/decisions` and `/v1/decisions/stream`.
+
+mod filter;
+mod log;
+
+use ipnet::IpNet;
+use jiff::Timestamp;
+use serde::Serialize;
+use sodalis_protocol::Digest;
+use sodalis_sketch::Kind;
+
+pub use self::filter::DecisionFilter;
+pub use self::log::{DecisionLog, DecisionStream, Poll};
+use super::format_address_or_prefix;
+use crate::snapshot::count_remaining_seconds;
+use crate::{Action, Blocklist, BlocklistEntry};
+
+const ORIGIN: &str = "sodalis";
+const REMEDIATION: &str = "ban";
+
+#[derive(Serialize)]
+pub struct Decision {
+    id: u64,
+    origin: &'static str,
+    #[serde(rename = "type")]
+    remediation: &'static str,
+    scope: &'static str,
+    value: String,
+    duration: String,
+    scenario: &'static str,
+}
+
+impl Decision {
+    fn new(prefix: IpNet, is_flood: bool, remaining_seconds: u64) -> Self {
+        // Stable for a prefix, and exact in clients that parse numbers as doubles.
+        let digest = Digest::hash_value("sodalis decision id v1", &prefix);
+        Self {
+            id: digest.0[..6].iter().fold(0, |id, &byte| id << 8 | u64::from(byte)),
+            origin: ORIGIN,
+            remediation: REMEDIATION,
+            scope: get_scope(prefix),
+            value: format_address_or_prefix(prefix),
+            duration: format!("{remaining_seconds}s"),
+            scenario: get_scenario(is_flood),
+        }
+    }
+}
+
+fn get_scope(prefix: IpNet) -> &'static str {
+    if prefix.prefix_len() == prefix.max_prefix_len() { "Ip" } else { "Range" }
+}
+
+fn get_scenario(is_flood: bool) -> &'static str {
+    if is_flood { "sodalis/flood" } else { "sodalis/scan" }
+}
+
+fn is_flood(entry: &BlocklistEntry) -> bool {
+    entry.evidence.kinds.contains_flag(Kind::Flood)
+}
+
+impl Blocklist {
+    /// A bouncer has no dry run and no rate limit, so it gets only enforced blocks.
+    fn is_ban(&self, entry: &BlocklistEntry) -> bool {
+        self.summary.enforce && entry.action == Action::Block
+    }
+
+    /// Returns the current bans that `filter` selects. Fails if it names an invalid address.
+    pub fn list_decisions(
+        &self,
+        filter: &DecisionFilter,
+        now: Timestamp,
+    ) -> anyhow::Result<Vec<Decision>> {
+        let candidates = filter.select_by_address(self)?.into_iter();
+        let bans = candidates.filter(|entry| {
+            self.is_ban(entry)
+                && filter.matches_prefix(entry.prefix)
+                && filter.matches_scenario(is_flood(entry))
+        });
+        let create_decision = |entry: &BlocklistEntry| {
+            Decision::new(
+                entry.prefix,
+                is_flood(entry),
+                count_remaining_seconds(entry.expires, now),
+            )
+        };
+        Ok(bans.map(create_decision).collect())
+    }
+}

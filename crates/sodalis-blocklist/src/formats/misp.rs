@@ -1,0 +1,125 @@
+//! The blocklist as one event in MISP's core format, and the manifest of a feed that holds it.
+
+use std::collections::BTreeMap;
+
+use jiff::SignedDuration;
+use serde::Serialize;
+use sodalis_protocol::Digest;
+use uuid::Uuid;
+
+use super::{FormatContext, format_address_or_prefix};
+use crate::{Action, Blocklist, BlocklistEntry};
+
+/// An event without its attributes. Its `uuid` depends only on the member, so MISP updates it.
+#[derive(Serialize)]
+pub struct MispEvent {
+    uuid: Uuid,
+    info: String,
+    date: String,
+    timestamp: String,
+    publish_timestamp: String,
+    published: bool,
+    analysis: &'static str,
+    threat_level_id: &'static str,
+    #[serde(rename = "Orgc")]
+    creator: Organization,
+    #[serde(rename = "Tag")]
+    tags: [Tag; 1],
+}
+
+#[derive(Serialize)]
+struct Organization {
+    name: &'static str,
+    uuid: Uuid,
+}
+
+#[derive(Serialize)]
+struct Tag {
+    name: &'static str,
+    colour: &'static str,
+}
+
+#[derive(Serialize)]
+struct CompleteEvent {
+    #[serde(flatten)]
+    event: MispEvent,
+    #[serde(rename = "Attribute")]
+    attributes: Vec<Attribute>,
+}
+
+#[derive(Serialize)]
+struct Attribute {
+    uuid: Uuid,
+    #[serde(rename = "type")]
+    value_type: &'static str,
+    category: &'static str,
+    value: String,
+    /// Whether MISP exports the value to firewalls and intrusion detection systems.
+    to_ids: bool,
+    comment: String,
+    timestamp: String,
+    first_seen: jiff::Timestamp,
+    last_seen: jiff::Timestamp,
+}
+
+/// MISP accepts only the versions of RFC 4122, so the hash is marked as version 4.
+fn derive_uuid(value: &impl Serialize) -> Uuid {
+    let digest = Digest::hash_value("sodalis misp uuid v1", value);
+    uuid::Builder::from_random_bytes(std::array::from_fn(|index| digest.0[index])).into_uuid()
+}
+
+impl MispEvent {
+    pub fn new(FormatContext { member, now, .. }: FormatContext) -> Self {
+        const ONGOING: &str = "1";
+        const LOW_THREAT: &str = "3";
+        Self {
+            uuid: derive_uuid(member),
+            info: format!("Sodalis blocklist of {member}"),
+            date: now.strftime("%F").to_string(),
+            timestamp: now.as_second().to_string(),
+            publish_timestamp: now.as_second().to_string(),
+            published: true,
+            analysis: ONGOING,
+            threat_level_id: LOW_THREAT,
+            creator: Organization { name: "Sodalis", uuid: derive_uuid(&()) },
+            tags: [Tag { name: "tlp:amber", colour: "#FFC000" }],
+        }
+    }
+
+    /// Returns the name of the event's file in a feed.
+    pub fn format_file_name(&self) -> String {
+        format!("{}.json", self.uuid)
+    }
+
+    /// Returns the feed's `manifest.json`.
+    pub fn into_manifest(self) -> impl Serialize {
+        BTreeMap::from([(self.uuid, self)])
+    }
+
+    pub(super) fn add_entries(
+        self,
+        blocklist: &Blocklist,
+        context: FormatContext,
+    ) -> impl Serialize {
+        let lifetime = SignedDuration::from_secs(context.settings.expiry_seconds as i64);
+        let create_attribute = |entry: &BlocklistEntry| Attribute {
+            uuid: derive_uuid(&(context.member, entry.prefix)),
+            value_type: "ip-src",
+            category: "Network activity",
+            value: format_address_or_prefix(entry.prefix),
+            to_ids: blocklist.summary.enforce && entry.action == Action::Block,
+            comment: format!(
+                "{}, {}+ members; {} until {}",
+                entry.evidence.format_flags(),
+                entry.evidence.min_members,
+                entry.action.get_name(),
+                entry.expires
+            ),
+            timestamp: self.timestamp.clone(),
+            first_seen: entry.since,
+            last_seen: entry.expires - lifetime,
+        };
+        let attributes = blocklist.entries.iter().map(create_attribute).collect();
+        BTreeMap::from([("Event", CompleteEvent { event: self, attributes })])
+    }
+}

@@ -1,0 +1,99 @@
+//! The name servers without which a member's customers could resolve no names.
+
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+
+/// The addresses in IANA's root hints file.
+pub(crate) const ROOT_NAME_SERVERS: &str = "
+    198.41.0.4/32      2001:503:ba3e::2:30/128
+    170.247.170.2/32   2801:1b8:10::b/128
+    192.33.4.12/32     2001:500:2::c/128
+    199.7.91.13/32     2001:500:2d::d/128
+    192.203.230.10/32  2001:500:a8::e/128
+    192.5.5.241/32     2001:500:2f::f/128
+    192.112.36.4/32    2001:500:12::d0d/128
+    198.97.190.53/32   2001:500:1::53/128
+    192.36.148.17/32   2001:7fe::53/128
+    192.58.128.30/32   2001:503:c27::2:30/128
+    193.0.14.129/32    2001:7fd::1/128
+    199.7.83.42/32     2001:500:9f::42/128
+    202.12.27.33/32    2001:dc3::35/128";
+
+pub(crate) const TLD_NAME_SERVERS: &str = include_str!("tld-name-servers.txt");
+
+pub(crate) const PUBLIC_RESOLVERS: &str = "
+    8.8.8.0/24 8.8.4.0/24 2001:4860:4860::/48                          # Google
+    1.1.1.0/24 1.0.0.0/24 2606:4700:4700::/48                          # Cloudflare
+    9.9.9.0/24 149.112.112.0/24 2620:fe::/48                           # Quad9
+    208.67.222.0/24 208.67.220.0/24 2620:119:35::/48 2620:119:53::/48  # OpenDNS
+    94.140.14.0/23 2a10:50c0::/48                                      # AdGuard";
+
+/// Parses one of this module's lists.
+pub(crate) fn parse_built_in_list(text: &str) -> Vec<IpNet> {
+    let lines = text.lines().filter_map(|line| line.split('#').next());
+    let words = lines.flat_map(str::split_whitespace);
+    words.map(|word| word.parse().expect("a valid constant")).collect()
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum RootZoneError {
+    #[error("line {line_number}: {text:?} is not an IP address")]
+    InvalidAddress { line_number: usize, text: String },
+    #[error("the file has no A or AAAA record; expected the root zone in master file format")]
+    NoAddress,
+}
+
+/// Returns the addresses of the A and AAAA records in a zone file (RFC 1035, section 5.1). In the
+/// root zone, they are those of all root and TLD name servers.
+pub fn parse_root_zone(text: &str) -> Result<Vec<IpNet>, RootZoneError> {
+    let mut addresses = Vec::new();
+    for (line, line_number) in text.lines().zip(1..) {
+        let record = line.split(';').next().unwrap_or_default();
+        let has_owner = !record.starts_with(char::is_whitespace);
+        let is_ttl_or_class = |word: &&str| {
+            word.starts_with(|first: char| first.is_ascii_digit())
+                || word.eq_ignore_ascii_case("IN")
+        };
+        let mut words =
+            record.split_whitespace().skip(has_owner.into()).skip_while(is_ttl_or_class);
+        if words.next().is_some_and(|kind| matches!(&*kind.to_ascii_uppercase(), "A" | "AAAA")) {
+            let text = words.next().unwrap_or_default().to_owned();
+            let address = text.parse::<IpAddr>();
+            let address =
+                address.map_err(|_| RootZoneError::InvalidAddress { line_number, text })?;
+            addresses.push(address.into());
+        }
+    }
+    addresses.sort_unstable();
+    addresses.dedup();
+    if addresses.is_empty() { Err(RootZoneError::NoAddress) } else { Ok(addresses) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn built_in_prefixes_have_no_host_bits() {
+        let lists = [ROOT_NAME_SERVERS, TLD_NAME_SERVERS, PUBLIC_RESOLVERS];
+        for prefix in lists.into_iter().flat_map(parse_built_in_list) {
+            assert_eq!(prefix, prefix.trunc());
+        }
+    }
+
+    #[test]
+    fn root_zone_is_read_as_iana_dig_and_name_servers_write_it() {
+        let text = "\u{feff}; <<>> DiG <<>> . AXFR\r\n$TTL 2d\n\
+            example.\t172800\tIN\tNS\ta\n\
+            a.nic.example.\t172800\tIN\tA\t11.0.0.53\r\n\
+            \t\t172800 aaaa 2a00:1::53 ; same owner\n\
+            a A 11.0.0.53\n\
+            example. 86400 IN NSEC other. NS A AAAA\n";
+        let expected = ["11.0.0.53/32", "2a00:1::53/128"].map(|text| text.parse().unwrap());
+        assert_eq!(parse_root_zone(text), Ok(expected.to_vec()));
+        assert_eq!(parse_root_zone("<html>Not Found</html>"), Err(RootZoneError::NoAddress));
+        let error = parse_root_zone("\na.nic.example. A 11.0.").unwrap_err();
+        assert_eq!(error.to_string(), "line 2: \"11.0.\" is not an IP address");
+    }
+}

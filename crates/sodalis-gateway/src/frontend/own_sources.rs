@@ -1,0 +1,91 @@
+//! The alert about released sources in the member's own address space.
+
+use std::collections::BTreeMap;
+
+use ipnet::IpNet;
+use parking_lot::Mutex;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use serde::Serialize;
+use sodalis_blocklist::find_overlapping;
+use sodalis_protocol::Epoch;
+use sodalis_protocol::ledger::EpochResult;
+use sodalis_sketch::Source;
+
+use crate::metrics::add_metric;
+
+/// The limit for the status and the metrics. Events have none.
+const MAX_SOURCE_COUNT: usize = 100;
+
+pub struct OwnSources {
+    /// Aggregated, so that a source inside the space lies inside one prefix.
+    space: Vec<IpNet>,
+    /// By host, or by /24 or /48 if the result names no host.
+    recent: Mutex<BTreeMap<IpNet, OwnSource>>,
+    count_gauge: Gauge,
+    prefix_gauges: Family<[(&'static str, String); 1], Gauge>,
+}
+
+#[derive(Clone, Serialize)]
+pub struct OwnSource {
+    epoch: Epoch,
+    /// It has at most one host.
+    #[serde(flatten)]
+    source: Source,
+}
+
+impl OwnSources {
+    pub fn new(address_space: &[IpNet], registry: &mut Registry) -> Self {
+        let registry = registry.sub_registry_with_prefix("gateway");
+        Self {
+            space: IpNet::aggregate(&address_space.to_vec()),
+            recent: Mutex::default(),
+            count_gauge: add_metric(
+                registry,
+                "own_sources",
+                "Released sources in this member's space",
+            ),
+            prefix_gauges: add_metric(registry, "own_source_listed", "1 for each of those sources"),
+        }
+    }
+
+    /// Returns the member's hosts in `result`, each with its source. A source without hosts counts
+    /// only if the member has all of it, because the sender may be in another network's part.
+    pub fn list_released<'a>(
+        &self,
+        result: &'a EpochResult,
+    ) -> impl Iterator<Item = (IpNet, &'a Source)> {
+        self.space.iter().flat_map(|&space| {
+            let sources = find_overlapping(&result.sources, space, |source| source.prefix).iter();
+            let released = sources.flat_map(|source| {
+                let whole = source.hosts.is_empty().then_some(&source.prefix);
+                whole.into_iter().chain(&source.hosts).map(move |&prefix| (prefix, source))
+            });
+            released.filter(move |(prefix, _)| space.contains(prefix))
+        })
+    }
+
+    pub fn add_result(&self, result: &EpochResult, first_unexpired_epoch: Epoch) {
+        let (mut recent, epoch) = (self.recent.lock(), result.epoch);
+        for (prefix, _) in recent.extract_if(.., |_, own| own.epoch < first_unexpired_epoch) {
+            self.prefix_gauges.remove(&[("prefix", prefix.to_string())]);
+        }
+        for (prefix, source) in self.list_released(result) {
+            if !recent.contains_key(&prefix) {
+                if recent.len() >= MAX_SOURCE_COUNT {
+                    continue;
+                }
+                tracing::warn!(epoch = epoch.0, kinds = ?source.kinds, "own prefix {prefix} is released");
+                self.prefix_gauges.get_or_create(&[("prefix", prefix.to_string())]).set(1);
+            }
+            let hosts = Vec::from_iter((prefix != source.prefix).then_some(prefix));
+            recent.insert(prefix, OwnSource { epoch, source: Source { hosts, ..*source } });
+        }
+        self.count_gauge.set(recent.len() as i64);
+    }
+
+    pub fn list_recent(&self) -> Vec<OwnSource> {
+        self.recent.lock().values().cloned().collect()
+    }
+}

@@ -1,0 +1,103 @@
+//! The paths of CrowdSec's Local API that bouncers read.
+
+use std::collections::VecDeque;
+use std::hash::{BuildHasher, RandomState};
+use std::net::SocketAddr;
+
+use axum::Json;
+use axum::extract::{ConnectInfo, Query, State};
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use jiff::Timestamp;
+use serde::Deserialize;
+use sodalis_blocklist::{Decision, DecisionFilter, DecisionLog, Poll};
+use sodalis_host::{Disk, ignore_not_found, write_durably};
+use sodalis_protocol::rpc::{decode_value, encode_value};
+
+use super::Api;
+use super::error::{ApiError, ApiResult};
+
+/// In the data directory.
+const DECISION_FILE: &str = "decisions-v1";
+const MAX_BOUNCER_COUNT: usize = 4096;
+
+#[derive(Default)]
+pub struct Bouncers {
+    /// `None` until the first poll.
+    log: Option<DecisionLog>,
+    /// By a hash of each bouncer's address, `User-Agent` and filter; the most recent caller last.
+    poll_times: VecDeque<(u64, Timestamp)>,
+    hasher: RandomState,
+}
+
+#[derive(Deserialize)]
+pub struct StreamQuery {
+    #[serde(default)]
+    startup: bool,
+}
+
+/// Like CrowdSec, it answers `null` if no decision matches.
+pub async fn list_decisions(
+    State(api): State<Api>,
+    Query(filter): Query<DecisionFilter>,
+) -> ApiResult<Json<Option<Vec<Decision>>>> {
+    let decisions =
+        api.wait_for_blocklist().await?.list_decisions(&filter, api.frontend.gateway.get_time());
+    let decisions = decisions.map_err(ApiError::from_invalid_request)?;
+    Ok(Json((!decisions.is_empty()).then_some(decisions)))
+}
+
+/// The response is a list of changes, so an unknown state deletes only the bans that have expired.
+pub async fn stream_decisions(
+    State(api): State<Api>,
+    ConnectInfo(client): ConnectInfo<SocketAddr>,
+    Query(query): Query<StreamQuery>,
+    Query(filter): Query<DecisionFilter>,
+    headers: HeaderMap,
+) -> ApiResult<Response> {
+    api.wait_for_blocklist().await?;
+    let mut bouncers = api.bouncers.clone().lock_owned().await;
+    // The list is read under the lock, so that the log never returns to an older one.
+    let (blocklist, gateway) = (api.wait_for_blocklist().await?, api.frontend.gateway.clone());
+    let answer_poll = move || {
+        let (gateway, Bouncers { log, poll_times, hasher }) =
+            (&api.frontend.gateway, &mut *bouncers);
+        let (disk, time) = (gateway.host.get_disk(), gateway.get_time());
+        let log = log.get_or_insert_with(|| read_log(&*disk));
+        if log.record_changes(&blocklist, time)
+            && let Err(error) = write_durably(&*disk, DECISION_FILE, &[&encode_value(log)])
+        {
+            tracing::error!(%error, "after a restart, bouncers may keep bans until they expire");
+        }
+        let user_agent = headers.get(header::USER_AGENT).and_then(|value| value.to_str().ok());
+        let id = hasher.hash_one((client.ip(), user_agent, &filter));
+        let previous_poll = poll_times.iter().find(|poll| poll.0 == id && !query.startup);
+        let changes = log.list_changes(&Poll {
+            filter: &filter,
+            user_agent: user_agent.unwrap_or_default(),
+            previous_time: previous_poll.map(|poll| poll.1),
+            time,
+        });
+        let body = api
+            .budget
+            .charge_bytes(serde_json::to_vec(&changes).map_err(ApiError::from_unavailability)?)?;
+        poll_times.retain(|poll| poll.0 != id);
+        if poll_times.len() == MAX_BOUNCER_COUNT {
+            poll_times.pop_front();
+        }
+        poll_times.push_back((id, time));
+        Ok(([(header::CONTENT_TYPE, "application/json")], body.into_body()).into_response())
+    };
+    gateway.host.run_blocking(answer_poll).await
+}
+
+fn read_log(disk: &dyn Disk) -> DecisionLog {
+    let read_file = || match ignore_not_found(disk.read_file(DECISION_FILE))? {
+        Some(bytes) => anyhow::Ok(decode_value(&bytes)?),
+        None => Ok(DecisionLog::default()),
+    };
+    read_file().unwrap_or_else(|error| {
+        tracing::error!(%error, "ignoring {DECISION_FILE}; bouncers may keep bans until they expire");
+        DecisionLog::default()
+    })
+}

@@ -1,0 +1,145 @@
+//! `/v1/events` and `/v1/events/stream`.
+
+use std::io::Write;
+
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::Response;
+use jiff::Timestamp;
+use jiff::civil::Date;
+use serde::Deserialize;
+use sodalis_history::{EventBatch, EventId};
+
+use super::Api;
+use super::error::{ApiError, ApiResult};
+use super::streaming::{JSON_LINES, SERVER_SENT_EVENTS, parse_last_event_id, stream_response};
+use crate::frontend::{EventFeed, EventHeader};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EventQuery {
+    after: Option<EventId>,
+    since: Option<String>,
+}
+
+/// Reads the log in order, and fails if retention deletes events that the reader needs.
+struct EventCursor {
+    feed: EventFeed,
+    after_id: EventId,
+    /// The deletion of events up to this id does not affect the reader.
+    known_compacted_id: EventId,
+}
+
+impl EventCursor {
+    async fn open_at_query(feed: EventFeed, query: EventQuery) -> ApiResult<Self> {
+        let after_id = match (query.after, query.since.as_deref().map(parse_time).transpose()?) {
+            (Some(id), _) => id,
+            (None, Some(time)) => feed
+                .use_log(move |log| log.find_id_before(time))
+                .await
+                .map_err(ApiError::from_unavailability)?,
+            (None, None) => 0,
+        };
+        let is_resumed = query.after.is_some_and(|id| id > 0);
+        let mut cursor =
+            Self { feed, after_id, known_compacted_id: if is_resumed { 0 } else { u64::MAX } };
+        cursor.known_compacted_id = cursor.read_batch().await?.compacted_id;
+        Ok(Self { after_id, ..cursor })
+    }
+
+    async fn read_batch(&mut self) -> ApiResult<EventBatch> {
+        let after_id = self.after_id;
+        let batch = self.feed.use_log(move |log| log.read_batch(after_id)).await;
+        let batch = batch.map_err(ApiError::from_unavailability)?;
+        if batch.compacted_id > after_id.max(self.known_compacted_id) {
+            let cause = format!(
+                "events after id {after_id} are no longer retained; discard the state that the \
+                 earlier ones built, and read from after=0"
+            );
+            return Err(ApiError(StatusCode::GONE, cause));
+        }
+        self.after_id = batch.last_id;
+        Ok(batch)
+    }
+}
+
+/// Parses an RFC 3339 time, a UTC date, or Unix seconds.
+fn parse_time(text: &str) -> ApiResult<Timestamp> {
+    let parse_date = || Date::strptime("%F", text).ok()?.to_zoned(jiff::tz::TimeZone::UTC).ok();
+    // A query string turns the unescaped `+` of an offset into a space.
+    let parse_offset =
+        || text.rsplit_once(' ').and_then(|(time, offset)| format!("{time}+{offset}").parse().ok());
+    (text.parse().ok())
+        .or_else(parse_offset)
+        .or_else(|| Some(parse_date()?.timestamp()))
+        .or_else(|| Timestamp::from_second(text.parse().ok()?).ok())
+        .ok_or_else(|| {
+            ApiError::from_invalid_request(format!(
+                "since is {text:?}, expected a time with an offset such as 2027-01-15T08:00:00Z, \
+                 a date, or Unix seconds"
+            ))
+        })
+}
+
+pub async fn list_events(
+    State(api): State<Api>,
+    Query(query): Query<EventQuery>,
+) -> ApiResult<Response> {
+    let mut cursor = EventCursor::open_at_query(api.frontend.events.clone(), query).await?;
+    let last_id = cursor.feed.use_log(|log| log.read_last_id()).await;
+    let last_id = last_id.map_err(ApiError::from_unavailability)?;
+    Ok(stream_response(JSON_LINES, |body| async move {
+        while cursor.after_id < last_id
+            && let EventBatch { lines, .. } = cursor.read_batch().await?
+            && !lines.is_empty()
+        {
+            body.send_bytes(lines).await?;
+        }
+        Ok(())
+    }))
+}
+
+pub async fn stream_events(
+    State(api): State<Api>,
+    Query(query): Query<EventQuery>,
+    headers: HeaderMap,
+) -> ApiResult<Response> {
+    let query = EventQuery { after: parse_last_event_id(&headers)?.or(query.after), ..query };
+    let permit = api.budget.admit_stream()?;
+    let mut cursor = EventCursor::open_at_query(api.frontend.events.clone(), query).await?;
+    Ok(stream_response(SERVER_SENT_EVENTS, |body| async move {
+        let (_permit, mut appends) = (permit, cursor.feed.watch_last_id());
+        loop {
+            let mut chunk = Vec::new();
+            for line in cursor.read_batch().await?.lines.lines() {
+                write!(
+                    chunk,
+                    "id: {}\ndata: {line}\n\n",
+                    serde_json::from_str::<EventHeader>(line)?.id
+                )?;
+            }
+            match chunk.is_empty() {
+                true => body.keep_alive_until(appends.changed()).await??,
+                false => body.send_bytes(chunk).await?,
+            }
+        }
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn since_accepts_common_spellings_and_refuses_a_local_time() {
+        let expected: Timestamp = "2027-01-15T00:00:00Z".parse().unwrap();
+        for text in
+            ["2027-01-15", "2027-01-15 00:00:00z", "2027-01-15T01:00:00 01:00", "1799971200"]
+        {
+            assert_eq!(parse_time(text).unwrap(), expected, "text={text}");
+        }
+        for text in ["2027-01-15T00:00:00", "yesterday", "1799971200000", ""] {
+            assert!(parse_time(text).is_err(), "text={text}");
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! The history of one address or prefix.
+
+use std::cmp::Reverse;
+
+use anyhow::{Result, ensure};
+use ipnet::IpNet;
+use jiff::Timestamp;
+use jiff::civil::Date;
+use jiff::tz::Offset;
+use serde::{Deserialize, Serialize};
+use sodalis_protocol::Epoch;
+
+use super::{AddressIndex, ReleaseCounts, Row};
+use crate::merge_sorted;
+
+const MAX_LISTED_HOST_COUNT: usize = 100;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AddressHistory {
+    /// The requested prefix, or the /64 that contains it.
+    pub prefix: IpNet,
+    /// The period that the index covers, unless it is empty.
+    pub searched: Option<std::ops::Range<Timestamp>>,
+    /// `None` if nothing inside `prefix` was released. Unless `prefix` is a host, a /24 or a /48,
+    /// each `epoch_count` is a lower bound.
+    pub total: Option<Releases>,
+    /// The UTC days with a release.
+    pub days: Vec<DailyReleases>,
+    /// The released hosts inside `prefix`. `hosts` has the 100 most recent.
+    pub host_count: usize,
+    pub hosts: Vec<PrefixReleases>,
+    /// The /24 or /48 around `prefix`, which may have been released for other hosts.
+    pub enclosing_source: Option<PrefixReleases>,
+    /// The released hosts of `enclosing_source` outside `prefix`, like `hosts`.
+    pub neighbor_count: usize,
+    pub neighbors: Vec<PrefixReleases>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Releases {
+    /// The start of `first_epoch`.
+    pub first_seen: Timestamp,
+    /// The close of `last_epoch`.
+    pub last_seen: Timestamp,
+    #[serde(flatten)]
+    pub counts: ReleaseCounts,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DailyReleases {
+    pub date: Date,
+    #[serde(flatten)]
+    pub releases: Releases,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PrefixReleases {
+    pub prefix: IpNet,
+    #[serde(flatten)]
+    pub releases: Releases,
+}
+
+/// Shortens `prefix` to at most the length for its address family.
+fn limit_length(prefix: IpNet, ipv4_length: u8, ipv6_length: u8) -> IpNet {
+    let max_length = if prefix.addr().is_ipv4() { ipv4_length } else { ipv6_length };
+    IpNet::new_assert(prefix.addr(), prefix.prefix_len().min(max_length)).trunc()
+}
+
+/// Returns the /24 or /48 that contains `prefix`, or `prefix` if it is shorter.
+pub(crate) fn widen_to_source(prefix: IpNet) -> IpNet {
+    limit_length(prefix, 24, 48)
+}
+
+impl AddressHistory {
+    /// Fails if the answer for `prefix` could take more than a second.
+    pub fn check_prefix(prefix: IpNet) -> Result<()> {
+        let min_length = if prefix.addr().is_ipv4() { 8 } else { 16 };
+        ensure!(
+            prefix.prefix_len() >= min_length,
+            "{prefix} is too wide; the limit is a /{min_length}"
+        );
+        Ok(())
+    }
+
+    /// Returns whether no source in the result of `epoch`, which starts at `start`, can contain
+    /// `prefix`.
+    pub fn excludes_epoch(&self, epoch: Epoch, start: Timestamp) -> bool {
+        let is_wider_than_source =
+            !widen_to_source(self.prefix.addr().into()).contains(&self.prefix);
+        let enclosing = self.enclosing_source.as_ref().map(|source| &source.releases);
+        let counts = enclosing.or(self.total.as_ref()).map(|releases| releases.counts);
+        let is_indexed = self.searched.as_ref().is_some_and(|searched| searched.contains(&start));
+        let is_inside =
+            counts.is_some_and(|counts| (counts.first_epoch..=counts.last_epoch).contains(&epoch));
+        is_wider_than_source || (is_indexed && !is_inside)
+    }
+}
+
+impl AddressIndex {
+    /// `prefix` must pass [`AddressHistory::check_prefix`].
+    pub fn read_history(&self, prefix: IpNet) -> Result<AddressHistory> {
+        let prefix = limit_length(prefix, 32, 64);
+        let (epochs, rows_by_day) = self.read_days(widen_to_source(prefix))?;
+        let (mut totals, mut days) = (Vec::new(), Vec::new());
+        for rows in rows_by_day {
+            let inside = rows.iter().filter(|row| prefix.contains(&row.0));
+            days.extend(inside.map(|row| row.1).reduce(merge_concurrent));
+            merge_sorted(&mut totals, rows, ReleaseCounts::merge_newer);
+        }
+        let enclosing_source =
+            totals.first().filter(|row| row.0.prefix_len() < prefix.prefix_len());
+        let all_hosts = totals.iter().filter(|row| widen_to_source(row.0) != row.0);
+        let (hosts, neighbors): (Vec<_>, Vec<_>) =
+            all_hosts.partition(|row| prefix.contains(&row.0));
+        let total = days.iter().copied().reduce(|mut total, day| {
+            total.merge_newer(day);
+            total
+        });
+        let describe_day = |counts| {
+            let releases = self.describe_counts(counts);
+            DailyReleases { date: Offset::UTC.to_datetime(releases.first_seen).date(), releases }
+        };
+        Ok(AddressHistory {
+            prefix,
+            searched: (!epochs.is_empty())
+                .then(|| self.get_start_time(epochs.start)..self.get_start_time(epochs.end)),
+            total: total.map(|counts| self.describe_counts(counts)),
+            days: days.into_iter().map(describe_day).collect(),
+            enclosing_source: enclosing_source.map(|row| self.describe_row(row)),
+            host_count: hosts.len(),
+            hosts: self.describe_most_recent(hosts),
+            neighbor_count: neighbors.len(),
+            neighbors: self.describe_most_recent(neighbors),
+        })
+    }
+
+    fn get_start_time(&self, epoch: Epoch) -> Timestamp {
+        Timestamp::from_millisecond(self.timing.get_start_millis(epoch) as i64)
+            .unwrap_or(Timestamp::MAX)
+    }
+
+    fn describe_counts(&self, counts: ReleaseCounts) -> Releases {
+        let first_seen = self.get_start_time(counts.first_epoch);
+        Releases { first_seen, last_seen: self.get_start_time(counts.last_epoch + 1), counts }
+    }
+
+    fn describe_row(&self, &(prefix, counts): &Row) -> PrefixReleases {
+        PrefixReleases { prefix, releases: self.describe_counts(counts) }
+    }
+
+    fn describe_most_recent(&self, mut rows: Vec<&Row>) -> Vec<PrefixReleases> {
+        rows.sort_by_key(|row| Reverse(row.1.last_epoch));
+        rows.into_iter().take(MAX_LISTED_HOST_COUNT).map(|row| self.describe_row(row)).collect()
+    }
+}
+
+/// Combines the counts of two prefixes, whose epochs may coincide.
+fn merge_concurrent(first: ReleaseCounts, second: ReleaseCounts) -> ReleaseCounts {
+    ReleaseCounts {
+        first_epoch: first.first_epoch.min(second.first_epoch),
+        last_epoch: first.last_epoch.max(second.last_epoch),
+        epoch_count: first.epoch_count.max(second.epoch_count),
+        evidence: first.evidence.merge_with(second.evidence),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use sodalis_host::SystemDisk;
+    use sodalis_protocol::config::Timing;
+    use sodalis_sketch::{Attributes, Source};
+
+    use super::*;
+
+    const EPOCHS_PER_DAY: u64 = 1440;
+    /// The first epoch of 2027-01-15.
+    const FIRST_EPOCH: u64 = 20_833 * EPOCHS_PER_DAY;
+
+    /// `11.0.0.1` is in every epoch, and `11.0.0.200` in every tenth.
+    fn create_source(epoch: u64) -> Source {
+        let hosts = ["11.0.0.1/32", "11.0.0.200/32"].map(|text| text.parse().unwrap());
+        let source = Source::new("11.0.0.0/24".parse().unwrap(), 3, Attributes::default());
+        Source { hosts: hosts[..1 + usize::from(epoch.is_multiple_of(10))].to_vec(), ..source }
+    }
+
+    #[test]
+    fn counts_are_exact_across_flushes_restarts_and_retention() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let add_epochs_until = |end_offset| {
+            let disk = Arc::new(SystemDisk::open_directory(directory.path()).unwrap());
+            let index = AddressIndex::new(
+                disk,
+                Timing { epoch_seconds: 60, ..Timing::default() },
+                2 * 86_400,
+            );
+            for epoch in
+                index.read_next_epoch().unwrap().0.max(FIRST_EPOCH)..FIRST_EPOCH + end_offset
+            {
+                index.add_sources(Epoch(epoch), &[create_source(epoch)]).unwrap();
+            }
+            index
+        };
+        drop(add_epochs_until(EPOCHS_PER_DAY + 500));
+        let index = add_epochs_until(3 * EPOCHS_PER_DAY + 400);
+        let read_history = |text: &str| index.read_history(text.parse().unwrap()).unwrap();
+        let list_counts = |text| {
+            Vec::from_iter(
+                read_history(text).days.iter().map(|day| day.releases.counts.epoch_count),
+            )
+        };
+        for text in ["11.0.0.1/32", "11.0.0.0/24", "11.0.0.0/8"] {
+            assert_eq!(list_counts(text), [1440, 1440, 400], "prefix={text}");
+        }
+        assert_eq!(list_counts("11.0.0.128/25"), [144, 144, 40]);
+
+        let total = read_history("11.0.0.200/32").total.unwrap();
+        assert_eq!(total.first_seen.to_string(), "2027-01-16T00:00:00Z");
+        assert_eq!(total.last_seen.to_string(), "2027-01-18T06:31:00Z");
+        let neighbor = read_history("11.0.0.0/32");
+        assert!(neighbor.total.is_none() && neighbor.enclosing_source.is_some());
+        assert_eq!((neighbor.host_count, neighbor.neighbor_count), (0, 2));
+        assert!(read_history("11.0.1.1/32").enclosing_source.is_none());
+    }
+}

@@ -1,0 +1,119 @@
+//! A redb file that is opened at its first use, and again after an error.
+
+use std::io::ErrorKind::{InvalidData, UnexpectedEof};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use parking_lot::RwLock;
+use redb::{ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use sodalis_host::Disk;
+
+const CACHE_BYTES: usize = 8 << 20;
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// JSON values by name.
+const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
+
+pub(crate) struct Database {
+    disk: Arc<dyn Disk>,
+    path: &'static str,
+    create_tables: fn(&WriteTransaction) -> Result<(), redb::TableError>,
+    handle: RwLock<Option<redb::Database>>,
+}
+
+impl Database {
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        path: &'static str,
+        create_tables: fn(&WriteTransaction) -> Result<(), redb::TableError>,
+    ) -> Self {
+        Self { disk, path, create_tables, handle: RwLock::default() }
+    }
+
+    pub fn read_snapshot<T>(&self, read: impl FnOnce(&ReadTransaction) -> Result<T>) -> Result<T> {
+        self.use_handle(|database| read(&database.begin_read()?))
+    }
+
+    /// Applies `change` atomically and durably.
+    pub fn commit_change<T>(
+        &self,
+        change: impl FnOnce(&WriteTransaction) -> Result<T>,
+    ) -> Result<T> {
+        self.use_handle(|database| {
+            let transaction = database.begin_write()?;
+            let output = change(&transaction)?;
+            transaction.commit()?;
+            Ok(output)
+        })
+    }
+
+    fn use_handle<T>(&self, action: impl FnOnce(&redb::Database) -> Result<T>) -> Result<T> {
+        let describe_failure = || format!("cannot use {} in the data directory", self.path);
+        let result = loop {
+            if let Some(database) = &*self.handle.read() {
+                break action(database);
+            }
+            let mut handle = self.handle.write();
+            if handle.is_none() {
+                *handle = Some(self.open_or_replace().with_context(describe_failure)?);
+            }
+        };
+        // After an I/O error, redb refuses every operation until the file is opened again.
+        result.inspect_err(|_| *self.handle.write() = None).with_context(describe_failure)
+    }
+
+    fn open_or_replace(&self) -> Result<redb::Database> {
+        let is_corruption = |error: &redb::Error| match error {
+            redb::Error::Io(error) => matches!(error.kind(), InvalidData | UnexpectedEof),
+            error => matches!(error, redb::Error::Corrupted(_)),
+        };
+        match self.open_file() {
+            Err(error) if is_corruption(&error) => {
+                tracing::error!(%error, "{0} is corrupt; moving it to {0}.corrupt", self.path);
+                self.disk.rename_file(self.path, &format!("{}.corrupt", self.path))?;
+                Ok(self.open_file()?)
+            }
+            result => Ok(result?),
+        }
+    }
+
+    fn open_file(&self) -> Result<redb::Database, redb::Error> {
+        let mut builder = redb::Builder::new();
+        // Without the integrity check, redb panics when it reads a damaged page.
+        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+        let database = self.disk.open_database(self.path, &builder)?;
+        if database.begin_read()?.open_table(METADATA).is_err() {
+            let transaction = database.begin_write()?;
+            transaction.open_table(METADATA)?;
+            (self.create_tables)(&transaction)?;
+            transaction.commit()?;
+        }
+        Ok(database)
+    }
+}
+
+/// Returns the default if `name` has no value.
+pub(crate) fn read_metadata<T: DeserializeOwned + Default>(
+    transaction: &ReadTransaction,
+    name: &str,
+) -> Result<T> {
+    match ReadableTable::get(&transaction.open_table(METADATA)?, name)? {
+        Some(bytes) => Ok(serde_json::from_slice(bytes.value())?),
+        None => Ok(T::default()),
+    }
+}
+
+pub(crate) fn write_metadata(
+    transaction: &WriteTransaction,
+    name: &str,
+    value: &impl Serialize,
+) -> Result<()> {
+    transaction.open_table(METADATA)?.insert(name, &*serde_json::to_vec(value)?)?;
+    Ok(())
+}
+
+pub(crate) fn compress_bytes(bytes: &[u8]) -> Result<Vec<u8>> {
+    Ok(zstd::bulk::compress(bytes, COMPRESSION_LEVEL)?)
+}

@@ -1,0 +1,72 @@
+//! The changes that a member's operators act on, in a durable log.
+
+mod log;
+mod tracker;
+
+use ipnet::IpNet;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use sodalis_blocklist::{BlocklistEntry, Evidence};
+use sodalis_protocol::Epoch;
+use sodalis_sketch::Vector;
+
+pub use self::log::{EventBatch, EventLog};
+
+/// Consecutive within one log, and below 2^53. 0 precedes every event.
+pub type EventId = u64;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    pub id: EventId,
+    /// When the gateway recorded the change. It never decreases.
+    pub time: Timestamp,
+    /// The epoch that caused the change; for an expiry, the newest published one.
+    pub epoch: Epoch,
+    #[serde(flatten)]
+    pub change: Change,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Change {
+    SourceListed(BlocklistEntry),
+    /// The entry's `action` has changed, or the `vectors` that its rate limit covers.
+    SourceChanged(BlocklistEntry),
+    SourceExpired {
+        prefix: IpNet,
+        reason: RemovalReason,
+    },
+    FloodStarted {
+        vector: Vector,
+        min_packets_per_second: u64,
+        spoofed: bool,
+    },
+    FloodEnded {
+        vector: Vector,
+    },
+    OwnSourceListed {
+        prefix: IpNet,
+        #[serde(flatten)]
+        evidence: Evidence,
+    },
+}
+
+/// The `type` of a [`Change`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EventType {
+    SourceListed,
+    SourceChanged,
+    SourceExpired,
+    FloodStarted,
+    FloodEnded,
+    OwnSourceListed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RemovalReason {
+    Expired,
+    /// The entry had not expired: the allowlist, `max_entries` or another setting removed it.
+    Policy,
+}

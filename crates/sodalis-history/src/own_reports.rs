@@ -1,0 +1,116 @@
+//! The /24s and /48s that the member has reported itself, which show what the consortium adds.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use ipnet::IpNet;
+use serde::Serialize;
+use sodalis_blocklist::Blocklist;
+use sodalis_host::{Disk, ignore_not_found, write_durably};
+use sodalis_protocol::Epoch;
+use sodalis_sketch::{Level, Prefix, Report};
+
+use crate::addresses::widen_to_source;
+use crate::database::compress_bytes;
+use crate::merge_sorted;
+
+/// In the data directory: the rows in postcard, compressed with zstd.
+const FILE_NAME: &str = "own-reports-v1";
+/// Bounds the memory at 48 MB. Beyond it, the sources that were reported longest ago are forgotten.
+const MAX_ROW_COUNT: usize = 2_000_000;
+/// The file is written as often as this average rate allows.
+const SAVED_ROWS_PER_EPOCH: usize = 10_000;
+
+pub struct OwnReports {
+    disk: Arc<dyn Disk>,
+    /// By [`get_key`]: the first and the last epoch with a vote.
+    rows: Vec<(u64, [Epoch; 2])>,
+    next_save_epoch: Epoch,
+}
+
+/// How the blocklist's entries relate to the member's own reports of their /24 or /48.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct ListValue {
+    pub entry_count: usize,
+    /// The entries that the member has not reported within its retention.
+    pub unreported_count: usize,
+    /// The entries that were listed in an earlier epoch than the member's first report.
+    pub listed_first_count: usize,
+    /// The median of those entries' lead times.
+    pub median_lead_seconds: Option<u64>,
+}
+
+fn get_key(Prefix { level, index }: Prefix) -> u64 {
+    (level as u64) << 48 | index
+}
+
+impl OwnReports {
+    /// A damaged file counts as an empty one, since it affects only statistics.
+    pub fn read_file(disk: Arc<dyn Disk>) -> Self {
+        let read_rows = || match ignore_not_found(disk.read_file(FILE_NAME))? {
+            Some(bytes) => anyhow::Ok(postcard::from_bytes(&zstd::decode_all(&*bytes)?)?),
+            None => Ok(Vec::new()),
+        };
+        let rows = read_rows().inspect_err(|error| tracing::warn!("ignoring {FILE_NAME}: {error}"));
+        Self { rows: rows.unwrap_or_default(), disk, next_save_epoch: Epoch(0) }
+    }
+
+    /// Adds the votes of `epoch`, and forgets the sources last reported before
+    /// `first_retained_epoch`. An error means only that the file is out of date.
+    pub fn add_report(
+        &mut self,
+        epoch: Epoch,
+        report: &Report,
+        first_retained_epoch: Epoch,
+    ) -> Result<()> {
+        let mut keys = Vec::new();
+        for level in Level::ALL.into_iter().filter(|level| level.is_source()) {
+            keys.extend(
+                report.get_votes(level).map(|vote| get_key(Prefix { level, index: vote.index })),
+            );
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        self.rows.retain(|(_, [_, last])| *last >= first_retained_epoch);
+        let additions = keys.iter().map(|&key| (key, [epoch; 2]));
+        merge_sorted(&mut self.rows, additions, |old, new| old[1] = new[1]);
+        if let Some(index) = self.rows.len().checked_sub(MAX_ROW_COUNT + 1) {
+            let mut epochs = Vec::from_iter(self.rows.iter().map(|(_, [_, last])| *last));
+            let cutoff = *epochs.select_nth_unstable(index).1;
+            self.rows.retain(|(_, [_, last])| *last > cutoff || *last == epoch);
+        }
+        if keys.is_empty() || epoch < self.next_save_epoch {
+            return Ok(());
+        }
+        self.next_save_epoch = epoch + self.rows.len().div_ceil(SAVED_ROWS_PER_EPOCH) as u64;
+        let bytes = compress_bytes(&postcard::to_stdvec(&self.rows)?)?;
+        write_durably(&*self.disk, FILE_NAME, &[&bytes]).context("cannot save the member's reports")
+    }
+
+    /// Returns the first epoch in which the member reported the /24 or /48 of `prefix`.
+    fn find_first_epoch(&self, prefix: IpNet) -> Option<Epoch> {
+        let key = get_key(Prefix::from_network(widen_to_source(prefix))?);
+        let index = self.rows.binary_search_by_key(&key, |row| row.0).ok()?;
+        Some(self.rows[index].1[0])
+    }
+
+    pub fn compute_value(&self, blocklist: &Blocklist, epoch_seconds: u64) -> ListValue {
+        let (mut unreported_count, mut leads) = (0, Vec::new());
+        for entry in &blocklist.entries {
+            match self.find_first_epoch(entry.prefix) {
+                None => unreported_count += 1,
+                Some(epoch) if epoch > entry.first_epoch => {
+                    leads.push(epoch.0 - entry.first_epoch.0)
+                }
+                Some(_) => {}
+            }
+        }
+        leads.sort_unstable();
+        ListValue {
+            entry_count: blocklist.entries.len(),
+            unreported_count,
+            listed_first_count: leads.len(),
+            median_lead_seconds: leads.get(leads.len() / 2).map(|count| count * epoch_seconds),
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! CrowdSec's Local API, also with the real firewall bouncer inside the test's own network namespace.
+
+use std::process::Command;
+
+use serde_json::{Value, json};
+use sodalis_sketch::Vector;
+
+use crate::namespace::Namespace;
+use crate::requirements::find_program;
+use crate::support::*;
+
+const ENFORCED: &str = "blocklist.enforce = true\nblocklist.expiry_seconds = 300";
+
+fn start_bouncer(gateway: &TestGateway) -> Daemon {
+    let config = format!(
+        "mode: nftables
+update_frequency: 200ms
+pid_dir: {}
+log_mode: stdout
+log_level: error
+api_url: {}/
+api_key: {}
+nftables:
+  ipv4: {{ enabled: true, table: crowdsec, chain: crowdsec }}
+  ipv6: {{ enabled: true, table: crowdsec6, chain: crowdsec6 }}
+prometheus: {{ enabled: false }}",
+        gateway.get_path("").display(),
+        gateway.url,
+        gateway.read_file("data/api-read-token").trim()
+    );
+    std::fs::write(gateway.get_path("bouncer.yaml"), config).unwrap();
+    Daemon::spawn_command(
+        Command::new("crowdsec-firewall-bouncer").arg("-c").arg(gateway.get_path("bouncer.yaml")),
+    )
+}
+
+/// Waits until the bouncer's set has exactly the `expected` addresses and timeouts, in whole minutes.
+#[track_caller]
+fn wait_for_bans(namespace: &Namespace, expected: &[(&str, u64)]) {
+    wait_until(&format!("the bouncer holds {expected:?}"), || {
+        let sets: Value =
+            serde_json::from_str(&namespace.run_command("nft --json list ruleset ip")).unwrap();
+        let set = sets["nftables"].as_array()?.iter().find_map(|object| object.get("set"))?;
+        let elements = set["elem"].as_array().into_iter().flatten().map(|element| &element["elem"]);
+        let mut bans = Vec::from_iter(
+            elements
+                .map(|ban| (ban["val"].as_str().unwrap(), ban["timeout"].as_u64().unwrap() / 60)),
+        );
+        bans.sort_unstable();
+        (bans == expected).then_some(())
+    });
+}
+
+#[test]
+fn firewall_bouncer_follows_extensions_exemptions_and_restarts() {
+    let programs = find_program("crowdsec-firewall-bouncer").and(find_program("nft"));
+    let Some(namespace) = programs.and_then(|_| Namespace::create_isolated()) else { return };
+    namespace.run_inside(|| {
+        let gateway = TestGateway::start_gateway(ENFORCED);
+        gateway.publish_sources(["11.0.1.1", "11.0.2.1", "11.0.3.1"].map(create_scanner).into());
+        (0..18).for_each(|_| _ = gateway.fail_epoch());
+        let _bouncer = start_bouncer(&gateway);
+        wait_for_bans(&namespace, &[("11.0.1.1", 1), ("11.0.2.1", 1), ("11.0.3.1", 1)]);
+
+        gateway.publish_sources(vec![
+            create_scanner("11.0.1.1"),
+            create_flooder("11.0.2.1", &[Vector::Ntp]),
+        ]);
+        wait_for_bans(&namespace, &[("11.0.1.1", 4), ("11.0.3.1", 1)]);
+
+        let gateway =
+            gateway.restart_gateway(&format!("{ENFORCED}\ndetection.allowlist = ['11.0.3.0/24']"));
+        wait_for_bans(&namespace, &[("11.0.1.1", 4)]);
+        let gateway = gateway.restart_gateway(&ENFORCED.replace("300", "240"));
+        wait_for_bans(&namespace, &[("11.0.1.1", 3)]);
+        let _gateway = gateway.restart_gateway("");
+        wait_for_bans(&namespace, &[]);
+    });
+}
+
+fn list_values(decisions: &Value) -> Vec<&str> {
+    decisions.as_array().into_iter().flatten().map(|ban| ban["value"].as_str().unwrap()).collect()
+}
+
+#[test]
+fn decision_stream_sends_changes_to_each_bouncer() {
+    let gateway = TestGateway::start_gateway(ENFORCED);
+    let fetch_values = |user_agent, query| {
+        let path = format!("/v1/decisions/stream?{query}");
+        let mut response = gateway.send_with_token(&path, &[("User-Agent", user_agent)]);
+        let stream: Value = response.body_mut().read_json().unwrap();
+        json!(["new", "deleted"].map(|name| list_values(&stream[name])))
+    };
+    let (host, range) = ("11.0.0.1", "2a00:1::/64");
+    let reflector = create_flooder("11.0.1.1", &[Vector::Dns]);
+    gateway.publish_sources(vec![create_scanner(host), create_scanner("2a00:1::1"), reflector]);
+    assert_eq!(fetch_values("first", "startup=true"), json!([[host, range], []]));
+    // Another bouncer with the same address and `User-Agent`, or a lost response.
+    assert_eq!(fetch_values("first", "startup=false"), json!([[host, range], []]));
+    (0..4).for_each(|_| _ = gateway.fail_epoch());
+    assert_eq!(fetch_values("first", ""), json!([[host, range], []]));
+    gateway.publish_sources(vec![create_scanner("2a00:1::1")]);
+    assert_eq!(fetch_values("first", ""), json!([[], []]));
+
+    gateway.run_command("allowlist add 11.0.0.1 --reason customer").unwrap();
+    assert_eq!(fetch_values("second", ""), json!([[range], [host]]));
+    (0..10).for_each(|_| _ = gateway.publish_sources(vec![create_scanner("2a00:1::1")]));
+    assert_eq!(fetch_values("first", ""), json!([[range], [host]]));
+}
+
+#[test]
+fn decisions_are_filtered_by_address_scope_origin_and_scenario() {
+    let gateway = TestGateway::start_gateway(ENFORCED);
+    let (scanner, flooder, range) = ("11.0.0.1", "11.0.1.1", "2a00:1::/64");
+    gateway.publish_sources(vec![
+        create_scanner(scanner),
+        create_flooder(flooder, &[Vector::Syn]),
+        create_flooder("11.0.2.1", &[Vector::Dns]),
+        create_scanner("2a00:1::1"),
+    ]);
+    let stream_cases: [(&str, &[&str]); 5] = [
+        ("scopes=ip,range&origins=cscli,sodalis", &[scanner, flooder, range]),
+        ("scopes=Range", &[range]),
+        ("origins=CAPI", &[]),
+        ("scenarios_containing=ssh,FLOOD", &[flooder]),
+        ("scenarios_not_containing=flood&scenarios_containing=", &[scanner, range]),
+    ];
+    for (query, expected) in stream_cases {
+        let stream = gateway.fetch_json(&format!("/v1/decisions/stream?{query}"));
+        assert_eq!(list_values(&stream["new"]), expected, "query={query}");
+    }
+    let address_cases: [(&str, &[&str]); 7] = [
+        ("ip=11.0.0.1&type=ban", &[scanner]),
+        ("ip=2a00:1::99", &[range]),
+        ("ip=11.0.2.1", &[]),
+        ("range=11.0.0.0/16", &[]),
+        ("range=11.0.0.0/16&contains=false", &[scanner, flooder]),
+        ("scope=ip&value=11.0.1.1", &[flooder]),
+        ("scope=Country&value=FR", &[]),
+    ];
+    for (query, expected) in stream_cases.into_iter().chain(address_cases) {
+        let decisions = gateway.fetch_json(&format!("/v1/decisions?{query}"));
+        assert_eq!(list_values(&decisions), expected, "query={query}");
+    }
+    assert_eq!(gateway.fetch_text("/v1/decisions?ip=11.0.0.2"), "null");
+    assert_eq!(gateway.fetch_response("/v1/decisions?ip=nobody").0, 400);
+}

@@ -1,0 +1,145 @@
+//! Output files, their policies and commands, and the data formats.
+
+use serde_json::json;
+use sodalis_blocklist::BlocklistSettings;
+use sodalis_protocol::testing::TestConsortium;
+use sodalis_sketch::{Attributes, Kind, Source, Vector};
+
+use crate::support::*;
+
+#[track_caller]
+fn wait_for_file(gateway: &TestGateway, name: &str, is_expected: impl Fn(&str) -> bool) -> String {
+    wait_until(&format!("{name} has the expected contents"), || {
+        std::fs::read_to_string(gateway.get_path(name)).ok().filter(|text| is_expected(text))
+    })
+}
+
+#[test]
+fn contradictory_settings_are_refused_with_their_cause() {
+    let output = "[[outputs]]\nformat = 'text'\npath = 'list'\n";
+    let consortium = TestConsortium::new(20).consortium;
+    let check_settings = |text: &str| {
+        let settings: BlocklistSettings = toml::from_str(text)?;
+        settings
+            .validate_fields()
+            .and_then(|()| settings.check_member_bands(consortium.get_latest()))
+    };
+    for (text, expected) in [
+        (output.repeat(2), "have the path list"),
+        (
+            format!("{output}policy.actions = ['rate_limit']"),
+            "text cannot express the action rate_limit",
+        ),
+        (format!("{output}policy.min_members = 7"), "only the bands [3, 5, 10]"),
+        ("min_members = 4".to_owned(), "only the bands [3, 5, 10]"),
+    ] {
+        assert_contains(&format!("{:#}", check_settings(&text).unwrap_err()), expected);
+    }
+    assert_contains(&check_settings("min_members = 20").unwrap().unwrap(), "selects no source");
+    for count in [1, 3, 10] {
+        assert_eq!(check_settings(&format!("min_members = {count}")).unwrap(), None);
+    }
+}
+
+#[test]
+fn each_output_has_its_own_policy_and_a_dry_run_file_has_no_entries() {
+    let gateway = TestGateway::start_gateway(
+        "blocklist.outputs = [
+            { format = 'flowspec', path = 'floods', policy = { kinds = ['flood'], max_entries = 2, enforce = true } },
+            { format = 'nftables', path = 'all' },
+            { format = 'text', path = 'text' },
+        ]",
+    );
+    let with_members = |min_members, source| Source { min_members, ..source };
+    gateway.publish_sources(vec![
+        with_members(20, create_scanner("11.0.0.1")),
+        with_members(20, create_source("11.0.1.1", Attributes::default().with_kind(Kind::Flood))),
+        create_flooder("11.0.2.1", &[Vector::Syn]),
+        with_members(5, create_flooder("11.0.3.1", &[Vector::Syn])),
+        with_members(5, create_flooder("11.0.4.1", &[Vector::Ntp])),
+    ]);
+    let list_octets = |name| {
+        let text = wait_for_file(&gateway, name, |text| !text.contains("may be missing"));
+        let octets =
+            Vec::from_iter((0..5).filter(|octet| text.contains(&format!("11.0.{octet}.1"))));
+        (octets, text.contains("Dry run"))
+    };
+    assert_eq!(list_octets("floods"), (vec![3, 4], false));
+    assert_eq!(list_octets("all"), (vec![0, 2, 3, 4], true));
+    assert_eq!(list_octets("text"), (vec![], true));
+    assert_eq!(
+        gateway.fetch_text("/v1/blocklist?format=text&kind=flood&max_entries=1"),
+        "11.0.3.1/32\n"
+    );
+}
+
+#[test]
+fn text_file_loses_expired_entries_while_the_list_is_unknown() {
+    let gateway = TestGateway::start_gateway(
+        "blocklist = { enforce = true, outputs = [{ format = 'text', path = 'list' }] }",
+    );
+    let epoch = gateway.publish_sources(vec![create_scanner("11.0.0.1")]);
+    wait_for_file(&gateway, "list", |text| text == "11.0.0.1/32\n");
+    gateway.set_time(epoch, 600);
+    wait_for_file(&gateway, "list", |text| {
+        text == "# The newest epoch is not published, so sources may be missing.\n"
+    });
+}
+
+#[test]
+fn failed_command_is_reported_and_repeated_although_the_list_is_unchanged() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let marker = directory.path().join("marker");
+    let output = format!(
+        "blocklist.outputs = [{{ format = 'bird', path = 'list', command = ['cat', {marker:?}] }}]"
+    );
+    let gateway = TestGateway::start_gateway(&output);
+    gateway.publish_sources(vec![create_scanner("11.0.0.1")]);
+    wait_for_file(&gateway, "list", |text| text.contains("11.0.0.1"));
+    let fetch_error = || {
+        gateway.fetch_json("/v1/status")["blocklist_outputs"][0]["error"]
+            .as_str()
+            .map(str::to_owned)
+    };
+    assert_contains(
+        &wait_until("the command has failed", fetch_error),
+        "cat ended with exit status: 1",
+    );
+    assert_contains(
+        &gateway.fetch_text("/metrics"),
+        "sodalis_blocklist_output_failing{output=\"1\"} 1\n",
+    );
+    std::fs::write(&marker, "").unwrap();
+    wait_until("the command has succeeded", || fetch_error().is_none().then_some(()));
+}
+
+#[test]
+fn csv_and_misp_state_each_entry_with_its_action() {
+    let gateway = TestGateway::start_gateway("blocklist.enforce = true");
+    gateway.publish_sources(vec![
+        create_scanner("11.0.0.1"),
+        create_flooder("2a00:1::1", &[Vector::Dns, Vector::Ntp]),
+    ]);
+    assert_eq!(
+        gateway.fetch_text("/v1/blocklist?format=csv"),
+        "prefix,action,enforce,since,expires,min_members,min_packets,kinds,vectors,services\r\n\
+         11.0.0.1/32,block,true,2027-01-15T08:00:10Z,2027-01-15T08:10:10Z,3,1000,scan,,telnet\r\n\
+         2a00:1::/64,rate_limit,true,2027-01-15T08:00:10Z,2027-01-15T08:10:10Z,3,1000,flood,dns ntp,\r\n"
+    );
+    assert_eq!(
+        gateway.fetch_text("/v1/epochs/latest/sources.csv?kind=scan").lines().collect::<Vec<_>>()
+            [1..],
+        ["180000000,11.0.0.0/24,11.0.0.1/32,3,1000,scan,,telnet"]
+    );
+    let manifest = gateway.fetch_json("/v1/misp/manifest.json");
+    let (uuid, summary) = manifest.as_object().unwrap().iter().next().unwrap();
+    let event = &gateway.fetch_json(&format!("/v1/misp/{uuid}.json"))["Event"];
+    assert_eq!((&event["uuid"], &event["Orgc"]), (&json!(uuid), &summary["Orgc"]));
+    let attributes = event["Attribute"].as_array().unwrap().iter();
+    assert_eq!(
+        Vec::from_iter(
+            attributes.map(|attribute| json!([attribute["value"], attribute["to_ids"]]))
+        ),
+        [json!(["11.0.0.1", true]), json!(["2a00:1::/64", false])]
+    );
+}

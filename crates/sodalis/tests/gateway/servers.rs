@@ -1,0 +1,36 @@
+//! Programs and HTTP servers that run beside the gateway, until they are dropped.
+
+use std::process::{Child, Command};
+
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+
+pub struct Daemon(Child);
+
+impl Daemon {
+    pub fn spawn_command(command: &mut Command) -> Self {
+        Self(command.spawn().unwrap())
+    }
+}
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+pub struct HttpServer {
+    pub url: String,
+    _runtime: Runtime,
+}
+
+impl HttpServer {
+    pub fn start_router(router: axum::Router) -> Self {
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        runtime.spawn(axum::serve(listener, router).into_future());
+        Self { url, _runtime: runtime }
+    }
+}
