@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use crate::{Circuit, MpcError, SecretBits};
+use crate::session::BranchChannel;
+use crate::{Channel, Circuit, MpcError, SecretBits, Session};
 
 /// The words that [`Job::read_input`] must produce. Cell `c` is bit `c % 64` of word `c / 64`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +28,15 @@ pub struct Job<'a> {
     pub read_input: &'a (dyn Fn(InputRange, &mut [u64]) + Sync),
 }
 
+/// What [`Backend::open_if_zero`] reveals.
+#[derive(Debug, PartialEq, Eq)]
+pub enum ConditionalOpening {
+    /// Every condition is zero.
+    Values(Vec<Vec<u64>>),
+    /// Some condition is not zero, and the values stay secret.
+    Conditions(Vec<Vec<u64>>),
+}
+
 /// Evaluates circuits on secret bits. All parties must make the same calls in the same order.
 pub trait Backend: Send {
     /// The number of components of each secret that this backend holds.
@@ -46,6 +56,27 @@ pub trait Backend: Send {
         &mut self,
         values: &[&SecretBits],
     ) -> impl Future<Output = Result<Vec<Vec<u64>>, MpcError>> + Send;
+
+    /// Reveals `conditions`, and in the same round `values` if all bits of `conditions` are zero.
+    fn open_if_zero(
+        &mut self,
+        conditions: &[&SecretBits],
+        values: &[&SecretBits],
+    ) -> impl Future<Output = Result<ConditionalOpening, MpcError>> + Send {
+        async {
+            let conditions = self.open(conditions).await?;
+            Ok(match conditions.iter().flatten().all(|&word| word == 0) {
+                true => ConditionalOpening::Values(self.open(values).await?),
+                false => ConditionalOpening::Conditions(conditions),
+            })
+        }
+    }
+
+    /// Returns the session, which also has word gates and branches. Any other backend counts votes
+    /// with Boolean circuits alone, and so is an exact reference for those.
+    fn as_session(&mut self) -> Option<&mut Session<impl Channel>> {
+        None::<&mut Session<BranchChannel>>
+    }
 }
 
 /// The number of AND gates and live wires, times cells, that a chunk aims for.

@@ -21,7 +21,7 @@ pub enum MpcError {
     MissingManifest,
     #[error("the two verifiers of {prover} hold different challenges or key commitments")]
     TranscriptMismatch { prover: PartyIndex },
-    #[error("the proof of the AND gates of {prover} is invalid")]
+    #[error("the proof of the gates of {prover} is invalid")]
     InvalidProof { prover: PartyIndex },
     #[error("the two peers disagree on the opened component")]
     OpeningMismatch,

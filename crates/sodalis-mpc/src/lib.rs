@@ -6,12 +6,14 @@
 //! `docs/verification.md` specifies the protocol.
 
 mod backend;
+mod bits;
 mod channel;
 mod circuit;
 mod descent;
 mod error;
 mod kernel;
 mod keys;
+mod linear;
 mod message;
 mod plaintext;
 mod proof;
@@ -21,7 +23,7 @@ mod session;
 mod test_support;
 pub mod testing;
 
-pub use backend::{Backend, InputRange, Job};
+pub use backend::{Backend, ConditionalOpening, InputRange, Job};
 pub use channel::{Channel, ChannelError, PartyIndex};
 pub use circuit::{Circuit, CircuitBuilder, Goal, Wire};
 pub use descent::{EvaluationParameters, InputEvent, evaluate_shard, merge_plaintext, merge_shard};

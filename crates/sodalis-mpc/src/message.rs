@@ -28,12 +28,26 @@ pub enum MessageKind {
     Opening = 8,
     /// To the next party: the hash of the component that it lacks of those.
     OpeningDigest = 9,
+    /// To the previous party: one masked word for each word gate of some layers, and their proofs.
+    WordGate = 10,
+    /// To the next party: the challenges of those proofs.
+    WordChallenges = 11,
+    /// Like `Report`, for the proofs of word gates.
+    WordReport = 12,
+    /// To the previous party: the component that it lacks of a random key.
+    Coin = 13,
+    /// To the next party: the hash of the component that it lacks of that key.
+    CoinDigest = 14,
+    /// To the previous party: a share of a key, and an `Opening` encrypted with that key.
+    ConditionalOpening = 15,
+    /// To the next party: a share of a key, and an `OpeningDigest` keyed with it.
+    ConditionalOpeningDigest = 16,
     /// To both peers: a digest of the inputs so far, and the ids of the inputs that have arrived.
     Announcement = 20,
 }
 
 impl MessageKind {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 17] = [
         Self::Setup,
         Self::Gate,
         Self::Proof,
@@ -43,6 +57,13 @@ impl MessageKind {
         Self::PaddedOpeningDigest,
         Self::Opening,
         Self::OpeningDigest,
+        Self::WordGate,
+        Self::WordChallenges,
+        Self::WordReport,
+        Self::Coin,
+        Self::CoinDigest,
+        Self::ConditionalOpening,
+        Self::ConditionalOpeningDigest,
         Self::Announcement,
     ];
 

@@ -44,6 +44,13 @@ impl SecretBits {
         self.components.iter_mut().map(|component| &mut **component).collect()
     }
 
+    /// Copies `words` to a component from `first_word` on, as far as they fit.
+    pub(crate) fn write_words(&mut self, component_index: usize, first_word: usize, words: &[u64]) {
+        let target = &mut self.components[component_index][first_word..];
+        let length = words.len().min(target.len());
+        target[..length].copy_from_slice(&words[..length]);
+    }
+
     /// Appends a component to `words` without the bits past `bit_count`, which may hold the
     /// results of cells that must stay secret.
     pub(crate) fn append_component(&self, component_index: usize, words: &mut Vec<u64>) {

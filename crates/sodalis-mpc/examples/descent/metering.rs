@@ -13,9 +13,9 @@ use sodalis_mpc::{
 };
 use sodalis_sketch::{Findings, Layout, SplitShard};
 
-/// The network model: each party has one core and one uplink for the shard.
+/// The network model: a shard has one core, and an equal share of its node's uplink.
 const LINK_DELAY: Duration = Duration::from_micros(10_500);
-const LINK_BYTES_PER_SECOND: f64 = 45e6;
+pub const NODE_BYTES_PER_SECOND: f64 = 0.7e9 / 8.0;
 /// The shards arrive over this many rounds.
 const ARRIVAL_ROUND_COUNT: usize = 8;
 /// The rounds between the last arrival and the manifest.
@@ -32,8 +32,17 @@ struct Clock {
     time: Duration,
 }
 
+/// The sums over all three parties.
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    pub byte_count: usize,
+    pub message_count: usize,
+    pub cpu_time: Duration,
+}
+
 #[derive(Default)]
 struct Meter {
+    bytes_per_second: f64,
     clocks: [Clock; 3],
     /// The clock of the last party to receive the manifest, at that moment.
     manifest_clock: Clock,
@@ -41,8 +50,15 @@ struct Meter {
     idle_times: [Duration; 3],
     /// For each sender and receiver, the arrival of every message in flight.
     queues: [[VecDeque<Clock>; 3]; 3],
-    byte_count: usize,
-    message_count: usize,
+    /// Before and after the first party has received the manifest.
+    usage: [Usage; 2],
+    has_manifest: bool,
+}
+
+impl Meter {
+    fn get_usage_mut(&mut self) -> &mut Usage {
+        &mut self.usage[usize::from(self.has_manifest)]
+    }
 }
 
 struct MeteredChannel<'a> {
@@ -56,7 +72,15 @@ struct MeteredChannel<'a> {
 impl MeteredChannel<'_> {
     fn charge_cpu_time(&mut self) {
         let start = std::mem::replace(&mut self.charged_time, read_cpu_clock());
-        self.meter.lock().unwrap().clocks[self.party].time += self.charged_time - start;
+        let mut meter = self.meter.lock().unwrap();
+        meter.clocks[self.party].time += self.charged_time - start;
+        meter.get_usage_mut().cpu_time += self.charged_time - start;
+    }
+}
+
+impl Drop for MeteredChannel<'_> {
+    fn drop(&mut self) {
+        self.charge_cpu_time();
     }
 }
 
@@ -65,13 +89,13 @@ impl Channel for MeteredChannel<'_> {
         self.charge_cpu_time();
         let mut meter = self.meter.lock().unwrap();
         let Clock { round_count, time } = meter.clocks[self.party];
-        let transfer_time = Duration::from_secs_f64(message.len() as f64 / LINK_BYTES_PER_SECOND);
+        let transfer_time = Duration::from_secs_f64(message.len() as f64 / meter.bytes_per_second);
         let idle_time = time.max(meter.idle_times[self.party]) + transfer_time;
         meter.idle_times[self.party] = idle_time;
         let arrival = Clock { round_count: round_count + 1, time: idle_time + LINK_DELAY };
         meter.queues[self.party][to.to_usize()].push_back(arrival);
-        meter.byte_count += message.len();
-        meter.message_count += 1;
+        meter.get_usage_mut().byte_count += message.len();
+        meter.get_usage_mut().message_count += 1;
         self.channel.send(to, message)
     }
 
@@ -89,12 +113,11 @@ impl Channel for MeteredChannel<'_> {
     }
 }
 
-/// The cost of one shard to one party.
 pub struct ShardCost {
+    /// Before and after the manifest.
+    pub usage: [Usage; 2],
+    /// Both after the manifest.
     pub round_count: usize,
-    pub byte_count: usize,
-    pub message_count: usize,
-    pub cpu_time: Duration,
     pub modelled_time: Duration,
 }
 
@@ -103,10 +126,10 @@ pub fn evaluate_epoch(
     layout: &Layout,
     parameters: &EvaluationParameters,
     shares: &[Vec<SplitShard>],
+    bytes_per_second: f64,
 ) -> (Vec<Findings>, Vec<ShardCost>) {
     let measure_shard = |shard: usize| {
-        let meter = Mutex::new(Meter::default());
-        let start = read_cpu_clock();
+        let meter = Mutex::new(Meter { bytes_per_second, ..Meter::default() });
         let [findings, ..] = run_parties(async |party, channel| {
             let inputs = list_inputs(shares, shard, party);
             let batches = inputs.chunks(inputs.len().div_ceil(ARRIVAL_ROUND_COUNT));
@@ -115,8 +138,9 @@ pub fn evaluate_epoch(
                 .collect();
             steps.resize(steps.len() + MANIFEST_DELAY_ROUND_COUNT, Vec::new());
             steps.push(vec![InputEvent::Manifest { manifest_hash: [9; 32], inputs }]);
-            let events = schedule_events(steps).inspect(|_| {
+            let events = schedule_events(steps).inspect(|event| {
                 let mut meter = meter.lock().unwrap();
+                meter.has_manifest |= matches!(event, InputEvent::Manifest { .. });
                 meter.manifest_clock = meter.clocks[party.to_usize()];
             });
             let channel = MeteredChannel {
@@ -127,15 +151,11 @@ pub fn evaluate_epoch(
             };
             evaluate_shard(channel, party, layout, shard, parameters, events).await.unwrap()
         });
-        let cpu_time = (read_cpu_clock() - start) / 3;
-        let Meter { clocks, manifest_clock, byte_count, message_count, .. } =
-            meter.into_inner().unwrap();
+        let Meter { clocks, manifest_clock, usage, .. } = meter.into_inner().unwrap();
         let cost = ShardCost {
             round_count: clocks.iter().map(|clock| clock.round_count).fold(0, usize::max)
                 - manifest_clock.round_count,
-            byte_count: byte_count / 3,
-            message_count: message_count / 3,
-            cpu_time,
+            usage,
             modelled_time: clocks.iter().map(|clock| clock.time).fold(Duration::ZERO, Ord::max)
                 - manifest_clock.time,
         };

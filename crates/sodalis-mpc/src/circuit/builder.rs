@@ -1,6 +1,6 @@
 //! Construction of circuits, with constant folding.
 
-use super::{Circuit, Operation, schedule};
+use super::{CellMove, Circuit, Operation, schedule};
 
 /// A pad is drawn this many rounds before it is used, which suffices for products of eight pads.
 const PAD_PRODUCT_DEPTH: usize = 3;
@@ -118,7 +118,16 @@ impl CircuitBuilder {
         }
         let pad = self.add_node(Operation::Random(self.nodes.len()));
         self.nodes[pad.0].depth = self.get_depth(wire).saturating_sub(PAD_PRODUCT_DEPTH);
-        (self.add_node(Operation::OpenXor([wire.0, pad.0])), pad)
+        (self.open_sum(wire, pad), pad)
+    }
+
+    /// Returns `wire` XOR `pad`, which all parties learn. `pad` must be secret, uniform and unused.
+    pub(crate) fn open_sum(&mut self, wire: Wire, pad: Wire) -> Wire {
+        self.add_node(Operation::OpenXor([wire.0, pad.0]))
+    }
+
+    pub(crate) fn move_cells(&mut self, wire: Wire, cell_move: CellMove) -> Wire {
+        self.add_node(Operation::MoveCells([wire.0], cell_move))
     }
 
     /// `public` must be a function of padded values from [`Self::open_padded`].

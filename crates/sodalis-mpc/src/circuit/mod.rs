@@ -53,6 +53,16 @@ enum Operation {
     OpenXor([usize; 2]),
     /// An AND whose second operand is public.
     AndPublic([usize; 2]),
+    MoveCells([usize; 1], CellMove),
+}
+
+/// A linear map of each 64 consecutive cells, as a word: `(word >> shift & mask) * spread`. The
+/// product must not have carries.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CellMove {
+    pub shift: usize,
+    pub mask: u64,
+    pub spread: u64,
 }
 
 impl Operation {
@@ -64,6 +74,7 @@ impl Operation {
             | Self::OpenXor(operands)
             | Self::AndPublic(operands) => operands,
             Self::AndXor(operands) => operands,
+            Self::MoveCells(operands, _) => operands,
         }
     }
 

@@ -4,7 +4,7 @@ use std::ops::{BitAnd, BitXor, Range};
 
 use sodalis_sketch::SecretBuffer;
 
-use super::{Instruction, Operation};
+use super::{CellMove, Instruction, Operation};
 use crate::{InputRange, Job, SecretBits};
 
 /// The operands and the target of an instruction, each with all of its components.
@@ -69,6 +69,12 @@ impl<'a> Registers<'a> {
                 }
                 Operation::AndPublic(operands) => {
                     self.borrow_operands(operands, target).combine_words(BitAnd::bitand);
+                }
+                Operation::MoveCells([source], CellMove { shift, mask, spread }) => {
+                    let [source, target] = self.borrow_registers([source, target]);
+                    for (result, word) in target.iter_mut().zip(source) {
+                        *result = (*word >> shift & mask).wrapping_mul(spread);
+                    }
                 }
                 Operation::And([left, right]) | Operation::AndXor([left, right, _]) => {
                     evaluate_gate(self.borrow_operands([left, right], target));

@@ -31,6 +31,7 @@ pub(super) fn compile_circuit(nodes: &[Node], outputs: &[usize]) -> Circuit {
                     layer.opened_registers.push(target);
                     Operation::OpenXor(locate(operands))
                 }
+                Operation::MoveCells([node], map) => Operation::MoveCells([registers[node]], map),
                 source => source,
             };
             layer.instructions.push(Instruction { operation, target });

@@ -4,9 +4,9 @@ use sodalis_sketch::{Activity, ActivityLayout, ShardReader, SummaryWords};
 use zeroize::Zeroizing;
 
 use super::Descent;
-use super::bits::get_bit;
 use super::plan::{Input, PlanBuilder, evaluate_plans};
 use super::thermometer::fill_fields;
+use crate::bits::get_bit;
 use crate::{Backend, Goal, MpcError, SecretBits, Wire};
 
 const SUMMARY_SIZE: usize = size_of::<SummaryWords>();

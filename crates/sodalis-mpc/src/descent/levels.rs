@@ -1,4 +1,4 @@
-//! The levels below the root: bands, attributes and children of the released prefixes.
+//! The levels below the root: which prefixes are expanded, and in which order.
 
 use std::cmp::Reverse;
 
@@ -6,21 +6,10 @@ use sodalis_sketch::{
     Attributes, FamilyLayout, Lookup, Measure, Prefix, RowField, list_upper_bands,
 };
 
-use super::bits::list_set_bits;
-use super::frontier::{Frontier, Node, select_bits};
-use super::query::{DeferredWork, Query};
-use super::sources::OpenedSource;
+use super::frontier::{Frontier, Node};
+use super::sources::{AttributeSet, OpenedSource, SourceQuery};
 use super::{Descent, Member};
 use crate::{Backend, Kernel, MpcError, SecretBits};
-
-/// The state of the descent through the levels of one shard.
-pub(super) struct LevelDescent<'a, 'b, B> {
-    pub descent: &'a mut Descent<'b, B>,
-    pub layout: &'a FamilyLayout,
-    pub frontier: Frontier,
-    pub sources: Vec<OpenedSource>,
-    pub deferred: DeferredWork,
-}
 
 impl<B: Backend> Descent<'_, B> {
     /// Descends from the released root `cells`. A level without released prefixes takes no rounds.
@@ -30,146 +19,205 @@ impl<B: Backend> Descent<'_, B> {
         shard_index: usize,
         cells: &[usize],
     ) -> Result<(), MpcError> {
-        if cells.is_empty() {
-            return Ok(());
-        }
         let create_node =
             |&cell| Node { index: layout.get_root_index(shard_index, cell), source: None };
         let nodes = cells.iter().map(create_node).collect();
         let votes = self.read_cells(layout.cell_count, cells);
-        let frontier = Frontier::new(layout.get_root_level(), nodes, votes);
-        let (sources, deferred) = Default::default();
-        let mut levels = LevelDescent { descent: self, layout, frontier, sources, deferred };
-        while !levels.frontier.nodes.is_empty() && !levels.frontier.level.is_host() {
-            levels.expand_frontier().await?;
+        let mut frontier = Frontier::new(layout.get_root_level(), nodes, votes);
+        while !frontier.nodes.is_empty() && !frontier.level.is_source() {
+            frontier = self.expand_frontier(layout, frontier, &[]).await?;
         }
-        levels.finish_deferred_work().await?;
-        levels.record_sources();
+        if !frontier.nodes.is_empty() {
+            self.open_sources(layout, frontier).await?;
+        }
+        self.findings.intermediate_prefixes.sort();
         Ok(())
     }
-}
 
-impl<B: Backend> LevelDescent<'_, '_, B> {
-    /// Opens the rows of the frontier, and replaces it with the released children.
-    async fn expand_frontier(&mut self) -> Result<(), MpcError> {
-        let level = self.frontier.level;
-        let mut query = Query::default();
-        if level.is_source() {
-            query = self.prepare_sources().await?;
-        } else {
-            let to_network = |node: &Node| Prefix { level, index: node.index }.to_network();
-            self.descent
-                .findings
-                .intermediate_prefixes
-                .extend(self.frontier.nodes.iter().map(to_network));
-        }
-        if self.frontier.nodes.len() > self.layout.max_expanded_prefixes {
-            self.finish_deferred_work().await?;
-            self.truncate_frontier();
-        }
-        if self.frontier.nodes.is_empty() {
-            return Ok(());
-        }
-        self.run_query(Query { has_children: true, ..query }).await
-    }
-
-    /// Registers the frontier's nodes as sources, and returns what remains to be opened for them.
-    /// A large frontier is narrowed first, by opening the cheapest values early.
-    async fn prepare_sources(&mut self) -> Result<Query, MpcError> {
-        let Descent { contributor_count, min_reporters, .. } = *self.descent;
-        self.frontier.presence = self.read_field(RowField::Presence);
-        for node in &mut self.frontier.nodes {
-            node.source = Some(self.sources.len());
-            let prefix = Prefix { level: self.frontier.level, index: node.index };
-            self.sources.push(OpenedSource {
+    /// Opens and records the bands, attributes and hosts of the nodes of `frontier`.
+    async fn open_sources(
+        &mut self,
+        layout: &FamilyLayout,
+        mut frontier: Frontier,
+    ) -> Result<(), MpcError> {
+        let (min_reporters, mut sources) = (self.min_reporters, Vec::new());
+        for node in &mut frontier.nodes {
+            node.source = Some(sources.len());
+            let prefix = Prefix { level: frontier.level, index: node.index };
+            sources.push(OpenedSource {
                 prefix,
                 band: min_reporters,
                 attributes: Attributes::default(),
             });
         }
-        let bands = list_upper_bands(contributor_count, min_reporters).collect();
-        let mut query = Query { bands, has_row_count: true, ..Query::default() };
-        let max_node_count = self.layout.max_expanded_prefixes;
-        if self.frontier.nodes.len() > self.layout.row_capacity.min(max_node_count) {
-            // No member has a row for every node. If fewer than `min_reporters` have one, which
-            // the lowest packet level shows, every other attribute and child would open as zero.
-            self.run_query(std::mem::take(&mut query)).await?;
-            let has_rows = |&position: &usize| self.get_packet_level(position) > 0;
-            let positions: Vec<usize> = (0..self.frontier.nodes.len()).filter(has_rows).collect();
-            self.frontier = self.frontier.select_nodes(&positions);
+        frontier.presence = self.read_field(layout, &frontier, RowField::Presence);
+        let mut bands = list_upper_bands(self.contributor_count, min_reporters).collect();
+        if frontier.nodes.len() > layout.row_capacity.min(layout.max_expanded_prefixes) {
+            frontier = self
+                .narrow_sources(layout, frontier, std::mem::take(&mut bands), &mut sources)
+                .await?;
         }
-        self.frontier.attributes = self.read_field(RowField::Attributes);
-        query.columns = 1..Attributes::KIND_BITS.end;
-        if self.frontier.nodes.len() > max_node_count {
-            query.columns.start = Measure::Packets.get_bits().end;
-            self.run_query(Query { columns: 1..query.columns.start, ..Query::default() }).await?;
+        if !frontier.nodes.is_empty() {
+            let rows = self.read_field(layout, &frontier, RowField::Attributes);
+            let query = SourceQuery::new(bands, AttributeSet::All, &rows);
+            frontier =
+                self.open_attributes_and_hosts(layout, frontier, &query, &mut sources).await?;
         }
-        Ok(query)
+
+        let findings = &mut self.findings;
+        findings.sources = sources.iter().map(OpenedSource::to_source).collect();
+        findings.truncated |= findings.sources.iter().any(|source| source.min_packets == 0);
+        for Node { index, source } in frontier.nodes {
+            let host = Prefix { level: frontier.level, index }.to_network();
+            findings.sources[source.expect("every host lies in a source")].hosts.push(host);
+        }
+        Ok(())
     }
 
-    /// Returns the packet level of the source that the node at `position` is or lies in, or 0.
-    fn get_packet_level(&self, position: usize) -> u64 {
-        let source = self.frontier.nodes[position].source;
-        source.map_or(0, |source| self.sources[source].attributes.get_measure(Measure::Packets))
+    /// Opens the cheapest values of many sources, and returns those whose rows are worth reading.
+    async fn narrow_sources(
+        &mut self,
+        layout: &FamilyLayout,
+        frontier: Frontier,
+        bands: Vec<usize>,
+        sources: &mut [OpenedSource],
+    ) -> Result<Frontier, MpcError> {
+        // No member has a row for every node. If fewer than `min_reporters` have one, which the
+        // lowest packet level shows, every other attribute and child would open as zero.
+        let query = SourceQuery::new(bands, AttributeSet::RowCount, &[]);
+        query.open_answers(self.backend, &frontier, self.min_reporters, sources).await?;
+        let has_rows = |&position: &usize| get_packet_level(sources, frontier.nodes[position]) > 0;
+        let mut frontier =
+            frontier.select_nodes(&Vec::from_iter((0..frontier.nodes.len()).filter(has_rows)));
+        frontier.apply_presence(self.backend).await?;
+        if frontier.nodes.len() > layout.max_expanded_prefixes {
+            let rows = self.read_field(layout, &frontier, RowField::Attributes);
+            let query = SourceQuery::new(Vec::new(), AttributeSet::Packets, &rows);
+            query.open_answers(self.backend, &frontier, self.min_reporters, sources).await?;
+        }
+        Ok(self.truncate_frontier(layout, frontier, sources))
+    }
+
+    /// Records the answers to `query` in `sources`, and returns the released hosts. Both take the same
+    /// rounds, unless the next level may be truncated, which needs the packet levels.
+    async fn open_attributes_and_hosts(
+        &mut self,
+        layout: &FamilyLayout,
+        frontier: Frontier,
+        query: &SourceQuery,
+        sources: &mut [OpenedSource],
+    ) -> Result<Frontier, MpcError> {
+        let Self { shard, min_reporters, manifest_hash, contributor_count, .. } = *self;
+        let is_independent =
+            frontier.nodes.len() << layout.child_bits <= layout.max_expanded_prefixes;
+        if let Some(session) = self.backend.as_session().filter(|_| is_independent) {
+            let (members, findings) =
+                (std::mem::take(&mut self.members), std::mem::take(&mut self.findings));
+            let frontier = &frontier;
+            let open_hosts = |mut branch| async move {
+                let backend = &mut branch;
+                let mut descent = Descent {
+                    backend,
+                    shard,
+                    min_reporters,
+                    manifest_hash,
+                    contributor_count,
+                    members,
+                    findings,
+                };
+                Ok((
+                    descent.open_hosts(layout, frontier.copy_nodes(), &[]).await?,
+                    descent.findings,
+                ))
+            };
+            let open_answers = |mut branch| async move {
+                query.open_answers(&mut branch, frontier, min_reporters, sources).await
+            };
+            let hosts;
+            ((hosts, self.findings), ()) =
+                session.finish_in_branches(open_hosts, open_answers).await?;
+            return Ok(hosts);
+        }
+        query.open_answers(self.backend, &frontier, min_reporters, sources).await?;
+        self.open_hosts(layout, frontier, sources).await
+    }
+
+    /// Returns a frontier that is empty or consists of hosts.
+    async fn open_hosts(
+        &mut self,
+        layout: &FamilyLayout,
+        mut frontier: Frontier,
+        sources: &[OpenedSource],
+    ) -> Result<Frontier, MpcError> {
+        while !frontier.nodes.is_empty() && !frontier.level.is_host() {
+            frontier = self.expand_frontier(layout, frontier, sources).await?;
+        }
+        Ok(frontier)
+    }
+
+    /// Records the nodes of `frontier` unless they are sources, and returns their released children.
+    async fn expand_frontier(
+        &mut self,
+        layout: &FamilyLayout,
+        frontier: Frontier,
+        sources: &[OpenedSource],
+    ) -> Result<Frontier, MpcError> {
+        let level = frontier.level;
+        if !level.is_source() {
+            let to_network = |node: &Node| Prefix { level, index: node.index }.to_network();
+            self.findings.intermediate_prefixes.extend(frontier.nodes.iter().map(to_network));
+        }
+        let frontier = self.truncate_frontier(layout, frontier, sources);
+        self.open_children(layout, frontier).await
     }
 
     /// Keeps the `max_expanded_prefixes` nodes of the highest packet level, with ties broken by the
     /// keyed hash.
-    fn truncate_frontier(&mut self) {
-        let Frontier { level, ref nodes, .. } = self.frontier;
-        let get_rank = |(position, node): (usize, &Node)| {
-            let key = self.layout.hash_prefix(Prefix { level, index: node.index });
-            (Reverse(self.get_packet_level(position)), key, position)
+    fn truncate_frontier(
+        &mut self,
+        layout: &FamilyLayout,
+        frontier: Frontier,
+        sources: &[OpenedSource],
+    ) -> Frontier {
+        if frontier.nodes.len() <= layout.max_expanded_prefixes {
+            return frontier;
+        }
+        let get_rank = |(position, &node): (usize, &Node)| {
+            let key = layout.hash_prefix(Prefix { level: frontier.level, index: node.index });
+            (Reverse(get_packet_level(sources, node)), key, position)
         };
-        let mut ranks: Vec<_> = nodes.iter().enumerate().map(get_rank).collect();
-        let (heaviest, ..) = ranks.select_nth_unstable(self.layout.max_expanded_prefixes);
+        let mut ranks: Vec<_> = frontier.nodes.iter().enumerate().map(get_rank).collect();
+        let (heaviest, ..) = ranks.select_nth_unstable(layout.max_expanded_prefixes);
         let mut positions: Vec<usize> = heaviest.iter().map(|rank| rank.2).collect();
         positions.sort_unstable();
-        self.frontier = self.frontier.select_nodes(&positions);
-        self.descent.findings.truncated = true;
+        self.findings.truncated = true;
+        frontier.select_nodes(&positions)
     }
 
-    pub(super) fn advance_frontier(
+    /// Returns each member's `field` of the nodes of `frontier`.
+    pub(super) fn read_field(
         &mut self,
-        released_children: &[u64],
-        child_votes: &[SecretBits],
-    ) {
-        let child_bits = self.layout.child_bits;
-        let cells: Vec<usize> = list_set_bits(released_children).collect();
-        let create_child = |&cell: &usize| {
-            let parent = self.frontier.nodes[cell >> child_bits];
-            Node { index: (parent.index << child_bits) + cell as u64 % (1 << child_bits), ..parent }
-        };
-        let level = self.frontier.level.get_child().expect("hosts are never expanded");
-        let nodes = cells.iter().map(create_child).collect();
-        self.frontier = Frontier::new(level, nodes, select_bits(child_votes, &cells));
+        layout: &FamilyLayout,
+        frontier: &Frontier,
+        field: RowField,
+    ) -> Vec<SecretBits> {
+        let indices: Vec<u64> = frontier.nodes.iter().map(|node| node.index).collect();
+        self.read_members(indices.len(), || {
+            let mut lookup = Lookup::new(layout, frontier.level, &indices, field);
+            move |member: &Member| {
+                let mut vector = SecretBits::new_zeroed(B::COMPONENT_COUNT, lookup.count_bits());
+                let outputs = &mut vector.list_components_mut();
+                Kernel::detect_fastest().run_with_features(
+                    #[inline(always)]
+                    || lookup.read_member(&member.table_seed, &member.readers, outputs),
+                );
+                vector
+            }
+        })
     }
+}
 
-    /// Moves the sources to the findings. The frontier is empty or consists of hosts.
-    fn record_sources(self) {
-        let findings = &mut self.descent.findings;
-        findings.sources = self.sources.iter().map(OpenedSource::to_source).collect();
-        findings.truncated |= findings.sources.iter().any(|source| source.min_packets == 0);
-        findings.intermediate_prefixes.sort();
-        for Node { index, source } in self.frontier.nodes {
-            let host = Prefix { level: self.frontier.level, index }.to_network();
-            findings.sources[source.expect("every host lies in a source")].hosts.push(host);
-        }
-    }
-
-    /// Returns each member's `field` of the frontier's nodes.
-    pub(super) fn read_field(&self, field: RowField) -> Vec<SecretBits> {
-        let indices: Vec<u64> = self.frontier.nodes.iter().map(|node| node.index).collect();
-        let mut lookup = Lookup::new(self.layout, self.frontier.level, &indices, field);
-        let read_member = |member: &Member| {
-            let mut vector = SecretBits::new_zeroed(B::COMPONENT_COUNT, lookup.count_bits());
-            let outputs = &mut vector.list_components_mut();
-            Kernel::detect_fastest().run_with_features(
-                #[inline(always)]
-                || lookup.read_member(&member.table_seed, &member.readers, outputs),
-            );
-            vector
-        };
-        self.descent.members.iter().map(read_member).collect()
-    }
+/// Returns the packet level of the source that `node` is or lies in, or 0.
+fn get_packet_level(sources: &[OpenedSource], node: Node) -> u64 {
+    node.source.map_or(0, |source| sources[source].attributes.get_measure(Measure::Packets))
 }

@@ -1,16 +1,18 @@
 //! The merge of one shard: the root cells first, then the rows under the released prefixes.
 //!
-//! The descent is generic over the [`Backend`], so the secure and the plaintext merge run the same
-//! circuits. Every value that it opens is in its [`Findings`] or follows from them, apart from the
-//! residual of an invalid shard. Every message size follows from the layout and the opened values.
+//! The descent is generic over the [`Backend`], and the plaintext merge is its exact reference.
+//! Every value that it opens is uniform, or follows from its [`Findings`], apart from the residual
+//! of an invalid shard. Every message size follows from the layout and the opened values.
 
 mod activity;
 mod arrivals;
-mod bits;
+mod children;
 mod frontier;
 mod levels;
+mod linear_root;
+mod method;
 mod plan;
-mod query;
+mod releases;
 mod root;
 mod sources;
 mod streaming;
@@ -19,13 +21,16 @@ mod thermometer;
 mod validity;
 
 use futures::FutureExt;
-use sodalis_sketch::{Findings, Layout, ShardLayout, ShardReader, Sketch, TableSeed};
+use sodalis_sketch::{Findings, Layout, Parallelism, ShardLayout, ShardReader, Sketch, TableSeed};
 
-use crate::{Backend, MpcError, Plaintext};
+use crate::{Backend, MpcError, Plaintext, SecretBits};
 pub use arrivals::InputEvent;
 use arrivals::InputId;
 use root::RootCircuit;
 pub use streaming::{EvaluationParameters, evaluate_shard};
+
+/// About a millisecond of work, which pays for starting a thread.
+const LOOKUPS_PER_TASK: usize = 4096;
 
 /// Returns what [`evaluate_shard`] returns for the shares of `sketches`, merged over all shards.
 pub fn merge_plaintext(layout: &Layout, sketches: &[Sketch], min_reporters: usize) -> Findings {
@@ -108,5 +113,19 @@ impl<'a, B: Backend> Descent<'a, B> {
             ShardLayout::Activity(activity) => self.open_activity(activity, &cells).await?,
         }
         Ok(self.findings)
+    }
+
+    /// Reads `lookup_count` positions of each member's shard, with a reader for each thread.
+    fn read_members<R: FnMut(&Member) -> SecretBits>(
+        &mut self,
+        lookup_count: usize,
+        create_reader: impl Fn() -> R + Sync,
+    ) -> Vec<SecretBits> {
+        let session = self.backend.as_session();
+        let parallelism =
+            session.map_or(Parallelism::SEQUENTIAL, |session| session.get_parallelism());
+        let tasks = self.members.chunks(LOOKUPS_PER_TASK.div_ceil(lookup_count.max(1)));
+        let read_task = |members: &[Member]| Vec::from_iter(members.iter().map(create_reader()));
+        parallelism.map_tasks(tasks, read_task).into_iter().flatten().collect()
     }
 }

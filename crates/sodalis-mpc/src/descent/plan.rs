@@ -2,20 +2,10 @@
 
 use sodalis_sketch::ShardReader;
 
-use super::bits::{cycle_words, repeat_bits};
-use crate::{Backend, Circuit, CircuitBuilder, Goal, InputRange, Job, MpcError, SecretBits, Wire};
-
-/// Returns the goal for circuits that share their rounds and count `vote_count` votes together.
-///
-/// Below each limit, the bits that the goal adds take less time on a link of 45 MB/s than the rounds
-/// of 10 ms that it saves.
-pub(super) fn choose_goal(vote_count: usize) -> Goal {
-    match vote_count {
-        ..0x10_0000 => Goal::FewestRounds,
-        0x10_0000..0x80_0000 => Goal::FewRounds,
-        _ => Goal::FewBits,
-    }
-}
+use crate::bits::repeat_bits;
+use crate::{
+    Backend, Circuit, CircuitBuilder, Goal, InputRange, Job, MpcError, SecretBits, Session, Wire,
+};
 
 /// The bits of one circuit input, one for each cell.
 #[derive(Clone, Copy)]
@@ -26,8 +16,28 @@ pub(super) enum Input<'a> {
     Column(&'a SecretBits, usize),
     /// Each bit, repeated this many times.
     Repeated(&'a SecretBits, usize),
-    /// All words, repeated for as long as there are cells.
-    Cycled(&'a SecretBits),
+}
+
+impl Input<'_> {
+    /// See [`Job::read_input`].
+    pub fn read_words(self, cell_count: usize, range: InputRange, output: &mut [u64]) {
+        let InputRange { component_index, first_word, .. } = range;
+        match self {
+            Self::Root(readers) => {
+                readers[component_index]
+                    .read_bytes(8 * first_word, bytemuck::cast_slice_mut(output));
+            }
+            Self::Column(bits, column) => {
+                let start = column * cell_count.div_ceil(64) + first_word;
+                output
+                    .copy_from_slice(&bits.get_component(component_index)[start..][..output.len()]);
+            }
+            Self::Repeated(bits, 1) => Self::Column(bits, 0).read_words(cell_count, range, output),
+            Self::Repeated(bits, repeat_count) => {
+                repeat_bits(bits.get_component(component_index), repeat_count, first_word, output);
+            }
+        }
+    }
 }
 
 pub(super) struct PlanBuilder<'a> {
@@ -64,25 +74,20 @@ pub(super) struct Plan<'a> {
 
 impl Plan<'_> {
     fn read_input(&self, range: InputRange, output: &mut [u64]) {
-        let InputRange { input_index, component_index, first_word } = range;
-        match self.inputs[input_index] {
-            Input::Root(readers) => {
-                readers[component_index]
-                    .read_bytes(8 * first_word, bytemuck::cast_slice_mut(output));
-            }
-            Input::Column(bits, column) => {
-                let start = column * self.cell_count.div_ceil(64) + first_word;
-                output
-                    .copy_from_slice(&bits.get_component(component_index)[start..][..output.len()]);
-            }
-            Input::Repeated(bits, repeat_count) => {
-                repeat_bits(bits.get_component(component_index), repeat_count, first_word, output);
-            }
-            Input::Cycled(bits) => {
-                cycle_words(bits.get_component(component_index), first_word, output)
-            }
-        }
+        self.inputs[range.input_index].read_words(self.cell_count, range, output);
     }
+}
+
+/// Evaluates `plan` without the round of the reports. The next evaluation verifies its gates, and
+/// nothing can be opened until then.
+pub(super) async fn evaluate_unverified(
+    backend: &mut impl Backend,
+    plan: Plan<'_>,
+) -> Result<Vec<SecretBits>, MpcError> {
+    backend.as_session().into_iter().for_each(Session::withhold_reports);
+    let outputs = evaluate_plans(backend, &[plan]).await?.remove(0);
+    backend.as_session().into_iter().for_each(Session::release_reports);
+    Ok(outputs)
 }
 
 /// Evaluates `plans` in the same rounds, and returns the secret outputs of each.

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use sodalis_sketch::{DensityCheck, Layout, SecretBuffer};
 
 use super::arrivals::InputId;
-use super::bits::{gather_bits, list_set_bits};
 use super::plan::evaluate_plans;
 use super::tally::Tally;
 use super::validity::DensityEquations;
 use super::{Descent, Member};
+use crate::bits::{gather_bits, list_set_bits};
 use crate::{Backend, MpcError, SecretBits};
 
 /// How much of the root circuit is evaluated when members are added.
@@ -25,7 +25,8 @@ pub(super) enum Stage {
 
 /// The secret results of the gates on the roots of the members so far.
 pub(super) struct RootCircuit {
-    tally: Tally,
+    /// `None` if the votes are merged linearly, which must wait for the manifest.
+    tally: Option<Tally>,
     density_check: DensityCheck,
     /// The hash of each member's density residual.
     residual_hashes: BTreeMap<InputId, SecretBits>,
@@ -35,16 +36,21 @@ pub(super) struct RootCircuit {
 impl RootCircuit {
     pub fn new(layout: &Layout, shard: usize, min_reporters: usize) -> Self {
         Self {
-            tally: Tally::new(layout.get_cell_count(shard), min_reporters),
+            tally: Some(Tally::new(layout.get_cell_count(shard), min_reporters)),
             density_check: layout.get_density_check(shard),
             residual_hashes: BTreeMap::new(),
             is_closed: false,
         }
     }
 
+    /// Leaves the votes to the linear merge, if `is_linear`.
+    pub fn with_linear_merge(self, is_linear: bool) -> Self {
+        Self { tally: self.tally.filter(|_| !is_linear), ..self }
+    }
+
     /// Returns whether a layer without new members has anything to compute.
     pub fn can_advance(&self, stage: Stage) -> bool {
-        self.tally.can_advance(stage)
+        self.tally.as_ref().is_some_and(|tally| tally.can_advance(stage))
     }
 
     /// Returns whether adding the missing ones yields the circuit of exactly `members`.
@@ -72,9 +78,14 @@ impl RootCircuit {
         self.is_closed = stage != Stage::Open;
         let equations = DensityEquations::read_members::<B>(&self.density_check, members);
         let roots: Vec<_> = members.iter().map(|member| &member.readers[..]).collect();
-        let (plan, output_counts) = self.tally.plan_layers(&roots, stage);
-        let mut outputs = evaluate_plans(backend, &[equations.plan_residuals(), plan]).await?;
-        self.tally.store_outputs(&output_counts, outputs.remove(1));
+        let (plan, output_counts) =
+            self.tally.as_ref().map(|tally| tally.plan_layers(&roots, stage)).unzip();
+        let plans: Vec<_> = [equations.plan_residuals()].into_iter().chain(plan).collect();
+        let mut outputs = evaluate_plans(backend, &plans).await?;
+        drop(plans);
+        if let Some((tally, output_counts)) = self.tally.as_mut().zip(output_counts) {
+            tally.store_outputs(&output_counts, outputs.remove(1));
+        }
         for (position, member) in members.iter().enumerate() {
             let hash = equations.hash_member(&outputs[0][0], position, member);
             self.residual_hashes.insert(member.id, hash);
@@ -94,11 +105,20 @@ impl<B: Backend> Descent<'_, B> {
         self.complete_root(&mut root).await?;
         let hashes: Vec<_> =
             self.members.iter().map(|member| &root.residual_hashes[&member.id]).collect();
-        if !self.remove_invalid_members(&hashes).await?.is_empty() {
-            root = RootCircuit::new(layout, self.shard, self.min_reporters);
-            self.complete_root(&mut root).await?;
-        }
-        let opened = self.backend.open(&[root.tally.get_released_cells()]).await?;
+        let releases = Vec::from_iter(root.tally.as_ref().map(Tally::get_released_cells));
+        let opened = match self.open_if_valid(&hashes, &releases).await? {
+            _ if releases.is_empty() => {
+                return self.open_linear_root(layout.get_cell_count(self.shard)).await;
+            }
+            Ok(opened) => opened,
+            Err(_) => {
+                let mut root = RootCircuit::new(layout, self.shard, self.min_reporters);
+                self.complete_root(&mut root).await?;
+                self.backend
+                    .open(&Vec::from_iter(root.tally.as_ref().map(Tally::get_released_cells)))
+                    .await?
+            }
+        };
         Ok(list_set_bits(&opened[0]).collect())
     }
 
@@ -108,16 +128,33 @@ impl<B: Backend> Descent<'_, B> {
     }
 
     /// Returns each member's votes for `cells`.
-    pub(super) fn read_cells(&self, cell_count: usize, cells: &[usize]) -> Vec<SecretBits> {
-        let mut scratch = SecretBuffer::new_zeroed(cell_count / 8);
-        let read_votes = |member: &Member| {
-            let mut votes = SecretBits::new_zeroed(B::COMPONENT_COUNT, cells.len());
-            for (component, reader) in member.readers.iter().enumerate() {
-                let root = reader.view_cells(cells, &mut scratch);
-                gather_bits(root, cells, votes.get_component_mut(component));
+    pub(super) fn read_cells(&mut self, cell_count: usize, cells: &[usize]) -> Vec<SecretBits> {
+        self.read_roots(cell_count, cells, cells.len(), |root, votes| {
+            gather_bits(root, cells, votes)
+        })
+    }
+
+    /// Returns for each member the `bit_count` bits that `gather` writes for each component of its
+    /// root, in which only the aligned 128 cells around each of `cells` are valid.
+    pub(super) fn read_roots(
+        &mut self,
+        cell_count: usize,
+        cells: &[usize],
+        bit_count: usize,
+        gather: impl Fn(&[u8], &mut [u64]) + Sync,
+    ) -> Vec<SecretBits> {
+        self.read_members(cells.len(), || {
+            let (gather, mut scratch) = (&gather, SecretBuffer::new_zeroed(cell_count / 8));
+            move |member: &Member| {
+                let mut votes = SecretBits::new_zeroed(B::COMPONENT_COUNT, bit_count);
+                for (component, reader) in member.readers.iter().enumerate() {
+                    gather(
+                        reader.view_cells(cells, &mut scratch),
+                        votes.get_component_mut(component),
+                    );
+                }
+                votes
             }
-            votes
-        };
-        self.members.iter().map(read_votes).collect()
+        })
     }
 }

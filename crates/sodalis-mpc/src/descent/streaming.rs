@@ -3,15 +3,16 @@
 use std::pin::pin;
 
 use futures::Stream;
-use sodalis_sketch::{Findings, Layout, ShardInput, open_component};
+use sodalis_sketch::{Findings, Layout, Parallelism, ShardInput, open_component};
 
 use super::arrivals::{Arrivals, InputEvent, InputId, Manifest};
+use super::method::{Cells, count_prepared_cells};
 use super::root::{RootCircuit, Stage};
 use super::{Descent, Member};
 use crate::{Channel, MpcError, PartyIndex, Session};
 
 /// The public inputs of an evaluation that are known before the epoch closes, other than the layout.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub struct EvaluationParameters {
     /// The number of votes that releases a cell; at least 1.
     pub min_reporters: usize,
@@ -19,6 +20,11 @@ pub struct EvaluationParameters {
     pub member_count: usize,
     /// Identifies the configuration and the epoch.
     pub context: [u8; 32],
+    /// Whether the epoch is still open, so that there is time to prepare cells for the levels. They
+    /// are prepared if all three parties say so.
+    pub has_idle_time: bool,
+    /// This party's threads for the shard.
+    pub parallelism: Parallelism,
 }
 
 /// Merges `shard` with the two other parties.
@@ -33,16 +39,26 @@ pub async fn evaluate_shard(
     parameters: &EvaluationParameters,
     events: impl Stream<Item = InputEvent>,
 ) -> Result<Findings, MpcError> {
-    let EvaluationParameters { min_reporters, member_count, context } = *parameters;
+    let EvaluationParameters { min_reporters, member_count, context, has_idle_time, parallelism } =
+        *parameters;
     let mut hasher = blake3::Hasher::new_derive_key("sodalis shard evaluation v2");
     hasher.update(&context).update(&layout.get_digest());
     for value in [shard, min_reporters, member_count] {
         hasher.update(&(value as u64).to_le_bytes());
     }
-    let mut session = Session::start_on_channel(channel, party, hasher.finalize().as_bytes())?;
+    let session = Session::start_on_channel(channel, party, hasher.finalize().as_bytes())?;
+    let mut session = session.with_parallelism(parallelism);
 
     session.withhold_reports();
-    let mut root = RootCircuit::new(layout, shard, min_reporters);
+    let cell_count =
+        count_prepared_cells(&layout.get_shard_layout(shard), member_count, min_reporters);
+    if cell_count > 0 && agree_on_idle_time(&mut session, has_idle_time).await? {
+        session.prepare_cells(member_count, cell_count).await?;
+    }
+    let is_linear = Cells::RootBlocks.is_merged_linearly(member_count, min_reporters);
+    let create_root =
+        || RootCircuit::new(layout, shard, min_reporters).with_linear_merge(is_linear);
+    let mut root = create_root();
     let arrivals = Arrivals::new(party, member_count);
     let Manifest { digest, inputs } =
         run_early_steps(&mut session, &mut root, layout, shard, arrivals, events).await?;
@@ -50,7 +66,7 @@ pub async fn evaluate_shard(
     session.bind_inputs(&[digest]);
     if !root.can_complete(&members) {
         session.discard_unverified_gates()?;
-        root = RootCircuit::new(layout, shard, min_reporters);
+        root = create_root();
     }
     if root.has_remaining_gates(&members) {
         // A malicious party could have announced the manifest to only one of its peers.
@@ -60,6 +76,15 @@ pub async fn evaluate_shard(
     Descent::new(&mut session, shard, min_reporters, digest, members)
         .merge_shard(layout, root)
         .await
+}
+
+async fn agree_on_idle_time<C: Channel>(
+    session: &mut Session<C>,
+    has_idle_time: bool,
+) -> Result<bool, MpcError> {
+    session.send_announcement(&[has_idle_time.into()])?;
+    let announcements = session.receive_announcements().await?;
+    Ok(has_idle_time && announcements.iter().all(|payload| **payload == [1]))
 }
 
 /// Adds batches to `root` until all parties have the same manifest.

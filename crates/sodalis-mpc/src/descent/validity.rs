@@ -9,7 +9,7 @@ use sodalis_sketch::{DensityCheck, InvalidShard};
 use super::frontier::Frontier;
 use super::plan::{Input, Plan, PlanBuilder};
 use super::{Descent, Member};
-use crate::{Backend, Goal, MpcError, SecretBits};
+use crate::{Backend, ConditionalOpening, Goal, MpcError, SecretBits};
 
 const HASH_BIT_COUNT: usize = 128;
 const FINGERPRINT_BIT_COUNT: usize = 8;
@@ -78,26 +78,25 @@ impl Frontier {
 }
 
 impl<B: Backend> Descent<'_, B> {
-    /// Applies [`Self::remove_invalid_members`] to the outputs of [`Frontier::plan_row_check`].
-    pub(super) async fn check_rows(
-        &mut self,
-        residuals: &[SecretBits],
-    ) -> Result<Vec<usize>, MpcError> {
+    /// Returns the hash of each output of [`Frontier::plan_row_check`].
+    pub(super) fn hash_row_residuals(&self, residuals: &[SecretBits]) -> Vec<SecretBits> {
         // Other members' votes select the nodes, so the key must depend on all inputs.
         let hash =
             |words: &[u64], hash: &mut [u64]| hash_linearly(&self.manifest_hash, words, hash);
-        let hashes: Vec<_> =
-            residuals.iter().map(|bits| bits.map_components(HASH_BIT_COUNT, hash)).collect();
-        self.remove_invalid_members(&hashes.iter().collect::<Vec<_>>()).await
+        residuals.iter().map(|bits| bits.map_components(HASH_BIT_COUNT, hash)).collect()
     }
 
-    /// Opens the hash of each member's residual. Names and removes the members whose hash is not
-    /// zero, and returns their former positions in descending order.
-    pub(super) async fn remove_invalid_members(
+    /// Opens the hash of each member's residual, and `values` if all are zero. Otherwise names and
+    /// removes the members whose hash is not, and returns their former positions in descending order.
+    pub(super) async fn open_if_valid(
         &mut self,
         hashes: &[&SecretBits],
-    ) -> Result<Vec<usize>, MpcError> {
-        let opened = self.backend.open(hashes).await?;
+        values: &[&SecretBits],
+    ) -> Result<Result<Vec<Vec<u64>>, Vec<usize>>, MpcError> {
+        let opened = match self.backend.open_if_zero(hashes, values).await? {
+            ConditionalOpening::Values(values) => return Ok(Ok(values)),
+            ConditionalOpening::Conditions(hashes) => hashes,
+        };
         let is_invalid = |&position: &usize| opened[position].iter().any(|&word| word != 0);
         let positions: Vec<usize> = (0..hashes.len()).rev().filter(is_invalid).collect();
         for &position in &positions {
@@ -107,7 +106,7 @@ impl<B: Backend> Descent<'_, B> {
                 .push(InvalidShard { contributor_index, shard: self.shard });
         }
         self.findings.invalid_shards.sort();
-        Ok(positions)
+        Ok(Err(positions))
     }
 }
 

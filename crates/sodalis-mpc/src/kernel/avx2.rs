@@ -158,6 +158,21 @@ impl FieldInstructions for Avx2 {
         // SAFETY: SSE2 is part of x86-64.
         unsafe { _mm_bslli_si128::<8>(packed) }
     }
+
+    #[inline(always)]
+    fn interleave_halves(self, even: __m128i, odd: __m128i) -> [__m128i; 2] {
+        // SAFETY: SSE2 is part of x86-64.
+        unsafe { [_mm_unpacklo_epi64(even, odd), _mm_unpackhi_epi64(even, odd)] }
+    }
+
+    #[inline(always)]
+    fn shift_halves(self, packed: __m128i, bit_count: i32) -> [__m128i; 2] {
+        // SAFETY: SSE2 is part of x86-64.
+        unsafe {
+            let (left, right) = (_mm_cvtsi32_si128(bit_count), _mm_cvtsi32_si128(64 - bit_count));
+            [_mm_sll_epi64(packed, left), _mm_srl_epi64(packed, right)]
+        }
+    }
 }
 
 impl FieldInstructions for Avx2Vpclmul {
@@ -190,5 +205,20 @@ impl FieldInstructions for Avx2Vpclmul {
     fn shift_half_left(self, packed: __m256i) -> __m256i {
         // SAFETY: `self` implies AVX2.
         unsafe { _mm256_bslli_epi128::<8>(packed) }
+    }
+
+    #[inline(always)]
+    fn interleave_halves(self, even: __m256i, odd: __m256i) -> [__m256i; 2] {
+        // SAFETY: `self` implies AVX2.
+        unsafe { [_mm256_unpacklo_epi64(even, odd), _mm256_unpackhi_epi64(even, odd)] }
+    }
+
+    #[inline(always)]
+    fn shift_halves(self, packed: __m256i, bit_count: i32) -> [__m256i; 2] {
+        // SAFETY: `self` implies AVX2.
+        unsafe {
+            let (left, right) = (_mm_cvtsi32_si128(bit_count), _mm_cvtsi32_si128(64 - bit_count));
+            [_mm256_sll_epi64(packed, left), _mm256_srl_epi64(packed, right)]
+        }
     }
 }

@@ -143,4 +143,19 @@ impl FieldInstructions for Avx512 {
         // SAFETY: `self` implies AVX-512BW.
         unsafe { _mm512_bslli_epi128::<8>(packed) }
     }
+
+    #[inline(always)]
+    fn interleave_halves(self, even: __m512i, odd: __m512i) -> [__m512i; 2] {
+        // SAFETY: `self` implies AVX-512F.
+        unsafe { [_mm512_unpacklo_epi64(even, odd), _mm512_unpackhi_epi64(even, odd)] }
+    }
+
+    #[inline(always)]
+    fn shift_halves(self, packed: __m512i, bit_count: i32) -> [__m512i; 2] {
+        // SAFETY: `self` implies AVX-512F.
+        unsafe {
+            let (left, right) = (_mm_cvtsi32_si128(bit_count), _mm_cvtsi32_si128(64 - bit_count));
+            [_mm512_sll_epi64(packed, left), _mm512_srl_epi64(packed, right)]
+        }
+    }
 }

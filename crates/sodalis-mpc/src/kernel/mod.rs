@@ -41,6 +41,12 @@ pub(crate) trait FieldInstructions: Copy {
 
     /// Shifts each lane left by 64 bits.
     fn shift_half_left(self, packed: Self::Packed) -> Self::Packed;
+
+    /// Returns in each lane the low halves of both arguments, and then their high halves.
+    fn interleave_halves(self, even: Self::Packed, odd: Self::Packed) -> [Self::Packed; 2];
+
+    /// Shifts each half left by `bit_count`, from 1 to 63. Returns the result and the overflow.
+    fn shift_halves(self, packed: Self::Packed, bit_count: i32) -> [Self::Packed; 2];
 }
 
 /// Adds the byte-wise instructions to those for GF(2^128).

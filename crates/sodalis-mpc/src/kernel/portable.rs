@@ -111,4 +111,14 @@ impl FieldInstructions for Portable {
     fn shift_half_left(self, [low, _]: [u64; 2]) -> [u64; 2] {
         [0, low]
     }
+
+    #[inline(always)]
+    fn interleave_halves(self, even: [u64; 2], odd: [u64; 2]) -> [[u64; 2]; 2] {
+        [[even[0], odd[0]], [even[1], odd[1]]]
+    }
+
+    #[inline(always)]
+    fn shift_halves(self, packed: [u64; 2], bit_count: i32) -> [[u64; 2]; 2] {
+        [packed.map(|half| half << bit_count), packed.map(|half| half >> (64 - bit_count))]
+    }
 }

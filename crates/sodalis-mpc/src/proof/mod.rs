@@ -26,9 +26,11 @@ pub(crate) use field::Element;
 pub(crate) use planes::Group;
 pub(crate) use prover::{Prover, ProverInput};
 pub(crate) use transcript::Transcript;
-pub(crate) use verifier::{EquationShare, VerifierInput, check_equations, compute_equation_shares};
+pub(crate) use verifier::{
+    EquationShare, VerifierInput, check_equations, compute_equation_shares, fold_claim,
+};
 
-use crate::kernel::InstructionSet;
+use crate::kernel::{InstructionSet, Kernel, dispatch};
 use crate::keys::Key;
 use field::{Row, compute_powers, multiply_elements};
 
@@ -61,15 +63,19 @@ pub(crate) fn count_challenges(group_count: usize) -> usize {
     list_batches(group_count).flat_map(|batch| batch.list_message_lengths()).count()
 }
 
+pub(crate) fn multiply_scalars(kernel: Kernel, left: Element, right: Element) -> Element {
+    dispatch!(kernel, |isa| multiply_elements(isa, left, right))
+}
+
 /// Returns the right verifier's share of the proof.
-pub(crate) fn generate_pads(right_key: &Key, group_count: usize) -> SecretBuffer<Element> {
-    let mut pads = SecretBuffer::new_zeroed(count_proof_elements(group_count));
+pub(crate) fn generate_pads(right_key: &Key, element_count: usize) -> SecretBuffer<Element> {
+    let mut pads = SecretBuffer::new_zeroed(element_count);
     right_key.derive_bytes("pads", 0, bytemuck::cast_slice_mut(&mut pads));
     pads
 }
 
 /// Returns one verifier's shares of the masks of the final `u` and `v`.
-fn generate_masks(key: &Key, batch_index: usize) -> [Element; 2] {
+pub(crate) fn generate_masks(key: &Key, batch_index: usize) -> [Element; 2] {
     let mut masks = [Element::ZERO; 2];
     key.derive_bytes("masks", batch_index, bytemuck::bytes_of_mut(&mut masks));
     masks

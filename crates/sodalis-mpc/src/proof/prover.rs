@@ -62,8 +62,8 @@ impl Prover {
         if self.rows.len() < row_count {
             self.rows = SecretBuffer::new_zeroed(row_count);
         }
-        let pads = generate_pads(right_key, group_count);
-        let mut padded_messages = Vec::with_capacity(count_proof_elements(group_count));
+        let pads = generate_pads(right_key, count_proof_elements(group_count));
+        let mut padded_messages = Vec::with_capacity(pads.len());
         let mut send_message = |message: &[Element]| {
             let start = padded_messages.len();
             padded_messages.extend(message.iter().zip(&pads[start..]).map(|(&a, &b)| a + b));

@@ -52,7 +52,7 @@ impl Statement {
         assert!(
             challenges == proof.challenges && challenges.len() == count_challenges(group_count)
         );
-        let pads = generate_pads(&keys[1], group_count);
+        let pads = generate_pads(&keys[1], count_proof_elements(group_count));
         let [left, right] = [0, 1].map(|verifier| {
             let input = VerifierInput {
                 operands: self.operands.each_ref().map(|shares| &*shares[verifier]),
@@ -67,7 +67,7 @@ impl Statement {
             bytemuck::cast_slice(&left),
             bytemuck::cast_slice(&right),
         ];
-        (check_equations(kernel, [&left, &right]), messages.concat())
+        (check_equations([&left, &right], |u, v| multiply_scalars(kernel, u, v)), messages.concat())
     }
 }
 
@@ -129,7 +129,8 @@ fn challenges_depend_on_every_input_of_the_transcript() {
 #[test]
 fn no_pad_or_mask_is_used_twice() {
     let key = Key::generate_random();
-    let mut elements = generate_pads(&key, 3 * MAX_BATCH_GROUP_COUNT).to_vec();
+    let mut elements =
+        generate_pads(&key, count_proof_elements(3 * MAX_BATCH_GROUP_COUNT)).to_vec();
     elements.extend((0..3).flat_map(|batch_index| generate_masks(&key, batch_index)));
     let distinct: BTreeSet<_> = elements.iter().map(|element| element.0).collect();
     assert_eq!(distinct.len(), elements.len());

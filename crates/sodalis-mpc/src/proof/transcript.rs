@@ -35,14 +35,14 @@ impl Transcript {
         self.challenges
     }
 
-    pub(super) fn derive_challenge(&mut self, padded_message: &[Element]) -> Element {
+    pub fn derive_challenge(&mut self, padded_message: &[Element]) -> Element {
         self.absorb_bytes(bytemuck::cast_slice(padded_message));
         let challenge = bytemuck::pod_read_unaligned(&self.state[..size_of::<Element>()]);
         self.challenges.push(challenge);
         challenge
     }
 
-    pub(super) fn into_challenges(self) -> Vec<Element> {
+    pub fn into_challenges(self) -> Vec<Element> {
         self.challenges
     }
 

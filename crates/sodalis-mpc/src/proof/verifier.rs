@@ -25,9 +25,9 @@ pub(crate) struct VerifierInput<'a> {
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct EquationShare {
-    u: Element,
-    v: Element,
-    product: Element,
+    pub u: Element,
+    pub v: Element,
+    pub product: Element,
 }
 
 /// Returns this verifier's share for each batch. `key` is its key for this proof.
@@ -54,13 +54,33 @@ pub(crate) fn compute_equation_shares(
     shares
 }
 
-/// Returns whether the final equation of every batch holds.
-pub(crate) fn check_equations(kernel: Kernel, shares: [&[EquationShare]; 2]) -> bool {
+/// Returns whether every final equation holds in the field of `multiply`.
+pub(crate) fn check_equations(
+    shares: [&[EquationShare]; 2],
+    multiply: impl Fn(Element, Element) -> Element,
+) -> bool {
     shares[0].iter().zip(shares[1]).all(|(left, right)| {
-        let product =
-            dispatch!(kernel, |isa| multiply_elements(isa, left.u + right.u, left.v + right.v));
-        product == left.product + right.product
+        multiply(left.u + right.u, left.v + right.v) == left.product + right.product
     })
+}
+
+/// Turns a share of an inner product into one of the final equation's product. `messages` has a
+/// pair for each of `challenges`: those of the halvings, then that of the masks.
+pub(crate) fn fold_claim(
+    mut claim: Element,
+    messages: &[Element],
+    challenges: &[Element],
+    multiply: impl Fn(Element, Element) -> Element,
+) -> Element {
+    for (index, (&[first, quadratic], &challenge)) in
+        messages.as_chunks().0.iter().zip(challenges).enumerate()
+    {
+        let is_halving = index + 1 < challenges.len();
+        let [constant, linear] =
+            if is_halving { [first, claim + quadratic] } else { [claim, first] };
+        claim = constant + multiply(challenge, linear + multiply(challenge, quadratic));
+    }
+    claim
 }
 
 /// A coefficient for each bit of a batch, as a product of four factors.
@@ -90,16 +110,8 @@ fn evaluate_batch<I: InstructionSet>(
         lanes: &weights.lanes,
         bits: &basis.product[0],
     };
-    let mut claim = sum_bits(isa, input.products, &product_coefficients)
+    let claim = sum_bits(isa, input.products, &product_coefficients)
         + compute_inner_product(isa, &Row(*evaluations), &basis.product[1]);
-    let evaluate_quadratic = |[constant, linear, quadratic]: [Element; 3], argument| {
-        constant
-            + multiply_elements(isa, argument, linear + multiply_elements(isa, argument, quadratic))
-    };
-    let (&[cross_term, mask_product], rounds) = messages.as_chunks().0.split_last().expect("masks");
-    for (&[constant, quadratic], &challenge) in rounds.iter().zip(round_challenges) {
-        claim = evaluate_quadratic([constant, claim + quadratic, quadratic], challenge);
-    }
 
     // The folded u and v. The rounds pair the blocks, then the groups, then the lanes.
     let folds: Vec<_> = round_challenges.iter().map(|&r| [Element::ONE + r, r]).collect();
@@ -122,7 +134,9 @@ fn evaluate_batch<I: InstructionSet>(
             + multiply_elements(isa, mask_challenge, u_mask),
         v: sum_bits(isa, input.operands[1], &v_coefficients)
             + multiply_elements(isa, mask_challenge, v_mask),
-        product: evaluate_quadratic([claim, cross_term, mask_product], mask_challenge),
+        product: fold_claim(claim, messages, &input.challenges[2..], |left, right| {
+            multiply_elements(isa, left, right)
+        }),
     }
 }
 

@@ -1,7 +1,10 @@
 //! One party's side of the three-party protocol.
 
 mod announcement;
+mod branches;
 mod chunk;
+mod conditional_opening;
+mod linear_merge;
 mod opening;
 mod peers;
 mod pipeline;
@@ -9,10 +12,16 @@ mod report;
 mod segment;
 #[cfg(test)]
 mod tests;
+mod word_pipeline;
+
+use sodalis_sketch::Parallelism;
 
 use crate::keys::Key;
+use crate::linear::CellSupply;
 use crate::proof::Prover;
-use crate::{Backend, Channel, Job, Kernel, MpcError, PartyIndex, SecretBits};
+use crate::{Backend, Channel, ConditionalOpening, Job, Kernel, MpcError, PartyIndex, SecretBits};
+pub(crate) use branches::BranchChannel;
+pub(crate) use linear_merge::{CheckJob, Votes};
 use peers::Peers;
 use pipeline::Pipeline;
 use report::Report;
@@ -21,7 +30,11 @@ use report::Report;
 pub struct Session<C> {
     peers: Peers<C>,
     kernel: Kernel,
+    parallelism: Parallelism,
     prover: Prover,
+    supply: Option<CellSupply>,
+    /// Public randomness that no party knew while inputs could still change.
+    coin: Option<Key>,
     /// Hash chains over the context and the gate messages sent and received. The context commits to
     /// the inputs, so a prover that supplies one cannot choose it after it knows a challenge.
     sent_digest: [u8; 32],
@@ -35,6 +48,8 @@ pub struct Session<C> {
     is_aborted: bool,
     #[cfg(test)]
     gate_fault: Option<chunk::GateFault>,
+    #[cfg(test)]
+    word_fault: Option<word_pipeline::WordFault>,
 }
 
 impl<C: Channel> Session<C> {
@@ -60,9 +75,15 @@ impl<C: Channel> Session<C> {
         context: &[u8; 32],
         keys: [Key; 2],
     ) -> Result<Self, MpcError> {
-        let peers = Peers::send_setup(channel, party, context, keys)?;
-        Ok(Self {
+        Ok(Self::new(Peers::send_setup(channel, party, context, keys)?))
+    }
+
+    fn new(peers: Peers<C>) -> Self {
+        Self {
             kernel: Kernel::detect_fastest(),
+            parallelism: Parallelism::SEQUENTIAL,
+            supply: None,
+            coin: None,
             prover: Prover::new(),
             sent_digest: peers.context_digest,
             received_digest: peers.context_digest,
@@ -73,7 +94,9 @@ impl<C: Channel> Session<C> {
             is_aborted: false,
             #[cfg(test)]
             gate_fault: None,
-        })
+            #[cfg(test)]
+            word_fault: None,
+        }
     }
 
     /// Replaces the fastest kernel, for tests and benchmarks. The messages do not depend on it.
@@ -81,9 +104,28 @@ impl<C: Channel> Session<C> {
         Self { kernel, ..self }
     }
 
+    /// Lets word gates use several threads. The messages do not depend on it.
+    pub fn with_parallelism(self, parallelism: Parallelism) -> Self {
+        Self { parallelism, ..self }
+    }
+
+    pub(crate) fn get_parallelism(&self) -> Parallelism {
+        self.parallelism
+    }
+
     fn take_index(&mut self) -> usize {
         self.index_count += 1;
         self.index_count
+    }
+
+    async fn begin_opening(&mut self) -> Result<(), MpcError> {
+        self.begin_operation()?;
+        assert!(
+            !self.is_withholding_reports && self.reports[0].is_empty(),
+            "an opening precedes the verification of its gates"
+        );
+        // Nothing may be sent to peers whose context has not been compared.
+        self.peers.receive_keys().await.map(drop)
     }
 
     fn begin_operation(&mut self) -> Result<(), MpcError> {
@@ -105,13 +147,25 @@ impl<C: Channel> Backend for Session<C> {
     }
 
     async fn open(&mut self, values: &[&SecretBits]) -> Result<Vec<Vec<u64>>, MpcError> {
-        self.begin_operation()?;
-        assert!(
-            !self.is_withholding_reports && self.reports[0].is_empty(),
-            "an opening precedes the verification of its gates"
-        );
-        let opened = opening::open_values(&mut self.peers, values).await?;
+        self.begin_opening().await?;
+        let opening = opening::send_results(&mut self.peers, values)?;
+        let opened = opening::split_values(opening.receive_words(&mut self.peers).await?, values);
         self.is_aborted = false;
         Ok(opened)
+    }
+
+    async fn open_if_zero(
+        &mut self,
+        conditions: &[&SecretBits],
+        values: &[&SecretBits],
+    ) -> Result<ConditionalOpening, MpcError> {
+        self.begin_opening().await?;
+        let opened = self.open_conditionally(conditions, values).await?;
+        self.is_aborted = false;
+        Ok(opened)
+    }
+
+    fn as_session(&mut self) -> Option<&mut Session<impl Channel>> {
+        Some(self)
     }
 }

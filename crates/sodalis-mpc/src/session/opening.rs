@@ -13,6 +13,7 @@ pub(super) struct OpeningKinds(MessageKind, MessageKind);
 impl OpeningKinds {
     /// Uniform bits, which may be opened before the gates are verified.
     pub const PADDED: Self = Self(MessageKind::PaddedOpening, MessageKind::PaddedOpeningDigest);
+    pub const COIN: Self = Self(MessageKind::Coin, MessageKind::CoinDigest);
     const RESULT: Self = Self(MessageKind::Opening, MessageKind::OpeningDigest);
 }
 
@@ -55,22 +56,27 @@ impl PendingOpening {
     }
 }
 
-/// The only step that reveals anything.
-pub(super) async fn open_values<C: Channel>(
-    peers: &mut Peers<C>,
-    values: &[&SecretBits],
-) -> Result<Vec<Vec<u64>>, MpcError> {
-    // Nothing may be sent to peers whose context has not been compared.
-    peers.receive_keys().await?;
-    let components = [0, 1].map(|index| concatenate_components(values, index));
-    let opening = PendingOpening::send_components(peers, OpeningKinds::RESULT, components)?;
-    let mut words = opening.receive_words(peers).await?.into_iter();
+/// Splits the opened `words` into one vector for each of `values`.
+pub(super) fn split_values(words: Vec<u64>, values: &[&SecretBits]) -> Vec<Vec<u64>> {
+    let mut words = words.into_iter();
     let take_value =
         |value: &&SecretBits| words.by_ref().take(value.get_component(0).len()).collect();
-    Ok(values.iter().map(take_value).collect())
+    values.iter().map(take_value).collect()
 }
 
-fn concatenate_components(values: &[&SecretBits], component_index: usize) -> Zeroizing<Vec<u64>> {
+/// Every gate on which `values` depend must have been verified.
+pub(super) fn send_results<C: Channel>(
+    peers: &mut Peers<C>,
+    values: &[&SecretBits],
+) -> Result<PendingOpening, MpcError> {
+    let components = [0, 1].map(|index| concatenate_components(values, index));
+    PendingOpening::send_components(peers, OpeningKinds::RESULT, components)
+}
+
+pub(super) fn concatenate_components(
+    values: &[&SecretBits],
+    component_index: usize,
+) -> Zeroizing<Vec<u64>> {
     let word_count = values.iter().map(|value| value.get_component(0).len()).sum();
     let mut words = Zeroizing::new(Vec::with_capacity(word_count));
     values.iter().for_each(|value| value.append_component(component_index, &mut words));

@@ -8,6 +8,7 @@ use bytes::Bytes;
 
 use crate::keys::{KEY_LENGTH, Key, MaskGenerator};
 use crate::message::{Links, Message};
+use crate::proof::Transcript;
 use crate::{Channel, MessageKind, MpcError, PartyIndex};
 
 const PROTOCOL_VERSION: &str = "sodalis three-party protocol v2";
@@ -38,11 +39,33 @@ impl KeyPair {
         let right = VerifierKey::from_right_key(right_key);
         Self::new(VerifierKey { key: left_key, right_commitment: right.right_commitment }, right)
     }
+
+    fn derive_branch_keys(&self, branch_index: usize) -> Self {
+        let [left, right] = [&self.left, &self.right].map(|parent| VerifierKey {
+            key: parent.key.derive_key("branch", branch_index),
+            right_commitment: parent.right_commitment,
+        });
+        Self::new(left, right)
+    }
 }
 
 impl VerifierKey {
     fn from_right_key(key: Key) -> Self {
         Self { right_commitment: *key.derive_key("commitment", 0).expose_bytes(), key }
+    }
+
+    /// `proof_index` must be unique in the session.
+    pub fn derive_proof_key(&self, proof_index: usize) -> Key {
+        self.key.derive_key("proof", proof_index)
+    }
+
+    /// This must be a left key. `gate_digest` covers the gate messages on which the proof depends.
+    pub fn start_transcript(&self, proof_index: usize, gate_digest: &[u8; 32]) -> Transcript {
+        Transcript::new(
+            self.key.derive_key("salt", proof_index),
+            &self.right_commitment,
+            gate_digest,
+        )
     }
 }
 
@@ -142,6 +165,25 @@ impl<C: Channel> Peers<C> {
     /// holders of a component know the right key of the first of them.
     pub fn get_pad_generators(&self) -> Option<[&MaskGenerator; 2]> {
         Some([&self.verifier_keys.as_ref()?.pads, &self.prover_keys.pads])
+    }
+
+    /// Returns the same peers on `channel`, with independent keys for each `branch_index`.
+    pub async fn create_branch<D>(
+        &mut self,
+        channel: D,
+        branch_index: usize,
+    ) -> Result<Peers<D>, MpcError> {
+        Ok(Peers {
+            verifier_keys: Some(self.receive_keys().await?.derive_branch_keys(branch_index)),
+            prover_keys: self.prover_keys.derive_branch_keys(branch_index),
+            links: Links(channel),
+            next: self.next,
+            previous: self.previous,
+            context_digest: self.context_digest,
+            setup_digest: self.setup_digest,
+            announced_digest: None,
+            announcements: Default::default(),
+        })
     }
 
     /// Returns the `length` bytes that follow the context digest.

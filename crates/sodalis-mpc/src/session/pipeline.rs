@@ -13,6 +13,7 @@ use zeroize::Zeroizing;
 use super::Session;
 use super::chunk::Chunk;
 use super::opening::{OpeningKinds, PendingOpening};
+use super::report::Report;
 use super::segment::{SEGMENT_WORD_COUNT, Segment};
 use crate::message::Message;
 use crate::{Channel, Job, MessageKind, MpcError, SecretBits};
@@ -255,23 +256,19 @@ impl<'a, 's, C: Channel> Pipeline<'a, 's, C> {
     }
 
     async fn send_reports(&mut self) -> Result<(), MpcError> {
-        let Session { peers, reports: [left, right], is_withholding_reports, .. } = self.session;
-        if *is_withholding_reports || left.is_empty() {
+        let Session { peers, reports, is_withholding_reports, .. } = self.session;
+        if *is_withholding_reports || reports[0].is_empty() {
             return Ok(());
         }
         // Nothing may be sent to peers whose context has not been compared.
         peers.receive_keys().await?;
-        // The right verifier of the next party is the previous party, and vice versa.
-        peers.links.send_message(peers.previous, left.encode_message())?;
-        peers.links.send_message(peers.next, right.encode_message())?;
+        Report::send_both(reports, peers)?;
         self.add_exchange(Exchange::Reports);
         Ok(())
     }
 
     async fn receive_reports(&mut self) -> Result<(), MpcError> {
         let Session { kernel, peers, reports, .. } = self.session;
-        let [left, right] = std::mem::take(reports);
-        left.check_against_peer(*kernel, &mut peers.links, peers.previous, peers.next).await?;
-        right.check_against_peer(*kernel, &mut peers.links, peers.next, peers.previous).await
+        Report::check_both(&std::mem::take(reports), *kernel, peers).await
     }
 }

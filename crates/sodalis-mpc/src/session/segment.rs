@@ -4,11 +4,10 @@ use std::ops::Range;
 
 use sodalis_sketch::SecretBuffer;
 
-use super::peers::{Peers, VerifierKey};
+use super::peers::Peers;
 use super::report::Report;
-use crate::keys::Key;
 use crate::message::{Message, decode_values};
-use crate::proof::{self, Element, Group, Prover, ProverInput, Transcript, VerifierInput};
+use crate::proof::{self, Element, Group, Prover, ProverInput, VerifierInput};
 use crate::{Channel, Kernel, MessageKind, MpcError};
 
 const GROUP_WORD_COUNT: usize = size_of::<Group>() / size_of::<u64>();
@@ -72,8 +71,8 @@ impl Segment {
             &ProverInput(
                 operands.map(|side| side.each_ref().map(|groups| self.truncate_groups(groups))),
             ),
-            &[&keys.left, &keys.right].map(|key| self.derive_proof_key(key)),
-            self.start_transcript(&keys.left, gate_digest),
+            &[&keys.left, &keys.right].map(|key| key.derive_proof_key(self.index)),
+            keys.left.start_transcript(self.index, gate_digest),
         );
         let encode_elements =
             |kind, elements| Message::concatenate_parts(kind, &[bytemuck::cast_slice(elements)]);
@@ -107,13 +106,13 @@ impl Segment {
         let keys = peers.receive_keys().await?;
 
         let challenges =
-            self.start_transcript(&keys.left, gate_digest).replay_proof(group_count, &proof);
+            keys.left.start_transcript(self.index, gate_digest).replay_proof(group_count, &proof);
         let (input, key) =
-            (self.get_shares(1, &proof, &challenges), self.derive_proof_key(&keys.left));
+            (self.get_shares(1, &proof, &challenges), keys.left.derive_proof_key(self.index));
         left_report.add_proof(kernel, input, &key, &keys.left.right_commitment);
 
-        let (challenges, key) = (decode_values(&payload), self.derive_proof_key(&keys.right));
-        let pads = proof::generate_pads(&key, group_count);
+        let (challenges, key) = (decode_values(&payload), keys.right.derive_proof_key(self.index));
+        let pads = proof::generate_pads(&key, proof.len());
         let input = self.get_shares(0, &pads, &challenges);
         right_report.add_proof(kernel, input, &key, &keys.right.right_commitment);
         Ok(())
@@ -141,17 +140,5 @@ impl Segment {
 
     fn truncate_groups<'a>(&self, groups: &'a [Group]) -> &'a [Group] {
         &groups[..self.count_groups()]
-    }
-
-    fn derive_proof_key(&self, verifier: &VerifierKey) -> Key {
-        verifier.key.derive_key("proof", self.index)
-    }
-
-    fn start_transcript(&self, left: &VerifierKey, gate_digest: &[u8; 32]) -> Transcript {
-        Transcript::new(
-            left.key.derive_key("salt", self.index),
-            &left.right_commitment,
-            gate_digest,
-        )
     }
 }

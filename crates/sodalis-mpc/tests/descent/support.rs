@@ -6,8 +6,8 @@ use rand::{Rng, SeedableRng};
 use sodalis_mpc::testing::{list_inputs, run_parties, schedule_events};
 use sodalis_mpc::{EvaluationParameters, InputEvent, evaluate_shard, merge_plaintext};
 use sodalis_sketch::{
-    Attributes, Findings, Flag, FlagSet, Layout, LayoutParameters, Measure, Port, Prefix, Protocol,
-    Report, Sketch, Vector, build_sketch, split_sketch,
+    Attributes, Findings, Flag, FlagSet, Layout, LayoutParameters, Measure, Parallelism, Port,
+    Prefix, Protocol, Report, Sketch, Vector, build_sketch, split_sketch,
 };
 
 pub struct Consortium {
@@ -33,7 +33,13 @@ impl Consortium {
     }
 
     pub fn create_parameters(&self, member_count: usize) -> EvaluationParameters {
-        EvaluationParameters { min_reporters: self.min_reporters, member_count, context: [1; 32] }
+        EvaluationParameters {
+            min_reporters: self.min_reporters,
+            member_count,
+            context: [1; 32],
+            has_idle_time: true,
+            parallelism: Parallelism::new(2),
+        }
     }
 
     pub fn build_sketches(&self, reports: &[Report]) -> Vec<Sketch> {

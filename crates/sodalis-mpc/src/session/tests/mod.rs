@@ -2,3 +2,4 @@ mod cheating;
 mod evaluation;
 mod tampering;
 mod views;
+mod word_gates;

@@ -46,7 +46,7 @@ fn visit_messages(
     for cheater in PartyIndex::ALL {
         let messages = &run_tampered(workloads, cheater, 0, |_| {})[cheater.to_usize()].messages;
         let kinds: BTreeSet<_> = messages.iter().map(|&(_, kind, _)| kind).collect();
-        let is_expected = |&kind: &_| kind != MessageKind::Announcement;
+        let is_expected = |&kind: &_| kind <= MessageKind::OpeningDigest;
         assert_eq!(kinds, MessageKind::ALL.into_iter().filter(is_expected).collect());
         for (message_index, &message) in messages.iter().enumerate() {
             check(cheater, message_index, message);
@@ -67,7 +67,6 @@ fn predict_error(
 ) -> MpcError {
     let third = find_third_party(cheater, to);
     match kind {
-        MessageKind::Announcement => unreachable!("only evaluate_shard announces inputs"),
         MessageKind::Setup if offset < 32 => MpcError::ContextMismatch { peer: cheater },
         MessageKind::Setup | MessageKind::Gate | MessageKind::Proof | MessageKind::Challenges => {
             MpcError::TranscriptMismatch { prover: cheater }
@@ -78,6 +77,7 @@ fn predict_error(
         | MessageKind::PaddedOpeningDigest
         | MessageKind::Opening
         | MessageKind::OpeningDigest => MpcError::OpeningMismatch,
+        _ => unreachable!("Boolean circuits send no {kind:?} message"),
     }
 }
 

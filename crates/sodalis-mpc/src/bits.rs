@@ -1,15 +1,13 @@
 //! Linear operations on bit vectors. Indices are public; the bits may be secret.
 
-use std::ops::Range;
-
 use zeroize::Zeroizing;
 
 #[inline]
-pub(super) fn get_bit(bytes: &[u8], index: usize) -> u64 {
+pub(crate) fn get_bit(bytes: &[u8], index: usize) -> u64 {
     u64::from(bytes[index / 8] >> (index % 8) & 1)
 }
 
-pub(super) fn list_set_bits(words: &[u64]) -> impl Iterator<Item = usize> {
+pub(crate) fn list_set_bits(words: &[u64]) -> impl Iterator<Item = usize> {
     words.iter().enumerate().flat_map(|(word_index, &word)| {
         let clear_lowest = |&bits: &u64| Some(bits & bits.wrapping_sub(1));
         std::iter::successors(Some(word), clear_lowest)
@@ -19,7 +17,7 @@ pub(super) fn list_set_bits(words: &[u64]) -> impl Iterator<Item = usize> {
 }
 
 /// Writes bit `indices[i]` of `source` to bit `i` of `output`.
-pub(super) fn gather_bits(source: &[u8], indices: &[usize], output: &mut [u64]) {
+pub(crate) fn gather_bits(source: &[u8], indices: &[usize], output: &mut [u64]) {
     for (word, indices) in output.iter_mut().zip(indices.chunks(64)) {
         *word = indices.iter().rev().fold(0, |bits, &index| bits << 1 | get_bit(source, index));
     }
@@ -27,7 +25,7 @@ pub(super) fn gather_bits(source: &[u8], indices: &[usize], output: &mut [u64]) 
 
 /// Writes the words from `first_word` on of the vector that has each bit of `source`
 /// `repeat_count` times. `repeat_count` is a power of two.
-pub(super) fn repeat_bits(
+pub(crate) fn repeat_bits(
     source: &[u64],
     repeat_count: usize,
     first_word: usize,
@@ -44,32 +42,30 @@ pub(super) fn repeat_bits(
     }
 }
 
-/// Writes the words from `first_word` on of the endless repetition of `source`.
-pub(super) fn cycle_words(source: &[u64], first_word: usize, output: &mut [u64]) {
-    let offset = first_word % source.len();
-    let (head, rest) = output.split_at_mut(output.len().min(source.len() - offset));
-    head.copy_from_slice(&source[offset..][..head.len()]);
-    rest.chunks_mut(source.len()).for_each(|words| words.copy_from_slice(&source[..words.len()]));
-}
-
-/// Writes the bits `columns` of `rows`, which have one word each, as columns padded to whole words.
+/// Writes `rows`, which have one word each, as 64 columns padded to whole words.
 #[inline(always)]
-pub(super) fn transpose_rows(rows: &[u64], columns: Range<usize>, output: &mut [u64]) {
+pub(crate) fn transpose_rows(rows: &[u64], output: &mut [u64]) {
     let block_count = rows.len().div_ceil(64);
     let mut block = Zeroizing::new([0; 64]);
     for (block_index, rows) in rows.chunks(64).enumerate() {
         block[rows.len()..].fill(0);
         block[..rows.len()].copy_from_slice(rows);
-        swap_quadrants::<32>(&mut block);
-        swap_quadrants::<16>(&mut block);
-        swap_quadrants::<8>(&mut block);
-        swap_quadrants::<4>(&mut block);
-        swap_quadrants::<2>(&mut block);
-        swap_quadrants::<1>(&mut block);
-        for (column, &word) in block[columns.clone()].iter().enumerate() {
+        transpose_square(&mut block);
+        for (column, &word) in block.iter().enumerate() {
             output[column * block_count + block_index] = word;
         }
     }
+}
+
+/// Swaps bit `j` of word `i` with bit `i` of word `j`.
+#[inline(always)]
+pub(crate) fn transpose_square(block: &mut [u64; 64]) {
+    swap_quadrants::<32>(block);
+    swap_quadrants::<16>(block);
+    swap_quadrants::<8>(block);
+    swap_quadrants::<4>(block);
+    swap_quadrants::<2>(block);
+    swap_quadrants::<1>(block);
 }
 
 /// Swaps the off-diagonal `SIZE` × `SIZE` quadrants of every square of twice that size.

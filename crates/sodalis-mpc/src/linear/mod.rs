@@ -1,0 +1,34 @@
+//! The linear merge: a test for "at least `k` votes" whose traffic does not grow with the members.
+//!
+//! Each member has a public random locator in GF(2^64). The power sums of the voters' locators are
+//! linear in the votes, so each party computes its shares of them alone. A fixed polynomial in those
+//! sums is zero below `k` votes, and otherwise almost never. Times a secret random word, that is
+//! the cell's *check*, which may be opened. This module has the arithmetic, and sends no messages.
+
+mod extension;
+mod field;
+mod gates;
+mod masked_sums;
+mod polynomial;
+mod power_sums;
+pub(crate) mod proof;
+mod shares;
+mod supply;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use field::{ROW_LENGTH, WordRow};
+pub(crate) use gates::{Continuation, Step, WordLayer};
+pub(crate) use masked_sums::MaskedRows;
+pub(crate) use polynomial::{ThresholdPolynomial, count_word_gates};
+pub(crate) use power_sums::Locators;
+pub(crate) use shares::{RandomSource, SharedWords};
+pub(crate) use supply::{CellSupply, PreparedCells, PreparedChunk};
+
+use crate::kernel::{Kernel, dispatch};
+use crate::proof::Element;
+
+/// Multiplies in the field of the proofs of word gates.
+pub(crate) fn multiply_scalars(kernel: Kernel, left: Element, right: Element) -> Element {
+    dispatch!(kernel, |isa| extension::multiply_elements(isa, left, right))
+}
