@@ -224,6 +224,8 @@ impl Session {
             min_reporters: self.context.get_consortium().get_configuration(epoch).min_reporters,
             member_count: inputs.len(),
             context: self.manifest_hash.0,
+            has_idle_time: false,
+            parallelism: sodalis_sketch::Parallelism::new(self.context.host.get_job_thread_count()),
         };
         let manifest =
             InputEvent::Manifest { manifest_hash: self.manifest_hash.0, inputs: inputs.to_vec() };

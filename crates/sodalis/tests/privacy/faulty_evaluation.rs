@@ -20,12 +20,11 @@ use crate::fixtures::{
 use crate::support::wait_until;
 
 const IPV4_SHARD: usize = 0;
-/// A shard opens the density check, then the root, and then the lower levels.
-const ROOT_OPENING_INDEX: usize = 1;
-const LOWER_OPENING_INDEX: usize = 2;
+/// A shard opens the density check together with the root, and then the lower levels.
+const LOWER_OPENING_INDEX: usize = 1;
 
 const TRANSCRIPT_MISMATCH: &str = "hold different challenges";
-const INVALID_PROOF: &str = "the proof of the AND gates";
+const INVALID_PROOF: &str = "the proof of the gates";
 const OPENING_MISMATCH: &str = "disagree on the opened component";
 const CONTEXT_MISMATCH: &str = "uses another protocol version, layout, batch, manifest or shard";
 
@@ -124,7 +123,7 @@ fn an_altered_gate_or_proof_fails_the_epoch_before_any_further_opening() {
 #[test]
 fn an_altered_opening_stops_its_recipient() {
     let mut scenario = Scenario::start_cluster();
-    for index in [0, ROOT_OPENING_INDEX, LOWER_OPENING_INDEX] {
+    for index in [0, LOWER_OPENING_INDEX] {
         for (kind, max_opening_counts) in [
             (MessageKind::Opening, [index + 2, index + 1]),
             (MessageKind::OpeningDigest, [index + 1, index + 2]),

@@ -3,3 +3,4 @@ mod evaluation;
 mod tampering;
 mod views;
 mod word_gates;
+mod word_messages;

@@ -11,11 +11,11 @@ use sodalis_sketch::Parallelism;
 use crate::keys::Key;
 use crate::linear::MaskedRows;
 use crate::session::{CheckJob, Votes};
-use crate::test_support::{CONTEXT, InterceptedChannel, read_bit};
+use crate::test_support::{CONTEXT, InterceptedChannel, build_threshold_circuit, read_bit};
 use crate::testing::{MemoryChannel, run_parties, split_words};
 use crate::{
-    Backend, Channel, CircuitBuilder, ConditionalOpening, InputRange, Job, Kernel, MessageKind,
-    MpcError, PartyIndex, SecretBits, Session,
+    Backend, Channel, CircuitBuilder, ConditionalOpening, Goal, InputRange, Job, Kernel,
+    MessageKind, MpcError, PartyIndex, SecretBits, Session,
 };
 
 /// Vectors of bits, with their three components.
@@ -134,6 +134,18 @@ pub(super) async fn run_every_operation(
                 branch.open(&[&checks]).await
             },
             async |mut branch| {
+                let (circuit, inputs) =
+                    (&build_threshold_circuit(2, 2, Goal::FewestBits), Vec::from_iter(votes));
+                // These gates are verified together with the checks.
+                branch.withhold_reports();
+                branch
+                    .evaluate(&[Job {
+                        circuit,
+                        cell_count: 64,
+                        read_input: &read_vectors(&inputs),
+                    }])
+                    .await?;
+                branch.release_reports();
                 let checks = compute_checks(&mut branch, votes, 3, 1).await?;
                 branch.open(&[&checks]).await
             },
