@@ -3,14 +3,17 @@
 use std::sync::Arc;
 
 use prometheus_client::registry::Registry;
-use sodalis_host::wait_for_termination;
+use sodalis_host::{get_compute_thread_count, wait_for_termination};
 use sodalis_ledger::Participant;
 use sodalis_net::http::create_monitoring_router;
 use sodalis_net::tls::ServerLimits;
-use sodalis_net::{Router, bind_listener};
+use sodalis_net::{Router, bind_listener, raise_descriptor_limit};
 use sodalis_protocol::Party;
 
 use crate::{Node, NodeConfig, NodeParameters};
+
+/// Each receives about 2 GB a second.
+const MAX_BULK_THREAD_COUNT: usize = 4;
 
 pub async fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     let party = Party::Group(config.group);
@@ -21,6 +24,10 @@ pub async fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         &config.data_directory,
         None,
     )?;
+    raise_descriptor_limit()?;
+    participant
+        .transport
+        .start_bulk_threads(get_compute_thread_count().div_ceil(2).min(MAX_BULK_THREAD_COUNT))?;
     let listener = bind_listener("listen", config.listen).await?;
     let http_listener = bind_listener("http_listen", config.http_listen).await?;
 

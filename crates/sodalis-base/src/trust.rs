@@ -13,6 +13,8 @@ pub struct TrustSet {
     pub authorities: Vec<(Party, String)>,
     /// The prefixes that contain each group's nodes. A group without an entry may be anywhere.
     pub networks: BTreeMap<GroupId, Vec<IpNet>>,
+    /// The most that a member sends to one group in one epoch. Its quota grows with this.
+    pub upload_bytes: usize,
 }
 
 /// A configuration history.

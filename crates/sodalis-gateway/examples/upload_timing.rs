@@ -24,10 +24,10 @@ use sodalis_generator::{
     UdpSink,
 };
 use sodalis_host::{SystemHost, get_unix_millis, start_compute_threads};
-use sodalis_net::{CallError, Client, Message, Peer, Router, Transport};
+use sodalis_net::{CallError, Client, Message, Peer, Request, Router, Transport};
 use sodalis_protocol::Party;
 use sodalis_protocol::member_api::{GetGroupStatus, GroupStatus, Submit, SubmitResponse};
-use sodalis_protocol::rpc::{Lane, Rpc, decode_value, encode_value};
+use sodalis_protocol::rpc::{Rpc, decode_value, encode_value};
 use sodalis_protocol::testing::TestConsortium;
 use tokio::sync::watch;
 
@@ -62,9 +62,7 @@ impl Transport for MockGroups {
     async fn send_request(
         &self,
         _: &Peer,
-        _: Lane,
-        method: &'static str,
-        request: Message,
+        Request { method, message: request, .. }: Request,
     ) -> Result<Message, CallError> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let body = if method == GetGroupStatus::METHOD {

@@ -39,6 +39,13 @@ pub struct GroupHealth {
 
 impl Gateway {
     pub(super) async fn poll_group(&self, group: GroupId) -> Infallible {
+        sodalis_ledger::register_group_nodes(
+            &self.client,
+            &self.get_consortium(),
+            group,
+            &Default::default(),
+            None,
+        );
         let mut node_index = self.host.generate_public_random() as usize;
         let mut failure_count = 0;
         loop {
@@ -107,6 +114,13 @@ impl Gateway {
         self.first_reported_heads.lock()[group].get_or_insert(status.head.next_epoch);
         let skew_millis = self.host.get_unix_millis() as f64 - self.clock.get_unix_millis() as f64;
         self.metrics.clock_skew_seconds.set(skew_millis / 1000.0);
+        sodalis_ledger::register_group_nodes(
+            &self.client,
+            &self.get_consortium(),
+            group,
+            &status.roster,
+            None,
+        );
         let party = Party::Group(group);
         let live_peers: Vec<_> = (status.roster.list_live_nodes())
             .map(|node| Peer { party: party.clone(), address: node.address.clone() })

@@ -188,9 +188,9 @@ fn compute_hedge_delay(size: Option<u64>, age: Age) -> Duration {
 mod tests {
     use std::sync::Arc;
 
-    use sodalis_net::{Message, TimeBudget, Transport};
+    use sodalis_net::{Message, Request, TimeBudget, Transport};
     use sodalis_protocol::Party;
-    use sodalis_protocol::rpc::{Lane, Rpc, encode_value};
+    use sodalis_protocol::rpc::{Rpc, encode_value};
     use tokio::time::Instant;
 
     use super::*;
@@ -207,9 +207,7 @@ mod tests {
         async fn send_request(
             &self,
             _: &Peer,
-            _: Lane,
-            method: &'static str,
-            _: Message,
+            Request { method, .. }: Request,
         ) -> Result<Message, CallError> {
             let batch = EntryBatch { entries: Vec::new(), next_epoch: Epoch(0) };
             let body = if method == GetEntries::METHOD { encode_value(&batch) } else { Vec::new() };

@@ -11,16 +11,14 @@ use sodalis_base::rpc::Rpc;
 use tokio::time::{Instant, sleep_until};
 
 use crate::latency::LatencyEstimate;
-use crate::message::count_bytes;
+use crate::message::{compute_deadline, count_bytes};
 use crate::rate_limiter::RateLimiter;
 use crate::timeouts::{
     INITIAL_HEDGE_DELAY, LATENCY_ESTIMATE_LIFETIME, MAX_HEDGE_DELAY, MAX_RETRY_DELAY,
-    MIN_HEDGE_DELAY, MIN_RETRY_DELAY,
+    MIN_HEDGE_DELAY, MIN_RETRY_DELAY, compute_transfer_allowance,
 };
 use crate::{CallError, Client, ErrorClass, Peer};
 
-/// A request is not hedged while it could still be in transit at this rate, 40 Mbit/s.
-const MIN_BYTES_PER_SECOND: f64 = 5e6;
 /// The retry budget of one procedure and party, over all concurrent calls.
 const RETRIES_PER_SECOND: f64 = 8.0;
 const RETRY_BURST_COUNT: f64 = 32.0;
@@ -117,9 +115,9 @@ impl Client {
     ) -> Result<T, CallError> {
         let (mut candidates, usual_latency) = self.rank_candidates(candidates, method);
         let mut hedge_delay = usual_latency.clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
-            + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
+            + compute_transfer_allowance(byte_count);
         let mut backoff = self.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        let (deadline, mut next_time) = (crate::client::compute_deadline(timeout), Instant::now());
+        let (deadline, mut next_time) = (compute_deadline(timeout), Instant::now());
         let mut attempts = FuturesUnordered::new();
         let mut last_error = None;
         let mut needs_budget = false;

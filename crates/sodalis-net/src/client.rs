@@ -5,34 +5,27 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use sodalis_base::Party;
-use sodalis_base::rpc::{Access, Lane, Rpc, decode_value, encode_value};
-use tokio::time::Instant;
+use sodalis_base::rpc::{Access, Lane, Rpc, decode_value};
+use sodalis_base::{GroupId, Party};
 
 use crate::candidates::CallStatistics;
 use crate::message::count_bytes;
+use crate::paths::{DegradedPath, NodeAddress, PathSelector};
 use crate::time_budget::{TimeBudget, run_within_budget};
-use crate::{Backoff, CallError, Message, Peer};
-
-/// A request with more goes on the bulk lane, whatever its procedure. This much fits in TCP's
-/// initial window, so it needs no extra round trip on a connection that was idle.
-const MAX_CONTROL_ATTACHMENT_BYTES: usize = 14_000;
+use crate::{Backoff, CallError, Message, Peer, Request};
 
 /// Delivers a request to the [`Router`](crate::Router) of `peer`, privately and authenticated.
 ///
-/// Concurrent calls are unordered. Dropping the future abandons the call, which may still run.
+/// Concurrent calls are unordered. Dropping the future cancels the call: its unsent bytes are
+/// discarded, and its handler is dropped unless it has finished.
 #[async_trait::async_trait]
 pub trait Transport: Send + Sync + 'static {
-    async fn send_request(
-        &self,
-        peer: &Peer,
-        lane: Lane,
-        method: &'static str,
-        request: Message,
-    ) -> Result<Message, CallError>;
+    async fn send_request(&self, peer: &Peer, request: Request) -> Result<Message, CallError>;
 
-    /// Starts to connect to `peer`, so that the first request does not wait for a handshake.
-    fn prepare_connection(&self, _peer: &Peer, _lane: Lane) {}
+    /// Returns `None` if the transport has no connections of its own.
+    fn find_path_selector(&self) -> Option<&PathSelector> {
+        None
+    }
 
     /// Returns a random number that is not secret.
     fn draw_jitter_seed(&self) -> u64 {
@@ -62,9 +55,25 @@ impl Client {
         Backoff::new(min_delay, max_delay, self.transport.draw_jitter_seed())
     }
 
-    /// See [`Transport::prepare_connection`].
+    /// Starts to connect to `peer`, so that the first request does not wait for a handshake. The
+    /// connection is kept for [`LINK_IDLE_TIMEOUT`](crate::timeouts::LINK_IDLE_TIMEOUT).
     pub fn prepare_connection(&self, peer: &Peer, lane: Lane) {
-        self.transport.prepare_connection(peer, lane);
+        if let Some(paths) = self.transport.find_path_selector() {
+            paths.prepare_connection(peer, lane);
+        }
+    }
+
+    /// Replaces the known nodes of `group`. Only these are reached through tunnels, are asked to
+    /// forward one, and get the tunnels that this process forwards.
+    pub fn set_group_nodes(&self, group: GroupId, nodes: impl IntoIterator<Item = NodeAddress>) {
+        if let Some(paths) = self.transport.find_path_selector() {
+            paths.set_group_nodes(group, nodes);
+        }
+    }
+
+    /// Returns the paths from this process that are tunnelled, slow or down.
+    pub fn list_degraded_paths(&self) -> Vec<DegradedPath> {
+        self.transport.find_path_selector().map_or(Vec::new(), PathSelector::list_degraded_paths)
     }
 
     pub async fn call_rpc<R: Rpc>(
@@ -102,25 +111,19 @@ impl Client {
         timeout: Duration,
         map: impl FnOnce(R::Response, Vec<Bytes>) -> T,
     ) -> Result<T, CallError> {
-        let is_bulk = count_bytes(&attachments) > MAX_CONTROL_ATTACHMENT_BYTES;
-        let lane = if is_bulk { Lane::Bulk } else { R::LANE };
-        let request = Message { body: encode_value(request).into(), attachments };
+        let request = Request::encode_rpc(request, attachments, timeout);
+        let deadline = request.deadline;
         let call = async {
-            let response = self.transport.send_request(peer, lane, R::METHOD, request).await?;
+            let response = self.transport.send_request(peer, request).await?;
             let decode = async move {
                 let Message { body, attachments } = check_response_size::<R>(response)?;
                 Ok(map(decode_value(&body).map_err(CallError::from_misbehavior)?, attachments))
             };
             self.run_within_budget(&peer.party, decode).await
         };
-        let result = tokio::time::timeout(timeout, call).await;
+        let result = tokio::time::timeout_at(deadline, call).await;
         result.map_err(|_| CallError::from_timeout(timeout))?
     }
-}
-
-/// Saturates at a day, so that `Duration::MAX` is a valid `timeout`.
-pub(crate) fn compute_deadline(timeout: Duration) -> Instant {
-    Instant::now() + timeout.min(Duration::from_secs(86_400))
 }
 
 fn check_response_size<R: Rpc>(response: Message) -> Result<Message, CallError> {
@@ -148,13 +151,7 @@ mod tests {
 
     #[async_trait::async_trait]
     impl Transport for OversizedResponder {
-        async fn send_request(
-            &self,
-            _: &Peer,
-            _: Lane,
-            _: &'static str,
-            _: Message,
-        ) -> Result<Message, CallError> {
+        async fn send_request(&self, _: &Peer, _: Request) -> Result<Message, CallError> {
             Ok(Message {
                 body: vec![0; Echo::MAX_FOREIGN_RESPONSE_BYTES + 1].into(),
                 attachments: Vec::new(),

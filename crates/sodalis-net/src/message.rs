@@ -5,12 +5,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use sodalis_base::rpc::{Lane, Rpc, encode_value};
 use sodalis_base::{Name, Party};
+use tokio::time::Instant;
 
+/// A request with more goes on the bulk lane, whatever its procedure. This much fits in TCP's
+/// initial window, so it needs no extra round trip on a connection that was idle.
+const MAX_CONTROL_ATTACHMENT_BYTES: usize = 14_000;
 const MAX_ERROR_TEXT_LENGTH: usize = 1000;
 
 /// A server to call. The connection fails unless its certificate belongs to `party`.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Peer {
     pub party: Party,
     /// `host:port`.
@@ -32,6 +37,39 @@ pub struct Message {
     pub body: Bytes,
     /// Bulk data, which is sent and received without a copy through the encoder.
     pub attachments: Vec<Bytes>,
+}
+
+impl Message {
+    pub fn count_bytes(&self) -> usize {
+        self.body.len() + count_bytes(&self.attachments)
+    }
+}
+
+/// An encoded call.
+#[derive(Clone)]
+pub struct Request {
+    pub lane: Lane,
+    pub method: &'static str,
+    pub message: Message,
+    /// When the caller stops waiting. The server then drops the handler.
+    pub deadline: Instant,
+}
+
+impl Request {
+    pub fn encode_rpc<R: Rpc>(request: &R, attachments: Vec<Bytes>, timeout: Duration) -> Self {
+        let is_bulk = count_bytes(&attachments) > MAX_CONTROL_ATTACHMENT_BYTES;
+        Self {
+            lane: if is_bulk { Lane::Bulk } else { R::LANE },
+            method: R::METHOD,
+            message: Message { body: encode_value(request).into(), attachments },
+            deadline: compute_deadline(timeout),
+        }
+    }
+}
+
+/// Saturates at a day, so that `Duration::MAX` is a valid `timeout`.
+pub(crate) fn compute_deadline(timeout: Duration) -> Instant {
+    Instant::now() + timeout.min(Duration::from_secs(86_400))
 }
 
 pub(crate) fn count_bytes(parts: &[Bytes]) -> usize {
@@ -97,13 +135,13 @@ impl CallError {
         Self::Unavailable(cause.to_string())
     }
 
-    /// Makes text that crosses the network safe for a log line: short, and on one line.
-    pub(crate) fn sanitize_text(mut self) -> Self {
-        if let Self::Connection(text)
-        | Self::Unauthorized(text)
-        | Self::Invalid(text)
-        | Self::Misbehaved(text)
-        | Self::Unavailable(text) = &mut self
+    /// Returns a handler's error as its caller sees it. The text is safe for a log line, and a failure
+    /// of the handler's own calls is not taken for one of this connection or this response.
+    pub fn into_remote(mut self) -> Self {
+        if matches!(self, Self::Connection(_) | Self::Timeout(_) | Self::Misbehaved(_)) {
+            self = Self::from_unavailability(self);
+        }
+        if let Self::Unauthorized(text) | Self::Invalid(text) | Self::Unavailable(text) = &mut self
         {
             text.truncate(text.floor_char_boundary(MAX_ERROR_TEXT_LENGTH));
             *text = text.replace(char::is_control, " ");

@@ -23,16 +23,16 @@ impl RateLimiter {
     /// Consumes `amount` if it is available, or returns when it will be.
     pub fn try_consume(&mut self, amount: f64) -> Result<(), Instant> {
         let mut charged = self.clone();
-        charged.charge_amount(amount, Instant::now());
-        charged.find_resume_time(Instant::now()).map_or(Ok(()), Err)?;
+        charged.charge_amount(amount, Instant::now()).map_or(Ok(()), Err)?;
         *self = charged;
         Ok(())
     }
 
-    /// Consumes `amount` at `now`, even if that exceeds the limit.
-    pub fn charge_amount(&mut self, amount: f64, now: Instant) {
+    /// Consumes `amount` at `now`, even if that exceeds the limit. Returns [`Self::find_resume_time`].
+    pub fn charge_amount(&mut self, amount: f64, now: Instant) -> Option<Instant> {
         self.due_time =
             self.due_time.max(now) + Duration::from_secs_f64(amount / self.amount_per_second);
+        self.find_resume_time(now)
     }
 
     /// Returns when the limit will be met again, if it is exceeded at `now`.

@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use sodalis_base::Party;
 use sodalis_base::rpc::{Access, Rpc, decode_value, encode_value};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{CallError, Caller, Message};
 
@@ -19,6 +20,9 @@ type ResponseFuture = BoxFuture<'static, Result<Message, CallError>>;
 type Handler = Box<dyn Fn(Caller, Message) -> ResponseFuture + Send + Sync>;
 
 /// The procedures that one process serves.
+///
+/// A handler is dropped at any `await` if its caller cancels, times out or disconnects. It must
+/// spawn work that has to finish.
 pub struct Router {
     own_party: Party,
     routes: BTreeMap<&'static str, (Access, Handler)>,
@@ -84,6 +88,23 @@ impl Router {
         }
         let (_, handler) = &self.routes[method];
         handler(caller, request).await
+    }
+
+    /// Like [`Self::handle_request`], but drops the handler at `deadline`, and starts none after it.
+    pub async fn handle_until(
+        &self,
+        caller: Caller,
+        method: &str,
+        request: Message,
+        deadline: Instant,
+    ) -> Result<Message, CallError> {
+        if Instant::now() < deadline
+            && let Ok(result) =
+                timeout_at(deadline, self.handle_request(caller, method, request)).await
+        {
+            return result;
+        }
+        Err(CallError::from_unavailability("the call's deadline has passed"))
     }
 
     pub(crate) fn authorize_caller(&self, caller: &Caller, method: &str) -> Result<(), CallError> {

@@ -14,17 +14,15 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep_until};
 
+use crate::RateLimiter;
+
 /// Bounds what a pause of the whole process during one poll costs the party.
 const MAX_CHARGE: Duration = Duration::from_millis(500);
 
 /// The time that one party's connections and handlers have run for.
 pub struct TimeBudget {
-    /// When the work so far would have finished at exactly the permitted share.
-    due_time: Mutex<Instant>,
-    /// The permitted share, in threads.
-    thread_share: f64,
-    /// A party that was idle may use its share of this duration at once.
-    burst_duration: Duration,
+    /// In seconds of one thread.
+    limiter: Mutex<RateLimiter>,
     /// Whether to charge CPU time instead of elapsed time, for two system calls a poll.
     is_cpu_time: bool,
 }
@@ -32,26 +30,30 @@ pub struct TimeBudget {
 impl Default for TimeBudget {
     /// Returns a budget of half of the threads, with a burst that is too short to cause an election.
     fn default() -> Self {
-        Self {
-            due_time: Mutex::new(Instant::now()),
-            thread_share: Handle::current().metrics().num_workers() as f64 / 2.0,
-            burst_duration: Duration::from_millis(400),
-            is_cpu_time: false,
-        }
+        let thread_share = Handle::current().metrics().num_workers() as f64 / 2.0;
+        Self::new(thread_share, 0.4 * thread_share, false)
     }
 }
 
 impl TimeBudget {
+    fn new(thread_share: f64, burst_seconds: f64, is_cpu_time: bool) -> Self {
+        Self { limiter: Mutex::new(RateLimiter::new(thread_share, burst_seconds)), is_cpu_time }
+    }
+
+    /// Returns a budget on threads that run no Raft. They compete with the compute threads, so
+    /// elapsed time would charge a party for this node's own circuits.
+    pub(crate) fn create_for_bulk(thread_share: f64) -> Self {
+        Self::new(thread_share, thread_share, true)
+    }
+
     /// Returns a group's budget on a gateway: 50 ms at once, far below the upload offset, and then
     /// a quarter of one thread. Elapsed time would depend on the member's traffic.
     pub fn create_for_gateway() -> Self {
-        let burst_duration = Duration::from_millis(200);
-        Self { thread_share: 0.25, burst_duration, is_cpu_time: true, ..Self::default() }
+        Self::new(0.25, 0.05, true)
     }
 
     fn find_resume_time(&self, now: Instant) -> Option<Instant> {
-        let due_time = *self.due_time.lock();
-        (due_time > now + self.burst_duration).then(|| due_time - self.burst_duration)
+        self.limiter.lock().find_resume_time(now)
     }
 
     fn run_and_charge<T>(&self, step: impl FnOnce() -> T) -> T {
@@ -61,8 +63,7 @@ impl TimeBudget {
             Some(cpu_start) => get_thread_cpu_time().saturating_sub(cpu_start),
             None => start.elapsed().min(MAX_CHARGE),
         };
-        let mut due_time = self.due_time.lock();
-        *due_time = start.max(*due_time) + duration.div_f64(self.thread_share);
+        self.limiter.lock().charge_amount(duration.as_secs_f64(), start);
         output
     }
 }

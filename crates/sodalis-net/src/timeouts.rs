@@ -43,7 +43,78 @@ pub const LATENCY_ESTIMATE_LIFETIME: Duration = from_millis(35_000);
 assert_increasing!(MIN_RETRY_DELAY, MIN_HEDGE_DELAY, INITIAL_HEDGE_DELAY, MAX_HEDGE_DELAY);
 assert_increasing!(MIN_RETRY_DELAY, MAX_RETRY_DELAY, MAX_HEDGE_DELAY, LATENCY_ESTIMATE_LIFETIME);
 
+/// Returns how long `byte_count` bytes may be in transit before they are sent again: 40 Mbit/s.
+pub const fn compute_transfer_allowance(byte_count: usize) -> Duration {
+    Duration::from_nanos(byte_count as u64 * 200)
+}
+
 // Connections and paths.
+
+/// While a request is arriving, the server shows this often that it is alive.
+pub const PROGRESS_NOTICE_INTERVAL: Duration = from_millis(150);
+/// A slower probe has met a queue or a retransmission, which takes Linux at least 200 ms.
+pub const STALLED_PROBE_DURATION: Duration = from_millis(180);
+/// The direct path is probed once a call has waited this long.
+pub const CALL_OVERDUE_DELAY: Duration = from_millis(200);
+pub const PATH_PROBE_INTERVAL: Duration = from_millis(250);
+/// The search for a tunnel starts once a probe has waited this long.
+pub const PATH_SILENCE_TIMEOUT: Duration = from_millis(400);
+/// A small request in a tunnel is also sent directly after this long. It bounds the delay that a
+/// faulty forwarder can add.
+pub const DIRECT_ATTEMPT_DELAY: Duration = from_millis(500);
+pub const PATH_PROBE_TIMEOUT: Duration = from_millis(800);
+/// Covers the eleven round trips of a tunnel's three handshakes and its probes.
+pub const TUNNEL_SEARCH_TIMEOUT: Duration = from_millis(1_200);
+/// A bulk request that a tunnel has not answered after this long starts a search for another.
+pub const TUNNEL_STALL_TIMEOUT: Duration = from_millis(1_500);
+pub const CONNECT_TIMEOUT: Duration = from_millis(2_000);
+pub const SILENCE_CHECK_INTERVAL: Duration = from_millis(500);
+/// A connection whose server owes a frame for this long fails.
+pub const CONNECTION_SILENCE_TIMEOUT: Duration = from_millis(2_500);
+pub const HANDSHAKE_TIMEOUT: Duration = from_millis(5_000);
+// A busy path is not taken for a silent one.
+assert_increasing!(
+    STALLED_PROBE_DURATION.saturating_add(PROGRESS_NOTICE_INTERVAL),
+    PATH_SILENCE_TIMEOUT
+);
+// A call on a blocked path gets its tunnel before its connection fails.
+assert_increasing!(
+    CALL_OVERDUE_DELAY
+        .saturating_add(PATH_SILENCE_TIMEOUT)
+        .saturating_add(TUNNEL_SEARCH_TIMEOUT)
+        .saturating_add(STALLED_PROBE_DURATION),
+    CONNECT_TIMEOUT,
+    CONNECTION_SILENCE_TIMEOUT,
+    HANDSHAKE_TIMEOUT,
+);
+assert_increasing!(
+    PATH_SILENCE_TIMEOUT,
+    DIRECT_ATTEMPT_DELAY,
+    PATH_PROBE_TIMEOUT,
+    TUNNEL_STALL_TIMEOUT
+);
+/// While there is a tunnel, both paths are probed this often.
+pub const TUNNEL_CHECK_INTERVAL: Duration = from_millis(1_000);
+pub const MAX_TUNNEL_SEARCH_INTERVAL: Duration = from_millis(4_000);
+/// A link without a connection reconnects at least this often, even without a call.
+pub const MAX_RECONNECT_DELAY: Duration = from_millis(4_000);
+pub const TCP_KEEPALIVE_DELAY: Duration = from_millis(5_000);
+pub const TCP_KEEPALIVE_INTERVAL: Duration = from_millis(1_000);
+/// A peer that accepts no batch of frames for this long is disconnected.
+pub const WRITE_TIMEOUT: Duration = from_millis(15_000);
+pub const IDLE_PING_INTERVAL: Duration = from_millis(30_000);
+/// A server closes a connection without a frame for this long.
+pub const FRAME_TIMEOUT: Duration = from_millis(40_000);
+/// A tunnel without calls ends after this long, and so does the report of a slow path.
+pub const PATH_STATE_LIFETIME: Duration = from_millis(45_000);
+pub const MAX_PATH_COMPARISON_INTERVAL: Duration = from_millis(120_000);
+/// A direct link without calls for this long closes.
+pub const LINK_IDLE_TIMEOUT: Duration = from_millis(600_000);
+assert_increasing!(
+    WRITE_TIMEOUT,
+    IDLE_PING_INTERVAL.saturating_add(SILENCE_CHECK_INTERVAL),
+    FRAME_TIMEOUT
+);
 
 // Consensus.
 

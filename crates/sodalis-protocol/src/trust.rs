@@ -25,6 +25,9 @@ impl TrustSource for Consortium {
                     trusted.networks.entry(id).or_default().extend(&group.networks);
                 }
             }
+            let sketch_bytes =
+                configuration.create_layout(configuration.first_epoch).get_sketch_size();
+            trusted.upload_bytes = trusted.upload_bytes.max(sketch_bytes);
             let listed = configuration.list_authorities().filter(|(party, _)| !is_replaced(party));
             trusted.authorities.extend(listed.map(|(party, pem)| (party, pem.to_owned())));
         }

@@ -116,6 +116,7 @@ impl Fault {
             Self::Pause => conditions.is_paused = true,
             Self::LossyNetwork => {
                 conditions.loss_probability = world.draw_number(0.01..0.2);
+                conditions.reset_probability = conditions.loss_probability / 20.0;
                 conditions.network_delay = world.draw_millis(0..=100);
             }
             Self::ClockJump => {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sodalis_net::{CallError, Client, Message, Peer, Transport};
+use sodalis_net::{CallError, Client, Message, Peer, Request, Transport};
 use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadState};
-use sodalis_protocol::rpc::{Lane, Rpc, encode_value};
+use sodalis_protocol::rpc::{Rpc, encode_value};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{GroupId, Party};
 use sodalis_sketch::Sketch;
@@ -31,9 +31,7 @@ impl Transport for MockGroup {
     async fn send_request(
         &self,
         peer: &Peer,
-        _: Lane,
-        method: &'static str,
-        message: Message,
+        Request { method, message, .. }: Request,
     ) -> Result<Message, CallError> {
         let (answer, body) = if method == Submit::METHOD {
             if !message.attachments.is_empty() {

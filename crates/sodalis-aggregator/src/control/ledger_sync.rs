@@ -75,11 +75,13 @@ pub async fn follow_other_nodes(context: Arc<NodeContext>) {
     };
     let mut versions = get_versions(&states.borrow());
     let peers = watch::Sender::new(list_other_nodes(&context));
+    register_nodes(&context);
     let update_peers = async {
         while states.changed().await.is_ok() {
             let current_versions = get_versions(&states.borrow());
             if std::mem::replace(&mut versions, current_versions) != current_versions {
                 peers.send_replace(list_other_nodes(&context));
+                register_nodes(&context);
                 connect_to_own_group(&context);
             }
         }
@@ -88,6 +90,20 @@ pub async fn follow_other_nodes(context: Arc<NodeContext>) {
         biased;
         () = update_peers => {}
         never = context.ledger.follow_peers(context.client.clone(), peers.subscribe()) => match never {},
+    }
+}
+
+fn register_nodes(context: &NodeContext) {
+    let (state, consortium) = (context.replica.get_state(), context.get_consortium());
+    for group in GroupId::ALL {
+        let (roster, own_address) = (state.get_roster(group), Some(context.address.as_str()));
+        sodalis_ledger::register_group_nodes(
+            &context.client,
+            &consortium,
+            group,
+            roster,
+            own_address,
+        );
     }
 }
 

@@ -11,8 +11,7 @@ use sodalis_collector::{CountSink, Uplink};
 use sodalis_detect::{Counter, Counts, MemberSettings};
 use sodalis_flow::FlowRecord;
 use sodalis_host::{Disk, Host, Job, SystemHost};
-use sodalis_net::{CallError, Caller, Client, Message, Peer, Router, Transport};
-use sodalis_protocol::rpc::Lane;
+use sodalis_net::{CallError, Caller, Client, Message, Peer, Request, Router, Transport};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Epoch, LossCause, Party};
 use tempfile::TempDir;
@@ -84,9 +83,7 @@ impl Transport for Link {
     async fn send_request(
         &self,
         _: &Peer,
-        _: Lane,
-        method: &'static str,
-        request: Message,
+        Request { method, message: request, .. }: Request,
     ) -> Result<Message, CallError> {
         let router = self.router.lock().clone().unwrap();
         let caller = Caller { party: get_party(), name: "edge".parse().unwrap() };

@@ -2,9 +2,9 @@
 
 use sodalis_base::trust::TrustSource;
 use sodalis_host::SystemHost;
-use sodalis_net::{CallError, Message, Transport};
+use sodalis_net::{CallError, Message, Request, Transport};
 use sodalis_protocol::ledger::Outcome;
-use sodalis_protocol::rpc::{Lane, encode_value};
+use sodalis_protocol::rpc::encode_value;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Configuration, Epoch};
 use tokio::sync::Semaphore;
@@ -22,13 +22,7 @@ struct MockGroups {
 
 #[async_trait::async_trait]
 impl Transport for MockGroups {
-    async fn send_request(
-        &self,
-        peer: &Peer,
-        _: Lane,
-        _: &'static str,
-        _: Message,
-    ) -> Result<Message, CallError> {
+    async fn send_request(&self, peer: &Peer, _: Request) -> Result<Message, CallError> {
         // Without this, a follower that accepts every response would never yield.
         tokio::task::yield_now().await;
         let is_served = self.serving_groups.iter().any(|&group| peer.party == Party::Group(group));
@@ -87,13 +81,7 @@ struct MockEndpoint {
 
 #[async_trait::async_trait]
 impl Transport for MockEndpoint {
-    async fn send_request(
-        &self,
-        peer: &Peer,
-        _: Lane,
-        _: &'static str,
-        _: Message,
-    ) -> Result<Message, CallError> {
+    async fn send_request(&self, peer: &Peer, _: Request) -> Result<Message, CallError> {
         tokio::task::yield_now().await;
         if peer.address != self.address {
             std::future::pending::<()>().await;

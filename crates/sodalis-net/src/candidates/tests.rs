@@ -3,11 +3,10 @@ use std::sync::Arc;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use sodalis_base::GroupId;
-use sodalis_base::rpc::Lane;
 
 use super::*;
 use crate::testing::Echo;
-use crate::{Message, Transport};
+use crate::{Message, Request, Transport};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -17,13 +16,7 @@ struct MockPeers(Mutex<Vec<String>>);
 
 #[async_trait::async_trait]
 impl Transport for MockPeers {
-    async fn send_request(
-        &self,
-        peer: &Peer,
-        _: Lane,
-        _: &'static str,
-        _: Message,
-    ) -> Result<Message, CallError> {
+    async fn send_request(&self, peer: &Peer, _: Request) -> Result<Message, CallError> {
         self.0.lock().push(peer.address.clone());
         tokio::time::sleep(Duration::from_millis(20)).await;
         let body = match peer.address.as_str() {

@@ -1,35 +1,38 @@
-//! Turns TCP connections into authenticated ones.
+//! Turns TCP connections and tunnels into authenticated connections.
 
 use std::io;
+use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustls::pki_types::{CertificateDer, UnixTime};
-use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{BufReader, ReadHalf, WriteHalf};
+use rustls::{AlertDescription, CommonState};
+use sodalis_base::rpc::Lane;
+use sodalis_base::{Party, PerGroup};
+use tokio::io::{AsyncRead, AsyncWrite, ReadHalf};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{TlsAcceptor, TlsConnector, server};
 
-use super::frame::create_protocol_error;
+use super::frame::{FrameHeader, FrameKind, Purpose, create_protocol_error};
 use super::metrics::TransportMetrics;
 use super::resolver::Resolver;
+use super::socket::Socket;
+use super::threads::IoThreads;
 use super::verifier::{PROTOCOL_NAME, create_configs};
+use super::writer::{Outgoing, Pacer};
 use super::{Credentials, TrustStore};
+use crate::paths::Route;
 use crate::{Caller, Peer};
 
-/// Without a buffer, rustls issues a system call for every 4 KiB.
-const READ_BUFFER_LENGTH: usize = 64 * 1024;
 /// Holds a whole batch of the writer, which then takes one system call.
-const TLS_WRITE_BUFFER_LENGTH: usize = 256 * 1024;
-/// The kernel finds a dead or restarted machine on an idle connection, without waking a process.
-const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
-    .with_time(Duration::from_secs(5))
-    .with_interval(Duration::from_secs(1))
-    .with_retries(3);
+pub const TLS_WRITE_BUFFER_LENGTH: usize = 256 * 1024;
 
-type Stream = TlsStream<BufReader<TcpStream>>;
-pub type Reader = ReadHalf<Stream>;
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+pub type Reader = ReadHalf<Box<dyn Stream>>;
+pub type ServerStream = server::TlsStream<Socket>;
 
 /// The state that all connections of a process share.
 pub struct Endpoint {
@@ -38,88 +41,142 @@ pub struct Endpoint {
     resolver: Resolver,
     pub trust: TrustStore,
     pub metrics: TransportMetrics,
-    pacing_mbit_per_second: Option<NonZeroU32>,
+    pub threads: IoThreads,
+    pacers: Option<PerGroup<Pacer>>,
 }
 
 /// An authenticated connection.
-pub struct Connection {
-    pub reader: Reader,
-    pub writer: WriteHalf<Stream>,
+pub struct Connection<S: ?Sized = dyn Stream> {
+    pub stream: Box<S>,
     pub remote: Caller,
     pub certificate: CertificateDer<'static>,
+    /// The other end of the TCP connection, which may be a forwarder.
+    pub socket_address: SocketAddr,
 }
 
 impl Endpoint {
     pub fn new(
         credentials: &Credentials,
+        own_party: Party,
         trust: TrustStore,
         pacing_mbit_per_second: Option<NonZeroU32>,
     ) -> Self {
         let (client, server) = create_configs(credentials, &trust);
-        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
         Self {
-            connector,
-            acceptor,
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
             resolver: Resolver::new(),
             trust,
             metrics: TransportMetrics::default(),
-            pacing_mbit_per_second,
+            threads: IoThreads::new(own_party),
+            pacers: pacing_mbit_per_second.map(|rate| PerGroup::from_fn(|_| Pacer::new(rate))),
         }
     }
 
-    pub async fn connect_to_peer(&self, peer: &Peer) -> io::Result<Connection> {
+    /// Returns the pacer that all bulk connections to `party` share.
+    pub fn find_pacer(&self, party: &Party) -> Option<&Pacer> {
+        let Party::Group(group) = party else { return None };
+        Some(&self.pacers.as_ref()?[*group])
+    }
+
+    pub async fn connect_on_route(&self, route: &Route, lane: Lane) -> io::Result<Connection> {
+        let socket =
+            self.open_socket(route.forwarder.as_ref().unwrap_or(&route.peer), lane).await?;
+        let address = socket.get_stream().peer_addr()?;
+        let mut carrier: Box<dyn Stream> = Box::new(socket);
+        if let Some(forwarder) = &route.forwarder {
+            let purpose = Purpose::Tunnel(route.peer.clone(), lane);
+            carrier = self.start_session(carrier, address, &forwarder.party, purpose).await?.stream;
+        }
+        self.start_session(carrier, address, &route.peer.party, Purpose::Calls(lane)).await
+    }
+
+    async fn open_socket(&self, peer: &Peer, lane: Lane) -> io::Result<Socket> {
         let mut addresses = self.resolver.resolve_peer(peer).await?;
         addresses.retain(|address| self.trust.is_allowed_address(&peer.party, address.ip()));
         if addresses.is_empty() {
             return Err(io::Error::other(format!("outside the networks of {}", peer.party)));
         }
-        let socket = TcpStream::connect(&addresses[..]).await?;
-        SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
-        let server_name = socket.peer_addr()?.ip().into();
-        let mut stream =
-            self.connector.connect(server_name, self.configure_socket(socket)?).await?;
+        let socket = Socket::new(TcpStream::connect(&addresses[..]).await?)?;
+        socket.enable_keepalive()?;
+        configure_socket(&socket, lane, self.find_pacer(&peer.party))?;
+        Ok(socket)
+    }
+
+    async fn start_session(
+        &self,
+        carrier: Box<dyn Stream>,
+        socket_address: SocketAddr,
+        party: &Party,
+        purpose: Purpose,
+    ) -> io::Result<Connection> {
+        let handshake = self.connector.connect(socket_address.ip().into(), carrier);
+        let mut stream = handshake.await.map_err(explain_handshake_error)?;
         stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_LENGTH));
-        let connection = self.identify_remote(stream.into())?;
-        if connection.remote.party != peer.party {
+        let (remote, certificate) = self.identify_remote(stream.get_ref().1)?;
+        if remote.party != *party {
             return Err(create_protocol_error(format!(
-                "the server's certificate belongs to {}, expected {}",
-                connection.remote.party, peer.party
+                "the server's certificate belongs to {}, expected {party}",
+                remote.party
             )));
         }
-        Ok(connection)
+        Outgoing::create_frame(FrameKind::Open, 0, &purpose).write_to(&mut stream).await?;
+        Ok(Connection { stream: Box::new(stream), remote, certificate, socket_address })
     }
 
-    pub async fn accept_client(&self, socket: TcpStream) -> io::Result<Connection> {
-        let mut stream = self.acceptor.accept(self.configure_socket(socket)?).await?;
+    pub async fn accept_client(
+        &self,
+        socket: TcpStream,
+    ) -> io::Result<(Connection<ServerStream>, Purpose)> {
+        let socket_address = socket.peer_addr()?;
+        let handshake = self.acceptor.accept(Socket::new(socket)?);
+        let mut stream = Box::new(handshake.await.map_err(explain_handshake_error)?);
         stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_LENGTH));
-        self.identify_remote(stream.into())
-    }
-
-    fn configure_socket(&self, socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
-        socket.set_nodelay(true)?;
-        #[cfg(target_os = "linux")]
-        {
-            // Keeps unsent data in the writer's queue, where a small message can still overtake it.
-            SockRef::from(&socket).set_tcp_notsent_lowat(TLS_WRITE_BUFFER_LENGTH as u32)?;
-            if let Some(rate) = self.pacing_mbit_per_second {
-                super::pacing::set_pacing_rate(&socket, rate)?;
-            }
+        let (remote, certificate) = self.identify_remote(stream.get_ref().1)?;
+        let header = FrameHeader::read_from(&mut stream).await?;
+        if header.kind != FrameKind::Open {
+            return Err(header.create_unexpected_error());
         }
-        Ok(BufReader::with_capacity(READ_BUFFER_LENGTH, socket))
+        let purpose: Purpose = header.read_value(&mut stream).await?;
+        let (Purpose::Calls(lane) | Purpose::Tunnel(_, lane)) = purpose;
+        configure_socket(stream.get_ref().0, lane, None)?;
+        Ok((Connection { stream, remote, certificate, socket_address }, purpose))
     }
 
-    fn identify_remote(&self, stream: Stream) -> io::Result<Connection> {
-        let (_, session) = stream.get_ref();
+    fn identify_remote(
+        &self,
+        session: &CommonState,
+    ) -> io::Result<(Caller, CertificateDer<'static>)> {
         let (Some(PROTOCOL_NAME), Some([certificate, ..])) =
             (session.alpn_protocol(), session.peer_certificates())
         else {
-            let protocol = PROTOCOL_NAME.escape_ascii();
-            return Err(create_protocol_error(format!("the peer does not speak {protocol}")));
+            return Err(create_version_error());
         };
-        let certificate = certificate.clone();
-        let remote = (self.trust.identify_certificate(&certificate, UnixTime::now()))
-            .map_err(create_protocol_error)?;
-        let (reader, writer) = tokio::io::split(stream);
-        Ok(Connection { reader, writer, remote, certificate })
+        let remote = self.trust.identify_certificate(certificate, UnixTime::now());
+        Ok((remote.map_err(create_protocol_error)?, certificate.clone()))
     }
+}
+
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub fn configure_socket(socket: &Socket, lane: Lane, pacer: Option<&Pacer>) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    super::socket_options::set_options(socket.get_stream(), lane, pacer)?;
+    Ok(())
+}
+
+fn explain_handshake_error(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(
+            rustls::Error::NoApplicationProtocol
+            | rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol),
+        ) => create_version_error(),
+        _ => error,
+    }
+}
+
+fn create_version_error() -> io::Error {
+    create_protocol_error(format!(
+        "the peer does not support wire protocol {}; run the same Sodalis release at both ends",
+        PROTOCOL_NAME.escape_ascii()
+    ))
 }

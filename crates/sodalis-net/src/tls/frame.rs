@@ -5,29 +5,66 @@
 //! interleave. Each frame starts with its kind (1 byte), call id (8) and payload length (4), in
 //! big-endian order.
 
+use std::borrow::Cow;
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sodalis_base::rpc::decode_value;
+use sodalis_base::rpc::{Lane, decode_value};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::task::coop::consume_budget;
 
-use crate::{CallError, Message};
+use super::threads::Workload;
+use crate::{CallError, Message, Peer};
 
 pub const HEADER_LENGTH: usize = 13;
 /// With its header, a frame fills four TLS records.
 pub const MAX_PAYLOAD_LENGTH: usize = 64 * 1024 - HEADER_LENGTH;
-/// Applies to requests and responses.
-pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum FrameKind {
     Head = 1,
     Data = 2,
-    /// From a client, a request for a heartbeat. From a server, the answer.
-    Heartbeat = 3,
+    /// The client's first frame, with the connection's [`Purpose`].
+    Open = 3,
+    /// The server's first frame, with its [`Window`].
+    Window = 4,
+    /// Asks the server for a `Pong` with the same call id.
+    Ping = 5,
+    Pong = 6,
+    /// Tells the server to drop a request, its handler and its response.
+    Cancel = 7,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Purpose {
+    Calls(Lane),
+    /// All further bytes, in both directions, belong to a connection to that peer.
+    Tunnel(Peer, Lane),
+}
+
+impl Purpose {
+    pub fn get_workload(&self) -> Workload {
+        match self {
+            Self::Calls(lane) => (*lane).into(),
+            Self::Tunnel(..) => Workload::Tunnel,
+        }
+    }
+}
+
+/// The unanswered requests that a client may have on one connection.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Window {
+    pub call_count: usize,
+    pub byte_count: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RequestSubject {
+    pub method: Cow<'static, str>,
+    /// The time until the caller's deadline. It is relative, so that no clock matters.
+    pub timeout_ms: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +74,7 @@ pub struct FrameHeader {
     pub length: usize,
 }
 
-/// The payload of a `Head` frame. `subject` is a request's method or a response's [`Status`].
+/// The payload of a `Head` frame. `subject` is a [`RequestSubject`] or a response's [`Status`].
 #[derive(Serialize, Deserialize)]
 pub struct Head<T> {
     pub subject: T,
@@ -67,13 +104,21 @@ impl FrameHeader {
         let kind = match (kind, length) {
             (1, 1..=MAX_PAYLOAD_LENGTH) => FrameKind::Head,
             (2, 1..=MAX_PAYLOAD_LENGTH) => FrameKind::Data,
-            (3, 0) => FrameKind::Heartbeat,
+            (3, 1..=MAX_PAYLOAD_LENGTH) => FrameKind::Open,
+            (4, 1..=MAX_PAYLOAD_LENGTH) => FrameKind::Window,
+            (5, 0) => FrameKind::Ping,
+            (6, 0) => FrameKind::Pong,
+            (7, 0) => FrameKind::Cancel,
             _ => {
                 let cause = format!("invalid frame of kind {kind} and length {length}");
                 return Err(create_protocol_error(cause));
             }
         };
         Ok(Self { kind, call_id, length })
+    }
+
+    pub fn create_unexpected_error(&self) -> io::Error {
+        create_protocol_error(format!("unexpected frame of kind {:?}", self.kind))
     }
 
     /// Appends the payload to `buffer`.
@@ -97,10 +142,10 @@ impl FrameHeader {
         self.read_payload(reader, &mut Vec::with_capacity(self.length)).await
     }
 
-    pub async fn read_head<T: DeserializeOwned>(
+    pub async fn read_value<T: DeserializeOwned>(
         &self,
         reader: &mut (impl AsyncRead + Unpin),
-    ) -> io::Result<Head<T>> {
+    ) -> io::Result<T> {
         let mut payload = Vec::with_capacity(self.length);
         self.read_payload(reader, &mut payload).await?;
         decode_value(&payload).map_err(create_protocol_error)

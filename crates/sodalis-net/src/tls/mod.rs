@@ -2,26 +2,30 @@
 //!
 //! Every group and member has its own certificate authority, and a certificate belongs to the
 //! party whose authority issued it. Host names play no part. A client keeps one connection for
-//! each peer and [`Lane`].
+//! each [route](crate::paths::Route) and lane.
 
+mod call_table;
 mod credentials;
 mod endpoint;
+mod forwarding;
 mod frame;
 mod handshakes;
-mod limits;
 mod link;
+mod links;
 mod metrics;
-#[cfg(target_os = "linux")]
-mod pacing;
+mod requests;
 mod resolver;
 mod server;
+mod socket;
+#[cfg(target_os = "linux")]
+mod socket_options;
 #[cfg(test)]
 mod tests;
+mod threads;
 mod trust;
 mod verifier;
 mod writer;
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::num::NonZeroU32;
 use std::path::Path;
@@ -32,37 +36,34 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use rustls::pki_types::UnixTime;
-use sodalis_base::MAX_NODE_COUNT;
 use sodalis_base::Party;
-use sodalis_base::rpc::Lane;
 use sodalis_base::trust::TrustSource;
 use tokio::net::TcpListener;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::watch;
 
 pub use credentials::Credentials;
 use endpoint::Endpoint;
-pub use limits::{PartyLimits, ServerLimits};
-use link::{Call, Link};
+use links::TlsLinks;
+use metrics::DegradedPathCounts;
+use server::Server;
+use threads::Workload;
 pub use trust::{TrustError, TrustStore};
 
-use crate::{CallError, Caller, Message, Peer, Router, TimeBudget, Transport};
-
-/// Twice the links to the largest group. It bounds the sockets that a group can make this process
-/// open by listing ever new addresses.
-const MAX_LINKS_PER_PARTY: usize = 6 * MAX_NODE_COUNT;
+pub use crate::limits::{PartyLimits, ServerLimits};
+use crate::paths::PathSelector;
+use crate::{CallError, Caller, Message, Peer, Request, Router, TimeBudget, Transport};
 
 pub struct TlsTransport {
     endpoint: Arc<Endpoint>,
+    links: Arc<TlsLinks>,
+    paths: Arc<PathSelector>,
     identity: Caller,
     expiry_seconds: i64,
-    links: Mutex<BTreeMap<(Peer, Lane), mpsc::UnboundedSender<Call>>>,
-    /// Shared by all links to one party.
-    time_budgets: Mutex<BTreeMap<Party, Arc<TimeBudget>>>,
 }
 
 impl TlsTransport {
     /// Fails if no authority in `trust` issued the certificate in `credentials`, or it has expired.
-    /// `pacing_mbit_per_second` limits the sending rate of each connection.
+    /// `pacing_mbit_per_second` limits the sending rate to each group, over all connections.
     pub fn new(
         credentials: &Credentials,
         trust: TrustStore,
@@ -72,9 +73,18 @@ impl TlsTransport {
         let (_, certificate) = x509_parser::parse_x509_certificate(&credentials.0.cert[0])
             .map_err(|_| TrustError::InvalidCertificate(webpki::Error::BadDer))?;
         let expiry_seconds = certificate.validity().not_after.timestamp();
-        let endpoint = Arc::new(Endpoint::new(credentials, trust, pacing_mbit_per_second));
-        let (links, time_budgets) = Default::default();
-        Ok(Arc::new(Self { endpoint, identity, expiry_seconds, links, time_budgets }))
+        let party = identity.party.clone();
+        let endpoint = Arc::new(Endpoint::new(credentials, party, trust, pacing_mbit_per_second));
+        let links = Arc::new(TlsLinks { endpoint: endpoint.clone(), links: Mutex::default() });
+        let paths = PathSelector::new(links.clone());
+        Ok(Arc::new(Self { endpoint, links, paths, identity, expiry_seconds }))
+    }
+
+    /// Runs handshakes, tunnels, and the bulk and long-poll lanes with their handlers on
+    /// `thread_count` new threads. The control lane stays on the current runtime, where it then
+    /// waits for none of them. Call it once, before the first connection.
+    pub fn start_bulk_threads(&self, thread_count: usize) -> std::io::Result<()> {
+        self.endpoint.threads.start_bulk_threads(thread_count)
     }
 
     /// Reads the credentials in `key_directory`, and trusts the authorities of `consortium`.
@@ -113,68 +123,43 @@ impl TlsTransport {
         let (name, help) = ("certificate_expiry_timestamp_seconds", "When the certificate expires");
         registry.register(name, help, ConstGauge::new(self.expiry_seconds));
         self.endpoint.metrics.register_counters(registry);
+        let help = "Paths to nodes that are tunnelled, slow or down";
+        registry.register("network_degraded_paths", help, DegradedPathCounts(self.paths.clone()));
     }
 
     /// Serves `router` on `listener`. Dropping the future closes all accepted connections.
     pub fn serve_router(
         &self,
         listener: TcpListener,
-        router: Router,
+        mut router: Router,
         limits: ServerLimits,
     ) -> impl Future<Output = Infallible> + Send + use<> {
-        server::serve_listener(self.endpoint.clone(), listener, Arc::new(router), limits)
-    }
-
-    fn get_link(&self, peer: &Peer, lane: Lane) -> mpsc::UnboundedSender<Call> {
-        let key = (peer.clone(), lane);
-        let mut links = self.links.lock();
-        if let Some(link) = links.get(&key).filter(|link| !link.is_closed()) {
-            return link.clone();
+        if matches!(self.identity.party, Party::Group(_)) {
+            self.paths.add_routes(&mut router);
         }
-        links.retain(|_, link| !link.is_closed());
-        let is_same_party = |(other, _): &(Peer, Lane)| other.party == peer.party;
-        if links.keys().filter(|key| is_same_party(key)).count() >= MAX_LINKS_PER_PARTY {
-            links.retain(|key, _| !is_same_party(key));
-        }
-        let budget = self.find_time_budget(&peer.party);
-        let link = Link::spawn_task(self.endpoint.clone(), peer.clone(), lane, budget);
-        links.entry(key).or_insert(link).clone()
+        let (endpoint, links, paths) =
+            (self.endpoint.clone(), self.links.clone(), self.paths.clone());
+        let server = Server { endpoint, links, paths, router, limits, quotas: Mutex::default() };
+        Arc::new(server).serve_listener(listener)
     }
 }
 
 #[async_trait::async_trait]
 impl Transport for TlsTransport {
-    async fn send_request(
-        &self,
-        peer: &Peer,
-        lane: Lane,
-        method: &'static str,
-        request: Message,
-    ) -> Result<Message, CallError> {
-        tracing::trace!(method, address = peer.address, "sending a request");
-        let (reply, response) = oneshot::channel();
-        // If the link has just ended, the call is dropped and `response` reports it.
-        let _ = self.get_link(peer, lane).send(Call { method, request, reply });
-        let closed = |_| CallError::Connection(format!("{}: closed while idle", peer.address));
-        response.await.map_err(closed)?
+    async fn send_request(&self, peer: &Peer, request: Request) -> Result<Message, CallError> {
+        tracing::trace!(method = request.method, address = peer.address, "sending a request");
+        self.paths.send_request(peer, request).await
     }
 
-    fn prepare_connection(&self, peer: &Peer, lane: Lane) {
-        self.get_link(peer, lane);
+    fn find_path_selector(&self) -> Option<&PathSelector> {
+        Some(&self.paths)
     }
 
     fn draw_jitter_seed(&self) -> u64 {
         rand::random()
     }
 
-    /// This process's own party has no budget.
     fn find_time_budget(&self, party: &Party) -> Option<Arc<TimeBudget>> {
-        let create_budget = || match self.identity.party {
-            Party::Member(_) => Arc::new(TimeBudget::create_for_gateway()),
-            Party::Group(_) => Arc::default(),
-        };
-        (*party != self.identity.party).then(|| {
-            self.time_budgets.lock().entry(party.clone()).or_insert_with(create_budget).clone()
-        })
+        self.endpoint.threads.find_budget(party, Workload::Control)
     }
 }

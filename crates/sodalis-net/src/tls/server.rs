@@ -1,86 +1,80 @@
-//! Accepts connections, and runs their requests within each party's limits.
+//! Accepts and authenticates connections, and gives each to its thread.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use sodalis_base::Party;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
-use super::endpoint::{Connection, Endpoint, Reader};
-use super::frame::{
-    FrameHeader, FrameKind, HEADER_LENGTH, Head, PartialMessage, Status, create_protocol_error,
-};
+use super::endpoint::{Connection, Endpoint, ServerStream};
+use super::frame::Purpose;
 use super::handshakes::{Eviction, HandshakeTable};
-use super::limits::{Quota, Reservation, ServerLimits};
-use super::writer::{Outgoing, write_messages};
-use crate::time_budget::{TimeBudget, run_within_budget};
-use crate::{CallError, Caller, Message, Router};
+use super::links::TlsLinks;
+use super::threads::Workload;
+use crate::Router;
+use crate::limits::{Quota, Reservation, ServerLimits};
+use crate::paths::PathSelector;
+use crate::time_budget::run_within_budget;
+use crate::timeouts::{HANDSHAKE_TIMEOUT, MAX_RETRY_DELAY};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Longer than the interval between an idle client's heartbeats.
-const FRAME_TIMEOUT: Duration = Duration::from_secs(40);
-/// `accept` fails while the process is out of file descriptors.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Reading pauses while a connection has this many unwritten heartbeats and refusals.
-const MAX_QUEUED_NOTICES: usize = 256;
-
-struct Server {
-    endpoint: Arc<Endpoint>,
-    router: Arc<Router>,
-    limits: ServerLimits,
-    quotas: Mutex<BTreeMap<Party, Arc<Quota>>>,
-    time_budgets: Mutex<BTreeMap<Party, Arc<TimeBudget>>>,
-}
-
-pub async fn serve_listener(
-    endpoint: Arc<Endpoint>,
-    listener: TcpListener,
-    router: Arc<Router>,
-    limits: ServerLimits,
-) -> Infallible {
-    let (quotas, time_budgets) = Default::default();
-    let server = Arc::new(Server { endpoint, router, limits, quotas, time_budgets });
-    let mut handshakes = HandshakeTable::new(limits.max_handshakes);
-    let mut connections = JoinSet::new();
-    loop {
-        match listener.accept().await {
-            Ok((socket, address)) => {
-                let eviction = handshakes.admit_handshake(address.ip());
-                connections.spawn(server.clone().serve_socket(socket, address, eviction));
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            }
-        }
-        while connections.try_join_next().is_some() {}
-    }
+pub struct Server {
+    pub endpoint: Arc<Endpoint>,
+    pub links: Arc<TlsLinks>,
+    pub paths: Arc<PathSelector>,
+    pub router: Router,
+    pub limits: ServerLimits,
+    /// For each party, one for its calls and one for its tunnels. A faulty target could otherwise
+    /// use up the quota with which a member uploads to this node.
+    pub quotas: Mutex<BTreeMap<(Party, bool), Arc<Quota>>>,
 }
 
 impl Server {
+    pub async fn serve_listener(self: Arc<Self>, listener: TcpListener) -> Infallible {
+        let mut handshakes = HandshakeTable::new(self.limits.max_handshakes);
+        let mut connections = JoinSet::new();
+        loop {
+            let accepted = listener.accept().await;
+            match accepted.and_then(|(socket, address)| Ok((socket.into_std()?, address))) {
+                Ok((socket, address)) => {
+                    // The source of a tunnel is its forwarder, which therefore pays for the handshake.
+                    let eviction = handshakes.admit_handshake(address.ip());
+                    let runtime = self.endpoint.threads.select_runtime(Workload::Bulk);
+                    connections
+                        .spawn_on(self.clone().serve_socket(socket, address, eviction), &runtime);
+                }
+                Err(error) => {
+                    // The process may be out of file descriptors.
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(MAX_RETRY_DELAY / 4).await;
+                }
+            }
+            while connections.try_join_next().is_some() {}
+        }
+    }
+
     async fn serve_socket(
         self: Arc<Self>,
-        socket: TcpStream,
+        socket: std::net::TcpStream,
         address: SocketAddr,
         eviction: Eviction,
     ) {
         let admission = tokio::select! {
-            admission = self.admit_client(socket) => admission,
+            // Boxed, because the handshake's state is several times that of an idle connection.
+            admission = Box::pin(self.admit_client(socket)) => admission,
             _ = eviction => Err(io::Error::other("too many concurrent handshakes")),
         };
         match admission {
-            Ok((connection, _reservation)) => {
-                let budget = self.find_time_budget(&connection.remote.party);
-                let result =
-                    run_within_budget(budget.as_deref(), self.serve_connection(connection)).await;
+            Ok((connection, purpose, _reservation)) => {
+                let runtime = self.endpoint.threads.select_runtime(purpose.get_workload());
+                let task = runtime.spawn(self.serve_connection(connection, purpose));
+                let result = AbortOnDropHandle::new(task).await;
                 tracing::debug!(%address, ?result, "connection closed");
             }
             Err(error) => {
@@ -93,147 +87,52 @@ impl Server {
         }
     }
 
-    async fn admit_client(&self, socket: TcpStream) -> io::Result<(Connection, Reservation)> {
-        let connection = timeout(HANDSHAKE_TIMEOUT, self.endpoint.accept_client(socket)).await??;
+    async fn admit_client(
+        &self,
+        socket: std::net::TcpStream,
+    ) -> io::Result<(Connection<ServerStream>, Purpose, Reservation)> {
+        let handshake = self.endpoint.accept_client(TcpStream::from_std(socket)?);
+        let (connection, purpose) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         let party = &connection.remote.party;
-        let reservation = (self.get_quota(party).reserve_connection())
+        let reservation = (self.get_quota(party, purpose.get_workload()).reserve_connection())
             .map_err(|error| io::Error::other(format!("{party}: {error}")))?;
-        Ok((connection, reservation))
+        Ok((connection, purpose, reservation))
     }
 
-    fn get_quota(&self, party: &Party) -> Arc<Quota> {
-        let limits = match party {
-            Party::Member(_) if party != self.router.get_own_party() => self.limits.member,
-            _ => self.limits.infrastructure,
+    pub fn get_quota(&self, party: &Party, workload: Workload) -> Arc<Quota> {
+        let is_tunnel = workload == Workload::Tunnel;
+        let create_quota = || {
+            let limits = match is_tunnel {
+                true => self.limits.select_tunnel_limits(party),
+                false => self.limits.select_call_limits(party, self.router.get_own_party()),
+            };
+            Quota::new(limits, self.endpoint.trust.share_upload_size())
         };
-        self.quotas.lock().entry(party.clone()).or_insert_with(|| Quota::new(limits)).clone()
+        self.quotas.lock().entry((party.clone(), is_tunnel)).or_insert_with(create_quota).clone()
     }
 
-    /// The server's own party has no budget.
-    fn find_time_budget(&self, party: &Party) -> Option<Arc<TimeBudget>> {
-        (party != self.router.get_own_party())
-            .then(|| self.time_budgets.lock().entry(party.clone()).or_default().clone())
-    }
-
-    async fn serve_connection(&self, connection: Connection) -> io::Result<()> {
-        let Connection { reader, writer, remote, certificate } = connection;
-        let (responses, queue) = mpsc::unbounded_channel();
-        let requests = RequestReader {
-            server: self,
-            quota: self.get_quota(&remote.party),
-            caller: &remote,
-            reader,
-            responses,
-            notice_permits: Arc::new(Semaphore::new(MAX_QUEUED_NOTICES)),
-            partial_requests: BTreeMap::new(),
+    async fn serve_connection(
+        self: Arc<Self>,
+        connection: Connection<ServerStream>,
+        purpose: Purpose,
+    ) -> io::Result<()> {
+        let Connection { mut stream, remote, certificate, .. } = connection;
+        stream.get_mut().0.move_to_current_runtime()?;
+        let serve = async {
+            match purpose {
+                Purpose::Calls(lane) => {
+                    let budget = self.endpoint.threads.find_budget(&remote.party, lane.into());
+                    run_within_budget(budget.as_deref(), self.serve_calls(stream, &remote)).await
+                }
+                Purpose::Tunnel(target, lane) => {
+                    Box::pin(self.forward_tunnel(stream, &remote.party, &target, lane)).await
+                }
+            }
         };
         tokio::select! {
             biased;
             () = self.endpoint.trust.wait_for_revocation(&certificate, &remote) => Ok(()),
-            result = write_messages(writer, queue, &self.endpoint.metrics.sent_bytes) => result,
-            result = requests.read_requests() => result,
+            result = serve => result,
         }
     }
-}
-
-struct PartialRequest {
-    method: String,
-    message: PartialMessage,
-    reservation: Reservation,
-}
-
-/// The receiving half of one connection.
-struct RequestReader<'a> {
-    server: &'a Server,
-    quota: Arc<Quota>,
-    caller: &'a Caller,
-    reader: Reader,
-    responses: mpsc::UnboundedSender<Outgoing>,
-    notice_permits: Arc<Semaphore>,
-    partial_requests: BTreeMap<u64, PartialRequest>,
-}
-
-impl RequestReader<'_> {
-    async fn read_requests(mut self) -> io::Result<()> {
-        loop {
-            let length = timeout(FRAME_TIMEOUT, self.read_frame()).await??;
-            self.server.endpoint.metrics.received_bytes.inc_by(length as u64);
-            self.quota.throttle_frame(length).await;
-        }
-    }
-
-    /// Returns the length of the frame.
-    async fn read_frame(&mut self) -> io::Result<usize> {
-        let header = FrameHeader::read_from(&mut self.reader).await?;
-        match header.kind {
-            FrameKind::Heartbeat => self.send_notice(Outgoing::create_heartbeat()).await,
-            FrameKind::Head => {
-                let head = header.read_head(&mut self.reader).await?;
-                self.begin_request(header.call_id, head).await?;
-            }
-            FrameKind::Data => match self.partial_requests.remove(&header.call_id) {
-                Some(mut request) => {
-                    request.message.read_data(&header, &mut self.reader).await?;
-                    self.dispatch_if_complete(header.call_id, request);
-                }
-                // The request was refused.
-                None => header.skip_payload(&mut self.reader).await?,
-            },
-        }
-        Ok(HEADER_LENGTH + header.length)
-    }
-
-    async fn begin_request(&mut self, call_id: u64, head: Head<String>) -> io::Result<()> {
-        if self.partial_requests.contains_key(&call_id) {
-            return Err(create_protocol_error(format!("call id {call_id} is in use")));
-        }
-        let admission = (self.server.router.authorize_caller(self.caller, &head.subject))
-            .and_then(|()| self.quota.reserve_request(head.get_message_length()));
-        match admission {
-            Ok(reservation) => {
-                let message = PartialMessage::new(&head);
-                let request = PartialRequest { method: head.subject, message, reservation };
-                self.dispatch_if_complete(call_id, request);
-            }
-            Err(error) => {
-                self.server.endpoint.metrics.refused_requests.inc();
-                self.send_notice(create_error_response(call_id, error)).await;
-            }
-        }
-        Ok(())
-    }
-
-    /// A handler runs to completion even if its connection closes.
-    fn dispatch_if_complete(&mut self, call_id: u64, request: PartialRequest) {
-        if !request.message.is_complete() {
-            self.partial_requests.insert(call_id, request);
-            return;
-        }
-        let PartialRequest { method, message, mut reservation } = request;
-        let router = self.server.router.clone();
-        let (caller, responses) = (self.caller.clone(), self.responses.clone());
-        let budget = self.server.find_time_budget(&caller.party);
-        tokio::spawn(async move {
-            let handler = router.handle_request(caller, &method, message.into_message());
-            let response = (run_within_budget(budget.as_deref(), handler).await)
-                .and_then(|response| Outgoing::create_message(call_id, Status::Ok(()), response))
-                .and_then(|response| {
-                    reservation.add_response(response.get_remaining_length()).map(|()| response)
-                })
-                .unwrap_or_else(|error| create_error_response(call_id, error));
-            // Fails if the connection has closed.
-            let _ = responses.send(response.attach_guard(reservation));
-        });
-    }
-
-    async fn send_notice(&mut self, notice: Outgoing) {
-        let permit = self.notice_permits.clone().acquire_owned().await;
-        // The writer outlives this reader.
-        let _ = self.responses.send(notice.attach_guard(permit));
-    }
-}
-
-fn create_error_response(call_id: u64, error: CallError) -> Outgoing {
-    Outgoing::create_message(call_id, Status::Err(error.sanitize_text()), Message::default())
-        .expect("a sanitized error fits in a frame")
 }

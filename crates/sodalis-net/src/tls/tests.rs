@@ -1,5 +1,9 @@
 //! Real clients and servers on loopback.
 
+mod cancellation;
+mod tunnels;
+
+use std::collections::BTreeMap;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
@@ -7,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use sodalis_base::rpc::{Access, Rpc};
+use sodalis_base::rpc::{Access, Lane, Rpc};
 use sodalis_base::trust::TrustSet;
 use sodalis_base::{GroupId, Party};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -15,15 +19,18 @@ use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::frame::{FrameHeader, FrameKind};
 use super::*;
 use crate::Client;
 use crate::certificates::{CertificateAndKey, create_authority, issue_certificate};
+use crate::paths::Route;
 use crate::testing::Echo;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const SERVER: Party = Party::Group(GroupId::A);
+const FORWARDER: Party = Party::Group(GroupId::B);
 
 /// Returns once the test adds a permit to `Fixture::releases`.
 #[derive(Serialize, Deserialize)]
@@ -33,6 +40,26 @@ impl Rpc for Block {
     const METHOD: &'static str = "test.block.v1";
     const ACCESS: Access = Access::Members;
     type Response = ();
+}
+
+/// Like [`Block`], but on the bulk lane, and without yielding its thread.
+#[derive(Serialize, Deserialize)]
+struct OccupyThread;
+
+impl Rpc for OccupyThread {
+    const METHOD: &'static str = "test.occupy_thread.v1";
+    const ACCESS: Access = Access::Members;
+    const LANE: Lane = Lane::Bulk;
+    type Response = ();
+}
+
+/// Adds a permit when a handler returns or is dropped.
+struct ExitSignal(Arc<Semaphore>);
+
+impl Drop for ExitSignal {
+    fn drop(&mut self) {
+        self.0.add_permits(1);
+    }
 }
 
 fn get_member(index: usize) -> Party {
@@ -51,12 +78,13 @@ struct Fixture {
     peer: Peer,
     arrivals: Arc<Semaphore>,
     releases: Arc<Semaphore>,
+    exits: Arc<Semaphore>,
     server: Option<JoinHandle<Infallible>>,
 }
 
 impl Fixture {
     async fn start_servers(change_limits: impl FnOnce(&mut ServerLimits)) -> Self {
-        let parties = [SERVER, get_member(0), get_member(1)];
+        let parties = [SERVER, FORWARDER, get_member(0), get_member(1)];
         let authorities = BTreeMap::from(parties.map(|party| (party, create_authority().unwrap())));
         let pems = authorities.iter().map(|(id, pair)| (id.clone(), pair.certificate_pem.clone()));
         let trusted = TrustSet { authorities: pems.collect(), ..TrustSet::default() };
@@ -66,6 +94,7 @@ impl Fixture {
             peer: Peer { party: SERVER, address: "127.0.0.1:0".to_owned() },
             arrivals: Arc::new(Semaphore::new(0)),
             releases: Arc::new(Semaphore::new(0)),
+            exits: Arc::new(Semaphore::new(0)),
             server: None,
         };
         let mut limits = ServerLimits::default();
@@ -79,8 +108,14 @@ impl Fixture {
         router.add_route_with_attachments(&(), async |(), caller: Caller, Echo, attachments| {
             Ok(((caller.party, caller.name.to_string()), attachments))
         });
-        let semaphores = (self.arrivals.clone(), self.releases.clone());
-        router.add_route(&semaphores, |(arrivals, releases), _, Block| async move {
+        let semaphores = (self.arrivals.clone(), self.releases.clone(), self.exits.clone());
+        router.add_route(&semaphores, |(arrivals, releases, _), _, OccupyThread| async move {
+            arrivals.add_permits(1);
+            futures::executor::block_on(releases.acquire()).unwrap().forget();
+            Ok(())
+        });
+        router.add_route(&semaphores, |(arrivals, releases, exits), _, Block| async move {
+            let _exit_signal = ExitSignal(exits);
             arrivals.add_permits(1);
             releases.acquire().await.unwrap().forget();
             Ok(())
@@ -88,8 +123,10 @@ impl Fixture {
         let listener = TcpListener::bind(&self.peer.address).await.unwrap();
         self.peer.address = listener.local_addr().unwrap().to_string();
         let trust = TrustStore::follow_consortium(self.consortium.subscribe());
-        let server = TlsTransport::new(&issue_credentials(&self.authorities[&SERVER]), trust, None);
-        self.server = Some(tokio::spawn(server.unwrap().serve_router(listener, router, limits)));
+        let server =
+            TlsTransport::new(&issue_credentials(&self.authorities[&SERVER]), trust, None).unwrap();
+        server.start_bulk_threads(1).unwrap();
+        self.server = Some(tokio::spawn(server.serve_router(listener, router, limits)));
     }
 
     /// Returns a transport of `party` that trusts all of `self.authorities`.
@@ -101,6 +138,12 @@ impl Fixture {
 
     fn create_client(&self, member_index: usize) -> Client {
         Client::new(self.create_transport(&get_member(member_index)))
+    }
+
+    async fn open_raw_connection(&self) -> Box<dyn endpoint::Stream> {
+        let (transport, route) =
+            (self.create_transport(&get_member(0)), Route::create_direct(&self.peer));
+        transport.endpoint.connect_on_route(&route, Lane::Control).await.unwrap().stream
     }
 
     async fn call_echo(&self, client: &Client, length: usize) -> Result<(), CallError> {
@@ -213,7 +256,7 @@ async fn in_flight_limits_span_the_connections_of_one_party_only() {
     let [first, second, other_member] = [0, 0, 1].map(|index| fixture.create_client(index));
     let large_call = fixture.start_blocked_call(&first, 900).await;
     assert_error_contains(fixture.call_echo(&second, 200).await, "bytes in flight");
-    let small_call = fixture.start_blocked_call(&first, 0).await;
+    let small_call = fixture.start_blocked_call(&fixture.create_client(0), 0).await;
     assert_error_contains(fixture.call_echo(&second, 0).await, "requests in flight");
     fixture.call_echo(&other_member, 900).await.unwrap();
 
@@ -250,7 +293,8 @@ async fn malformed_frames_close_only_their_connection() {
         FrameHeader { kind, call_id: 1, length }.encode_into(&mut bytes);
         [&bytes, payload].concat()
     };
-    let head = frame::Head { subject: Echo::METHOD, part_lengths: vec![0, 2] };
+    let subject = frame::RequestSubject { method: Echo::METHOD.into(), timeout_ms: 1000 };
+    let head = frame::Head { subject, part_lengths: vec![0, 2] };
     let head = sodalis_base::rpc::encode_value(&head);
     let head = encode_frame(FrameKind::Head, head.len(), &head);
     let inputs = [
@@ -260,12 +304,11 @@ async fn malformed_frames_close_only_their_connection() {
         [head.clone(), encode_frame(FrameKind::Data, 3, &[0; 3])].concat(),
         head.repeat(2),
     ];
-    let endpoint = fixture.create_transport(&get_member(0)).endpoint.clone();
     for input in inputs {
-        let mut connection = endpoint.connect_to_peer(&fixture.peer).await.unwrap();
-        connection.writer.write_all(&input).await.unwrap();
+        let mut stream = fixture.open_raw_connection().await;
+        stream.write_all(&input).await.unwrap();
         // Shorter than the server's timeout for an incomplete frame.
-        let read = timeout(Duration::from_secs(15), connection.reader.read_u8()).await;
+        let read = timeout(Duration::from_secs(15), stream.read_to_end(&mut Vec::new())).await;
         assert!(read.unwrap().is_err(), "{input:?}");
     }
     fixture.call_echo(&fixture.create_client(0), 0).await.unwrap();
@@ -306,14 +349,16 @@ async fn silent_server_is_detected_after_an_abandoned_long_poll() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let peer = Peer { party: SERVER, address: listener.local_addr().unwrap().to_string() };
     let server = fixture.create_transport(&SERVER);
-    let poll = || transport.send_request(&peer, Lane::LongPoll, Echo::METHOD, Message::default());
+    let request =
+        Request { lane: Lane::LongPoll, ..Request::encode_rpc(&Echo, Vec::new(), TIMEOUT) };
+    let poll = || transport.send_request(&peer, request.clone());
 
     let _connection = tokio::select! {
         _ = poll() => panic!("the long poll ended without a response"),
         connection = async {
             let socket = listener.accept().await.unwrap().0;
-            let mut connection = server.endpoint.accept_client(socket).await.unwrap();
-            connection.reader.read_u8().await.unwrap();
+            let mut connection = server.endpoint.accept_client(socket).await.unwrap().0;
+            connection.stream.read_u8().await.unwrap();
             connection
         } => connection,
     };
@@ -342,12 +387,39 @@ fn key_files_must_be_private_and_match() {
 async fn links_to_one_party_are_bounded_without_affecting_other_parties() {
     let fixture = Fixture::start_servers(|_| {}).await;
     let transport = fixture.create_transport(&get_member(0));
-    let kept_link = transport.get_link(&fixture.peer, Lane::Control);
-    for index in 0..2 * MAX_LINKS_PER_PARTY {
+    let (links, route) = (&transport.links, Route::create_direct(&fixture.peer));
+    let kept_link = links.get_link(&route, Lane::Control);
+    for index in 0..2 * links::MAX_LINKS_PER_PARTY {
         // An address without a port opens no socket.
         let peer = Peer { party: Party::Group(GroupId::B), address: format!("node{index}") };
-        transport.get_link(&peer, Lane::Control);
+        links.get_link(&Route::create_direct(&peer), Lane::Control);
     }
-    assert_eq!(transport.links.lock().len(), 1 + MAX_LINKS_PER_PARTY);
-    assert!(transport.get_link(&fixture.peer, Lane::Control).same_channel(&kept_link));
+    assert_eq!(links.links.lock().len(), 1 + links::MAX_LINKS_PER_PARTY);
+    assert!(Arc::ptr_eq(&links.get_link(&route, Lane::Control), &kept_link));
+}
+
+#[tokio::test]
+async fn peer_with_the_previous_wire_protocol_is_refused_with_the_cause() {
+    let fixture = Fixture::start_servers(|_| {}).await;
+    let endpoint = fixture.create_transport(&SERVER).endpoint.clone();
+    let (mut old_client, mut old_server) = verifier::create_configs(
+        &issue_credentials(&fixture.authorities[&SERVER]),
+        &endpoint.trust,
+    );
+    old_client.alpn_protocols = vec![b"sodalis/1".to_vec()];
+    old_server.alpn_protocols = old_client.alpn_protocols.clone();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+
+    let route = Route::create_direct(&Peer { party: SERVER, address: address.to_string() });
+    let accept =
+        async { TlsAcceptor::from(Arc::new(old_server)).accept(listener.accept().await?.0).await };
+    let (result, _) = tokio::join!(endpoint.connect_on_route(&route, Lane::Control), accept);
+    assert_error_contains(result, "run the same Sodalis release");
+
+    let socket = TcpStream::connect(address).await.unwrap();
+    let connect = TlsConnector::from(Arc::new(old_client)).connect(address.ip().into(), socket);
+    let (result, _) =
+        tokio::join!(endpoint.accept_client(listener.accept().await.unwrap().0), connect);
+    assert_error_contains(result, "run the same Sodalis release");
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use ipnet::IpNet;
@@ -35,7 +36,10 @@ pub enum TrustError {
 
 /// The certificate authorities of the consortium. Clones share their contents.
 #[derive(Clone, Debug)]
-pub struct TrustStore(watch::Sender<Authorities>);
+pub struct TrustStore {
+    authorities: watch::Sender<Authorities>,
+    upload_bytes: Arc<AtomicUsize>,
+}
 
 /// `anchors[index]` belongs to `parties[index]`.
 #[derive(Debug, Default)]
@@ -55,7 +59,7 @@ impl TrustStore {
         for (party, pem) in authorities {
             parsed.add_authority(party, pem.as_ref())?;
         }
-        Ok(Self(watch::Sender::new(parsed)))
+        Ok(Self { authorities: watch::Sender::new(parsed), upload_bytes: Arc::default() })
     }
 
     /// Follows the trust set of `consortium`. When an authority drops out, its connections close.
@@ -64,7 +68,8 @@ impl TrustStore {
     pub fn follow_consortium(mut consortium: watch::Receiver<Arc<impl TrustSource>>) -> Self {
         let mut trusted = consortium.borrow().get_trust_set(get_unix_millis());
         let sender = watch::Sender::new(Authorities::parse_set(&trusted));
-        let trust = Self(sender.clone());
+        let upload_bytes = Arc::new(AtomicUsize::new(trusted.upload_bytes));
+        let trust = Self { authorities: sender.clone(), upload_bytes: upload_bytes.clone() };
         tokio::spawn(async move {
             loop {
                 tokio::select! {
@@ -74,11 +79,17 @@ impl TrustStore {
                 let current = consortium.borrow().get_trust_set(get_unix_millis());
                 if current != trusted {
                     sender.send_replace(Authorities::parse_set(&current));
+                    upload_bytes.store(current.upload_bytes, Ordering::Relaxed);
                     trusted = current;
                 }
             }
         });
         trust
+    }
+
+    /// Returns the current [`TrustSet::upload_bytes`], which follows later changes.
+    pub(super) fn share_upload_size(&self) -> Arc<AtomicUsize> {
+        self.upload_bytes.clone()
     }
 
     /// Verifies that an authority directly issued `certificate`, and returns its owner.
@@ -87,7 +98,7 @@ impl TrustStore {
         certificate: &CertificateDer<'_>,
         now: UnixTime,
     ) -> Result<Caller, TrustError> {
-        let authorities = self.0.borrow();
+        let authorities = self.authorities.borrow();
         let certificate =
             EndEntityCert::try_from(certificate).map_err(TrustError::InvalidCertificate)?;
         let (algorithms, usage) = (webpki::ALL_VERIFICATION_ALGS, KeyUsage::client_auth());
@@ -108,7 +119,7 @@ impl TrustStore {
     /// Returns whether the configuration allows a server of `party` at `address`.
     pub(super) fn is_allowed_address(&self, party: &Party, address: IpAddr) -> bool {
         let Party::Group(group) = party else { return true };
-        (self.0.borrow().networks.get(group)).is_none_or(|networks| {
+        (self.authorities.borrow().networks.get(group)).is_none_or(|networks| {
             networks.iter().any(|network| network.contains(&address.to_canonical()))
         })
     }
@@ -119,7 +130,7 @@ impl TrustStore {
         certificate: &CertificateDer<'_>,
         owner: &Caller,
     ) {
-        let mut changes = self.0.subscribe();
+        let mut changes = self.authorities.subscribe();
         while self.identify_certificate(certificate, UnixTime::now()).as_ref() == Ok(owner) {
             changes.changed().await.expect("self holds the sender");
         }
@@ -172,9 +183,12 @@ fn parse_anchor(pem: &str) -> anyhow::Result<TrustAnchor<'static>> {
 
 #[cfg(test)]
 mod tests {
+    use sodalis_base::rpc::Lane;
+
     use super::*;
     use crate::Peer;
     use crate::certificates::{create_authority, issue_certificate};
+    use crate::paths::Route;
     use crate::tls::{Credentials, Endpoint};
 
     const PARTY: Party = Party::Group(GroupId::A);
@@ -230,16 +244,17 @@ mod tests {
         let trusted = TrustSet {
             authorities: vec![(PARTY, authority.certificate_pem)],
             networks: [(GroupId::A, vec!["127.0.9.0/24".parse().unwrap()])].into(),
+            upload_bytes: 0,
         };
         let trust = TrustStore::follow_consortium(watch::channel(Arc::new(trusted)).1);
         let credentials = Credentials::from_pem(&issued.certificate_pem, &issued.key_pem).unwrap();
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
-        let endpoint = Endpoint::new(&credentials, trust, None);
+        let endpoint = Endpoint::new(&credentials, PARTY, trust, None);
         for host in ["127.0.0.1", "localhost"] {
             let address = format!("{host}:{}", listener.local_addr().unwrap().port());
-            let error =
-                endpoint.connect_to_peer(&Peer { party: PARTY, address }).await.err().unwrap();
+            let route = Route::create_direct(&Peer { party: PARTY, address });
+            let error = endpoint.connect_on_route(&route, Lane::Control).await.err().unwrap();
             assert!(error.to_string().contains("outside the networks"), "{error}");
         }
         assert!(listener.accept().is_err());

@@ -17,7 +17,7 @@ use rustls::{
 use super::{Credentials, TrustError, TrustStore};
 
 /// The version of the framing in [`super::frame`], negotiated by ALPN.
-pub const PROTOCOL_NAME: &[u8] = b"sodalis/1";
+pub const PROTOCOL_NAME: &[u8] = b"sodalis/2";
 
 pub fn create_provider() -> CryptoProvider {
     CryptoProvider {

@@ -1,5 +1,6 @@
 //! A simulated machine, and the one process at a time that runs on it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -8,7 +9,11 @@ use futures::future::BoxFuture;
 use futures::{pending, poll};
 use parking_lot::Mutex;
 use sodalis_host::{Disk, Host, Job, Task};
+use sodalis_net::limits::{Quota, ServerLimits};
+use sodalis_net::paths::PathSelector;
 use sodalis_net::{Caller, Client, Router};
+use sodalis_protocol::Party;
+use sodalis_protocol::rpc::Lane;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -16,7 +21,9 @@ use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
 use super::World;
+use super::capacity::Queues;
 use super::disk::{FileSystem, SimulatedDisk};
+use super::network::SimulatedLinks;
 
 /// A compute task's time is charged in equal slices, one after each of its first wakeups.
 const COMPUTE_SLICE_COUNT: u32 = 10;
@@ -37,8 +44,16 @@ pub struct Conditions {
     pub compute_time: Duration,
     /// Added to each message that the machine sends or receives.
     pub network_delay: Duration,
-    /// The probability that a message is retransmitted, or its connection reset.
+    /// The probability that a packet to or from the machine is retransmitted.
     pub loss_probability: f64,
+    /// The probability that a message resets its connection.
+    pub reset_probability: f64,
+    /// Replaces the rate of [`Capacity`](super::Capacity).
+    pub link_mbit_per_second: Option<f64>,
+    /// The busy processes with which each thread shares its core. 9 leaves a tenth of the CPU.
+    pub cpu_competitor_count: u32,
+    /// As a forwarder, the machine passes on probes, but no request of these lanes.
+    pub withheld_tunnel_lanes: Vec<Lane>,
     pub clock_offset_millis: i64,
 }
 
@@ -48,6 +63,8 @@ pub struct Machine {
     pub address: String,
     pub file_system: Arc<Mutex<FileSystem>>,
     pub conditions: watch::Sender<Conditions>,
+    pub(super) index: usize,
+    pub(super) queues: Mutex<Queues>,
     pub(super) core: tokio::sync::Mutex<()>,
     pub(super) program: Program,
     pub(super) process: Mutex<Option<Arc<Process>>>,
@@ -61,9 +78,17 @@ impl Machine {
         }
         self.file_system.lock().operations_until_crash = None;
         self.conditions.send_modify(|conditions| conditions.is_powered_off = false);
+        let exited = CancellationToken::new();
+        let links = SimulatedLinks {
+            machine: self.clone(),
+            exited: exited.clone(),
+            connections: Mutex::default(),
+        };
         let process = Arc::new(Process {
             machine: self.clone(),
-            exited: CancellationToken::new(),
+            exited,
+            paths: PathSelector::new(Arc::new(links)),
+            quotas: Mutex::default(),
             router: Mutex::default(),
             is_ready: AtomicBool::new(false),
         });
@@ -118,6 +143,8 @@ pub struct Process {
     pub machine: Arc<Machine>,
     pub exited: CancellationToken,
     pub(super) router: Mutex<Option<Arc<Router>>>,
+    pub(super) paths: Arc<PathSelector>,
+    quotas: Mutex<BTreeMap<Party, Arc<Quota>>>,
     is_ready: AtomicBool,
 }
 
@@ -131,8 +158,16 @@ impl Process {
     }
 
     /// Starts answering requests at the machine's address.
-    pub fn serve_requests(&self, router: Router) {
+    pub fn serve_requests(&self, mut router: Router) {
+        self.paths.add_routes(&mut router);
         *self.router.lock() = Some(Arc::new(router));
+    }
+
+    pub(super) fn get_quota(&self, caller: &Party) -> Arc<Quota> {
+        let limits =
+            ServerLimits::default().select_call_limits(caller, &self.machine.identity.party);
+        let mut quotas = self.quotas.lock();
+        quotas.entry(caller.clone()).or_insert_with(|| Quota::new(limits, Arc::default())).clone()
     }
 
     pub fn set_ready(&self, is_ready: bool) {
@@ -162,6 +197,7 @@ impl Host for Process {
     fn spawn_compute(&self, mut task: Task) -> JoinHandle<()> {
         let machine = self.machine.clone();
         tokio::spawn(async move {
+            machine.use_cpu(Duration::ZERO, false).await;
             for _ in 0..COMPUTE_SLICE_COUNT {
                 if poll!(&mut task).is_ready() {
                     return;

@@ -1,14 +1,16 @@
 //! Simulated machines, disks, clocks and network, all driven by one seed on one thread.
 
+mod capacity;
 mod disk;
 mod file;
 mod machine;
 mod network;
+mod transmission;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -23,12 +25,32 @@ use tokio::runtime::{Builder, RngSeed};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+pub use capacity::Capacity;
 pub use disk::FileSystem;
 pub use machine::{Conditions, Machine, Process};
 pub use network::Exchange;
 
 /// The true time at the start of every run.
 pub const START_UNIX_MILLIS: u64 = 1_800_000_000_000;
+
+/// One epoch of the default length, from a close to the next.
+pub const TRAFFIC_PERIOD: Duration = Duration::from_secs(10);
+
+/// What each party has sent, by the index of the [`TRAFFIC_PERIOD`] and by method.
+pub type TrafficLog = BTreeMap<(u64, Party), BTreeMap<&'static str, Traffic>>;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub call_count: usize,
+    /// Requests and responses. A tunnel's bytes count once, for their origin.
+    pub byte_count: usize,
+}
+
+#[derive(Clone, Copy, Default)]
+struct LinkState {
+    partition_count: u32,
+    loss_probability: f64,
+}
 
 type Observer = Box<dyn Fn(&Exchange) + Send + Sync>;
 
@@ -39,8 +61,10 @@ struct WorldState {
     start_time: Instant,
     random: Mutex<StdRng>,
     machines: Mutex<BTreeMap<String, Arc<Machine>>>,
-    /// For each source and destination address, the number of partitions that block the link.
-    blocked_links: watch::Sender<BTreeMap<(String, String), u32>>,
+    capacity: OnceLock<Capacity>,
+    /// By the indices of the source and the destination.
+    links: watch::Sender<BTreeMap<(usize, usize), LinkState>>,
+    traffic: Mutex<TrafficLog>,
     observer: Mutex<Option<Observer>>,
     trace: Mutex<DefaultHasher>,
     report: Mutex<RunReport>,
@@ -73,7 +97,9 @@ pub fn run_simulation(seed: u64, scenario: impl AsyncFnOnce(World)) -> RunReport
             start_time: Instant::now(),
             random: Mutex::new(StdRng::seed_from_u64(seed)),
             machines: Mutex::default(),
-            blocked_links: watch::Sender::default(),
+            capacity: OnceLock::new(),
+            links: watch::Sender::default(),
+            traffic: Mutex::default(),
             observer: Mutex::default(),
             trace: Mutex::default(),
             report: Mutex::default(),
@@ -114,6 +140,8 @@ impl World {
             identity: Caller { party, name },
             file_system: Arc::default(),
             conditions: watch::Sender::default(),
+            index: self.0.machines.lock().len(),
+            queues: Mutex::default(),
             core: tokio::sync::Mutex::default(),
             program: Box::new(move |process| program(process).boxed()),
             process: Mutex::default(),
@@ -176,25 +204,65 @@ impl World {
         items.choose(&mut *self.lock_random()).expect("cannot draw from an empty list").clone()
     }
 
+    /// Gives every machine `capacity`. Call it once, before the first message.
+    pub fn set_capacity(&self, capacity: Capacity) {
+        self.0.capacity.set(capacity).expect("the capacity was already in use");
+    }
+
+    pub fn get_capacity(&self) -> &Capacity {
+        self.0.capacity.get_or_init(Capacity::default)
+    }
+
     /// Blocks or reopens one direction of a link. Overlapping partitions are counted.
     pub fn set_link_blocked(&self, source: &Machine, destination: &Machine, is_blocked: bool) {
-        self.0.blocked_links.send_modify(|links| {
-            let count =
-                links.entry((source.address.clone(), destination.address.clone())).or_default();
-            *count = if is_blocked { *count + 1 } else { *count - 1 };
-            links.retain(|_, count| *count > 0);
+        self.modify_link(source, destination, |link| match is_blocked {
+            true => link.partition_count += 1,
+            false => link.partition_count -= 1,
         });
     }
 
-    fn is_link_blocked(&self, source: &Machine, destination: &Machine) -> bool {
-        let links = self.0.blocked_links.borrow();
-        !links.is_empty()
-            && links.contains_key(&(source.address.clone(), destination.address.clone()))
+    /// Sets the share of the packets that one direction of a link loses.
+    pub fn set_link_loss(&self, source: &Machine, destination: &Machine, probability: f64) {
+        self.modify_link(source, destination, |link| link.loss_probability = probability);
+    }
+
+    fn modify_link(
+        &self,
+        source: &Machine,
+        destination: &Machine,
+        modify: impl FnOnce(&mut LinkState),
+    ) {
+        let key = (source.index, destination.index);
+        self.0.links.send_modify(|links| modify(links.entry(key).or_default()));
+    }
+
+    fn get_link_state(&self, source: &Machine, destination: &Machine) -> LinkState {
+        self.0.links.borrow().get(&(source.index, destination.index)).copied().unwrap_or_default()
     }
 
     async fn wait_until_link_is_open(&self, source: &Machine, destination: &Machine) {
-        let link = (source.address.clone(), destination.address.clone());
-        let _ = self.0.blocked_links.subscribe().wait_for(|links| !links.contains_key(&link)).await;
+        while self.get_link_state(source, destination).partition_count > 0 {
+            let _ = self.0.links.subscribe().changed().await;
+        }
+    }
+
+    fn count_traffic(
+        &self,
+        sender: &Machine,
+        method: &'static str,
+        call_count: usize,
+        byte_count: usize,
+    ) {
+        let period_index = self.get_elapsed_time().as_secs() / TRAFFIC_PERIOD.as_secs();
+        let mut traffic = self.0.traffic.lock();
+        let by_method = traffic.entry((period_index, sender.identity.party.clone())).or_default();
+        let total = by_method.entry(method).or_default();
+        total.call_count += call_count;
+        total.byte_count += byte_count;
+    }
+
+    pub fn get_traffic(&self) -> TrafficLog {
+        self.0.traffic.lock().clone()
     }
 
     /// Calls `observer` for every answered request.

@@ -1,20 +1,25 @@
-//! The simulated [`Transport`]: delay, loss, resets and partitions.
+//! The simulated connections, below the product's path selection and above [`super::transmission`].
 
+use std::collections::BTreeMap;
 use std::future::pending;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Weak};
 
-use sodalis_net::{CallError, Message, Peer, Transport};
+use parking_lot::Mutex;
+use sodalis_net::paths::{Links, PathSelector, Route};
+use sodalis_net::timeouts::{CONNECT_TIMEOUT, CONNECTION_SILENCE_TIMEOUT, SILENCE_CHECK_INTERVAL};
+use sodalis_net::{CallError, Message, Peer, Request, Transport};
+use sodalis_protocol::Party;
 use sodalis_protocol::rpc::Lane;
-use tokio::time::sleep;
+use tokio::sync::{OnceCell, Semaphore};
+use tokio::time::{Duration, Instant, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
+use super::transmission::{Failure, Hops, OVERHEAD_BYTES};
 use super::{Machine, Process};
 
-/// Half of the reference cluster's round trip between two parties.
-const WIDE_AREA_DELAY: Duration = Duration::from_millis(10);
-/// The longest time that a message waits for a partition to heal, as in a TCP send buffer.
-const MAX_BUFFERING_TIME: Duration = Duration::from_secs(20);
+/// The attachments of all other methods are shares or gates, whose size follows the layout.
+const UNSCALED_METHOD_PREFIXES: [&str; 4] = ["consortium.", "group.", "ledger.", "raft."];
 
 /// A request that a server has answered, whether or not the answer arrives.
 pub struct Exchange<'a> {
@@ -27,100 +32,306 @@ pub struct Exchange<'a> {
 
 #[async_trait::async_trait]
 impl Transport for Process {
+    async fn send_request(&self, peer: &Peer, request: Request) -> Result<Message, CallError> {
+        if !self.exited.is_cancelled() {
+            let response = self.paths.send_request(peer, request).await;
+            if !self.exited.is_cancelled() {
+                return response;
+            }
+        }
+        pending().await
+    }
+
+    fn find_path_selector(&self) -> Option<&PathSelector> {
+        Some(&self.paths)
+    }
+
     fn draw_jitter_seed(&self) -> u64 {
-        sodalis_host::Host::generate_public_random(self)
+        self.machine.world.draw_number(0..=u64::MAX)
     }
+}
 
-    async fn send_request(
-        &self,
-        peer: &Peer,
-        _: Lane,
-        method: &'static str,
-        request: Message,
-    ) -> Result<Message, CallError> {
+pub(super) struct SimulatedLinks {
+    pub machine: Arc<Machine>,
+    pub exited: CancellationToken,
+    pub connections: Mutex<BTreeMap<(Route, Lane), Arc<Connection>>>,
+}
+
+pub(super) struct Connection {
+    lane: Lane,
+    /// Towards the server, and back. A large message has exclusive use of its direction.
+    directions: [(Hops, tokio::sync::Mutex<()>); 2],
+    session: OnceCell<Session>,
+    last_frame_time: Mutex<Instant>,
+    failure: CancellationToken,
+}
+
+struct Session {
+    server: Weak<Process>,
+    window: Semaphore,
+}
+
+impl SimulatedLinks {
+    fn get_connection(&self, route: &Route, lane: Lane) -> Result<Arc<Connection>, CallError> {
+        let (key, mut connections) = ((route.clone(), lane), self.connections.lock());
+        if let Some(connection) = connections.get(&key).filter(|it| it.is_open()) {
+            return Ok(connection.clone());
+        }
+        let mut hops = Hops(vec![self.machine.clone()]);
+        for peer in route.forwarder.iter().chain([&route.peer]) {
+            let machine = self.machine.world.find_machine(&peer.address);
+            let machine = machine.filter(|machine| machine.identity.party == peer.party);
+            hops.0.push(
+                machine.ok_or(CallError::Connection(format!("no server at {}", peer.address)))?,
+            );
+        }
+        let connection = Arc::new(Connection {
+            lane,
+            directions: [hops.clone(), hops.reverse_direction()].map(|it| (it, Default::default())),
+            session: OnceCell::new(),
+            last_frame_time: Mutex::new(Instant::now()),
+            failure: self.exited.child_token(),
+        });
+        connections.insert(key, connection.clone());
+        let connecting = connection.clone();
+        tokio::spawn(async move {
+            connecting.failure.run_until_cancelled(connecting.wait_for_session()).await;
+        });
+        Ok(connection)
+    }
+}
+
+#[async_trait::async_trait]
+impl Links for SimulatedLinks {
+    async fn send_on_route(&self, route: &Route, request: Request) -> Result<Message, CallError> {
         self.machine.wait_until_resumed().await;
-        if self.exited.is_cancelled() {
-            return pending().await;
-        }
-        let server = self.machine.world.find_machine(&peer.address);
-        let Some(server) = server.filter(|server| server.identity.party == peer.party) else {
-            return Err(CallError::Connection(format!("no server at {}", peer.address)));
+        let connection = self.get_connection(route, request.lane)?;
+        let call = async {
+            let _permit = connection.wait_for_session().await.window.acquire().await;
+            // A request that has left runs until its cancellation has arrived too.
+            let cancellation = CancellationToken::new();
+            let _cancel_on_drop = cancellation.clone().drop_guard();
+            let call = tokio::spawn(connection.clone().run_call(request, cancellation));
+            call.await.unwrap_or(Err(Failure::Silence))
         };
-        // A request that has left runs even if its caller gives up or exits.
-        let call = tokio::spawn(deliver_request(self.machine.clone(), server, method, request));
-        match call.await {
-            Ok(Some(response)) if !self.exited.is_cancelled() => response,
-            _ => pending().await,
-        }
+        connection.run_until_failure(call).await?
+    }
+
+    async fn probe_route(&self, route: &Route) -> Result<(), CallError> {
+        self.machine.wait_until_resumed().await;
+        let connection = self.get_connection(route, Lane::Control)?;
+        connection.run_until_failure(connection.send_ping()).await
+    }
+
+    fn prepare_route(&self, route: &Route, lane: Lane) {
+        let _ = self.get_connection(route, lane);
+    }
+
+    fn draw_random(&self) -> u64 {
+        self.machine.world.draw_number(0..=u64::MAX)
     }
 }
 
-/// Returns `None` if the client never gets an answer.
-async fn deliver_request(
-    client: Arc<Machine>,
-    server: Arc<Machine>,
-    method: &'static str,
-    request: Message,
-) -> Option<Result<Message, CallError>> {
-    let create_error =
-        |cause: &str| Err(CallError::Connection(format!("{}: {cause}", server.address)));
-    let process_at_departure = server.get_process();
-    if transmit_message(&client, &server).await? == Transmission::Reset {
-        return Some(create_error("reset"));
+impl Connection {
+    fn get_client(&self) -> &Arc<Machine> {
+        &self.directions[0].0.0[0]
     }
-    let router = process_at_departure.as_ref().and_then(|process| process.router.lock().clone());
-    let response = match process_at_departure.zip(router) {
-        Some((process, router)) => {
-            server.world.record_event(&(&client.address, &server.address, method));
-            let span = tracing::error_span!("process", name = %server.identity.name);
-            let handler = router.handle_request(client.identity.clone(), method, request.clone());
-            let response = process.exited.run_until_cancelled(handler.instrument(span)).await;
-            response.filter(|_| !process.exited.is_cancelled())
+
+    fn get_server(&self) -> &Arc<Machine> {
+        &self.directions[1].0.0[0]
+    }
+
+    fn find_server_process(&self) -> Option<Arc<Process>> {
+        self.session.get()?.server.upgrade().filter(|process| !process.exited.is_cancelled())
+    }
+
+    /// The kernel closes the connections of a process that has exited, if it has power.
+    fn is_open(&self) -> bool {
+        let has_exited = self.session.initialized() && self.find_server_process().is_none();
+        !self.failure.is_cancelled()
+            && (!has_exited || self.get_server().conditions.borrow().is_powered_off)
+    }
+
+    async fn wait_for_session(&self) -> &Session {
+        let handshake = async {
+            let (hops, capacity) = (&self.directions[0].0, self.get_client().world.get_capacity());
+            let find_listener =
+                || self.get_server().get_process().filter(|it| it.router.lock().is_some());
+            if capacity.has_handshakes || find_listener().is_none() {
+                // TCP; and for a tunnel, TLS with the forwarder and its probe of the target.
+                for _ in 1..hops.0.len() {
+                    hops.exchange_packets(Duration::ZERO, true).await?;
+                }
+                find_listener().ok_or(Failure::Reset)?;
+                hops.exchange_packets(capacity.handshake_cpu_time, false).await?;
+            }
+            let server = find_listener().ok_or(Failure::Reset)?;
+            let quota = server.get_quota(&self.get_client().identity.party);
+            let window = Semaphore::new(quota.get_connection_window().0);
+            Ok(Session { server: Arc::downgrade(&server), window })
+        };
+        let connect = || async {
+            if let Ok(Some(session)) = timeout(CONNECT_TIMEOUT, wait_for_outcome(handshake)).await {
+                return session;
+            }
+            self.failure.cancel();
+            pending().await
+        };
+        match self.session.get() {
+            Some(session) => session,
+            None => Box::pin(self.session.get_or_init(connect)).await,
         }
-        None => None,
-    };
-    if let Some(response) = &response {
-        let exchange =
-            Exchange { client: &client, server: &server, method, request: &request, response };
+    }
+
+    async fn run_until_failure<T>(
+        &self,
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, CallError> {
+        let outcome = tokio::select! {
+            biased;
+            () = self.failure.cancelled() => None,
+            outcome = wait_for_outcome(work) => outcome,
+            () = self.detect_silence(), if self.lane != Lane::LongPoll => None,
+        };
+        outcome.ok_or_else(|| {
+            self.failure.cancel();
+            CallError::Connection(format!(
+                "{}: refused, reset or silent",
+                self.get_server().address
+            ))
+        })
+    }
+
+    async fn detect_silence(&self) {
+        let mut frame_time = Instant::now();
+        loop {
+            sleep_until(frame_time + 2 * SILENCE_CHECK_INTERVAL).await;
+            if *self.last_frame_time.lock() <= frame_time {
+                self.get_client().wait_until_resumed().await;
+                let ping = Box::pin(wait_for_outcome(self.send_ping()));
+                let _ =
+                    timeout(CONNECTION_SILENCE_TIMEOUT - 2 * SILENCE_CHECK_INTERVAL, ping).await;
+                let is_paused = self.get_client().conditions.borrow().is_paused;
+                if *self.last_frame_time.lock() <= frame_time && !is_paused {
+                    return;
+                }
+            }
+            frame_time = frame_time.max(*self.last_frame_time.lock());
+        }
+    }
+
+    async fn send_ping(&self) -> Result<(), Failure> {
+        self.wait_for_session().await;
+        let cpu_time = self.get_client().world.get_capacity().message_cpu_time;
+        self.directions[0].0.exchange_packets(cpu_time, true).await?;
+        self.find_server_process().ok_or(Failure::Reset)?;
+        *self.last_frame_time.lock() = Instant::now();
+        Ok(())
+    }
+
+    async fn run_call(
+        self: Arc<Self>,
+        Request { method, message: request, deadline, .. }: Request,
+        cancellation: CancellationToken,
+    ) -> Result<Result<Message, CallError>, Failure> {
+        let (client, server, hops) = (self.get_client(), self.get_server(), &self.directions[0].0);
+        if hops.0.len() > 2
+            && hops.0[1].conditions.borrow().withheld_tunnel_lanes.contains(&self.lane)
+        {
+            cancellation.cancelled().await;
+        }
+        let timeout = deadline - Instant::now();
+        self.transfer_message(0, method, &request, &cancellation).await?;
+        let process = self.find_server_process().ok_or(Failure::Reset)?;
+        let router = process.router.lock().clone().ok_or(Failure::Reset)?;
+        server.world.record_event(&(&client.address, &server.address, method));
+        let handler = async {
+            let (quota, byte_count) =
+                (process.get_quota(&client.identity.party), self.count_bytes(method, &request).0);
+            quota.throttle_frame(byte_count).await;
+            let _reservation = quota.reserve_request(byte_count)?;
+            let deadline = Instant::now() + timeout;
+            router.handle_until(client.identity.clone(), method, request.clone(), deadline).await
+        };
+        let cancellation_arrival = async {
+            cancellation.cancelled().await;
+            wait_for_outcome(hops.wait_for_arrival(Instant::now())).await;
+        };
+        let span = tracing::error_span!("process", name = %server.identity.name);
+        let response = tokio::select! {
+            biased;
+            () = process.exited.cancelled() => None,
+            response = handler.instrument(span) => Some(response.map_err(CallError::into_remote)),
+            () = cancellation_arrival => return Err(Failure::Silence),
+        };
+        let Some(response) = response.filter(|_| !process.exited.is_cancelled()) else {
+            if server.conditions.borrow().is_powered_off {
+                return Err(Failure::Silence);
+            }
+            self.directions[1].0.wait_for_arrival(Instant::now()).await?;
+            return Err(Failure::Reset);
+        };
+        let exchange = Exchange { client, server, method, request: &request, response: &response };
         server.world.observe_exchange(&exchange);
-    } else if server.conditions.borrow().is_powered_off {
-        return None;
+        let message = response.clone().unwrap_or_default();
+        self.transfer_message(1, method, &message, &cancellation).await?;
+        *self.last_frame_time.lock() = Instant::now();
+        Ok(response)
     }
-    Some(match transmit_message(&server, &client).await? {
-        Transmission::Delivered => response.unwrap_or_else(|| create_error("refused")),
-        Transmission::Reset => create_error("reset"),
-    })
+
+    /// Returns the size of `message` on a link, and how much of that is shares or gates.
+    fn count_bytes(&self, method: &str, message: &Message) -> (usize, usize) {
+        let is_scaled = !UNSCALED_METHOD_PREFIXES.iter().any(|prefix| method.starts_with(prefix));
+        let data_bytes = if is_scaled { message.count_bytes() - message.body.len() } else { 0 };
+        let extra_bytes = data_bytes * self.get_client().world.get_capacity().extra_bytes_per_byte;
+        (OVERHEAD_BYTES + message.count_bytes() + extra_bytes, data_bytes + extra_bytes)
+    }
+
+    async fn transfer_message(
+        &self,
+        direction_index: usize,
+        method: &'static str,
+        message: &Message,
+        cancellation: &CancellationToken,
+    ) -> Result<(), Failure> {
+        let (hops, exclusive_use) = &self.directions[direction_index];
+        let (sender, recipient) = (&hops.0[0], &hops.0[hops.0.len() - 1]);
+        let (world, capacity) = (&sender.world, sender.world.get_capacity());
+        let (byte_count, data_bytes) = self.count_bytes(method, message);
+        let compute_cpu_time = |count, nanos| Duration::from_nanos((count as f64 * nanos) as u64);
+        let cpu_time =
+            capacity.message_cpu_time + compute_cpu_time(byte_count, capacity.cpu_nanos_per_byte);
+        let departure = async {
+            if matches!((&sender.identity.party, &recipient.identity.party),
+                (Party::Group(from), Party::Group(to)) if from != to && data_bytes > 0)
+            {
+                sender
+                    .use_cpu(compute_cpu_time(data_bytes, capacity.cpu_nanos_per_gate_byte), false)
+                    .await;
+            }
+            sender.use_cpu(cpu_time, self.lane == Lane::Control).await;
+            world.count_traffic(sender, method, usize::from(direction_index == 0), 0);
+            let on_sent = |chunk_bytes| {
+                world.count_traffic(sender, method, 0, chunk_bytes);
+                // The server reports the progress of a large request.
+                if chunk_bytes < byte_count && self.find_server_process().is_some() {
+                    *self.last_frame_time.lock() = Instant::now();
+                }
+            };
+            hops.send_bytes(exclusive_use, byte_count, on_sent).await
+        };
+        let departure_time = cancellation.run_until_cancelled(departure).await;
+        hops.wait_for_arrival(departure_time.ok_or(Failure::Silence)?).await?;
+        recipient.use_cpu(cpu_time, self.lane == Lane::Control).await;
+        Ok(())
+    }
 }
 
-#[derive(PartialEq)]
-enum Transmission {
-    Delivered,
-    Reset,
-}
-
-/// Waits until one message has arrived. Returns `None` if it is lost silently.
-async fn transmit_message(source: &Machine, destination: &Machine) -> Option<Transmission> {
-    let world = &source.world;
-    source.wait_until_resumed().await;
-    let mut delay = world.draw_millis(0..=1);
-    if source.identity.party != destination.identity.party {
-        delay += WIDE_AREA_DELAY;
+/// Returns `None` after a reset. TCP loses no single message, so a lost one ends its connection too.
+async fn wait_for_outcome<T>(work: impl Future<Output = Result<T, Failure>>) -> Option<T> {
+    let result = work.await;
+    if matches!(result, Err(Failure::Silence)) {
+        tokio::time::sleep(CONNECTION_SILENCE_TIMEOUT).await;
     }
-    let mut is_reset = false;
-    for machine in [source, destination] {
-        let conditions = machine.conditions.borrow().clone();
-        delay += conditions.network_delay.mul_f64(world.draw_number(0.5..1.0));
-        if world.draw_bool(conditions.loss_probability) {
-            delay += world.draw_millis(200..=600);
-            is_reset |= world.draw_bool(0.3);
-        }
-    }
-    sleep(delay).await;
-    if world.is_link_blocked(source, destination) {
-        let buffering_time = MAX_BUFFERING_TIME.mul_f64(world.draw_number(0.0..1.0));
-        let healed = world.wait_until_link_is_open(source, destination);
-        tokio::time::timeout(buffering_time, healed).await.ok()?;
-    }
-    destination.wait_until_resumed().await;
-    Some(if is_reset { Transmission::Reset } else { Transmission::Delivered })
+    result.ok()
 }

@@ -12,10 +12,10 @@ use sodalis_aggregator::{Node, NodeParameters};
 use sodalis_consensus::{ReplicaConfig, Timeouts};
 use sodalis_ledger::{BodyId, GetBody};
 use sodalis_mpc::merge_plaintext;
-use sodalis_net::{CallError, Client, Message, Peer, Transport};
+use sodalis_net::{CallError, Client, Message, Peer, Request, Transport};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::member_api::{Submit, SubmitResponse};
-use sodalis_protocol::rpc::{Lane, Rpc};
+use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch, GroupId, Name, Party};
@@ -49,14 +49,12 @@ impl Transport for InterceptedTransport {
     async fn send_request(
         &self,
         peer: &Peer,
-        lane: Lane,
-        method: &'static str,
-        mut request: Message,
+        Request { lane, method, message: mut request, deadline }: Request,
     ) -> Result<Message, CallError> {
         if !self.0.exited.is_cancelled() {
             (self.1.interceptor.lock())(&self.0.machine, method, &mut request)?;
         }
-        self.0.send_request(peer, lane, method, request).await
+        self.0.send_request(peer, Request { lane, method, message: request, deadline }).await
     }
 }
 

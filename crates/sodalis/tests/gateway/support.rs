@@ -17,11 +17,11 @@ use sodalis_gateway::{Frontend, Gateway, GatewayConfig, GatewayParameters, Repor
 use sodalis_generator::{Exporter, FlowRecord, Format, UdpSink};
 use sodalis_host::SystemHost;
 use sodalis_net::http::create_monitoring_router;
-use sodalis_net::{CallError, Client, Message, Peer, Router, Transport};
+use sodalis_net::{CallError, Client, Message, Peer, Request, Router, Transport};
 use sodalis_protocol::epoch::Roster;
 use sodalis_protocol::ledger::{ChainHead, Outcome};
 use sodalis_protocol::member_api::{GetGroupStatus, GroupStatus};
-use sodalis_protocol::rpc::{Lane, Rpc, encode_value};
+use sodalis_protocol::rpc::{Rpc, encode_value};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Epoch, GroupId, Party};
 use sodalis_sketch::{Attributes, Findings, Kind, Measure, Report, Service, Source, Vector};
@@ -59,9 +59,7 @@ impl Transport for Disconnected {
     async fn send_request(
         &self,
         peer: &Peer,
-        _: Lane,
-        method: &'static str,
-        _: Message,
+        Request { method, .. }: Request,
     ) -> Result<Message, CallError> {
         if method != GetGroupStatus::METHOD
             || !self.answered_parties.lock().unwrap().insert(peer.party.clone())

@@ -7,7 +7,7 @@ use sodalis_aggregator::peer_api::{FetchCommonComponent, ShardQuery};
 use sodalis_gateway::GatewayConfig;
 use sodalis_net::certificates::{create_authority, issue_certificate};
 use sodalis_net::tls::{Credentials, TlsTransport, TrustStore};
-use sodalis_net::{CallError, Client, Message, Peer, Transport};
+use sodalis_net::{CallError, Client, Message, Peer, Request, Transport};
 use sodalis_protocol::member_api::AdvanceClock;
 use sodalis_protocol::rpc::Lane;
 use sodalis_protocol::{Consortium, Digest, GroupId, Name, Party};
@@ -42,6 +42,7 @@ const NODE_METHODS: &[(&str, &[&str])] = &[
     ("ledger.get_body.v1", &CALLERS),
     ("ledger.get_entries.v1", &CALLERS),
     ("ledger.store_body.v1", OWN_GROUP),
+    ("paths.probe_target.v1", &CALLERS),
     ("raft.append.v1", OWN_GROUP),
     ("raft.execute.v1", OWN_GROUP),
     ("raft.install_snapshot.v1", OWN_GROUP),
@@ -89,7 +90,9 @@ fn each_method_admits_exactly_its_callers() {
     // No method accepts this body, so an admitted call ends in the decoder and has no effect.
     let call_method = |transport: &TlsTransport, peer, method| {
         let request = Message { body: vec![0xff; 16].into(), attachments: Vec::new() };
-        let answer = runtime.block_on(transport.send_request(peer, Lane::Control, method, request));
+        let deadline = tokio::time::Instant::now() + TIMEOUT;
+        let request = Request { lane: Lane::Control, method, message: request, deadline };
+        let answer = runtime.block_on(transport.send_request(peer, request));
         answer.err().expect("the body is malformed")
     };
 

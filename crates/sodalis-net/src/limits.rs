@@ -1,16 +1,20 @@
 //! What one party may consume on a server, over all its connections.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
+use sodalis_base::Party;
 use tokio::time::Instant;
 
-use super::frame::MAX_MESSAGE_BYTES;
-use crate::CallError;
+use crate::{CallError, RateLimiter};
 
+/// Applies to requests and responses.
+pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 /// A party may exceed a rate by this duration's worth before it is throttled.
-const BURST_DURATION: Duration = Duration::from_secs(1);
+const BURST_SECONDS: f64 = 1.0;
+/// What one node forwards for one group: the rate of a 1 Gbit/s link.
+const MAX_TUNNEL_BYTES_PER_SECOND: u64 = 125_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct PartyLimits {
@@ -48,29 +52,49 @@ impl Default for ServerLimits {
                 max_bytes_per_second: 10 << 30,
             },
             member: PartyLimits {
-                max_connections: 32,
+                max_connections: 64,
                 max_request_bytes: 32 << 20,
-                max_in_flight_requests: 128,
+                max_in_flight_requests: 512,
                 max_in_flight_bytes: 64 << 20,
                 max_frames_per_second: 4000,
                 max_bytes_per_second: 32 << 20,
             },
-            max_handshakes: 512,
+            // The three lanes of 1,000 gateways and of the largest groups, all starting at once.
+            max_handshakes: 6000,
+        }
+    }
+}
+
+impl ServerLimits {
+    pub fn select_call_limits(&self, caller: &Party, own_party: &Party) -> PartyLimits {
+        match caller {
+            Party::Member(_) if caller != own_party => self.member,
+            _ => self.infrastructure,
+        }
+    }
+
+    /// Returns the limits on the tunnels that `party` opens, and on the bytes that it sends in any.
+    pub fn select_tunnel_limits(&self, party: &Party) -> PartyLimits {
+        let max_bytes_per_second = MAX_TUNNEL_BYTES_PER_SECOND;
+        match party {
+            Party::Member(_) => self.member,
+            Party::Group(_) => PartyLimits { max_bytes_per_second, ..self.infrastructure },
         }
     }
 }
 
 /// One party's current consumption.
-pub(super) struct Quota {
+pub struct Quota {
     limits: PartyLimits,
+    upload_bytes: Arc<AtomicUsize>,
     usage: Mutex<Usage>,
 }
 
 struct Usage {
     reserved: Amounts,
-    /// When the frames and bytes so far would have finished at exactly the permitted rates.
-    frames_due: Instant,
-    bytes_due: Instant,
+    /// The time that the frames and the bytes take at exactly their permitted rates.
+    frame_seconds: RateLimiter,
+    byte_seconds: RateLimiter,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -81,16 +105,17 @@ struct Amounts {
 }
 
 /// Returns its amounts to the quota when dropped.
-pub(super) struct Reservation {
+pub struct Reservation {
     quota: Arc<Quota>,
     amounts: Amounts,
 }
 
 impl Quota {
-    pub fn new(limits: PartyLimits) -> Arc<Self> {
-        let now = Instant::now();
-        let usage = Usage { reserved: Amounts::default(), frames_due: now, bytes_due: now };
-        Arc::new(Self { limits, usage: Mutex::new(usage) })
+    /// `upload_bytes` is the current [`TrustSet::upload_bytes`](sodalis_base::trust::TrustSet).
+    pub fn new(limits: PartyLimits, upload_bytes: Arc<AtomicUsize>) -> Arc<Self> {
+        let [frame_seconds, byte_seconds] = [(); 2].map(|()| RateLimiter::new(1.0, BURST_SECONDS));
+        let usage = Usage { reserved: Amounts::default(), frame_seconds, byte_seconds };
+        Arc::new(Self { limits, upload_bytes, usage: Mutex::new(usage) })
     }
 
     pub fn reserve_connection(self: &Arc<Self>) -> Result<Reservation, CallError> {
@@ -103,7 +128,7 @@ impl Quota {
 
     pub fn reserve_request(self: &Arc<Self>, bytes: usize) -> Result<Reservation, CallError> {
         let PartyLimits { max_request_bytes, max_in_flight_requests, max_in_flight_bytes, .. } =
-            self.limits;
+            self.get_limits();
         if bytes > max_request_bytes {
             return Err(CallError::Invalid(format!(
                 "a request of {bytes} bytes exceeds the limit of {max_request_bytes}"
@@ -121,20 +146,49 @@ impl Quota {
     /// Accounts for a received frame, and waits while the party is above its rates.
     pub async fn throttle_frame(&self, bytes: usize) {
         let now = Instant::now();
-        let due = {
-            let mut usage = self.usage.lock();
-            usage.frames_due = usage.frames_due.max(now)
-                + Duration::from_secs(1) / self.limits.max_frames_per_second;
-            usage.bytes_due = usage.bytes_due.max(now) + self.get_transfer_duration(bytes);
-            usage.frames_due.max(usage.bytes_due)
+        let resume_time = {
+            let (limits, mut usage) = (self.get_limits(), self.usage.lock());
+            let frame_seconds = 1.0 / f64::from(limits.max_frames_per_second);
+            let frames_time = usage.frame_seconds.charge_amount(frame_seconds, now);
+            frames_time.max(usage.charge_bytes(bytes, &limits, now))
         };
-        if due > now + BURST_DURATION {
-            tokio::time::sleep_until(due - BURST_DURATION).await;
+        if let Some(resume_time) = resume_time {
+            tokio::time::sleep_until(resume_time).await;
         }
     }
 
-    fn get_transfer_duration(&self, bytes: usize) -> Duration {
-        Duration::from_secs_f64(bytes as f64 / self.limits.max_bytes_per_second as f64)
+    /// Returns the requests and bytes that one connection should have in flight at most, so that
+    /// the lanes of one client together stay within the quota.
+    pub fn get_connection_window(&self) -> (usize, usize) {
+        let limits = self.get_limits();
+        (limits.max_in_flight_requests.div_ceil(4), limits.max_in_flight_bytes / 2)
+    }
+
+    /// Raises the limits where a whole upload to this one node, and a retry, would exceed them.
+    fn get_limits(&self) -> PartyLimits {
+        let (limits, upload_bytes) = (self.limits, self.upload_bytes.load(Ordering::Relaxed));
+        let frame_count = u32::try_from(upload_bytes >> 13).unwrap_or(u32::MAX);
+        PartyLimits {
+            max_request_bytes: limits
+                .max_request_bytes
+                .max(2 * upload_bytes)
+                .min(MAX_MESSAGE_BYTES),
+            max_in_flight_bytes: limits.max_in_flight_bytes.max(4 * upload_bytes),
+            max_frames_per_second: limits.max_frames_per_second.max(frame_count),
+            max_bytes_per_second: limits.max_bytes_per_second.max(2 * upload_bytes as u64),
+            ..limits
+        }
+    }
+}
+
+impl Usage {
+    fn charge_bytes(
+        &mut self,
+        bytes: usize,
+        limits: &PartyLimits,
+        now: Instant,
+    ) -> Option<Instant> {
+        self.byte_seconds.charge_amount(bytes as f64 / limits.max_bytes_per_second as f64, now)
     }
 }
 
@@ -142,16 +196,11 @@ impl Reservation {
     /// Accounts for a response. One response may exceed the limit on bytes in flight; the party's
     /// other calls then fail until it has been written.
     pub fn add_response(&mut self, bytes: usize) -> Result<(), CallError> {
-        let mut usage = self.quota.usage.lock();
-        check_limit(
-            "bytes in flight",
-            usage.reserved.bytes,
-            self.quota.limits.max_in_flight_bytes,
-        )?;
+        let (limits, mut usage) = (self.quota.get_limits(), self.quota.usage.lock());
+        check_limit("bytes in flight", usage.reserved.bytes, limits.max_in_flight_bytes)?;
         usage.reserved.bytes += bytes;
         self.amounts.bytes += bytes;
-        usage.bytes_due =
-            usage.bytes_due.max(Instant::now()) + self.quota.get_transfer_duration(bytes);
+        usage.charge_bytes(bytes, &limits, Instant::now());
         Ok(())
     }
 }
@@ -179,7 +228,7 @@ mod tests {
     use super::*;
 
     fn create_member_quota() -> Arc<Quota> {
-        Quota::new(ServerLimits::default().member)
+        Quota::new(ServerLimits::default().member, Arc::default())
     }
 
     async fn measure_throttling(frame_count: usize, frame_bytes: usize) -> f64 {
@@ -195,6 +244,16 @@ mod tests {
         assert_eq!(measure_throttling(64, 64 << 10).await, 0.0);
         assert_eq!(measure_throttling(5 * 4000, 0).await, 4.0);
         assert_eq!(measure_throttling(3 * 512, 64 << 10).await, 2.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn quota_follows_the_size_of_an_upload() {
+        let (quota, start_time) = (create_member_quota(), Instant::now());
+        assert!(!quota.reserve_request(100 << 20).err().unwrap().is_retryable());
+        quota.upload_bytes.store(100 << 20, Ordering::Relaxed);
+        let _upload_and_retry = [(); 2].map(|()| quota.reserve_request(100 << 20).unwrap());
+        quota.throttle_frame(100 << 20).await;
+        assert!(start_time.elapsed().is_zero());
     }
 
     #[tokio::test]

@@ -1,0 +1,337 @@
+//! Probes the paths to one peer, and selects its tunnel. A path whose calls are answered in time
+//! costs no probe and no task.
+
+use std::future::pending;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use sodalis_base::Party;
+use sodalis_base::rpc::Lane;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::directory::Directory;
+use super::{DegradedPath, Links, ProbeTarget, Route};
+use crate::timeouts::*;
+use crate::{Backoff, Peer, Request};
+
+/// A tunnel replaces a working direct path that stalls this often before the tunnel stalls once.
+/// If both lose a fifth of their packets, that happens in at most 4% of the comparisons.
+const DECISIVE_STALL_COUNT: usize = 4;
+/// Limits a series of probes. A tunnel also ends after this many fast direct probes in a row, which
+/// a path with 20% loss achieves once in 1,000 series.
+const SERIES_PROBE_COUNT: usize = 32;
+
+/// The paths to one peer.
+pub struct Path {
+    pub links: Arc<dyn Links>,
+    pub direct: Route,
+    /// The tunnel that new calls use.
+    pub tunnel: watch::Sender<Option<Route>>,
+    directory: Arc<Mutex<Directory>>,
+    state: Mutex<PathState>,
+    tunnel_suspicion: Notify,
+}
+
+struct PathState {
+    last_use_time: Instant,
+    is_monitored: bool,
+    /// The number of [`ProbeRequest`]s, and whether one was created since the last probe.
+    probe_request_count: usize,
+    has_new_probe_request: bool,
+    /// When the direct path was last probed, and its round trip if it answered.
+    measurement: Option<(Instant, Option<Duration>)>,
+    outage_searches: SearchSchedule,
+    comparisons: SearchSchedule,
+}
+
+/// Makes fruitless searches for a tunnel ever rarer.
+struct SearchSchedule {
+    backoff: Backoff,
+    next_time: Instant,
+}
+
+impl SearchSchedule {
+    fn try_start(&mut self) -> bool {
+        let is_due = self.next_time <= Instant::now();
+        if is_due {
+            self.next_time = Instant::now() + self.backoff.draw_delay();
+        }
+        is_due
+    }
+
+    fn reset_delay(&mut self) {
+        self.backoff.reset_delay();
+        self.next_time = Instant::now();
+    }
+}
+
+/// The direct path is probed at least once, and for as long as this exists.
+pub struct ProbeRequest<'a>(&'a Path);
+
+impl Drop for ProbeRequest<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().probe_request_count -= 1;
+    }
+}
+
+impl Path {
+    pub fn new(peer: &Peer, links: Arc<dyn Links>, directory: Arc<Mutex<Directory>>) -> Arc<Self> {
+        let create_schedule = |min_delay, max_delay| SearchSchedule {
+            backoff: Backoff::new(min_delay, max_delay, links.draw_random()),
+            next_time: Instant::now(),
+        };
+        let state = Mutex::new(PathState {
+            last_use_time: Instant::now(),
+            is_monitored: false,
+            probe_request_count: 0,
+            has_new_probe_request: false,
+            measurement: None,
+            outage_searches: create_schedule(PATH_PROBE_INTERVAL, MAX_TUNNEL_SEARCH_INTERVAL),
+            comparisons: create_schedule(TUNNEL_CHECK_INTERVAL, MAX_PATH_COMPARISON_INTERVAL),
+        });
+        let (direct, (tunnel, tunnel_suspicion)) = (Route::create_direct(peer), Default::default());
+        Arc::new(Self { links, direct, tunnel, directory, state, tunnel_suspicion })
+    }
+
+    pub fn record_use(&self, now: Instant) {
+        self.state.lock().last_use_time = now;
+    }
+
+    pub fn request_probes(self: &Arc<Self>) -> ProbeRequest<'_> {
+        let mut state = self.state.lock();
+        state.probe_request_count += 1;
+        state.has_new_probe_request = true;
+        if !std::mem::replace(&mut state.is_monitored, true) {
+            tokio::spawn(self.clone().monitor_path());
+        }
+        ProbeRequest(self)
+    }
+
+    /// Starts a search for another forwarder, if `route` is still the tunnel in use.
+    pub fn suspect_tunnel(&self, route: &Route) {
+        if self.tunnel.borrow().as_ref() == Some(route) {
+            self.tunnel_suspicion.notify_waiters();
+        }
+    }
+
+    pub fn report_degradation(&self) -> Option<DegradedPath> {
+        let forwarder = self.tunnel.borrow().clone().and_then(|route| route.forwarder);
+        let (time, round_trip) = self.state.lock().measurement?;
+        let is_slow = time.elapsed() < PATH_STATE_LIFETIME
+            && round_trip.is_none_or(|round_trip| round_trip > STALLED_PROBE_DURATION / 2);
+        (is_slow || forwarder.is_some()).then(|| DegradedPath {
+            peer: self.direct.peer.clone(),
+            forwarder,
+            direct_round_trip_ms: round_trip.map(|round_trip| round_trip.as_millis() as u32),
+        })
+    }
+
+    async fn monitor_path(self: Arc<Self>) {
+        while self.take_probe_request() {
+            if let Some(mut route) = self.check_direct_path().await {
+                let tunnel_round_trip = Mutex::new(Duration::ZERO);
+                let use_tunnels = async {
+                    while let Some(next) = self.use_tunnel(&route, &tunnel_round_trip).await {
+                        route = next;
+                    }
+                };
+                tokio::select! {
+                    () = use_tunnels => {}
+                    () = self.wait_until_tunnel_is_unnecessary(&tunnel_round_trip) => {}
+                }
+            }
+            if self.tunnel.send_if_modified(|tunnel| tunnel.take().is_some()) {
+                tracing::info!("calls to {} no longer use a tunnel", self.direct.peer.address);
+            }
+            sleep(PATH_PROBE_INTERVAL).await;
+        }
+    }
+
+    fn take_probe_request(&self) -> bool {
+        let mut state = self.state.lock();
+        state.is_monitored =
+            std::mem::take(&mut state.has_new_probe_request) || state.probe_request_count > 0;
+        state.is_monitored
+    }
+
+    /// Probes until eight probes in a row are fast, or the first is. Returns a much better tunnel.
+    async fn check_direct_path(&self) -> Option<Route> {
+        let (mut stall_bits, mut total_duration) = (0_u8, Duration::ZERO);
+        for probe_count in 1..=SERIES_PROBE_COUNT {
+            let round_trip = match self.probe_or_find_tunnel().await {
+                Ok(round_trip) => round_trip,
+                Err(tunnel) => {
+                    self.record_measurement(None);
+                    return tunnel;
+                }
+            };
+            total_duration += round_trip;
+            self.record_measurement(Some(total_duration / probe_count as u32));
+            stall_bits = stall_bits << 1 | u8::from(round_trip > STALLED_PROBE_DURATION);
+            if stall_bits == 0 {
+                self.state.lock().outage_searches.reset_delay();
+                return None;
+            }
+            // A queue causes one run of stalled probes, and loss several.
+            let run_count = (stall_bits & !(stall_bits >> 1)).count_ones();
+            if run_count > 1 || stall_bits == u8::MAX {
+                let is_due = self.state.lock().comparisons.try_start();
+                return if is_due { self.compare_with_tunnel().await } else { None };
+            }
+            sleep(MIN_RETRY_DELAY).await;
+        }
+        None
+    }
+
+    /// Returns the round trip of the direct path. If that does not answer, returns a tunnel that does.
+    async fn probe_or_find_tunnel(&self) -> Result<Duration, Option<Route>> {
+        let start_time = Instant::now();
+        let mut probe = self.links.probe_route(&self.direct);
+        let has_failed = match timeout(PATH_SILENCE_TIMEOUT, &mut probe).await {
+            Ok(Ok(())) => return Ok(start_time.elapsed()),
+            result => result.is_ok(),
+        };
+        let direct_answer = async {
+            if has_failed || probe.await.is_err() {
+                while self.links.probe_route(&self.direct).await.is_err() {
+                    sleep(STALLED_PROBE_DURATION / 2).await;
+                }
+            }
+        };
+        let search = async {
+            let is_due = self.state.lock().outage_searches.try_start();
+            let tunnel = if is_due { self.open_tunnel(None).await } else { None }?;
+            self.links.prepare_route(&tunnel, Lane::Bulk);
+            // The peer may just have started or resumed.
+            sleep(STALLED_PROBE_DURATION).await;
+            self.state.lock().outage_searches.reset_delay();
+            Some(tunnel)
+        };
+        tokio::select! {
+            biased;
+            () = direct_answer => Ok(start_time.elapsed()),
+            tunnel = search => Err(tunnel),
+        }
+    }
+
+    async fn compare_with_tunnel(&self) -> Option<Route> {
+        let tunnel = self.open_tunnel(None).await?;
+        let mut stall_count = 0;
+        for _ in 0..SERIES_PROBE_COUNT {
+            let (direct, tunnelled) =
+                tokio::join!(self.measure_route(&self.direct), self.measure_route(&tunnel));
+            if is_stalled(tunnelled) {
+                return None;
+            }
+            stall_count += usize::from(is_stalled(direct));
+            if stall_count == DECISIVE_STALL_COUNT {
+                self.state.lock().comparisons.reset_delay();
+                return Some(tunnel);
+            }
+        }
+        None
+    }
+
+    /// Returns the first tunnel that answers, of one through each group. `suspect` starts late, so
+    /// that a faulty group cannot keep a path by answering first.
+    async fn open_tunnel(&self, suspect: Option<&Party>) -> Option<Route> {
+        let peer = &self.direct.peer;
+        let open_through = async |forwarder: Peer| {
+            if Some(&forwarder.party) == suspect {
+                sleep(PATH_SILENCE_TIMEOUT).await;
+            }
+            let request =
+                Request::encode_rpc(&ProbeTarget(peer.clone()), Vec::new(), TUNNEL_SEARCH_TIMEOUT);
+            self.links.send_on_route(&Route::create_direct(&forwarder), request).await.ok()?;
+            let route = Route { peer: peer.clone(), forwarder: Some(forwarder) };
+            self.links.probe_route(&route).await.is_ok().then_some(route)
+        };
+        let forwarders = self.directory.lock().select_forwarders(peer, self.links.draw_random());
+        let attempts =
+            FuturesUnordered::from_iter(forwarders.into_iter().map(|it| open_through(it)));
+        let mut tunnels = attempts.filter_map(std::future::ready);
+        timeout(TUNNEL_SEARCH_TIMEOUT, tunnels.next()).await.ok()?
+    }
+
+    /// Sends calls through `route` until it fails or stalls. Returns the tunnel to use next.
+    async fn use_tunnel(
+        &self,
+        route: &Route,
+        tunnel_round_trip: &Mutex<Duration>,
+    ) -> Option<Route> {
+        let forwarder = route.forwarder.as_ref().expect("a tunnel has a forwarder");
+        let mut suspicion = pin!(self.tunnel_suspicion.notified());
+        if self.tunnel.send_if_modified(|tunnel| tunnel.replace(route.clone()) != *tunnel) {
+            tracing::warn!(
+                "calls to {} use a tunnel through {}",
+                route.peer.address,
+                forwarder.address
+            );
+        }
+        let check_tunnel = async {
+            while let Some(round_trip) = self.measure_route(route).await {
+                *tunnel_round_trip.lock() = round_trip;
+                let is_stalled = round_trip > STALLED_PROBE_DURATION;
+                if is_stalled && self.state.lock().comparisons.try_start() {
+                    return;
+                }
+                sleep(TUNNEL_CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            () = check_tunnel => {}
+            () = &mut suspicion => {}
+        }
+        let withdraw_if_down = async {
+            if self.measure_route(route).await.is_none() {
+                self.tunnel.send_replace(None);
+            }
+            pending().await
+        };
+        let replacement = tokio::select! {
+            replacement = self.open_tunnel(Some(&forwarder.party)) => replacement,
+            never = withdraw_if_down => never,
+        };
+        sleep(MIN_RETRY_DELAY).await;
+        replacement.or_else(|| self.tunnel.borrow().clone())
+    }
+
+    /// Returns once the direct path is reliably fast, or the peer is no longer called. Nothing that
+    /// the forwarder does can delay that.
+    async fn wait_until_tunnel_is_unnecessary(&self, tunnel_round_trip: &Mutex<Duration>) {
+        let (mut fast_count, mut total_duration) = (0, Duration::ZERO);
+        while fast_count < SERIES_PROBE_COUNT as u32
+            && self.state.lock().last_use_time.elapsed() < PATH_STATE_LIFETIME
+        {
+            let round_trip = self.measure_route(&self.direct).await;
+            total_duration += round_trip.unwrap_or_default();
+            fast_count += 1;
+            self.record_measurement(round_trip.map(|_| total_duration / fast_count));
+            let limit = STALLED_PROBE_DURATION.max(*tunnel_round_trip.lock());
+            if round_trip.is_none_or(|round_trip| round_trip > limit) {
+                (fast_count, total_duration) = (0, Duration::ZERO);
+                sleep(TUNNEL_CHECK_INTERVAL).await;
+            }
+            sleep(MIN_RETRY_DELAY).await;
+        }
+    }
+
+    async fn measure_route(&self, route: &Route) -> Option<Duration> {
+        let start_time = Instant::now();
+        timeout(PATH_PROBE_TIMEOUT, self.links.probe_route(route)).await.ok()?.ok()?;
+        Some(start_time.elapsed())
+    }
+
+    fn record_measurement(&self, round_trip: Option<Duration>) {
+        self.state.lock().measurement = Some((Instant::now(), round_trip));
+    }
+}
+
+fn is_stalled(round_trip: Option<Duration>) -> bool {
+    round_trip.is_none_or(|round_trip| round_trip > STALLED_PROBE_DURATION)
+}

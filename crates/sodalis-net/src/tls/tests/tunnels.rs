@@ -1,0 +1,122 @@
+//! A node of group B forwards to the fixture's server. The simulation tests the choice of a path.
+
+use super::*;
+use crate::paths::{Links, NodeAddress};
+
+const SECRET: &[u8] = b"the third component of a share";
+
+fn register_node(transport: &TlsTransport, peer: &Peer) {
+    let Party::Group(group) = peer.party else { unreachable!() };
+    let node = NodeAddress { address: peer.address.clone(), is_forwarder: true };
+    transport.paths.set_group_nodes(group, [node]);
+}
+
+async fn bind_peer(party: Party) -> (TcpListener, Peer) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, Peer { party, address })
+}
+
+async fn start_forwarder(fixture: &Fixture, limits: ServerLimits) -> (Arc<TlsTransport>, Peer) {
+    let (transport, (listener, peer)) =
+        (fixture.create_transport(&FORWARDER), bind_peer(FORWARDER).await);
+    tokio::spawn(transport.serve_router(listener, Router::new(FORWARDER), limits));
+    (transport, peer)
+}
+
+/// Returns another address of `target`, and every byte that is sent to it.
+async fn start_recorder(target: Peer) -> (Peer, Arc<Mutex<Vec<u8>>>) {
+    let ((listener, peer), record) = (bind_peer(SERVER).await, Arc::new(Mutex::new(Vec::new())));
+    let shared_record = record.clone();
+    tokio::spawn(async move {
+        loop {
+            let (incoming, record) = (listener.accept().await.unwrap().0, record.clone());
+            let append = move |bytes: &[u8]| record.lock().extend_from_slice(bytes);
+            let mut incoming = tokio_util::io::InspectReader::new(incoming, append);
+            let mut outgoing = TcpStream::connect(&target.address).await.unwrap();
+            tokio::spawn(async move {
+                tokio::io::copy_bidirectional(&mut incoming, &mut outgoing).await
+            });
+        }
+    });
+    (peer, shared_record)
+}
+
+fn create_tunnel(peer: &Peer, forwarder: &Peer) -> Route {
+    Route { peer: peer.clone(), forwarder: Some(forwarder.clone()) }
+}
+
+#[tokio::test]
+async fn tunnel_replaces_a_failed_path_and_its_forwarder_sees_only_ciphertext() {
+    let fixture = Fixture::start_servers(|_| {}).await;
+    let (target, record) = start_recorder(fixture.peer.clone()).await;
+    let (forwarder, forwarder_peer) = start_forwarder(&fixture, ServerLimits::default()).await;
+    register_node(&forwarder, &target);
+    // Without a network for group A, this client cannot connect to it.
+    let networks = [(GroupId::A, Vec::new())].into();
+    let trusted = TrustSet { networks, ..TrustSet::clone(&fixture.consortium.borrow()) };
+    let trust = TrustStore::follow_consortium(watch::channel(Arc::new(trusted)).1);
+    let credentials = issue_credentials(&fixture.authorities[&get_member(0)]);
+    let transport = TlsTransport::new(&credentials, trust, None).unwrap();
+    register_node(&transport, &target);
+    register_node(&transport, &forwarder_peer);
+
+    let (client, attachments) = (Client::new(transport), vec![Bytes::from(SECRET.repeat(50_000))]);
+    let answer = client.call_any(&[target], &Echo, attachments.clone(), TIMEOUT).await.unwrap();
+    assert!(answer.response.0 == get_member(0) && answer.attachments == attachments);
+    assert_eq!(client.list_degraded_paths()[0].forwarder, Some(forwarder_peer));
+    assert!(forwarder.endpoint.metrics.forwarded_bytes.get() > attachments[0].len() as u64);
+    assert!(record.lock().len() > attachments[0].len());
+    assert!(!record.lock().windows(SECRET.len()).any(|window| window == SECRET));
+}
+
+#[tokio::test]
+async fn tunnel_reaches_only_a_listed_address_that_authenticates_as_its_group() {
+    let fixture = Fixture::start_servers(|_| {}).await;
+    let (target, record) = start_recorder(fixture.peer.clone()).await;
+    let (forwarder, forwarder_peer) = start_forwarder(&fixture, ServerLimits::default()).await;
+    let links = fixture.create_transport(&get_member(0)).links.clone();
+    links.probe_route(&create_tunnel(&target, &forwarder_peer)).await.unwrap_err();
+    assert!(record.lock().is_empty());
+
+    // A faulty group C lists a server that is not its own.
+    let foreign_target = Peer { party: Party::Group(GroupId::C), ..target.clone() };
+    register_node(&forwarder, &foreign_target);
+    links.probe_route(&create_tunnel(&foreign_target, &forwarder_peer)).await.unwrap_err();
+    assert_eq!(forwarder.endpoint.metrics.forwarded_bytes.get(), 0);
+
+    register_node(&forwarder, &target);
+    links.probe_route(&create_tunnel(&target, &forwarder_peer)).await.unwrap();
+}
+
+#[tokio::test]
+async fn forwarder_cannot_end_the_session_at_its_own_group() {
+    let fixture = Fixture::start_servers(|_| {}).await;
+    let (impostor, impostor_peer) = start_forwarder(&fixture, ServerLimits::default()).await;
+    let (listener, forwarder_peer) = bind_peer(FORWARDER).await;
+    tokio::spawn(async move {
+        let (mut connection, _) =
+            impostor.endpoint.accept_client(listener.accept().await?.0).await?;
+        let mut socket = TcpStream::connect(&impostor_peer.address).await?;
+        tokio::io::copy_bidirectional(&mut connection.stream, &mut socket).await
+    });
+    let links = fixture.create_transport(&get_member(0)).links.clone();
+    let result = links.probe_route(&create_tunnel(&fixture.peer, &forwarder_peer)).await;
+    assert_error_contains(result, "belongs to group b, expected group a");
+}
+
+#[tokio::test]
+async fn tunnels_have_a_quota_for_each_caller_apart_from_its_calls() {
+    let fixture = Fixture::start_servers(|_| {}).await;
+    let mut limits = ServerLimits::default();
+    limits.member.max_connections = 1;
+    let (forwarder, forwarder_peer) = start_forwarder(&fixture, limits).await;
+    register_node(&forwarder, &fixture.peer);
+    let tunnel = create_tunnel(&fixture.peer, &forwarder_peer);
+    let [first, second, other_member] =
+        [0, 0, 1].map(|index| fixture.create_transport(&get_member(index)));
+    first.links.probe_route(&tunnel).await.unwrap();
+    second.links.probe_route(&tunnel).await.unwrap_err();
+    second.links.probe_route(&Route::create_direct(&forwarder_peer)).await.unwrap();
+    other_member.links.probe_route(&tunnel).await.unwrap();
+}

@@ -1,0 +1,100 @@
+//! Which thread runs a connection, and how much of it another party may occupy.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use sodalis_base::Party;
+use sodalis_base::rpc::Lane;
+use tokio::runtime::{Builder, Handle};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::TimeBudget;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Workload {
+    Control,
+    /// Large messages, long polls and handshakes.
+    Bulk,
+    Tunnel,
+}
+
+impl From<Lane> for Workload {
+    fn from(lane: Lane) -> Self {
+        if lane == Lane::Control { Self::Control } else { Self::Bulk }
+    }
+}
+
+pub struct IoThreads {
+    own_party: Party,
+    runtimes: OnceLock<Runtimes>,
+    budgets: Mutex<BTreeMap<(Party, Workload), Arc<TimeBudget>>>,
+}
+
+/// Each bulk runtime has one thread, because work stealing would add wake-ups to every message.
+struct Runtimes {
+    control: Handle,
+    bulk: Vec<Handle>,
+    _shutdown: DropGuard,
+}
+
+impl IoThreads {
+    pub fn new(own_party: Party) -> Self {
+        Self { own_party, runtimes: OnceLock::new(), budgets: Mutex::default() }
+    }
+
+    pub fn start_bulk_threads(&self, thread_count: usize) -> io::Result<()> {
+        let shutdown = CancellationToken::new();
+        let _shutdown = shutdown.clone().drop_guard();
+        let start_thread = |_| {
+            let mut builder = Builder::new_current_thread();
+            // Longer than an epoch, so that each epoch reuses the blocking threads of the last one.
+            builder.thread_keep_alive(crate::timeouts::LINK_IDLE_TIMEOUT);
+            let runtime = builder.enable_all().build()?;
+            let (handle, shutdown) = (runtime.handle().clone(), shutdown.clone());
+            let thread = std::thread::Builder::new().name("bulk-io".to_owned());
+            thread.spawn(move || runtime.block_on(shutdown.cancelled())).map(|_| handle)
+        };
+        let bulk = (0..thread_count.max(1)).map(start_thread).collect::<io::Result<_>>()?;
+        let control = Handle::current();
+        let result = self.runtimes.set(Runtimes { control, bulk, _shutdown });
+        assert!(result.is_ok(), "the bulk threads were started twice");
+        Ok(())
+    }
+
+    pub fn select_runtime(&self, workload: Workload) -> Handle {
+        match self.runtimes.get() {
+            None => Handle::current(),
+            Some(runtimes) if workload == Workload::Control => runtimes.control.clone(),
+            Some(Runtimes { bulk, .. }) => bulk[rand::random_range(0..bulk.len())].clone(),
+        }
+    }
+
+    /// This process's own party has no budget.
+    pub fn find_budget(&self, party: &Party, workload: Workload) -> Option<Arc<TimeBudget>> {
+        if *party == self.own_party {
+            return None;
+        }
+        let bulk_thread_count = self.runtimes.get().map(|runtimes| runtimes.bulk.len());
+        let workload = match (workload, bulk_thread_count) {
+            (Workload::Bulk, None) => Workload::Control,
+            _ => workload,
+        };
+        let create_budget = || match (&self.own_party, workload) {
+            (Party::Member(_), _) => TimeBudget::create_for_gateway(),
+            (_, Workload::Control) => TimeBudget::default(),
+            (_, Workload::Bulk) => {
+                TimeBudget::create_for_bulk(bulk_thread_count.unwrap_or(1) as f64 / 2.0)
+            }
+            (_, Workload::Tunnel) => TimeBudget::create_for_bulk(0.25),
+        };
+        let mut budgets = self.budgets.lock();
+        Some(
+            budgets
+                .entry((party.clone(), workload))
+                .or_insert_with(|| create_budget().into())
+                .clone(),
+        )
+    }
+}

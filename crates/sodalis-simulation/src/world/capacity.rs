@@ -1,0 +1,121 @@
+//! What a machine can do in a second, and the queues that form when it is asked for more.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep_until};
+
+use super::Machine;
+
+/// The timer rounds up to this, so a sleep ends this much early and its queue keeps the remainder.
+const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+/// A link's buffer holds this duration of traffic, or `MIN_BUFFER_BYTES` if that is more.
+const BUFFER_DURATION: Duration = Duration::from_millis(25);
+const MIN_BUFFER_BYTES: f64 = 128_000.0;
+/// How long each competitor for a starved CPU runs at a time.
+const TIME_SLICE: Duration = Duration::from_millis(3);
+
+/// The same for every machine. The default has no limit and no cost.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Capacity {
+    /// In each direction.
+    pub link_mbit_per_second: Option<f64>,
+    pub core_count: usize,
+    /// Whether a new connection takes its round trips.
+    pub has_handshakes: bool,
+    pub handshake_cpu_time: Duration,
+    /// For each end of a request or response.
+    pub message_cpu_time: Duration,
+    /// For each end: the kernel, TLS, hashing and the disk.
+    pub cpu_nanos_per_byte: f64,
+    /// Computing and proving the gates behind one byte that a group sends to another.
+    pub cpu_nanos_per_gate_byte: f64,
+    /// Each byte of shares or gates stands for this many more, so that a small layout causes the
+    /// load of a large one.
+    pub extra_bytes_per_byte: usize,
+}
+
+impl Capacity {
+    /// The machines of the reference cluster. `journal/simulated-capacity.md` has the calibration.
+    pub const REFERENCE: Self = Self {
+        link_mbit_per_second: Some(720.0),
+        core_count: 4,
+        has_handshakes: true,
+        handshake_cpu_time: Duration::from_micros(500),
+        message_cpu_time: Duration::from_micros(15),
+        cpu_nanos_per_byte: 3.0,
+        cpu_nanos_per_gate_byte: 10.0,
+        extra_bytes_per_byte: 0,
+    };
+}
+
+/// When each resource of a machine will have finished the work that it has accepted.
+pub(super) struct Queues {
+    /// By [`Direction`].
+    links: [Instant; 2],
+    control_thread: Instant,
+    cores: Vec<Instant>,
+}
+
+impl Default for Queues {
+    fn default() -> Self {
+        Self { links: [Instant::now(); 2], control_thread: Instant::now(), cores: Vec::new() }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Direction {
+    Egress,
+    Ingress,
+}
+
+fn append_work(end_time: &mut Instant, duration: Duration) -> Instant {
+    *end_time = Instant::now().max(*end_time) + duration;
+    *end_time
+}
+
+pub(super) async fn wait_for_queue(end_time: Instant) {
+    if end_time > Instant::now() + TIMER_RESOLUTION {
+        sleep_until(end_time - TIMER_RESOLUTION).await;
+    }
+}
+
+impl Machine {
+    /// Returns when `byte_count` bytes have passed the link.
+    ///
+    /// Each busy connection has one chunk in the queue, so they share the link equally. Most of
+    /// that backlog is still at its senders, so a small message waits only for the link's buffer.
+    pub(super) fn reserve_link(
+        &self,
+        direction: Direction,
+        byte_count: usize,
+        is_small: bool,
+    ) -> Instant {
+        let rate = self.conditions.borrow().link_mbit_per_second;
+        let Some(rate) = rate.or(self.world.get_capacity().link_mbit_per_second) else {
+            return Instant::now();
+        };
+        let compute_duration = |byte_count: f64| Duration::from_secs_f64(byte_count * 8e-6 / rate);
+        let duration = compute_duration(byte_count as f64);
+        let end_time = append_work(&mut self.queues.lock().links[direction as usize], duration);
+        let buffer_duration = BUFFER_DURATION.max(compute_duration(MIN_BUFFER_BYTES));
+        if is_small { end_time.min(Instant::now() + buffer_duration + duration) } else { end_time }
+    }
+
+    /// Occupies the thread of the control lane, or else the first free core, for `cpu_time`.
+    pub(super) async fn use_cpu(&self, cpu_time: Duration, is_control: bool) {
+        let competitor_count = self.conditions.borrow().cpu_competitor_count;
+        let mut end_time = {
+            let Queues { control_thread, cores, .. } = &mut *self.queues.lock();
+            cores.resize(self.world.get_capacity().core_count.max(1), Instant::now());
+            let core = cores.iter_mut().min().expect("a machine has a core");
+            append_work(
+                if is_control { control_thread } else { core },
+                cpu_time * (competitor_count + 1),
+            )
+        };
+        if competitor_count > 0 {
+            end_time += (TIME_SLICE * competitor_count).mul_f64(self.world.draw_number(0.0..1.0));
+        }
+        wait_for_queue(end_time).await;
+    }
+}
