@@ -93,6 +93,9 @@ impl<B: Backend> Descent<'_, B> {
         hashes: &[&SecretBits],
         values: &[&SecretBits],
     ) -> Result<Result<Vec<Vec<u64>>, Vec<usize>>, MpcError> {
+        if hashes.is_empty() {
+            return self.backend.open(values).await.map(Ok);
+        }
         let opened = match self.backend.open_if_zero(hashes, values).await? {
             ConditionalOpening::Values(values) => return Ok(Ok(values)),
             ConditionalOpening::Conditions(hashes) => hashes,
