@@ -1,7 +1,7 @@
-//! Measures whether traffic, or a write of the scan window, shifts the start of a gateway's upload.
+//! Measures when a gateway's shards are ready, and whether traffic shifts its uploads.
 //!
-//! A gateway with its embedded collector runs on the process's CPUs, against mock groups. Outbreak
-//! traffic is on and off in alternate blocks of epochs, and the window is saved in alternate epochs.
+//! A gateway with its embedded collector runs on the process's CPUs, against mock groups. Traffic
+//! is on and off in alternate blocks of epochs.
 //!
 //! `taskset -c 0,1 cargo run --release -p sodalis-gateway --example upload_timing -- --help`
 
@@ -18,53 +18,116 @@ use prometheus_client::registry::Registry;
 use sodalis_collector::intake::{Intake, IntakeParameters};
 use sodalis_collector::{Collector, CollectorSettings};
 use sodalis_detect::MemberSettings;
-use sodalis_gateway::{Gateway, GatewayParameters, create_gateway_runtime};
+use sodalis_gateway::{
+    DEFAULT_COMPUTE_NICENESS, Gateway, GatewayParameters, create_gateway_runtime,
+    start_embedded_collector,
+};
 use sodalis_generator::{
     AddressPlan, Feed, Format, Generator, Scenario, SystemClock, Traffic, TrafficParameters,
     UdpSink,
 };
 use sodalis_host::{SystemHost, get_unix_millis, start_compute_threads};
 use sodalis_net::{CallError, Client, Message, Peer, Request, Router, Transport};
-use sodalis_protocol::Party;
 use sodalis_protocol::member_api::{GetGroupStatus, GroupStatus, Submit, SubmitResponse};
-use sodalis_protocol::rpc::{Rpc, decode_value, encode_value};
+use sodalis_protocol::rpc::{Rpc, encode_value};
 use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{Digest, Party};
 use tokio::sync::watch;
+use tracing::field::{Field, Visit};
+use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
 /// The allocator of `sodalis`.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Epochs last one second, so this precedes the save in the middle of the next one.
-const UPLOAD_OFFSET_MS: u64 = 250;
-const BLOCK_EPOCH_COUNT: u64 = 10;
-/// Longer delays count as this in the mean, so that a few stalls of the host do not dominate it.
-const MAX_DELAY_MILLIS: f64 = 5.0;
+/// Later requests are not from the regular slots of the default schedule.
+const MAX_SLOT_MILLIS: f64 = 400.0;
+/// Larger deviations from the median count as this in a mean, so that stalls do not dominate it.
+const MAX_DEVIATION_MILLIS: f64 = 5.0;
 
-#[derive(Parser)]
+#[derive(Clone, Copy, Parser)]
 struct Arguments {
-    /// Epochs of one second.
     #[arg(long, default_value_t = 600)]
     epochs: u64,
+    #[arg(long, default_value_t = 1)]
+    epoch_seconds: u64,
+    /// The length of a block. With the value of --epochs, the traffic is always on.
+    #[arg(long, default_value_t = 10)]
+    block_epochs: u64,
+    #[arg(long, default_value = "outbreak")]
+    scenario: Scenario,
     #[arg(long, default_value_t = 2_000_000)]
     records_per_second: u64,
+    #[arg(long, default_value_t = DEFAULT_COMPUTE_NICENESS)]
+    compute_niceness: u8,
     /// The CPU of the thread that sends the traffic.
     #[arg(long, default_value_t = 2)]
     generator_cpu: usize,
 }
 
-/// Reports the wall clock, and records the delay of each epoch's first upload in milliseconds.
-#[derive(Default)]
-struct MockGroups(Mutex<BTreeMap<u64, f64>>);
+/// Times are in milliseconds after a close.
+struct Recorder {
+    arguments: Arguments,
+    first_epoch: u64,
+    /// By epoch, when each request with shares had been processed.
+    upload_millis: Mutex<BTreeMap<u64, Vec<f64>>>,
+    /// By slot index and epoch, when the shard was first ready.
+    ready_millis: Mutex<BTreeMap<u64, BTreeMap<u64, f64>>>,
+}
 
+impl Recorder {
+    /// Returns the epoch that closed last, and the time since.
+    fn get_time_since_close(&self) -> (u64, f64) {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let epoch = now.as_secs() / self.arguments.epoch_seconds;
+        let close = Duration::from_secs(epoch * self.arguments.epoch_seconds);
+        (epoch - 1, (now - close).as_secs_f64() * 1e3)
+    }
+
+    fn has_traffic(&self, epoch: u64) -> bool {
+        let index = epoch.checked_sub(self.first_epoch);
+        index.is_some_and(|index| (index / self.arguments.block_epochs).is_multiple_of(2))
+    }
+}
+
+/// Records the gateway's trace events that have a `slot_index`.
+struct ReadinessLayer(Arc<Recorder>);
+
+impl<S: tracing::Subscriber> Layer<S> for ReadinessLayer {
+    fn on_event(&self, event: &tracing::Event<'_>, _: Context<'_, S>) {
+        event.record(&mut &*self.0);
+    }
+}
+
+impl Visit for &Recorder {
+    fn record_u64(&mut self, field: &Field, slot_index: u64) {
+        let (epoch, millis) = self.get_time_since_close();
+        if field.name() == "slot_index" && self.has_traffic(epoch) {
+            self.ready_millis.lock().entry(slot_index).or_default().entry(epoch).or_insert(millis);
+        }
+    }
+
+    fn record_debug(&mut self, _: &Field, _: &dyn std::fmt::Debug) {}
+}
+
+/// The mock groups, which report the wall clock.
 #[async_trait::async_trait]
-impl Transport for MockGroups {
+impl Transport for Recorder {
     async fn send_request(
         &self,
         _: &Peer,
         Request { method, message: request, .. }: Request,
     ) -> Result<Message, CallError> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        if !request.attachments.is_empty() {
+            // Stands in for the CPU time of encrypting and sending the shares.
+            for blob in &request.attachments {
+                std::hint::black_box(Digest::hash_bytes("upload timing", blob));
+            }
+            if let (epoch, millis @ ..MAX_SLOT_MILLIS) = self.get_time_since_close() {
+                self.upload_millis.lock().entry(epoch).or_default().push(millis);
+            }
+        }
         let body = if method == GetGroupStatus::METHOD {
             encode_value(&GroupStatus {
                 unix_millis: now.as_millis() as u64,
@@ -76,11 +139,6 @@ impl Transport for MockGroups {
                 is_overloaded: false,
             })
         } else if method == Submit::METHOD {
-            let Submit { header } =
-                decode_value(&request.body).map_err(CallError::from_invalid_request)?;
-            let since_close = now.saturating_sub(Duration::from_secs(header.epoch.0 + 1));
-            let delay_millis = since_close.as_secs_f64() * 1e3 - UPLOAD_OFFSET_MS as f64;
-            self.0.lock().entry(header.epoch.0).or_insert(delay_millis);
             encode_value(&SubmitResponse::Expired)
         } else {
             std::future::pending().await
@@ -89,51 +147,54 @@ impl Transport for MockGroups {
     }
 }
 
-fn has_traffic(epoch: u64) -> bool {
-    (epoch / BLOCK_EPOCH_COUNT).is_multiple_of(2)
-}
-
-fn has_save(epoch: u64) -> bool {
-    epoch.is_multiple_of(2)
-}
-
 fn main() -> anyhow::Result<()> {
     create_gateway_runtime()?.block_on(measure_uploads(Arguments::parse()))
 }
 
 async fn measure_uploads(arguments: Arguments) -> anyhow::Result<()> {
-    start_compute_threads(19)?;
-    let (directory, groups) = (tempfile::tempdir()?, Arc::new(MockGroups::default()));
-    let (intake, collector) = start_gateway(directory.path(), groups.clone()).await?;
-    let first_epoch = get_unix_millis() / 1000 + 2;
-    let epochs = first_epoch..first_epoch + arguments.epochs;
-    let address = collector.get_addresses()[0];
-    let sender = std::thread::spawn(move || send_traffic(&arguments, first_epoch, address));
-    let mut save_millis = Vec::new();
-    for epoch in epochs.filter(|&epoch| has_save(epoch)) {
-        let start_millis = epoch * 1000 + 500;
-        let delay = Duration::from_millis(start_millis.saturating_sub(get_unix_millis()));
-        tokio::time::sleep(delay).await;
-        intake.save_window().await;
-        save_millis.push(get_unix_millis().saturating_sub(start_millis));
-    }
+    start_compute_threads(arguments.compute_niceness)?;
+    let first_epoch = (get_unix_millis() / 1000 + 1) / arguments.epoch_seconds + 1;
+    let (upload_millis, ready_millis) = Default::default();
+    let recorder = Arc::new(Recorder { arguments, first_epoch, upload_millis, ready_millis });
+    let subscriber = tracing_subscriber::registry().with(ReadinessLayer(recorder.clone()));
+    tracing::subscriber::set_global_default(subscriber)?;
+    let directory = tempfile::tempdir()?;
+    let (intake, collector) = start_gateway(directory.path(), recorder.clone()).await?;
+    let (address, sender_recorder) = (collector.get_addresses()[0], recorder.clone());
+    let sender = std::thread::spawn(move || send_traffic(&sender_recorder, address));
+    let end_millis = ((first_epoch + arguments.epochs) * arguments.epoch_seconds + 1) * 1000;
+    let duration = Duration::from_millis(end_millis.saturating_sub(get_unix_millis()));
+    let _ = tokio::time::timeout(duration, intake.save_window_periodically()).await;
     sender.join().expect("the sender panicked")?;
 
-    save_millis.sort_unstable();
-    let file_bytes = directory.path().join("scan-window-v1").metadata()?.len();
-    println!("window: {file_bytes} bytes, median save {} ms", save_millis[save_millis.len() / 2]);
-    print_delays(&groups.0.lock());
+    let listener = &intake.get_status().collectors[0].health.listeners[0];
+    let record_count: u64 = listener.exporters.iter().map(|e| e.counters.records).sum();
+    println!("records: {record_count}, dropped datagrams: {}", listener.kernel_drops.unwrap_or(0));
+    println!("{:<28} count mean_ms error_ms  p50_ms  p90_ms  max_ms", "after the close");
+    for (slot_index, epochs) in &*recorder.ready_millis.lock() {
+        print_distribution(
+            &format!("shard {slot_index} ready"),
+            epochs.values().copied().collect(),
+        );
+    }
+    for (has_traffic, label) in [(false, "mean upload, idle"), (true, "mean upload, traffic")] {
+        let uploads = recorder.upload_millis.lock();
+        let selected =
+            uploads.iter().filter(|(epoch, _)| recorder.has_traffic(**epoch) == has_traffic);
+        let means = selected.map(|(_, millis)| millis.iter().sum::<f64>() / millis.len() as f64);
+        print_distribution(label, means.collect());
+    }
     Ok(())
 }
 
 async fn start_gateway(
     directory: &std::path::Path,
-    groups: Arc<MockGroups>,
+    recorder: Arc<Recorder>,
 ) -> anyhow::Result<(Intake, Collector)> {
     let keys = TestConsortium::with_changes(5, |configuration| {
         configuration.layout = Default::default();
-        configuration.timing.epoch_seconds = 1;
-        configuration.timing.upload_offset_ms = UPLOAD_OFFSET_MS;
+        configuration.first_epoch = Default::default();
+        configuration.timing.epoch_seconds = recorder.arguments.epoch_seconds;
     });
     let (host, consortium) =
         (SystemHost::open_directory(directory)?, watch::channel(keys.consortium).1);
@@ -141,7 +202,7 @@ async fn start_gateway(
     let party = Party::Member(member.clone());
     let parameters = GatewayParameters {
         host: host.clone(),
-        client: Client::new(groups),
+        client: Client::new(recorder),
         member,
         keyring: watch::channel(TestConsortium::get_keyring(&party)).1,
         consortium: consortium.clone(),
@@ -162,24 +223,21 @@ async fn start_gateway(
     };
     let intake = Intake::start_with_parameters(parameters, &mut Router::new(party))?;
     let settings = CollectorSettings { listen: vec!["127.0.0.1:0".parse()?], ..Default::default() };
-    let collector = Collector::start_listeners(&settings, host, Arc::new(intake.clone()))?;
+    let collector = start_embedded_collector(settings, host, intake.clone()).await?;
     tokio::spawn(gateway.run_tasks(Arc::new(intake.clone())));
     Ok((intake, collector))
 }
 
-fn send_traffic(
-    arguments: &Arguments,
-    first_epoch: u64,
-    address: SocketAddr,
-) -> anyhow::Result<()> {
+fn send_traffic(recorder: &Recorder, address: SocketAddr) -> anyhow::Result<()> {
+    let Recorder { arguments, first_epoch, .. } = *recorder;
     let mut cpus = CpuSet::new();
     cpus.set(arguments.generator_cpu)?;
     sched_setaffinity(Pid::from_raw(0), &cpus)?;
     let traffic = Traffic::new(TrafficParameters {
         seed: 1,
-        scenario: Scenario::Outbreak,
+        scenario: arguments.scenario,
         member_count: 1,
-        epoch_seconds: 1,
+        epoch_seconds: arguments.epoch_seconds.try_into()?,
         first_epoch,
         records_per_second: arguments.records_per_second,
         formats: vec![Format::Ipfix],
@@ -187,35 +245,25 @@ fn send_traffic(
     })?;
     let feed = Feed { member_index: 0, collector_index: 0, collector_count: 1 };
     let mut generator = Generator::new(&traffic, feed, UdpSink::open_socket(address)?);
-    for epoch in (first_epoch..first_epoch + arguments.epochs).filter(|&epoch| has_traffic(epoch)) {
+    for epoch in
+        (first_epoch..first_epoch + arguments.epochs).filter(|&epoch| recorder.has_traffic(epoch))
+    {
         // A generator that is behind would send into a block without traffic.
-        if get_unix_millis() < epoch * 1000 + 500 {
+        if get_unix_millis() < (epoch * 1000 + 500) * arguments.epoch_seconds {
             generator.export_epoch(epoch, &mut SystemClock)?;
         }
     }
     Ok(())
 }
 
-fn print_delays(delays: &BTreeMap<u64, f64>) {
-    println!("traffic save  count  mean_ms standard_error  p10_ms  p50_ms  p90_ms  p99_ms");
-    for (traffic, save) in [(false, false), (false, true), (true, false), (true, true)] {
-        let is_selected = |epoch: u64| {
-            // The first and the last upload of a block see both conditions.
-            (1..BLOCK_EPOCH_COUNT - 1).contains(&(epoch % BLOCK_EPOCH_COUNT))
-                && (has_traffic(epoch), has_save(epoch)) == (traffic, save)
-        };
-        let selected = delays.iter().filter(|&(&epoch, _)| is_selected(epoch));
-        let mut values: Vec<_> = selected.map(|(_, &delay)| delay).collect();
-        values.sort_by(f64::total_cmp);
-        let count = values.len() as f64;
-        let clipped = || values.iter().map(|value| value.min(MAX_DELAY_MILLIS));
-        let mean = clipped().sum::<f64>() / count;
-        let error = clipped().map(|value| (value - mean).powi(2)).sum::<f64>().sqrt() / count;
-        let [p10, p50, p90, p99] = [0.1, 0.5, 0.9, 0.99]
-            .map(|rank| values.get((rank * count) as usize).copied().unwrap_or(f64::NAN));
-        println!(
-            "{traffic:<7} {save:<5} {count:>5} {mean:>8.3} {error:>14.3} {p10:>7.3} {p50:>7.3} \
-             {p90:>7.3} {p99:>7.3}"
-        );
-    }
+fn print_distribution(label: &str, mut values: Vec<f64>) {
+    values.sort_by(f64::total_cmp);
+    let Some(max) = values.last() else { return };
+    let count = values.len() as f64;
+    let [p50, p90] = [0.5, 0.9].map(|rank| values[(rank * count) as usize]);
+    let clipped =
+        values.iter().map(|v| v.clamp(p50 - MAX_DEVIATION_MILLIS, p50 + MAX_DEVIATION_MILLIS));
+    let mean = clipped.clone().sum::<f64>() / count;
+    let error = clipped.map(|value| (value - mean).powi(2)).sum::<f64>().sqrt() / count;
+    println!("{label:<28} {count:>5} {mean:>7.2} {error:>8.2} {p50:>7.2} {p90:>7.2} {max:>7.2}");
 }

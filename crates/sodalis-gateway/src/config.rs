@@ -19,6 +19,10 @@ use super::{SubmissionSettings, WebhookSettings};
 /// The token that a gateway without `api_token_file` creates in its data directory.
 pub(super) const DEFAULT_TOKEN_FILE: &str = "api-token";
 
+/// The scheduler then gives an I/O thread three times the CPU time of a compute thread. At 19, the
+/// collector or any other busy process starves the sketch; see `journal/upload-timing.md`.
+pub const DEFAULT_COMPUTE_NICENESS: u8 = 5;
+
 /// Relative paths are relative to the file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,8 +49,7 @@ pub struct GatewayConfig {
     /// How long results and receipts are kept.
     #[serde(default)]
     pub retention: Retention,
-    /// Added to the nice value of the threads that merge counts and build sketches. Below 19 they
-    /// delay uploads by milliseconds, which shows their load; see `journal/upload-timing.md`.
+    /// Added to the nice value of the threads that merge counts and build sketches.
     #[serde(default = "get_default_compute_niceness")]
     pub compute_niceness: u8,
     /// The highest sending rate to one group. Two groups get 3.5 MB each at the same time.
@@ -73,7 +76,7 @@ fn get_default_http_listen() -> SocketAddr {
 }
 
 fn get_default_compute_niceness() -> u8 {
-    19
+    DEFAULT_COMPUTE_NICENESS
 }
 
 /// Half of a link of 0.7 Gbit/s.

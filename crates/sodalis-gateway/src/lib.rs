@@ -40,7 +40,7 @@ use tokio::sync::watch;
 
 pub use abstention::AbstentionCause;
 pub use clock::ConsortiumClock;
-pub use config::GatewayConfig;
+pub use config::{DEFAULT_COMPUTE_NICENESS, GatewayConfig};
 pub use frontend::{Frontend, WebhookSettings};
 use groups::GroupHealth;
 pub use health::Problem;
@@ -48,7 +48,7 @@ use health::ResultHealth;
 use metrics::Metrics;
 pub use outbox::Alarm;
 use outbox::Outbox;
-pub use process::{create_gateway_runtime, run_gateway};
+pub use process::{create_gateway_runtime, run_gateway, start_embedded_collector};
 pub use results::EpochSummary;
 use results::ResultSlot;
 pub use scheduler::{ReportSource, SubmissionSettings};

@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use prometheus_client::registry::Registry;
-use sodalis_collector::Collector;
 use sodalis_collector::intake::{ClosedEpoch, Intake, IntakeParameters};
-use sodalis_host::{shorten_time_slice, start_compute_threads, wait_for_termination};
+use sodalis_collector::{Collector, CollectorSettings};
+use sodalis_host::{Host, shorten_time_slice, start_compute_threads, wait_for_termination};
 use sodalis_ledger::Participant;
 use sodalis_net::http::create_monitoring_router;
 use sodalis_net::tls::ServerLimits;
 use sodalis_net::{Router, bind_listener};
 use sodalis_protocol::{Consortium, Epoch, Party};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 
 use super::http::{ApiTokens, serve_api};
@@ -83,9 +83,10 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         Frontend::open_for_gateway(gateway.clone(), intake.clone(), &config, prefixed_registry)
             .await?;
     intake.register_metrics(&mut registry);
-    let _collector = (config.collector.as_ref())
-        .map(|settings| Collector::start_listeners(settings, host, Arc::new(intake.clone())))
-        .transpose()?;
+    let _collector = match config.collector.clone() {
+        Some(settings) => Some(start_embedded_collector(settings, host, intake.clone()).await?),
+        None => None,
+    };
 
     let (monitored_gateway, monitored_intake) = (gateway.clone(), intake.clone());
     let monitoring = create_monitoring_router(registry, move || {
@@ -115,6 +116,21 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     }
     intake.save_window().await;
     Ok(())
+}
+
+/// Starts the listeners from a compute thread, whose priority they inherit. With a higher one,
+/// enough flow records would starve the sketch.
+pub async fn start_embedded_collector(
+    settings: CollectorSettings,
+    host: Arc<dyn Host>,
+    intake: Intake,
+) -> anyhow::Result<Collector> {
+    let (io_runtime, listener_host) = (Handle::current(), host.clone());
+    let start = move || {
+        let _context = io_runtime.enter();
+        Collector::start_listeners(&settings, listener_host, Arc::new(intake))
+    };
+    host.run_compute(start).await
 }
 
 /// Logs each new configuration version whose seal deadline the gateway cannot meet.

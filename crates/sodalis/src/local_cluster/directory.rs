@@ -220,8 +220,6 @@ impl ClusterDirectory {
                     config.insert("gateway".into(), gateway.get_address().into());
                     return Ok(config);
                 }
-                // Other processes of the cluster share the host, and would starve these threads.
-                config.insert("compute_niceness".into(), 0.into());
                 config.insert("allow_unauthenticated_api".into(), true.into());
                 let addresses = AddressPlan::new(feed.member_index);
                 config.extend(toml::toml! {

@@ -25,11 +25,20 @@ fn publish_split_probes(cluster: &TestCluster, source_count: usize) -> Vec<Strin
 
 #[test]
 fn counts_of_all_collectors_add_up_across_losses_and_restarts() {
-    let mut cluster = TestCluster::start_processes("--collectors-per-member 3");
+    let mut cluster = TestCluster::start_processes("--members 6 --collectors-per-member 3");
     assert_eq!(publish_split_probes(&cluster, 2), ["11.0.1.0/24", "11.0.3.0/24"]);
 
     cluster.kill_process("m01-c1");
     assert_eq!(publish_split_probes(&cluster, 1), ["11.0.3.0/24"]);
+    wait_until("m01 reports its dead collector", || {
+        let metrics = cluster.fetch_text("m01", "/metrics")?;
+        let expected = [
+            "sodalis_intake_collector_up{collector=\"m01-c1\"} 0",
+            "sodalis_gateway_problem{kind=\"collector_unreachable\"} 1",
+        ];
+        expected.iter().all(|line| metrics.contains(line)).then_some(())
+    });
+    assert_eq!(cluster.fetch_text("m01", "/healthz"), None);
 
     cluster.kill_process("m02");
     cluster.restart_process("m01-c1");

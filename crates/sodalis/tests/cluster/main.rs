@@ -9,6 +9,7 @@ mod demo;
 mod deployment;
 mod exporters;
 mod lifecycle;
+mod member_faults;
 mod replay;
 #[path = "../common/requirements.rs"]
 mod requirements;

@@ -119,27 +119,24 @@ fn a_late_gateway_is_refused_and_its_votes_are_not_counted() {
 }
 
 #[test]
-fn only_the_compute_threads_of_a_gateway_have_the_lowest_priority() {
+fn compute_and_listener_threads_of_a_gateway_rank_equally_below_its_io_threads() {
     /// The index of the nice value in `/proc/PID/stat`.
     const NICE_FIELD: usize = 18;
-    let mut cluster = TestCluster::start_processes("");
-    cluster.kill_process("m01");
-    let config_path = cluster.get_process_path("m01", "config.toml");
-    let config = std::fs::read_to_string(&config_path).unwrap();
-    std::fs::write(config_path, config.replace("compute_niceness = 0\n", "")).unwrap();
-    cluster.restart_process("m01");
-    wait_until("m01 serves its metrics", || cluster.fetch_text("m01", "/metrics"));
+    let cluster = TestCluster::start_processes("");
 
     let read_thread = |directory: &std::path::Path| {
         let status = std::fs::read_to_string(directory.join("stat")).ok()?;
         let fields: Vec<_> = status.split(' ').collect();
-        Some((fields[1] == "(compute)", fields[NICE_FIELD].parse::<i32>().unwrap()))
+        Some((
+            matches!(fields[1], "(compute)" | "(listener)"),
+            fields[NICE_FIELD].parse::<i32>().unwrap(),
+        ))
     };
     let (_, own_nice) = read_thread("/proc/self".as_ref()).unwrap();
     let tasks = std::fs::read_dir(format!("/proc/{}/task", cluster.get_process("m01").pid));
     let threads: std::collections::BTreeSet<_> =
         tasks.unwrap().filter_map(|task| read_thread(&task.unwrap().path())).collect();
-    assert_eq!(threads, [(false, own_nice), (true, (own_nice + 19).min(19))].into());
+    assert_eq!(threads, [(false, own_nice), (true, (own_nice + 5).min(19))].into());
 }
 
 #[test]
