@@ -176,8 +176,8 @@ fn create_ipv4_address(first_octet: u32, number: u64) -> IpAddr {
 }
 
 fn create_ipv6_address(number: u64) -> IpAddr {
-    let top_level_prefix = u128::from(0x24_0000 + permute_number(number)) << 104;
-    Ipv6Addr::from_bits(top_level_prefix | 0x12_3456_0007 << 64 | 1).into()
+    let allocation = u128::from(0x2400_0000 + permute_number(number)) << 96;
+    Ipv6Addr::from_bits(allocation | 0x3456_0007 << 64 | 1).into()
 }
 
 /// Returns another host (/32 or /64) in the same /28 or /56.

@@ -39,6 +39,15 @@ impl Layout {
     /// If `parameters` fails [`LayoutParameters::validate_fields`].
     pub fn new(parameters: &LayoutParameters, layout_key: &[u8; 32], epoch: u64) -> Self {
         parameters.validate_fields().expect("layout parameters must be validated before use");
+        Self::from_valid_fields(parameters, layout_key, epoch)
+    }
+
+    /// Accepts any total size.
+    pub(crate) fn from_valid_fields(
+        parameters: &LayoutParameters,
+        layout_key: &[u8; 32],
+        epoch: u64,
+    ) -> Self {
         let create_family = |family| FamilyLayout::new(family, parameters, layout_key, epoch);
         let encoding =
             postcard::to_allocvec(&(parameters, epoch)).expect("the fields are plain data");
@@ -160,29 +169,18 @@ pub struct FamilyLayout {
     pub child_bits: usize,
     pub(crate) presence: Plane,
     pub(crate) tables: Vec<Vec<(RowField, Plane)>>,
-    first_root_index: u64,
+    /// The indices of the /24s in scope. Their concatenation is divided among the shards.
+    root_ranges: Vec<Range<u64>>,
     shard_hasher: Hasher,
     level_hashers: Vec<Hasher>,
 }
 
 impl FamilyLayout {
     fn new(family: Family, parameters: &LayoutParameters, key: &[u8; 32], epoch: u64) -> Self {
-        let (root_range, shard_count, row_capacity, child_bits) = match family {
-            Family::Ipv4 => (
-                parameters.get_ipv4_root_range(),
-                parameters.ipv4_shard_count,
-                parameters.ipv4_row_capacity,
-                4,
-            ),
-            Family::Ipv6 => (
-                parameters.get_ipv6_root_range(),
-                parameters.ipv6_shard_count,
-                parameters.ipv6_row_capacity,
-                8,
-            ),
-        };
-        let cell_count = (root_range.end - root_range.start) as usize / shard_count;
-        let row_capacity = row_capacity / shard_count;
+        let child_bits = if family == Family::Ipv4 { 4 } else { 8 };
+        let shard_count = parameters.get_shard_count(family);
+        let cell_count = parameters.count_root_cells(family) / shard_count;
+        let row_capacity = parameters.get_row_capacity(family) / shard_count;
         let max_vote_count = cell_count / CELLS_PER_VOTE;
         let (root_vote_capacity, source_vote_capacity) = match family {
             Family::Ipv4 => (max_vote_count, max_vote_count),
@@ -218,7 +216,7 @@ impl FamilyLayout {
             child_bits,
             presence,
             tables,
-            first_root_index: root_range.start,
+            root_ranges: parameters.list_root_ranges(family),
             shard_hasher: create_hasher("shard".into()),
             level_hashers: (0..Level::ALL.len())
                 .map(|level| create_hasher(format!("level {level}")))
@@ -235,18 +233,26 @@ impl FamilyLayout {
     /// Each aligned run of `shard_count` prefixes has one cell in every shard, at a keyed rotation.
     #[inline]
     pub(crate) fn locate_root(&self, root_index: u64) -> Option<(usize, usize)> {
-        let offset = root_index.wrapping_sub(self.first_root_index);
-        let cell = offset >> self.shard_count.trailing_zeros();
-        let shard_index = offset.wrapping_add(self.shard_hasher.hash_value(cell)) as usize;
-        (cell < self.cell_count as u64)
-            .then_some((shard_index & (self.shard_count - 1), cell as usize))
+        let mut offset = 0;
+        for range in &self.root_ranges {
+            if range.contains(&root_index) {
+                offset += root_index - range.start;
+                let cell = offset >> self.shard_count.trailing_zeros();
+                let shard_index = offset.wrapping_add(self.shard_hasher.hash_value(cell)) as usize;
+                return Some((shard_index & (self.shard_count - 1), cell as usize));
+            }
+            offset += range.end - range.start;
+        }
+        None
     }
 
     /// Returns the [`Prefix::index`] of a root cell.
     pub fn get_root_index(&self, shard_index: usize, cell: usize) -> u64 {
         let rotation = self.shard_hasher.hash_value(cell as u64) as usize;
         let low_bits = shard_index.wrapping_sub(rotation) & (self.shard_count - 1);
-        self.first_root_index + (cell * self.shard_count + low_bits) as u64
+        let index =
+            self.root_ranges.iter().cloned().flatten().nth(cell * self.shard_count + low_bits);
+        index.expect("cell is below cell_count")
     }
 
     /// Returns a hash that all members share. It breaks ties, and a table seed turns it into a key.

@@ -37,7 +37,7 @@ pub use flags::{Flag, FlagSet};
 pub use layout::{ActivityLayout, FamilyLayout, Layout, RowField, ShardLayout};
 pub use lookup::Lookup;
 pub use parallel::Parallelism;
-pub use parameters::{LayoutError, LayoutParameters};
+pub use parameters::{LayoutError, LayoutParameters, MAX_SKETCH_SIZE};
 pub use prefix::{Family, Level, Prefix};
 pub use reader::ShardReader;
 pub use report::{Report, Vote};

@@ -76,7 +76,7 @@ fn measure_epoch(
     let member_count = traffic.member_count;
     let node_count = if member_count <= 400 { 8 } else { 16 };
     println!("{member_count} members, {node_count} nodes a group");
-    let layout = Layout::new(layout_parameters, &[7; 32], seed);
+    let layout = Layout::new(&layout_parameters.adapt_to_members(member_count), &[7; 32], seed);
     let parameters = EvaluationParameters {
         min_reporters: 3,
         member_count,
@@ -106,8 +106,8 @@ fn measure_epoch(
         timings[0].0
     );
 
-    let (ipv4_shard_count, ipv6_shard_count) =
-        (layout_parameters.ipv4_shard_count, layout_parameters.ipv6_shard_count);
+    let ipv6_shard_count = layout_parameters.ipv6_shard_count;
+    let ipv4_shard_count = layout.get_shard_count() - ipv6_shard_count - 1;
     let bytes_per_second =
         metering::NODE_BYTES_PER_SECOND / ipv4_shard_count.div_ceil(node_count) as f64;
     // A running node has a warm heap, so the first evaluation is not measured.

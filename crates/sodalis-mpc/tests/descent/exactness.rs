@@ -39,12 +39,13 @@ fn secure_merge_equals_oracle() {
 fn default_layout_covers_the_first_and_last_address_in_scope() {
     let consortium = Consortium::new(&LayoutParameters::default(), 3, 0);
     let mut reports = draw_reports(6, 0);
-    let hosts = ["0.0.0.0", "223.255.255.255", "2000::", "3fff:ffff:ffff:ffff::"];
+    let hosts =
+        ["0.0.0.0", "223.255.255.255", "2000::", "200f:ffff::", "2400::", "2c0f:ffff:ffff:ffff::"];
     for host in hosts.map(|host| host.parse().unwrap()) {
         reports[..3].iter_mut().for_each(|report| report.add_host(host, 1, Attributes::default()));
     }
     let expected = compute_findings(&reports, 3);
-    for host in ["224.0.0.0", "1fff::", "4000::"].map(|host| host.parse().unwrap()) {
+    for host in ["224.0.0.0", "1fff::", "2010::", "2c10::"].map(|host| host.parse().unwrap()) {
         reports.iter_mut().for_each(|report| report.add_host(host, 1, Attributes::default()));
     }
     assert_eq!(consortium.merge_both_ways(&consortium.build_sketches(&reports)), expected);

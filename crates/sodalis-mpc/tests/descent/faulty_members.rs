@@ -2,7 +2,7 @@
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use sodalis_sketch::{Findings, InvalidShard, LayoutParameters, Report, ShardLayout};
+use sodalis_sketch::{Findings, InvalidShard, Report, ShardLayout};
 
 use crate::oracle::compute_findings;
 use crate::support::{Consortium, assert_contained, draw_reports};
@@ -25,17 +25,6 @@ fn dense_shards_are_named_and_count_as_no_votes() {
     let invalid_shards = [2, 66].into_iter().flat_map(name_shards).collect();
     let expected = Findings { invalid_shards, ..compute_findings(&reports, 3) };
     assert_eq!(consortium.merge_both_ways(&sketches), expected);
-}
-
-#[test]
-fn default_ipv6_root_rejects_one_cell_in_eight() {
-    let consortium = Consortium::new(&LayoutParameters::default(), 3, 0);
-    let mut sketches = consortium.build_sketches(&vec![Report::default(); 5]);
-    sketches[1].get_shard_mut(16).fill(1);
-    // The densest root that an honest member sends.
-    sketches[2].get_shard_mut(16).iter_mut().step_by(32).for_each(|byte| *byte = 1);
-    let findings = consortium.merge_plaintext(&sketches);
-    assert_eq!(findings.invalid_shards, [InvalidShard { contributor_index: 1, shard: 16 }]);
 }
 
 #[test]

@@ -181,7 +181,7 @@ impl Configuration {
     }
 
     pub fn create_layout(&self, epoch: Epoch) -> Layout {
-        Layout::new(&self.layout, &self.layout_key.0, epoch.0)
+        Layout::new(&self.layout.adapt_to_members(self.members.len()), &self.layout_key.0, epoch.0)
     }
 
     pub fn find_signing_key(&self, party: &Party) -> Option<PublicKey> {

@@ -14,7 +14,7 @@ pub async fn run_learner_loss(world: World) {
     let learner_count = world.draw_item(&[9, 21, 70]);
     let shape = ClusterShape { learner_count, ..ClusterShape::SMALLEST };
     let consortium = TestConsortium::with_changes(shape.member_count, |configuration| {
-        configuration.layout.ipv4_shard_count = 16;
+        configuration.layout.ipv4_shard_count = Some(16);
     });
     let cluster = Cluster::create_machines(&world, shape, consortium.consortium);
     world.list_machines().iter().for_each(Machine::start_process);

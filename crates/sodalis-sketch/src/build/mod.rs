@@ -50,6 +50,7 @@ pub struct SketchBuilder {
     /// One for each shard of prefixes.
     partitions: Vec<Partition>,
     activity: ActivityVotes,
+    out_of_scope_count: usize,
 }
 
 #[derive(Default)]
@@ -65,8 +66,21 @@ impl SketchBuilder {
         let partition_votes = |family| partition_family(family, reports, parallelism);
         let mut activity = ActivityVotes::default();
         reports.iter().for_each(|report| activity.add_votes(&report.activity));
-        let partitions = layout.families.iter().flat_map(partition_votes).collect();
-        Self { layout: layout.clone(), partitions, activity }
+        let partitions: Vec<_> = layout.families.iter().flat_map(partition_votes).collect();
+        let count_sources = |report: &Report| {
+            report.count_votes(Level::V4Slash24) + report.count_votes(Level::V6Slash48)
+        };
+        let source_count: usize = reports.iter().copied().map(count_sources).sum();
+        let in_scope_count: usize =
+            partitions.iter().map(|partition| count_sources(&partition.votes)).sum();
+        let out_of_scope_count = source_count - in_scope_count;
+        Self { layout: layout.clone(), partitions, activity, out_of_scope_count }
+    }
+
+    /// Returns the number of sources that get no vote because they are outside `ipv4_scope` and
+    /// `ipv6_scope`. The member should be warned of them, and the count must stay within it.
+    pub fn count_out_of_scope_sources(&self) -> usize {
+        self.out_of_scope_count
     }
 
     /// Builds `shard` with a fresh table seed. The seed is drawn once: a retry after a failed

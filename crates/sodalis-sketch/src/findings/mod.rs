@@ -100,7 +100,7 @@ pub fn get_member_band(
     bands.take_while(|&band| band <= reporter_count).last().unwrap_or(min_reporters) as u16
 }
 
-/// A shard that failed the density check, and so counted as no votes.
+/// A shard that failed the density check or a row check, and counted as no votes from that level on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct InvalidShard {

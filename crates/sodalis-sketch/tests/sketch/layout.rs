@@ -3,14 +3,55 @@ use sodalis_sketch::{
     get_component_size,
 };
 
+fn create_layout(json: &str, member_count: usize) -> Layout {
+    let parameters: LayoutParameters = serde_json::from_str(json).unwrap();
+    Layout::new(&parameters.adapt_to_members(member_count), &[0; 32], 0)
+}
+
 #[test]
 fn default_upload_is_under_the_limit() {
-    let layout = Layout::new(&LayoutParameters::default(), &[0; 32], 0);
-    let get_upload_size = |shard| {
-        2 * get_component_size(&layout, shard, true) + 4 * get_component_size(&layout, shard, false)
-    };
-    let upload_size: usize = (0..layout.get_shard_count()).map(get_upload_size).sum();
-    assert!(upload_size < 7_400_000, "{upload_size} bytes leave no room for headers and TLS");
+    for layout in [40, 400, 1000].map(|member_count| create_layout("{}", member_count)) {
+        let get_upload_size = |shard| {
+            2 * get_component_size(&layout, shard, true)
+                + 4 * get_component_size(&layout, shard, false)
+        };
+        let upload_size: usize = (0..layout.get_shard_count()).map(get_upload_size).sum();
+        assert!(upload_size < 7_400_000, "{upload_size} bytes leave no room for headers and TLS");
+    }
+}
+
+#[test]
+fn shard_count_follows_the_members_unless_it_is_configured() {
+    for (json, member_count, expected) in [
+        ("{}", 40, 18),
+        ("{}", 400, 34),
+        ("{}", 1000, 66),
+        (r#"{"ipv4_shard_count": 16}"#, 1000, 18),
+        (r#"{"ipv4_shard_count": 4, "ipv6_shard_count": 4}"#, 400, 9),
+        (r#"{"ipv4_row_capacity": 40000}"#, 1000, 34),
+        (r#"{"ipv4_scope": "11.0.0.0/12"}"#, 1000, 18),
+    ] {
+        assert_eq!(create_layout(json, member_count).get_shard_count(), expected, "{json}");
+    }
+}
+
+#[test]
+fn upload_starts_with_ipv6_and_ends_with_the_activity_shard() {
+    let layout = create_layout(r#"{"ipv4_shard_count": 2, "ipv6_shard_count": 2}"#, 5);
+    assert_eq!(layout.list_upload_order(), [2, 3, 0, 1, 4]);
+}
+
+#[test]
+fn sources_outside_the_scope_are_counted() {
+    let mut report = Report::default();
+    for host in ["11.0.0.1", "2a00::1", "2a20::1", "3000::1"] {
+        report.add_host(host.parse().unwrap(), 1, Attributes::default());
+    }
+    for (json, expected) in [("{}", 2), (r#"{"ipv6_scope": "2000::/3"}"#, 0)] {
+        let builder =
+            SketchBuilder::new(&create_layout(json, 5), &[&report], Parallelism::SEQUENTIAL);
+        assert_eq!(builder.count_out_of_scope_sources(), expected, "{json}");
+    }
 }
 
 #[test]
@@ -24,6 +65,8 @@ fn invalid_parameter_is_named() {
         (r#"{"ipv4_scope": "224.0.0.0/8"}"#, "below 224.0.0.0"),
         (r#"{"ipv6_scope": "::/0"}"#, "in 2000::/3"),
         (r#"{"ipv4_row_capacity": 15}"#, "ipv4_row_capacity is 15"),
+        (r#"{"ipv6_row_capacity": 1048576}"#, "must be at most 33554432 bytes"),
+        (r#"{"ipv6_shard_count": 32}"#, "at most 16"),
         (r#"{"max_expanded_prefixes": 0}"#, "max_expanded_prefixes is 0"),
         (r#"{"max_probed_port": 1000}"#, "max_probed_port is 1000"),
     ] {
