@@ -57,7 +57,6 @@ impl Gateway {
 
     /// Logs each problem when it begins and ends, and keeps its metric current.
     pub async fn monitor_health(&self, intake: &Intake) -> Infallible {
-        // Every process starts without contact to the groups, which is not worth a warning.
         let mut previous = self.run_checks(intake);
         loop {
             if let Some(epoch) = self.ledger.get_head().next_epoch.get_previous()
@@ -71,6 +70,8 @@ impl Gateway {
                 self.metrics.set_problem(kind, finding.is_some());
                 match finding {
                     _ if finding == previous_finding => {}
+                    // Every process starts without contact, and `poll_group` logs each change.
+                    _ if *kind == "groups_unreachable" => {}
                     Some((message, true)) => tracing::error!(kind, "{message}"),
                     Some((message, false)) => tracing::warn!(kind, "{message}"),
                     None => tracing::info!(kind, "the problem has ended"),

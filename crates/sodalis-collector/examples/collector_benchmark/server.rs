@@ -54,7 +54,7 @@ pub async fn serve_until_end_of_input(kind: ReceiverKind) -> anyhow::Result<()> 
     };
     let mut router = Router::new(Party::Member(TestConsortium::get_member_name(0)));
     let intake = Intake::start_with_parameters(parameters, &mut router)?;
-    intake.set_watched_sources(list_blocked_prefixes()).await;
+    intake.set_watched_sources(list_blocked_prefixes());
     let accepted = if kind == ReceiverKind::Socket { "192.0.2.1/32" } else { "127.0.0.0/8" };
     let settings = CollectorSettings {
         listen: vec!["127.0.0.1:0".parse()?],

@@ -266,13 +266,17 @@ impl Intake {
 
     /// Returns the probes in the scan window from the /32 or /64 of `address`.
     pub async fn count_window_probes(&self, address: IpAddr) -> u32 {
-        self.shared.merger.lock().await.get_detector().count_window_probes(address)
+        // If a caller of low priority held the lock, or a position in its queue, a close would wait.
+        let merger = self.shared.merger.clone();
+        let count = async move { merger.lock().await.get_detector().count_window_probes(address) };
+        let task = AbortOnDropHandle::new(self.shared.host.get_compute_runtime().spawn(count));
+        task.await.unwrap_or_default()
     }
 
-    /// Makes the collectors measure all traffic, and the part of it from `prefixes`.
-    pub async fn set_watched_sources(&self, prefixes: Vec<IpNet>) {
-        let watched_sources =
-            Some(self.shared.host.run_compute(|| Arc::new(prefixes.into())).await);
+    /// Makes the collectors measure all traffic, and the part of it from `prefixes`. It indexes
+    /// them on the calling thread, so that a large blocklist never delays a sketch.
+    pub fn set_watched_sources(&self, prefixes: Vec<IpNet>) {
+        let watched_sources = Some(Arc::new(prefixes.into()));
         let mut assignment = self.shared.assignment.lock();
         let version = assignment.version + 1;
         *assignment =

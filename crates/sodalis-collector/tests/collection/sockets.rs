@@ -177,7 +177,7 @@ async fn every_datagram_is_counted_as_received_or_dropped() {
 async fn collector_process_measures_the_traffic_of_watched_sources() {
     let gateway = TestGateway::start_gateway();
     let (uplink, _task) = gateway.connect_uplink().await;
-    gateway.intake.set_watched_sources(vec!["11.0.0.7/32".parse().unwrap()]).await;
+    gateway.intake.set_watched_sources(vec!["11.0.0.7/32".parse().unwrap()]);
     wait_until("the collector has the new assignment", || {
         uplink.get_assignment().unwrap().0.watched_sources.is_some()
     })

@@ -84,7 +84,7 @@ impl BlocklistService {
                 blocklist = versions.wait_for_next() => {
                     let prefixes: Vec<IpNet> = blocklist.list_blocked().map(|e| e.prefix).collect();
                     if watched.as_ref() != Some(&prefixes) {
-                        self.intake.set_watched_sources(watched.insert(prefixes).clone()).await;
+                        self.intake.set_watched_sources(watched.insert(prefixes).clone());
                     }
                 }
             }

@@ -1,6 +1,7 @@
 //! The gateway's uploads and its check of the ledger, against mock groups in virtual time.
 
 mod fixture;
+mod health;
 mod late_sketches;
 mod receipts;
 mod timing;

@@ -1,0 +1,86 @@
+//! The problems that a gateway reports, and which of them make it unhealthy.
+
+use std::sync::Arc;
+
+use sodalis_collector::intake::{Intake, IntakeParameters};
+use sodalis_detect::MemberSettings;
+use sodalis_host::Host;
+use sodalis_simulation::world::run_simulation;
+use tokio::sync::watch;
+
+use crate::fixture::{FIRST_EPOCH, Fixture};
+
+/// Starts an intake without a collector, and the health monitor.
+async fn start_monitor(fixture: &Fixture, had_records: bool) -> Intake {
+    fixture.sleep_until(FIRST_EPOCH, 1000).await;
+    let (gateway, process) =
+        (fixture.get_gateway(), fixture.get_machine("m01").get_process().unwrap());
+    let file = format!(r#"{{"collectors": [], "has_records": {had_records}}}"#);
+    process.get_disk().write_file("collectors-v1.json", &[file.as_bytes()]).unwrap();
+    let clock = gateway.get_clock().clone();
+    let parameters = IntakeParameters {
+        host: process.clone(),
+        consortium: watch::channel(fixture.keys.consortium.clone()).1,
+        member: MemberSettings {
+            address_space: vec!["10.0.0.0/16".parse().unwrap()],
+            ..Default::default()
+        },
+        clock: Arc::new(move || clock.get_unix_millis()),
+    };
+    let intake = Intake::start_with_parameters(parameters, &mut process.create_router()).unwrap();
+    intake.restore_collectors().await;
+    let monitored_intake = intake.clone();
+    tokio::spawn(async move { gateway.monitor_health(&monitored_intake).await });
+    intake
+}
+
+/// Returns the `kind` and `is_critical` of each problem.
+fn list_problems(fixture: &Fixture, intake: &Intake) -> Vec<(&'static str, bool)> {
+    let problems = fixture.get_gateway().list_problems(intake);
+    let is_healthy = fixture.get_gateway().check_health(intake).is_ok();
+    assert_eq!(is_healthy, problems.iter().all(|problem| !problem.is_critical));
+    problems.into_iter().map(|problem| (problem.kind, problem.is_critical)).collect()
+}
+
+#[test]
+fn missing_flows_are_critical_only_if_there_were_some_before_the_start() {
+    for had_records in [false, true] {
+        run_simulation(0, async |world| {
+            let fixture = Fixture::start_servers(&world, |_| {});
+            let intake = start_monitor(&fixture, had_records).await;
+            assert_eq!(list_problems(&fixture, &intake), []);
+            fixture.sleep_until(FIRST_EPOCH + 6, 0).await;
+            assert_eq!(list_problems(&fixture, &intake), [("no_flows", had_records)]);
+        });
+    }
+}
+
+#[test]
+fn third_withheld_epoch_after_that_of_the_start_is_critical() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        let intake = start_monitor(&fixture, false).await;
+        for (index, expected) in (0..).zip([None, Some(false), Some(false), Some(true)]) {
+            let epoch = FIRST_EPOCH + index;
+            fixture.sleep_until(epoch, 2000).await;
+            fixture.finalize_epoch(Some(fixture.get_record(epoch).await.submission_id)).await;
+            fixture.sleep_until(epoch, 3000).await;
+            let expected = expected.map(|is_critical| ("epochs_withheld", is_critical));
+            assert_eq!(list_problems(&fixture, &intake), expected.as_slice());
+        }
+    });
+}
+
+#[test]
+fn full_disk_is_critical_until_writes_succeed_again() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        let intake = start_monitor(&fixture, false).await;
+        fixture.get_machine("m01").file_system.lock().is_full = true;
+        fixture.sleep_until(FIRST_EPOCH + 1, 1000).await;
+        assert_eq!(list_problems(&fixture, &intake), [("disk_failing", true)]);
+        fixture.get_machine("m01").file_system.lock().is_full = false;
+        fixture.sleep_until(FIRST_EPOCH + 3, 1000).await;
+        assert_eq!(list_problems(&fixture, &intake), []);
+    });
+}
