@@ -91,7 +91,7 @@ impl Gateway {
         health.withheld_epochs = is_withheld.then_some((first_epoch, entry.epoch));
     }
 
-    fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 7] {
+    fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 8] {
         let is_absent = self.result_health.lock().is_absent;
         let absence = "the newest result lacks this member; /v1/submissions/{epoch} has the cause";
         [
@@ -101,6 +101,7 @@ impl Gateway {
             ("no_flows", self.check_flows(intake)),
             ("epochs_withheld", self.check_withheld_epochs()),
             ("member_absent", is_absent.then(|| (absence.to_owned(), false))),
+            ("sources_out_of_scope", self.check_scope()),
             ("disk_failing", self.check_disk()),
         ]
     }
@@ -136,6 +137,12 @@ impl Gateway {
             configuration.min_contributors
         );
         Some((message, is_critical))
+    }
+
+    fn check_scope(&self) -> Finding {
+        let message = "reported sources lie outside layout.ipv4_scope or layout.ipv6_scope, and get \
+                       no vote; if that space is in use, propose a wider scope";
+        self.has_out_of_scope_sources.lock().then(|| (message.to_owned(), false))
     }
 
     fn check_disk(&self) -> Finding {

@@ -89,6 +89,8 @@ pub struct Gateway {
     open_records: Mutex<BTreeMap<Epoch, Option<SubmissionRecord>>>,
     alarms: Mutex<BTreeMap<Epoch, Alarm>>,
     abstentions: Mutex<BTreeMap<Epoch, AbstentionCause>>,
+    /// Of the last submission.
+    has_out_of_scope_sources: Mutex<bool>,
     result_health: Mutex<ResultHealth>,
     /// The last failure to update the outbox, and the epoch in which it occurred.
     outbox_error: Mutex<Option<(Epoch, String)>>,
@@ -127,6 +129,7 @@ impl Gateway {
             open_records: Mutex::new(open_epochs.into_iter().map(|epoch| (epoch, None)).collect()),
             alarms: Mutex::new(alarms.into_iter().map(|a| (a.entry.epoch, a)).collect()),
             abstentions: Mutex::default(),
+            has_out_of_scope_sources: Mutex::default(),
             result_health: Mutex::default(),
             outbox_error: Mutex::default(),
             latencies: Mutex::default(),

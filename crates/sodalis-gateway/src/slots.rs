@@ -86,7 +86,8 @@ impl Gateway {
         let Some((built, receipts)) = self.run_slots(prepared, closed_epoch.shared()).await else {
             return self.abstain_from_epoch(epoch, AbstentionCause::NotReady).await;
         };
-        let BuiltSubmission { submission, record, overflow } = *built;
+        let BuiltSubmission { submission, record, overflow, has_out_of_scope_sources } = *built;
+        *self.has_out_of_scope_sources.lock() = has_out_of_scope_sources;
         self.metrics.record_losses(&record, &overflow);
         for loss in &record.losses {
             let is_partial = !loss.cause.depends_on_traffic();

@@ -24,6 +24,7 @@ pub struct BuiltSubmission {
     pub submission: Submission,
     pub record: SubmissionRecord,
     pub overflow: Overflow,
+    pub has_out_of_scope_sources: bool,
 }
 
 /// Takes the parts of one build as they become ready.
@@ -106,7 +107,9 @@ impl SubmissionBuilder {
         let overflow = sketch.sum_overflow();
         losses.extend((overflow != Overflow::default()).then(|| LossCause::SketchCapacity.into()));
         let record = SubmissionRecord { losses, ..SubmissionRecord::new(&submission) };
-        let completion = Some(Box::new(BuiltSubmission { submission, record, overflow }));
+        let has_out_of_scope_sources = sketch.count_out_of_scope_sources() > 0;
+        let built = BuiltSubmission { submission, record, overflow, has_out_of_scope_sources };
+        let completion = Some(Box::new(built));
         sink.add_part(order.len(), UploadPart { shard_index: last_index, shard, completion });
         Ok(())
     }
