@@ -86,8 +86,9 @@ impl<B: Backend> Descent<'_, B> {
         }
 
         let (member_count, cell_count) = (rows.len(), parents.nodes.len() * child_count);
-        let prepared =
-            backend.as_session().and_then(|session| session.take_cells(member_count, cell_count));
+        let prepared = backend
+            .as_session()
+            .and_then(|session| session.take_vote_pads(member_count, cell_count));
         let pads = prepared.as_ref().map(|cells| cells.read_pads());
         let mut builder = PlanBuilder::new(cell_count, choose_goal(cell_count * member_count));
         let votes = parents.add_masked_votes(&mut builder, rows, child_count);

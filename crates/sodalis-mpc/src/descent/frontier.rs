@@ -2,11 +2,10 @@
 
 use sodalis_sketch::Level;
 
-use super::method::Cells;
+use super::method::are_rows_linear;
 use super::plan::{Input, PlanBuilder, evaluate_unverified};
 use crate::bits::gather_bits;
 use crate::linear::MaskedRows;
-use crate::session::{CheckJob, Votes};
 use crate::{Backend, Channel, Goal, MpcError, SecretBits, Session, Wire};
 
 /// A released prefix.
@@ -100,9 +99,7 @@ impl Frontier {
         backend: &'a mut impl Backend,
         threshold: usize,
     ) -> Option<&'a mut Session<impl Channel>> {
-        backend
-            .as_session()
-            .filter(|_| Cells::MaskedRows.is_merged_linearly(self.votes.len(), threshold))
+        backend.as_session().filter(|_| are_rows_linear(self.votes.len(), threshold))
     }
 
     /// Returns a check for each bit of the nodes' `rows`.
@@ -113,12 +110,11 @@ impl Frontier {
         row_bit_count: usize,
         threshold: usize,
     ) -> Result<SecretBits, MpcError> {
-        let (member_count, cell_count) = (rows.len(), self.nodes.len() * row_bit_count);
         let mut stored = self.copy_nodes();
         stored.apply_presence(session).await?;
-        let votes = Votes::MaskedRows(MaskedRows { masks: &stored.votes, rows, row_bit_count });
-        let job = CheckJob { votes, member_count, cell_count, threshold, block_length: 1 };
-        session.compute_checks(job).await
+        let rows =
+            MaskedRows { masks: &stored.votes, rows, row_count: self.nodes.len(), row_bit_count };
+        session.check_rows(rows, threshold).await
     }
 
     pub fn copy_nodes(&self) -> Self {

@@ -7,6 +7,7 @@ use sodalis_sketch::{
 };
 
 use super::frontier::{Frontier, Node};
+use super::root::OpenedRoot;
 use super::sources::{AttributeSet, OpenedSource, SourceQuery};
 use super::{Descent, Member};
 use crate::{Backend, Kernel, MpcError, SecretBits};
@@ -17,12 +18,12 @@ impl<B: Backend> Descent<'_, B> {
         &mut self,
         layout: &FamilyLayout,
         shard_index: usize,
-        cells: &[usize],
+        OpenedRoot { cells, votes }: OpenedRoot,
     ) -> Result<(), MpcError> {
         let create_node =
             |&cell| Node { index: layout.get_root_index(shard_index, cell), source: None };
         let nodes = cells.iter().map(create_node).collect();
-        let votes = self.read_cells(layout.cell_count, cells);
+        let votes = votes.unwrap_or_else(|| self.read_cells(layout.cell_count, &cells));
         let mut frontier = Frontier::new(layout.get_root_level(), nodes, votes);
         while !frontier.nodes.is_empty() && !frontier.level.is_source() {
             frontier = self.expand_frontier(layout, frontier, &[]).await?;

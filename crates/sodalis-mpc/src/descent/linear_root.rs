@@ -3,11 +3,13 @@
 //! It first opens which blocks have a released cell, which follows from the released cells. A block's
 //! cells share all gates but the first, so a sparse root takes little more than a word for each cell.
 
-use super::method::{Cells, choose_goal};
+use super::frontier::select_bits;
+use super::method::{are_cells_linear, choose_goal};
 use super::plan::{Input, PlanBuilder, evaluate_plans};
 use super::releases::Releases;
+use super::root::OpenedRoot;
 use super::{Descent, Member};
-use crate::session::{CheckJob, Votes};
+use crate::session::CheckJob;
 use crate::{Backend, Goal, InputRange, MpcError};
 
 /// A bit for each cell of a block.
@@ -20,10 +22,10 @@ impl<B: Backend> Descent<'_, B> {
     pub(super) async fn open_linear_root(
         &mut self,
         cell_count: usize,
-    ) -> Result<Vec<usize>, MpcError> {
+    ) -> Result<OpenedRoot, MpcError> {
         let min_reporters = self.min_reporters;
         if self.members.len() < min_reporters {
-            return Ok(Vec::new());
+            return Ok(OpenedRoot::default());
         }
         let roots: Vec<_> =
             self.members.iter().map(|Member { readers, .. }| Input::Root(readers)).collect();
@@ -31,18 +33,19 @@ impl<B: Backend> Descent<'_, B> {
             merge_linearly(self.backend, &roots, cell_count, min_reporters, BLOCK_LENGTH).await?;
         let blocks = releases.open_cells(self.backend).await?;
         if blocks.is_empty() {
-            return Ok(blocks);
+            return Ok(OpenedRoot::default());
         }
 
         let first_cells: Vec<usize> = blocks.iter().map(|block| block * BLOCK_LENGTH).collect();
         let candidate_count = blocks.len() * BLOCK_LENGTH;
-        let votes = self.read_roots(cell_count, &first_cells, candidate_count, |root, votes| {
-            let (root, votes): (&[Block], &mut [Block]) =
-                (root.as_chunks().0, bytemuck::cast_slice_mut(votes));
-            votes.iter_mut().zip(&blocks).for_each(|(votes, &block)| *votes = root[block]);
-        });
-        let votes: Vec<_> = votes.iter().map(|bits| Input::Column(bits, 0)).collect();
-        let releases = if Cells::RootCells.is_merged_linearly(votes.len(), min_reporters) {
+        let candidate_votes =
+            self.read_roots(cell_count, &first_cells, candidate_count, |root, votes| {
+                let (root, votes): (&[Block], &mut [Block]) =
+                    (root.as_chunks().0, bytemuck::cast_slice_mut(votes));
+                votes.iter_mut().zip(&blocks).for_each(|(votes, &block)| *votes = root[block]);
+            });
+        let votes: Vec<_> = candidate_votes.iter().map(|bits| Input::Column(bits, 0)).collect();
+        let releases = if are_cells_linear(votes.len(), min_reporters) {
             merge_linearly(self.backend, &votes, candidate_count, min_reporters, 1).await?
         } else {
             let goal = choose_goal(candidate_count * votes.len()).min(Goal::FewRounds);
@@ -54,10 +57,9 @@ impl<B: Backend> Descent<'_, B> {
             Releases::Bits(outputs.remove(0).remove(0))
         };
         let candidates = releases.open_cells(self.backend).await?;
-        Ok(candidates
-            .iter()
-            .map(|index| first_cells[index / BLOCK_LENGTH] + index % BLOCK_LENGTH)
-            .collect())
+        let locate_cell = |index: &usize| first_cells[index / BLOCK_LENGTH] + index % BLOCK_LENGTH;
+        let cells = candidates.iter().map(locate_cell).collect();
+        Ok(OpenedRoot { cells, votes: Some(select_bits(&candidate_votes, &candidates)) })
     }
 }
 
@@ -73,13 +75,13 @@ async fn merge_linearly(
         votes[range.input_index].read_words(cell_count, range, words)
     };
     let job = CheckJob {
-        votes: Votes::Bits(&read_input),
+        read_votes: &read_input,
         member_count: votes.len(),
         cell_count,
         threshold,
         block_length,
     };
     let session = backend.as_session().expect("only a session has a linear root");
-    let checks = session.compute_checks(job).await?;
+    let checks = session.check_blocks(job).await?;
     Releases::from_checks(session, checks).await
 }

@@ -1,6 +1,6 @@
 //! The choice of circuits, from public values only. `docs/verification.md` has the measurements.
 
-use sodalis_sketch::{FamilyLayout, ShardLayout};
+use sodalis_sketch::ShardLayout;
 
 use crate::Goal;
 use crate::linear::{CellSupply, count_word_gates};
@@ -8,8 +8,15 @@ use crate::linear::{CellSupply, count_word_gates};
 /// The prepared cells suffice for one released prefix for every this many rows of a member's table.
 const ROWS_PER_PREPARED_PREFIX: usize = 6;
 
-/// Below this, the Boolean root is faster even where it sends more, since it overlaps the uploads.
-const MIN_LINEAR_ROOT_MEMBER_COUNT: usize = 96;
+/// A shard's prepared cells then take at most 30 MB of gates and 100 MB of memory.
+const MAX_PREPARED_CELL_COUNT: usize = 1 << 19;
+
+/// A word gate for each root cell costs as much as the AND gates of this many members. Those send
+/// 64 bits at 64 members, but take less CPU time and overlap the uploads.
+const MEMBERS_PER_ROOT_GATE: usize = 96;
+
+/// For a smaller root, the linear merge's additional rounds take longer than the bits that it saves.
+const MIN_LINEAR_ROOT_CELL_COUNT: usize = 1 << 17;
 
 /// Returns the goal for circuits that count `vote_count` votes together.
 ///
@@ -23,30 +30,24 @@ pub(super) fn choose_goal(vote_count: usize) -> Goal {
     }
 }
 
-/// The kinds of cells whose votes are counted.
-#[derive(Clone, Copy)]
-pub(super) enum Cells {
-    /// A whole root, of which the blocks are opened first.
-    RootBlocks,
-    /// Some cells of a root.
-    RootCells,
-    /// Children or attributes.
-    MaskedRows,
+/// Returns whether a whole root is merged linearly, block by block.
+pub(super) fn is_root_linear(cell_count: usize, member_count: usize, min_reporters: usize) -> bool {
+    // The last two gates are shared by the cells of a block.
+    let is_cheaper =
+        |gate_count: usize| member_count >= MEMBERS_PER_ROOT_GATE * (gate_count - 2).max(1);
+    cell_count >= MIN_LINEAR_ROOT_CELL_COUNT
+        && count_word_gates(min_reporters).is_some_and(is_cheaper)
 }
 
-impl Cells {
-    /// Returns whether the linear merge sends fewer bits for a cell than a Boolean circuit.
-    pub fn is_merged_linearly(self, member_count: usize, min_reporters: usize) -> bool {
-        let Some(gate_count) = count_word_gates(min_reporters) else { return false };
-        // Opening a check takes one word. The last two gates are shared by the cells of a block.
-        match self {
-            Self::RootBlocks => {
-                member_count >= MIN_LINEAR_ROOT_MEMBER_COUNT.max(96 * (gate_count - 2))
-            }
-            Self::RootCells => member_count > 64 * (gate_count + 1),
-            Self::MaskedRows => 2 * member_count > 64 * (min_reporters + gate_count + 1),
-        }
-    }
+/// Returns whether an opened check takes fewer bits than a Boolean circuit on single votes.
+pub(super) fn are_cells_linear(member_count: usize, min_reporters: usize) -> bool {
+    count_word_gates(min_reporters).is_some_and(|gate_count| 64 * (gate_count + 1) < member_count)
+}
+
+/// Likewise for masked rows, whose power sums are gates too, or whose votes are AND gates.
+pub(super) fn are_rows_linear(member_count: usize, min_reporters: usize) -> bool {
+    let is_cheaper = |gate_count| 64 * (min_reporters + gate_count + 1) < 2 * member_count;
+    count_word_gates(min_reporters).is_some_and(is_cheaper)
 }
 
 /// Returns the number of cells to prepare for the levels of a shard.
@@ -55,14 +56,10 @@ pub(super) fn count_prepared_cells(
     member_count: usize,
     min_reporters: usize,
 ) -> usize {
-    match shard {
-        ShardLayout::Prefixes(FamilyLayout { row_capacity, child_bits, .. }, _)
-            if min_reporters == CellSupply::THRESHOLD
-                && member_count >= min_reporters
-                && !Cells::MaskedRows.is_merged_linearly(member_count, min_reporters) =>
-        {
-            row_capacity.div_ceil(ROWS_PER_PREPARED_PREFIX) << child_bits
-        }
-        _ => 0,
+    let ShardLayout::Prefixes(layout, _) = shard else { return 0 };
+    if min_reporters != CellSupply::THRESHOLD || member_count < min_reporters {
+        return 0;
     }
+    MAX_PREPARED_CELL_COUNT
+        .min(layout.row_capacity.div_ceil(ROWS_PER_PREPARED_PREFIX) << layout.child_bits)
 }

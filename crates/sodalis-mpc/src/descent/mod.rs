@@ -107,10 +107,10 @@ impl<'a, B: Backend> Descent<'a, B> {
         layout: &Layout,
         root: RootCircuit,
     ) -> Result<Findings, MpcError> {
-        let cells = self.open_root(layout, root).await?;
+        let root = self.open_root(layout, root).await?;
         match layout.get_shard_layout(self.shard) {
-            ShardLayout::Prefixes(family, index) => self.open_levels(family, index, &cells).await?,
-            ShardLayout::Activity(activity) => self.open_activity(activity, &cells).await?,
+            ShardLayout::Prefixes(family, index) => self.open_levels(family, index, root).await?,
+            ShardLayout::Activity(activity) => self.open_activity(activity, &root.cells).await?,
         }
         Ok(self.findings)
     }

@@ -94,6 +94,14 @@ impl RootCircuit {
     }
 }
 
+#[derive(Default)]
+pub(super) struct OpenedRoot {
+    /// The released cells.
+    pub cells: Vec<usize>,
+    /// Each member's votes for them, if they have been read already.
+    pub votes: Option<Vec<SecretBits>>,
+}
+
 impl<B: Backend> Descent<'_, B> {
     /// Completes and verifies `root`, removes the members that fail the density check, and returns
     /// the released root cells.
@@ -101,7 +109,7 @@ impl<B: Backend> Descent<'_, B> {
         &mut self,
         layout: &Layout,
         mut root: RootCircuit,
-    ) -> Result<Vec<usize>, MpcError> {
+    ) -> Result<OpenedRoot, MpcError> {
         self.complete_root(&mut root).await?;
         let hashes: Vec<_> =
             self.members.iter().map(|member| &root.residual_hashes[&member.id]).collect();
@@ -119,7 +127,7 @@ impl<B: Backend> Descent<'_, B> {
                     .await?
             }
         };
-        Ok(list_set_bits(&opened[0]).collect())
+        Ok(OpenedRoot { cells: list_set_bits(&opened[0]).collect(), votes: None })
     }
 
     async fn complete_root(&mut self, root: &mut RootCircuit) -> Result<(), MpcError> {

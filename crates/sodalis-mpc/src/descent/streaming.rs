@@ -6,7 +6,7 @@ use futures::Stream;
 use sodalis_sketch::{Findings, Layout, Parallelism, ShardInput, open_component};
 
 use super::arrivals::{Arrivals, InputEvent, InputId, Manifest};
-use super::method::{Cells, count_prepared_cells};
+use super::method::{are_rows_linear, count_prepared_cells, is_root_linear};
 use super::root::{RootCircuit, Stage};
 use super::{Descent, Member};
 use crate::{Channel, MpcError, PartyIndex, Session};
@@ -53,9 +53,10 @@ pub async fn evaluate_shard(
     let cell_count =
         count_prepared_cells(&layout.get_shard_layout(shard), member_count, min_reporters);
     if cell_count > 0 && agree_on_idle_time(&mut session, has_idle_time).await? {
-        session.prepare_cells(member_count, cell_count).await?;
+        let slot_count = (!are_rows_linear(member_count, min_reporters)).then_some(member_count);
+        session.prepare_cells(slot_count, cell_count).await?;
     }
-    let is_linear = Cells::RootBlocks.is_merged_linearly(member_count, min_reporters);
+    let is_linear = is_root_linear(layout.get_cell_count(shard), member_count, min_reporters);
     let create_root =
         || RootCircuit::new(layout, shard, min_reporters).with_linear_merge(is_linear);
     let mut root = create_root();

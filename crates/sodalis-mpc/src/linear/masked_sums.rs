@@ -19,6 +19,7 @@ pub(crate) struct MaskedRows<'a> {
     pub masks: &'a [SecretBits],
     /// For each member, its concatenated rows.
     pub rows: &'a [SecretBits],
+    pub row_count: usize,
     /// A power of two.
     pub row_bit_count: usize,
 }

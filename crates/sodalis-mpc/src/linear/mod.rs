@@ -23,7 +23,7 @@ pub(crate) use masked_sums::MaskedRows;
 pub(crate) use polynomial::{ThresholdPolynomial, count_word_gates};
 pub(crate) use power_sums::Locators;
 pub(crate) use shares::{RandomSource, SharedWords};
-pub(crate) use supply::{CellSupply, PreparedCells, PreparedChunk};
+pub(crate) use supply::{CellSupply, PreparedChunk, SumPads, VotePads};
 
 use crate::kernel::{Kernel, dispatch};
 use crate::proof::Element;

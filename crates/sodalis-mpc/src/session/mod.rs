@@ -21,7 +21,7 @@ use crate::linear::CellSupply;
 use crate::proof::Prover;
 use crate::{Backend, Channel, ConditionalOpening, Job, Kernel, MpcError, PartyIndex, SecretBits};
 pub(crate) use branches::BranchChannel;
-pub(crate) use linear_merge::{CheckJob, Votes};
+pub(crate) use linear_merge::CheckJob;
 use peers::Peers;
 use pipeline::Pipeline;
 use report::Report;

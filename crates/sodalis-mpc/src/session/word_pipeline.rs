@@ -144,6 +144,9 @@ impl<'a, T> SentLayer<'a, T> {
     }
 }
 
+#[must_use = "the gates are unverified until the reports are checked"]
+pub(super) struct SentReports(Vec<[Report; 2]>);
+
 /// Each element has the index of its chunk.
 type Batch<T> = Vec<(usize, T)>;
 
@@ -155,6 +158,24 @@ impl<C: Channel> Session<C> {
         chunk_count: usize,
         start_chunk: impl Fn(usize) -> Step<'a, T> + Sync,
     ) -> Result<Vec<T>, MpcError> {
+        let (results, reports) = self.exchange_word_gates(chunk_count, start_chunk).await?;
+        self.check_reports(reports).await?;
+        Ok(results)
+    }
+
+    pub(super) async fn check_reports(&mut self, reports: SentReports) -> Result<(), MpcError> {
+        for pair in &reports.0 {
+            Report::check_both(pair, self.kernel, &mut self.peers).await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::evaluate_word_gates`], but returns as soon as this party's reports are sent.
+    pub(super) async fn exchange_word_gates<'a, T: Send>(
+        &mut self,
+        chunk_count: usize,
+        start_chunk: impl Fn(usize) -> Step<'a, T> + Sync,
+    ) -> Result<(Vec<T>, SentReports), MpcError> {
         let mut reports = [(); 2].map(|()| Report::new_for_word_gates());
         let (mut results, mut batches) = (Vec::new(), VecDeque::new());
         let mut batch_starts = (0..chunk_count).step_by(BATCH_CHUNK_COUNT);
@@ -186,11 +207,8 @@ impl<C: Channel> Session<C> {
         let mut reports = vec![std::mem::take(&mut self.reports), reports];
         reports.retain(|[left, _]| !left.is_empty());
         reports.iter().try_for_each(|pair| Report::send_both(pair, &mut self.peers))?;
-        for pair in &reports {
-            Report::check_both(pair, self.kernel, &mut self.peers).await?;
-        }
         results.sort_unstable_by_key(|&(chunk, _)| chunk);
-        Ok(results.into_iter().map(|(_, result)| result).collect())
+        Ok((results.into_iter().map(|(_, result)| result).collect(), SentReports(reports)))
     }
 
     fn send_batch<'a, T: Send>(

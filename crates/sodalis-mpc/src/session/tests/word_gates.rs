@@ -10,7 +10,7 @@ use sodalis_sketch::Parallelism;
 
 use crate::keys::Key;
 use crate::linear::MaskedRows;
-use crate::session::{CheckJob, Votes};
+use crate::session::CheckJob;
 use crate::test_support::{CONTEXT, InterceptedChannel, build_threshold_circuit, read_bit};
 use crate::testing::{MemoryChannel, run_parties, split_words};
 use crate::{
@@ -82,10 +82,9 @@ pub(super) async fn compute_checks(
 ) -> Result<SecretBits, MpcError> {
     let (member_count, cell_count) = (votes.len(), 64 * votes[0].get_component(0).len());
     let votes: Vec<_> = votes.iter().collect();
-    let read_input = read_vectors(&votes);
-    let votes = Votes::Bits(&read_input);
+    let read_votes = &read_vectors(&votes);
     session
-        .compute_checks(CheckJob { votes, member_count, cell_count, threshold, block_length })
+        .check_blocks(CheckJob { read_votes, member_count, cell_count, threshold, block_length })
         .await
 }
 
@@ -104,7 +103,7 @@ pub(super) async fn compute_prepared_checks(
     votes: &[SecretBits],
 ) -> Result<(SecretBits, Vec<u64>), MpcError> {
     let cell_count = 64 * votes[0].get_component(0).len();
-    let cells = session.take_cells(votes.len(), cell_count).expect("the supply suffices");
+    let cells = session.take_vote_pads(votes.len(), cell_count).expect("the supply suffices");
     let pads = cells.read_pads();
     let mut builder = CircuitBuilder::default();
     let (mut wires, pad_wires) = (builder.add_inputs(votes.len()), builder.add_inputs(pads.len()));
@@ -123,7 +122,7 @@ pub(super) async fn run_every_operation(
     session: &mut Session<impl Channel>,
     votes: &[SecretBits],
 ) -> Result<Vec<Vec<u64>>, MpcError> {
-    session.prepare_cells(votes.len(), 1).await?;
+    session.prepare_cells(Some(votes.len()), 1).await?;
     let checks = compute_checks(session, votes, 3, 32).await?;
     let opened = session.open_if_zero(&[&SecretBits::new_zeroed(2, 128)], &[&checks]).await?;
     let ConditionalOpening::Values(blocks) = opened else { panic!("a condition is not zero") };
@@ -134,6 +133,7 @@ pub(super) async fn run_every_operation(
                 branch.open(&[&checks]).await
             },
             async |mut branch| {
+                branch.prepare_cells(None, 1).await?;
                 let (circuit, inputs) =
                     (&build_threshold_circuit(2, 2, Goal::FewestBits), Vec::from_iter(votes));
                 // These gates are verified together with the checks.
@@ -146,7 +146,12 @@ pub(super) async fn run_every_operation(
                     }])
                     .await?;
                 branch.release_reports();
-                let checks = compute_checks(&mut branch, votes, 3, 1).await?;
+                let checks = branch
+                    .check_rows(
+                        MaskedRows { masks: votes, rows: votes, row_count: 8, row_bit_count: 16 },
+                        3,
+                    )
+                    .await?;
                 branch.open(&[&checks]).await
             },
         )
@@ -215,10 +220,17 @@ fn masked_rows_count_only_under_their_masks() {
         let rows = SharedVectors::new(draw_vectors(cell_count.div_ceil(64)));
         let cells = run_sessions(async |party, mut session| {
             let (masks, rows) = (&masks.get_shares(party), &rows.get_shares(party));
-            let votes = Votes::MaskedRows(MaskedRows { masks, rows, row_bit_count });
-            let job = CheckJob { votes, member_count: 9, cell_count, threshold, block_length: 1 };
-            let checks = session.compute_checks(job).await?;
-            open_checks(&mut session, &checks).await
+            let rows = MaskedRows { masks, rows, row_count, row_bit_count };
+            // At a threshold of 3, two of the three evaluations get prepared cells.
+            session.prepare_cells(None, 2 * cell_count).await?;
+            let mut cells = BTreeSet::new();
+            for _ in 0..3 {
+                let checks = session.check_rows(rows, threshold).await?;
+                cells.insert(open_checks(&mut session, &checks).await?);
+            }
+            let is_used_up = session.supply.unwrap().take_sum_pads(cell_count).is_none();
+            assert_eq!((cells.len(), is_used_up), (1, threshold == 3));
+            Ok(cells.pop_first().unwrap())
         });
         let is_released = |&cell: &usize| {
             let members = masks.vectors.iter().zip(&rows.vectors);
@@ -239,10 +251,10 @@ fn prepared_cells_are_exact_and_used_once() {
     for (member_count, slot_count) in [(40, 40), (5, 43)] {
         let votes = SharedVectors::draw_votes(member_count, 50, |cell| cell % (member_count + 1));
         run_sessions(async |party, mut session| {
-            session.prepare_cells(slot_count, 128 * 64).await?;
-            assert!(session.take_cells(member_count, 1).is_none(), "no coin has been tossed");
+            session.prepare_cells(Some(slot_count), 128 * 64).await?;
+            assert!(session.take_vote_pads(member_count, 1).is_none(), "no coin has been tossed");
             session.open_if_zero(&[], &[]).await?;
-            assert!(session.take_cells(slot_count + 1, 1).is_none(), "a member has no slot");
+            assert!(session.take_vote_pads(slot_count + 1, 1).is_none(), "a member has no slot");
             let mut padded_words = BTreeSet::new();
             for _ in 0..2 {
                 let (checks, padded_votes) =
@@ -254,7 +266,10 @@ fn prepared_cells_are_exact_and_used_once() {
                 padded_words.extend(padded_votes);
             }
             assert_eq!(padded_words.len(), 2 * 50 * slot_count, "a pad was used twice");
-            assert!(session.take_cells(member_count, 28 * 64 + 1).is_none(), "28 words are left");
+            assert!(
+                session.take_vote_pads(member_count, 28 * 64 + 1).is_none(),
+                "28 words are left"
+            );
             Ok(())
         });
     }
@@ -266,7 +281,7 @@ fn cells_with_the_same_voters_open_independent_checks() {
     let votes = SharedVectors::new(vec![vec![u64::MAX; 300]; 3]);
     let checks = run_sessions(async |party, mut session| {
         let (votes, mut checks) = (votes.get_shares(party), Vec::new());
-        session.prepare_cells(3, 2 * 300 * 64).await?;
+        session.prepare_cells(Some(3), 2 * 300 * 64).await?;
         for _ in 0..2 {
             checks.push(compute_checks(&mut session, &votes, 3, 1).await?);
             checks.push(compute_checks(&mut session, &votes, 3, 32).await?);
@@ -298,7 +313,7 @@ fn coins_depend_on_the_key_that_a_party_lacks_and_differ_within_a_session() {
                 keys,
             )
             .unwrap();
-            session.prepare_cells(3, 1).await.unwrap();
+            session.prepare_cells(Some(3), 1).await.unwrap();
             session.open_if_zero(&[], &[]).await.unwrap();
             let coin = *session.coin.as_ref().unwrap().expose_bytes();
             drop(session);
@@ -377,8 +392,8 @@ const ERROR_PATTERNS: [fn(&mut [u64]); 6] = [
 #[test]
 fn both_verifiers_reject_wrong_word_gates_with_an_honest_proof_before_any_opening() {
     let votes = SharedVectors::draw_votes(6, 2, |cell| cell % 7);
-    // Preparation, cells, blocks, a threshold of 4, and masked rows.
-    for (operation, layer_count) in [3, 3, 3, 4, 4].into_iter().enumerate() {
+    // Preparation, cells, blocks, a threshold of 4, and masked rows without and with prepared cells.
+    for (operation, layer_count) in [3, 3, 3, 4, 4, 1].into_iter().enumerate() {
         for (layer_index, add_errors) in
             (0..layer_count).flat_map(|index| ERROR_PATTERNS.map(|errors| (index, errors)))
         {
@@ -386,25 +401,21 @@ fn both_verifiers_reject_wrong_word_gates_with_an_honest_proof_before_any_openin
             run_parties(async |party, channel| {
                 let (mut session, votes) =
                     (start_session(channel, party), &votes.get_shares(party));
+                if operation == 5 {
+                    session.prepare_cells(None, 1).await.unwrap();
+                }
                 if party == cheater {
-                    // The coin and the random words take the first two indices.
-                    session.word_fault = Some((3 + layer_index, add_errors));
+                    // The coin and the random words take the next two indices.
+                    session.word_fault = Some((session.index_count + 3 + layer_index, add_errors));
                 }
                 let rows =
-                    Votes::MaskedRows(MaskedRows { masks: votes, rows: votes, row_bit_count: 16 });
-                let masked_job = CheckJob {
-                    votes: rows,
-                    member_count: 6,
-                    cell_count: 128,
-                    threshold: 3,
-                    block_length: 1,
-                };
+                    MaskedRows { masks: votes, rows: votes, row_count: 8, row_bit_count: 16 };
                 let outcome = match operation {
-                    0 => session.prepare_cells(6, 1).await,
+                    0 => session.prepare_cells(Some(6), 1).await,
                     1 => compute_checks(&mut session, votes, 3, 1).await.map(drop),
                     2 => compute_checks(&mut session, votes, 3, 32).await.map(drop),
                     3 => compute_checks(&mut session, votes, 4, 1).await.map(drop),
-                    _ => session.compute_checks(masked_job).await.map(drop),
+                    _ => session.check_rows(rows, 3).await.map(drop),
                 };
                 let case = format!("operation={operation}, layer_index={layer_index}");
                 if party == cheater {

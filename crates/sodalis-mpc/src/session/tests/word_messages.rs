@@ -85,20 +85,22 @@ fn record_view(votes: &SharedVectors, observer: PartyIndex) -> Vec<u64> {
         false => Key::generate_random(),
     };
     let outcomes = run_intercepted(votes, &CONTEXT, create_key, |_, _, _| {});
-    let (mut view, mut padded_votes) = (Vec::new(), Vec::new());
+    let (mut view, mut padded_values) = (Vec::new(), Vec::new());
     for (messages, _) in outcomes {
+        let mut padded_component = Vec::new();
         for (to, kind, payload) in messages {
             let words: Vec<u64> = crate::message::decode_values(&payload);
             if kind == MessageKind::PaddedOpening {
-                padded_votes.resize(words.len(), 0);
-                padded_votes.iter_mut().zip(words).for_each(|(sum, word)| *sum ^= word);
+                padded_component.extend(words);
             } else if to == observer && kind != MessageKind::Setup && !RESULT_KINDS.contains(&kind)
             {
                 view.extend(words);
             }
         }
+        padded_values.resize(padded_component.len(), 0);
+        padded_values.iter_mut().zip(padded_component).for_each(|(sum, word)| *sum ^= word);
     }
-    [view, padded_votes].concat()
+    [view, padded_values].concat()
 }
 
 /// A missing mask repeats a word between runs, and a reused one the XOR of a word's two runs.
