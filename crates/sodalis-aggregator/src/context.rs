@@ -10,13 +10,14 @@ use sodalis_host::Host;
 use sodalis_ledger::Ledger;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::config::ClockKind;
-use sodalis_protocol::epoch::{GroupState, MAX_NODE_COUNT, Record, version1};
+use sodalis_protocol::epoch::{GroupState, MAX_NODE_COUNT, Record, Roster, version1};
 use sodalis_protocol::rpc::DecodeError;
 use sodalis_protocol::{Consortium, Epoch, GroupId, Keyring, Name, Party};
 use sodalis_sketch::Layout;
 use tokio::sync::watch;
 
 use crate::control::Probes;
+use crate::waiting::receive_value;
 
 /// [`GroupState`] as a Raft state machine.
 #[derive(Clone, Serialize, Deserialize)]
@@ -87,6 +88,15 @@ impl NodeContext {
         Ok(self.replica.get_state())
     }
 
+    /// Waits until `find_value` returns a value for the committed state.
+    pub async fn wait_for_state<V>(&self, find_value: impl Fn(&GroupState) -> Option<V>) -> V {
+        receive_value(self.replica.watch_state(), move |state| find_value(state)).await
+    }
+
+    pub fn get_own_roster(&self) -> Arc<Roster> {
+        self.replica.get_state().get_roster(self.group).clone()
+    }
+
     /// Fails if this node is cut off from a majority of its voters, so its state may be stale.
     pub fn check_majority(&self) -> Result<(), CallError> {
         if self.probes.is_majority_down(&self.replica.get_status()) {
@@ -122,6 +132,19 @@ impl NodeContext {
         let close_millis = self.get_consortium().get_close_millis(epoch);
         let now_millis = self.get_group_millis().unwrap_or(close_millis);
         Duration::from_millis(close_millis.saturating_sub(now_millis))
+    }
+
+    /// Returns zero before the close of `epoch`.
+    pub fn compute_time_since_close(&self, epoch: Epoch) -> Result<Duration, CallError> {
+        let close_millis = self.get_consortium().get_close_millis(epoch);
+        Ok(Duration::from_millis(self.get_group_millis()?.saturating_sub(close_millis)))
+    }
+
+    /// Returns whether an upload for `epoch` that completes now is on time.
+    pub fn is_before_seal_deadline(&self, epoch: Epoch) -> bool {
+        let deadline_ms = self.get_consortium().get_configuration(epoch).timing.seal_deadline_ms;
+        (self.compute_time_since_close(epoch))
+            .is_ok_and(|duration| duration < Duration::from_millis(deadline_ms))
     }
 
     /// Returns the live nodes of `group`, or its configured endpoints while none is known.

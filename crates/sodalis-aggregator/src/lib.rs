@@ -6,11 +6,14 @@ mod config;
 mod context;
 mod control;
 mod evaluation;
+mod ingest;
 mod node;
 mod replication;
+mod result;
 mod server;
-mod shares;
 mod stages;
+mod store;
+mod waiting;
 
 pub use config::NodeConfig;
 pub use control::ChangeNodes;
@@ -19,6 +22,8 @@ pub use server::run_node;
 
 /// The data plane's procedures between nodes.
 pub mod peer_api {
-    pub use crate::evaluation::{DeliverMessage, Hello, Nonce, RelayCall, ReportFindings, ShardId};
-    pub use crate::shares::{FetchCommonComponent, LookUpShares, ShardQuery, StorePart};
+    pub use crate::evaluation::{DeliverMessages, Hello, Nonce, ShardId};
+    pub use crate::ingest::{CheckShards, ForwardShard};
+    pub use crate::result::ReportFindings;
+    pub use crate::store::{FetchShares, ShardRecord, StoreCopy};
 }

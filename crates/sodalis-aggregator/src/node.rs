@@ -16,8 +16,9 @@ use tokio::task::JoinSet;
 use crate::context::{NodeContext, ReplicatedState};
 use crate::control::{Probes, start_control_plane};
 use crate::evaluation::start_evaluation;
-use crate::shares::start_shares;
+use crate::ingest::start_ingest;
 use crate::stages::StageMetrics;
+use crate::store::start_store;
 
 pub struct NodeParameters {
     pub host: Arc<dyn Host>,
@@ -69,8 +70,9 @@ impl Node {
         tasks.spawn(async move { match ledger.enforce_retention(retention).await {} });
         start_control_plane(&context, router, registry, &mut tasks);
         let stages = StageMetrics::register_metrics(registry);
-        let shares = start_shares(&context, &stages, router, registry, &mut tasks).await?;
-        start_evaluation(&context, shares, stages, router, registry, &mut tasks);
+        let store = start_store(&context, router, registry, &mut tasks).await?;
+        start_ingest(&context, &store, &stages, router);
+        start_evaluation(&context, store, stages, router, registry, &mut tasks);
         Ok(Self { context, _tasks: tasks })
     }
 

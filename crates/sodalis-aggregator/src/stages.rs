@@ -5,8 +5,8 @@
 //!
 //! | Subject | Stages |
 //! | --- | --- |
-//! | Submission | `upload` (since the epoch's close), `check`, `replicate`, `accept` |
-//! | Shard | `load` beside `hello`, then `evaluate` with a `level` per opening, then `collect` |
+//! | Submission | `upload` (from the close to the header), `check`, `accept`; `replicate` in a stall |
+//! | Shard | `manifest` (since the close), `load`, `evaluate`, `collect` |
 //! | Result | `merge`, `store_body`, `vote`; all within the shards' `collect` |
 
 use std::time::Duration;

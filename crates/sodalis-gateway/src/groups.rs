@@ -135,7 +135,7 @@ impl Gateway {
             tracing::info!("{party} is reachable");
         }
         self.metrics.set_group_reachable(group, true);
-        self.uploader.set_overloaded(group, status.is_overloaded);
+        self.uploader.set_roster(group, status.roster.clone().into());
         self.peers.send_if_modified(|peers| {
             let known_peers = peers.iter().filter(|peer| peer.party == party);
             let has_changed = !live_peers.is_empty() && known_peers.ne(&live_peers);

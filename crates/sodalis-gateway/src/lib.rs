@@ -120,8 +120,7 @@ impl Gateway {
         let (open_epochs, alarms, outbox) = host.run_blocking(open_outbox).await?;
         metrics.alarms.set(alarms.len() as i64);
         let peers = watch::Sender::new(list_configured_peers(&consortium.borrow()));
-        let uploader =
-            Uploader::new(client.clone(), consortium.borrow().clone(), peers.subscribe());
+        let uploader = Uploader::new(client.clone(), consortium.borrow().clone());
         Ok(Arc::new(Self {
             first_reported_heads: Mutex::default(),
             clock: ConsortiumClock::new(host.get_unix_millis()),

@@ -124,6 +124,47 @@ assert_increasing!(
 
 // Uploads, shares and evaluation.
 
+/// A node answers a gateway's poll for a receipt after this long, which shows that it is alive.
+pub const MIN_POLL_DURATION: Duration = from_millis(250);
+/// Lengthens that poll in a large consortium, so that a group gets at most 500 polls a second.
+pub const POLL_DURATION_PER_MEMBER: Duration = from_millis(2);
+/// A gateway polls another node if the answer is this late. It doubles with each timeout.
+pub const MIN_POLL_RESPONSE_TIMEOUT: Duration = from_millis(250);
+pub const MAX_POLL_RESPONSE_TIMEOUT: Duration = from_millis(4_000);
+/// How long a handler waits for its node to get the shard, manifest or attempt that a call names.
+pub const CATCH_UP_TIMEOUT: Duration = from_millis(2_000);
+/// Responses to circuit messages leave at multiples of this interval.
+pub const ACKNOWLEDGEMENT_INTERVAL: Duration = from_millis(50);
+/// For a hello or a circuit message, after which it is sent again.
+pub const COUNTERPART_TIMEOUT: Duration = from_millis(4_000);
+/// For a request for shares, which normally has 8 MiB in its response at most.
+pub const FETCH_TIMEOUT: Duration = from_millis(5_000);
+/// For one durable copy of a shard or a result body.
+pub const COPY_TIMEOUT: Duration = from_millis(6_000);
+/// For an evaluator's confirmation of a submission's shards, which may wait for their copies.
+pub const CHECK_TIMEOUT: Duration = from_millis(7_000);
+/// For one shard from a gateway, including its wait behind the earlier ones.
+pub const UPLOAD_TIMEOUT: Duration = from_millis(8_000);
+/// Shares count as lost only after this long, because a restarting node or gateway may have them.
+pub const SHARE_LOSS_TIMEOUT: Duration = from_millis(10_000);
+/// An evaluator sends its findings again if the group has not voted after this long.
+pub const REPORT_TIMEOUT: Duration = from_millis(5_000);
+/// Sessions start this long before their epoch's close, or half an epoch if that is shorter.
+pub const SESSION_LEAD_TIME: Duration = from_millis(2_400);
+/// Shares are copied once no upload has arrived for this long, and there is still no manifest.
+pub const STALLED_SEAL_DELAY: Duration = from_millis(600);
+/// The same with a manifest. It exceeds the time of the largest evaluation.
+pub const STALLED_EVALUATION_DELAY: Duration = from_millis(3_500);
+/// A third node gets a copy of a shard if the second has not confirmed its own after this long.
+pub const SHARE_COPY_HEDGE_DELAY: Duration = from_millis(1_500);
+/// The time for a copy of a small result body, after which a further one starts.
+pub const MIN_BODY_TRANSFER_TIME: Duration = from_millis(25);
+/// How often a node looks for shares that no epoch needs any more.
+pub const SHARE_DELETION_INTERVAL: Duration = from_millis(1_000);
+assert_increasing!(MIN_POLL_DURATION, CATCH_UP_TIMEOUT, COUNTERPART_TIMEOUT, FETCH_TIMEOUT);
+assert_increasing!(SHARE_COPY_HEDGE_DELAY, COPY_TIMEOUT, CHECK_TIMEOUT, UPLOAD_TIMEOUT);
+assert_increasing!(STALLED_SEAL_DELAY, STALLED_EVALUATION_DELAY, FETCH_TIMEOUT, SHARE_LOSS_TIMEOUT);
+
 // Gateways and collectors.
 
 /// Between a collector's heartbeats, and before it repeats a failed request.

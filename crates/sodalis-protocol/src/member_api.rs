@@ -1,6 +1,10 @@
 //! The procedures that members call on aggregator nodes, apart from those that read the ledger.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
+use sodalis_sketch::ShardDescriptor;
 
 use crate::epoch::Roster;
 use crate::ledger::ChainHead;
@@ -46,51 +50,57 @@ impl Rpc for Announce {
     type Response = ();
 }
 
-/// Uploads a submission to group `i`. The attachments are, for each shard in order, share
-/// components `i` and `i + 1`. Without attachments, the node uses those of an earlier call.
+/// Uploads one shard to its evaluator in group `i`. The attachments are components `i` and `i + 1`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadShard {
+    pub epoch: Epoch,
+    pub configuration_hash: Digest,
+    pub shard: usize,
+    pub descriptor: ShardDescriptor,
+    /// Of the roster that selected the node. A node with a newer one forwards a misplaced shard.
+    pub roster_generation: u64,
+}
+
+impl Rpc for UploadShard {
+    const METHOD: &'static str = "shares.upload.v2";
+    const ACCESS: Access = Access::Members;
+    const LANE: Lane = Lane::Bulk;
+    const MAX_FOREIGN_RESPONSE_BYTES: usize = 128;
+    const MAX_FOREIGN_ATTACHMENT_BYTES: usize = 0;
+    /// The node that has the shard in its memory.
+    type Response = Name;
+}
+
+/// Completes a submission, at any node of a group, and waits for the group's answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submit {
-    pub header: Signed<SubmissionHeader>,
+    pub header: Arc<Signed<SubmissionHeader>>,
+    /// The node answers as soon as its group has a newer roster.
+    pub roster_generation: u64,
+    /// The node answers after this time at the latest.
+    pub wait_millis: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SubmitResponse {
     Receipt(Signed<Receipt>),
-    /// The epoch is final and the group no longer has its seal. The ledger lists the contributors.
+    /// The epoch is decided and the group has no receipt to give. The ledger lists the contributors.
     Expired,
-}
-
-impl Rpc for Submit {
-    const METHOD: &'static str = "shares.submit.v1";
-    const ACCESS: Access = Access::Members;
-    const LANE: Lane = Lane::Bulk;
-    const MAX_FOREIGN_ATTACHMENT_BYTES: usize = 0;
-    type Response = SubmitResponse;
-}
-
-/// Asks for the answer that [`Submit`] would give without storing anything. It fails if the node's
-/// group cannot accept the submission.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetReceipt {
-    pub epoch: Epoch,
-    pub submission_id: Digest,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum UploadState {
-    Answered(SubmitResponse),
-    /// The node needs a [`Submit`] with attachments.
-    Missing,
-    /// The node has all shares, and its group has not accepted them yet.
-    Received {
-        has_leader: bool,
+    /// The caller must repeat the call.
+    Pending {
+        /// Shards that their evaluators lack.
+        missing_shards: BTreeSet<usize>,
+        /// Set if it is newer than the caller's.
+        roster: Option<Arc<Roster>>,
     },
 }
 
-impl Rpc for GetReceipt {
-    const METHOD: &'static str = "shares.get_receipt.v1";
+impl Rpc for Submit {
+    const METHOD: &'static str = "shares.submit.v2";
     const ACCESS: Access = Access::Members;
-    type Response = UploadState;
+    const MAX_FOREIGN_RESPONSE_BYTES: usize = GetGroupStatus::MAX_FOREIGN_RESPONSE_BYTES;
+    const MAX_FOREIGN_ATTACHMENT_BYTES: usize = 0;
+    type Response = SubmitResponse;
 }
 
 /// Moves a group's logical clock forward. A consortium on the system clock refuses it.

@@ -5,6 +5,9 @@ use sodalis_sketch::ShardDescriptor;
 
 use crate::{Consortium, Digest, Epoch, GroupId, Name, Party, SignatureError, Signed, Statement};
 
+/// A gateway sends each shard on schedule, and a fresh one if it falls behind.
+pub const MAX_UPLOADS_PER_EPOCH: usize = 2;
+
 /// Commits a member to one sketch for one epoch. Its [`Statement::compute_digest`] is the
 /// submission id, so groups that hold equal ids hold consistent shares.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,8 +18,8 @@ pub struct SubmissionHeader {
     /// The member knows that it lacks records of the epoch, because its gateway started during it or
     /// a collector was down. A loss that depends on traffic never sets it.
     pub is_partial: bool,
-    /// The table seed and the commitments of each shard.
-    pub descriptors: Vec<ShardDescriptor>,
+    /// Each shard's `ShardDescriptor::compute_id`, which covers its table seed and commitments.
+    pub shard_ids: Vec<Digest>,
 }
 
 impl Statement for SubmissionHeader {
@@ -50,8 +53,8 @@ impl Signed<SubmissionHeader> {
             return Err(HeaderError::Configuration { epoch, expected, received });
         }
         let expected = consortium.get_configuration(epoch).create_layout(epoch).get_shard_count();
-        if self.descriptors.len() != expected {
-            return Err(HeaderError::ShardCount { expected, received: self.descriptors.len() });
+        if self.shard_ids.len() != expected {
+            return Err(HeaderError::ShardCount { expected, received: self.shard_ids.len() });
         }
         self.verify_signature(consortium)?;
         Ok(self.compute_digest(consortium))
@@ -61,6 +64,18 @@ impl Signed<SubmissionHeader> {
 /// Returns the value that binds share commitments to one consortium, epoch and member.
 pub fn compute_share_context(consortium: &Consortium, epoch: Epoch, member: &Name) -> [u8; 32] {
     Digest::hash_value("sodalis share context v1", &(consortium.get_id(), epoch, member)).0
+}
+
+/// Returns the [`SubmissionHeader::shard_ids`] of `descriptors`, which are in shard order.
+pub fn compute_shard_ids(
+    consortium: &Consortium,
+    epoch: Epoch,
+    member: &Name,
+    descriptors: &[ShardDescriptor],
+) -> Vec<Digest> {
+    let context = compute_share_context(consortium, epoch, member);
+    let indexed = descriptors.iter().enumerate();
+    indexed.map(|(shard, descriptor)| Digest(descriptor.compute_id(&context, shard))).collect()
 }
 
 /// Returns the share component that `member` sends explicitly; the other two are seeds.

@@ -4,8 +4,6 @@ mod builder;
 mod record;
 mod schedule;
 mod scheduled_upload;
-#[cfg(test)]
-mod tests;
 mod upload;
 
 use std::fmt;
@@ -13,13 +11,14 @@ use std::fmt;
 use bytes::Bytes;
 use sodalis_protocol::rpc::{decode_value, encode_value};
 use sodalis_protocol::submission::{
-    SubmissionHeader, compute_share_context, find_explicit_component,
+    SubmissionHeader, compute_shard_ids, compute_share_context, find_explicit_component,
 };
 use sodalis_protocol::{
-    Consortium, Digest, Epoch, GroupId, Keyring, Name, SignatureError, Signed, Statement,
+    Consortium, Digest, Epoch, Keyring, Name, SignatureError, Signed, Statement,
 };
 use sodalis_sketch::{
-    COMPONENT_COUNT, ShardPosition, Sketch, SplitShard, get_component_size, split_sketch,
+    COMPONENT_COUNT, ShardDescriptor, ShardPosition, Sketch, SplitShard, get_component_size,
+    split_sketch,
 };
 
 pub use builder::{BuiltSubmission, PartSink, SubmissionBuilder, UploadPart};
@@ -32,6 +31,7 @@ pub use upload::{UploadSender, Uploader, list_configured_peers};
 pub struct Submission {
     pub header: Signed<SubmissionHeader>,
     pub id: Digest,
+    pub descriptors: Vec<ShardDescriptor>,
     /// Indexed by shard, then by component.
     pub components: Vec<[Bytes; COMPONENT_COUNT]>,
 }
@@ -68,34 +68,30 @@ impl Submission {
         shards: Vec<SplitShard>,
         is_partial: bool,
     ) -> Result<Self, SignatureError> {
+        let descriptors = Vec::from_iter(shards.iter().map(|shard| shard.descriptor));
         let header = SubmissionHeader {
             epoch,
             member: member.clone(),
             configuration_hash: consortium.get_configuration_hash(epoch),
             is_partial,
-            descriptors: shards.iter().map(|shard| shard.descriptor).collect(),
+            shard_ids: compute_shard_ids(consortium, epoch, member, &descriptors),
         };
         Ok(Self {
             id: header.compute_digest(consortium),
             header: keyring.sign_statement(header, consortium)?,
+            descriptors,
             components: (shards.into_iter()).map(|shard| shard.blobs).collect(),
         })
     }
 
     pub fn get_shard(&self, shard_index: usize) -> SplitShard {
         let blobs = self.components[shard_index].clone();
-        SplitShard { descriptor: self.header.descriptors[shard_index], blobs }
+        SplitShard { descriptor: self.descriptors[shard_index], blobs }
     }
 
-    /// Returns the attachments of the `Submit` request for `group`.
-    pub fn list_attachments(&self, group: GroupId) -> Vec<Bytes> {
-        let indexes = [group.get_index(), group.get_next().get_index()];
-        self.components.iter().flat_map(|shard| indexes.map(|index| shard[index].clone())).collect()
-    }
-
-    /// Returns the parts of the stored form: the header's length, the header, and the components.
+    /// Returns the parts of the stored form: a length, the header with the descriptors, the components.
     pub fn encode_parts(&self) -> Vec<Bytes> {
-        let header = encode_value(&self.header);
+        let header = encode_value(&(&self.header, &self.descriptors));
         let length = (header.len() as u32).to_le_bytes().to_vec();
         let components = self.components.iter().flatten().cloned();
         [length.into(), header.into()].into_iter().chain(components).collect()
@@ -108,14 +104,17 @@ impl Submission {
             Ok(bytes.split_to(length))
         };
         let header_length = u32::from_le_bytes(take_bytes(4)?[..].try_into()?);
-        let header: Signed<SubmissionHeader> = decode_value(&take_bytes(header_length as usize)?)?;
+        let (header, descriptors): (Signed<SubmissionHeader>, Vec<_>) =
+            decode_value(&take_bytes(header_length as usize)?)?;
         let id = header.validate_header(consortium)?;
         let (epoch, member) = (header.epoch, &header.member);
+        let shard_ids = compute_shard_ids(consortium, epoch, member, &descriptors);
+        anyhow::ensure!(shard_ids == header.shard_ids, "a descriptor does not match the header");
         let layout = consortium.get_configuration(epoch).create_layout(epoch);
         let explicit_component = find_explicit_component(consortium, epoch, member).unwrap_or(0);
         let context = compute_share_context(consortium, epoch, member);
-        let mut components = vec![<[Bytes; COMPONENT_COUNT]>::default(); header.descriptors.len()];
-        for (shard, descriptor) in header.descriptors.iter().enumerate() {
+        let mut components = vec![<[Bytes; COMPONENT_COUNT]>::default(); descriptors.len()];
+        for (shard, descriptor) in descriptors.iter().enumerate() {
             let position = ShardPosition { layout: &layout, context, shard, explicit_component };
             for component in 0..COMPONENT_COUNT {
                 let is_explicit = component == explicit_component;
@@ -124,6 +123,6 @@ impl Submission {
                 components[shard][component] = blob;
             }
         }
-        Ok(Self { header, id, components })
+        Ok(Self { header, id, descriptors, components })
     }
 }

@@ -1,7 +1,6 @@
 //! The control plane: runs the epoch state machine of `sodalis-protocol` on a real node.
 
 mod administration;
-mod body_broadcast;
 mod clock_limit;
 mod health;
 mod leader;
@@ -21,7 +20,6 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use administration::ChangeNodes;
-pub use body_broadcast::broadcast_body;
 pub use probes::Probes;
 
 use crate::context::NodeContext;
@@ -44,7 +42,6 @@ pub fn start_control_plane(
     let receiver_state = (context.clone(), store.clone(), Arc::default());
     router.add_route(&receiver_state, statements::receive_statement_set);
     router.add_route(&receiver_state, statements::receive_relayed_statement_set);
-    router.add_route_with_attachments(context, body_broadcast::receive_body);
     registry.register_collector(Box::new(metrics::ControlMetrics(context.clone())));
     tasks.spawn(speed::measure_periodically(context.clone()));
     tasks.spawn(probes::probe_nodes(context.clone()));

@@ -8,23 +8,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use sodalis_net::timeouts::{ACKNOWLEDGEMENT_INTERVAL, CATCH_UP_TIMEOUT};
 use sodalis_net::{CallError, Caller};
-use sodalis_protocol::rpc::{Access, Lane, Rpc};
+use sodalis_protocol::rpc::{Access, Rpc};
 use sodalis_protocol::{Digest, Epoch, GroupId, Name, Party};
-use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::Evaluation;
 use super::rendezvous::Nonce;
 use super::session::Session;
-
-/// How long a message waits for this node to reach the state that the caller is in.
-const MESSAGE_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
-/// A hello is refused before its sender takes the wait for a bad link.
-const HELLO_CATCH_UP_TIMEOUT: Duration = Duration::from_millis(100);
-/// Messages are acknowledged at multiples of this interval, so that many acknowledgements share one
-/// write and one wake-up. The circuit does not wait for them.
-const ACKNOWLEDGEMENT_INTERVAL_MILLIS: u64 = 50;
+use crate::waiting::wait_for_value;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ShardId {
@@ -32,34 +25,41 @@ pub struct ShardId {
     pub shard: usize,
 }
 
+impl ShardId {
+    /// Returns the value that binds the engine's keys and proofs to this shard and configuration.
+    pub fn compute_context(self, configuration_hash: Digest) -> [u8; 32] {
+        Digest::hash_value("sodalis session context v1", &(configuration_hash, self)).0
+    }
+}
+
 /// Exchanges nonces. The sender's group is the one that the transport authenticated.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Hello {
     pub shard_id: ShardId,
     pub sender: Name,
-    pub manifest_hash: Digest,
+    /// No attempt starts between nodes that know different versions for the epoch.
+    pub configuration_hash: Digest,
     pub nonce: Nonce,
 }
 
 impl Rpc for Hello {
-    const METHOD: &'static str = "evaluation.hello.v1";
+    const METHOD: &'static str = "evaluation.hello.v2";
     const ACCESS: Access = Access::Groups;
     type Response = Hello;
 }
 
-/// Delivers one message of the engine, which is the only attachment.
+/// Delivers consecutive messages of the engine, which are the attachments.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct DeliverMessage {
+pub struct DeliverMessages {
     pub shard_id: ShardId,
     pub attempt_id: Digest,
+    /// Of the first attachment.
     pub sequence_number: u64,
 }
 
-impl Rpc for DeliverMessage {
-    const METHOD: &'static str = "evaluation.deliver.v1";
+impl Rpc for DeliverMessages {
+    const METHOD: &'static str = "evaluation.deliver.v2";
     const ACCESS: Access = Access::Groups;
-    /// So that one shard's small rounds do not queue behind another's large messages.
-    const LANE: Lane = Lane::Control;
     type Response = ();
 }
 
@@ -70,13 +70,14 @@ impl Evaluation {
         hello: Hello,
     ) -> Result<Hello, CallError> {
         let group = self.get_other_group(caller)?;
-        limit_waiting(hello.shard_id, HELLO_CATCH_UP_TIMEOUT, async {
-            let session = self.wait_for_session(hello.shard_id).await;
+        limit_waiting(hello.shard_id, async {
+            let find_session = |sessions: &_| {
+                find_session(sessions, hello.shard_id)
+                    .filter(|session| session.shares.configuration_hash == hello.configuration_hash)
+            };
+            let session = wait_for_value(&self.sessions, find_session).await;
             wait_for_value(&session.rendezvous, |rendezvous| {
-                rendezvous
-                    .find_counterpart(group)
-                    .filter(|(name, _)| **name == hello.sender)
-                    .map(drop)
+                (*rendezvous.find_counterpart(group)?.0 == hello.sender).then_some(())
             })
             .await;
             session.receive_hello(group, &hello);
@@ -85,25 +86,30 @@ impl Evaluation {
         .await
     }
 
-    pub(super) async fn serve_message(
+    pub(super) async fn serve_messages(
         self: Arc<Self>,
         caller: Caller,
-        request: DeliverMessage,
-        attachments: Vec<Bytes>,
+        DeliverMessages { shard_id, attempt_id, sequence_number }: DeliverMessages,
+        payloads: Vec<Bytes>,
     ) -> Result<(), CallError> {
         let group = self.get_other_group(caller)?;
-        let payload = get_only_attachment(attachments)?;
-        limit_waiting(request.shard_id, MESSAGE_CATCH_UP_TIMEOUT, async {
-            let session = self.wait_for_session(request.shard_id).await;
-            let mailbox = wait_for_value(&session.mailboxes, |current| {
-                let (attempt_id, mailboxes) = current.as_ref()?;
-                (*attempt_id == request.attempt_id).then(|| mailboxes[group].clone())
-            });
-            mailbox.await.deliver_message(request.sequence_number, payload).await
+        limit_waiting(shard_id, async {
+            let session = wait_for_value(&self.sessions, |all| find_session(all, shard_id)).await;
+            let queue = wait_for_value(&session.receive_queues, |current| {
+                let (current_id, queues) = current.as_ref()?;
+                (*current_id == attempt_id).then(|| queues[group].clone())
+            })
+            .await;
+            for (payload, offset) in payloads.into_iter().zip(0..) {
+                queue.deliver_message(sequence_number.saturating_add(offset), payload).await?;
+            }
+            Ok(())
         })
         .await?;
-        let phase_millis = self.context.host.get_unix_millis() % ACKNOWLEDGEMENT_INTERVAL_MILLIS;
-        sleep(Duration::from_millis(ACKNOWLEDGEMENT_INTERVAL_MILLIS - phase_millis)).await;
+        // Many responses then share one write and one wake-up. The circuit does not wait for them.
+        let interval_millis = ACKNOWLEDGEMENT_INTERVAL.as_millis() as u64;
+        let phase_millis = self.context.host.get_unix_millis() % interval_millis;
+        sleep(Duration::from_millis(interval_millis - phase_millis)).await;
         Ok(())
     }
 
@@ -113,39 +119,20 @@ impl Evaluation {
             party => Err(CallError::Unauthorized(format!("{party} is not another group"))),
         }
     }
+}
 
-    async fn wait_for_session(&self, shard_id: ShardId) -> Arc<Session> {
-        wait_for_value(&self.sessions, |sessions| sessions.get(&shard_id).cloned()).await
-    }
+fn find_session(
+    sessions: &std::collections::BTreeMap<ShardId, Arc<Session>>,
+    shard_id: ShardId,
+) -> Option<Arc<Session>> {
+    sessions.get(&shard_id).cloned()
 }
 
 async fn limit_waiting<T>(
     ShardId { epoch, shard }: ShardId,
-    duration: Duration,
     handler: impl Future<Output = Result<T, CallError>>,
 ) -> Result<T, CallError> {
-    timeout(duration, handler).await.map_err(|_| {
+    timeout(CATCH_UP_TIMEOUT, handler).await.map_err(|_| {
         CallError::Unavailable(format!("no matching attempt at shard {shard} of epoch {epoch}"))
     })?
-}
-
-pub fn get_only_attachment(attachments: Vec<Bytes>) -> Result<Bytes, CallError> {
-    match <[Bytes; 1]>::try_from(attachments) {
-        Ok([attachment]) => Ok(attachment),
-        Err(all) => Err(CallError::Invalid(format!("expected 1 attachment, got {}", all.len()))),
-    }
-}
-
-/// Waits until `find_value` returns a value for the contents of `source`.
-pub async fn wait_for_value<T, V>(
-    source: &watch::Sender<T>,
-    find_value: impl Fn(&T) -> Option<V>,
-) -> V {
-    let mut receiver = source.subscribe();
-    loop {
-        if let Some(value) = find_value(&receiver.borrow_and_update()) {
-            return value;
-        }
-        receiver.changed().await.expect("`source` is borrowed, so the channel is open");
-    }
 }

@@ -1,64 +1,63 @@
-//! Evaluates the shards of every committed manifest, and casts the group's vote.
+//! Runs a [`Session`] for each shard that [`Placement`] assigns to this node.
 //!
-//! Each shard has one evaluator in each group, which [`Placement`] derives from the rosters. An
-//! evaluator runs a [`Session`] with its two counterparts and reports the findings to its leader.
-//! The leader merges them, makes the body durable and commits the vote.
+//! Each shard has one evaluator in each group. Their session starts shortly before the epoch's close,
+//! so that its keys and preprocessing are ready, and root gates run as the uploads arrive.
 
 mod channel;
-mod courier;
-mod hedging;
 mod messages;
-mod relay;
 mod rendezvous;
-mod result;
 mod session;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryFutureExt;
-use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use sodalis_net::Router;
-use sodalis_protocol::epoch::GroupState;
-use sodalis_protocol::ledger::Manifest;
-use sodalis_protocol::{Epoch, PerGroup};
+use sodalis_net::timeouts::SESSION_LEAD_TIME;
+use sodalis_protocol::epoch::{GroupState, Placement};
+use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, PerGroup};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use hedging::HedgePolicy;
-pub use messages::{DeliverMessage, Hello, ShardId};
-pub use relay::RelayCall;
-use relay::RelayQuota;
+pub use messages::{DeliverMessages, Hello, ShardId};
 pub use rendezvous::Nonce;
-pub use result::ReportFindings;
-use result::{Collection, is_vote_pending};
 use session::Session;
 
 use crate::context::NodeContext;
-use crate::shares::Shares;
-use crate::stages::{StageMetrics, StageTimer};
-use sodalis_protocol::epoch::Placement;
+use crate::result::ResultCollector;
+use crate::stages::StageMetrics;
+use crate::store::ShareStore;
+
+/// An epoch without a manifest gets sessions only while fewer older epochs have them, so early gates
+/// take little from an overloaded group.
+const MAX_EARLY_EPOCH_COUNT: usize = 3;
 
 struct Evaluation {
     context: Arc<NodeContext>,
-    shares: Arc<Shares>,
+    store: Arc<ShareStore>,
+    results: Arc<ResultCollector>,
     sessions: watch::Sender<BTreeMap<ShardId, Arc<Session>>>,
-    collections: Mutex<BTreeMap<Epoch, Collection>>,
-    /// Open epochs for which a session failed. This node takes no further part in them.
-    failed_epochs: watch::Sender<BTreeSet<Epoch>>,
-    hedge_policies: PerGroup<Arc<HedgePolicy>>,
-    relay_quota: RelayQuota,
     stages: StageMetrics,
     attempts: Counter,
+}
+
+/// Everything that the set of sessions depends on.
+#[derive(Default, PartialEq)]
+struct Assignment {
+    /// With their configuration hashes.
+    epochs: Vec<(Epoch, Digest)>,
+    roster_generations: [u64; 3],
 }
 
 /// Adds the evaluation's procedures and metrics, and starts its task.
 pub fn start_evaluation(
     context: &Arc<NodeContext>,
-    shares: Arc<Shares>,
+    store: Arc<ShareStore>,
     stages: StageMetrics,
     router: &mut Router,
     registry: &mut Registry,
@@ -66,24 +65,15 @@ pub fn start_evaluation(
 ) {
     let evaluation = Arc::new(Evaluation {
         context: context.clone(),
-        shares,
+        store,
+        results: ResultCollector::add_routes(context, &stages, router),
         sessions: watch::Sender::default(),
-        collections: Mutex::default(),
-        failed_epochs: watch::Sender::default(),
-        hedge_policies: PerGroup::default(),
-        relay_quota: RelayQuota::new(),
         stages,
         attempts: Counter::default(),
     });
     router.add_route(&evaluation, Evaluation::serve_hello);
-    router.add_route_with_attachments(&evaluation, |evaluation, caller, request, attachments| {
-        evaluation.serve_message(caller, request, attachments).map_ok(|()| ((), Vec::new()))
-    });
-    router.add_route_with_attachments(&evaluation, |evaluation, _, request, attachments| {
-        evaluation.serve_report(request, attachments).map_ok(|()| ((), Vec::new()))
-    });
-    router.add_route_with_attachments(&evaluation, |evaluation, caller, request, attachments| {
-        evaluation.serve_relay(caller, request, attachments).map_ok(|hello| (hello, Vec::new()))
+    router.add_route_with_attachments(&evaluation, |evaluation, caller, request, payloads| {
+        evaluation.serve_messages(caller, request, payloads).map_ok(|()| ((), Vec::new()))
     });
     let help = "Attempts to evaluate a shard; one per shard and epoch without faults";
     registry.register("evaluation_attempts", help, evaluation.attempts.clone());
@@ -96,64 +86,102 @@ impl Evaluation {
         let mut states = self.context.replica.watch_state();
         let mut statuses = self.context.replica.watch_status();
         let mut consortiums = self.context.consortium.clone();
-        let mut failed_epochs = self.failed_epochs.subscribe();
-        let mut tasks = BTreeMap::new();
+        let (mut tasks, mut assignment) = (BTreeMap::new(), Assignment::default());
         if statuses.wait_for(|status| status.is_caught_up).await.is_err() {
             return;
         }
         loop {
             let state = states.borrow_and_update().clone();
-            self.collections.lock().retain(|epoch, _| is_vote_pending(&state, *epoch));
-            self.failed_epochs.send_if_modified(|epochs| {
-                epochs.retain(|epoch| !state.are_shares_obsolete(*epoch));
-                false
-            });
-
-            let sessions = self.assign_sessions(&state);
-            tasks.retain(|shard_id, _| sessions.contains_key(shard_id));
-            for (&shard_id, session) in &sessions {
-                tasks.entry(shard_id).or_insert_with(|| {
-                    AbortOnDropHandle::new(tokio::spawn(
-                        self.clone().run_session(shard_id, session.clone()),
-                    ))
-                });
+            let consortium = consortiums.borrow_and_update().clone();
+            let epoch_length = Duration::from_secs(consortium.get_latest().timing.epoch_seconds);
+            let lead_time = SESSION_LEAD_TIME.min(epoch_length / 2);
+            let current = Assignment {
+                epochs: self.list_active_epochs(&state, &consortium, lead_time),
+                roster_generations: GroupId::ALL.map(|group| state.get_roster(group).generation),
+            };
+            if current != assignment {
+                assignment = current;
+                let sessions = self.assign_sessions(&state, &assignment);
+                let mut old_tasks = std::mem::take(&mut tasks);
+                for (&shard_id, session) in &sessions {
+                    let key = (shard_id, session.shares.configuration_hash);
+                    let spawn_task = || {
+                        let task = session.clone().run_session(self.clone());
+                        AbortOnDropHandle::new(tokio::spawn(task))
+                    };
+                    tasks.insert(key, old_tasks.remove(&key).unwrap_or_else(spawn_task));
+                }
+                self.sessions.send_replace(sessions);
             }
-            self.sessions.send_replace(sessions);
-
+            drop(state);
             tokio::select! {
                 biased;
                 Ok(()) = states.changed() => {}
                 Ok(()) = consortiums.changed() => {}
-                Ok(()) = failed_epochs.changed() => {}
+                () = sleep(lead_time / 4) => {}
             }
         }
     }
 
-    /// Returns the sessions that `state` assigns to this node, with their current counterparts.
-    fn assign_sessions(&self, state: &GroupState) -> BTreeMap<ShardId, Arc<Session>> {
-        let own_group = self.context.group;
-        let mut sessions = BTreeMap::new();
-        let open_epochs = state.get_open_epochs().values().filter(|open| !open.is_abandoned());
-        for manifest in open_epochs.filter_map(|open| open.manifest.as_ref()) {
-            if !self.is_evaluable(manifest) {
-                continue;
+    /// Returns the epochs with a manifest to evaluate, and those that are about to get one.
+    fn list_active_epochs(
+        &self,
+        state: &GroupState,
+        consortium: &Consortium,
+        lead_time: Duration,
+    ) -> Vec<(Epoch, Digest)> {
+        let now_millis = self.context.get_group_millis().unwrap_or(0);
+        let first_distant_epoch =
+            consortium.get_epoch_at(now_millis + lead_time.as_millis() as u64);
+        let last_open_epoch = state.get_open_epochs().keys().next_back();
+        let end = first_distant_epoch.max(last_open_epoch.map_or(Epoch(0), |last| *last + 1));
+        let mut epochs = Vec::new();
+        for epoch in (state.get_window().start.0..state.get_window().end.min(end).0).map(Epoch) {
+            let configuration_hash = consortium.get_configuration_hash(epoch);
+            let timing = consortium.get_configuration(epoch).timing;
+            let open = state.get_open_epochs().get(&epoch);
+            let is_active = match open.and_then(|open| open.manifest.as_ref()) {
+                // A node that lacks the manifest's version would apply the wrong thresholds.
+                Some(manifest) => {
+                    manifest.configuration_hash == configuration_hash
+                        && manifest.is_evaluated(consortium)
+                }
+                None => {
+                    epoch < first_distant_epoch
+                        && epochs.len() < MAX_EARLY_EPOCH_COUNT
+                        && now_millis.saturating_sub(timing.get_close_millis(epoch))
+                            < timing.vote_deadline_ms
+                }
+            };
+            if is_active && !state.are_shares_obsolete(epoch) {
+                epochs.push((epoch, configuration_hash));
             }
-            let layout = self.context.create_layout(manifest.epoch);
+        }
+        epochs
+    }
+
+    /// Returns the sessions that `state` assigns to this node, with their current counterparts.
+    fn assign_sessions(
+        &self,
+        state: &GroupState,
+        assignment: &Assignment,
+    ) -> BTreeMap<ShardId, Arc<Session>> {
+        let (own_group, old_sessions) = (self.context.group, self.sessions.borrow());
+        let mut sessions = BTreeMap::new();
+        for &(epoch, _) in &assignment.epochs {
+            let shares = self.store.get_epoch_shares(epoch);
             let placements = PerGroup::from_fn(|group| {
-                Placement::new(group, state.get_roster(group), &layout, manifest.epoch)
+                Placement::new(group, state.get_roster(group), &shares.layout, epoch)
             });
-            for shard in 0..layout.get_shard_count() {
+            for shard in 0..shares.layout.get_shard_count() {
                 let evaluator = placements[own_group].find_evaluator(shard);
                 if evaluator.is_none_or(|node| node.name != self.context.name) {
                     continue;
                 }
-                let shard_id = ShardId { epoch: manifest.epoch, shard };
-                let session = self
-                    .sessions
-                    .borrow()
-                    .get(&shard_id)
-                    .cloned()
-                    .unwrap_or_else(|| Arc::new(Session::new(self, manifest.clone(), shard)));
+                let shard_id = ShardId { epoch, shard };
+                let session = (old_sessions.get(&shard_id).cloned())
+                    .filter(|old| old.shares.configuration_hash == shares.configuration_hash)
+                    .unwrap_or_else(|| Session::new(&self.context, shares.clone(), shard));
                 for group in own_group.get_others() {
                     let node = placements[group].find_evaluator(shard);
                     session.rendezvous.send_if_modified(|state| state.set_counterpart(group, node));
@@ -162,30 +190,5 @@ impl Evaluation {
             }
         }
         sessions
-    }
-
-    /// A node that lacks the manifest's configuration version would apply the wrong thresholds.
-    fn is_evaluable(&self, manifest: &Manifest) -> bool {
-        let (consortium, epoch) = (self.context.get_consortium(), manifest.epoch);
-        manifest.configuration_hash == consortium.get_configuration_hash(epoch)
-            && manifest.is_evaluated(&consortium)
-            && !self.failed_epochs.borrow().contains(&epoch)
-    }
-
-    async fn run_session(
-        self: Arc<Self>,
-        ShardId { epoch, shard }: ShardId,
-        session: Arc<Session>,
-    ) {
-        let &(reason, ref cause) = session.run_until_failure(&self).await;
-        tracing::error!(%epoch, shard, %reason, cause, "the evaluation failed; voting to abort");
-        if self.failed_epochs.send_if_modified(|epochs| epochs.insert(epoch)) {
-            // Detached, because the supervisor now cancels this task.
-            tokio::spawn(async move { self.vote_to_abort(epoch, reason).await });
-        }
-    }
-
-    fn start_timer(&self, ShardId { epoch, shard }: ShardId) -> StageTimer {
-        self.stages.start_timer(epoch, format_args!("shard {shard}"))
     }
 }

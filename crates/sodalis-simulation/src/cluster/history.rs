@@ -6,7 +6,7 @@ use sodalis_ledger::StoreBody;
 use sodalis_net::Message;
 use sodalis_protocol::epoch::StatementSet;
 use sodalis_protocol::ledger::{Contributors, Decision, Entry, compute_body_hash};
-use sodalis_protocol::member_api::{GetReceipt, Submit, SubmitResponse, UploadState};
+use sodalis_protocol::member_api::{Submit, SubmitResponse};
 use sodalis_protocol::rpc::{Rpc, decode_value};
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Name, Statement};
@@ -77,14 +77,10 @@ fn decode_response<R: Rpc>(exchange: &Exchange) -> Option<R::Response> {
 
 impl History {
     pub fn record_exchange(&mut self, exchange: &Exchange, consortium: &Consortium) {
-        if let Some(Submit { header }) = decode_request(exchange) {
+        if let Some(Submit { header, .. }) = decode_request(exchange) {
             let key = (header.epoch, header.member.clone());
             self.submissions.insert_value(key, &header.compute_digest(consortium));
             self.record_receipt(decode_response::<Submit>(exchange));
-        } else if exchange.method == GetReceipt::METHOD {
-            if let Some(UploadState::Answered(response)) = decode_response::<GetReceipt>(exchange) {
-                self.record_receipt(Some(response));
-            }
         } else if let Some(statement_set) = decode_request::<StatementSet>(exchange) {
             self.record_statement_set(&statement_set);
         } else if let Some(StoreBody { epoch }) = decode_request(exchange) {

@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -13,17 +14,18 @@ use sodalis_consensus::{ReplicaConfig, Timeouts};
 use sodalis_ledger::{BodyId, GetBody};
 use sodalis_mpc::merge_plaintext;
 use sodalis_net::{CallError, Client, Message, Peer, Request, Transport};
+use sodalis_protocol::epoch::{GroupState, Placement};
 use sodalis_protocol::ledger::Entry;
-use sodalis_protocol::member_api::{Submit, SubmitResponse};
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch, GroupId, Name, Party};
 use sodalis_simulation::world::{Machine, Process, World, run_simulation};
 use sodalis_sketch::{Attributes, Findings, Report, Sketch, build_sketch};
-use sodalis_submitter::Submission;
+use sodalis_submitter::{Submission, Uploader};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
 
 pub const EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 pub const MEMBER_COUNT: usize = 6;
@@ -173,30 +175,48 @@ impl Cluster {
         (0..MEMBER_COUNT).map(|index| self.create_submission(index, EPOCH)).collect()
     }
 
-    pub async fn submit_to_node(
+    /// Uploads `submission` to `groups` as its gateway would, until they have answered.
+    pub fn start_upload(
         &self,
         submission: &Submission,
-        node: &str,
-    ) -> Result<Verdict, CallError> {
-        let request = Submit { header: submission.header.clone() };
-        let attachments = submission.list_attachments(node[..1].parse().unwrap());
-        match self
-            .call_machine(submission.header.member.as_str(), node, &request, attachments)
-            .await?
-            .0
-        {
-            SubmitResponse::Receipt(receipt) => Ok(receipt.verdict),
-            SubmitResponse::Expired => panic!("the epoch has expired"),
+        groups: &[GroupId],
+    ) -> JoinHandle<Vec<Verdict>> {
+        let process = self.get_machine(submission.header.member.as_str()).get_process().unwrap();
+        let uploader = Uploader::new(process.create_client(), self.consortium.clone());
+        let (sender, receipts) = uploader.start_upload_to_groups(submission.header.epoch, groups);
+        sender.send_submission(submission);
+        tokio::spawn(receipts.map(|receipt| receipt.verdict).collect())
+    }
+
+    /// Starts every member's upload to all groups.
+    pub fn start_all_uploads(&self) -> Vec<JoinHandle<Vec<Verdict>>> {
+        self.create_submissions().iter().map(|it| self.start_upload(it, &GroupId::ALL)).collect()
+    }
+
+    /// Uploads each of `submissions` to each of `groups`, and expects acceptances.
+    pub async fn submit_all(&self, submissions: &[Submission], groups: &[GroupId]) {
+        let uploads = join_all(submissions.iter().map(|it| self.start_upload(it, groups)));
+        for verdicts in timeout(TIMEOUT, uploads).await.expect("a receipt is missing") {
+            assert_eq!(verdicts.unwrap(), vec![Verdict::Accepted; groups.len()]);
         }
     }
 
-    /// Submits each of `submissions` to each of `nodes`, and expects acceptances.
-    pub async fn submit_all(&self, submissions: &[Submission], nodes: &[&str]) {
-        let uploads = (submissions.iter())
-            .flat_map(|submission| nodes.iter().map(|node| self.submit_to_node(submission, node)));
-        for verdict in join_all(uploads).await {
-            assert_eq!(verdict, Ok(Verdict::Accepted));
-        }
+    /// Returns the committed state of `group`.
+    pub fn get_state(&self, group: GroupId) -> GroupState {
+        let mut nodes = self.list_running_nodes().into_iter();
+        nodes
+            .find(|(machine, _)| machine.identity.party == Party::Group(group))
+            .unwrap()
+            .1
+            .get_state()
+    }
+
+    /// Returns the nodes of `group` in the order in which they take `shard` of [`EPOCH`].
+    pub fn rank_nodes(&self, group: GroupId, shard: usize) -> Vec<String> {
+        let (state, layout) =
+            (self.get_state(group), self.consortium.get_latest().create_layout(EPOCH));
+        let placement = Placement::new(group, state.get_roster(group), &layout, EPOCH);
+        placement.rank_nodes(shard).iter().map(|node| node.name.to_string()).collect()
     }
 
     /// Returns the entry of [`EPOCH`] once a node has adopted it.

@@ -5,27 +5,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sodalis_aggregator::peer_api::{DeliverMessage, Hello, ReportFindings};
+use sodalis_aggregator::peer_api::{CheckShards, DeliverMessages, ReportFindings};
 use sodalis_ledger::StoreBody;
 use sodalis_mpc::MessageKind;
 use sodalis_net::CallError;
-use sodalis_protocol::Digest;
 use sodalis_protocol::ledger::AbortReason;
-use sodalis_protocol::rpc::{Rpc, decode_value, encode_value};
+use sodalis_protocol::rpc::{Rpc, decode_value};
+use sodalis_protocol::submission::Verdict;
+use sodalis_protocol::{Digest, GroupId};
 
-use crate::cluster::{Cluster, run_cluster_test};
-
-async fn submit_all_members(cluster: &Cluster) {
-    cluster.submit_all(&cluster.create_submissions(), &["a1", "b2", "c3"]).await;
-}
+use crate::cluster::{EPOCH, run_cluster_test};
 
 /// The first node of group A that sends `method` for the `occurrence`th time in the group fails.
 #[test]
 fn node_failure_at_any_stage_delays_the_result_by_about_a_second() {
     let stages = [
-        (Hello::METHOD, 1),
-        (DeliverMessage::METHOD, 1),
-        (DeliverMessage::METHOD, 100),
+        (CheckShards::METHOD, 1),
+        (DeliverMessages::METHOD, 1),
+        (DeliverMessages::METHOD, 50),
         (ReportFindings::METHOD, 1),
         (ReportFindings::METHOD, 4),
         (StoreBody::METHOD, 1),
@@ -50,7 +47,7 @@ fn node_failure_at_any_stage_delays_the_result_by_about_a_second() {
                 }
                 Err(CallError::from_unavailability("the sender has failed"))
             });
-            submit_all_members(&cluster).await;
+            cluster.start_all_uploads();
             let duration = cluster.expect_correct_result().await;
             assert!(*counts.lock() >= occurrence, "seed={seed}: no node failed");
             assert!(duration < Duration::from_millis(2500), "seed={seed}: took {duration:?}");
@@ -64,11 +61,12 @@ fn channel_failure_redoes_only_its_shard() {
         let attempts = Arc::new(Mutex::new(BTreeMap::<usize, BTreeSet<Digest>>::new()));
         let (recorded, mut has_failed) = (attempts.clone(), false);
         cluster.set_interceptor(move |_, method, request| {
-            if method == DeliverMessage::METHOD {
-                let DeliverMessage { shard_id, attempt_id, sequence_number } =
+            if method == DeliverMessages::METHOD {
+                let DeliverMessages { shard_id, attempt_id, sequence_number } =
                     decode_value(&request.body).unwrap();
                 recorded.lock().entry(shard_id.shard).or_default().insert(attempt_id);
-                if (shard_id.shard, sequence_number) == (1, 20)
+                if shard_id.shard == 1
+                    && sequence_number >= 20
                     && !std::mem::replace(&mut has_failed, true)
                 {
                     return Err(CallError::from_unavailability("overloaded"));
@@ -76,7 +74,7 @@ fn channel_failure_redoes_only_its_shard() {
             }
             Ok(())
         });
-        submit_all_members(&cluster).await;
+        cluster.start_all_uploads();
         cluster.expect_correct_result().await;
         assert_eq!(attempts.lock().values().map(BTreeSet::len).collect::<Vec<_>>(), [1, 2, 1, 1]);
     });
@@ -85,7 +83,7 @@ fn channel_failure_redoes_only_its_shard() {
 #[test]
 fn node_that_restarts_before_its_roster_changes_redoes_its_shards() {
     run_cluster_test(0, 3, async |cluster| {
-        submit_all_members(&cluster).await;
+        cluster.start_all_uploads();
         tokio::time::sleep(Duration::from_millis(200)).await;
         let machine = cluster.get_machine("b2");
         machine.kill_process();
@@ -94,55 +92,60 @@ fn node_that_restarts_before_its_roster_changes_redoes_its_shards() {
     });
 }
 
-#[test]
-fn altered_gate_message_fails_the_epoch_and_deletes_the_shares() {
+/// Flips a bit of every message of `kind` from group b, unless the first 32 payload bytes are zero.
+fn run_with_altered_messages(kind: MessageKind, expected: AbortReason) {
     run_cluster_test(0, 3, async |cluster| {
-        cluster.set_interceptor(|machine, method, request| {
-            if method == DeliverMessage::METHOD
-                && machine.address.starts_with('b')
-                && MessageKind::parse_header(&request.attachments[0]) == Some(MessageKind::Gate)
+        cluster.set_interceptor(move |machine, method, request| {
+            for payload in &mut request.attachments {
+                if method == DeliverMessages::METHOD
+                    && machine.address.starts_with('b')
+                    && MessageKind::parse_header(payload) == Some(kind)
+                    && payload[1..].iter().take(32).any(|byte| *byte != 0)
+                {
+                    let mut bytes = payload.to_vec();
+                    bytes[1] ^= 1;
+                    *payload = bytes.into();
+                }
+            }
+            Ok(())
+        });
+        let uploads = cluster.start_all_uploads();
+        assert_eq!(cluster.wait_for_entry().await.get_failure_reason(), Some(expected));
+        for upload in uploads {
+            assert!(!upload.await.unwrap().contains(&Verdict::Accepted), "nothing was durable");
+        }
+    });
+}
+
+#[test]
+fn altered_gate_message_fails_the_epoch() {
+    run_with_altered_messages(MessageKind::Gate, AbortReason::VerificationFailed);
+}
+
+#[test]
+fn announcement_of_another_manifest_fails_the_epoch() {
+    run_with_altered_messages(MessageKind::Announcement, AbortReason::Disagreement);
+}
+
+#[test]
+fn withheld_epoch_has_early_gates_but_no_report_or_opening() {
+    run_cluster_test(0, 3, async |cluster| {
+        let kinds = Arc::new(Mutex::new(Vec::new()));
+        let recorded = kinds.clone();
+        cluster.set_interceptor(move |_, method, request| {
+            if method == DeliverMessages::METHOD
+                && decode_value::<DeliverMessages>(&request.body).unwrap().shard_id.epoch == EPOCH
             {
-                let mut payload = request.attachments[0].to_vec();
-                payload[1] ^= 1;
-                request.attachments[0] = payload.into();
+                let payloads = request.attachments.iter();
+                recorded.lock().extend(payloads.flat_map(|it| MessageKind::parse_header(it)));
             }
             Ok(())
         });
-        submit_all_members(&cluster).await;
-        let reason = cluster.wait_for_entry().await.get_failure_reason();
-        assert_eq!(reason, Some(AbortReason::VerificationFailed));
-        tokio::time::sleep(Duration::from_millis(100)).await;
-        assert!(["a1", "b2", "c3"].iter().all(|node| cluster.count_share_files(node) == 0));
-    });
-}
-
-#[test]
-fn hello_with_another_manifest_fails_the_epoch() {
-    run_cluster_test(0, 3, async |cluster| {
-        cluster.set_interceptor(|machine, method, request| {
-            if method == Hello::METHOD && machine.address.starts_with('b') {
-                let hello = Hello {
-                    manifest_hash: Digest::default(),
-                    ..decode_value(&request.body).unwrap()
-                };
-                request.body = encode_value(&hello).into();
-            }
-            Ok(())
-        });
-        submit_all_members(&cluster).await;
-        let reason = cluster.wait_for_entry().await.get_failure_reason();
-        assert_eq!(reason, Some(AbortReason::Disagreement));
-    });
-}
-
-#[test]
-fn withheld_epoch_is_not_evaluated() {
-    run_cluster_test(0, 3, async |cluster| {
-        cluster.set_interceptor(|_, method, _| {
-            assert_ne!(method, Hello::METHOD);
-            Ok(())
-        });
-        cluster.submit_all(&cluster.create_submissions()[..4], &["a1", "b1", "c1"]).await;
+        cluster.submit_all(&cluster.create_submissions()[..4], &GroupId::ALL).await;
         assert_eq!(cluster.wait_for_entry().await.outcome.get_status().to_string(), "withheld");
+        assert!(kinds.lock().contains(&MessageKind::Gate));
+        for kind in [MessageKind::Report, MessageKind::Opening, MessageKind::OpeningDigest] {
+            assert!(!kinds.lock().contains(&kind), "kind={kind:?}");
+        }
     });
 }

@@ -2,4 +2,5 @@
 
 mod cluster;
 mod evaluation;
+mod ingest;
 mod storage;

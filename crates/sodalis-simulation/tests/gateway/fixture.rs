@@ -18,9 +18,9 @@ use sodalis_protocol::epoch::Abstain;
 use sodalis_protocol::epoch::{Roster, RosterNode};
 use sodalis_protocol::ledger::{Contributors, Manifest, Outcome};
 use sodalis_protocol::member_api::{
-    Announce, GetGroupStatus, GetReceipt, GroupStatus, Submit, SubmitResponse, UploadState,
+    Announce, GetGroupStatus, GroupStatus, Submit, SubmitResponse, UploadShard,
 };
-use sodalis_protocol::submission::{Receipt, Verdict};
+use sodalis_protocol::submission::{Receipt, Verdict, compute_share_context};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Digest, Epoch, GroupId, Loss, Name, Party};
 use sodalis_simulation::world::{Machine, Process, World};
@@ -48,6 +48,14 @@ pub struct Upload {
     pub descriptors: Vec<sodalis_sketch::ShardDescriptor>,
 }
 
+#[derive(Clone)]
+pub struct ReceivedShard {
+    pub group: GroupId,
+    id: Digest,
+    pub request: UploadShard,
+    blobs: Vec<Bytes>,
+}
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Behavior {
     Answer(Verdict),
@@ -55,7 +63,7 @@ pub enum Behavior {
     Delay(Duration),
     /// Signs an acceptance with another group's key.
     Forge,
-    /// Answers probes, and never an upload.
+    /// Takes shards, and never answers a header.
     Stall,
     /// No longer retains the epoch's verdicts.
     Expire,
@@ -72,6 +80,8 @@ pub struct State {
     pub losses: BTreeSet<Loss>,
     /// Replaces the gateway's compute runtime.
     pub compute_runtime: Option<Handle>,
+    pub shards: Vec<ReceivedShard>,
+    /// One for each header that arrived, with the shards that it commits to.
     pub uploads: Vec<Upload>,
     pub announcements: Vec<(GroupId, Epoch)>,
     /// Each with its arrival, in milliseconds after the close.
@@ -252,7 +262,6 @@ impl Fixture {
         router.add_route(&node, async |(fixture, machine, group), _, _: GetGroupStatus| {
             Ok(fixture.create_status(&machine, group))
         });
-        router.add_route(&node, async |_, _, _: GetReceipt| Ok(UploadState::Missing));
         router.add_route(&node, async |(fixture, _, group), _, request: Announce| {
             fixture.state.lock().announcements.push((group, request.epoch));
             Ok(())
@@ -267,10 +276,17 @@ impl Fixture {
         });
         router.add_route_with_attachments(
             &node,
-            async |(fixture, machine, group), _, request, parts| {
-                Ok((fixture.answer_upload(&machine, group, request, parts).await?, Vec::new()))
+            async |(fixture, machine, group), caller, request: UploadShard, blobs| {
+                let UploadShard { epoch, shard, descriptor, .. } = request;
+                let context = compute_share_context(&fixture.keys.consortium, epoch, &caller.name);
+                let id = Digest(descriptor.compute_id(&context, shard));
+                fixture.state.lock().shards.push(ReceivedShard { group, id, request, blobs });
+                Ok((machine.identity.name.clone(), Vec::new()))
             },
         );
+        router.add_route(&node, async |(fixture, machine, group), _, request| {
+            fixture.answer_upload(&machine, group, request).await
+        });
         process.serve_requests(router);
     }
 
@@ -299,13 +315,21 @@ impl Fixture {
         &self,
         machine: &Machine,
         group: GroupId,
-        Submit { header }: Submit,
-        components: Vec<Bytes>,
+        Submit { header, .. }: Submit,
     ) -> Result<SubmitResponse, CallError> {
         let (consortium, node) = (&self.keys.consortium, machine.identity.name.clone());
         let (epoch, submission_id) = (header.epoch, header.validate_header(consortium).unwrap());
         let offset_millis =
             self.world.get_unix_millis() as i64 - consortium.get_close_millis(epoch) as i64;
+        let find_shard = |id: &Digest| {
+            self.state.lock().shards.iter().rfind(|it| (it.group, it.id) == (group, *id)).cloned()
+        };
+        let shards: Vec<_> = loop {
+            match header.shard_ids.iter().map(find_shard).collect() {
+                Some(shards) => break shards,
+                None => sleep(Duration::from_millis(1)).await,
+            }
+        };
         let behavior = {
             let mut state = self.state.lock();
             let names = [node.to_string(), group.to_string()];
@@ -316,8 +340,8 @@ impl Fixture {
                 offset_millis,
                 submission_id,
                 is_partial: header.is_partial,
-                components,
-                descriptors: header.descriptors.clone(),
+                components: shards.iter().flat_map(|shard| shard.blobs.clone()).collect(),
+                descriptors: shards.iter().map(|shard| shard.request.descriptor).collect(),
             });
             names.iter().find_map(|name| state.behaviors.get(name.as_str()).copied())
         };

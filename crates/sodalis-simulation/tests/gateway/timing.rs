@@ -3,12 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{GroupId, Party};
+use sodalis_protocol::GroupId;
 use sodalis_simulation::world::run_simulation;
-use sodalis_sketch::{Sketch, get_component_size};
-use sodalis_submitter::{Submission, SubmissionState, Uploader, list_configured_peers};
-use tokio::sync::watch;
+use sodalis_submitter::SubmissionState;
 
 use crate::fixture::{Behavior, FIRST_EPOCH, Fixture, ON_TIME_MILLIS};
 
@@ -74,7 +71,10 @@ fn uniformly_slow_group_does_not_get_uploads_twice() {
         });
         fixture.sleep_until(FIRST_EPOCH + 5, 5000).await;
         for epoch in (1..=5).map(|index| FIRST_EPOCH + index) {
-            assert_eq!(fixture.list_uploads(epoch).len(), 3, "epoch={epoch}");
+            let layout = fixture.keys.consortium.get_latest().create_layout(epoch);
+            let count =
+                fixture.state.lock().shards.iter().filter(|it| it.request.epoch == epoch).count();
+            assert_eq!(count, 3 * layout.get_shard_count(), "epoch={epoch}");
         }
     });
 }
@@ -140,30 +140,5 @@ fn gateway_announces_itself_when_asked() {
         fixture.sleep_until(FIRST_EPOCH, 6100).await;
         let announced = BTreeSet::from_iter(fixture.state.lock().announcements.clone());
         assert_eq!(announced, GroupId::ALL.map(|group| (group, FIRST_EPOCH + 1)).into());
-    });
-}
-
-#[test]
-fn explicit_components_are_spread_evenly_over_the_nodes() {
-    run_simulation(0, async |world| {
-        let fixture = Fixture::start_servers(&world, |_| {});
-        let consortium = fixture.keys.consortium.clone();
-        let layout = consortium.get_latest().create_layout(FIRST_EPOCH);
-        let peers = list_configured_peers(&consortium);
-        let client = fixture.get_machine("m01").get_process().unwrap().create_client();
-        let uploader = Uploader::new(client, consortium, watch::channel(peers).1);
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        for member in (0..4).map(TestConsortium::get_member_name) {
-            let keyring = TestConsortium::get_keyring(&Party::Member(member.clone()));
-            let (consortium, sketch) = (&uploader.consortium, Sketch::new(&layout));
-            let submission =
-                Submission::from_sketch(consortium, &keyring, &member, FIRST_EPOCH, &sketch);
-            uploader.upload_submission(&submission.unwrap()).await;
-        }
-        let explicit_size = get_component_size(&layout, 0, true);
-        let mut uploads = fixture.list_uploads(FIRST_EPOCH);
-        uploads.retain(|upload| upload.components[..2].iter().any(|c| c.len() == explicit_size));
-        let nodes: BTreeSet<_> = uploads.iter().map(|upload| &upload.node).collect();
-        assert_eq!((uploads.len(), nodes.len()), (8, 8));
     });
 }

@@ -43,7 +43,6 @@ impl Replay {
         let consortium: Arc<Consortium> =
             Arc::new(parse_file(&cluster.get_consortium_path(), str::parse)?);
         let (_, consortium_receiver) = watch::channel(consortium.clone());
-        let (_, peers) = watch::channel(list_configured_peers(&consortium));
         let mut submitters = Vec::new();
         for name in &cluster.get_specification().members {
             let key_directory = cluster.get_process_directory(Role::Gateway, name).join("keys");
@@ -55,7 +54,7 @@ impl Replay {
             submitters.push(Submitter {
                 name: name.clone(),
                 keyring: read_keyring(&key_directory)?,
-                uploader: Uploader::new(client, consortium.clone(), peers.clone()),
+                uploader: Uploader::new(client, consortium.clone()),
             });
         }
         let host = SystemHost::open_directory(&cluster.get_path().join("replay"))?;
@@ -84,7 +83,8 @@ impl Replay {
             building.await?
         };
         let stages = async { tokio::try_join!(uploading, replay.write_results(epochs, output)) };
-        let Uploader { client, peers, .. } = replay.submitters[0].uploader.clone();
+        let client = replay.submitters[0].uploader.client.clone();
+        let (_, peers) = watch::channel(list_configured_peers(&replay.consortium));
         tokio::select! {
             outputs = stages => Ok(outputs?.1),
             never = replay.ledger.follow_peers(client, peers) => match never {},

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sodalis_aggregator::peer_api::{FetchCommonComponent, ShardQuery};
+use sodalis_aggregator::peer_api::FetchShares;
 use sodalis_gateway::GatewayConfig;
 use sodalis_net::certificates::{create_authority, issue_certificate};
 use sodalis_net::tls::{Credentials, TlsTransport, TrustStore};
 use sodalis_net::{CallError, Client, Message, Peer, Request, Transport};
 use sodalis_protocol::member_api::AdvanceClock;
 use sodalis_protocol::rpc::Lane;
-use sodalis_protocol::{Consortium, Digest, GroupId, Name, Party};
-use sodalis_submitter::list_configured_peers;
+use sodalis_protocol::{Consortium, GroupId, Name, Party};
+use sodalis_submitter::{Submission, list_configured_peers};
 
 use crate::fixtures::{ProxiedGroup, SteppedCluster, assert_published, open_transport};
 use crate::support::{TIMEOUT, TestCluster, wait_until};
@@ -25,9 +25,8 @@ const MEMBERS: &[&str] = &["m01-c1", "m02"];
 /// Each method of a node of group a, with the `CALLERS` that reach its handler.
 const NODE_METHODS: &[(&str, &[&str])] = &[
     ("consortium.get_configuration.v1", &CALLERS),
-    ("evaluation.deliver.v1", GROUPS),
-    ("evaluation.hello.v1", GROUPS),
-    ("evaluation.relay.v1", GROUPS),
+    ("evaluation.deliver.v2", GROUPS),
+    ("evaluation.hello.v2", GROUPS),
     ("evaluation.report.v1", OWN_GROUP),
     ("group.advance_clock.v1", &CALLERS),
     ("group.announce.v1", MEMBERS),
@@ -49,13 +48,12 @@ const NODE_METHODS: &[(&str, &[&str])] = &[
     ("raft.query_log.v1", OWN_GROUP),
     ("raft.transfer_leader.v1", OWN_GROUP),
     ("raft.vote.v1", OWN_GROUP),
-    ("shares.fetch_common_component.v1", GROUPS),
-    ("shares.gather.v1", OWN_GROUP),
-    ("shares.get_receipt.v1", MEMBERS),
-    ("shares.look_up.v1", OWN_GROUP),
-    ("shares.rebuild.v1", OWN_GROUP),
-    ("shares.store.v1", OWN_GROUP),
-    ("shares.submit.v1", MEMBERS),
+    ("shares.check.v2", OWN_GROUP),
+    ("shares.fetch.v2", GROUPS),
+    ("shares.forward.v2", OWN_GROUP),
+    ("shares.store_copy.v2", OWN_GROUP),
+    ("shares.submit.v2", MEMBERS),
+    ("shares.upload.v2", MEMBERS),
 ];
 /// The same for the gateway of m01.
 const GATEWAY_METHODS: &[(&str, &[&str])] =
@@ -138,15 +136,17 @@ fn a_group_fetches_only_its_own_components_of_a_committed_manifest() {
     let excluded = stepped.get_extra_member().create_submission(epoch, &[]);
     stepped.upload_to_groups(&excluded, &[GroupId::A]);
     group.withhold_vote(epoch);
-    let fetch_component = async |peer: &Peer, shard, id: Digest| -> Result<Vec<Bytes>, CallError> {
-        let request = FetchCommonComponent(ShardQuery { epoch, shard, submission_ids: vec![id] });
-        Ok(group.client.call_with_attachments(peer, &request, Vec::new(), TIMEOUT).await?.1)
-    };
+    let fetch_component =
+        async |peer: &Peer, shard, submission: &Submission| -> Result<Vec<Bytes>, CallError> {
+            let request =
+                FetchShares { epoch, shard, members: vec![submission.header.member.clone()] };
+            Ok(group.client.call_with_attachments(peer, &request, Vec::new(), TIMEOUT).await?.1)
+        };
     let [node_of_a, node_of_b] =
         [GroupId::A, GroupId::B].map(|holder| stepped.list_peers(holder).remove(0));
 
     let error = wait_until("the node answers", || {
-        let answer = stepped.block_on(fetch_component(&node_of_a, 0, submissions[0].id));
+        let answer = stepped.block_on(fetch_component(&node_of_a, 0, &submissions[0]));
         Some(answer.unwrap_err()).filter(|error| !matches!(error, CallError::Connection(_)))
     });
     assert!(error.to_string().contains("has no manifest"), "{error}");
@@ -157,8 +157,7 @@ fn a_group_fetches_only_its_own_components_of_a_committed_manifest() {
         for (shard, blobs) in submission.components.iter().enumerate() {
             for (peer, component) in [(&node_of_a, 0), (&node_of_b, 2)] {
                 let fetched = wait_until("the node finds the shard in its group", || {
-                    let fetched =
-                        stepped.retry_call(|| fetch_component(peer, shard, submission.id));
+                    let fetched = stepped.retry_call(|| fetch_component(peer, shard, submission));
                     Some(fetched.unwrap()).filter(|blobs| !blobs.is_empty())
                 });
                 assert!(
@@ -168,7 +167,7 @@ fn a_group_fetches_only_its_own_components_of_a_committed_manifest() {
             }
         }
     }
-    let answer = stepped.retry_call(|| fetch_component(&node_of_a, 0, excluded.id));
+    let answer = stepped.retry_call(|| fetch_component(&node_of_a, 0, &excluded));
     assert!(matches!(answer, Err(CallError::Unauthorized(_))), "m07 is not a contributor");
     group.remove_faults();
     assert_published(&stepped.take_result(), &submissions, &[]);

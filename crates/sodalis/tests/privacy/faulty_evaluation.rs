@@ -1,15 +1,13 @@
 //! Group c alters the messages and the inputs of the evaluation.
 
 use std::fs;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::Rng;
-use sodalis_aggregator::peer_api::ShardId;
+use sodalis_aggregator::peer_api::{ShardId, ShardRecord};
 use sodalis_mpc::MessageKind;
 use sodalis_protocol::GroupId;
 use sodalis_protocol::ledger::AbortReason;
-use sodalis_protocol::submission::SubmissionHeader;
 use sodalis_protocol::submission::compute_share_context;
 use sodalis_sketch::ShardLayout;
 
@@ -57,12 +55,14 @@ impl Scenario {
             .map(|(submission, shares)| {
                 let (consortium, header) = (&self.stepped.cluster.consortium, &submission.header);
                 let context = compute_share_context(consortium, epoch, &header.member);
-                header.descriptors[IPV4_SHARD].create_input(&context, IPV4_SHARD, shares)
+                submission.descriptors[IPV4_SHARD].create_input(&context, IPV4_SHARD, shares)
             })
             .collect();
         let (consortium, shard_id) =
             (&self.stepped.cluster.consortium, ShardId { epoch, shard: IPV4_SHARD });
-        let _engine = FaultyEngine::start_session(&self.group, consortium, shard_id, inputs, fault);
+        let hash = self.stepped.create_manifest(&submissions).compute_hash();
+        let _engine =
+            FaultyEngine::start_session(&self.group, consortium, shard_id, hash, inputs, fault);
 
         self.stepped.close_epoch();
 
@@ -75,7 +75,11 @@ impl Scenario {
             json
         });
         let result = self.stepped.take_result();
-        assert_eq!(result.reason, Some(AbortReason::VerificationFailed));
+        let expected_reason = match fault {
+            EngineFault::Manifest => AbortReason::Disagreement,
+            _ => AbortReason::VerificationFailed,
+        };
+        assert_eq!(result.reason, Some(expected_reason));
         let voter = result.votes[0].group;
         assert_ne!(voter, GroupId::C, "an honest group must detect the fault");
         let logs = list_node_names(voter)
@@ -213,7 +217,7 @@ fn an_altered_component_for_a_group_that_lacks_it_is_never_evaluated() {
     };
     let epoch = stepped.epoch;
     submit_without_group_a(stepped);
-    group.add_fault(|_, _: &mut Vec<Arc<SubmissionHeader>>, components| {
+    group.add_fault(|_, _: &mut Vec<ShardRecord>, components| {
         components.iter_mut().for_each(|blob| flip_bit(blob, SEED_RANGE.start));
     });
 

@@ -11,7 +11,7 @@ use sodalis_ledger::GetEntries;
 use sodalis_net::tls::ServerLimits;
 use sodalis_net::{CallError, Client};
 use sodalis_protocol::GroupId::{A, B, C};
-use sodalis_protocol::member_api::{Submit, SubmitResponse};
+use sodalis_protocol::member_api::{Submit, UploadShard};
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::{Epoch, GroupId};
 use sodalis_submitter::{Submission, SubmissionState};
@@ -30,18 +30,44 @@ fn create_probing_submission(stepped: &SteppedCluster) -> Submission {
     stepped.get_extra_member().create_submission(stepped.epoch, &PROBED_HOSTS)
 }
 
-/// Sends `submission` to a node of `group` as m07, with `attachments` as its components.
-fn submit_attachments(
+/// Sends one shard of `submission` to a node of `group` as m07, with `blobs` as its components.
+fn upload_shard(
     stepped: &SteppedCluster,
     group: GroupId,
     submission: &Submission,
-    attachments: Vec<Bytes>,
-) -> Result<SubmitResponse, CallError> {
+    shard: usize,
+    blobs: Vec<Bytes>,
+) -> Result<(), CallError> {
     let (client, peer) =
         (&stepped.get_extra_member().uploader.client, &stepped.list_peers(group)[0]);
-    let request = Submit { header: submission.header.clone() };
-    let call = || client.call_with_attachments(peer, &request, attachments.clone(), TIMEOUT);
-    Ok(stepped.retry_call(call)?.0)
+    let request = UploadShard {
+        epoch: submission.header.epoch,
+        configuration_hash: submission.header.configuration_hash,
+        shard,
+        descriptor: submission.descriptors[shard],
+        roster_generation: 0,
+    };
+    stepped.retry_call(|| client.call_with_attachments(peer, &request, blobs.clone(), TIMEOUT))?;
+    Ok(())
+}
+
+/// Sends the header and the shards of `submission` to a node of `group`, up to the first error.
+fn send_submission(
+    stepped: &SteppedCluster,
+    group: GroupId,
+    submission: &Submission,
+) -> Result<(), CallError> {
+    let client = &stepped.get_extra_member().uploader.client;
+    let header = submission.header.clone().into();
+    let request = Submit { header, roster_generation: 0, wait_millis: 0 };
+    let is_at_limit = |error: &CallError| error.to_string().contains("other submissions");
+    let mut results = (stepped.list_peers(group).into_iter())
+        .map(|peer| stepped.retry_call(|| client.call_rpc(&peer, &request, TIMEOUT)));
+    results.find(|result| !result.as_ref().is_err_and(is_at_limit)).unwrap()?;
+    (0..submission.components.len()).try_for_each(|shard| {
+        let blobs = submission.get_shard(shard).select_shares(group.get_index());
+        upload_shard(stepped, group, submission, shard, blobs.into())
+    })
 }
 
 /// Asserts that each of `groups` refuses `submission` with an error that contains `cause`.
@@ -53,8 +79,7 @@ fn assert_refused(
     cause: &str,
 ) {
     for &group in groups {
-        let answer =
-            submit_attachments(stepped, group, submission, submission.list_attachments(group));
+        let answer = send_submission(stepped, group, submission);
         let is_refused = answer.as_ref().is_err_and(|error| error.to_string().contains(cause));
         assert!(is_refused, "group {group}: expected {cause:?}, received {answer:?}");
     }
@@ -122,9 +147,8 @@ fn components_that_do_not_match_their_commitments_are_never_evaluated() {
 
     // Both holders of component 2 find its commitment wrong.
     let mut submission = create_probing_submission(&stepped);
-    alter_header(stepped.get_extra_member(), &mut submission, |header| {
-        header.descriptors[0].commitments[2][0] ^= 1
-    });
+    submission.descriptors[0].commitments[2][0] ^= 1;
+    alter_header(stepped.get_extra_member(), &mut submission, |_| {});
     stepped.upload_to_groups(&submission, &[A]);
     assert_refused(&stepped, &[B, C], &submission, cause);
     stepped.publish_honest_epoch();
@@ -156,10 +180,11 @@ fn a_submission_of_another_epoch_or_member_or_size_is_refused() {
     commit_components(member, &mut oversized);
     assert_refused(&stepped, &GroupId::ALL, &oversized, "bytes, expected");
     oversized.components.push(oversized.components[1].clone());
-    commit_components(member, &mut oversized);
+    oversized.descriptors.push(oversized.descriptors[1]);
+    alter_header(member, &mut oversized, |_| {});
     assert_refused(&stepped, &GroupId::ALL, &oversized, "commits to 4 shards");
     let attachment = vec![0; ServerLimits::default().member.max_request_bytes];
-    let answer = submit_attachments(&stepped, A, &oversized, vec![attachment.into()]);
+    let answer = upload_shard(&stepped, A, &oversized, 0, vec![attachment.into()]);
     assert!(answer.is_err_and(|error| error.to_string().contains("exceeds the limit")));
 
     stepped.publish_honest_epoch();

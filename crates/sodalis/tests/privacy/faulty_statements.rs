@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use sodalis_aggregator::peer_api::Hello;
+use sodalis_aggregator::peer_api::DeliverMessages;
 use sodalis_gateway::Alarm;
 use sodalis_ledger::{BodyOffer, EntryBatch, fetch_entries};
+use sodalis_mpc::MessageKind;
 use sodalis_net::CallError;
 use sodalis_protocol::GroupId::{A, B, C};
 use sodalis_protocol::epoch::{EpochStatements, Seal, StatementSet};
@@ -68,6 +69,23 @@ fn create_empty_outcome(cluster: &TestCluster, epoch: Epoch) -> Outcome {
 }
 
 #[track_caller]
+fn alter_announced_manifest(
+    group: &ProxiedGroup,
+    alter: impl Fn(&Party, usize, &mut [u8; 32]) + Send + 'static,
+) {
+    group.add_fault(move |recipient, request: &mut DeliverMessages, payloads| {
+        for payload in payloads {
+            let mut bytes = payload.to_vec();
+            if MessageKind::parse_header(payload) == Some(MessageKind::Announcement)
+                && let Some(digest) = bytes[1..].first_chunk_mut().filter(|it| **it != [0; 32])
+            {
+                alter(recipient, request.shard_id.shard, digest);
+                *payload = bytes.into();
+            }
+        }
+    });
+}
+
 fn assert_nothing_opened(group: &ProxiedGroup, epoch: Epoch) {
     assert_eq!([A, B].map(|sender| group.count_openings(sender, epoch, None)), [0, 0]);
 }
@@ -120,18 +138,11 @@ fn different_manifests_are_never_evaluated() {
             accepted.pop_last();
         }
     });
-    let manifest_of_b = Manifest {
-        partial_contributors: [].into(),
-        epoch,
-        configuration_hash: stepped.cluster.consortium.get_configuration_hash(epoch),
-        contributors: submissions
-            .iter()
-            .map(|sent| (sent.header.member.clone(), sent.id))
-            .collect(),
-    };
-    group.add_fault(move |recipient, hello: &mut Hello, _| {
+    let hash_of_b = stepped.create_manifest(&submissions).compute_hash();
+    alter_announced_manifest(&group, move |recipient, shard, digest| {
+        let ids = submissions.iter().flat_map(|sent| sent.header.shard_ids[shard].0);
         if *recipient == Party::Group(B) {
-            hello.manifest_hash = manifest_of_b.compute_hash();
+            *digest = blake3::keyed_hash(&hash_of_b.0, &Vec::from_iter(ids)).into();
         }
     });
     group.withhold_vote(epoch);
@@ -141,7 +152,7 @@ fn different_manifests_are_never_evaluated() {
 
     let epoch = stepped.epoch;
     stepped.submit_honest_reports();
-    group.add_fault(|_, hello: &mut Hello, _| hello.manifest_hash.0[0] ^= 1);
+    alter_announced_manifest(&group, |_, _, digest| digest[0] ^= 1);
     stepped.fail_epoch(AbortReason::Disagreement);
     assert_nothing_opened(&group, epoch);
     group.remove_faults();

@@ -3,14 +3,14 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use sodalis_aggregator::peer_api::Hello;
+use sodalis_aggregator::peer_api::DeliverMessages;
 use sodalis_protocol::GroupId;
 use sodalis_protocol::ledger::AbortReason;
 use sodalis_submitter::Submission;
 
 use crate::fixtures::{
-    ProxiedGroup, SEED_RANGE, SteppedCluster, assert_published, contains_bytes, list_files,
-    list_node_names, read_files,
+    ProxiedGroup, SEED_RANGE, SteppedCluster, assert_published, contains_bytes, flip_bit,
+    list_files, list_node_names, read_files,
 };
 use crate::support::{TestCluster, wait_until};
 
@@ -45,7 +45,9 @@ fn a_group_stores_two_components_and_deletes_them_when_the_epoch_is_final() {
         stepped.upload_to_groups(&excluded, &[GroupId::A]);
 
         if is_failing {
-            faulty_group.add_fault(|_, hello: &mut Hello, _| hello.manifest_hash.0[0] ^= 1);
+            // The first message of a session starts with the digest of its context.
+            faulty_group
+                .add_fault(|_, _: &mut DeliverMessages, payloads| flip_bit(&mut payloads[0], 1));
             stepped.fail_epoch(AbortReason::Disagreement);
         } else {
             assert_published(&stepped.finish_epoch(), &submissions, &[]);

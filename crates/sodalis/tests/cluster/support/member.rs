@@ -40,11 +40,10 @@ impl TestMember {
             None,
         )
         .unwrap();
-        let peers = watch::channel(list_configured_peers(&consortium)).1;
         Self {
             name: name.parse().unwrap(),
             keyring: read_keyring(&key_directory).unwrap(),
-            uploader: Uploader::new(Client::new(transport), consortium, peers),
+            uploader: Uploader::new(Client::new(transport), consortium),
             runtime,
         }
     }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::seq::SliceRandom;
 use sodalis_protocol::ledger::EpochResult;
-use sodalis_protocol::member_api::{GetGroupStatus, Submit};
+use sodalis_protocol::member_api::{GetGroupStatus, UploadShard};
 use sodalis_protocol::{Epoch, GroupId};
 use sodalis_submitter::Submission;
 
@@ -146,16 +146,18 @@ fn gateways_upload_the_same_sizes_and_never_early_whatever_their_traffic() {
 
         let mut delays = BTreeMap::<(Epoch, _), i64>::new();
         for received in group.take_received_messages() {
-            let Some(Submit { header }) = received.decode_request() else { continue };
+            let Some(UploadShard { epoch, shard, .. }) = received.decode_request() else {
+                continue;
+            };
             let lengths: Vec<_> =
                 received.message.attachments.iter().map(|blob| blob.len()).collect();
             sizes
-                .entry(header.member.clone())
+                .entry((received.sender.clone(), shard))
                 .or_default()
                 .insert((received.message.body.len(), lengths));
-            let close_millis = cluster.consortium.get_close_millis(header.epoch);
+            let close_millis = cluster.consortium.get_close_millis(epoch);
             let delay = received.unix_millis as i64 - close_millis as i64;
-            delays.entry((header.epoch, header.member.clone())).or_insert(delay);
+            delays.entry((epoch, received.sender)).or_insert(delay);
         }
         delays.retain(|(epoch, _), _| *epoch >= first_epoch);
         let mut delays = Vec::from_iter(delays.into_values());
@@ -164,6 +166,7 @@ fn gateways_upload_the_same_sizes_and_never_early_whatever_their_traffic() {
         let earliest_millis = cluster.consortium.get_latest().timing.upload_offset_ms as i64 / 2;
         assert!(delays[delays.len() / 2] >= earliest_millis, "delays after the close: {delays:?}");
     }
-    assert_eq!(sizes.len(), 5);
+    let layout = cluster.consortium.get_latest().create_layout(Epoch(0));
+    assert_eq!(sizes.len(), 5 * layout.get_shard_count());
     assert!(sizes.values().all(|sizes| sizes.len() == 1), "upload sizes: {sizes:?}");
 }

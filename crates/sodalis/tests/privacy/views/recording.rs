@@ -5,7 +5,7 @@ use std::fs;
 
 use bytes::Bytes;
 use sodalis_mpc::MessageKind;
-use sodalis_protocol::member_api::Submit;
+use sodalis_protocol::member_api::UploadShard;
 use sodalis_protocol::{Digest, Epoch, GroupId, Party};
 use sodalis_sketch::{Layout, open_component};
 
@@ -28,21 +28,30 @@ impl ReceivedView {
     pub fn add_epoch(&mut self, epoch: Epoch, layout: &Layout, messages: &[ReceivedMessage]) {
         let mut shape = BTreeMap::new();
         for received @ ReceivedMessage { sender, method, message, .. } in messages {
-            let request_id = (sender.clone(), Digest::hash_bytes("request", &message.body));
-            let is_new = self.request_ids.insert(request_id);
             let mut position = format!("{sender}: {method}");
-            if let Some((delivery, payload)) = received.decode_delivery() {
-                if delivery.shard_id.epoch != epoch {
-                    continue;
+            let deliveries = received.list_deliveries();
+            for (delivery, payload) in
+                deliveries.iter().filter(|(it, _)| it.shard_id.epoch == epoch)
+            {
+                let (shard, sequence_number) = (delivery.shard_id.shard, delivery.sequence_number);
+                shape.insert(format!("{position} {shard} {sequence_number}"), vec![payload.len()]);
+                if self.request_ids.insert((sender.clone(), Digest::hash_value("id", delivery))) {
+                    self.add_engine_message(sender, payload);
                 }
-                position += &format!(" {} {}", delivery.shard_id.shard, delivery.sequence_number);
-                is_new.then(|| self.add_engine_message(sender, payload));
-            } else if let Some(Submit { header }) = received.decode_request() {
+            }
+            if !deliveries.is_empty() {
+                continue;
+            }
+            if let Some(upload) = received.decode_request::<UploadShard>() {
                 // The gateway of m01 uploads late, at times that follow the wall clock.
-                if header.epoch != epoch || header.member.as_str() == "m01" {
+                if upload.epoch != epoch || sender.to_string() == "member m01" {
                     continue;
                 }
-                is_new.then(|| self.add_components(sender, layout, &message.attachments));
+                position += &format!(" {}", upload.shard);
+                let id = Digest::hash_value("id", &upload.descriptor);
+                if self.request_ids.insert((sender.clone(), id)) {
+                    self.add_components(sender, layout, upload.shard, &message.attachments);
+                }
             }
             if !message.attachments.is_empty() {
                 shape.insert(position, message.attachments.iter().map(Bytes::len).collect());
@@ -63,21 +72,18 @@ impl ReceivedView {
         self.add_bytes(sender, &format!("{kind:?}"), &payload[public_length..]);
     }
 
-    fn add_components(&mut self, sender: &Party, layout: &Layout, blobs: &[Bytes]) {
-        for (shard, pair) in blobs.chunks(2).enumerate() {
-            let mut sum = vec![0; layout.get_shard_size(shard)];
-            for blob in pair {
-                let kind =
-                    if blob.len() == SEED_RANGE.end { "seeds" } else { "explicit components" };
-                self.add_bytes(sender, "salts", &blob[1..SEED_RANGE.start]);
-                self.add_bytes(sender, kind, &blob[SEED_RANGE.start..]);
-                let mut expanded = vec![0; sum.len()];
-                open_component(layout, shard, blob).unwrap().read_bytes(0, &mut expanded);
-                sum.iter_mut().zip(expanded).for_each(|(sum, byte)| *sum ^= byte);
-            }
-            // This is the sketch under the one mask that the group lacks.
-            self.add_bytes(sender, "sums of components", &sum);
+    fn add_components(&mut self, sender: &Party, layout: &Layout, shard: usize, pair: &[Bytes]) {
+        let mut sum = vec![0; layout.get_shard_size(shard)];
+        for blob in pair {
+            let kind = if blob.len() == SEED_RANGE.end { "seeds" } else { "explicit components" };
+            self.add_bytes(sender, "salts", &blob[1..SEED_RANGE.start]);
+            self.add_bytes(sender, kind, &blob[SEED_RANGE.start..]);
+            let mut expanded = vec![0; sum.len()];
+            open_component(layout, shard, blob).unwrap().read_bytes(0, &mut expanded);
+            sum.iter_mut().zip(expanded).for_each(|(sum, byte)| *sum ^= byte);
         }
+        // This is the sketch under the one mask that the group lacks.
+        self.add_bytes(sender, "sums of components", &sum);
     }
 
     fn add_bytes(&mut self, sender: &Party, kind: &str, bytes: &[u8]) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use sodalis_net::timeouts::{COPY_TIMEOUT, MIN_BODY_TRANSFER_TIME};
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::Epoch;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
@@ -15,9 +16,7 @@ use tokio::time::timeout;
 
 use crate::context::{NodeContext, create_peer};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// The next transfer starts at the latest after this delay, plus the body's time at this rate.
-const MIN_TRANSFER_DELAY: Duration = Duration::from_millis(25);
+/// A transfer that is slower than this is hedged, or overlapped with the next one.
 const MIN_BYTES_PER_SECOND: f64 = 40e6;
 
 /// Hands a node the body that is the only attachment. The response does not wait for the disk.
@@ -35,6 +34,11 @@ impl Rpc for BroadcastBody {
     type Response = ();
 }
 
+/// Returns the time within which a healthy node receives `body`.
+pub fn compute_transfer_time(body: &Bytes) -> Duration {
+    MIN_BODY_TRANSFER_TIME + Duration::from_secs_f64(body.len() as f64 / MIN_BYTES_PER_SECOND)
+}
+
 /// Sends `body` to the nodes at `addresses`, by leaving half of the remaining ones to each callee.
 pub async fn broadcast_body(
     context: Arc<NodeContext>,
@@ -42,15 +46,14 @@ pub async fn broadcast_body(
     body: Bytes,
     mut addresses: Vec<String>,
 ) {
-    let delay =
-        MIN_TRANSFER_DELAY + Duration::from_secs_f64(body.len() as f64 / MIN_BYTES_PER_SECOND);
+    let delay = compute_transfer_time(&body);
     while let Some(address) = addresses.pop() {
         let delegated = addresses.split_off(addresses.len().div_ceil(2));
         let request = BroadcastBody { epoch, addresses: delegated.clone() };
         let (client, attachments) = (context.client.clone(), vec![body.clone()]);
         let peer = create_peer(context.group, address);
         let call = tokio::spawn(async move {
-            client.call_with_attachments(&peer, &request, attachments, CALL_TIMEOUT).await
+            client.call_with_attachments(&peer, &request, attachments, COPY_TIMEOUT).await
         });
         if let Ok(Ok(Err(_))) = timeout(delay, call).await {
             addresses.extend(delegated);

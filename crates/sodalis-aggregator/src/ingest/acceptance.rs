@@ -1,0 +1,197 @@
+//! One submission's way from its header to a committed `Accept`, and if necessary to two disks.
+//!
+//! The seal needs one copy of each shard, in its evaluator's memory. Further copies would double the
+//! group's intake, so they start only once the epoch has stalled; see `journal/second-copy.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use sodalis_net::timeouts::{
+    CHECK_TIMEOUT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, STALLED_EVALUATION_DELAY, STALLED_SEAL_DELAY,
+};
+use sodalis_protocol::Digest;
+use sodalis_protocol::config::ClockKind;
+use sodalis_protocol::epoch::{GroupState, Placement, Record, Roster};
+use sodalis_protocol::submission::{SubmissionHeader, Verdict};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::CheckShards;
+use crate::context::{NodeContext, create_peer};
+use crate::stages::StageTimer;
+use crate::store::EpochShares;
+
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+pub enum Phase {
+    #[default]
+    Receiving,
+    /// Every shard has arrived, and the `Accept` is committed. After the seal it accepts nothing.
+    Committed,
+    /// Every shard is also durable on two nodes.
+    Durable,
+}
+
+#[derive(Default)]
+pub struct Progress {
+    pub phase: watch::Sender<Phase>,
+    /// What the evaluators have reported since the gateway's last poll.
+    pub missing_shards: Mutex<BTreeSet<usize>>,
+}
+
+/// Dropping it stops the work.
+pub struct Acceptance {
+    pub submission_id: Digest,
+    pub progress: Arc<Progress>,
+    _task: AbortOnDropHandle<()>,
+}
+
+pub struct AcceptanceTask {
+    pub context: Arc<NodeContext>,
+    pub shares: Arc<EpochShares>,
+    pub header: Arc<SubmissionHeader>,
+    pub submission_id: Digest,
+    pub progress: Arc<Progress>,
+}
+
+impl AcceptanceTask {
+    pub fn spawn_task(self, timer: StageTimer) -> Acceptance {
+        let (submission_id, progress) = (self.submission_id, self.progress.clone());
+        let run_until_obsolete = async move {
+            tokio::select! {
+                biased;
+                () = self.accept_submission(timer) => {}
+                () = self.wait_until_obsolete() => {}
+            }
+        };
+        let _task = AbortOnDropHandle::new(tokio::spawn(run_until_obsolete));
+        Acceptance { submission_id, progress, _task }
+    }
+
+    async fn wait_until_obsolete(&self) {
+        let (context, epoch) = (&self.context, self.header.epoch);
+        context.wait_for_state(|state| state.are_shares_obsolete(epoch).then_some(())).await;
+        while context.is_before_seal_deadline(epoch) {
+            tokio::time::sleep(MAX_RETRY_DELAY).await;
+        }
+    }
+
+    async fn accept_submission(&self, mut timer: StageTimer) {
+        let context = &self.context;
+        let SubmissionHeader { epoch, ref member, is_partial, .. } = *self.header;
+        let generation = self.check_evaluators(false).await;
+        timer.finish_stage("check");
+        let submission_id = self.submission_id;
+        let record = Record::Accept { epoch, member: member.clone(), submission_id, is_partial };
+        let mut backoff = context.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        // After the seal, a timely `Accept` makes the group wait for the member in the next epoch.
+        let is_timely = context.is_before_seal_deadline(epoch);
+        while (is_timely || !context.replica.get_state().is_sealed(epoch))
+            && context.commit_record(record.clone()).await.is_err()
+        {
+            backoff.wait_before_retry().await;
+        }
+        timer.finish_stage("accept");
+        self.progress.phase.send_replace(Phase::Committed);
+
+        let is_needed = |state: &GroupState| {
+            state.find_verdict(epoch, member, submission_id) == Some(Verdict::Accepted)
+                && !state.are_shares_obsolete(epoch)
+        };
+        let replicate = async {
+            tokio::select! {
+                biased;
+                () = self.wait_until_stalled() => {}
+                never = self.supply_new_evaluators(generation) => match never {},
+            }
+            self.check_evaluators(true).await;
+            timer.finish_stage("replicate");
+            self.progress.phase.send_replace(Phase::Durable);
+        };
+        tokio::select! {
+            biased;
+            () = context.wait_for_state(|state| (!is_needed(state)).then_some(())) => {}
+            () = replicate => {}
+        }
+    }
+
+    /// A node that takes over a shard needs the header, to match the shares that are sent again.
+    async fn supply_new_evaluators(&self, mut generation: u64) -> Infallible {
+        loop {
+            self.wait_for_roster_change(generation).await;
+            generation = self.check_evaluators(false).await;
+        }
+    }
+
+    /// Waits until no upload has arrived for so long that copies delay neither uploads nor gates.
+    async fn wait_until_stalled(&self) {
+        let (context, epoch) = (&self.context, self.header.epoch);
+        // A logical clock advances only after the receipts.
+        while context.get_consortium().get_latest().timing.clock == ClockKind::System {
+            let state = context.replica.get_state();
+            let delay = match state.get_open_epochs().get(&epoch) {
+                Some(open) if open.manifest.is_none() => STALLED_SEAL_DELAY,
+                _ => STALLED_EVALUATION_DELAY,
+            };
+            let stall_time = self.shares.get_last_arrival_time() + delay;
+            if stall_time <= Instant::now() {
+                return;
+            }
+            drop(state);
+            sleep_until(stall_time).await;
+        }
+    }
+
+    async fn wait_for_roster_change(&self, generation: u64) {
+        let has_changed =
+            |state: &GroupState| state.get_roster(self.context.group).generation != generation;
+        self.context.wait_for_state(|state| has_changed(state).then_some(())).await;
+    }
+
+    /// Waits until all evaluators of one roster have confirmed their shards. Returns its generation.
+    async fn check_evaluators(&self, must_be_durable: bool) -> u64 {
+        loop {
+            let roster = self.context.get_own_roster();
+            tokio::select! {
+                biased;
+                () = self.wait_for_roster_change(roster.generation) => {}
+                Some(()) = self.check_roster(&roster, must_be_durable) => return roster.generation,
+            }
+        }
+    }
+
+    /// Returns `None` if a shard has no evaluator.
+    async fn check_roster(&self, roster: &Roster, must_be_durable: bool) -> Option<()> {
+        let EpochShares { epoch, ref layout, .. } = *self.shares;
+        let placement = Placement::new(self.context.group, roster, layout, epoch);
+        let mut shards_by_address = BTreeMap::<_, Vec<_>>::new();
+        for shard in 0..layout.get_shard_count() {
+            let address = placement.find_evaluator(shard)?.address.clone();
+            shards_by_address.entry(address).or_default().push(shard);
+        }
+        let checks = shards_by_address.into_iter().map(|(address, shards)| {
+            let (header, submission_id) = (self.header.clone(), self.submission_id);
+            self.check_node(address, CheckShards { header, submission_id, shards, must_be_durable })
+        });
+        join_all(checks).await;
+        Some(())
+    }
+
+    async fn check_node(&self, address: String, request: CheckShards) {
+        let (client, peer) = (&self.context.client, create_peer(self.context.group, address));
+        let mut backoff = client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        loop {
+            match client.call_rpc(&peer, &request, CHECK_TIMEOUT).await {
+                Ok(missing_shards) if missing_shards.is_empty() => return,
+                Ok(missing_shards) => self.progress.missing_shards.lock().extend(missing_shards),
+                Err(error) => {
+                    tracing::debug!(peer.address, %error, "cannot check a submission's shards");
+                    backoff.wait_before_retry().await;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Receives members' uploads, and accepts the complete ones.
+//!
+//! A gateway sends each shard to its evaluator ([`shards`]), and the header to any node. That node
+//! asks the evaluators and commits the `Accept` ([`acceptance`]), and answers the gateway's polls
+//! ([`receipts`]).
+
+mod acceptance;
+mod receipts;
+mod shards;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::TryFutureExt;
+use parking_lot::Mutex;
+use sodalis_net::{CallError, Router};
+use sodalis_protocol::epoch::GroupState;
+use sodalis_protocol::{Epoch, Name};
+
+use acceptance::Acceptance;
+pub use shards::{CheckShards, ForwardShard};
+
+use crate::context::NodeContext;
+use crate::stages::StageMetrics;
+use crate::store::ShareStore;
+
+struct Ingest {
+    context: Arc<NodeContext>,
+    store: Arc<ShareStore>,
+    stages: StageMetrics,
+    /// The submissions whose header this node has received.
+    acceptances: Mutex<BTreeMap<Epoch, BTreeMap<Name, Vec<Acceptance>>>>,
+}
+
+/// Adds the procedures for uploads.
+pub fn start_ingest(
+    context: &Arc<NodeContext>,
+    store: &Arc<ShareStore>,
+    stages: &StageMetrics,
+    router: &mut Router,
+) {
+    let ingest = Arc::new(Ingest {
+        context: context.clone(),
+        store: store.clone(),
+        stages: stages.clone(),
+        acceptances: Mutex::default(),
+    });
+    router.add_route_with_attachments(&ingest, |ingest, caller, request, blobs| {
+        ingest.serve_upload(caller, request, blobs).map_ok(|holder| (holder, Vec::new()))
+    });
+    router.add_route_with_attachments(&ingest, |ingest, _, request, blobs| {
+        ingest.serve_forward(request, blobs).map_ok(|()| ((), Vec::new()))
+    });
+    router.add_route(&ingest, |ingest, _, request| ingest.serve_check(request));
+    router.add_route(&ingest, Ingest::serve_submit);
+}
+
+impl Ingest {
+    /// Bounds the number of epochs for which a member can have shares stored.
+    fn check_epoch_window(&self, state: &GroupState, epoch: Epoch) -> Result<(), CallError> {
+        let (consortium, now_millis) =
+            (self.context.get_consortium(), self.context.get_group_millis()?);
+        let vote_deadline_ms = consortium.get_configuration(epoch).timing.vote_deadline_ms;
+        let millis_since_close = now_millis.saturating_sub(consortium.get_close_millis(epoch));
+        let cause = if epoch > consortium.get_epoch_at(now_millis) + 1
+            || epoch >= state.get_window().end
+        {
+            "is not open yet"
+        } else if millis_since_close > vote_deadline_ms {
+            "is past its vote deadline"
+        } else if state.are_shares_obsolete(epoch) && !self.context.is_before_seal_deadline(epoch) {
+            "is decided"
+        } else {
+            return Ok(());
+        };
+        Err(CallError::Unavailable(format!("epoch {epoch} {cause}; group time is {now_millis} ms")))
+    }
+}

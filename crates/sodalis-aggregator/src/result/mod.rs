@@ -1,0 +1,212 @@
+//! From the shards' findings to the group's vote.
+//!
+//! Evaluators report to the leader. It merges their findings into the result body, makes that
+//! durable on two nodes, and commits the vote. Meanwhile the body spreads to all other nodes.
+
+mod broadcast;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryFutureExt;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use sodalis_consensus::ReplicaStatus;
+use sodalis_ledger::StoreBody;
+use sodalis_net::timeouts::{COPY_TIMEOUT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, REPORT_TIMEOUT};
+use sodalis_net::{CallError, Router};
+use sodalis_protocol::epoch::{GroupState, LocalVote, Record, RosterNode};
+use sodalis_protocol::ledger::{AbortReason, compute_body_hash};
+use sodalis_protocol::rpc::{Access, Rpc};
+use sodalis_protocol::{Digest, Epoch};
+use sodalis_sketch::Findings;
+use tokio::time::timeout;
+
+use crate::context::{NodeContext, create_peer};
+use crate::evaluation::ShardId;
+use crate::replication::{DURABLE_COPY_COUNT, write_copies};
+use crate::stages::StageMetrics;
+use broadcast::{broadcast_body, compute_transfer_time, receive_body};
+
+/// Hands the leader a shard's encoded findings, which are the only attachment.
+///
+/// The call stays open until the group has voted, so the evaluator notices a leader's restart.
+#[derive(Serialize, Deserialize)]
+pub struct ReportFindings(ShardId);
+
+impl Rpc for ReportFindings {
+    const METHOD: &'static str = "evaluation.report.v1";
+    const ACCESS: Access = Access::OwnParty;
+    type Response = ();
+}
+
+pub struct ResultCollector {
+    context: Arc<NodeContext>,
+    stages: StageMetrics,
+    /// The findings that have reached this node, by epoch and shard.
+    findings: Mutex<BTreeMap<Epoch, BTreeMap<usize, Bytes>>>,
+}
+
+fn is_vote_pending(state: &GroupState, epoch: Epoch) -> bool {
+    let open = state.get_open_epochs().get(&epoch);
+    !state.are_shares_obsolete(epoch) && open.is_none_or(|open| open.vote.is_none())
+}
+
+impl ResultCollector {
+    pub fn add_routes(
+        context: &Arc<NodeContext>,
+        stages: &StageMetrics,
+        router: &mut Router,
+    ) -> Arc<Self> {
+        let (context, stages) = (context.clone(), stages.clone());
+        router.add_route_with_attachments(&context, receive_body);
+        let collector = Arc::new(Self { context, stages, findings: Mutex::default() });
+        router.add_route_with_attachments(&collector, |collector, _, request, attachments| {
+            collector.serve_report(request, attachments).map_ok(|()| ((), Vec::new()))
+        });
+        collector
+    }
+
+    /// Keeps the current leader supplied with `findings` until the group has voted.
+    pub async fn report_findings(&self, shard_id: ShardId, findings: &Bytes) {
+        let (context, request) = (&self.context, ReportFindings(shard_id));
+        // A leader that lost power may return in a new term while the old call is unanswered.
+        let get_leadership = |status: &ReplicaStatus| {
+            (status.get_leader_node().map(|leader| leader.address.clone()), status.term)
+        };
+        let report_to_leader = async |address: &Option<String>| {
+            let Some(address) = address else { return std::future::pending().await };
+            let (peer, attachments) = (create_peer(context.group, address), vec![findings.clone()]);
+            context.client.call_with_attachments(&peer, &request, attachments, REPORT_TIMEOUT).await
+        };
+        let report = async || {
+            let mut statuses = context.replica.watch_status();
+            loop {
+                let leadership = get_leadership(&statuses.borrow());
+                tokio::select! {
+                    biased;
+                    Ok(_) = statuses.wait_for(|status| get_leadership(status) != leadership) => {}
+                    result = report_to_leader(&leadership.0) => return result.map(drop),
+                }
+            }
+        };
+        self.retry_until_voted(shard_id.epoch, &report).await;
+    }
+
+    /// Votes in the background; an earlier vote stands.
+    pub fn vote_to_abort(self: &Arc<Self>, epoch: Epoch, reason: AbortReason) {
+        let (collector, vote) = (self.clone(), LocalVote::Abort(reason));
+        tokio::spawn(async move { collector.commit_vote(epoch, vote).await });
+    }
+
+    async fn commit_vote(&self, epoch: Epoch, vote: LocalVote) {
+        let commit = || self.context.commit_record(Record::Vote { epoch, vote }).map_ok(drop);
+        self.retry_until_voted(epoch, commit).await;
+    }
+
+    /// Repeats `attempt` until it succeeds, or the group has voted on `epoch`.
+    async fn retry_until_voted<F>(&self, epoch: Epoch, attempt: impl Fn() -> F)
+    where
+        F: Future<Output = Result<(), CallError>>,
+    {
+        let mut backoff = self.context.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        let retry = async {
+            while let Err(error) = attempt().await {
+                tracing::debug!(%epoch, %error, "a step towards the vote failed");
+                backoff.wait_before_retry().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.wait_for_vote(epoch) => {}
+            () = retry => {}
+        }
+    }
+
+    async fn wait_for_vote(&self, epoch: Epoch) {
+        self.context.wait_for_state(|state| (!is_vote_pending(state, epoch)).then_some(())).await;
+    }
+
+    /// Any node may commit the result, so a deposed leader does no harm.
+    async fn serve_report(
+        self: Arc<Self>,
+        ReportFindings(ShardId { epoch, shard }): ReportFindings,
+        mut attachments: Vec<Bytes>,
+    ) -> Result<(), CallError> {
+        let shard_count = self.context.create_layout(epoch).get_shard_count();
+        let findings = attachments.pop().filter(|_| shard < shard_count).ok_or_else(|| {
+            CallError::Invalid(format!("expected the findings of a shard below {shard_count}"))
+        })?;
+        {
+            let (mut epochs, state) = (self.findings.lock(), self.context.replica.get_state());
+            epochs.retain(|epoch, _| is_vote_pending(&state, *epoch));
+            let collected = epochs.entry(epoch).or_default();
+            if collected.insert(shard, findings).is_none() && collected.len() == shard_count {
+                tokio::spawn(self.clone().commit_result(epoch, collected.clone()));
+            }
+        }
+        self.wait_for_vote(epoch).await;
+        Ok(())
+    }
+
+    async fn commit_result(self: Arc<Self>, epoch: Epoch, findings: BTreeMap<usize, Bytes>) {
+        let (context, mut timer) = (&self.context, self.stages.start_timer(epoch, "result"));
+        let (body, body_hash) = match context.host.run_compute(|| merge_findings(findings)).await {
+            Ok(merged) => merged,
+            Err(error) => {
+                tracing::error!(%epoch, %error, "cannot merge the findings; voting to abort");
+                return self.vote_to_abort(epoch, AbortReason::VerificationFailed);
+            }
+        };
+        timer.finish_stage("merge");
+        // The other live nodes get the body too, so that they can serve it once the entry is final.
+        let others = self
+            .rank_body_holders()
+            .into_iter()
+            .skip(DURABLE_COPY_COUNT)
+            .filter(RosterNode::is_usable);
+        let addresses = others.rev().map(|node| node.address).collect();
+        let broadcast = broadcast_body(context.clone(), epoch, body.clone(), addresses);
+        self.retry_until_voted(epoch, || self.replicate_body(epoch, &body)).await;
+        tokio::spawn(broadcast);
+        timer.finish_stage("store_body");
+        self.commit_vote(epoch, LocalVote::Publish { body_hash }).await;
+        timer.finish_stage("vote");
+    }
+
+    /// Returns this node, then the healthy nodes, then the slow and the dead ones.
+    fn rank_body_holders(&self) -> Vec<RosterNode> {
+        let mut nodes = self.context.get_own_roster().nodes.clone();
+        nodes.sort_by_key(|node| {
+            (node.name != self.context.name, !node.is_live(), node.slow_resource.is_some())
+        });
+        nodes
+    }
+
+    /// Returns once `body` is durable on two nodes.
+    async fn replicate_body(&self, epoch: Epoch, body: &Bytes) -> Result<(), CallError> {
+        let (context, nodes) = (&self.context, self.rank_body_holders());
+        let write_copy = async |node: RosterNode| {
+            if node.name == context.name {
+                let write = timeout(COPY_TIMEOUT, context.ledger.store_body(epoch, body.clone()));
+                let written = write.await.map_err(CallError::from_unavailability)?;
+                return written.map(drop).map_err(CallError::from_unavailability);
+            }
+            let (peer, request) = (create_peer(context.group, node.address), StoreBody { epoch });
+            let attachments = vec![body.clone()];
+            context
+                .client
+                .call_with_attachments(&peer, &request, attachments, COPY_TIMEOUT)
+                .await?;
+            Ok(())
+        };
+        write_copies(nodes.iter().collect(), compute_transfer_time(body), &write_copy).await
+    }
+}
+
+fn merge_findings(findings: BTreeMap<usize, Bytes>) -> anyhow::Result<(Bytes, Digest)> {
+    let body = Findings::merge_encoded(&Vec::from_iter(findings.values()))?;
+    let body_hash = compute_body_hash(&body);
+    Ok((body.into(), body_hash))
+}

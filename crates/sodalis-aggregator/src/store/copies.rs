@@ -1,0 +1,77 @@
+//! Makes a shard durable on its evaluator and its standby.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sodalis_net::CallError;
+use sodalis_net::timeouts::{COPY_TIMEOUT, SHARE_COPY_HEDGE_DELAY};
+use sodalis_protocol::epoch::{Placement, RosterNode};
+use sodalis_protocol::rpc::{Access, Lane, Rpc};
+use tokio::time::timeout;
+
+use super::{ShardRecord, ShareStore, SubmittedShard};
+use crate::context::create_peer;
+use crate::replication::write_copies;
+
+/// Makes the two attached components durable on the called node.
+#[derive(Serialize, Deserialize)]
+pub struct StoreCopy(ShardRecord);
+
+impl Rpc for StoreCopy {
+    const METHOD: &'static str = "shares.store_copy.v2";
+    const ACCESS: Access = Access::OwnParty;
+    const LANE: Lane = Lane::Bulk;
+    type Response = ();
+}
+
+impl ShareStore {
+    /// Returns once `submitted` is durable on two nodes. A repeated call sends no second copy, so
+    /// the work continues if the caller is cancelled.
+    pub async fn replicate_shard(
+        self: Arc<Self>,
+        submitted: SubmittedShard,
+    ) -> Result<(), CallError> {
+        let replicate = async move {
+            let replication = &submitted.1.replication;
+            replication.get_or_try_init(|| self.write_shard_copies(&submitted)).await.copied()
+        };
+        tokio::spawn(replicate).await.map_err(CallError::from_unavailability)?
+    }
+
+    async fn write_shard_copies(&self, submitted: &SubmittedShard) -> Result<(), CallError> {
+        let (context, (header, shard)) = (&self.context, submitted);
+        let (roster, shares) = (context.get_own_roster(), self.get_epoch_shares(header.epoch));
+        let placement = Placement::new(context.group, &roster, &shares.layout, header.epoch);
+        let request = StoreCopy(ShardRecord::new(header, shard));
+        let write_copy = async |node: RosterNode| {
+            if node.name == context.name {
+                return self.write_shard(submitted.clone()).await;
+            }
+            let (peer, blobs) = (create_peer(context.group, node.address), &shard.input.shares);
+            let client = &context.client;
+            client.call_with_attachments(&peer, &request, blobs.to_vec(), COPY_TIMEOUT).await?;
+            Ok(())
+        };
+        let ranking = placement.rank_nodes(shard.metadata.shard);
+        write_copies(ranking, SHARE_COPY_HEDGE_DELAY, &write_copy).await.map(drop)
+    }
+
+    pub(super) async fn serve_copy(
+        self: Arc<Self>,
+        StoreCopy(record): StoreCopy,
+        blobs: Vec<Bytes>,
+    ) -> Result<(), CallError> {
+        self.write_shard(self.insert_record(&record, blobs)?).await
+    }
+
+    async fn write_shard(&self, submitted: SubmittedShard) -> Result<(), CallError> {
+        let epoch = submitted.0.epoch;
+        let write = timeout(COPY_TIMEOUT, self.files.write_shard(submitted)).await;
+        write.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(|error| {
+            self.write_errors.inc();
+            tracing::warn!(%epoch, %error, "the shares are in memory only");
+            CallError::Unavailable(format!("cannot write shares: {error}"))
+        })
+    }
+}

@@ -1,0 +1,138 @@
+//! The shards of one epoch in this node's memory. No I/O.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sodalis_protocol::submission::{MAX_UPLOADS_PER_EPOCH, SubmissionHeader};
+use sodalis_protocol::{Consortium, Digest, Epoch, Name};
+use sodalis_sketch::Layout;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::CheckedShard;
+use crate::waiting::wait_for_value;
+
+/// A shard with the header that commits to it.
+pub type SubmittedShard = (Arc<SubmissionHeader>, Arc<CheckedShard>);
+
+/// Each member and each shard index has its own channel, so an arrival wakes only its own waiters.
+pub struct EpochShares {
+    pub epoch: Epoch,
+    pub configuration_hash: Digest,
+    pub layout: Layout,
+    members: BTreeMap<Name, watch::Sender<MemberShares>>,
+    /// For each shard index, the uploaded shards in the order of their arrival.
+    arrivals: Vec<watch::Sender<Vec<Arc<CheckedShard>>>>,
+    last_arrival_time: Mutex<Instant>,
+}
+
+#[derive(Default)]
+struct MemberShares {
+    /// By submission id.
+    headers: BTreeMap<Digest, Arc<SubmissionHeader>>,
+    /// By shard index.
+    shards: BTreeMap<usize, Vec<Arc<CheckedShard>>>,
+}
+
+/// Whether a shard counts against its member's [`MAX_UPLOADS_PER_EPOCH`].
+#[derive(Clone, Copy, PartialEq)]
+pub enum Origin {
+    Upload,
+    /// A submission that this group has accepted, or that is in its manifest.
+    Committed,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{member} already has {MAX_UPLOADS_PER_EPOCH} other uploads of shard {shard}")]
+pub struct TooManyUploads {
+    member: Name,
+    shard: usize,
+}
+
+impl MemberShares {
+    fn find_shard(&self, submission_id: Digest, shard: usize) -> Option<SubmittedShard> {
+        let header = self.headers.get(&submission_id)?;
+        let id = header.shard_ids.get(shard)?;
+        let found = self.shards.get(&shard)?.iter().find(|known| known.input.id == id.0)?;
+        Some((header.clone(), found.clone()))
+    }
+}
+
+impl EpochShares {
+    pub fn new(consortium: &Consortium, epoch: Epoch) -> Self {
+        let configuration = consortium.get_configuration(epoch);
+        let (layout, names) = (configuration.create_layout(epoch), configuration.members.keys());
+        Self {
+            epoch,
+            configuration_hash: consortium.get_configuration_hash(epoch),
+            members: names.map(|name| (name.clone(), watch::Sender::default())).collect(),
+            arrivals: (0..layout.get_shard_count()).map(|_| watch::Sender::default()).collect(),
+            last_arrival_time: Mutex::new(Instant::now()),
+            layout,
+        }
+    }
+
+    /// Keeps `shard`, which was checked against this layout. Returns it, or an equal earlier one.
+    pub fn insert_shard(
+        &self,
+        shard: Arc<CheckedShard>,
+        origin: Origin,
+    ) -> Result<Arc<CheckedShard>, TooManyUploads> {
+        let (member, index) = (&shard.metadata.member, shard.metadata.shard);
+        let mut result = Ok(shard.clone());
+        let is_new = self.members[member].send_if_modified(|shares| {
+            let known = shares.shards.entry(index).or_default();
+            if let Some(equal) = known.iter().find(|known| known.input.id == shard.input.id) {
+                result = Ok(equal.clone());
+                return false;
+            }
+            if origin == Origin::Upload && known.len() >= MAX_UPLOADS_PER_EPOCH {
+                result = Err(TooManyUploads { member: member.clone(), shard: index });
+                return false;
+            }
+            known.push(shard.clone());
+            true
+        });
+        if is_new && origin == Origin::Upload {
+            self.arrivals[index].send_modify(|arrivals| arrivals.push(shard.clone()));
+            *self.last_arrival_time.lock() = Instant::now();
+        }
+        result
+    }
+
+    /// Keeps `header`, whose digest is `submission_id`.
+    pub fn insert_header(&self, submission_id: Digest, header: &Arc<SubmissionHeader>) {
+        if let Some(shares) = self.members.get(&header.member) {
+            shares.send_if_modified(|shares| {
+                shares.headers.insert(submission_id, header.clone()).is_none()
+            });
+        }
+    }
+
+    pub fn find_shard(&self, member: &Name, id: Digest, shard: usize) -> Option<SubmittedShard> {
+        self.members.get(member)?.borrow().find_shard(id, shard)
+    }
+
+    /// Waits until both the header of submission `id` and its `shard` are here.
+    pub async fn wait_for_shard(&self, member: &Name, id: Digest, shard: usize) -> SubmittedShard {
+        match self.members.get(member) {
+            Some(shares) => wait_for_value(shares, |shares| shares.find_shard(id, shard)).await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Waits for the arrival with the number `arrival_index` among those of `shard`.
+    pub async fn wait_for_arrival(&self, shard: usize, arrival_index: usize) -> Arc<CheckedShard> {
+        wait_for_value(&self.arrivals[shard], |arrivals| arrivals.get(arrival_index).cloned()).await
+    }
+
+    /// Returns when a gateway's shard last arrived.
+    pub fn get_last_arrival_time(&self) -> Instant {
+        *self.last_arrival_time.lock()
+    }
+
+    pub fn count_submissions(&self) -> usize {
+        self.members.values().filter(|shares| !shares.borrow().shards.is_empty()).count()
+    }
+}

@@ -1,0 +1,153 @@
+//! A node's shares, outside the Raft log.
+//!
+//! A shard normally exists only in its evaluator's memory, because the result is durable within a
+//! second. If the epoch stalls, [`copies`] puts it on two disks. [`recovery`] replaces one that a
+//! new evaluator lacks.
+
+mod copies;
+mod epoch_shares;
+mod files;
+mod recovery;
+mod shard;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryFutureExt;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use sodalis_net::timeouts::SHARE_DELETION_INTERVAL;
+use sodalis_net::{CallError, Router};
+use sodalis_protocol::{Epoch, Statement};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+pub use copies::StoreCopy;
+pub use epoch_shares::{EpochShares, Origin, SubmittedShard};
+use files::ShareFiles;
+pub use recovery::FetchShares;
+pub use shard::{CheckedShard, ShardMetadata, ShardRecord};
+
+use crate::context::NodeContext;
+
+pub struct ShareStore {
+    context: Arc<NodeContext>,
+    epochs: Mutex<BTreeMap<Epoch, Arc<EpochShares>>>,
+    files: Arc<ShareFiles>,
+    stored_submissions: Gauge,
+    recovered_shards: Counter,
+    write_errors: Counter,
+}
+
+/// Opens the share store, adds its procedures and metrics, and starts its task.
+pub async fn start_store(
+    context: &Arc<NodeContext>,
+    router: &mut Router,
+    registry: &mut Registry,
+    tasks: &mut JoinSet<()>,
+) -> io::Result<Arc<ShareStore>> {
+    let store = Arc::new(ShareStore {
+        context: context.clone(),
+        epochs: Mutex::default(),
+        files: ShareFiles::new(context.host.clone()),
+        stored_submissions: Gauge::default(),
+        recovered_shards: Counter::default(),
+        write_errors: Counter::default(),
+    });
+    let load_files = move || {
+        store.files.load_files(|record, blobs| store.insert_record(&record, blobs).is_ok())?;
+        io::Result::Ok(store)
+    };
+    let store = context.host.run_blocking(load_files).await?;
+    router.add_route_with_attachments(&store, |store, _, request, blobs| {
+        store.serve_copy(request, blobs).map_ok(|()| ((), Vec::new()))
+    });
+    router.add_route_with_attachments(&store, |store, caller, request, _| {
+        store.serve_fetch(caller, request)
+    });
+    store.register_metrics(registry.sub_registry_with_prefix("shares"));
+    tasks.spawn(store.clone().delete_obsolete_shares());
+    Ok(store)
+}
+
+impl ShareStore {
+    fn register_metrics(&self, registry: &mut Registry) {
+        let help = "Submissions of which this node holds a shard";
+        registry.register("stored_submissions", help, self.stored_submissions.clone());
+        let help = "Shards of a submission that this node fetched from other nodes";
+        registry.register("repaired_shards", help, self.recovered_shards.clone());
+        registry.register("write_errors", "Failed disk writes", self.write_errors.clone());
+    }
+
+    /// Returns the shares of `epoch` under its current configuration. A new version discards those
+    /// that were checked against another layout.
+    pub fn get_epoch_shares(&self, epoch: Epoch) -> Arc<EpochShares> {
+        let mut epochs = self.epochs.lock();
+        let consortium = self.context.get_consortium();
+        let expected_hash = consortium.get_configuration_hash(epoch);
+        if epochs.get(&epoch).is_none_or(|shares| shares.configuration_hash != expected_hash) {
+            epochs.insert(epoch, Arc::new(EpochShares::new(&consortium, epoch)));
+        }
+        epochs[&epoch].clone()
+    }
+
+    /// Checks `blobs` against `metadata`, and keeps them. Hashes them on the calling thread.
+    pub fn insert_shard(
+        &self,
+        metadata: ShardMetadata,
+        blobs: Vec<Bytes>,
+        origin: Origin,
+    ) -> Result<Arc<CheckedShard>, CallError> {
+        let ShardMetadata { epoch, configuration_hash: received, .. } = metadata;
+        let (consortium, shares) = (self.context.get_consortium(), self.get_epoch_shares(epoch));
+        let expected = shares.configuration_hash;
+        if received != expected || received != consortium.get_configuration_hash(epoch) {
+            // Retryable, because this node may be the one that lacks a configuration version.
+            return Err(CallError::Unavailable(format!(
+                "the shard names configuration {received}, but epoch {epoch} uses {expected}"
+            )));
+        }
+        let shard = (metadata.check_blobs(&consortium, &shares.layout, self.context.group, blobs))
+            .map_err(CallError::from_invalid_request)?;
+        shares.insert_shard(shard, origin).map_err(CallError::from_invalid_request)
+    }
+
+    /// Like [`Self::insert_shard`], for a shard of a committed submission. Keeps its header too.
+    fn insert_record(
+        &self,
+        record: &ShardRecord,
+        blobs: Vec<Bytes>,
+    ) -> Result<SubmittedShard, CallError> {
+        let (consortium, header) = (self.context.get_consortium(), record.header.clone());
+        let metadata =
+            record.check_descriptor(&consortium).map_err(CallError::from_invalid_request)?;
+        let shard = self.insert_shard(metadata, blobs, Origin::Committed)?;
+        let submission_id = header.compute_digest(&consortium);
+        self.get_epoch_shares(header.epoch).insert_header(submission_id, &header);
+        Ok((header, shard))
+    }
+
+    /// Shares outlive their epoch until its seal deadline, because an upload that completes by then
+    /// makes the group wait for its member again.
+    async fn delete_obsolete_shares(self: Arc<Self>) {
+        let context = &self.context;
+        loop {
+            let state = context.replica.get_state();
+            self.files.delete_epochs(|epoch| state.are_shares_obsolete(epoch));
+            let is_obsolete = |epoch: &Epoch, _: &mut _| {
+                state.are_shares_obsolete(*epoch) && !context.is_before_seal_deadline(*epoch)
+            };
+            let obsolete: Vec<_> = self.epochs.lock().extract_if(.., is_obsolete).collect();
+            drop(obsolete);
+            let count: usize = self.epochs.lock().values().map(|it| it.count_submissions()).sum();
+            self.stored_submissions.set(count as i64);
+            let head_change = context
+                .wait_for_state(|later| (later.get_head() != state.get_head()).then_some(()));
+            let _ = timeout(SHARE_DELETION_INTERVAL, head_change).await;
+        }
+    }
+}

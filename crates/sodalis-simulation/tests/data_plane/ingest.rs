@@ -1,0 +1,128 @@
+//! Checks and limits of uploads.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use sodalis_aggregator::peer_api::ForwardShard;
+use sodalis_net::CallError;
+use sodalis_protocol::GroupId::{self, A};
+use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShard};
+use sodalis_protocol::rpc::Rpc;
+use sodalis_protocol::submission::{MAX_UPLOADS_PER_EPOCH, SubmissionHeader, Verdict};
+use sodalis_protocol::{Digest, Epoch, Signed};
+use sodalis_submitter::Submission;
+
+use crate::cluster::{Cluster, EPOCH, assert_error_contains, run_cluster_test};
+
+/// Sends `node` the descriptor of shard 0 of `submission`, and returns the node that has it then.
+async fn upload_blobs(
+    cluster: &Cluster,
+    caller: &str,
+    node: &str,
+    submission: &Submission,
+    blobs: &[Bytes],
+) -> Result<String, CallError> {
+    let SubmissionHeader { epoch, configuration_hash, .. } = *submission.header;
+    let descriptor = submission.descriptors[0];
+    let request =
+        UploadShard { epoch, configuration_hash, shard: 0, descriptor, roster_generation: 0 };
+    Ok(cluster.call_machine(caller, node, &request, blobs.to_vec()).await?.0.to_string())
+}
+
+async fn submit_header(
+    cluster: &Cluster,
+    caller: &str,
+    header: &Signed<SubmissionHeader>,
+) -> Result<SubmitResponse, CallError> {
+    let request =
+        Submit { header: header.clone().into(), roster_generation: u64::MAX, wait_millis: 1100 };
+    Ok(cluster.call_machine(caller, "a1", &request, Vec::new()).await?.0)
+}
+
+#[test]
+fn invalid_headers_are_refused() {
+    run_cluster_test(0, 3, async |cluster| {
+        let mut header = cluster.create_submission(0, EPOCH).header;
+        assert_error_contains(submit_header(&cluster, "m02", &header).await, "may not submit");
+        assert_error_contains(submit_header(&cluster, "b1", &header).await, "may not call");
+        header.statement.shard_ids[0].0[0] ^= 1;
+        assert_error_contains(submit_header(&cluster, "m01", &header).await, "signature");
+        header.statement.configuration_hash = Digest::default();
+        assert_error_contains(submit_header(&cluster, "m01", &header).await, "configuration");
+    });
+}
+
+#[test]
+fn invalid_shards_are_refused() {
+    run_cluster_test(0, 3, async |cluster| {
+        let [submission, other] = [0, 0].map(|index| cluster.create_submission(index, EPOCH));
+        let upload = async |caller, blobs: &[Bytes]| {
+            upload_blobs(&cluster, caller, "a1", &submission, blobs).await
+        };
+        let blobs = &submission.components[0][..2];
+        assert_error_contains(upload("m01", &blobs[..1]).await, "expected 2");
+        assert_error_contains(upload("m01", &other.components[0][..2]).await, "commitment");
+        assert_error_contains(upload("m04", blobs).await, "commitment");
+        let truncated = [blobs[0].slice(..100), blobs[1].clone()];
+        assert_error_contains(upload("m01", &truncated).await, "has 100 bytes");
+        for epoch in [EPOCH + 3, Epoch(u64::MAX)] {
+            let early = cluster.create_submission(0, epoch);
+            let result = upload_blobs(&cluster, "m01", "a1", &early, blobs).await;
+            assert_error_contains(result, "not open yet");
+            assert_error_contains(submit_header(&cluster, "m01", &early.header).await, "not open");
+        }
+    });
+}
+
+#[test]
+fn header_is_not_accepted_on_the_shards_of_another_submission() {
+    run_cluster_test(0, 3, async |cluster| {
+        let [submission, other] = [0, 0].map(|index| cluster.create_submission(index, EPOCH));
+        upload_blobs(&cluster, "m01", "a1", &other, &other.components[0][..2]).await.unwrap();
+        submit_header(&cluster, "m01", &submission.header).await.unwrap();
+        let response = submit_header(&cluster, "m01", &submission.header).await.unwrap();
+        let SubmitResponse::Pending { missing_shards, .. } = response else {
+            panic!("{response:?}")
+        };
+        assert_eq!(missing_shards, (0..submission.components.len()).collect());
+        assert!(cluster.get_state(A).find_accepted(EPOCH).is_none_or(|it| it.is_empty()));
+    });
+}
+
+#[test]
+fn misplaced_shards_are_forwarded_up_to_the_limit_of_their_member() {
+    run_cluster_test(0, 3, async |cluster| {
+        let forward_count = Arc::new(AtomicUsize::new(0));
+        let counter = forward_count.clone();
+        cluster.set_interceptor(move |_, method, _| {
+            counter.fetch_add(usize::from(method == ForwardShard::METHOD), Ordering::Relaxed);
+            Ok(())
+        });
+        let nodes = cluster.rank_nodes(A, 0);
+        for index in 0..8 {
+            let submission = cluster.create_submission(0, EPOCH);
+            let blobs = &submission.components[0][..2];
+            let result = upload_blobs(&cluster, "m01", &nodes[1], &submission, blobs).await;
+            match index < MAX_UPLOADS_PER_EPOCH {
+                true => assert_eq!(result.as_ref(), Ok(&nodes[0])),
+                false => assert_error_contains(result, "other uploads"),
+            }
+        }
+        assert_eq!(forward_count.load(Ordering::Relaxed), MAX_UPLOADS_PER_EPOCH);
+        cluster.submit_all(&[cluster.create_submission(1, EPOCH)], &[A]).await;
+    });
+}
+
+#[test]
+fn verdicts_are_permanent() {
+    run_cluster_test(0, 3, async |cluster| {
+        let submissions = cluster.create_submissions();
+        cluster.submit_all(&submissions[..5], &GroupId::ALL).await;
+        let other = cluster.create_submission(0, EPOCH);
+        assert_eq!(cluster.start_upload(&other, &[A]).await.unwrap(), [Verdict::Conflict]);
+        cluster.wait_for_entry().await;
+        cluster.submit_all(&submissions[..5], &GroupId::ALL).await;
+        assert_eq!(cluster.start_upload(&submissions[5], &[A]).await.unwrap(), [Verdict::Late]);
+    });
+}

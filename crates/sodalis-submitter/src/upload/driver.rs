@@ -1,0 +1,219 @@
+//! Makes the calls that a [`GroupUpload`] asks for, and feeds it their results.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{AbortHandle, BoxFuture, abortable};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use sodalis_net::timeouts::{
+    MAX_RETRY_DELAY, MIN_POLL_DURATION, MIN_RETRY_DELAY, POLL_DURATION_PER_MEMBER, UPLOAD_TIMEOUT,
+};
+use sodalis_net::{CallError, Peer};
+use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShard};
+use sodalis_protocol::submission::{Receipt, SubmissionHeader};
+use sodalis_protocol::{Epoch, GroupId, Name, Party, Signed, Statement};
+use sodalis_sketch::{Layout, SplitShard};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+use super::Uploader;
+use super::state::{Action, GroupUpload};
+
+const FAILURE_COUNT_FOR_WARNING: u32 = 3;
+
+/// What the gateway hands to an upload.
+#[derive(Clone)]
+pub enum Input {
+    Shard(usize, Arc<SplitShard>),
+    Header(Arc<Signed<SubmissionHeader>>),
+}
+
+enum CallResult {
+    Shard(usize, Result<Name, CallError>),
+    /// With the time that the call took.
+    Header(Result<SubmitResponse, CallError>, Duration),
+}
+
+pub struct UploadDriver {
+    uploader: Uploader,
+    group: GroupId,
+    epoch: Epoch,
+    state: GroupUpload,
+    shards: BTreeMap<usize, Arc<SplitShard>>,
+    header: Option<Arc<Signed<SubmissionHeader>>>,
+    failure_count: u32,
+}
+
+impl UploadDriver {
+    pub fn new(uploader: Uploader, group: GroupId, epoch: Epoch, layout: Arc<Layout>) -> Self {
+        let endpoints = uploader.consortium.get_latest().groups[group].endpoints.clone();
+        let backoff = uploader.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        let state = GroupUpload::new(group, epoch, layout, endpoints, backoff);
+        Self {
+            uploader,
+            group,
+            epoch,
+            state,
+            shards: BTreeMap::new(),
+            header: None,
+            failure_count: 0,
+        }
+    }
+
+    /// Returns the group's verified receipt. Returns `None` if the epoch has expired, the group
+    /// refuses the header for good, or `inputs` ends without one and the shards are delivered.
+    pub async fn run_upload(
+        mut self,
+        mut inputs: mpsc::UnboundedReceiver<Input>,
+    ) -> Option<Signed<Receipt>> {
+        let mut calls = FuturesUnordered::new();
+        let mut shard_calls = BTreeMap::<usize, AbortHandle>::new();
+        loop {
+            while let Some(action) = self.state.poll_action() {
+                let (call, handle) = abortable(self.start_call(&action));
+                calls.push(call);
+                if let Action::SendShard { shard, .. } = action {
+                    shard_calls.insert(shard, handle).inspect(AbortHandle::abort);
+                }
+            }
+            tokio::select! {
+                biased;
+                Some(result) = calls.next() => match result {
+                    Ok(CallResult::Shard(shard, result)) => {
+                        result.as_ref().err().inspect(|error| self.log_failure(error));
+                        self.state.handle_shard_result(shard, result);
+                    }
+                    Ok(CallResult::Header(result, duration)) => {
+                        if let Some(receipt) = self.handle_response(result, duration) {
+                            return receipt;
+                        }
+                    }
+                    Err(_aborted) => {}
+                },
+                Some(input) = inputs.recv() => self.handle_input(input),
+                else => return None,
+            }
+        }
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        self.state.handle_roster(self.uploader.rosters.lock()[self.group].clone());
+        match input {
+            Input::Shard(index, shard) => {
+                self.shards.insert(index, shard);
+                self.state.handle_built_shard(index);
+            }
+            Input::Header(header) => {
+                let members = &self.uploader.consortium.get_configuration(self.epoch).members;
+                self.state.handle_header(members.range(..header.member.clone()).count());
+                self.header = Some(header);
+            }
+        }
+    }
+
+    /// A larger consortium is polled less often, so a group's poll rate is bounded.
+    fn get_poll_duration(&self) -> Duration {
+        let member_count = self.uploader.consortium.get_configuration(self.epoch).members.len();
+        MIN_POLL_DURATION.max(POLL_DURATION_PER_MEMBER * member_count as u32)
+    }
+
+    fn start_call(&self, action: &Action) -> BoxFuture<'static, CallResult> {
+        let (Action::SendShard { address, delay, .. } | Action::SendHeader { address, delay, .. }) =
+            action;
+        let peer = Peer { party: Party::Group(self.group), address: address.clone() };
+        let (client, roster_generation) =
+            (self.uploader.client.clone(), self.state.get_roster().generation);
+        let call = match *action {
+            Action::SendShard { shard, .. } => {
+                let request = UploadShard {
+                    epoch: self.epoch,
+                    configuration_hash: self.uploader.consortium.get_configuration_hash(self.epoch),
+                    shard,
+                    descriptor: self.shards[&shard].descriptor,
+                    roster_generation,
+                };
+                let blobs = self.shards[&shard].select_shares(self.group.get_index()).into();
+                async move {
+                    let call = client.call_with_attachments(&peer, &request, blobs, UPLOAD_TIMEOUT);
+                    CallResult::Shard(shard, call.await.map(|(holder, _)| holder))
+                }
+                .boxed()
+            }
+            Action::SendHeader { response_timeout, .. } => {
+                let header = self.header.clone().expect("a poll follows the header");
+                let poll_duration = self.get_poll_duration();
+                let wait_millis = poll_duration.as_millis() as u64;
+                let request = Submit { header, roster_generation, wait_millis };
+                async move {
+                    let start = Instant::now();
+                    let call = client.call_rpc(&peer, &request, poll_duration + response_timeout);
+                    CallResult::Header(call.await, start.elapsed())
+                }
+                .boxed()
+            }
+        };
+        if delay.is_zero() { call } else { sleep(*delay).then(|()| call).boxed() }
+    }
+
+    /// Returns the outcome of the upload, once it has one.
+    fn handle_response(
+        &mut self,
+        result: Result<SubmitResponse, CallError>,
+        duration: Duration,
+    ) -> Option<Option<Signed<Receipt>>> {
+        match result.and_then(|response| self.check_response(response)) {
+            Ok(SubmitResponse::Receipt(receipt)) => Some(Some(receipt)),
+            Ok(SubmitResponse::Expired) => Some(None),
+            Ok(SubmitResponse::Pending { missing_shards, roster }) => {
+                // A faulty group that answers at once must not keep this gateway busy.
+                let delay = MIN_POLL_DURATION.saturating_sub(duration) / 4;
+                roster.iter().for_each(|new| self.uploader.set_roster(self.group, new.clone()));
+                self.state.handle_progress(&missing_shards, roster, delay);
+                None
+            }
+            Err(error) => {
+                self.log_failure(&error);
+                (!self.state.handle_header_error(&error)).then_some(None)
+            }
+        }
+    }
+
+    fn check_response(&self, response: SubmitResponse) -> Result<SubmitResponse, CallError> {
+        let consortium = &self.uploader.consortium;
+        match (&response, &self.header) {
+            (SubmitResponse::Receipt(receipt), Some(header)) => {
+                let expected = Receipt {
+                    epoch: self.epoch,
+                    group: self.group,
+                    member: header.member.clone(),
+                    submission_id: header.compute_digest(consortium),
+                    verdict: receipt.verdict,
+                };
+                if receipt.statement != expected {
+                    let cause = "the receipt is for another submission or group";
+                    return Err(CallError::from_misbehavior(cause));
+                }
+                receipt.verify_signature(consortium).map_err(CallError::from_misbehavior)?;
+            }
+            (SubmitResponse::Pending { roster: Some(roster), .. }, _)
+                if !roster.is_well_formed() =>
+            {
+                return Err(CallError::from_misbehavior("the roster is malformed"));
+            }
+            _ => {}
+        }
+        Ok(response)
+    }
+
+    fn log_failure(&mut self, error: &CallError) {
+        self.failure_count += 1;
+        let (epoch, group) = (self.epoch.0, self.group);
+        if self.failure_count == FAILURE_COUNT_FOR_WARNING || !error.is_retryable() {
+            tracing::warn!(epoch, %group, %error, "an upload is failing");
+        } else {
+            tracing::debug!(epoch, %group, %error, "a call of an upload failed");
+        }
+    }
+}

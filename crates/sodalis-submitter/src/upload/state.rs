@@ -1,0 +1,326 @@
+//! Decides what one upload sends to one group, and when. No I/O.
+//!
+//! Each shard goes to its evaluator, once. The header goes to one node as a long poll, whose
+//! responses bring a newer roster or name the shards that an evaluator has lost. Only then is a
+//! shard sent again, so a slow group never gets additional bytes.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use sodalis_net::timeouts::{MAX_POLL_RESPONSE_TIMEOUT, MIN_POLL_RESPONSE_TIMEOUT};
+use sodalis_net::{Backoff, CallError, ErrorClass};
+use sodalis_protocol::epoch::{Placement, Roster, RosterNode};
+use sodalis_protocol::{Epoch, GroupId, Name};
+use sodalis_sketch::Layout;
+
+/// Bounds the bytes that a faulty group can draw from a gateway, whose link the uploads to the
+/// honest groups share. An honest group fetches the shard from the others after that.
+const MAX_TRANSMISSION_COUNT: u32 = 4;
+
+/// A call to make after `delay`. It cancels the previous call for the same shard or header.
+#[derive(Debug, PartialEq)]
+pub enum Action {
+    SendShard {
+        shard: usize,
+        address: String,
+        delay: Duration,
+    },
+    /// `response_timeout` is in addition to the time for which the node may hold the poll.
+    SendHeader {
+        address: String,
+        delay: Duration,
+        response_timeout: Duration,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum ShardState {
+    NotBuilt,
+    /// Built, and not on its way to any node.
+    Unsent,
+    InFlight {
+        node: Name,
+    },
+    /// Acknowledged during the poll with this index.
+    Delivered {
+        node: Name,
+        poll_index: u64,
+    },
+    Refused,
+}
+
+struct ShardUpload {
+    state: ShardState,
+    evaluator: Option<RosterNode>,
+    transmission_count: u32,
+    backoff: Backoff,
+}
+
+pub struct GroupUpload {
+    group: GroupId,
+    epoch: Epoch,
+    layout: Arc<Layout>,
+    roster: Arc<Roster>,
+    /// The group's configured endpoints, in case every node of `roster` is gone.
+    endpoints: Vec<String>,
+    /// Spreads the members' headers over the evaluators.
+    member_index: usize,
+    shards: Vec<ShardUpload>,
+    poll_index: u64,
+    /// The node that gets the header, once there is one.
+    header_address: Option<String>,
+    failed_addresses: BTreeSet<String>,
+    response_timeout: Duration,
+    backoff: Backoff,
+    actions: VecDeque<Action>,
+}
+
+impl GroupUpload {
+    pub fn new(
+        group: GroupId,
+        epoch: Epoch,
+        layout: Arc<Layout>,
+        endpoints: Vec<String>,
+        backoff: Backoff,
+    ) -> Self {
+        let create_shard = |_| ShardUpload {
+            state: ShardState::NotBuilt,
+            evaluator: None,
+            transmission_count: 0,
+            backoff: backoff.clone(),
+        };
+        Self {
+            shards: (0..layout.get_shard_count()).map(create_shard).collect(),
+            group,
+            epoch,
+            layout,
+            roster: Arc::default(),
+            endpoints,
+            member_index: 0,
+            poll_index: 0,
+            header_address: None,
+            failed_addresses: BTreeSet::new(),
+            response_timeout: MIN_POLL_RESPONSE_TIMEOUT,
+            backoff,
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub fn get_roster(&self) -> &Arc<Roster> {
+        &self.roster
+    }
+
+    /// Follows a newer roster, and redirects the shards that it moves.
+    pub fn handle_roster(&mut self, roster: Arc<Roster>) {
+        if roster.generation <= self.roster.generation {
+            return;
+        }
+        self.roster = roster.clone();
+        let placement = Placement::new(self.group, &roster, &self.layout, self.epoch);
+        for shard in 0..self.shards.len() {
+            self.shards[shard].evaluator = placement.find_evaluator(shard).cloned();
+            self.route_shard(shard, Duration::ZERO);
+        }
+    }
+
+    pub fn handle_built_shard(&mut self, shard: usize) {
+        self.shards[shard].state = ShardState::Unsent;
+        self.route_shard(shard, Duration::ZERO);
+    }
+
+    /// `result` names the node that has the shard.
+    pub fn handle_shard_result(&mut self, shard: usize, result: Result<Name, CallError>) {
+        let upload = &mut self.shards[shard];
+        // A connection that fails has normally carried no bytes, and `backoff` limits the rest.
+        upload.transmission_count += u32::from(!matches!(result, Err(CallError::Connection(_))));
+        match result {
+            Ok(node) => upload.state = ShardState::Delivered { node, poll_index: self.poll_index },
+            Err(error) if error.is_retryable() => {
+                upload.state = ShardState::Unsent;
+                let delay = upload.backoff.draw_delay() * (1 << (2 * upload.transmission_count));
+                self.route_shard(shard, delay.min(MAX_POLL_RESPONSE_TIMEOUT));
+            }
+            Err(_) => upload.state = ShardState::Refused,
+        }
+    }
+
+    pub fn handle_header(&mut self, member_index: usize) {
+        self.member_index = member_index;
+        self.send_header(Duration::ZERO);
+    }
+
+    /// Handles a poll's response that is not final. `delay` precedes the next poll.
+    pub fn handle_progress(
+        &mut self,
+        missing_shards: &BTreeSet<usize>,
+        roster: Option<Arc<Roster>>,
+        delay: Duration,
+    ) {
+        roster.into_iter().for_each(|roster| self.handle_roster(roster));
+        for &shard in missing_shards.range(..self.shards.len()) {
+            // An acknowledgement during this poll may be newer than the evaluator's report.
+            if let ShardState::Delivered { poll_index, .. } = self.shards[shard].state
+                && poll_index < self.poll_index
+            {
+                self.handle_built_shard(shard);
+            }
+        }
+        self.send_header(delay);
+    }
+
+    /// Moves the header to another node. Returns `false` if no node will accept it.
+    pub fn handle_header_error(&mut self, error: &CallError) -> bool {
+        if error.get_class() == ErrorClass::Refused {
+            return false;
+        }
+        self.failed_addresses.extend(self.header_address.take());
+        let mut delay = self.backoff.draw_delay();
+        if matches!(error, CallError::Timeout(_)) {
+            self.response_timeout = MAX_POLL_RESPONSE_TIMEOUT.min(2 * self.response_timeout);
+            delay = Duration::ZERO;
+        }
+        self.send_header(delay);
+        true
+    }
+
+    /// Sends `shard` unless its evaluator has it, or is about to.
+    fn route_shard(&mut self, shard: usize, delay: Duration) {
+        let upload = &mut self.shards[shard];
+        let Some(evaluator) = &upload.evaluator else { return };
+        let is_due = match &upload.state {
+            ShardState::NotBuilt | ShardState::Refused => false,
+            ShardState::Unsent => true,
+            ShardState::Delivered { node, .. } => *node != evaluator.name,
+            ShardState::InFlight { node } => {
+                upload.transmission_count += u32::from(*node != evaluator.name);
+                *node != evaluator.name
+            }
+        };
+        if is_due && upload.transmission_count < MAX_TRANSMISSION_COUNT {
+            upload.state = ShardState::InFlight { node: evaluator.name.clone() };
+            let address = evaluator.address.clone();
+            self.actions.push_back(Action::SendShard { shard, address, delay });
+        }
+        upload.transmission_count = upload.transmission_count.min(MAX_TRANSMISSION_COUNT);
+    }
+
+    /// Prefers evaluators, which are neither dead nor demoted, and stays with one that answers.
+    fn send_header(&mut self, delay: Duration) {
+        let evaluators = self.shards.iter().filter_map(|upload| upload.evaluator.as_ref());
+        let evaluators = BTreeSet::from_iter(evaluators.map(|node| &node.address));
+        let current = self.header_address.as_ref().filter(|address| evaluators.contains(address));
+        let mut candidates = Vec::from_iter(evaluators.iter().copied());
+        candidates.rotate_left(self.member_index % evaluators.len().max(1));
+        candidates.extend(self.roster.list_live_nodes().map(|node| &node.address));
+        candidates.extend(&self.endpoints);
+        if candidates.iter().all(|address| self.failed_addresses.contains(*address)) {
+            self.failed_addresses.clear();
+        }
+        candidates.retain(|address| !self.failed_addresses.contains(*address));
+        let address = current.unwrap_or(candidates[0]).clone();
+        (self.header_address, self.poll_index) = (Some(address.clone()), self.poll_index + 1);
+        let response_timeout = self.response_timeout;
+        self.actions.push_back(Action::SendHeader { address, delay, response_timeout });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sodalis_net::timeouts::{MAX_RETRY_DELAY, MIN_RETRY_DELAY};
+    use sodalis_protocol::testing::{TestConsortium, create_roster};
+
+    use super::*;
+
+    /// Returns an upload whose shards are built, and whose first poll is in flight.
+    fn start_upload() -> GroupUpload {
+        let epoch = TestConsortium::FIRST_EPOCH;
+        let layout = TestConsortium::new(5).consortium.get_latest().create_layout(epoch);
+        let backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY, 0);
+        let endpoints = vec!["endpoint.invalid:1".to_owned()];
+        let mut upload = GroupUpload::new(GroupId::A, epoch, layout.into(), endpoints, backoff);
+        upload.handle_roster(create_roster(3, &[]).into());
+        (0..upload.shards.len()).for_each(|shard| upload.handle_built_shard(shard));
+        upload.handle_header(0);
+        upload
+    }
+
+    /// Acknowledges every shard that is sent, and returns their indices.
+    fn deliver_shards(upload: &mut GroupUpload) -> Vec<usize> {
+        let mut sent_shards = Vec::new();
+        while let Some(action) = upload.poll_action() {
+            if let Action::SendShard { shard, address, .. } = action {
+                let node = upload.roster.nodes.iter().find(|node| node.address == address);
+                upload.handle_shard_result(shard, Ok(node.unwrap().name.clone()));
+                sent_shards.push(shard);
+            }
+        }
+        sent_shards
+    }
+
+    fn report_missing(upload: &mut GroupUpload, shard: usize) -> Vec<usize> {
+        upload.handle_progress(&[shard, usize::MAX].into(), None, Duration::ZERO);
+        deliver_shards(upload)
+    }
+
+    #[test]
+    fn node_loss_resends_only_its_shards() {
+        let mut upload = start_upload();
+        assert_eq!(deliver_shards(&mut upload).len(), upload.shards.len());
+        let is_lost =
+            |shard: &usize| upload.shards[*shard].evaluator.as_ref() == upload.roster.nodes.first();
+        let expected = Vec::from_iter((0..upload.shards.len()).filter(is_lost));
+        let roster = Roster { generation: u64::MAX, ..create_roster(3, &[0]) };
+        upload.handle_progress(&BTreeSet::new(), Some(roster.into()), Duration::ZERO);
+        assert!(!expected.is_empty());
+        assert_eq!(deliver_shards(&mut upload), expected);
+    }
+
+    #[test]
+    fn missing_shard_is_resent_only_if_it_was_acknowledged_before_the_poll() {
+        let mut upload = start_upload();
+        let actions = std::mem::take(&mut upload.actions);
+        assert!(report_missing(&mut upload, 1).is_empty(), "the shard is in flight");
+        upload.actions = actions;
+        deliver_shards(&mut upload);
+        assert!(report_missing(&mut upload, 1).is_empty(), "the report may be outdated");
+        assert_eq!(report_missing(&mut upload, 1), [1]);
+    }
+
+    #[test]
+    fn faulty_group_gets_a_bounded_number_of_transmissions() {
+        let mut upload = start_upload();
+        let mut sent_shards = deliver_shards(&mut upload);
+        for generation in 2..100 {
+            let roster = Roster { generation, ..create_roster(3, &[generation as usize % 3]) };
+            upload.handle_roster(roster.into());
+            sent_shards.extend(report_missing(&mut upload, 1));
+        }
+        assert_eq!(sent_shards.len(), upload.shards.len() * MAX_TRANSMISSION_COUNT as usize);
+    }
+
+    #[test]
+    fn permanent_errors_are_not_retried() {
+        let mut upload = start_upload();
+        upload.actions.clear();
+        let error = CallError::from_invalid_request("too large");
+        upload.handle_shard_result(0, Err(error.clone()));
+        assert!(!upload.handle_header_error(&error));
+        assert_eq!(upload.poll_action(), None);
+    }
+
+    #[test]
+    fn header_tries_every_node_and_endpoint_before_it_repeats_one() {
+        let mut upload = start_upload();
+        let mut addresses = BTreeSet::new();
+        for _ in 0..4 {
+            assert!(addresses.insert(upload.header_address.clone().unwrap()));
+            assert!(upload.handle_header_error(&CallError::Timeout(1)));
+        }
+        assert!(addresses.contains("endpoint.invalid:1"));
+    }
+}
