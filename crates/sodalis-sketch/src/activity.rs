@@ -104,7 +104,8 @@ pub struct Activity {
     pub incomplete_reports: bool,
 }
 
-/// The votes other than ports: flood rates in words 0 and 1, and the rest in word 2.
+/// The votes other than ports: the rates of the first 16 vectors in words 0 and 1, and the rest in
+/// word 2. Ledgers hold these words, so no field moves.
 pub type SummaryWords = [u64; 3];
 
 const FLOODED_DESTINATIONS: Thermometer = Thermometer { shift: 16, thresholds: &[1, 4, 16, 64] };
@@ -116,8 +117,21 @@ const INCOMPLETE: Thermometer = Thermometer { shift: 40, thresholds: &[1] };
 /// Returns the word index and the code of the rate of `vector`.
 fn get_rate_thermometer(vector: Vector) -> (usize, Thermometer) {
     let thresholds = &[1, 100_000, 1_000_000, 10_000_000, 100_000_000];
-    (vector.get_index() / 8, Thermometer { shift: vector.get_index() % 8 * 8, thresholds })
+    match vector.get_index() {
+        index @ ..16 => (index / 8, Thermometer { shift: index % 8 * 8, thresholds }),
+        index => (2, Thermometer { shift: 44 + (index - 16) * thresholds.len(), thresholds }),
+    }
 }
+
+/// Returns the bit of word 2 that is a vote for a spoofed flood of `vector`.
+fn get_spoofed_bit(vector: Vector) -> usize {
+    match vector.get_index() {
+        index @ ..16 => index,
+        index => index + FLOODED_DESTINATIONS.thresholds.len(),
+    }
+}
+
+const _: () = assert!(Vector::ALL.len() <= 20, "word 2 has bits for 20 vectors");
 
 impl ActivityVotes {
     /// Also votes for every port and level that `other` votes for.
@@ -144,7 +158,9 @@ impl ActivityVotes {
             let (word_index, thermometer) = get_rate_thermometer(vector);
             words[word_index] |= thermometer.encode_value(rate);
         }
-        words[2] = self.spoofed_floods.to_bits()
+        let spoofed_bits =
+            self.spoofed_floods.iter_flags().map(|vector| 1 << get_spoofed_bit(vector));
+        words[2] |= spoofed_bits.sum::<u64>()
             | FLOODED_DESTINATIONS.encode_value(self.flooded_destination_count)
             | PROBED_PORTS.encode_value(self.probed_port_count)
             | PROBED_ADDRESSES.encode_value(self.probed_address_count)
@@ -161,7 +177,7 @@ impl Activity {
         let counts = [FLOODED_DESTINATIONS, PROBED_PORTS, PROBED_ADDRESSES, INCOMPLETE]
             .map(|code| (2, code));
         let levels = rates.chain(counts).map(|(word, code)| (word, code.get_bit_range()));
-        let flags = (0..Vector::ALL.len()).map(|bit| (2, bit..bit + 1));
+        let flags = Vector::ALL.iter().copied().map(get_spoofed_bit).map(|bit| (2, bit..bit + 1));
         levels
             .chain(flags)
             .map(|(word, bits)| 64 * word + bits.start..64 * word + bits.end)
@@ -176,7 +192,9 @@ impl Activity {
         Self {
             probed_ports,
             floods: floods.filter(|flood| flood.min_packets_per_second > 0).collect(),
-            spoofed_floods: FlagSet::from_bits(words[2]),
+            spoofed_floods: (Vector::ALL.iter().copied())
+                .filter(|&vector| words[2] >> get_spoofed_bit(vector) & 1 == 1)
+                .collect(),
             min_flooded_destinations: FLOODED_DESTINATIONS.decode_value(words[2]),
             min_probed_ports: PROBED_PORTS.decode_value(words[2]),
             min_probed_addresses: PROBED_ADDRESSES.decode_value(words[2]),

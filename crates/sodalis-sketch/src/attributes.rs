@@ -13,12 +13,12 @@ define_flags! {
 }
 
 define_flags! {
-    /// A flood's attack vector. `Dns` and the later values are UDP amplification protocols.
+    /// A flood's attack vector. `Dns` to `Coap` are UDP amplification protocols.
     Vector {
         Syn = "syn",
         Icmp = "icmp",
         Fragment = "fragment",
-        /// UDP to random ports.
+        /// UDP that is not reflected.
         Udp = "udp",
         Dns = "dns",
         Ntp = "ntp",
@@ -32,6 +32,18 @@ define_flags! {
         Netbios = "netbios",
         WsDiscovery = "ws_discovery",
         Coap = "coap",
+        /// Bare TCP acknowledgements and resets.
+        AckRst = "ack_rst",
+        /// TCP servers' answers to spoofed SYNs.
+        SynAck = "syn_ack",
+        Gre = "gre",
+    }
+}
+
+impl Vector {
+    /// Returns whether the senders can be ordinary servers that answer spoofed requests.
+    pub fn is_reflection(self) -> bool {
+        !matches!(self, Self::Syn | Self::Icmp | Self::Udp | Self::AckRst | Self::Gre)
     }
 }
 
@@ -92,7 +104,7 @@ impl Thermometer {
 /// A count that is voted on as a level.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Measure {
-    /// Estimated packets in the epoch: powers of 10 up to 10^9.
+    /// Estimated packets in the epoch: powers of 10 up to 10^8.
     Packets,
     /// Distinct destination addresses: powers of 2 up to 16.
     Destinations,
@@ -108,7 +120,7 @@ impl Measure {
 
     /// Returns the values that a result can show for this measure, in ascending order.
     pub fn get_thresholds(self) -> &'static [u64] {
-        self.get_thermometer().thresholds
+        self.get_stored_thermometer().thresholds
     }
 
     /// Returns this measure's bits in [`Attributes`]. In a valid value, each implies the lower ones.
@@ -116,7 +128,29 @@ impl Measure {
         self.get_thermometer().get_bit_range()
     }
 
+    /// Returns the bit of another field that is also the vote for the threshold 1: a packet has a
+    /// destination, and a flood has a flooded destination.
+    const fn get_implying_bit(self) -> u64 {
+        match self {
+            Self::Destinations => 1 << Self::Packets.get_thermometer().shift,
+            Self::FloodedDestinations => 1 << (KIND_SHIFT + Kind::Flood as usize),
+            Self::Packets | Self::Ports => 0,
+        }
+    }
+
+    /// Lacks the threshold 1 where [`Self::get_implying_bit`] stands for it.
     const fn get_thermometer(self) -> Thermometer {
+        let (shift, thresholds): (usize, &[u64]) = match self {
+            Self::Packets => (0, POWERS_OF_TEN.split_at(9).0),
+            Self::Destinations => (9, &[2, 4, 8, 16]),
+            Self::Ports => (13, &[1, 2, 4, 8, 16]),
+            Self::FloodedDestinations => (18, &[2, 4, 8]),
+        };
+        Thermometer { shift, thresholds }
+    }
+
+    /// The code in encoded findings. Ledgers hold it, so it never changes.
+    pub(crate) const fn get_stored_thermometer(self) -> Thermometer {
         let (shift, thresholds): (usize, &[u64]) = match self {
             Self::Packets => (0, &POWERS_OF_TEN),
             Self::Destinations => (10, &[1, 2, 4, 8, 16]),
@@ -140,7 +174,7 @@ impl Kind {
 
 const POWERS_OF_TEN: [u64; 10] =
     [1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000, 1_000_000_000];
-const KIND_SHIFT: usize = 24;
+const KIND_SHIFT: usize = 21;
 const VECTOR_SHIFT: usize = KIND_SHIFT + Kind::ALL.len();
 const SERVICE_SHIFT: usize = VECTOR_SHIFT + Vector::ALL.len();
 const _: () = assert!(SERVICE_SHIFT + Service::ALL.len() == 64);
@@ -184,7 +218,8 @@ impl Attributes {
     /// Adds a vote for every threshold of `measure` that is at most `value`.
     #[must_use]
     pub fn with_measure(self, measure: Measure, value: u64) -> Self {
-        Self(self.0 | measure.get_thermometer().encode_value(value))
+        let implied_bit = if value > 0 { measure.get_implying_bit() } else { 0 };
+        Self(self.0 | implied_bit | measure.get_thermometer().encode_value(value))
     }
 
     pub fn get_kinds(self) -> FlagSet<Kind> {
@@ -201,7 +236,8 @@ impl Attributes {
 
     /// Returns the highest threshold of `measure` that has a vote, or 0.
     pub fn get_measure(self, measure: Measure) -> u64 {
-        measure.get_thermometer().decode_value(self.0)
+        let implied_level = u64::from(self.0 & measure.get_implying_bit() != 0);
+        measure.get_thermometer().decode_value(self.0).max(implied_level)
     }
 }
 

@@ -73,7 +73,7 @@ pub fn compute_findings(reports: &[Report], quorum: usize) -> Findings {
                     quorum,
                 ),
                 min_packets: find_measure(Measure::Packets).max(1),
-                min_destinations: find_measure(Measure::Destinations),
+                min_destinations: find_measure(Measure::Destinations).max(1),
                 min_ports: find_measure(Measure::Ports),
                 min_flooded_destinations: find_measure(Measure::FloodedDestinations),
             };

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Findings, FindingsError, InvalidShard, Source};
 use crate::activity::SummaryWords;
-use crate::{Activity, Attributes, Level, Port, Prefix, Protocol};
+use crate::{Activity, FlagSet, Level, Measure, Port, Prefix, Protocol};
 
 pub(super) const VERSION: u8 = 1;
 
@@ -13,12 +13,51 @@ pub(super) const VERSION: u8 = 1;
 struct Columns {
     /// For each level, each prefix's index minus the previous prefix's index.
     index_deltas: [Vec<u64>; Level::ALL.len()],
-    /// For each source, `min_members` and the attribute bits.
-    sources: Vec<(u16, u64)>,
+    /// For each source, `min_members` and the bits of [`encode_source`].
+    sources: Vec<(u16, u128)>,
     probed_ports: Vec<(Protocol, u16)>,
     activity_summary: SummaryWords,
     truncated: bool,
     invalid_shards: Vec<InvalidShard>,
+}
+
+const KIND_SHIFT: u32 = 24;
+/// The first [`LOW_VECTOR_COUNT`] vectors. The others start at bit 64.
+const VECTOR_SHIFT: u32 = 26;
+const LOW_VECTOR_COUNT: u32 = 16;
+const LOW_VECTOR_MASK: u64 = (1 << LOW_VECTOR_COUNT) - 1;
+const SERVICE_SHIFT: u32 = VECTOR_SHIFT + LOW_VECTOR_COUNT;
+
+/// Returns the levels and flags of `source`, in a layout that is independent of the sketch's.
+fn encode_source(source: &Source) -> u128 {
+    let vectors = source.vectors.to_bits();
+    let mut low_bits = source.kinds.to_bits() << KIND_SHIFT
+        | (vectors & LOW_VECTOR_MASK) << VECTOR_SHIFT
+        | source.services.to_bits() << SERVICE_SHIFT;
+    for (measure, value) in source.get_measures() {
+        low_bits |= measure.get_stored_thermometer().encode_value(value);
+    }
+    u128::from(vectors >> LOW_VECTOR_COUNT) << 64 | u128::from(low_bits)
+}
+
+/// The inverse of [`encode_source`]. Returns a source without hosts.
+fn decode_source(prefix: IpNet, min_members: u16, bits: u128) -> Source {
+    let (low_bits, high_bits) = (bits as u64, (bits >> 64) as u64);
+    let [min_packets, min_destinations, min_ports, min_flooded_destinations] =
+        Measure::ALL.map(|measure| measure.get_stored_thermometer().decode_value(low_bits));
+    let vectors = low_bits >> VECTOR_SHIFT & LOW_VECTOR_MASK | high_bits << LOW_VECTOR_COUNT;
+    Source {
+        prefix,
+        min_members,
+        kinds: FlagSet::from_bits(low_bits >> KIND_SHIFT),
+        hosts: Vec::new(),
+        services: FlagSet::from_bits(low_bits >> SERVICE_SHIFT),
+        vectors: FlagSet::from_bits(vectors),
+        min_packets,
+        min_destinations,
+        min_ports,
+        min_flooded_destinations,
+    }
 }
 
 impl Findings {
@@ -28,7 +67,7 @@ impl Findings {
         let ports = self.activity.probed_ports.iter();
         let mut columns = Columns {
             sources: (self.sources.iter())
-                .map(|source| (source.min_members, source.get_attributes().to_bits()))
+                .map(|source| (source.min_members, encode_source(source)))
                 .collect(),
             probed_ports: ports.map(|port| (port.protocol, port.number)).collect(),
             activity_summary: self.activity.to_votes().encode_summary(),
@@ -66,7 +105,7 @@ impl Findings {
         let source = sources.find(|(prefix, _)| prefix.contains(&host));
         Ok(source.map(|(prefix, &(min_members, bits))| Source {
             hosts: columns.list_networks(Level::is_host).filter(|&other| other == host).collect(),
-            ..Source::new(prefix, min_members, Attributes::from_bits(bits))
+            ..decode_source(prefix, min_members, bits)
         }))
     }
 
@@ -124,9 +163,9 @@ impl Columns {
     /// Drops what does not fit together; `decode` detects that by encoding the result again.
     fn into_findings(self) -> Findings {
         let mut hosts = self.list_networks(Level::is_host).peekable();
-        let create_source = |(prefix, &(min_members, bits)): (IpNet, &(u16, u64))| Source {
+        let create_source = |(prefix, &(min_members, bits)): (IpNet, &(u16, u128))| Source {
             hosts: std::iter::from_fn(|| hosts.next_if(|host| prefix.contains(host))).collect(),
-            ..Source::new(prefix, min_members, Attributes::from_bits(bits))
+            ..decode_source(prefix, min_members, bits)
         };
         let mut sources = Vec::with_capacity(self.sources.len());
         sources.extend(self.list_networks(Level::is_source).zip(&self.sources).map(create_source));
