@@ -108,12 +108,14 @@ fn measure_epoch(
 
     let ipv6_shard_count = layout_parameters.ipv6_shard_count;
     let ipv4_shard_count = layout.get_shard_count() - ipv6_shard_count - 1;
-    let bytes_per_second =
-        metering::NODE_BYTES_PER_SECOND / ipv4_shard_count.div_ceil(node_count) as f64;
+    let count_link_users = |shard| match shard < ipv4_shard_count {
+        true => ipv4_shard_count.div_ceil(node_count),
+        false => ipv6_shard_count.div_ceil(node_count),
+    };
     // A running node has a warm heap, so the first evaluation is not measured.
-    metering::evaluate_epoch(&layout, &parameters, &shares, bytes_per_second);
+    metering::evaluate_epoch(&layout, &parameters, &shares, count_link_users);
     let (findings, costs) =
-        metering::evaluate_epoch(&layout, &parameters, &shares, bytes_per_second);
+        metering::evaluate_epoch(&layout, &parameters, &shares, count_link_users);
     let (findings, merge_time) = measure_time(|| Findings::merge_shards(findings));
     assert!(findings == expected, "the merges differ");
     let (ipv4_costs, other_costs) = costs.split_at(ipv4_shard_count);

@@ -13,13 +13,16 @@ use sodalis_mpc::{
 };
 use sodalis_sketch::{Findings, Layout, SplitShard};
 
-/// The network model: a shard has one core, and an equal share of its node's uplink.
+/// The network model: a shard has one core, and shares its node's uplink equally with the other
+/// shards of its family.
 const LINK_DELAY: Duration = Duration::from_micros(10_500);
-pub const NODE_BYTES_PER_SECOND: f64 = 0.7e9 / 8.0;
+const NODE_BYTES_PER_SECOND: f64 = 0.7e9 / 8.0;
 /// The shards arrive over this many rounds.
 const ARRIVAL_ROUND_COUNT: usize = 8;
-/// The rounds between the last arrival and the manifest.
+/// The rounds between the last arrival of any shard and the manifest.
 const MANIFEST_DELAY_ROUND_COUNT: usize = 2;
+/// The rounds between a gateway's first and last shard.
+const UPLOAD_ROUND_COUNT: usize = 14;
 
 fn read_cpu_clock() -> Duration {
     ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("Unix has a thread CPU clock").into()
@@ -126,9 +129,13 @@ pub fn evaluate_epoch(
     layout: &Layout,
     parameters: &EvaluationParameters,
     shares: &[Vec<SplitShard>],
-    bytes_per_second: f64,
+    count_link_users: impl Fn(usize) -> usize,
 ) -> (Vec<Findings>, Vec<ShardCost>) {
     let measure_shard = |shard: usize| {
+        let later_shards =
+            layout.list_upload_order().into_iter().rev().take_while(|&other| other != shard);
+        let lead_round_count = UPLOAD_ROUND_COUNT * later_shards.count() / layout.get_shard_count();
+        let bytes_per_second = NODE_BYTES_PER_SECOND / count_link_users(shard) as f64;
         let meter = Mutex::new(Meter { bytes_per_second, ..Meter::default() });
         let [findings, ..] = run_parties(async |party, channel| {
             let inputs = list_inputs(shares, shard, party);
@@ -136,7 +143,7 @@ pub fn evaluate_epoch(
             let mut steps: Vec<Vec<_>> = batches
                 .map(|batch| batch.iter().cloned().map(InputEvent::Arrival).collect())
                 .collect();
-            steps.resize(steps.len() + MANIFEST_DELAY_ROUND_COUNT, Vec::new());
+            steps.resize(steps.len() + lead_round_count + MANIFEST_DELAY_ROUND_COUNT, Vec::new());
             steps.push(vec![InputEvent::Manifest { manifest_hash: [9; 32], inputs }]);
             let events = schedule_events(steps).inspect(|event| {
                 let mut meter = meter.lock().unwrap();

@@ -1,6 +1,6 @@
 //! The choice of circuits, from public values only. `docs/verification.md` has the measurements.
 
-use sodalis_sketch::ShardLayout;
+use sodalis_sketch::{Layout, ShardLayout};
 
 use crate::Goal;
 use crate::linear::{CellSupply, count_word_gates};
@@ -15,7 +15,8 @@ const MAX_PREPARED_CELL_COUNT: usize = 1 << 19;
 /// 64 bits at 64 members, but take less CPU time and overlap the uploads.
 const MEMBERS_PER_ROOT_GATE: usize = 96;
 
-/// For a smaller root, the linear merge's additional rounds take longer than the bits that it saves.
+/// In all shards of a family. For fewer cells, the linear merge's additional rounds take longer than
+/// the bits that it saves.
 const MIN_LINEAR_ROOT_CELL_COUNT: usize = 1 << 17;
 
 /// Returns the goal for circuits that count `vote_count` votes together.
@@ -31,11 +32,22 @@ pub(super) fn choose_goal(vote_count: usize) -> Goal {
 }
 
 /// Returns whether a whole root is merged linearly, block by block.
-pub(super) fn is_root_linear(cell_count: usize, member_count: usize, min_reporters: usize) -> bool {
+pub(super) fn is_root_linear(
+    layout: &Layout,
+    shard: usize,
+    member_count: usize,
+    min_reporters: usize,
+) -> bool {
     // The last two gates are shared by the cells of a block.
     let is_cheaper =
         |gate_count: usize| member_count >= MEMBERS_PER_ROOT_GATE * (gate_count - 2).max(1);
-    cell_count >= MIN_LINEAR_ROOT_CELL_COUNT
+    let get_family = |shard| match layout.get_shard_layout(shard) {
+        ShardLayout::Prefixes(layout, _) => Some(layout.family),
+        ShardLayout::Activity(_) => None,
+    };
+    let shards =
+        (0..layout.get_shard_count()).filter(|&other| get_family(other) == get_family(shard));
+    shards.count() * layout.get_cell_count(shard) >= MIN_LINEAR_ROOT_CELL_COUNT
         && count_word_gates(min_reporters).is_some_and(is_cheaper)
 }
 

@@ -56,7 +56,7 @@ pub async fn evaluate_shard(
         let slot_count = (!are_rows_linear(member_count, min_reporters)).then_some(member_count);
         session.prepare_cells(slot_count, cell_count).await?;
     }
-    let is_linear = is_root_linear(layout.get_cell_count(shard), member_count, min_reporters);
+    let is_linear = is_root_linear(layout, shard, member_count, min_reporters);
     let create_root =
         || RootCircuit::new(layout, shard, min_reporters).with_linear_merge(is_linear);
     let mut root = create_root();

@@ -3,6 +3,7 @@
 mod capacities;
 mod exactness;
 mod faulty_members;
+mod methods;
 mod opened_values;
 mod oracle;
 mod support;
