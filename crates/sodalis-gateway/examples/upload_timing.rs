@@ -28,9 +28,11 @@ use sodalis_generator::{
 };
 use sodalis_host::{SystemHost, get_unix_millis, start_compute_threads};
 use sodalis_net::{CallError, Client, Message, Peer, Request, Router, Transport};
-use sodalis_protocol::member_api::{GetGroupStatus, GroupStatus, Submit, SubmitResponse};
+use sodalis_protocol::member_api::{
+    GetGroupStatus, GroupStatus, Submit, SubmitResponse, UploadShard,
+};
 use sodalis_protocol::rpc::{Rpc, encode_value};
-use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::testing::{TestConsortium, create_roster};
 use sodalis_protocol::{Digest, Party};
 use tokio::sync::watch;
 use tracing::field::{Field, Visit};
@@ -119,7 +121,7 @@ impl Transport for Recorder {
         Request { method, message: request, .. }: Request,
     ) -> Result<Message, CallError> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        if !request.attachments.is_empty() {
+        if method == UploadShard::METHOD {
             // Stands in for the CPU time of encrypting and sending the shares.
             for blob in &request.attachments {
                 std::hint::black_box(Digest::hash_bytes("upload timing", blob));
@@ -131,13 +133,14 @@ impl Transport for Recorder {
         let body = if method == GetGroupStatus::METHOD {
             encode_value(&GroupStatus {
                 unix_millis: now.as_millis() as u64,
-                roster: Default::default(),
+                roster: create_roster(1, &[]),
                 leader: None,
                 head: Default::default(),
                 configuration_version: 1,
                 epoch_to_announce: None,
-                is_overloaded: false,
             })
+        } else if method == UploadShard::METHOD {
+            encode_value(&create_roster(1, &[]).nodes[0].name)
         } else if method == Submit::METHOD {
             encode_value(&SubmitResponse::Expired)
         } else {

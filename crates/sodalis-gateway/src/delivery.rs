@@ -49,11 +49,8 @@ impl Gateway {
     }
 
     fn resend_submission(&self, submission: Submission) -> ReceiptStream {
-        let (mut sender, receipts) = self.start_upload(submission.header.epoch);
-        for shard_index in 0..submission.components.len() {
-            sender.send_shard(shard_index, submission.get_shard(shard_index));
-        }
-        sender.send_header(submission.header);
+        let (sender, receipts) = self.start_upload(submission.header.epoch);
+        sender.send_submission(&submission);
         receipts
     }
 

@@ -83,23 +83,33 @@ impl Gateway {
         if builder.epoch != epoch || builder.consortium.get_configuration_hash(epoch) != hash {
             prepared = self.prepare_upload(epoch);
         }
-        let Some((built, receipts)) = self.run_slots(prepared, closed_epoch.shared()).await else {
+        let Some((built, receipts)) = self.run_slots(&mut prepared, closed_epoch.shared()).await
+        else {
             return self.abstain_from_epoch(epoch, AbstentionCause::NotReady).await;
         };
         let BuiltSubmission { submission, record, overflow, has_out_of_scope_sources } = *built;
         *self.has_out_of_scope_sources.lock() = has_out_of_scope_sources;
         self.metrics.record_losses(&record, &overflow);
-        for loss in &record.losses {
-            let is_partial = !loss.cause.depends_on_traffic();
-            tracing::warn!(epoch = epoch.0, is_partial, "the submission may lack votes: {loss}");
-        }
+        let losses = record.losses.clone();
+        // The header has yet to leave, and neither freeing nor logging may delay it.
+        self.host.get_compute_runtime().spawn(async move {
+            drop(prepared);
+            for loss in losses {
+                let is_partial = !loss.cause.depends_on_traffic();
+                tracing::warn!(
+                    epoch = epoch.0,
+                    is_partial,
+                    "the submission may lack votes: {loss}"
+                );
+            }
+        });
         self.start_delivery(submission, record, receipts).await;
     }
 
     /// Returns the submission whose header it has sent, if there is one.
     async fn run_slots(
         self: &Arc<Self>,
-        PreparedUpload { builder, mut upload }: PreparedUpload,
+        PreparedUpload { builder, upload }: &mut PreparedUpload,
         closed_epoch: Shared<oneshot::Receiver<ClosedEpoch>>,
     ) -> Option<(Box<BuiltSubmission>, ReceiptStream)> {
         let epoch = builder.epoch;

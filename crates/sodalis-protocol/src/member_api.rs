@@ -27,8 +27,6 @@ pub struct GroupStatus {
     pub configuration_version: u32,
     /// The epoch for which the calling member must send [`Announce`], if any.
     pub epoch_to_announce: Option<Epoch>,
-    /// Whether the group has recently shed an epoch.
-    pub is_overloaded: bool,
 }
 
 impl Rpc for GetGroupStatus {

@@ -116,11 +116,10 @@ impl Submission {
         let mut components = vec![<[Bytes; COMPONENT_COUNT]>::default(); descriptors.len()];
         for (shard, descriptor) in descriptors.iter().enumerate() {
             let position = ShardPosition { layout: &layout, context, shard, explicit_component };
-            for component in 0..COMPONENT_COUNT {
+            for (component, blob) in components[shard].iter_mut().enumerate() {
                 let is_explicit = component == explicit_component;
-                let blob = take_bytes(get_component_size(&layout, shard, is_explicit))?;
-                descriptor.check_component(&position, component, &blob)?;
-                components[shard][component] = blob;
+                *blob = take_bytes(get_component_size(&layout, shard, is_explicit))?;
+                descriptor.check_component(&position, component, blob)?;
             }
         }
         Ok(Self { header, id, descriptors, components })

@@ -31,6 +31,8 @@ pub struct ScheduledUpload<P> {
     /// Indexed by slot.
     parts: Vec<Option<P>>,
     filler: Vec<Option<P>>,
+    /// Of the first build. The time to free them would show how far it got.
+    unused_parts: Vec<P>,
 }
 
 impl<P> ScheduledUpload<P> {
@@ -38,6 +40,7 @@ impl<P> ScheduledUpload<P> {
         assert_eq!(filler.len(), schedule.slots.len(), "expected one filler for each slot");
         Self {
             schedule,
+            unused_parts: Vec::new(),
             phase: Phase::Streaming { slot_index: 0, is_behind: false },
             parts: filler.iter().map(|_| None).collect(),
             filler: filler.into_iter().map(Some).collect(),
@@ -86,7 +89,7 @@ impl<P> ScheduledUpload<P> {
         } else if !is_behind {
             Phase::Finished
         } else if self.schedule.late_slot.is_some() {
-            self.parts.fill_with(|| None);
+            self.unused_parts = self.parts.iter_mut().filter_map(Option::take).collect();
             actions.push(UploadAction::Rebuild);
             Phase::AwaitingLateSlot
         } else {

@@ -29,7 +29,6 @@ pub async fn get_group_status(
         head: state.get_head(),
         configuration_version: consortium.get_latest().version,
         epoch_to_announce,
-        is_overloaded: state.is_overloaded(),
     })
 }
 

@@ -51,9 +51,11 @@ pub struct Upload {
 #[derive(Clone)]
 pub struct ReceivedShard {
     pub group: GroupId,
-    id: Digest,
+    pub id: Digest,
+    /// The arrival, in milliseconds after the close.
+    pub offset_millis: i64,
     pub request: UploadShard,
-    blobs: Vec<Bytes>,
+    pub blobs: Vec<Bytes>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -280,7 +282,9 @@ impl Fixture {
                 let UploadShard { epoch, shard, descriptor, .. } = request;
                 let context = compute_share_context(&fixture.keys.consortium, epoch, &caller.name);
                 let id = Digest(descriptor.compute_id(&context, shard));
-                fixture.state.lock().shards.push(ReceivedShard { group, id, request, blobs });
+                let offset_millis = fixture.get_offset_millis(epoch);
+                let shard = ReceivedShard { group, id, offset_millis, request, blobs };
+                fixture.state.lock().shards.push(shard);
                 Ok((machine.identity.name.clone(), Vec::new()))
             },
         );
@@ -288,6 +292,10 @@ impl Fixture {
             fixture.answer_upload(&machine, group, request).await
         });
         process.serve_requests(router);
+    }
+
+    fn get_offset_millis(&self, epoch: Epoch) -> i64 {
+        self.world.get_unix_millis() as i64 - self.keys.consortium.get_close_millis(epoch) as i64
     }
 
     fn create_status(&self, machine: &Machine, group: GroupId) -> GroupStatus {
@@ -307,7 +315,6 @@ impl Fixture {
             head,
             configuration_version: 1,
             epoch_to_announce: self.state.lock().epoch_to_announce,
-            is_overloaded: false,
         }
     }
 
@@ -319,8 +326,7 @@ impl Fixture {
     ) -> Result<SubmitResponse, CallError> {
         let (consortium, node) = (&self.keys.consortium, machine.identity.name.clone());
         let (epoch, submission_id) = (header.epoch, header.validate_header(consortium).unwrap());
-        let offset_millis =
-            self.world.get_unix_millis() as i64 - consortium.get_close_millis(epoch) as i64;
+        let offset_millis = self.get_offset_millis(epoch);
         let find_shard = |id: &Digest| {
             self.state.lock().shards.iter().rfind(|it| (it.group, it.id) == (group, *id)).cloned()
         };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sodalis_mpc::merge_plaintext;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Epoch, LossCause};
+use sodalis_protocol::{Consortium, Epoch, GroupId, LossCause};
 use sodalis_simulation::world::run_simulation;
 use sodalis_sketch::{Sketch, open_component};
 
@@ -84,6 +84,31 @@ fn slow_report_leaves_in_a_fixed_slot_of_its_own_epoch_or_never() {
                 fixture.assert_abstained_at(epoch, 1625..1650);
             }
         }
+    });
+}
+
+#[test]
+fn filler_has_the_times_and_sizes_of_real_shards_and_is_in_no_submission() {
+    run_simulation(0, async |world| {
+        let delays = [(FIRST_EPOCH + 1, Duration::from_millis(120))];
+        let fixture =
+            Fixture::start_servers(&world, |f| f.state.lock().report_delays.extend(delays));
+        fixture.sleep_until(FIRST_EPOCH + 1, 3000).await;
+        let order =
+            fixture.keys.consortium.get_latest().create_layout(FIRST_EPOCH).list_upload_order();
+        for (group, &index) in
+            GroupId::ALL.into_iter().flat_map(|g| order.iter().map(move |i| (g, i)))
+        {
+            let mut shards = fixture.state.lock().shards.clone();
+            shards.retain(|shard| (shard.group, shard.request.shard) == (group, index));
+            let [real, filler, late] = &shards[..] else { panic!("got {} uploads", shards.len()) };
+            // The network's delay varies by a few milliseconds.
+            assert!(real.offset_millis.abs_diff(filler.offset_millis) <= 10, "shard {index}");
+            assert!(index != order[0] || (100..125).contains(&real.offset_millis));
+            assert!(real.blobs.iter().map(|b| b.len()).eq(filler.blobs.iter().map(|b| b.len())));
+            assert!(LATE_SLOT_MILLIS.contains(&late.offset_millis) && late.id != filler.id);
+        }
+        fixture.assert_uploaded_at(FIRST_EPOCH + 1, LATE_SLOT_MILLIS);
     });
 }
 

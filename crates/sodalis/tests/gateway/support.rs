@@ -73,7 +73,6 @@ impl Transport for Disconnected {
             head: ChainHead::default(),
             configuration_version: 1,
             epoch_to_announce: None,
-            is_overloaded: false,
         };
         Ok(Message { body: encode_value(&status).into(), attachments: Vec::new() })
     }
