@@ -4,35 +4,80 @@ tests:
   - name: a healthy gateway and node raise no alert
     interval: 1m
     input_series:
+      - { series: up, values: 1x10 }
       - { series: sodalis_gateway_last_result_timestamp_seconds, values: 0+60x10 }
       - { series: sodalis_group_result_age_seconds, values: 2x10 }
-      - { series: 'sodalis_gateway_results_total{status="published"}', values: 0+6x10 }
-      - { series: sodalis_gateway_own_sources, values: 0x10 }
+      - { series: 'sodalis_gateway_results_total{status="failed"}', values: 1x10 }
+      - { series: 'sodalis_gateway_problem{kind="epochs_withheld"}', values: 0x10 }
+      - { series: sodalis_result_members, values: 40x10 }
+      - { series: sodalis_result_contributors, values: 38x10 }
+      - { series: sodalis_result_partial_contributors, values: 1x10 }
+      - { series: 'sodalis_gateway_problem{kind="member_absent"}', values: 0x10 }
+      - { series: sodalis_gateway_group_reachable, values: 1x10 }
+      - { series: sodalis_gateway_alarms, values: 0x10 }
+      - { series: sodalis_gateway_own_source_listed, values: _x10 }
       - { series: sodalis_gateway_late_sketches_total, values: 1x10 }
+      - { series: 'sodalis_gateway_problem{kind="disk_failing"}', values: 0x10 }
+      - { series: sodalis_history_errors_total, values: 0x10 }
+      - { series: sodalis_blocklist_failed_updates_total, values: 0x10 }
+      - { series: sodalis_blocklist_omitted_entries, values: 0x10 }
+      - { series: sodalis_webhook_failing, values: 0x10 }
+      - { series: sodalis_intake_collector_up, values: 1x10 }
+      - { series: sodalis_collector_records_total, values: 1+1000x10 }
       - { series: sodalis_collector_datagrams_total, values: 0+1000x10 }
+      - { series: sodalis_collector_kernel_drops_total, values: 0x10 }
+      - { series: sodalis_collector_records_without_interval_total, values: 0x10 }
       - { series: sodalis_gateway_clock_skew_seconds, values: 0.1x10 }
+      - { series: sodalis_certificate_expiry_timestamp_seconds, values: 9000000x10 }
+      - { series: sodalis_refused_configuration_version, values: 0x10 }
       - { series: sodalis_group_live_nodes, values: 3x10 }
       - { series: sodalis_group_nodes, values: 3x10 }
+      - { series: sodalis_node_is_slow, values: 0x10 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 10m, exp_samples: [] }
   - name: each fault raises its alert
     interval: 1m
     input_series:
+      - { series: up, values: 1 0x9 }
       - { series: sodalis_gateway_last_result_timestamp_seconds, values: 0x10 }
+      - { series: sodalis_group_result_age_seconds, values: 2x10 }
       - { series: 'sodalis_gateway_results_total{status="failed"}', values: 0+6x10 }
+      - { series: 'sodalis_gateway_problem{kind="epochs_withheld"}', values: 1x10 }
+      - { series: sodalis_result_members, values: 40x10 }
+      - { series: sodalis_result_contributors, values: 32x10 }
+      - { series: sodalis_result_partial_contributors, values: 3x10 }
+      - { series: 'sodalis_gateway_problem{kind="member_absent"}', values: 1x10 }
+      - { series: sodalis_gateway_group_reachable, values: 0x10 }
       - { series: sodalis_gateway_alarms, values: 1x10 }
-      - { series: sodalis_gateway_own_sources, values: 1x10 }
+      - { series: sodalis_gateway_own_source_listed, values: 1x10 }
       - { series: sodalis_gateway_late_sketches_total, values: 0+1x10 }
+      - { series: 'sodalis_gateway_problem{kind="disk_failing"}', values: 1x10 }
+      - { series: sodalis_history_errors_total, values: 0+1x10 }
       - { series: sodalis_blocklist_failed_updates_total, values: 0+1x10 }
+      - { series: sodalis_blocklist_omitted_entries, values: 9x10 }
+      - { series: sodalis_webhook_failing, values: 1x10 }
+      - { series: sodalis_intake_collector_up, values: 0x10 }
+      - { series: sodalis_collector_records_total, values: _x10 }
       - { series: sodalis_collector_datagrams_total, values: 1000x10 }
       - { series: sodalis_collector_kernel_drops_total, values: 0+1x10 }
       - { series: sodalis_collector_records_without_interval_total, values: 0+1x10 }
       - { series: sodalis_gateway_clock_skew_seconds, values: -0.6x10 }
       - { series: sodalis_certificate_expiry_timestamp_seconds, values: 86400x10 }
       - { series: sodalis_refused_configuration_version, values: 2x10 }
-      - { series: sodalis_group_live_nodes, values: 2x10 }
+      - { series: sodalis_group_live_nodes, values: 1x10 }
       - { series: sodalis_group_nodes, values: 3x10 }
+      - { series: sodalis_node_is_slow, values: 1x10 }
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 10m
-        exp_samples: [{ value: 13 }]
+        exp_samples: [{ value: 25 }]
+  - name: the alert about an own host names its address
+    interval: 1m
+    input_series:
+      - { series: 'sodalis_gateway_own_source_listed{prefix="198.18.0.7/32"}', values: 1x1 }
+    alert_rule_test:
+      - alertname: SodalisOwnPrefixListed
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, prefix: 198.18.0.7/32 }
+            exp_annotations: { summary: "Other members report 198.18.0.7/32, in this member's address space" }

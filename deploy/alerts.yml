@@ -1,6 +1,14 @@
+# docs/monitoring.md says what to do about each alert.
 groups:
   - name: sodalis
     rules:
+      - alert: SodalisProcessDown
+        expr: >
+          up == 0 and on (job, instance)
+          (up{job=~"sodalis.*"} or last_over_time(sodalis_certificate_expiry_timestamp_seconds[1d]))
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} does not answer Prometheus" }
       - alert: SodalisResultOld
         expr: >
           time() - sodalis_gateway_last_result_timestamp_seconds > 60
@@ -12,22 +20,71 @@ groups:
         expr: increase(sodalis_gateway_results_total{status="failed"}[5m]) > 3
         labels: { severity: critical }
         annotations: { summary: "Epochs are failing; a group may have lost its majority" }
+      - alert: SodalisEpochsWithheld
+        expr: sodalis_gateway_problem{kind="epochs_withheld"} == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "Every epoch is withheld, because too few members contribute in full" }
+      - alert: SodalisContributorsMissing
+        expr: >
+          sodalis_result_contributors - sodalis_result_partial_contributors
+          < 0.75 * sodalis_result_members
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "Only {{ $value }} members contribute in full" }
+      - alert: SodalisMemberAbsent
+        expr: avg_over_time(sodalis_gateway_problem{kind="member_absent"}[1m]) > 0.5
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "Results lack this member" }
+      - alert: SodalisGroupUnreachable
+        expr: sodalis_gateway_group_reachable == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "This gateway cannot reach group {{ $labels.group }}" }
       - alert: SodalisReceiptContradicted
         expr: sodalis_gateway_alarms > 0
         labels: { severity: critical }
-        annotations: { summary: "A result omits an acknowledged submission" }
+        annotations: { summary: "A result contradicts this member's signed receipts" }
       - alert: SodalisOwnPrefixListed
-        expr: sodalis_gateway_own_sources > 0
+        expr: sodalis_gateway_own_source_listed > 0
         labels: { severity: critical }
-        annotations: { summary: "A result lists this member's own address space; run sodalis explain" }
+        annotations: { summary: "Other members report {{ $labels.prefix }}, in this member's address space" }
       - alert: SodalisSketchLate
         expr: increase(sodalis_gateway_late_sketches_total[5m]) > 0
         labels: { severity: warning }
-        annotations: { summary: "A sketch missed its upload, so its votes count an epoch late; the gateway needs more CPU time" }
+        annotations: { summary: "A sketch missed its upload slot; the gateway needs more CPU time" }
+      - alert: SodalisDiskFailing
+        expr: >
+          sodalis_gateway_problem{kind="disk_failing"} == 1
+          or ignoring (kind) increase(sodalis_history_errors_total[2m]) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "The gateway cannot write to its data directory" }
       - alert: SodalisBlocklistUpdateFailing
         expr: increase(sodalis_blocklist_failed_updates_total[5m]) > 0
         labels: { severity: warning }
-        annotations: { summary: "A blocklist output could not be updated; see the log" }
+        annotations: { summary: "A blocklist output could not be updated; see the dashboard" }
+      - alert: SodalisBlocklistFull
+        expr: sodalis_blocklist_omitted_entries > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} sources do not fit in blocklist.max_entries" }
+      - alert: SodalisWebhookFailing
+        expr: sodalis_webhook_failing == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Webhook {{ $labels.webhook }} gets no events" }
+      - alert: SodalisCollectorDown
+        expr: sodalis_intake_collector_up == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "Collector {{ $labels.collector }} is down, so this member's submissions are partial" }
+      - alert: SodalisNoFlows
+        expr: sodalis_gateway_alarms unless on (job, instance) sodalis_collector_records_total > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "No flow record has arrived since the gateway started" }
       - alert: SodalisExporterSilent
         expr: increase(sodalis_collector_datagrams_total[5m]) == 0
         labels: { severity: warning }
@@ -40,7 +97,7 @@ groups:
         expr: increase(sodalis_collector_records_without_interval_total[2m]) > 0
         for: 5m
         labels: { severity: warning }
-        annotations: { summary: "Exporter {{ $labels.exporter }} states no sampling interval, so floods may be missed; set default_sampling_interval" }
+        annotations: { summary: "Exporter {{ $labels.exporter }} states no sampling interval, so floods may be missed" }
       - alert: SodalisClockSkew
         expr: abs(sodalis_gateway_clock_skew_seconds) > 0.5 or abs(sodalis_clock_skew_seconds) > 0.5
         for: 5m
@@ -49,14 +106,24 @@ groups:
       - alert: SodalisCertificateExpiring
         expr: sodalis_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }
-        annotations: { summary: "The certificate expires within 30 days; run sodalis keys issue" }
+        annotations: { summary: "The certificate expires within 30 days" }
       - alert: SodalisConfigurationRefused
         expr: sodalis_refused_configuration_version > 0
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "Version {{ $value }} needs approval, or was refused; see the log" }
+      - alert: SodalisMostNodesDown
+        expr: 2 * sodalis_group_live_nodes <= sodalis_group_nodes
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "Half or more of this group's nodes are down" }
       - alert: SodalisNodeDown
         expr: sodalis_group_live_nodes < sodalis_group_nodes
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "A node of this group is down; run sodalis group list" }
+      - alert: SodalisNodeSlow
+        expr: sodalis_node_is_slow == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "This node has lost its shards because of its {{ $labels.resource }}" }

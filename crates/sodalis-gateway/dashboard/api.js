@@ -1,87 +1,9 @@
-// The gateway's API, as far as the dashboard uses it. `openapi.yaml` describes all of it.
+// Requests to the gateway. Every error's message is a sentence for the operator.
 
-/**
- * @typedef {object} Source
- * @property {string} prefix
- * @property {number} min_members
- * @property {string[]} kinds
- * @property {string[]} hosts
- * @property {string[]} services
- * @property {string[]} vectors
- * @property {number} min_packets
- * @property {number} min_destinations
- *
- * @typedef {object} SourcePage
- * @property {number} epoch
- * @property {string} status
- * @property {number} match_count
- * @property {Source[]} sources
- *
- * @typedef {object} Epoch
- * @property {number} epoch
- * @property {string} start
- * @property {string} status
- * @property {string} [reason]
- * @property {string[]} contributors
- * @property {number | null} latency_ms
- * @property {number} source_count
- * @property {number} host_count
- * @property {boolean} truncated
- * @property {Record<string, number>} services
- * @property {Record<string, number>} vectors
- *
- * @typedef {object} Exporter
- * @property {string} address
- * @property {{records: number, sequence_gaps: number}} counters
- * @property {number} last_arrival_unix_millis
- * @property {number | null} sampling_interval
- *
- * @typedef {object} Collector
- * @property {string} name
- * @property {number} silent_millis
- * @property {string[]} warnings
- * @property {{listeners: {exporters: Exporter[]}[]}} health
- *
- * @typedef {object} Activity
- * @property {string[]} probed_ports
- * @property {{vector: string, min_packets_per_second: number}[]} floods
- * @property {string[]} spoofed_floods
- *
- * @typedef {object} Blocklist
- * @property {boolean} stale
- * @property {boolean} enforce
- * @property {number} entry_count
- * @property {number} protected_count
- * @property {number} omitted_count
- *
- * @typedef {object} Impact
- * @property {number} seconds
- * @property {number} packets
- * @property {number} bytes
- * @property {number} blocked_packets
- * @property {number} blocked_bytes
- *
- * @typedef {{prefix: string, vector: string, packets_per_second: number}} Flood
- *
- * @typedef {object} Status
- * @property {string} member
- * @property {string} time
- * @property {number} epoch_seconds
- * @property {string[]} members
- * @property {Record<string, {is_reachable: boolean, live_node_count: number, error: string | null}>} groups
- * @property {Epoch[]} epochs
- * @property {Activity} activity
- * @property {number[]} alarm_epochs
- * @property {(Source & {epoch: number})[]} own_sources
- * @property {Blocklist | null} blocklist
- * @property {Impact} blocklist_impact
- * @property {{format: string, path: string, updated: string | null, error: string | null}[]} blocklist_outputs
- * @property {{collectors: Collector[], evidence: {flooded_destinations: Flood[]}}} intake
- * @property {string[]} detection_warnings
- */
+import { formatSentence } from "./format.js";
 
 const TOKEN_KEY = "sodalis-token";
-const REQUEST_TIMEOUT_MS = 40_000;
+const DEFAULT_TIMEOUT_MS = 40_000;
 
 export class UnauthorizedError extends Error {}
 
@@ -93,33 +15,94 @@ export function storeToken(token) {
   sessionStorage.setItem(TOKEN_KEY, token);
 }
 
-/** @returns {Promise<Status>} */
-export function fetchStatus() {
-  return fetchJson("v1/status");
+export function hasToken() {
+  return Boolean(sessionStorage.getItem(TOKEN_KEY));
 }
 
 /**
- * @param {number} epoch
- * @param {URLSearchParams} query
- * @returns {Promise<SourcePage>}
+ * Returns the whole body of a successful response.
+ * @param {string} path
+ * @param {{method?: string, body?: unknown, timeoutMs?: number}} options
  */
-export function fetchSources(epoch, query) {
-  return fetchJson(`v1/epochs/${epoch}/sources?${query}`);
-}
-
-/** @param {string} path */
-async function fetchJson(path) {
-  const token = sessionStorage.getItem(TOKEN_KEY);
-  const response = await fetch(path, {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
+export async function fetchBlob(path, { method = "GET", body, timeoutMs = DEFAULT_TIMEOUT_MS } = {}) {
+  const token = sessionStorage.getItem(TOKEN_KEY) ?? "";
+  // Tokens are visible ASCII, and `fetch` throws on a header with other characters.
+  if (/[^!-~]/.test(token)) {
+    throw new UnauthorizedError("The token is wrong.");
+  }
+  const headers = { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) };
+  const signal = AbortSignal.timeout(timeoutMs);
+  const explainFailure = () => Promise.reject(new Error(signal.aborted
+    ? `The gateway did not answer within ${timeoutMs / 1000} s.`
+    : "The gateway cannot be reached: it has stopped, or the network is down."));
+  const response = await fetch(path, { method, headers, body: JSON.stringify(body), signal }).catch(explainFailure);
+  const blob = await response.blob().catch(explainFailure);
   if (response.status === 401) {
     throw new UnauthorizedError(token ? "The token is wrong." : "This gateway needs its API token.");
   }
-  const body = await response.json();
   if (!response.ok) {
-    throw new Error(body.error);
+    const cause = parseJson(await blob.text())?.error;
+    throw new Error(typeof cause === "string"
+      ? formatSentence(cause)
+      : `The gateway cannot be reached: its proxy answers with HTTP status ${response.status}.`);
   }
-  return body;
+  return blob;
+}
+
+/** @param {Parameters<typeof fetchBlob>} request */
+export async function fetchJson(...request) {
+  const value = parseJson(await (await fetchBlob(...request)).text());
+  if (!value) {
+    throw new Error("The gateway cannot be reached: another server, such as a proxy's login page, answers for it.");
+  }
+  return value;
+}
+
+/** @param {string} text */
+function parseJson(text) {
+  try {
+    return JSON.parse(text);
+  } catch {
+    return undefined;
+  }
+}
+
+/**
+ * The response for the path that was requested last. A failed request is repeated after a delay.
+ * @template T
+ */
+export class Resource {
+  static #RETRY_DELAY_MS = 2000;
+
+  /** @type {T | Error | undefined} */
+  #state;
+  #path = "";
+  #version = "";
+  #retryTime = Infinity;
+  #isLoading = false;
+  #onChange;
+
+  /** @param {() => void} onChange */
+  constructor(onChange) {
+    this.#onChange = onChange;
+  }
+
+  /**
+   * Returns the newest response, which may be for an earlier `path`. It requests `path` if that or
+   * `version` has changed, once the previous request has ended.
+   * @param {string} path
+   * @param {string} version
+   */
+  requestState(path, version = "") {
+    const isOutdated = path !== this.#path || version !== this.#version || performance.now() > this.#retryTime;
+    if (isOutdated && !this.#isLoading) {
+      [this.#path, this.#version, this.#isLoading] = [path, version, true];
+      void fetchJson(path).catch((error) => error).then((state) => {
+        this.#retryTime = state instanceof Error ? performance.now() + Resource.#RETRY_DELAY_MS : Infinity;
+        [this.#state, this.#isLoading] = [state, false];
+        this.#onChange();
+      });
+    }
+    return this.#state;
+  }
 }

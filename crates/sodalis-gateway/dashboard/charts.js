@@ -28,15 +28,16 @@ function createChart(className, width, shapes) {
   return createShape("svg", { class: className, viewBox, preserveAspectRatio: "none" }, ...shapes);
 }
 
-/** @param {{fraction: number, className: string, label: string, onSelect: () => void}[]} bars */
+/** @param {{fraction: number, className: string, label: string, href: string}[]} bars */
 export function createBarChart(bars) {
   const width = Math.max(bars.length, MIN_BAR_COUNT);
-  const shapes = bars.map(({ fraction, className, label, onSelect }, index) => {
+  const shapes = bars.map(({ fraction, className, label, href }, index) => {
     const height = HEIGHT * Math.max(fraction, 0.04);
     const geometry = { x: width - bars.length + index + 0.1, y: HEIGHT - height, width: 0.8, height };
-    const shape = createShape("rect", { class: className, ...geometry }, createShape("title", {}, label));
-    shape.addEventListener("click", onSelect);
-    return shape;
+    // The whole column is the link, however short its bar. The keyboard has the buttons below the chart.
+    const column = createShape("rect", { class: "column", x: geometry.x - 0.1, width: 1, height: HEIGHT });
+    const bar = createShape("rect", { class: className, ...geometry });
+    return createShape("a", { href, tabindex: -1 }, createShape("title", {}, label), column, bar);
   });
   return createChart("bars", width, shapes);
 }

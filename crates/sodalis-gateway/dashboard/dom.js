@@ -17,28 +17,80 @@ export function getElement(id, type) {
 }
 
 /**
+ * Changes only the nodes that differ, which preserves the focus, selections and tooltips.
  * @param {string} id
  * @param {Content[]} children
  */
 export function setContent(id, ...children) {
-  getElement(id, HTMLElement).replaceChildren(...children);
+  patchChildren(getElement(id, HTMLElement), createElement("div", "", ...children));
+}
+
+/**
+ * Like `setContent`, but it waits while the user has selected text inside the element.
+ * @param {string} id
+ * @param {Content[]} children
+ */
+export function setSelectableContent(id, ...children) {
+  const selection = document.getSelection();
+  const range = selection && !selection.isCollapsed ? selection.getRangeAt(0) : undefined;
+  if (!range || !getElement(id, HTMLElement).contains(range.commonAncestorContainer)) {
+    setContent(id, ...children);
+  }
+}
+
+/**
+ * @param {Element} current
+ * @param {Element} expected
+ */
+function patchChildren(current, expected) {
+  const [oldNodes, newNodes] = [[...current.childNodes], [...expected.childNodes]];
+  oldNodes.slice(newNodes.length).forEach((node) => node.remove());
+  for (const [index, node] of newNodes.entries()) {
+    const old = oldNodes[index];
+    if (!old) {
+      current.append(node);
+    } else if (old instanceof Element && node instanceof Element && old.tagName === node.tagName) {
+      patchAttributes(old, node);
+      patchChildren(old, node);
+    } else if (!old.isEqualNode(node)) {
+      old.replaceWith(node);
+    }
+  }
+}
+
+/**
+ * @param {Element} current
+ * @param {Element} expected
+ */
+function patchAttributes(current, expected) {
+  for (const name of new Set([...current.getAttributeNames(), ...expected.getAttributeNames()])) {
+    const value = expected.getAttribute(name);
+    // The user sets `open` on a `details` element.
+    if (value === null && name !== "open") {
+      current.removeAttribute(name);
+    } else if (value !== null && value !== current.getAttribute(name)) {
+      current.setAttribute(name, value);
+    }
+  }
 }
 
 /**
  * @param {string} tagName
- * @param {string} className
+ * @param {string | Record<string, string>} attributes A string is the class.
  * @param {Content[]} children
  */
-export function createElement(tagName, className, ...children) {
+export function createElement(tagName, attributes, ...children) {
   const element = document.createElement(tagName);
-  element.className = className;
+  for (const [name, value] of Object.entries(typeof attributes === "string" ? { class: attributes } : attributes)) {
+    element.setAttribute(name, value);
+  }
   element.append(...children);
   return element;
 }
 
-/** @param {string} text */
-export function createNote(text) {
-  return createElement("p", "note", text);
+/** @param {Content[]} children */
+export function createNote(...children) {
+  return createElement("p", "note", ...children);
 }
 
 /**
@@ -47,6 +99,28 @@ export function createNote(text) {
  */
 export function createTag(text, className = "") {
   return createElement("span", `tag ${className}`, text);
+}
+
+/**
+ * Returns the first `visibleCount` of `items`, and the rest in an element that the user can open.
+ * @param {Content[]} items
+ * @param {number} visibleCount
+ */
+export function createExpandableList(items, visibleCount) {
+  const spaced = items.flatMap((item) => [item, " "]);
+  const rest = spaced.splice(2 * visibleCount);
+  if (rest.length > 0) {
+    spaced.push(createElement("details", "", createElement("summary", "", `and ${rest.length / 2} more`), ...rest));
+  }
+  return createElement("span", "", ...spaced);
+}
+
+/**
+ * Returns the content for a `Resource` that has no value: its error, or that it is loading.
+ * @param {Error | undefined} state
+ */
+export function createPlaceholder(state) {
+  return state ? createElement("p", "bad", state.message) : createNote("Loading…");
 }
 
 /**
@@ -62,25 +136,8 @@ export function createTable(items, columns, emptyText) {
   }
   const headings = columns.map(([heading, className]) =>
     createElement("th", className === "number" ? className : "", heading));
-  const rows = items.map((item) => {
-    const cells = columns.map(([, className, createCell]) => createElement("td", className, createCell(item)));
-    return createElement("tr", "", ...cells);
-  });
+  const rows = items.map((item) => createElement("tr", "", ...columns.map(([heading, className, createCell]) =>
+    createElement("td", { class: className, "data-label": heading }, createCell(item)))));
   const head = createElement("thead", "", createElement("tr", "", ...headings));
-  return createElement("table", "", head, createElement("tbody", "", ...rows));
-}
-
-/** @param {number} count */
-export function formatCount(count) {
-  return count.toLocaleString("en-US");
-}
-
-/** @param {number} milliseconds */
-export function formatSeconds(milliseconds) {
-  return `${(milliseconds / 1000).toFixed(2)} s`;
-}
-
-/** @param {string} timestamp RFC 3339, in UTC. */
-export function formatTime(timestamp) {
-  return `${timestamp.slice(11, 19)} UTC`;
+  return createElement("table", columns.length > 4 ? "wide" : "", head, createElement("tbody", "", ...rows));
 }

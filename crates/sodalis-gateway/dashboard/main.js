@@ -1,39 +1,85 @@
-// Polls the gateway's status, and asks for the API token if the gateway needs one.
+// Polls the gateway's status, renders the page from it, and asks for the API token if necessary.
 
-import { fetchStatus, storeToken, UnauthorizedError } from "./api.js";
+import { listAlerts } from "./alerts.js";
+import { fetchJson, hasToken, storeToken, UnauthorizedError } from "./api.js";
 import { createElement, getElement, setContent } from "./dom.js";
+import { EpochPanel } from "./epoch-panel.js";
+import { ExemptionEditor } from "./exemptions.js";
+import { formatTime } from "./format.js";
+import { ListPanel } from "./lists.js";
 import { renderOverview } from "./overview.js";
 import { renderPrivateView } from "./private-view.js";
-import { SourceTable } from "./sources.js";
+import { VerdictPanel } from "./verdict.js";
+
+/** @import { Status } from "./types.js" */
 
 const POLL_INTERVAL_MS = 1000;
+const STATUS_TIMEOUT_MS = 4000;
 
 const loginForm = getElement("login", HTMLFormElement);
-const sourceTable = new SourceTable();
+const tokenInput = getElement("token", HTMLInputElement);
+const signOutButton = getElement("sign-out", HTMLButtonElement);
+const exemptionEditor = new ExemptionEditor(renderPage);
+const epochPanel = new EpochPanel(renderPage);
+const listPanel = new ListPanel(renderPage);
+const verdictPanel = new VerdictPanel(renderPage);
+
+/** @type {Status | undefined} The last status that arrived. */
+let status;
+/** @type {Error | undefined} Why no newer one did. */
+let statusError;
+let pollTimer = 0;
+
+function renderPage() {
+  const needsToken = statusError instanceof UnauthorizedError;
+  loginForm.hidden = !needsToken;
+  signOutButton.hidden = needsToken || !hasToken();
+  getElement("content", HTMLElement).hidden = needsToken || !status;
+  document.body.classList.toggle("outdated", Boolean(statusError));
+  if (statusError) {
+    const age = status && !needsToken ? ` This page is out of date: it shows the state at ${formatTime(status.time)}.` : "";
+    setContent("alerts", createElement("div", needsToken ? "warning" : "bad", statusError.message + age));
+  } else if (status) {
+    setContent("alerts", ...listAlerts(status));
+    renderOverview(status);
+    renderPrivateView(status);
+    epochPanel.renderStatus(status);
+    // The blocklist and the allowlist are requested again whenever this value changes.
+    const version = JSON.stringify([status.blocklist, status.epochs.at(-1)?.epoch, exemptionEditor.changeCount]);
+    listPanel.renderStatus(status, version);
+    // The history follows a result after a moment, so it is also requested every 10 s.
+    verdictPanel.renderStatus(status, version + status.time.slice(0, 18));
+  }
+}
 
 async function pollStatus() {
-  try {
-    const status = await fetchStatus();
-    getElement("content", HTMLElement).hidden = false;
-    renderOverview(status, (epoch) => sourceTable.selectEpoch(epoch));
-    renderPrivateView(status);
-    sourceTable.updateEpochs(status.epochs);
-  } catch (error) {
-    if (error instanceof UnauthorizedError) {
-      setContent("alerts", createElement("p", "warning", error.message));
-      loginForm.hidden = false;
-      return;
-    }
-    setContent("alerts", createElement("p", "bad", `This page is out of date. ${error}`));
+  const response = await fetchJson("v1/status", { timeoutMs: STATUS_TIMEOUT_MS }).catch((error) => error);
+  [status, statusError] = response instanceof Error ? [status, response] : [response, undefined];
+  clearTimeout(pollTimer);
+  if (!(statusError instanceof UnauthorizedError)) {
+    pollTimer = window.setTimeout(pollStatus, POLL_INTERVAL_MS);
   }
-  setTimeout(pollStatus, POLL_INTERVAL_MS);
+  renderPage();
+}
+
+/** @param {string} token */
+function changeToken(token) {
+  storeToken(token);
+  tokenInput.value = "";
+  void pollStatus();
 }
 
 loginForm.addEventListener("submit", (event) => {
   event.preventDefault();
-  storeToken(getElement("token", HTMLInputElement).value.trim());
-  loginForm.hidden = true;
-  void pollStatus();
+  changeToken(tokenInput.value.trim());
+});
+signOutButton.addEventListener("click", () => changeToken(""));
+window.addEventListener("hashchange", () => {
+  // A selection would keep the previous view's table on display.
+  if (!document.getSelection()?.isCollapsed) {
+    document.getSelection()?.empty();
+  }
+  renderPage();
 });
 
 void pollStatus();

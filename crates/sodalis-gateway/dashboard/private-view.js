@@ -1,8 +1,9 @@
 // What only this member knows. None of it needs the consortium.
 
-import { createElement, createNote, createTable, createTag, formatCount, formatTime, setContent } from "./dom.js";
+import { createElement, createNote, createTable, createTag, setContent } from "./dom.js";
+import { formatBytes, formatCount, formatPercentage, formatTime } from "./format.js";
 
-/** @import { Status } from "./api.js" */
+/** @import { BlocklistSummary, Status } from "./types.js" */
 
 const MAX_ROW_COUNT = 50;
 const SILENCE_MS = 60_000;
@@ -10,29 +11,52 @@ const SILENCE_MS = 60_000;
 /** @param {Status} status */
 export function renderPrivateView(status) {
   renderExporters(status);
+  const hasFlows = status.intake.epoch !== null && listExporters(status).some(({ isSilent }) => !isSilent);
   const floods = status.intake.evidence.flooded_destinations;
   setContent("floods", createTable(floods.slice(0, MAX_ROW_COUNT), [
     ["Destination", "address", (flood) => flood.prefix],
     ["Vector", "", (flood) => flood.vector],
     ["Packets/s", "number", (flood) => formatCount(flood.packets_per_second)],
-  ], "None in the last epoch."));
+  ], hasFlows ? "None in the last epoch." : "Unknown: the last epoch had no flows."));
   renderBlocklist(status);
 }
 
-/** @param {Status} status */
-function renderExporters({ intake, time, detection_warnings }) {
+/**
+ * Returns the exporters of all collectors, the silent ones first.
+ * @param {Status} status
+ */
+export function listExporters({ intake, time }) {
   const exporters = intake.collectors.flatMap((collector) =>
-    collector.health.listeners.flatMap((listener) => listener.exporters).map((exporter) => ({
-      ...exporter,
-      collector: collector.name,
-      silentMs: Math.max(collector.silent_millis, Date.parse(time) - exporter.last_arrival_unix_millis),
-    })));
-  // The limit on rows must not hide a silent exporter.
-  exporters.sort((first, second) => Number(second.silentMs > SILENCE_MS) - Number(first.silentMs > SILENCE_MS));
-  const table = createTable(exporters.slice(0, MAX_ROW_COUNT), [
+    collector.health.listeners.flatMap((listener) => listener.exporters).map((exporter) => {
+      const silentMs = Math.max(collector.silent_millis, Date.parse(time) - exporter.last_arrival_unix_millis);
+      return { ...exporter, collector: collector.name, silentMs, isSilent: silentMs > SILENCE_MS };
+    }));
+  return exporters.sort((first, second) => Number(second.isSilent) - Number(first.isSilent));
+}
+
+/**
+ * Returns whether the list is empty for lack of results, and not because nothing is listed.
+ * @param {BlocklistSummary} blocklist
+ */
+export function isUnknown({ stale, entry_count, protected_count }) {
+  return stale && entry_count + protected_count === 0;
+}
+
+/** @param {Status} status */
+export function describeEnforcement({ blocklist, blocklist_outputs }) {
+  if (blocklist_outputs.some((output) => output.blocklist && output.blocklist.enforce !== blocklist?.enforce)) {
+    return "enforced by some outputs";
+  }
+  return blocklist?.enforce ? "enforced" : "dry run";
+}
+
+/** @param {Status} status */
+function renderExporters(status) {
+  const { intake, detection_warnings } = status;
+  const table = createTable(listExporters(status).slice(0, MAX_ROW_COUNT), [
     ["Exporter", "address", (exporter) => exporter.address],
     ["Collector", "", (exporter) => exporter.collector],
-    ["State", "", ({ silentMs }) => silentMs > SILENCE_MS
+    ["State", "", ({ silentMs, isSilent }) => isSilent
       ? createTag(`silent for ${formatCount(Math.round(silentMs / 1000))} s`, "bad")
       : createTag("sending", "good")],
     ["Sampling", "number", ({ sampling_interval }) => sampling_interval ? `1:${sampling_interval}` : "unknown"],
@@ -45,38 +69,40 @@ function renderExporters({ intake, time, detection_warnings }) {
 }
 
 /** @param {Status} status */
-function renderBlocklist({ blocklist, blocklist_impact: impact, blocklist_outputs }) {
+function renderBlocklist(status) {
+  const { blocklist, blocklist_impact: impact, blocklist_value: value } = status;
   if (!blocklist) {
     setContent("blocklist", createNote("The gateway is reading its ledger."));
     return;
   }
   const impactLabel = blocklist.enforce ? "From blocked sources" : "Would drop";
+  const lead = value.median_lead_seconds === null ? "" : ` (median ${formatCount(value.median_lead_seconds)} s)`;
   /** @type {[string, string][]} */
   const figures = [
-    ["Listed", formatCount(blocklist.entry_count)],
+    ["Listed", isUnknown(blocklist) ? "unknown" : formatCount(blocklist.entry_count)],
+    ["Never reported by this member", formatCount(value.unreported_count)],
+    [`Listed before its first report${lead}`, formatCount(value.listed_first_count)],
     ["Released but protected", formatCount(blocklist.protected_count)],
     ["Over the size limit", formatCount(blocklist.omitted_count)],
-    [`${impactLabel}, packets`, formatShare(impact.blocked_packets, impact.packets)],
-    [`${impactLabel}, bytes`, formatShare(impact.blocked_bytes, impact.bytes)],
+    [`${impactLabel}, packets`, formatShare(impact.blocked_packets, impact.packets, formatCount)],
+    [`${impactLabel}, bytes`, formatShare(impact.blocked_bytes, impact.bytes, formatBytes)],
   ];
   const table = createTable(figures, [
-    [blocklist.enforce ? "Enforced" : "Dry run: nothing is dropped", "", ([label]) => label],
-    ["", "number", ([, value]) => value],
+    [`Mode: ${describeEnforcement(status)}`, "", ([label]) => label],
+    ["", "number", ([, text]) => text],
   ], "");
-  const outputs = blocklist_outputs.map(({ path, updated, error }) => error
-    ? createElement("p", "note bad", `${path}: ${error}`)
-    : createNote(`${path}: ${updated ? `updated at ${formatTime(updated)}` : "not written yet"}`));
+  const outputs = status.blocklist_outputs.map(({ path, updated, blocklist: written, error }) => {
+    const update = updated && written && `${formatCount(written.entry_count)} entries at ${formatTime(updated)}`;
+    return createElement("p", error ? "note bad" : "note", `${path}: ${error ?? update ?? "not written yet"}`);
+  });
   setContent("blocklist", table, createNote(`Shares of all own traffic in the last ${impact.seconds} s.`), ...outputs);
 }
 
 /**
  * @param {number} part
  * @param {number} total
+ * @param {(value: number) => string} formatValue
  */
-function formatShare(part, total) {
-  if (total === 0) {
-    return "no traffic";
-  }
-  const percentage = (100 * part / total).toLocaleString("en-US", { maximumSignificantDigits: 2 });
-  return `${part.toLocaleString("en-US", { notation: "compact" })} (${percentage}%)`;
+function formatShare(part, total, formatValue) {
+  return total === 0 ? "no traffic" : `${formatValue(part)} (${formatPercentage(part, total)})`;
 }

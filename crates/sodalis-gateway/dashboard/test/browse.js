@@ -1,21 +1,29 @@
-// Drives the dashboard in headless Chromium. `crates/sodalis/tests/gateway/dashboard.rs` starts the
-// gateway, and passes the browser's path, the gateway's URL and its token.
+// Runs one scenario in headless Chromium, through a reverse proxy that the scenario can break.
+// `crates/sodalis/tests/gateway/dashboard.rs` starts the gateway, and performs each step that the
+// scenario names on standard output.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { chromium } from "playwright-core";
 
-const [executablePath, url, token] = process.argv.slice(2);
-assert(executablePath && url && token, "usage: browse.js CHROMIUM URL TOKEN");
+import { ReverseProxy } from "./proxy.js";
+import * as scenarios from "./scenarios.js";
 
+const [executablePath, gatewayUrl, token, scenarioName] = process.argv.slice(2);
+const scenario = Object.entries(scenarios).find(([name]) => name === scenarioName)?.[1];
+assert(executablePath && gatewayUrl && token && scenario, "usage: browse.js CHROMIUM URL TOKEN SCENARIO");
+
+const proxy = new ReverseProxy(gatewayUrl);
+const url = await proxy.startListening();
 const browser = await chromium.launch({ executablePath });
+const page = await browser.newPage();
 try {
-  const page = await browser.newPage();
   page.setDefaultTimeout(120_000);
   /** @type {string[]} */
   const faults = [];
   page.on("pageerror", (error) => faults.push(error.message));
   page.on("console", (message) => {
-    if (message.type() === "error" && !/status of 40[01]/.test(message.text())) {
+    if (message.type() === "error" && !message.text().startsWith("Failed to load resource")) {
       faults.push(message.text());
     }
   });
@@ -24,46 +32,26 @@ try {
       faults.push(`outside request to ${request.url()}`);
     }
   });
-  /** @type {(selector: string, text: string | RegExp) => Promise<void>} */
-  const waitForText = (selector, hasText) => page.locator(selector, { hasText }).waitFor();
-
   await page.goto(url);
-  await waitForText("#alerts", "needs its API token");
-  await page.fill("#token", "wrong");
-  await page.click("#login button");
-  await waitForText("#alerts", "The token is wrong");
-  await page.fill("#token", token);
-  await page.click("#login button");
-
-  // No group is reachable, and the private view works.
-  await waitForText("#groups", "group a: unreachable");
-  await waitForText("#floods", /198\.18\.0\.0\/24\s*ntp/);
-  await waitForText("#exporters", "127.0.0.1");
-  await waitForText("#blocklist", "Dry run");
-  await waitForText("#alerts", "<img src=x onerror=alert(1)>");
-  assert.equal(await page.locator("img").count(), 0);
-
-  await waitForText("#figures", "1,000,000");
-  await waitForText("#services", /telnet\s*999,999/);
-  await waitForText("#page", "1–12 of 1,000,000");
-  assert.equal(await page.locator("#sources tbody tr").count(), 12);
-  await page.click("#next");
-  await waitForText("#page", "13–24 of 1,000,000");
-  await page.fill("#search", "12.34");
-  await waitForText("#page", "1–12 of 256");
-  await page.fill("#search", "12.34.56.78");
-  await waitForText("#page", "1–1 of 1");
-  await waitForText("#sources", "12.34.56.0/24");
-  await page.fill("#search", "<b>bold</b>");
-  await waitForText("#sources", "\"<b>bold</b>\" is not an address or prefix");
-  await page.fill("#search", "");
-  await page.selectOption("#vector", "ntp");
-  await waitForText("#sources", /11\.0\.0\.0\/24.*flood/);
-  await waitForText("#page", "1–1 of 1");
-
-  await page.locator("#latency rect.failed").dispatchEvent("click");
-  await waitForText("#sources", "The epoch is failed, so its sources are unknown.");
+  await scenario({
+    page,
+    proxy,
+    waitForText: (selector, hasText) => page.locator(selector, { hasText }).waitFor(),
+    signIn: async (text = token) => {
+      await page.fill("#token", text);
+      await page.press("#token", "Enter");
+    },
+    runStep: async (name) => {
+      console.log(name);
+      await once(process.stdin, "data");
+    },
+  });
   assert.deepEqual(faults, []);
+} catch (error) {
+  console.error(await page.innerText("body"));
+  throw error;
 } finally {
   await browser.close();
+  proxy.stopListening();
+  process.stdin.destroy();
 }

@@ -13,22 +13,34 @@ const HTML: &str = "text/html; charset=utf-8";
 const CSS: &str = "text/css; charset=utf-8";
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
+macro_rules! include_script {
+    ($name:literal) => {
+        (concat!("/", $name), JAVASCRIPT, include_str!(concat!("../../dashboard/", $name)))
+    };
+}
+
 /// The path, content type and contents of each file.
-const ASSETS: [(&str, &str, &str); 10] = [
+const ASSETS: &[(&str, &str, &str)] = &[
     ("/", HTML, include_str!("../../dashboard/index.html")),
     ("/style.css", CSS, include_str!("../../dashboard/style.css")),
-    ("/api.js", JAVASCRIPT, include_str!("../../dashboard/api.js")),
-    ("/charts.js", JAVASCRIPT, include_str!("../../dashboard/charts.js")),
-    ("/dom.js", JAVASCRIPT, include_str!("../../dashboard/dom.js")),
-    ("/main.js", JAVASCRIPT, include_str!("../../dashboard/main.js")),
-    ("/overview.js", JAVASCRIPT, include_str!("../../dashboard/overview.js")),
-    ("/private-view.js", JAVASCRIPT, include_str!("../../dashboard/private-view.js")),
-    ("/sources.js", JAVASCRIPT, include_str!("../../dashboard/sources.js")),
+    include_script!("alerts.js"),
+    include_script!("api.js"),
+    include_script!("charts.js"),
+    include_script!("dom.js"),
+    include_script!("epoch-panel.js"),
+    include_script!("exemptions.js"),
+    include_script!("format.js"),
+    include_script!("lists.js"),
+    include_script!("main.js"),
+    include_script!("overview.js"),
+    include_script!("private-view.js"),
+    include_script!("verdict.js"),
+    include_script!("view.js"),
     ("/openapi.yaml", "application/yaml", include_str!("openapi.yaml")),
 ];
 
 pub fn create_asset_router() -> Router {
-    ASSETS.into_iter().fold(Router::new(), |router, (path, content_type, contents)| {
+    ASSETS.iter().fold(Router::new(), |router, &(path, content_type, contents)| {
         let headers = [
             (header::CONTENT_TYPE, content_type),
             (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),

@@ -4,7 +4,8 @@ info:
   version: "1"
   description: >-
     Serves only results that the gateway has verified. A token is needed unless
-    `allow_unauthenticated_api` is set. Clients must ignore unknown response fields.
+    `allow_unauthenticated_api` is set; the read-only one gets 403 for methods other than GET
+    and HEAD. Any request can get 503 with `Retry-After`. Clients must ignore unknown response fields.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
   - url: /
@@ -47,17 +48,15 @@ paths:
       summary: One page of a result's sources
       parameters:
         - $ref: "#/components/parameters/epoch"
-        - name: search
-          in: query
-          description: An address, a prefix, or the leading octets or groups of an address.
-          schema: { type: string }
-        - { name: kind, in: query, schema: { $ref: "#/components/schemas/Kind" } }
-        - { name: service, in: query, schema: { type: string }, example: telnet }
-        - { name: vector, in: query, schema: { type: string }, example: ntp }
-        - { name: min_members, in: query, schema: { type: integer, minimum: 0, maximum: 65535 } }
-        - { name: order, in: query, schema: { enum: [address, weight], default: address } }
-        - { name: offset, in: query, schema: { type: integer, minimum: 0, default: 0 } }
-        - { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 1000, default: 100 } }
+        - $ref: "#/components/parameters/search"
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/service"
+        - $ref: "#/components/parameters/vector"
+        - $ref: "#/components/parameters/action"
+        - $ref: "#/components/parameters/minMembers"
+        - $ref: "#/components/parameters/order"
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/pageLimit"
       responses:
         "200":
           description: The page.
@@ -65,13 +64,56 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [epoch, status, source_count, match_count, sources]
+                allOf: [{ $ref: "#/components/schemas/Summary" }]
+                required: [absent_members, activity, source_count, match_count, sources]
                 properties:
-                  epoch: { type: integer }
-                  status: { $ref: "#/components/schemas/Status" }
+                  absent_members: { $ref: "#/components/schemas/Strings" }
+                  activity: { type: object }
                   source_count: { type: integer }
                   match_count: { type: integer }
                   sources: { type: array, items: { $ref: "#/components/schemas/Source" } }
+        default: { $ref: "#/components/responses/error" }
+  /v1/epochs/{epoch}/sources.csv:
+    get:
+      operationId: exportSources
+      summary: All matching sources of a published result
+      parameters:
+        - $ref: "#/components/parameters/epoch"
+        - $ref: "#/components/parameters/search"
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/service"
+        - $ref: "#/components/parameters/vector"
+        - $ref: "#/components/parameters/action"
+        - $ref: "#/components/parameters/minMembers"
+      responses:
+        "200": { description: One row a source., content: { text/csv: { schema: { type: string } } } }
+        default: { $ref: "#/components/responses/error" }
+  /v1/events:
+    get:
+      operationId: listEvents
+      summary: Retained events in order, one JSON object a line
+      parameters:
+        - $ref: "#/components/parameters/afterEvent"
+        - $ref: "#/components/parameters/since"
+      responses:
+        "200":
+          description: The events.
+          content: { application/x-ndjson: { schema: { $ref: "#/components/schemas/Event" } } }
+        "410": { $ref: "#/components/responses/eventsDeleted" }
+        default: { $ref: "#/components/responses/error" }
+  /v1/events/stream:
+    get:
+      operationId: streamEvents
+      summary: Retained events and then new ones, as server-sent events
+      parameters:
+        - { name: Last-Event-ID, in: header, schema: { type: integer, minimum: 0 } }
+        - $ref: "#/components/parameters/afterEvent"
+        - $ref: "#/components/parameters/since"
+      responses:
+        "200":
+          description: Each `data` is an Event.
+          content: { text/event-stream: { schema: { type: string } } }
+        "410": { $ref: "#/components/responses/eventsDeleted" }
         default: { $ref: "#/components/responses/error" }
   /v1/stream:
     get:
@@ -146,15 +188,24 @@ paths:
       parameters:
         - name: format
           in: query
-          schema: { enum: [json, text, nftables, bird, flowspec], default: json }
+          schema: { enum: [json, csv, misp, text, nftables, bird, flowspec], default: json }
+        - { name: max_entries, in: query, schema: { type: integer, minimum: 1 } }
+        - $ref: "#/components/parameters/search"
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/service"
+        - $ref: "#/components/parameters/vector"
+        - $ref: "#/components/parameters/action"
+        - $ref: "#/components/parameters/minMembers"
       responses:
         "200":
           description: The blocklist.
           headers:
+            Sodalis-Enforce: { description: False in a dry run., schema: { type: boolean } }
             Sodalis-Stale:
               description: Whether the newest epoch is failed, withheld or overdue.
               schema: { type: boolean }
           content:
+            text/csv: { schema: { type: string } }
             text/plain: { schema: { type: string } }
             application/json:
               schema:
@@ -167,12 +218,67 @@ paths:
           description: The list is unknown, not empty. Keep the previous one.
           content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
         default: { $ref: "#/components/responses/error" }
+  /v1/blocklist/entries:
+    get:
+      operationId: searchBlocklist
+      summary: One page of the blocklist
+      parameters:
+        - $ref: "#/components/parameters/search"
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/service"
+        - $ref: "#/components/parameters/vector"
+        - $ref: "#/components/parameters/action"
+        - $ref: "#/components/parameters/minMembers"
+        - $ref: "#/components/parameters/order"
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/pageLimit"
+      responses:
+        "200":
+          description: The page.
+          content:
+            application/json:
+              schema:
+                allOf: [{ $ref: "#/components/schemas/BlocklistSummary" }]
+                required: [match_count, entries]
+                properties:
+                  match_count: { type: integer }
+                  entries: { type: array, items: { $ref: "#/components/schemas/BlocklistEntry" } }
+        default: { $ref: "#/components/responses/error" }
+  /v1/misp/{file}:
+    get:
+      operationId: getMispFile
+      summary: The blocklist as a MISP feed
+      parameters:
+        - { name: file, in: path, required: true, schema: { type: string }, example: manifest.json }
+      responses:
+        "200":
+          description: The manifest, or the event `UUID.json` that it names.
+          content: { application/json: { schema: { type: object } } }
+        default: { $ref: "#/components/responses/error" }
+  /v1/decisions:
+    get:
+      operationId: listDecisions
+      summary: The enforced blocks, for CrowdSec bouncers in live mode
+      parameters:
+        - { name: ip, in: query, description: Selects the bans that contain it., schema: { type: string } }
+        - { name: range, in: query, description: The same for a prefix., schema: { type: string } }
+        - { name: contains, in: query, description: False selects the bans inside it., schema: { type: boolean } }
+        - { name: value, in: query, description: Selects exactly this ban., schema: { type: string } }
+        - $ref: "#/components/parameters/decisionFilter"
+      responses:
+        "200":
+          description: The bans, or null if there is none.
+          content:
+            application/json:
+              schema: { anyOf: [{ $ref: "#/components/schemas/Decisions" }, { type: "null" }] }
+        default: { $ref: "#/components/responses/error" }
   /v1/decisions/stream:
     get:
       operationId: streamDecisions
       summary: Changes of the enforced blocks, for CrowdSec bouncers
       parameters:
         - { name: startup, in: query, description: Returns all bans., schema: { type: boolean } }
+        - $ref: "#/components/parameters/decisionFilter"
       responses:
         "200":
           description: The changes since 30 s before the last request with this address and `User-Agent`.
@@ -204,15 +310,24 @@ paths:
         content:
           application/json:
             schema:
-              type: object
-              required: [prefix, reason]
-              additionalProperties: false
-              properties:
-                prefix: { type: string, description: An address or a prefix. }
-                reason: { type: string, minLength: 1, maxLength: 500 }
-                expires_in_seconds: { type: [integer, "null"], minimum: 1, maximum: 4294967295 }
+              $ref: "#/components/schemas/AllowlistRequest"
       responses:
         "200": { $ref: "#/components/responses/allowlistEntry" }
+        default: { $ref: "#/components/responses/error" }
+    patch:
+      operationId: extendAllowlist
+      summary: Adds all of several entries, or none
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: array, items: { $ref: "#/components/schemas/AllowlistRequest" } }
+      responses:
+        "200":
+          description: The added entries.
+          content:
+            application/json:
+              schema: { type: array, items: { $ref: "#/components/schemas/AllowlistEntry" } }
         default: { $ref: "#/components/responses/error" }
   /v1/allowlist/{prefix}:
     delete:
@@ -228,10 +343,10 @@ paths:
       operationId: explainAddress
       summary: The signed epochs, own evidence and policy that concern an address
       parameters:
-        - { name: address, in: path, required: true, schema: { type: string }, example: 203.0.113.7 }
+        - $ref: "#/components/parameters/address"
         - name: epochs
           in: query
-          description: How many of the newest epochs to search. The default is the expiry period.
+          description: How many of the newest epochs to search. The default is the expiry period, or 48 MiB of results.
           schema: { type: integer, minimum: 0, maximum: 86400 }
       responses:
         "200":
@@ -240,7 +355,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [address, host, searched_epoch_count, releases, own_evidence, policy]
+                required: [address, host, searched_epoch_count, releases, own_evidence, policy, history]
                 properties:
                   address: { type: string }
                   host: { type: string }
@@ -255,6 +370,7 @@ paths:
                         hash: { type: string }
                         signed_by: { $ref: "#/components/schemas/Strings" }
                         source: { $ref: "#/components/schemas/Source" }
+                  history: { $ref: "#/components/schemas/History" }
                   own_evidence:
                     type: object
                     properties:
@@ -264,8 +380,21 @@ paths:
                     type: object
                     properties:
                       entry: { anyOf: [{ $ref: "#/components/schemas/BlocklistEntry" }, { type: "null" }] }
+                      entry_count: { type: integer, description: The entries that overlap the host. }
+                      entries: { type: array, maxItems: 100, items: { $ref: "#/components/schemas/BlocklistEntry" } }
                       protections: { type: array, items: { type: object, required: [prefix, reason] } }
                       allowlist: { type: array, items: { $ref: "#/components/schemas/AllowlistEntry" } }
+        default: { $ref: "#/components/responses/error" }
+  /v1/history/{address}:
+    get:
+      operationId: getHistory
+      summary: When, how often and why an address or prefix was released
+      parameters:
+        - $ref: "#/components/parameters/address"
+      responses:
+        "200":
+          description: The history.
+          content: { application/json: { schema: { $ref: "#/components/schemas/History" } } }
         default: { $ref: "#/components/responses/error" }
   /v1/status:
     get:
@@ -290,6 +419,12 @@ paths:
                     type: object
                     description: Estimated own traffic, and the part of it from blocked sources.
                     required: [seconds, packets, bytes, blocked_packets, blocked_bytes]
+                  blocklist_value:
+                    type: object
+                    required: [entry_count, unreported_count, listed_first_count, median_lead_seconds]
+                  blocklist_outputs: { type: array, items: { type: object, required: [path, updated, blocklist, error] } }
+                  webhooks: { type: array, items: { type: object, required: [name, error] } }
+                  problems: { type: array, items: { type: object, required: [kind, message, is_critical] } }
                   intake: { type: object, description: "Collectors, exporters and own evidence." }
         default: { $ref: "#/components/responses/error" }
   /metrics:
@@ -321,6 +456,40 @@ components:
       schema: { type: string, pattern: "^([0-9]+|latest)$" }
       example: latest
     after: { name: after, in: query, description: An epoch., schema: { type: integer, minimum: 0 } }
+    afterEvent: { name: after, in: query, description: An event id., schema: { type: integer, minimum: 0 } }
+    since:
+      name: since
+      in: query
+      description: An RFC 3339 time, a UTC date, or Unix seconds. `after` takes precedence.
+      schema: { type: string }
+    address:
+      name: address
+      in: path
+      required: true
+      description: An address, or a prefix up to an IPv4 /8 or an IPv6 /16.
+      schema: { type: string }
+      example: 203.0.113.7
+    search:
+      name: search
+      in: query
+      description: An address, a prefix, or the leading octets or groups of an address.
+      schema: { type: string }
+    kind: { name: kind, in: query, schema: { $ref: "#/components/schemas/Kind" } }
+    service: { name: service, in: query, schema: { type: string }, example: telnet }
+    vector: { name: vector, in: query, schema: { type: string }, example: ntp }
+    action: { name: action, in: query, schema: { enum: [block, rate_limit, monitor] } }
+    minMembers: { name: min_members, in: query, schema: { type: integer, minimum: 0, maximum: 65535 } }
+    order: { name: order, in: query, schema: { enum: [address, weight], default: address } }
+    offset: { name: offset, in: query, schema: { type: integer, minimum: 0, default: 0 } }
+    pageLimit: { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 1000, default: 100 } }
+    decisionFilter:
+      name: filter
+      in: query
+      description: Each parameter is a list separated by commas.
+      schema:
+        type: object
+        propertyNames: { enum: [scopes, origins, type, scenarios_containing, scenarios_not_containing] }
+        additionalProperties: { type: string }
     resultLimit:
       name: limit
       in: query
@@ -337,6 +506,9 @@ components:
       content:
         application/json: { schema: { $ref: "#/components/schemas/Error" } }
         text/plain: { schema: { type: string } }
+    eventsDeleted:
+      description: Events after that id have been deleted. Read from the beginning again.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     allowlistEntry:
       description: The entry. The change is durable, and the blocklist reflects it.
       content: { application/json: { schema: { $ref: "#/components/schemas/AllowlistEntry" } } }
@@ -354,6 +526,9 @@ components:
         status: { $ref: "#/components/schemas/Status" }
         reason: { type: string, description: Why the epoch failed. }
         contributors: { $ref: "#/components/schemas/Strings" }
+        partial_contributors:
+          $ref: "#/components/schemas/Strings"
+          description: The contributors that lacked records because of a start or an outage.
         hash: { type: string }
     Summary:
       allOf:
@@ -434,6 +609,7 @@ components:
         entry_count: { type: integer }
         protected_count: { type: integer }
         omitted_count: { type: integer }
+        filtered_count: { type: integer, description: Entries that a filter or policy excludes. }
     BlocklistEntry:
       type: object
       required: [prefix, action, expires, spoofable, reflector]
@@ -441,6 +617,8 @@ components:
         prefix: { type: string }
         action: { enum: [block, rate_limit, monitor] }
         expires: { type: string, format: date-time }
+        since: { type: string, format: date-time }
+        min_packets: { type: integer }
         first_epoch: { type: integer }
         last_epoch: { type: integer }
         min_members: { type: integer }
@@ -462,3 +640,49 @@ components:
         reason: { type: string }
         added: { type: string, format: date-time }
         expires: { type: [string, "null"], format: date-time }
+    AllowlistRequest:
+      type: object
+      required: [prefix, reason]
+      additionalProperties: false
+      properties:
+        prefix: { type: string, description: An address or a prefix. }
+        reason: { type: string, minLength: 1, maxLength: 500 }
+        expires_in_seconds: { type: [integer, "null"], minimum: 1, maximum: 4294967295 }
+    Event:
+      type: object
+      description: A `source_listed` or `source_changed` also has the fields of a BlocklistEntry.
+      required: [id, time, epoch, type]
+      properties:
+        id: { type: integer, format: int64 }
+        time: { type: string, format: date-time }
+        epoch: { type: integer }
+        type:
+          enum: [source_listed, source_changed, source_expired, flood_started, flood_ended, own_source_listed]
+        prefix: { type: string }
+        reason: { enum: [expired, policy] }
+        vector: { type: string }
+        min_packets_per_second: { type: integer }
+        spoofed: { type: boolean }
+    Releases:
+      type: [object, "null"]
+      required: [first_seen, last_seen, first_epoch, last_epoch, epoch_count, evidence]
+      properties:
+        prefix: { type: string, description: Absent in `total` and `days`. }
+        date: { type: string, format: date, description: Only in `days`. }
+        first_seen: { type: string, format: date-time }
+        last_seen: { type: string, format: date-time }
+        epoch_count: { type: integer, description: "Exact for a host, /24 or /48; else a lower bound." }
+        evidence: { type: object, required: [min_members, min_packets, kinds, vectors, services] }
+    History:
+      type: object
+      required: [prefix, searched, total, days, host_count, hosts, enclosing_source, neighbor_count, neighbors]
+      properties:
+        prefix: { type: string }
+        searched: { type: [object, "null"], required: [start, end] }
+        total: { $ref: "#/components/schemas/Releases" }
+        days: { type: array, items: { $ref: "#/components/schemas/Releases" } }
+        host_count: { type: integer }
+        hosts: { type: array, maxItems: 100, items: { $ref: "#/components/schemas/Releases" } }
+        enclosing_source: { $ref: "#/components/schemas/Releases" }
+        neighbor_count: { type: integer }
+        neighbors: { type: array, maxItems: 100, items: { $ref: "#/components/schemas/Releases" } }

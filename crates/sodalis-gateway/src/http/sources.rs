@@ -8,6 +8,7 @@ use axum::extract::{Path, State};
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use sodalis_blocklist::{Evidence, Format};
+use sodalis_protocol::Name;
 use sodalis_protocol::ledger::Status;
 use sodalis_sketch::{Activity, Source};
 
@@ -22,6 +23,7 @@ use crate::{EpochSummary, Gateway};
 pub struct SourcePage {
     #[serde(flatten)]
     summary: EpochSummary,
+    absent_members: Vec<Name>,
     activity: Activity,
     source_count: usize,
     match_count: usize,
@@ -42,7 +44,13 @@ pub async fn search_sources(
     let candidates = filter.select_range(&result.sources, |source| source.prefix);
     let (match_count, sources) =
         page.select_page(candidates, &filter.policy, |source| source.into())?;
+    let consortium = gateway.get_consortium();
+    let members = consortium.get_configuration(entry.epoch).members.keys();
+    let manifest = entry.outcome.get_manifest();
+    let is_absent =
+        |name: &&Name| manifest.is_some_and(|manifest| !manifest.contributors.contains_key(name));
     Ok(Json(SourcePage {
+        absent_members: members.filter(is_absent).cloned().collect(),
         summary: gateway.summarize_entry(&entry),
         activity: result.activity.clone(),
         source_count: result.sources.len(),

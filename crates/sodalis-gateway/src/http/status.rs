@@ -52,6 +52,8 @@ pub async fn get_status(State(frontend): State<Arc<Frontend>>) -> Json<GatewaySt
     let consortium = gateway.get_consortium();
     let configuration = consortium.get_configuration(gateway.get_current_epoch());
     let epochs = frontend.timeline.list_epochs();
+    // A guard in the literal below would still be held when `list_problems` takes the same lock.
+    let groups = gateway.group_health.lock().clone();
     let intake = frontend.intake.get_status();
     Json(GatewayStatus {
         member: gateway.member.clone(),
@@ -60,7 +62,7 @@ pub async fn get_status(State(frontend): State<Arc<Frontend>>) -> Json<GatewaySt
         members: configuration.members.keys().cloned().collect(),
         min_contributors: configuration.min_contributors,
         member_bands: list_member_bands(configuration),
-        groups: gateway.group_health.lock().clone(),
+        groups,
         activity: epochs.last().map(|newest| newest.activity.clone()).unwrap_or_default(),
         epochs,
         problems: gateway.list_problems(&frontend.intake),

@@ -5,6 +5,8 @@ mod benchmark;
 mod collectors;
 #[path = "../common/mod.rs"]
 mod common;
+#[path = "../common/daemon.rs"]
+mod daemon;
 mod demo;
 mod deployment;
 mod exporters;

@@ -1,41 +1,98 @@
-//! The dashboard in headless Chromium, at 1M sources.
+//! The dashboard in headless Chromium. `dashboard/test/scenarios.js` has the assertions.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
-use ipnet::IpNet;
 use sodalis_generator::FlowRecord;
-use sodalis_sketch::{Source, Vector};
+use sodalis_sketch::{Activity, Findings, Flood, Source, Vector};
 
 use crate::requirements::{find_program, require_or_skip};
 use crate::support::*;
 
-#[test]
-fn dashboard_works_in_a_browser_while_cut_off() {
+/// Starts a gateway with `settings`, lets `prepare` fill it, and runs the browser's `scenario`.
+fn run_scenario(scenario: &str, settings: &str, prepare: impl FnOnce(&TestGateway)) {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../sodalis-gateway/dashboard");
     let has_packages = directory.join("node_modules").is_dir().then_some(());
     let browser = require_or_skip(has_packages, "`npm ci` in crates/sodalis-gateway/dashboard")
         .and_then(|()| find_program("node"))
         .and_then(|_| find_program("chromium"));
     let Some(browser) = browser else { return };
-
-    let gateway = TestGateway::start_gateway("api_token_file = \"token\"");
-    gateway.fail_epoch();
-    let scanner = Source { hosts: Vec::new(), ..create_scanner("11.0.0.1") };
-    let scanners = (1..1_000_000).map(|index| {
-        let address = IpAddr::from(Ipv4Addr::from_bits((11 << 24) + (index << 8)));
-        Source { prefix: IpNet::new_assert(address, 24), ..scanner.clone() }
-    });
-    gateway.publish_sources(scanners.chain([create_flooder("11.0.0.1", &[Vector::Ntp])]).collect());
-    let flood = FlowRecord::new_udp([11, 0, 0, 1].into(), [198, 18, 0, 1].into(), 123, 50_000);
-    wait_until("the member detects the flood", || {
-        gateway.send_records(&[FlowRecord { packets: 1000, ..flood }]);
-        gateway.close_own_epoch();
-        gateway.intake.get_status().evidence.flooded_destinations.first().map(drop)
-    });
+    let gateway = TestGateway::start_gateway(settings);
+    prepare(&gateway);
 
     let mut command = Command::new("node");
-    command.arg(directory.join("test/browse.js")).arg(browser).args([&gateway.url, TOKEN]);
-    capture_output(&mut command).unwrap_or_else(|error| panic!("{error}"));
+    command.arg(directory.join("test/browse.js")).arg(browser).args([
+        &gateway.url,
+        &gateway.token,
+        scenario,
+    ]);
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    for step in BufReader::new(child.stdout.take().unwrap()).lines() {
+        match &*step.unwrap() {
+            "publish" => drop(gateway.publish_sources(create_scanners(30))),
+            "withhold" => drop(gateway.withhold_epoch()),
+            "fail" => drop(gateway.fail_epoch()),
+            "wait" => gateway.set_time(FIRST_EPOCH, 3600),
+            step => panic!("unknown step {step:?}"),
+        }
+        writeln!(child.stdin.as_ref().unwrap()).unwrap();
+    }
+    assert!(child.wait().unwrap().success(), "the scenario {scenario} failed");
+}
+
+fn create_flood_record() -> FlowRecord {
+    let record = FlowRecord::new_udp([11, 0, 0, 1].into(), [198, 18, 0, 1].into(), 123, 50_000);
+    FlowRecord { packets: 1000, ..record }
+}
+
+/// Publishes three hosts and a flood, a failed epoch, and then 30 other scanners.
+fn publish_three_epochs(gateway: &TestGateway) {
+    let hosts = ["12.0.0.7/32", "12.0.0.8/32", "12.0.0.9/32"].map(|host| host.parse().unwrap());
+    let floods = vec![Flood { vector: Vector::Ntp, min_packets_per_second: 100_000 }];
+    gateway.publish_findings(&Findings {
+        sources: vec![Source { hosts: hosts.into(), ..create_scanner("12.0.0.7") }],
+        activity: Activity { floods, ..Activity::default() },
+        ..Findings::default()
+    });
+    gateway.fail_epoch();
+    gateway.publish_sources(create_scanners(30));
+}
+
+#[test]
+fn outbreak_is_browsed_while_the_gateway_is_cut_off() {
+    run_scenario("browseOutbreak", "", |gateway| {
+        let mut sources = create_scanners(1_000_000);
+        sources[0] = create_flooder("11.0.0.1", &[Vector::Ntp]);
+        sources[1000..].iter_mut().for_each(|source| source.hosts.clear());
+        gateway.publish_sources(sources);
+        wait_until("the member detects the flood", || {
+            gateway.send_records(&[create_flood_record()]);
+            gateway.close_own_epoch();
+            gateway.intake.get_status().evidence.flooded_destinations.first().map(drop)
+        });
+    });
+}
+
+#[test]
+fn address_has_a_verdict_and_can_be_exempted() {
+    run_scenario("lookUpAndExempt", "", publish_three_epochs);
+}
+
+#[test]
+fn views_survive_reloads_and_work_with_a_keyboard_and_a_phone() {
+    run_scenario("navigateViews", "", publish_three_epochs);
+}
+
+#[test]
+fn failures_are_named_at_the_top_and_the_page_recovers() {
+    let output = "{ format = 'text', path = 'list', command = ['false'] }";
+    run_scenario(
+        "showFailures",
+        &format!("blocklist = {{ enforce = true, outputs = [{output}] }}"),
+        |gateway| {
+            gateway.publish_sources(["11.0.0.1", "45.0.3.4"].map(create_scanner).into());
+            gateway.send_records(&[create_flood_record()]);
+        },
+    );
 }

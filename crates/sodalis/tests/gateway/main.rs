@@ -8,15 +8,17 @@ mod blocklist;
 mod bouncers;
 #[path = "../common/mod.rs"]
 mod common;
+#[path = "../common/daemon.rs"]
+mod daemon;
 mod dashboard;
 mod enforcement;
 mod events;
+mod http_server;
 mod limits;
 mod namespace;
 mod outputs;
 #[path = "../common/requirements.rs"]
 mod requirements;
 mod results;
-mod servers;
 mod stored_formats;
 mod support;

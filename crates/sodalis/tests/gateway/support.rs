@@ -31,7 +31,8 @@ use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 pub use crate::common::{TIMEOUT, wait_until};
-pub use crate::servers::{Daemon, HttpServer};
+pub use crate::daemon::Daemon;
+pub use crate::http_server::HttpServer;
 
 pub const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 pub const TOKEN: &str = "token-for-tests-0123456789";
@@ -183,8 +184,14 @@ impl TestGateway {
         })
     }
 
+    /// The gateway's member is absent from the epoch, and `m02` is a partial contributor.
     pub fn withhold_epoch(&self) -> Epoch {
-        let manifest = self.keys.create_manifest(self.gateway.get_ledger().get_head().next_epoch);
+        let mut manifest =
+            self.keys.create_manifest(self.gateway.get_ledger().get_head().next_epoch);
+        Arc::make_mut(&mut manifest).contributors.pop_first();
+        Arc::make_mut(&mut manifest)
+            .partial_contributors
+            .insert(TestConsortium::get_member_name(1));
         self.append_outcome(Outcome::Withheld { manifest })
     }
 

@@ -1,24 +1,7 @@
-//! Programs and HTTP servers that run beside the gateway, until they are dropped.
-
-use std::process::{Child, Command};
+//! An HTTP server that runs beside the gateway, until it is dropped.
 
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
-
-pub struct Daemon(Child);
-
-impl Daemon {
-    pub fn spawn_command(command: &mut Command) -> Self {
-        Self(command.spawn().unwrap())
-    }
-}
-
-impl Drop for Daemon {
-    fn drop(&mut self) {
-        self.0.kill().unwrap();
-        self.0.wait().unwrap();
-    }
-}
 
 pub struct HttpServer {
     pub url: String,

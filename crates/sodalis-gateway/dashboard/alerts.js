@@ -1,0 +1,98 @@
+// Everything that is wrong, in sentences for the top of the page.
+
+import { createElement, createExpandableList } from "./dom.js";
+import { formatEvidence, formatSentence, formatTime } from "./format.js";
+import { listExporters } from "./private-view.js";
+import { createAddressLink } from "./view.js";
+
+/** @import { Content } from "./dom.js" */
+/** @import { Epoch, Status } from "./types.js" */
+
+/** A result is promised within this time of its epoch's close. */
+const MAX_RESULT_DELAY_SECONDS = 30;
+const MAX_NAME_COUNT = 5;
+
+/** @param {Content[]} children */
+const createError = (...children) => createElement("div", "bad", ...children);
+/** @param {Content[]} children */
+const createWarning = (...children) => createElement("div", "warning", ...children);
+
+/**
+ * Returns the seconds since the close of `epoch`.
+ * @param {Status} status
+ * @param {Epoch} epoch
+ */
+export function computeAgeSeconds({ time, epoch_seconds }, epoch) {
+  return Math.max(0, Math.round((Date.parse(time) - Date.parse(epoch.start)) / 1000 - epoch_seconds));
+}
+
+/**
+ * @param {Status} status
+ * @param {Epoch} newest
+ */
+export function isNextResultOverdue(status, newest) {
+  return computeAgeSeconds(status, newest) > status.epoch_seconds + MAX_RESULT_DELAY_SECONDS;
+}
+
+/** @param {Status} status */
+export function listAlerts(status) {
+  // The alerts about groups and the newest epoch state these problems in more detail.
+  const replacedKinds = ["groups_unreachable", "epochs_withheld", "member_absent"];
+  const problems = status.problems.filter(({ kind }) => !replacedKinds.includes(kind));
+  const unreachableGroups = Object.entries(status.groups).filter(([, group]) => !group.is_reachable);
+  const alerts = [
+    ...listEpochAlerts(status),
+    ...problems.map(({ message, is_critical }) => (is_critical ? createError : createWarning)(formatSentence(message))),
+    ...unreachableGroups.map(([name, { error }]) =>
+      createError(`Group ${name} is unreachable: ${error ?? "no answer yet"}.`)),
+    ...status.blocklist_outputs.filter(({ error }) => error).map(({ path, error }) =>
+      createError(`The blocklist output ${path} is not being applied: ${error}`)),
+    ...status.webhooks.filter(({ error }) => error).map(({ name, error }) =>
+      createWarning(`Webhook ${name} gets no events: ${error}.`)),
+    ...[status.blocklist_warning ?? [], status.history_errors].flat().map((text) => createError(formatSentence(text))),
+  ];
+  const silentExporters = listExporters(status).filter(({ isSilent }) => isSilent).map(({ address }) => address);
+  if (silentExporters.length > 0) {
+    const names = createExpandableList(silentExporters, MAX_NAME_COUNT);
+    alerts.push(createError("These exporters have been silent for over a minute: ", names));
+  }
+  if (status.alarm_epochs.length > 0) {
+    const epochs = status.alarm_epochs.join(", ");
+    alerts.push(createError(`The ledger contradicts this member's receipts in epochs ${epochs}; see /v1/alarms.`));
+  }
+  if (status.own_sources.length > 0) {
+    const sources = status.own_sources.map((source) =>
+      createElement("span", "", createAddressLink(source.hosts[0] ?? source.prefix), ` (${formatEvidence(source)})`));
+    const addresses = createExpandableList(sources, MAX_NAME_COUNT);
+    alerts.push(createError("Other members report this member's own addresses: ", addresses));
+  }
+  return alerts;
+}
+
+/** @param {Status} status */
+function listEpochAlerts(status) {
+  const newest = status.epochs.at(-1);
+  if (!newest) {
+    return [createWarning("No verified result has arrived yet.")];
+  }
+  if (isNextResultOverdue(status, newest)) {
+    return [createError(`Results are overdue: the newest is for the epoch that started at ${formatTime(newest.start)}.`)];
+  }
+  if (newest.status === "failed") {
+    const reason = newest.reason?.replaceAll("_", " ") ?? "unknown reason";
+    return [createError(`The newest epoch failed (${reason}), so its sources are unknown.`)];
+  }
+  const alerts = [];
+  if (newest.status === "withheld") {
+    const fullCount = newest.contributors.length - newest.partial_contributors.length;
+    const cause = `${fullCount} members contributed in full, and a result needs ${status.min_contributors}`;
+    alerts.push(createError(`The newest epoch is withheld: ${cause}.`));
+  }
+  const hint = `/v1/submissions/${newest.epoch} has the cause.`;
+  if (!newest.contributors.includes(status.member)) {
+    alerts.push(createError(`This member is absent from the newest epoch. ${hint}`));
+  } else if (newest.partial_contributors.includes(status.member)) {
+    alerts.push(createWarning(`This member's contribution to the newest epoch is partial. ${hint}`));
+  }
+  return alerts;
+}

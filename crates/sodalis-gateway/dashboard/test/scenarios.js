@@ -1,0 +1,156 @@
+// What an operator does on the dashboard. `dashboard.rs` has each scenario's data and steps.
+
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+
+/**
+ * @typedef {object} Context
+ * @property {import("playwright-core").Page} page
+ * @property {import("./proxy.js").ReverseProxy} proxy
+ * @property {(selector: string, text: string | RegExp) => Promise<void>} waitForText
+ * @property {(token?: string) => Promise<void>} signIn
+ * @property {(name: string) => Promise<void>} runStep
+ */
+
+/** @param {Context} context */
+export async function browseOutbreak({ page, waitForText, signIn }) {
+  await waitForText("#alerts", "needs its API token");
+  for (const token of ["wrong", "“curly-quotes-0123456789”"]) {
+    await signIn(token);
+    await page.reload();
+    await waitForText("#alerts", "The token is wrong.");
+  }
+  await signIn();
+
+  // No group is reachable, and the private view works.
+  await waitForText("#groups", "group a: unreachable");
+  await waitForText("#floods", /198\.18\.0\.0\/24\s*ntp/);
+  await waitForText("#exporters", "127.0.0.1");
+  await waitForText("#blocklist", /dry run.*Would drop, bytes\s*[\d.]+ [kMG]?B \(/);
+  await waitForText("#alerts", "<img src=x onerror=alert(1)>");
+  assert.equal(await page.locator("img").count(), 0);
+
+  await waitForText("#figures", "1,000,000");
+  await waitForText("#services", /telnet\s*999,999/);
+  await waitForText("#page", "1–12 of 1,000,000");
+  assert.equal(await page.locator("#sources tbody tr").count(), 12);
+  await page.fill("#search", "12.34");
+  await waitForText("#page", "1–12 of 256");
+  await page.fill("#search", "<b>bold</b>");
+  await waitForText("#sources", "\"<b>bold</b>\" is not an address or prefix");
+  await page.fill("#search", "");
+  await page.selectOption("#vector", "ntp");
+  await waitForText("#sources", /11\.0\.0\.0\/24.*ntp flood/);
+  await waitForText("#page", "1–1 of 1");
+}
+
+/** @param {Context} context */
+export async function lookUpAndExempt({ page, waitForText, signIn }) {
+  await signIn();
+  await waitForText("#figures", /Reported only by others\s*33\s*100% of the blocklist/);
+  await page.fill("#search", " 12.0.0.7 ");
+  await waitForText("#verdict", /12\.0\.0\.7\/32 is listed.*block.*Since 2027-01-15 08:00:10 UTC, until 2027-01-15 08:10/);
+  await waitForText("#verdict", /3\+ members reported telnet scan.*First seen 2027-01-15 08:00:00 UTC/);
+  await page.fill("#search", "12.0.0.99");
+  await waitForText("#verdict", /12\.0\.0\.99\/32 is not listed.*Never released.*neighbours \(3\): 12\.0\.0\.7/);
+
+  await page.fill("#search", "12.0.0.7");
+  await waitForText("#verdict", "12.0.0.7/32 is listed");
+  await page.getByRole("link", { name: "Blocklist" }).click();
+  await page.locator("#sources").getByRole("button", { name: "Exempt 12.0.0.7/32" }).click();
+  await page.getByLabel("Reason").fill("<i>customer</i>");
+  await page.fill("#exemption-prefix", "12.0.0.7/24");
+  await page.keyboard.press("Enter");
+  await waitForText("#exemption-error", "has host bits set");
+  await page.fill("#exemption-prefix", "12.0.0.7");
+  await page.keyboard.press("Enter");
+  await waitForText("#verdict", /is not listed.*is exempt until 2027-01-16.*<i>customer<\/i>/);
+  await waitForText("#sources", "No entry matches.");
+
+  await page.getByRole("link", { name: "Exemptions" }).click();
+  await page.locator("#sources").getByRole("button", { name: "End exemption" }).click();
+  await page.getByRole("button", { name: "Confirm" }).click();
+  await waitForText("#sources", "The allowlist is empty.");
+  await waitForText("#verdict", "12.0.0.7/32 is listed");
+}
+
+/** @param {Context} context */
+export async function navigateViews({ page, waitForText, signIn, runStep }) {
+  await signIn();
+  await page.selectOption("#service", "telnet");
+  await page.waitForURL(/service=telnet/);
+  await page.click("#next");
+  await page.reload();
+  await waitForText("#page", "13–24 of 30");
+  assert.equal(await page.inputValue("#service"), "telnet");
+  // Five members have no band above the first.
+  assert(await page.isHidden("#min-members"));
+  const [download] = await Promise.all([page.waitForEvent("download"), page.click("#export")]);
+  assert.equal((await readFile(await download.path(), "utf8")).trim().split("\r\n").length, 31);
+
+  // Paging holds its epoch, and a search returns to the newest.
+  await runStep("publish");
+  await waitForText("#figures", "Epoch 180000003");
+  await waitForText("#source-epoch", "180000002");
+  await page.fill("#search", "11.0");
+  await waitForText("#source-epoch", "180000003");
+
+  await page.locator("#sources tbody a").first().selectText();
+  await runStep("fail");
+  await waitForText("#figures", "Epoch 180000004");
+  assert.equal(await page.evaluate(() => String(getSelection())), "11.0.0.0/24");
+
+  await page.focus("#earlier");
+  for (const epoch of ["180000003", "180000002", "180000001", "180000000, 2027-01-15 08:00:00 UTC"]) {
+    await page.keyboard.press("Enter");
+    await waitForText("#epoch-title", epoch);
+  }
+  await waitForText("#activity", "ntp flood, 100,000+ pps");
+  await runStep("withhold");
+  await runStep("publish");
+  await page.locator("#latency rect.withheld").click();
+  await waitForText("#contributors", /m01 absent\s*m02 partial\s*m03/);
+  await waitForText("#activity", "Unknown: the epoch is withheld.");
+  await page.goBack();
+
+  await page.setViewportSize({ width: 360, height: 740 });
+  await page.locator("#sources").getByText("and 1 more").click();
+  const box = await page.getByRole("link", { name: "12.0.0.9/32" }).boundingBox();
+  assert(box && box.x + box.width <= 360);
+  assert(await page.evaluate(() => [...document.querySelectorAll("html, .card")].every(
+    (element) => element.scrollWidth <= element.clientWidth)));
+}
+
+/** @param {Context} context */
+export async function showFailures({ page, proxy, waitForText, signIn, runStep }) {
+  await signIn();
+  await waitForText("#alerts", /output \S+list is not being applied: false ended with exit status: 1/);
+  await waitForText("#figures", "an output is failing");
+  await waitForText("#alerts", "own addresses: 45.0.3.4/32 (telnet scan)");
+
+  for (const [mode, expected] of /** @type {const} */ ([
+    ["bad-gateway", "its proxy answers with HTTP status 502"],
+    ["login-page", "such as a proxy's login page"],
+    ["reset", "it has stopped"],
+    ["hang", "did not answer within 4 s"],
+  ])) {
+    proxy.mode = mode;
+    await waitForText(".outdated #alerts", expected);
+  }
+  [proxy.mode, proxy.pathPattern] = ["reset", /sources/];
+  await page.fill("#search", "45");
+  await waitForText("body:not(.outdated) #sources", "The gateway cannot be reached");
+  proxy.mode = "forward";
+  await waitForText("#sources", "45.0.3.0/24");
+
+  await runStep("withhold");
+  await waitForText("#alerts", "withheld: 3 members contributed in full, and a result needs 5");
+  await waitForText("#alerts", "This member is absent");
+  await runStep("fail");
+  await waitForText("#alerts", "The newest epoch failed");
+  await waitForText("#sources", "The epoch is failed, so its sources are unknown.");
+  await waitForText("#figures", /Contributors\s*unknown/);
+  await runStep("wait");
+  await waitForText("#alerts", /Results are overdue.*silent for over a minute: 127\.0\.0\.1/);
+  await waitForText("#figures", /Blocklist\s*unknown/);
+}

@@ -1,0 +1,141 @@
+// The gateway's API, as far as the dashboard uses it. `openapi.yaml` describes all of it.
+
+export interface Evidence {
+  min_members: number;
+  min_packets: number;
+  kinds: string[];
+  services: string[];
+  vectors: string[];
+}
+
+export interface Source extends Evidence {
+  prefix: string;
+  hosts: string[];
+  min_destinations: number;
+}
+
+export interface EpochSummary {
+  epoch: number;
+  start: string;
+  status: string;
+  reason?: string;
+  contributors: string[];
+  partial_contributors: string[];
+  latency_ms: number | null;
+}
+
+export interface Epoch extends EpochSummary {
+  source_count: number;
+  host_count: number;
+  truncated: boolean;
+  services: Record<string, number>;
+  vectors: Record<string, number>;
+}
+
+export interface SourcePage extends EpochSummary {
+  absent_members: string[];
+  activity: {
+    probed_ports: string[];
+    floods: { vector: string; min_packets_per_second: number }[];
+    spoofed_floods: string[];
+  };
+  match_count: number;
+  sources: Source[];
+}
+
+export interface Entry extends Evidence {
+  prefix: string;
+  action: "block" | "rate_limit" | "monitor";
+  since: string;
+  expires: string;
+  spoofable: boolean;
+}
+
+export interface EntryPage {
+  match_count: number;
+  entries: Entry[];
+}
+
+export interface BlocklistSummary {
+  stale: boolean;
+  enforce: boolean;
+  entry_count: number;
+  protected_count: number;
+  omitted_count: number;
+}
+
+export interface Exemption {
+  prefix: string;
+  reason: string;
+  added: string;
+  expires: string | null;
+}
+
+export interface Releases {
+  first_seen: string;
+  last_seen: string;
+  epoch_count: number;
+  evidence: Evidence;
+}
+
+export interface Explanation {
+  host: string;
+  policy: {
+    blocklist: BlocklistSummary | null;
+    entry: Entry | null;
+    entry_count: number;
+    protections: { prefix: string; reason: string }[];
+    allowlist: Exemption[];
+    min_members: number;
+    expiry_seconds: number;
+  };
+  history: {
+    searched: { start: string; end: string } | null;
+    total: Releases | null;
+    days: (Releases & { date: string })[];
+    host_count: number;
+    neighbor_count: number;
+    neighbors: (Releases & { prefix: string })[];
+  };
+}
+
+export interface Exporter {
+  address: string;
+  counters: { records: number; sequence_gaps: number };
+  last_arrival_unix_millis: number;
+  sampling_interval: number | null;
+}
+
+export interface Collector {
+  name: string;
+  silent_millis: number;
+  warnings: string[];
+  health: { listeners: { exporters: Exporter[] }[] };
+}
+
+export interface Status {
+  member: string;
+  time: string;
+  epoch_seconds: number;
+  members: string[];
+  min_contributors: number;
+  member_bands: number[];
+  groups: Record<string, { is_reachable: boolean; live_node_count: number; error: string | null }>;
+  problems: { kind: string; message: string; is_critical: boolean }[];
+  epochs: Epoch[];
+  alarm_epochs: number[];
+  own_sources: Source[];
+  blocklist: BlocklistSummary | null;
+  blocklist_impact: { seconds: number; packets: number; bytes: number; blocked_packets: number; blocked_bytes: number };
+  blocklist_outputs: { path: string; updated: string | null; blocklist: BlocklistSummary | null; error: string | null }[];
+  blocklist_value: { entry_count: number; unreported_count: number; listed_first_count: number; median_lead_seconds: number | null };
+  blocklist_warning: string | null;
+  webhooks: { name: string; error: string | null }[];
+  history_errors: string[];
+  intake: {
+    collectors: Collector[];
+    epoch: number | null;
+    evidence: { flooded_destinations: { prefix: string; vector: string; packets_per_second: number }[] };
+  };
+  detection_warnings: string[];
+}

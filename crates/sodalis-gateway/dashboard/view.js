@@ -1,0 +1,46 @@
+// The view is the query string in the URL's fragment, so that it can be reloaded and shared.
+//
+// It has the filters, `list`, `offset`, the `epoch` that the user selected, and the `page_epoch`
+// that paging holds on display until a filter changes.
+
+import { createElement } from "./dom.js";
+
+/** @typedef {Record<string, string | number | undefined>} ViewChanges An empty value removes its parameter. */
+
+export const FILTER_NAMES = ["search", "kind", "service", "vector", "min_members"];
+
+export function readView() {
+  return new URLSearchParams(location.hash.slice(1));
+}
+
+/**
+ * @param {string} name
+ * @returns {number | undefined} The parameter, if it is a whole number.
+ */
+export function readViewNumber(name) {
+  const text = readView().get(name) ?? "";
+  return /^\d{1,15}$/.test(text) ? Number(text) : undefined;
+}
+
+/**
+ * Returns the URL of the current view with `changes`. Unless they set `offset`, it is on the first page.
+ * @param {ViewChanges} changes
+ */
+export function createViewUrl(changes) {
+  const values = { ...Object.fromEntries(readView()), offset: "", page_epoch: "", ...changes };
+  return `#${new URLSearchParams(Object.entries(values).filter(([, value]) => value))}`;
+}
+
+/** @param {ViewChanges} changes */
+export function changeView(changes) {
+  location.assign(createViewUrl(changes));
+}
+
+/**
+ * Returns a link that looks `prefix` up.
+ * @param {string} prefix
+ */
+export function createAddressLink(prefix) {
+  const href = createViewUrl({ ...Object.fromEntries(FILTER_NAMES.map((name) => [name, ""])), search: prefix });
+  return createElement("a", { class: "address", href, draggable: "false" }, prefix);
+}
