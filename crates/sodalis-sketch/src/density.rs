@@ -11,6 +11,8 @@ use crate::{SecretBuffer, ShardReader};
 
 /// With fewer words of samples, a member could try commitments until a dense root passes.
 const MIN_SAMPLE_WORD_COUNT: usize = 224;
+/// A root of up to this many words, such as the default one of IPv6, is counted exactly.
+const MAX_UNSAMPLED_WORD_COUNT: usize = 768;
 
 /// The public sizes of one shard's density check.
 #[derive(Clone, Copy, Debug)]
@@ -29,7 +31,9 @@ impl DensityCheck {
     pub(crate) fn new(cell_count: usize, vote_capacity: usize, witness_offset: usize) -> Self {
         let root_word_count = cell_count / 64;
         let mut sample_word_count = root_word_count;
-        while sample_word_count.is_multiple_of(2) && sample_word_count >= 2 * MIN_SAMPLE_WORD_COUNT
+        while root_word_count > MAX_UNSAMPLED_WORD_COUNT
+            && sample_word_count.is_multiple_of(2)
+            && sample_word_count >= 2 * MIN_SAMPLE_WORD_COUNT
         {
             sample_word_count /= 2;
         }

@@ -250,9 +250,14 @@ impl FamilyLayout {
     pub fn get_root_index(&self, shard_index: usize, cell: usize) -> u64 {
         let rotation = self.shard_hasher.hash_value(cell as u64) as usize;
         let low_bits = shard_index.wrapping_sub(rotation) & (self.shard_count - 1);
-        let index =
-            self.root_ranges.iter().cloned().flatten().nth(cell * self.shard_count + low_bits);
-        index.expect("cell is below cell_count")
+        let mut offset = (cell * self.shard_count + low_bits) as u64;
+        for range in &self.root_ranges {
+            match offset.checked_sub(range.end - range.start) {
+                Some(remainder) => offset = remainder,
+                None => return range.start + offset,
+            }
+        }
+        panic!("cell {cell} is not below cell_count = {}", self.cell_count)
     }
 
     /// Returns a hash that all members share. It breaks ties, and a table seed turns it into a key.

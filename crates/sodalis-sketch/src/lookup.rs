@@ -1,8 +1,10 @@
 //! Reads the rows of public prefixes from a member's tables. Every read is linear over GF(2).
 
+use bytemuck::Pod;
+
 use crate::hash::Hasher;
 use crate::layout::{FamilyLayout, Plane, RowField};
-use crate::ribbon::{Equation, RIBBON_WIDTH, get_fingerprint};
+use crate::ribbon::{Equation, RIBBON_WIDTH, Slot, SlotSelector, get_fingerprint};
 use crate::{Level, Prefix, SecretBuffer, ShardReader, TableSeed};
 
 /// A look-up of one field of some prefixes of one level, in one member's shard after another.
@@ -35,7 +37,7 @@ impl Lookup {
         self.hashes.len() * self.plane.slot_bits
     }
 
-    /// Writes the field of the prefixes, in order, to one output for each of `components`. The value
+    /// Writes the field of the prefixes, in order, to an output for each of one or two `components`. The value
     /// of a prefix that was not stored is arbitrary.
     ///
     /// It is inlined, so that it uses the vector instructions that the caller enables.
@@ -54,10 +56,17 @@ impl Lookup {
         self.buffers.resize_with(components.len(), || SecretBuffer::new_zeroed(word_count));
         match self.plane.slot_bits {
             1 => self.read_bits(components, outputs),
-            8 => self.read_bytes::<1>(components, outputs),
-            16 => self.read_bytes::<2>(components, outputs),
-            64 => self.read_bytes::<8>(components, outputs),
-            256 => self.read_bytes::<32>(components, outputs),
+            8 => self.read_integers::<u8>(components, outputs),
+            16 => self.read_integers::<u16>(components, outputs),
+            64 => self.read_integers::<u64>(components, outputs),
+            256 => self.read_values(
+                components,
+                outputs,
+                #[inline(always)]
+                |equation, [first, second]| {
+                    [equation.read_wide_value(first), equation.read_wide_value(second)]
+                },
+            ),
             slot_bits => unreachable!("no plane has {slot_bits} bits a slot"),
         }
         if self.field == RowField::FingerprintError {
@@ -91,20 +100,42 @@ impl Lookup {
     }
 
     #[inline(always)]
-    fn read_bytes<const SIZE: usize>(
+    fn read_integers<T: Slot>(&mut self, components: &[ShardReader], outputs: &mut [&mut [u64]]) {
+        let selector = SlotSelector::<T>::new();
+        self.read_values(
+            components,
+            outputs,
+            #[inline(always)]
+            |equation, tables| selector.read_values(equation, tables),
+        );
+    }
+
+    #[inline(always)]
+    fn read_values<T: Pod>(
         &mut self,
         components: &[ShardReader],
         outputs: &mut [&mut [u64]],
+        read_equation: impl Fn(Equation, [&[u8]; 2]) -> [T; 2],
     ) {
+        let size = size_of::<T>();
         let Self { plane, ref keys, ref mut buffers, .. } = *self;
-        for (component, output) in components.iter().zip(outputs) {
-            let windows = keys.iter().map(|&key| Equation::new(key, plane.slot_count).start * SIZE);
-            let scratch = bytemuck::cast_slice_mut(&mut buffers[0]);
-            let slots =
-                component.view_windows(plane.get_range(), windows, RIBBON_WIDTH * SIZE, scratch);
-            let (values, _) = bytemuck::cast_slice_mut::<u64, u8>(output).as_chunks_mut::<SIZE>();
-            for (value, &key) in values.iter_mut().zip(keys) {
-                *value = Equation::new(key, plane.slot_count).read_bytes(slots);
+        let mut tables = Vec::new();
+        for (component, buffer) in components.iter().zip(buffers) {
+            let windows = keys.iter().map(|&key| Equation::new(key, plane.slot_count).start * size);
+            let scratch = bytemuck::cast_slice_mut(buffer);
+            tables.push(component.view_windows(
+                plane.get_range(),
+                windows,
+                RIBBON_WIDTH * size,
+                scratch,
+            ));
+        }
+        // Both components share an equation's masks. A single one is read twice.
+        let tables = [tables[0], tables[tables.len() - 1]];
+        for (position, &key) in keys.iter().enumerate() {
+            let values = read_equation(Equation::new(key, plane.slot_count), tables);
+            for (output, value) in outputs.iter_mut().zip(values) {
+                bytemuck::cast_slice_mut::<u64, T>(output)[position] = value;
             }
         }
     }

@@ -26,6 +26,11 @@ impl Parallelism {
         Self::new(self.thread_count.min(element_count / MIN_ELEMENTS_PER_THREAD))
     }
 
+    /// Splits `elements` into at most one run for each thread.
+    pub(crate) fn split_evenly<T>(self, elements: &[T]) -> std::slice::Chunks<'_, T> {
+        elements.chunks(elements.len().div_ceil(self.thread_count.max(1)).max(1))
+    }
+
     /// Applies `compute` to each of `tasks`, and returns the outputs in the order of `tasks`.
     pub fn map_tasks<T, R: Send>(
         self,

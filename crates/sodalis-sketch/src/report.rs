@@ -29,20 +29,11 @@ pub(crate) struct Chunk {
 }
 
 impl Chunk {
-    pub fn with_capacity(level: Level, vote_count: usize) -> Self {
+    fn with_capacity(level: Level) -> Self {
         Self {
-            indices: Vec::with_capacity(vote_count),
-            weights: Vec::with_capacity(vote_count),
-            attributes: Vec::with_capacity(if level.is_source() { vote_count } else { 0 }),
-        }
-    }
-
-    #[inline]
-    pub fn push_vote(&mut self, level: Level, vote: Vote) {
-        self.indices.push(vote.index);
-        self.weights.push(vote.weight);
-        if level.is_source() {
-            self.attributes.push(vote.attributes);
+            indices: Vec::with_capacity(CHUNK_VOTE_COUNT),
+            weights: Vec::with_capacity(CHUNK_VOTE_COUNT),
+            attributes: Vec::with_capacity(if level.is_source() { CHUNK_VOTE_COUNT } else { 0 }),
         }
     }
 
@@ -73,15 +64,14 @@ impl Report {
         let chunks = &mut self.chunks[prefix.level as usize];
         let chunk = match chunks.last_mut() {
             Some(chunk) if chunk.indices.len() < CHUNK_VOTE_COUNT => chunk,
-            Some(_) => chunks.push_mut(Chunk::with_capacity(prefix.level, CHUNK_VOTE_COUNT)),
+            Some(_) => chunks.push_mut(Chunk::with_capacity(prefix.level)),
             None => chunks.push_mut(Chunk::default()),
         };
-        let weight = weight.try_into().unwrap_or(u32::MAX);
-        chunk.push_vote(prefix.level, Vote { index: prefix.index, weight, attributes });
-    }
-
-    pub(crate) fn push_chunk(&mut self, level: Level, chunk: Chunk) {
-        self.chunks[level as usize].push(chunk);
+        chunk.indices.push(prefix.index);
+        chunk.weights.push(weight.try_into().unwrap_or(u32::MAX));
+        if prefix.level.is_source() {
+            chunk.attributes.push(attributes);
+        }
     }
 
     /// Adds the prefix votes of `other`, and ignores its activity.

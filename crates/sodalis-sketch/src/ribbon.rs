@@ -3,7 +3,9 @@
 //! A key's value is the XOR of the slots that its equation selects. Reading is linear in the table,
 //! so it works on additive shares. A key that was not inserted reads as an arbitrary value.
 
-use std::ops::BitXorAssign;
+use std::ops::{BitAnd, BitXorAssign, Shl};
+
+use bytemuck::Pod;
 
 use crate::hash::{mix_bits, reduce_range};
 
@@ -38,44 +40,61 @@ impl Equation {
         BitEquation { first_word: self.start / 64, masks }
     }
 
-    /// Reads from a table of slots of `SIZE` bytes, where `SIZE` is a power of two up to 64.
+    /// Reads from a table of slots of 32 bytes.
     #[inline(always)]
-    pub fn read_bytes<const SIZE: usize>(self, table: &[u8]) -> [u8; SIZE] {
-        let window = &table[self.start * SIZE..][..RIBBON_WIDTH * SIZE];
-        let mut sum = [0; SIZE];
-        let mut add_slot =
-            |slot: &[u8; SIZE]| sum.iter_mut().zip(slot).for_each(|(sum, byte)| *sum ^= byte);
-        if SIZE > 8 {
-            visit_selected(window.as_chunks().0, self.coefficients, add_slot);
-            return sum;
-        }
-        // Sums eight slots at a time, each in its own lane.
-        let (mut lanes, masks) = ([0; SIZE], const { &list_slot_masks::<SIZE>() });
-        for (slots, bits) in window.chunks_exact(8 * SIZE).zip(self.coefficients.to_le_bytes()) {
-            let words: [u64; SIZE] = bytemuck::pod_read_unaligned(slots);
-            for index in 0..SIZE {
-                lanes[index] ^= words[index] & masks[usize::from(bits)][index];
-            }
-        }
-        let mut word = lanes.iter().fold(0, |word, lane| word ^ lane);
-        for shift in [4, 2, 1].into_iter().filter(|&shift| shift >= SIZE) {
-            word ^= word >> (8 * shift);
-        }
-        add_slot(&word.to_le_bytes().as_chunks().0[0]);
+    pub fn read_wide_value(self, table: &[u8]) -> [u8; 32] {
+        let mut sum = [0; 32];
+        visit_selected(
+            &table.as_chunks::<32>().0[self.start..],
+            self.coefficients,
+            #[inline(always)]
+            |slot| sum.iter_mut().zip(slot).for_each(|(sum, byte)| *sum ^= byte),
+        );
         sum
     }
 }
 
-/// Returns, for every eight coefficients, the mask of the slots of `SIZE` bytes that they select.
-const fn list_slot_masks<const SIZE: usize>() -> [[u64; SIZE]; 256] {
-    let mut masks = [[0; SIZE]; 256];
-    let mut index = 0;
-    while index < 256 * 8 * SIZE {
-        let (bits, byte) = (index / (8 * SIZE), index % (8 * SIZE));
-        masks[bits][byte / 8] |= ((bits as u64 >> (byte / SIZE) & 1) * 0xff) << (byte % 8 * 8);
-        index += 1;
+/// An unsigned integer that is one slot of a table.
+pub(crate) trait Slot:
+    Pod + Eq + From<u8> + BitAnd<Output = Self> + BitXorAssign + Shl<usize, Output = Self>
+{
+}
+
+impl Slot for u8 {}
+impl Slot for u16 {}
+impl Slot for u64 {}
+
+/// For each slot of a window, the bit of its coefficient within a word of type `T`.
+pub(crate) struct SlotSelector<T>([T; RIBBON_WIDTH]);
+
+impl<T: Slot> SlotSelector<T> {
+    #[inline(always)]
+    pub fn new() -> Self {
+        Self(std::array::from_fn(|slot| T::from(1) << (slot % (8 * size_of::<T>()))))
     }
-    masks
+
+    /// Reads `equation` from two tables. One flat loop over contiguous arrays compiles to masked
+    /// vector XORs; nested loops or a table of masks compile to gathers or to scalar code.
+    #[inline(always)]
+    pub fn read_values(&self, equation: Equation, tables: [&[u8]; 2]) -> [T; 2] {
+        let (size, zero) = (size_of::<T>(), T::zeroed());
+        let mut words = [zero; RIBBON_WIDTH];
+        let coefficients = equation.coefficients.to_le_bytes();
+        for (words, bytes) in words.chunks_exact_mut(8 * size).zip(coefficients.chunks_exact(size))
+        {
+            words.fill(bytemuck::pod_read_unaligned(bytes));
+        }
+        let windows = tables.map(|table| &table[equation.start * size..][..RIBBON_WIDTH * size]);
+        let mut sums = [zero; 2];
+        for slot in 0..RIBBON_WIDTH {
+            let is_selected = words[slot] & self.0[slot] != zero;
+            for (sum, window) in sums.iter_mut().zip(windows) {
+                let value = bytemuck::pod_read_unaligned(&window[slot * size..][..size]);
+                *sum ^= if is_selected { value } else { zero };
+            }
+        }
+        sums
+    }
 }
 
 /// Returns the value that shows a row to be stored. It is not linear in the equation of `key`, so a
@@ -205,8 +224,10 @@ mod tests {
         assert!((240..=256).contains(&keys.len()), "inserted {}", keys.len());
 
         let table: Vec<_> = solver.solve_words().iter().map(|&slot| slot as u64).collect();
-        let read_value = |key| Equation::new(key, 256).read_bytes(bytemuck::cast_slice(&table));
-        assert!(keys.iter().all(|&key| read_value(key) == key.to_le_bytes()));
+        let tables = [bytemuck::cast_slice(&table); 2];
+        let read_values =
+            |key| SlotSelector::<u64>::new().read_values(Equation::new(key, 256), tables);
+        assert!(keys.iter().all(|&key| read_values(key) == [key; 2]));
     }
 
     #[test]

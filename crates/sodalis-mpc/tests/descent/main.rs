@@ -6,4 +6,6 @@ mod faulty_members;
 mod methods;
 mod opened_values;
 mod oracle;
+mod streaming;
 mod support;
+mod sweeps;

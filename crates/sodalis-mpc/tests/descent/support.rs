@@ -1,10 +1,13 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use futures::executor::block_on;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use sodalis_mpc::testing::{list_inputs, run_parties, schedule_events};
-use sodalis_mpc::{EvaluationParameters, InputEvent, evaluate_shard, merge_plaintext};
+use sodalis_mpc::{
+    EvaluationParameters, InputEvent, Plaintext, evaluate_shard, merge_plaintext, merge_shard,
+};
 use sodalis_sketch::{
     Attributes, Findings, Flag, FlagSet, Layout, LayoutParameters, Measure, Parallelism, Port,
     Prefix, Protocol, Report, Sketch, Vector, build_sketch, split_sketch,
@@ -50,6 +53,11 @@ impl Consortium {
         let findings = merge_plaintext(&self.layout, sketches, self.min_reporters);
         assert_eq!(Findings::decode_bytes(&findings.encode_bytes()).as_ref(), Ok(&findings));
         findings
+    }
+
+    pub fn merge_shard(&self, shard: usize, sketches: &[Sketch]) -> Findings {
+        block_on(merge_shard(&mut Plaintext, &self.layout, shard, sketches, self.min_reporters))
+            .unwrap()
     }
 
     /// Returns the plaintext merge, after checking that all three parties compute it on shares.

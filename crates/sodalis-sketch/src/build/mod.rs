@@ -1,20 +1,19 @@
 //! Builds the shards of a [`Report`], one at a time.
 
+mod candidates;
+mod partition;
 mod prefixes;
 mod tables;
 
 use std::cmp::Reverse;
 use std::sync::OnceLock;
 
-use crate::layout::{ActivityLayout, FamilyLayout};
-use crate::report::Chunk;
+use crate::layout::ActivityLayout;
 use crate::sketch::generate_table_seed;
 use crate::{
     ActivityVotes, Layout, Level, Parallelism, Report, Shard, ShardLayout, Sketch, TableSeed,
 };
-
-/// The chunks of a report that one task partitions.
-const CHUNKS_PER_TASK: usize = 32;
+use partition::{Partition, partition_family};
 
 /// What a report lost to the sketch's limits. These counts must stay within the member.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,15 +48,10 @@ pub struct SketchBuilder {
     layout: Layout,
     /// One for each shard of prefixes.
     partitions: Vec<Partition>,
+    /// For each partition, set when its shard is built.
+    overflows: Vec<OnceLock<Overflow>>,
     activity: ActivityVotes,
     out_of_scope_count: usize,
-}
-
-#[derive(Default)]
-struct Partition {
-    votes: Report,
-    /// Set when the shard is built.
-    overflow: OnceLock<Overflow>,
 }
 
 impl SketchBuilder {
@@ -67,18 +61,21 @@ impl SketchBuilder {
         let mut activity = ActivityVotes::default();
         reports.iter().for_each(|report| activity.add_votes(&report.activity));
         let partitions: Vec<_> = layout.families.iter().flat_map(partition_votes).collect();
-        let count_sources = |report: &Report| {
-            report.count_votes(Level::V4Slash24) + report.count_votes(Level::V6Slash48)
-        };
-        let source_count: usize = reports.iter().copied().map(count_sources).sum();
+        let overflows = vec![OnceLock::new(); partitions.len()];
+        let root_vote_count: usize = reports
+            .iter()
+            .map(|report| {
+                report.count_votes(Level::V4Slash24) + report.count_votes(Level::V6Slash24)
+            })
+            .sum();
         let in_scope_count: usize =
-            partitions.iter().map(|partition| count_sources(&partition.votes)).sum();
-        let out_of_scope_count = source_count - in_scope_count;
-        Self { layout: layout.clone(), partitions, activity, out_of_scope_count }
+            partitions.iter().map(|partition| partition.root.input_count).sum();
+        let out_of_scope_count = root_vote_count - in_scope_count;
+        Self { layout: layout.clone(), partitions, overflows, activity, out_of_scope_count }
     }
 
-    /// Returns the number of sources that get no vote because they are outside `ipv4_scope` and
-    /// `ipv6_scope`. The member should be warned of them, and the count must stay within it.
+    /// Returns the number of /24s whose sources get no vote because they are outside `ipv4_scope`
+    /// and `ipv6_scope`. The member should be warned of them, and the count must stay within it.
     pub fn count_out_of_scope_sources(&self) -> usize {
         self.out_of_scope_count
     }
@@ -99,8 +96,9 @@ impl SketchBuilder {
         let mut shard = Shard::new(&self.layout, index, table_seed);
         match self.layout.get_shard_layout(index) {
             ShardLayout::Prefixes(family, shard_index) => {
-                let Partition { votes, overflow } = &self.partitions[index];
-                _ = overflow.set(prefixes::write_shard(family, shard_index, votes, &mut shard));
+                let partition = &self.partitions[index];
+                let overflow = prefixes::write_shard(family, shard_index, partition, &mut shard);
+                _ = self.overflows[index].set(overflow);
             }
             ShardLayout::Activity(layout) => {
                 let mut votes = self.activity.clone();
@@ -119,54 +117,13 @@ impl SketchBuilder {
         let mut cells = vec![0; layout.get_cell_count() / 8];
         let dropped_vote_count = set_port_votes(layout, &self.activity, &mut cells);
         let mut sum = Overflow { dropped_vote_count, dropped_row_count: 0 };
-        for partition in &self.partitions {
-            let overflow = partition.overflow.get().expect("a shard of prefixes is not built yet");
+        for overflow in &self.overflows {
+            let overflow = overflow.get().expect("a shard of prefixes is not built yet");
             sum.dropped_vote_count += overflow.dropped_vote_count;
             sum.dropped_row_count += overflow.dropped_row_count;
         }
         sum
     }
-}
-
-fn partition_family(
-    layout: &FamilyLayout,
-    reports: &[&Report],
-    parallelism: Parallelism,
-) -> Vec<Partition> {
-    let (mut tasks, mut vote_count) = (Vec::new(), 0);
-    for (report, &level) in reports
-        .iter()
-        .flat_map(|report| layout.family.get_levels().iter().map(move |level| (report, level)))
-    {
-        tasks.extend(report.get_chunks(level).chunks(CHUNKS_PER_TASK).map(|task| (level, task)));
-        vote_count += report.count_votes(level);
-    }
-    let outputs = (parallelism.limit_to_elements(vote_count))
-        .map_tasks(tasks.iter(), |&(level, chunks)| partition_chunks(layout, level, chunks));
-    let mut partitions: Vec<_> = (0..layout.shard_count).map(|_| Partition::default()).collect();
-    for (&(level, _), chunks) in tasks.iter().zip(outputs) {
-        for (partition, chunk) in partitions.iter_mut().zip(chunks) {
-            partition.votes.push_chunk(level, chunk);
-        }
-    }
-    partitions
-}
-
-/// Returns one chunk for each shard, with the votes of `chunks` that are in scope.
-fn partition_chunks(layout: &FamilyLayout, level: Level, chunks: &[Chunk]) -> Vec<Chunk> {
-    let vote_count: usize = chunks.iter().map(|chunk| chunk.indices.len()).sum();
-    let capacity = vote_count / layout.shard_count * 17 / 16;
-    let mut outputs: Vec<_> =
-        (0..layout.shard_count).map(|_| Chunk::with_capacity(level, capacity)).collect();
-    let shift = level.get_length() - layout.get_root_level().get_length();
-    for chunk in chunks {
-        for (position, &index) in chunk.indices.iter().enumerate() {
-            if let Some((shard_index, _)) = layout.locate_root(index >> shift) {
-                outputs[shard_index].push_vote(level, chunk.get_vote(position));
-            }
-        }
-    }
-    outputs
 }
 
 /// Returns whether the bit was clear.

@@ -2,107 +2,45 @@
 
 use foldhash::HashMap;
 
+use super::candidates::{Candidate, Ranking, select_heaviest};
+use super::partition::Partition;
 use super::set_bit;
 use super::tables::{Row, write_presence_table, write_row_table};
 use crate::hash::Hasher;
 use crate::layout::FamilyLayout;
 use crate::ribbon::Solver;
-use crate::{Attributes, Level, Overflow, Prefix, Report, Shard, Vote};
+use crate::{Level, Overflow, Prefix, Report, Shard, Vote};
 
-/// The row index of each prefix of one level that has a row.
-type RowIndices = HashMap<u64, u32>;
-
-/// Writes `votes`, which all belong to the shard at `shard_index` of the family.
+/// Writes the shard at `shard_index` of the family.
 pub(super) fn write_shard(
     layout: &FamilyLayout,
     shard_index: usize,
-    votes: &Report,
+    Partition { root, lower_votes }: &Partition,
     shard: &mut Shard,
 ) -> Overflow {
     let mut builder = ShardBuilder::new(layout, shard_index, shard);
-    let mut parent_rows = RowIndices::default();
-    for &level in layout.family.get_levels() {
-        let first_row = builder.rows.len();
-        let candidates = list_candidates(layout, level, votes, &parent_rows);
-        builder.add_level(level, candidates, RowReserve::new(layout, level, votes));
-        let indices = builder.rows[first_row..].iter().map(|row| row.prefix.index);
-        parent_rows = indices.zip(first_row as u32..).collect();
+    builder.add_level(layout.get_root_level(), root, lower_votes);
+    let mut first_parent_row = 0;
+    for &level in &layout.family.get_levels()[1..] {
+        let indices = builder.rows[first_parent_row..].iter().map(|row| row.prefix.index);
+        let parent_rows: HashMap<u64, usize> = indices.zip(first_parent_row..).collect();
+        first_parent_row = builder.rows.len();
+        let create_candidate = |vote: Vote| {
+            let row = parent_rows.get(&(vote.index >> layout.child_bits))?;
+            let child = vote.index as usize % (1 << layout.child_bits);
+            Some(Candidate::new(layout, level, vote, row << layout.child_bits | child))
+        };
+        let candidates: Vec<_> =
+            lower_votes.get_votes(level).filter_map(create_candidate).collect();
+        if level.is_host() {
+            builder.set_votes(level, &candidates);
+        } else {
+            let cell_count = builder.rows.len() << layout.child_bits;
+            let ranking = Ranking::new(layout, candidates, cell_count, layout.source_vote_capacity);
+            builder.add_level(level, &ranking, lower_votes);
+        }
     }
     builder.write_tables()
-}
-
-/// A vote whose parent has a row.
-#[derive(Clone, Copy)]
-struct Candidate {
-    /// See [`FamilyLayout::hash_prefix`].
-    hash: u64,
-    attributes: Attributes,
-    weight: u32,
-    /// A root cell, or the parent's row index followed by `child_bits` bits.
-    cell: u32,
-}
-
-impl Candidate {
-    /// Ties are broken by a hash that all members share, so that they keep the same prefixes.
-    fn get_rank(&self) -> u64 {
-        u64::from(!self.weight) << 32 | self.hash & u64::from(u32::MAX)
-    }
-
-    fn merge_duplicate(&mut self, duplicate: Self) {
-        self.attributes |= duplicate.attributes;
-        self.weight = self.weight.max(duplicate.weight);
-    }
-}
-
-fn list_candidates(
-    layout: &FamilyLayout,
-    level: Level,
-    votes: &Report,
-    parent_rows: &RowIndices,
-) -> Vec<Candidate> {
-    let is_root = level.get_parent().is_none();
-    let mut candidates = Vec::with_capacity(if is_root { votes.count_votes(level) } else { 0 });
-    for chunk in votes.get_chunks(level) {
-        for (position, &index) in chunk.indices.iter().enumerate() {
-            let cell = if is_root {
-                layout.locate_root(index).map(|(_, cell)| cell as u32)
-            } else {
-                let child = index as u32 % (1 << layout.child_bits);
-                let parent_row = parent_rows.get(&(index >> layout.child_bits));
-                parent_row.map(|row| row << layout.child_bits | child)
-            };
-            if let Some(cell) = cell {
-                let Vote { weight, attributes, .. } = chunk.get_vote(position);
-                let hash = layout.hash_prefix(Prefix { level, index });
-                candidates.push(Candidate { hash, attributes, weight, cell });
-            }
-        }
-    }
-    candidates
-}
-
-/// Merges the candidates that have the same cell.
-fn merge_duplicates(candidates: &mut Vec<Candidate>, cell_count: usize) {
-    let mut seen_cells = vec![0; cell_count.div_ceil(8)];
-    let is_repeated =
-        |candidate: &mut Candidate| !set_bit(&mut seen_cells, candidate.cell as usize);
-    let mut duplicates = HashMap::default();
-    for duplicate in candidates.extract_if(.., is_repeated) {
-        duplicates.entry(duplicate.cell).or_insert(duplicate).merge_duplicate(duplicate);
-    }
-    for candidate in candidates {
-        if let Some(&duplicate) = duplicates.get(&candidate.cell) {
-            candidate.merge_duplicate(duplicate);
-        }
-    }
-}
-
-/// Moves the `count` best-ranked candidates to the front, and returns how many there are.
-fn select_heaviest(candidates: &mut [Candidate], count: usize) -> usize {
-    if candidates.len() > count {
-        candidates.select_nth_unstable_by_key(count, Candidate::get_rank);
-    }
-    count.min(candidates.len())
 }
 
 /// The rows that a level leaves to the lower levels of the same table. Without it, scattered IPv6
@@ -161,29 +99,24 @@ impl<'a> ShardBuilder<'a> {
         Self { layout, index, bytes, key_hasher, rows, placements, absent_keys, overflow }
     }
 
-    fn add_level(&mut self, level: Level, mut candidates: Vec<Candidate>, reserve: RowReserve) {
-        let layout = self.layout;
-        if level.is_host() {
-            return self.set_votes(level, &candidates);
+    fn add_level(&mut self, level: Level, ranking: &Ranking, lower_votes: &Report) {
+        let (heaviest, lighter) = ranking.split_at_row_capacity();
+        let mut heaviest = heaviest.to_vec();
+        let reserve = RowReserve::new(self.layout, level, lower_votes);
+        let row_count = self.add_rows(level, &mut heaviest, reserve);
+        let (stored, unstored) = heaviest.split_at(row_count);
+        self.set_votes(level, stored);
+        self.overflow.dropped_vote_count += ranking.dropped_vote_count;
+        for candidates in [unstored, lighter] {
+            if level.is_source() {
+                self.set_votes(level, candidates);
+                let hashes = candidates.iter().map(|candidate| candidate.hash);
+                self.absent_keys.extend(hashes.map(|hash| self.key_hasher.hash_value(hash)));
+                self.overflow.dropped_row_count += candidates.len();
+            } else {
+                self.overflow.dropped_vote_count += candidates.len();
+            }
         }
-        let (cell_count, vote_capacity) = match level.get_parent() {
-            None => (layout.cell_count, layout.root_vote_capacity),
-            Some(_) => (self.rows.len() << layout.child_bits, layout.source_vote_capacity),
-        };
-        merge_duplicates(&mut candidates, cell_count);
-        let candidate_count = candidates.len();
-        let mut vote_count = select_heaviest(&mut candidates, vote_capacity);
-        let row_count = self.add_rows(level, &mut candidates[..vote_count], reserve);
-        if level.is_source() {
-            let absent_candidates = &candidates[row_count..vote_count];
-            let hashes = absent_candidates.iter().map(|candidate| candidate.hash);
-            self.absent_keys.extend(hashes.map(|hash| self.key_hasher.hash_value(hash)));
-            self.overflow.dropped_row_count += vote_count - row_count;
-        } else {
-            vote_count = row_count;
-        }
-        self.overflow.dropped_vote_count += candidate_count - vote_count;
-        self.set_votes(level, &candidates[..vote_count]);
     }
 
     /// Adds rows, heaviest first. Moves the candidates that got one to the front, and returns

@@ -1,8 +1,8 @@
 //! Deliberate leaks, which show that the statistical tests can fail.
 
 use sodalis_protocol::Epoch;
-use sodalis_protocol::submission::find_explicit_component;
-use sodalis_sketch::open_component;
+use sodalis_protocol::submission::{compute_share_context, find_explicit_component};
+use sodalis_sketch::{ShardDescriptor, ShardPosition, open_component};
 use sodalis_submitter::Submission;
 
 use crate::fixtures::{SEED_RANGE, commit_components};
@@ -28,26 +28,43 @@ pub fn create_leaking_submission(
     let consortium = &member.uploader.consortium;
     let layout = consortium.get_configuration(epoch).create_layout(epoch);
     let explicit = find_explicit_component(consortium, epoch, &member.name).unwrap();
+    let context = compute_share_context(consortium, epoch, &member.name);
     let sketch = member.create_sketch(epoch, hosts);
     let mut submission = member.share_sketch(epoch, &sketch);
     for (shard, blobs) in submission.components.iter_mut().enumerate() {
-        let first_seed = blobs[(explicit + 1) % 3].slice(SEED_RANGE);
-        let mut masked = sketch.get_shard(shard).to_vec();
+        let first_seed_blob = blobs[(explicit + 1) % 3].clone();
+        let mut masks = vec![0; blobs[explicit].len() - SEED_RANGE.start];
         for component in [(explicit + 1) % 3, (explicit + 2) % 3] {
             let mut blob = blobs[component].to_vec();
             let seed = &mut blob[SEED_RANGE];
             match leak {
-                SeedLeak::Cancelling => seed.copy_from_slice(&first_seed),
+                // The salt selects the counters, so it must be equal too.
+                SeedLeak::Cancelling => blob.copy_from_slice(&first_seed_blob),
                 // Half of the bits are set, so only the repetition shows.
                 SeedLeak::Reused => seed.fill(0x0f_u8.rotate_left((2 * shard + component) as u32)),
                 SeedLeak::Biased => seed.iter_mut().for_each(|byte| *byte &= 0x0f),
             }
-            let mut mask = vec![0; masked.len()];
+            let mut mask = vec![0; masks.len()];
             open_component(&layout, shard, &blob).unwrap().read_bytes(0, &mut mask);
-            masked.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+            masks.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
             blobs[component] = blob.into();
         }
-        blobs[explicit] = [&blobs[explicit][..SEED_RANGE.start], &masked].concat().into();
+        let position =
+            ShardPosition { layout: &layout, context, shard, explicit_component: explicit };
+        // The first pass fixes the commitments, on which the density witness depends.
+        for _ in 0..2 {
+            let descriptor = ShardDescriptor::from_blobs(
+                &position,
+                [0; 16],
+                blobs.each_ref().map(|blob| &blob[..]),
+            );
+            let sample_seed =
+                descriptor.create_input(&context, shard, Default::default()).sample_seed;
+            let bytes = sketch.shards[shard].append_witness(&sample_seed);
+            let masked = bytes.iter().zip(&masks).map(|(byte, mask)| byte ^ mask);
+            blobs[explicit] =
+                blobs[explicit][..SEED_RANGE.start].iter().copied().chain(masked).collect();
+        }
     }
     commit_components(member, &mut submission);
     submission
