@@ -152,3 +152,98 @@ impl DensityCheck {
         root
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::hash::mix_bits;
+
+    fn create_check(cell_count: usize, vote_capacity: usize) -> DensityCheck {
+        DensityCheck::new(cell_count, vote_capacity, cell_count / 8)
+    }
+
+    /// Returns a root with the bits `cells`, and its witness.
+    fn create_shard(check: &DensityCheck, seed: u8, cells: impl Iterator<Item = usize>) -> Vec<u8> {
+        let mut root = vec![0; 8 * check.root_word_count];
+        cells.for_each(|cell| root[cell / 8] |= 1 << (cell % 8));
+        [&root[..], &check.compute_witness(&[seed; 32], &root)].concat()
+    }
+
+    fn is_valid(check: &DensityCheck, seed: u8, shard: &[u8]) -> bool {
+        let mut vectors = [(); 3].map(|()| vec![0; check.count_equation_words()]);
+        let outputs = vectors.each_mut().map(|words| &mut words[..]);
+        check.write_equations(&[seed; 32], &ShardReader::from_bytes(shard), outputs);
+        let [left, right, product] = vectors;
+        (0..left.len()).all(|index| left[index] & right[index] == product[index])
+    }
+
+    #[test]
+    fn unsampled_root_is_valid_exactly_up_to_its_capacity() {
+        for cell_count in [256, 512, 1536, 4096, 45_056] {
+            for vote_capacity in [1, 15, 16, cell_count / 13] {
+                let check = create_check(cell_count, vote_capacity);
+                let mut cells = Vec::from_iter(0..cell_count);
+                cells.sort_by_key(|&cell| mix_bits((cell + vote_capacity) as u64));
+                for count in [0, vote_capacity, vote_capacity + 1, 4 * vote_capacity, cell_count] {
+                    let shard = create_shard(&check, 0, cells[..count].iter().copied());
+                    let context = format!("{count} of {cell_count}, capacity {vote_capacity}");
+                    assert_eq!(is_valid(&check, 0, &shard), count <= vote_capacity, "{context}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn every_bit_of_the_witness_is_checked() {
+        let check = create_check(1536, 118);
+        for vote_count in [100, 119] {
+            let mut shard = create_shard(&check, 0, (0..vote_count).map(|index| 11 * index));
+            for bit in 1536..8 * shard.len() {
+                shard[bit / 8] ^= 1 << (bit % 8);
+                assert!(!is_valid(&check, 0, &shard), "bit {bit} of {vote_count} votes is free");
+                shard[bit / 8] ^= 1 << (bit % 8);
+            }
+        }
+    }
+
+    #[test]
+    fn sampled_root_passes_at_one_cell_in_13_and_fails_at_one_in_9() {
+        const CELL_COUNT: usize = 917_504;
+        let check = create_check(CELL_COUNT, CELL_COUNT / 13);
+        for (seed, divisor) in (0..40).zip([13, 9].into_iter().cycle()) {
+            let count = CELL_COUNT / divisor;
+            for (start, stride) in [(0, divisor), (0, 1), (CELL_COUNT - count, 1)] {
+                let shard = create_shard(&check, seed, (start..).step_by(stride).take(count));
+                assert_eq!(is_valid(&check, seed, &shard), divisor == 13, "seed={seed}");
+            }
+        }
+    }
+
+    /// Returns the probability that a binomial count of the samples is in `counts`. By Hoeffding's
+    /// theorem, the tails of independent samples with unequal densities are no heavier.
+    fn sum_binomial(check: &DensityCheck, density: f64, counts: Range<usize>) -> f64 {
+        let sample_count = 64 * check.sample_word_count;
+        let (mut log_term, mut sum) = (sample_count as f64 * (1.0 - density).ln(), 0.0);
+        for count in 0..sample_count.min(counts.end) {
+            sum += if counts.contains(&count) { log_term.exp() } else { 0.0 };
+            let ratio = (sample_count - count) as f64 / (count + 1) as f64;
+            log_term += (ratio * density / (1.0 - density)).ln();
+        }
+        sum
+    }
+
+    #[test]
+    fn honest_roots_pass_and_no_feasible_search_passes_one_cell_in_8() {
+        for cell_count in [57_344, 131_072, 917_504, 1 << 21] {
+            for vote_capacity in [1, 32, 512, 2048, cell_count / 256, cell_count / 13] {
+                let check = create_check(cell_count, vote_capacity);
+                let density = vote_capacity as f64 / cell_count as f64;
+                assert!(
+                    sum_binomial(&check, density, check.limit..usize::MAX) < 1e-13,
+                    "{check:?}"
+                );
+                assert!(sum_binomial(&check, 0.125, 0..check.limit).log2() < -90.0, "{check:?}");
+            }
+        }
+    }
+}

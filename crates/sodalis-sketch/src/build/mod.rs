@@ -4,6 +4,8 @@ mod candidates;
 mod partition;
 mod prefixes;
 mod tables;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Reverse;
 use std::sync::OnceLock;

@@ -123,3 +123,14 @@ fn committed_blob_of_an_unknown_format_is_refused() {
     let outcome = descriptor.check_component(&position, 1, &blob);
     assert_eq!(outcome, Err(ShareError::UnknownFormat { shard: 0, size: 49 }));
 }
+
+#[test]
+fn one_seed_under_two_salts_shares_no_keystream_block() {
+    let (layout, sketch) = create_sketch();
+    let mut blob = split_sketch(&sketch, 0, &CONTEXT)[0].blobs[1].to_vec();
+    let first = read_component(&layout, 0, &blob, 0);
+    blob[12] ^= 1;
+    let second = read_component(&layout, 0, &blob, 0);
+    let blocks: BTreeSet<_> = first.chunks_exact(16).collect();
+    assert!(second.chunks_exact(16).all(|block| !blocks.contains(block)));
+}

@@ -1,0 +1,129 @@
+//! What a prober learns from whether a member stores the rows of the prober's own prefixes.
+
+use crate::hash::{Hasher, mix_bits};
+use crate::layout::{FamilyLayout, RowField};
+use crate::ribbon::Solver;
+use crate::{
+    Attributes, Layout, LayoutParameters, Level, Lookup, Parallelism, Prefix, Report, Shard,
+    ShardLayout, ShardReader, SketchBuilder, TableSeed,
+};
+
+const IPV4_SHARD: usize = 3;
+const IPV6_SHARD: usize = 16;
+/// The prober's sources have the numbers below this one.
+const PROBER_SOURCE_COUNT: u64 = 1 << 16;
+
+struct Target {
+    layout: Layout,
+    shard: usize,
+}
+
+impl Target {
+    fn new(shard: usize, epoch: u64) -> Self {
+        Self { layout: Layout::new(&LayoutParameters::default(), &[1; 32], epoch), shard }
+    }
+
+    fn get_family(&self) -> &FamilyLayout {
+        match self.layout.get_shard_layout(self.shard) {
+            ShardLayout::Prefixes(family, _) => family,
+            ShardLayout::Activity(_) => unreachable!("the activity shard has no rows"),
+        }
+    }
+
+    /// Returns a source of the shard. Those of the prober are one IPv6 /32, or forged IPv4 /24s.
+    fn get_source(&self, number: u64) -> Prefix {
+        if self.shard == IPV6_SHARD {
+            return Prefix { level: Level::V6Slash48, index: (0x2600_1234 << 16) + number };
+        }
+        let index = self.get_family().get_root_index(self.shard, number as usize);
+        Prefix { level: Level::V4Slash24, index }
+    }
+
+    /// `votes` has source numbers and weights.
+    fn create_builder(&self, votes: impl Iterator<Item = (u64, u64)>) -> SketchBuilder {
+        let mut report = Report::default();
+        for (number, weight) in votes {
+            let address = self.get_source(number).to_network().addr();
+            report.add_host(address, weight, Attributes::default());
+        }
+        SketchBuilder::new(&self.layout, &[&report], Parallelism::SEQUENTIAL)
+    }
+
+    /// Returns how many of the voted sources `numbers` have a row. A result shows it as `min_packets`.
+    fn count_rows(&self, shard: &Shard, numbers: impl Iterator<Item = u64>) -> u64 {
+        let indices: Vec<u64> = numbers.map(|number| self.get_source(number).index).collect();
+        let level = self.get_source(0).level;
+        let mut lookup = Lookup::new(self.get_family(), level, &indices, RowField::Presence);
+        let mut bits = vec![0; indices.len().div_ceil(64)];
+        let components = [ShardReader::from_bytes(&shard.bytes)];
+        lookup.read_member(&shard.table_seed, &components, &mut [&mut bits]);
+        bits.iter().map(|word| u64::from(word.count_ones())).sum()
+    }
+
+    /// Returns sources of the prober whose equations add up to that of the source `victim`.
+    fn find_dependent_sources(&self, table_seed: &TableSeed, victim: u64) -> Vec<u64> {
+        let (family, hasher) = (self.get_family(), Hasher::from_seed(table_seed));
+        let get_key = |number| hasher.hash_value(family.hash_prefix(self.get_source(number)));
+        let spans_victim = |numbers: &[u64]| {
+            let mut solver = Solver::new(family.tables[0][0].1.slot_count);
+            numbers.iter().for_each(|&number| _ = solver.insert_equation(get_key(number), false));
+            !solver.insert_equation(get_key(victim), false)
+        };
+        let mut numbers = Vec::from_iter(0..PROBER_SOURCE_COUNT);
+        numbers.sort_by_cached_key(|&number| get_key(number).abs_diff(get_key(victim)));
+        numbers.truncate(200);
+        assert!(spans_victim(&numbers), "200 equations do not span a window");
+        for position in (0..numbers.len()).rev() {
+            let number = numbers.remove(position);
+            if !spans_victim(&numbers) {
+                numbers.push(number);
+            }
+        }
+        numbers
+    }
+}
+
+/// The prober knows the layout key, and the table seed of the member's previous submission.
+#[test]
+fn dependent_probes_show_a_vote_only_if_the_table_seed_is_reused() {
+    for shard in [IPV4_SHARD, IPV6_SHARD] {
+        let [mut reused_count, mut fresh_count] = [0; 2];
+        for trial in 0..100 {
+            let target = Target::new(shard, trial);
+            let known_seed = target.create_builder([].into_iter()).build_shard(shard).table_seed;
+            let draw_number = |index| PROBER_SOURCE_COUNT + mix_bits(trial << 16 | index) % 800_000;
+            let (victim, is_reported) = (draw_number(0), trial % 2 == 0);
+            let mut probes = target.find_dependent_sources(&known_seed, victim);
+            let lightest_probe = probes.pop().unwrap();
+            let votes = (probes.iter().map(|&number| (number, 50)))
+                .chain([(lightest_probe, 5)])
+                .chain(is_reported.then_some((victim, 7)))
+                .chain((1..500).map(|index| (draw_number(index), 6 + index % 50)));
+            let builder = target.create_builder(votes);
+            let is_guess_right = |shard: Shard| {
+                (target.count_rows(&shard, [lightest_probe].into_iter()) == 0) == is_reported
+            };
+            reused_count +=
+                u32::from(is_guess_right(builder.build_shard_with_seed(shard, known_seed)));
+            fresh_count += u32::from(is_guess_right(builder.build_shard(shard)));
+        }
+        assert_eq!((reused_count, fresh_count), (100, 50), "shard={shard}");
+    }
+}
+
+/// This measures a limit that `docs/privacy.md` states.
+#[test]
+fn probes_that_fill_a_table_show_how_many_rows_were_used() {
+    for (shard, probe_count, expected_row_counts) in
+        [(IPV4_SHARD, 4096, [4096, 3996, 3096]), (IPV6_SHARD, 4096, [4087, 3986, 3085])]
+    {
+        let target = Target::new(shard, 0);
+        let row_counts = [0, 100, 1000].map(|source_count| {
+            let sources = (0..source_count).map(|index| (PROBER_SOURCE_COUNT + index, 6));
+            let builder =
+                target.create_builder(sources.chain((0..probe_count).map(|number| (number, 5))));
+            target.count_rows(&builder.build_shard_with_seed(shard, [1; 16]), 0..probe_count)
+        });
+        assert_eq!(row_counts, expected_row_counts, "shard={shard}");
+    }
+}
