@@ -1,5 +1,7 @@
 //! Reads the rows of public prefixes from a member's tables. Every read is linear over GF(2).
 
+use std::sync::Arc;
+
 use bytemuck::Pod;
 
 use crate::hash::Hasher;
@@ -12,7 +14,7 @@ pub struct Lookup {
     field: RowField,
     plane: Plane,
     /// See [`FamilyLayout::hash_prefix`].
-    hashes: Vec<u64>,
+    hashes: Arc<[u64]>,
     /// The keys of `hashes` in the current member's tables.
     keys: Vec<u64>,
     /// The expansion of each component's plane.
@@ -32,6 +34,12 @@ impl Lookup {
         }
     }
 
+    /// Returns the same look-up with buffers of its own, for another thread.
+    pub fn copy_for_thread(&self) -> Self {
+        let (hashes, keys) = (self.hashes.clone(), vec![0; self.keys.len()]);
+        Self { hashes, keys, buffers: Vec::new(), ..*self }
+    }
+
     /// Returns the number of bits that [`Self::read_member`] writes to each output.
     pub fn count_bits(&self) -> usize {
         self.hashes.len() * self.plane.slot_bits
@@ -49,7 +57,7 @@ impl Lookup {
         outputs: &mut [&mut [u64]],
     ) {
         let hasher = Hasher::from_seed(table_seed);
-        for (key, &hash) in self.keys.iter_mut().zip(&self.hashes) {
+        for (key, &hash) in self.keys.iter_mut().zip(self.hashes.iter()) {
             *key = hasher.hash_value(hash);
         }
         let word_count = self.plane.get_range().len() / 8 + 1;

@@ -203,8 +203,9 @@ impl<B: Backend> Descent<'_, B> {
         field: RowField,
     ) -> Vec<SecretBits> {
         let indices: Vec<u64> = frontier.nodes.iter().map(|node| node.index).collect();
+        let lookup = Lookup::new(layout, frontier.level, &indices, field);
         self.read_members(indices.len(), || {
-            let mut lookup = Lookup::new(layout, frontier.level, &indices, field);
+            let mut lookup = lookup.copy_for_thread();
             move |member: &Member| {
                 let mut vector = SecretBits::new_zeroed(B::COMPONENT_COUNT, lookup.count_bits());
                 let outputs = &mut vector.list_components_mut();

@@ -70,7 +70,7 @@ fn a_party_that_alters_its_input_components_is_rejected() {
 #[test]
 fn challenges_depend_on_the_context_for_equal_keys_and_gate_messages() {
     let workloads = [Workload::generate_random(3, 1, 1)];
-    let record_messages = |context: [u8; 32], kind: MessageKind| {
+    let record_messages = |(context, input_id), kind: MessageKind| {
         run_parties(async |party, inner| {
             let mut messages = Vec::new();
             let intercept = |_, message: &mut Vec<u8>| {
@@ -81,13 +81,16 @@ fn challenges_depend_on_the_context_for_equal_keys_and_gate_messages() {
             let keys = [1, 2].map(|byte| Key::copy_from(&[byte; 32]));
             let channel = InterceptedChannel { inner, intercept };
             let mut session = Session::start_with_keys(channel, party, &context, keys).unwrap();
+            session.bind_inputs(&[input_id]);
             evaluate_and_open(&mut session, Some(party), &workloads).await.unwrap();
             drop(session);
             messages
         })
     };
     for (kind, is_equal) in [(MessageKind::Gate, true), (MessageKind::Challenges, false)] {
-        let [first, second] = [[1; 32], [2; 32]].map(|context| record_messages(context, kind));
-        assert_eq!(first == second, is_equal, "kind={kind:?}");
+        let expected = record_messages(([1; 32], [1; 32]), kind);
+        for other in [([2; 32], [1; 32]), ([1; 32], [2; 32])] {
+            assert_eq!(record_messages(other, kind) == expected, is_equal, "kind={kind:?}");
+        }
     }
 }

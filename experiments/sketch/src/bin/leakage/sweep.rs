@@ -3,7 +3,7 @@
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
-use sodalis_mpc::{EvaluationParameters, merge_plaintext};
+use sodalis_mpc::merge_plaintext;
 use sodalis_sketch::{Layout, LayoutParameters, Sketch};
 use sodalis_sketch_experiments::{PREFIX_COUNT, VoteSet, count_reporters};
 
@@ -28,7 +28,7 @@ pub fn report_learned_prefixes(members: &[VoteSet]) {
 pub fn report_density_limit() {
     println!("\nshards that pass the density check, of {}", 20 * SHARD_COUNT);
     let layout = Layout::new(&LayoutParameters::default(), &[0; 32], 0);
-    for percent in [7.7, 10.0, 11.0, 12.0, 12.5, 13.0, 14.0, 15.0] {
+    for percent in [7.7, 9.0, 9.5, 10.0, 10.5, 11.0, 12.5] {
         let count_passes = |seed| {
             let mut rng = StdRng::seed_from_u64(seed);
             let mut sketch = Sketch::new(&layout);
@@ -40,8 +40,7 @@ pub fn report_density_limit() {
                     root[cell / 8] |= 1 << (cell % 8);
                 }
             }
-            let parameters = EvaluationParameters { min_reporters: 3, manifest_hash: rng.random() };
-            SHARD_COUNT - merge_plaintext(&layout, &[sketch], &parameters).invalid_shards.len()
+            SHARD_COUNT - merge_plaintext(&layout, &[sketch], 3).invalid_shards.len()
         };
         let pass_count: usize = (0..20).into_par_iter().map(count_passes).sum();
         println!("  {percent}% of the cells ({:.1} epochs a sweep): {pass_count}", 100.0 / percent);
