@@ -92,6 +92,7 @@ fn main() {
     for epoch_index in 0..epoch_count {
         let [mut count_time, mut merge_time, mut close_time, mut sketch_time, mut longest_merge] =
             [Duration::ZERO; 5];
+        let mut prepare_time = Duration::ZERO;
         // The epochs differ in length, so that they close at different fill levels of the tables.
         let batch_count = record_count / BATCH_RECORD_COUNT * (100 + 3 * epoch_index) / 100;
         for batch_index in 0..batch_count {
@@ -104,8 +105,14 @@ fn main() {
             });
             let previous_time = merge_time;
             measure_cpu_time(&mut merge_time, || member.detector.add_counts(&counts));
-            if batch_index == batch_count * 15 / 16 {
-                measure_cpu_time(&mut merge_time, || member.detector.prepare_close());
+            if batch_index == batch_count / 10 {
+                measure_cpu_time(&mut merge_time, || member.detector.finish_close());
+            }
+            // As in a gateway.
+            if [12, 40].map(|divisor| batch_count - batch_count / divisor).contains(&batch_index) {
+                prepare_time = Duration::ZERO;
+                measure_cpu_time(&mut prepare_time, || member.prepare_close());
+                merge_time += prepare_time;
             }
             longest_merge = longest_merge.max(merge_time - previous_time);
         }
@@ -119,11 +126,13 @@ fn main() {
         let to_record_nanos =
             |time: Duration| time.as_nanos() as f64 / (batch_count * BATCH_RECORD_COUNT) as f64;
         println!(
-            "{workload}: count {:.1} ns/record, merge {:.1} ns/record (longest {} ms), close {} ms, \
+            "{workload}: count {:.1} ns/record, merge {:.1} ns/record (longest {} ms), \
+             last preparation {} ms, close {} ms, \
              sketch {} ms, both {} ms of wall time, {} /24 votes with digest {:016x}, peak memory {} MiB",
             to_record_nanos(count_time),
             to_record_nanos(merge_time),
             longest_merge.as_millis(),
+            prepare_time.as_millis(),
             close_time.as_millis(),
             sketch_time.as_millis(),
             wall_time.as_millis(),

@@ -4,15 +4,26 @@ use std::net::IpAddr;
 
 use bytemuck::Pod;
 use ipnet::IpNet;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use sodalis_sketch::{Family, Level};
+
+pub trait Integer:
+    Pod + Send + Sync + Default + Ord + Into<u128> + Serialize + DeserializeOwned
+{
+}
+
+impl Integer for u32 {}
+impl Integer for u64 {}
+impl Integer for u128 {}
 
 /// The integer types and prefix lengths of one address family.
 ///
 /// A *host* is an IPv4 address or an IPv6 /64. A *subnet* is a /28 or /56, and a *source* is a /24
 /// or /48. Each is identified by its leading bits.
 pub trait AddressFamily: Copy + Default + Send + Sync + 'static {
-    type Host: Pod + Send + Sync + Ord + TryFrom<u64> + Into<u64> + Into<u128>;
-    type Address: Pod + Send + Sync + Default + Ord + Into<u128>;
+    type Host: Integer + TryFrom<u64> + Into<u64>;
+    type Address: Integer;
 
     const FAMILY: Family;
     const SOURCE_LEVEL: Level;
@@ -21,6 +32,8 @@ pub trait AddressFamily: Copy + Default + Send + Sync + 'static {
     /// The number of independent parts of the state. IPv6 has one, because its levels above the
     /// sources add up several blocks. `journal/close-time.md` compares other IPv4 counts.
     const PARTITION_COUNT: usize;
+    /// The difference in length between a destination prefix and its *region*, a /16 or /32.
+    const REGION_BITS: u32 = 2 * Self::LEVEL_BITS;
     /// The special-purpose and documentation prefixes of the IANA registry, and non-unicast space.
     const RESERVED_PREFIXES: &[&str];
 

@@ -1,5 +1,7 @@
 //! What a single flow record is evidence of.
 
+use std::ops::RangeInclusive;
+
 use sodalis_flow::FlowRecord;
 use sodalis_flow::protocol::{ICMP, ICMPV6, TCP, UDP};
 use sodalis_sketch::{Service, Vector};
@@ -7,13 +9,23 @@ use sodalis_sketch::{Service, Vector};
 const FIN: u8 = 0x01;
 const SYN: u8 = 0x02;
 const RST: u8 = 0x04;
+const PSH: u8 = 0x08;
 const ACK: u8 = 0x10;
+const CONTROL_FLAGS: u8 = FIN | SYN | RST | PSH | ACK;
+
+const GRE: u8 = 47;
+const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
 
 const ICMP_ECHO_REQUEST: u8 = 8;
 const ICMPV6_ECHO_REQUEST: u8 = 128;
 
 /// The most sampled packets that a random-port flood sends to one port. More make a stream.
 pub const MAX_PACKETS_PER_RANDOM_PORT: u64 = 4;
+/// The largest mean packet of an ACK flood or a login attempt. Mirai's ACKs carry 512 bytes.
+const MAX_SMALL_PACKET_BYTES: u64 = 600;
+/// The packets that a client sends in one connection with a few failed logins. A check of the
+/// banner has fewer, and a session more.
+const LOGIN_PACKETS: RangeInclusive<u64> = 8..=60;
 
 /// Returns the sampled packets of `record`. A record without a packet count stands for one packet.
 #[inline]
@@ -21,13 +33,23 @@ pub fn count_packets(record: &FlowRecord) -> u64 {
     record.packets.unwrap_or(1).max(1)
 }
 
-/// Returns whether `record` is established TCP or comes from a QUIC server, like most records. Such
-/// a record is no probe and has no vector. The test has no branch, because none could be predicted.
-#[inline]
+/// Returns whether `record` is TCP of a connection whose handshake has completed.
+#[inline(always)]
 pub fn is_established(record: &FlowRecord) -> bool {
-    let protocol = record.protocol.unwrap_or(0);
-    let is_tcp = (protocol == TCP) & (record.tcp_flags.unwrap_or(0) & ACK != 0);
-    let is_quic = (protocol == UDP) & (record.src_port.unwrap_or(0) == 443);
+    (record.protocol == Some(TCP)) & (record.tcp_flags.unwrap_or(0) & ACK != 0)
+}
+
+/// Returns whether `record` is data from a TCP or QUIC server, like most records. Such a record is
+/// no probe and has no vector. The test has no branch, because none could be predicted.
+#[inline]
+pub fn is_server_data(record: &FlowRecord) -> bool {
+    let (protocol, flags) = (record.protocol.unwrap_or(0), record.tcp_flags.unwrap_or(0));
+    let source_port = record.src_port.unwrap_or(0);
+    let is_tcp = (protocol == TCP)
+        & (flags & ACK != 0)
+        & (flags & CONTROL_FLAGS != SYN | ACK)
+        & (source_port < FIRST_UNPRIVILEGED_PORT);
+    let is_quic = (protocol == UDP) & (source_port == 443);
     (is_tcp | is_quic) & !record.is_later_fragment
 }
 
@@ -49,6 +71,59 @@ pub fn is_probe(record: &FlowRecord) -> bool {
         Some(ICMPV6) => record.get_icmp_type() == Some(ICMPV6_ECHO_REQUEST),
         _ => false,
     }
+}
+
+/// Returns the flood vector of a `record` that ordinary traffic has too, and for which
+/// [`get_vector`] returns none. Only a baseline can tell such a flood.
+#[inline(always)]
+pub fn get_baseline_vector(record: &FlowRecord) -> Option<Vector> {
+    if record.protocol? == GRE {
+        return Some(Vector::Gre);
+    }
+    let (source_port, destination_port) = record.get_ports()?;
+    if record.protocol? == UDP {
+        // Resolvers and the peers of a VPN or relay send to the other session ports.
+        let is_covered = !is_server_port(UDP, source_port)
+            && (destination_port == 443 || !is_session_port(destination_port));
+        return is_covered.then_some(Vector::Udp);
+    }
+    let flags = record.get_tcp_flags()? & CONTROL_FLAGS;
+    if flags == SYN | ACK {
+        return Some(Vector::SynAck);
+    }
+    let is_bare = flags & !(ACK | RST) == 0 && has_small_packets(record);
+    (is_bare && !is_server_port(TCP, source_port)).then_some(Vector::AckRst)
+}
+
+#[inline]
+fn has_small_packets(record: &FlowRecord) -> bool {
+    let max_bytes = count_packets(record).saturating_mul(MAX_SMALL_PACKET_BYTES);
+    record.bytes.is_some_and(|bytes| bytes <= max_bytes)
+}
+
+/// Returns whether `record` is a probe, given that it is addressed to used space.
+#[inline(always)]
+pub fn is_used_space_probe(record: &FlowRecord) -> bool {
+    match record.protocol {
+        Some(TCP) => record.get_tcp_flags().is_some_and(|flags| flags & (SYN | ACK) == SYN),
+        // A UDP request looks the same whether it succeeds, so only the amplification protocols
+        // that nobody uses across the Internet count.
+        Some(UDP) => {
+            let port = record.dst_port.unwrap_or(0);
+            get_amplification_vector(port).is_some() && !is_session_port(port) && is_probe(record)
+        }
+        _ => is_probe(record),
+    }
+}
+
+/// Returns whether the established TCP `record` is a short connection to a login service, or a
+/// sample of any connection to one.
+#[inline(always)]
+pub fn is_login(record: &FlowRecord) -> bool {
+    let (packets, flags) = (count_packets(record), record.tcp_flags.unwrap_or(0));
+    matches!(record.dst_port, Some(22 | 23 | 2222 | 2323 | 3389 | 5900))
+        && has_small_packets(record)
+        && if flags & SYN == 0 { packets <= 2 } else { LOGIN_PACKETS.contains(&packets) }
 }
 
 /// Returns the flood vector that `record` would belong to if its destination were flooded.
@@ -108,11 +183,24 @@ fn is_session_port(port: u16) -> bool {
 /// Returns whether a packet from `port` is a server's reply.
 #[inline]
 fn is_server_port(protocol: u8, port: u16) -> bool {
-    (1..1024).contains(&port)
+    (1..FIRST_UNPRIVILEGED_PORT).contains(&port)
         || match protocol {
             UDP => is_session_port(port) || get_amplification_vector(port).is_some(),
             _ => get_service(protocol, port) != Service::Other,
         }
+}
+
+/// Returns whether a client would choose `port` for its service, and not at random.
+#[inline]
+pub fn is_service_port(protocol: u8, port: u16) -> bool {
+    port < FIRST_UNPRIVILEGED_PORT || get_service(protocol, port) != Service::Other
+}
+
+/// Returns whether `port` is the default of eDonkey, BitTorrent, IPFS, Bitcoin or Ethereum, whose
+/// peers try many stale addresses.
+#[inline]
+pub fn is_peer_to_peer_port(port: u16) -> bool {
+    matches!(port, 4001 | 4662 | 4672 | 6881..=6889 | 8333 | 30303 | 51413)
 }
 
 /// Returns the service that a probe of IP protocol `protocol` to `port` is addressed to.

@@ -4,24 +4,42 @@
 //! threshold. It discards the records that no rule can use and reduces each of the others to an
 //! [`Observation`]. That keeps the votes independent of how records are split across collectors.
 
+use std::cell::Cell;
 use std::net::IpAddr;
 use std::{fmt, mem};
 
 use bytemuck::{Pod, Zeroable};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
-use sodalis_flow::protocol::{ICMP, TCP};
+use sodalis_flow::protocol::{ICMP, TCP, UDP};
 use sodalis_flow::{FlowRecord, visit_matching_records};
 use sodalis_sketch::{Flag, Vector};
 
 use crate::address::{AddressFamily, Ipv4, Ipv6, RangeSet};
-use crate::classify::{count_packets, get_vector, is_established, is_probe};
+use crate::classify::{
+    count_packets, get_baseline_vector, get_vector, is_established, is_login, is_probe,
+    is_server_data, is_used_space_probe,
+};
 
 const _: () = assert!(cfg!(target_endian = "little"), "observations are sent as little-endian");
 
 const IS_PROBE: u8 = 0x80;
-const HAS_VECTOR: u8 = 0x40;
-const VECTOR_INDEX_MASK: u8 = 0x3f;
+const IS_UNUSED: u8 = 0x40;
+const NEEDS_BASELINE: u8 = 0x20;
+/// The index of the vector, or this whole mask for none.
+const VECTOR_INDEX_MASK: u8 = 0x1f;
+
+/// The IP protocol of each [`Observation::protocol_code`].
+pub const CODED_PROTOCOLS: [u8; 4] = [0, TCP, UDP, ICMP];
+const TCP_CODE: u8 = 1;
+const UDP_CODE: u8 = 2;
+const ICMP_CODE: u8 = 3;
+
+/// Single TCP segments of a feed with a lower interval are sampled down to about this one. A source
+/// at the default `flood_min_source_packets_per_second` keeps three times the samples that it needs.
+const MIN_SEGMENT_SAMPLING_INTERVAL: u32 = 32;
+/// Servers send most records, so one in this many shows that their connections succeed.
+const SERVER_RECORD_STRIDE: usize = 16;
 
 /// One probe or flood-vector record. Its memory layout is its wire format.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -32,10 +50,11 @@ pub struct Observation<Host, Address> {
     pub sampled_packets: u32,
     pub sampling_interval: u32,
     pub duration_millis: u32,
-    /// The destination port, if `protocol` is TCP or UDP.
+    /// The destination port, of TCP or UDP.
     pub port: u16,
-    /// TCP or UDP for a record with ports, ICMP for either ICMP version, and otherwise 0.
-    pub protocol: u8,
+    /// The index in [`CODED_PROTOCOLS`] of TCP or UDP for a record with ports, and of ICMP for
+    /// either ICMP version.
+    pub protocol_code: u8,
     class: u8,
 }
 
@@ -43,25 +62,117 @@ pub type FamilyObservation<F> =
     Observation<<F as AddressFamily>::Host, <F as AddressFamily>::Address>;
 
 impl<Host, Address> Observation<Host, Address> {
-    pub fn is_probe(&self) -> bool {
-        self.class & IS_PROBE != 0
+    pub fn is_unused_space_probe(&self) -> bool {
+        self.class & (IS_PROBE | IS_UNUSED) == IS_PROBE | IS_UNUSED
+    }
+
+    pub fn is_used_space_probe(&self) -> bool {
+        self.class & (IS_PROBE | IS_UNUSED) == IS_PROBE
+    }
+
+    pub fn has_unused_destination(&self) -> bool {
+        self.class & IS_UNUSED != 0
+    }
+
+    /// Returns whether the vector is from [`get_baseline_vector`].
+    pub fn needs_baseline(&self) -> bool {
+        self.class & NEEDS_BASELINE != 0
     }
 
     pub fn get_vector(&self) -> Option<Vector> {
-        let vector = Vector::ALL.get(usize::from(self.class & VECTOR_INDEX_MASK));
-        vector.copied().filter(|_| self.class & HAS_VECTOR != 0)
+        Vector::ALL.get(usize::from(self.class & VECTOR_INDEX_MASK)).copied()
+    }
+
+    pub fn estimate_packets(&self) -> u64 {
+        u64::from(self.sampled_packets) * u64::from(self.sampling_interval)
     }
 }
 
-/// What one collector saw in some interval. Merging is commutative in its effect on the votes.
+#[inline(always)]
+fn create_observation<F: AddressFamily>(
+    record: &FlowRecord,
+    (source, destination): (F::Address, F::Address),
+    class: u8,
+) -> FamilyObservation<F> {
+    let (protocol_code, port) = match record.get_ports() {
+        Some((_, port)) => (if record.protocol == Some(TCP) { TCP_CODE } else { UDP_CODE }, port),
+        None => (if record.is_icmp() { ICMP_CODE } else { 0 }, 0),
+    };
+    Observation {
+        host: F::get_host(source),
+        destination,
+        sampled_packets: count_packets(record).try_into().unwrap_or(u32::MAX),
+        sampling_interval: record.sampling_interval.map_or(1, u32::from),
+        duration_millis: record.duration_millis.unwrap_or(0),
+        port,
+        protocol_code,
+        class,
+    }
+}
+
+/// A record for which [`is_login`] holds.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+pub struct Login<Observation> {
+    pub observation: Observation,
+    /// Tells the connections to one server apart.
+    pub source_port: u16,
+}
+
+/// What one collector saw in some interval. Merging is commutative in its effect on the counts.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Counts {
-    #[serde(with = "pod_bytes")]
-    pub(crate) ipv4: Vec<FamilyObservation<Ipv4>>,
-    #[serde(with = "pod_bytes")]
-    pub(crate) ipv6: Vec<FamilyObservation<Ipv6>>,
+    pub(crate) ipv4: FamilyCounts<Ipv4>,
+    pub(crate) ipv6: FamilyCounts<Ipv6>,
     pub(crate) anomalies: Anomalies,
+    /// Tells quiet destinations from a feed that is down.
+    pub(crate) has_records: bool,
 }
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct FamilyCounts<F: AddressFamily> {
+    #[serde(with = "pod_bytes")]
+    pub observations: Vec<FamilyObservation<F>>,
+    #[serde(with = "pod_bytes")]
+    pub logins: Vec<Login<FamilyObservation<F>>>,
+    /// The source of each established TCP record of a client, and of some of the servers'.
+    #[serde(with = "pod_bytes")]
+    pub established_hosts: Vec<Unaligned<F::Host>>,
+}
+
+impl<F: AddressFamily> FamilyCounts<F> {
+    fn merge_counts(&mut self, other: Self) {
+        self.observations.extend(other.observations);
+        self.logins.extend(other.logins);
+        self.established_hosts.extend(other.established_hosts);
+    }
+
+    fn get_byte_count(&self) -> usize {
+        size_of_val(&*self.observations)
+            + size_of_val(&*self.logins)
+            + size_of_val(&*self.established_hosts)
+    }
+
+    /// The next interval is probably similar, so its vectors get a capacity that saves copying.
+    fn take_counts(&mut self) -> Self {
+        let next = Self {
+            observations: Vec::with_capacity(self.observations.len() * 9 / 8),
+            logins: Vec::new(),
+            established_hosts: Vec::with_capacity(self.established_hosts.len() * 9 / 8),
+        };
+        mem::replace(self, next)
+    }
+
+    #[inline(always)]
+    fn add_established_host(&mut self, source: F::Address) {
+        self.established_hosts.push(Unaligned(F::get_host(source)));
+    }
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+pub struct Unaligned<T>(pub T);
 
 /// Counts of the records that point to a fault in the member's configuration or exporters.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -86,18 +197,19 @@ impl Anomalies {
 
 impl Counts {
     pub fn merge_counts(&mut self, other: Self) {
-        self.ipv4.extend(other.ipv4);
-        self.ipv6.extend(other.ipv6);
+        self.ipv4.merge_counts(other.ipv4);
+        self.ipv6.merge_counts(other.ipv6);
+        self.has_records |= other.has_records;
         self.anomalies.merge_anomalies(other.anomalies);
     }
 
     pub fn is_empty(&self) -> bool {
-        self.get_byte_count() == 0 && self.anomalies == Anomalies::default()
+        !self.has_records
     }
 
     /// Returns the serialized size, less a header of under 64 bytes.
     pub fn get_byte_count(&self) -> usize {
-        size_of_val(&*self.ipv4) + size_of_val(&*self.ipv6)
+        self.ipv4.get_byte_count() + self.ipv6.get_byte_count()
     }
 }
 
@@ -126,16 +238,25 @@ impl Counter {
     }
 
     pub fn add_records(&mut self, records: &[FlowRecord]) {
-        let Counts { ipv4, ipv6, anomalies } = &mut self.counts;
+        let Counts { ipv4, ipv6, anomalies, has_records } = &mut self.counts;
+        *has_records |= !records.is_empty();
         let has_unused_source = |record: &FlowRecord| match record.src_addr {
             IpAddr::V4(source) => self.ipv4.unused.contains_value(source.to_bits()),
             IpAddr::V6(source) => self.ipv6.unused.contains_value(source.to_bits()),
         };
-        let is_candidate = |record: &_| has_unused_source(record) | !is_established(record);
+        let is_candidate = |record: &_| has_unused_source(record) | !is_server_data(record);
         visit_matching_records(records, is_candidate, |record| match record.dst_addr {
             IpAddr::V4(_) => self.ipv4.add_record(record, ipv4, anomalies),
             IpAddr::V6(_) => self.ipv6.add_record(record, ipv6, anomalies),
         });
+        for record in records.iter().step_by(SERVER_RECORD_STRIDE) {
+            if is_established(record) & is_server_data(record) {
+                match record.src_addr {
+                    IpAddr::V4(source) => ipv4.add_established_host(source.to_bits()),
+                    IpAddr::V6(source) => ipv6.add_established_host(source.to_bits()),
+                }
+            }
+        }
     }
 
     /// Returns the size of the counts that [`Self::take_counts`] would return. It grows until then.
@@ -145,11 +266,9 @@ impl Counter {
 
     /// Returns the counts of the records that were added since the previous call.
     pub fn take_counts(&mut self) -> Counts {
-        // The next interval is probably similar, which saves growing the vectors by copying.
-        let Counts { ipv4, ipv6, .. } = &self.counts;
-        let (ipv4, ipv6) =
-            (Vec::with_capacity(ipv4.len() * 9 / 8), Vec::with_capacity(ipv6.len() * 9 / 8));
-        mem::replace(&mut self.counts, Counts { ipv4, ipv6, anomalies: Anomalies::default() })
+        let (ipv4, ipv6) = (self.counts.ipv4.take_counts(), self.counts.ipv6.take_counts());
+        let anomalies = mem::take(&mut self.counts.anomalies);
+        Counts { ipv4, ipv6, anomalies, has_records: mem::take(&mut self.counts.has_records) }
     }
 }
 
@@ -157,6 +276,8 @@ impl Counter {
 struct Space<F: AddressFamily> {
     all: RangeSet<F::Address>,
     unused: RangeSet<F::Address>,
+    /// Selects the single TCP segments that are kept.
+    segment_phase: Cell<u32>,
 }
 
 impl<F: AddressFamily> Space<F> {
@@ -165,6 +286,7 @@ impl<F: AddressFamily> Space<F> {
         Self {
             all: RangeSet::from_prefixes::<F>(all_prefixes, |address| address),
             unused: RangeSet::from_prefixes::<F>(unused_space.iter().copied(), |address| address),
+            segment_phase: Cell::new(0),
         }
     }
 
@@ -172,7 +294,7 @@ impl<F: AddressFamily> Space<F> {
     fn add_record(
         &self,
         record: &FlowRecord,
-        observations: &mut Vec<FamilyObservation<F>>,
+        counts: &mut FamilyCounts<F>,
         anomalies: &mut Anomalies,
     ) {
         let (Some(source), Some(destination)) =
@@ -191,27 +313,44 @@ impl<F: AddressFamily> Space<F> {
         anomalies.missing_flags_count +=
             u64::from(record.protocol == Some(TCP) && record.get_tcp_flags().is_none());
 
-        let mut class = get_vector(record).map_or(0, |vector| HAS_VECTOR | vector as u8);
-        if self.unused.contains_value(destination) && is_probe(record) {
-            class |= IS_PROBE;
+        let is_established = is_established(record) && !record.is_later_fragment;
+        let vector = if is_established { None } else { get_vector(record) };
+        let mut class = vector.map_or(VECTOR_INDEX_MASK, |vector| vector as u8);
+        if is_established {
+            counts.add_established_host(source);
+            if is_login(record) {
+                counts.logins.push(Login {
+                    observation: create_observation::<F>(record, (source, destination), class),
+                    source_port: record.src_port.unwrap_or(0),
+                });
+            }
         }
-        if class == 0 {
-            return;
+        let mut stride = 1;
+        if is_established && count_packets(record) == 1 {
+            let interval = record.sampling_interval.map_or(1, u32::from);
+            stride = (MIN_SEGMENT_SAMPLING_INTERVAL >> interval.ilog2()).max(1);
+            // A Weyl sequence, so that no period in the records aligns with the stride.
+            self.segment_phase.update(|phase| phase.wrapping_add(0x9e37_79b9));
+            if u64::from(self.segment_phase.get()) * u64::from(stride) >= 1 << 32 {
+                return;
+            }
         }
-        let (protocol, port) = match record.protocol.zip(record.get_ports()) {
-            Some((protocol, (_, destination_port))) => (protocol, destination_port),
-            None => (if record.is_icmp() { ICMP } else { 0 }, 0),
-        };
-        observations.push(Observation {
-            host: F::get_host(source),
-            destination,
-            sampled_packets: count_packets(record).try_into().unwrap_or(u32::MAX),
-            sampling_interval: record.sampling_interval.map_or(1, u32::from),
-            duration_millis: record.duration_millis.unwrap_or(0),
-            port,
-            protocol,
-            class,
-        });
+        if self.unused.contains_value(destination) {
+            class |= IS_UNUSED | if is_probe(record) { IS_PROBE } else { 0 };
+        } else {
+            if vector.is_none() {
+                class = get_baseline_vector(record)
+                    .map_or(class, |vector| NEEDS_BASELINE | vector as u8);
+            }
+            if !is_established && is_used_space_probe(record) {
+                class |= IS_PROBE;
+            }
+        }
+        if class & !IS_UNUSED != VECTOR_INDEX_MASK {
+            let mut observation = create_observation::<F>(record, (source, destination), class);
+            observation.sampling_interval *= stride;
+            counts.observations.push(observation);
+        }
     }
 }
 

@@ -1,31 +1,76 @@
-//! Deciding which destination prefixes are flooded.
+//! The traffic of each vector to each destination prefix in one epoch.
 
 use foldhash::{HashMap, HashSet};
-use sodalis_sketch::{Flag, Prefix, Vector};
+use serde::{Deserialize, Serialize};
+use sodalis_sketch::{Flag, Vector};
 
 use crate::address::AddressFamily;
-use crate::evidence::FloodedDestination;
+use crate::counter::FamilyObservation;
 use crate::long_flows::EpochShare;
-use crate::row::{COUNT_SCALE, Row};
+use crate::row::Row;
 use crate::settings::{Rules, Structure};
 
 const PORT_BITMAP_BITS: usize = 2048;
 
-/// The traffic of each vector to each destination /24 or /48 in the open epoch.
-#[derive(Default)]
-pub struct Destinations {
-    totals: HashMap<(u64, Vector), Total>,
+/// The leading bits of a /24 or /48, and a vector.
+pub type DestinationKey = (u64, Vector);
+
+/// Estimated packets of three classes, each with a baseline of its own: to used space, to used space
+/// with [`crate::counter::Observation::needs_baseline`], and to unused space.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Packets(pub [f64; 3]);
+
+impl Packets {
+    pub fn sum_all(self) -> f64 {
+        self.0.iter().sum()
+    }
+
+    pub fn sum_used(self) -> f64 {
+        self.0[0] + self.0[1]
+    }
+
+    /// Returns the packets that count without baselines too.
+    pub fn sum_plain(self) -> f64 {
+        self.0[0] + self.0[2]
+    }
+
+    pub fn scale_by(self, factor: f64) -> Self {
+        Self(self.0.map(|packets| packets * factor))
+    }
+
+    pub fn subtract_baseline(self, baseline: Self) -> Self {
+        Self(std::array::from_fn(|class| self.0[class] - baseline.0[class]))
+    }
 }
 
 #[derive(Default)]
-struct Total {
-    estimated_packets: u64,
-    /// Sampled packets, times [`COUNT_SCALE`].
-    count: u64,
-    /// Whether some of the records are probes too.
-    has_probes: bool,
-    /// Only for [`Vector::Udp`].
+pub struct Destinations {
+    totals: HashMap<DestinationKey, Total>,
+    /// The duration of the longest record.
+    pub max_duration_ms: u32,
+}
+
+#[derive(Default)]
+pub struct Total {
+    /// By the classes of [`Packets`].
+    estimated_packets: [u64; 3],
+    /// Sampled packets, times [`crate::row::COUNT_SCALE`].
+    pub count: u64,
+    /// Whether some of the records are probes of unused space too.
+    pub has_probes: bool,
+    /// Only for [`Vector::Udp`] without baselines. It depends on ordinary traffic, which a prober
+    /// could measure by diluting it.
     port_spread: Option<Box<PortSpread>>,
+}
+
+impl Total {
+    pub fn get_packets(&self) -> Packets {
+        Packets(self.estimated_packets.map(|packets| packets as f64))
+    }
+
+    pub fn has_repeated_ports(&self) -> bool {
+        self.port_spread.as_ref().is_some_and(|spread| !spread.is_random())
+    }
 }
 
 /// The destination ports and addresses of UDP records, as bitmaps for linear counting.
@@ -59,22 +104,33 @@ impl PortSpread {
 }
 
 impl Destinations {
-    /// Adds `share`. At the memory limit, drops the lighter half of the totals and returns its size.
+    /// Adds the `share` of `observation`. At the memory limit, drops the lighter half of the totals
+    /// and returns its size.
     #[inline(always)]
     pub fn add_share<F: AddressFamily>(
         &mut self,
+        observation: &FamilyObservation<F>,
         share: &EpochShare<F>,
-        is_probe: bool,
         rules: &Rules,
     ) -> usize {
         let &EpochShare { vector, ref row, estimated_packets, .. } = share;
         let total = self.totals.entry((row.get_destination_prefix(), vector)).or_default();
-        total.estimated_packets = total.estimated_packets.saturating_add(estimated_packets);
-        total.count += u64::from(row.count);
-        total.has_probes |= is_probe;
-        if vector == Vector::Udp {
+        let class = if observation.has_unused_destination() {
+            2
+        } else {
+            usize::from(observation.needs_baseline())
+        };
+        total.estimated_packets[class] =
+            total.estimated_packets[class].saturating_add(estimated_packets);
+        total.has_probes |= observation.is_unused_space_probe();
+        if vector == Vector::Udp && !rules.has_baselines() {
             let port_spread = total.port_spread.get_or_insert_default();
             port_spread.add_record(row.port, F::fold_address(row.destination));
+        }
+        let is_new = total.count == 0;
+        total.count += u64::from(row.count);
+        if !is_new {
+            return 0;
         }
         let byte_count = self.totals.len() * (2 * size_of::<Total>() + size_of::<PortSpread>());
         if byte_count > rules.get_budget_bytes(Structure::Destinations) {
@@ -85,50 +141,37 @@ impl Destinations {
 
     #[cold]
     fn drop_lighter_half(&mut self) -> usize {
-        let mut ranks: Vec<_> =
-            self.totals.iter().map(|(key, total)| (total.estimated_packets, *key)).collect();
+        let mut ranks: Vec<_> = self
+            .totals
+            .iter()
+            .map(|(key, total)| (total.get_packets().sum_all() as u64, *key))
+            .collect();
         let dropped_count = ranks.len() / 2;
         let median = *ranks.select_nth_unstable(dropped_count).1;
-        self.totals.retain(|key, total| (total.estimated_packets, *key) >= median);
+        self.totals.retain(|key, total| (total.get_packets().sum_all() as u64, *key) >= median);
         dropped_count
     }
 
-    /// Returns whether some records of the `flooded` prefixes are probes too.
-    pub fn has_probes(&self, flooded: &FloodedPrefixes) -> bool {
-        Vector::ALL.iter().zip(&flooded.0).any(|(&vector, prefixes)| {
-            let mut totals =
-                prefixes.iter().filter_map(|&prefix| self.totals.get(&(prefix, vector)));
-            totals.any(|total| total.has_probes)
-        })
+    pub fn list_totals(&self) -> impl Iterator<Item = (DestinationKey, &Total)> {
+        self.totals.iter().map(|(&key, total)| (key, total))
     }
 
-    /// Returns the floods so far, in no particular order.
-    pub fn list_floods<F: AddressFamily>(&self, rules: &Rules) -> Vec<FloodedDestination> {
-        // At a high sampling interval, a few sampled packets would reach the rate by chance.
-        let min_count = u64::from(rules.flood_min_sampled_packets) * COUNT_SCALE;
-        let candidates = self.totals.iter().filter(|(_, total)| total.count >= min_count);
-        let floods = candidates.filter_map(|(&(index, vector), total)| {
-            let prefix = Prefix { level: F::SOURCE_LEVEL, index }.to_network();
-            let is_flooded = total.estimated_packets >= rules.get_flood_min_packets(prefix)
-                && total.port_spread.as_ref().is_none_or(|spread| spread.is_random());
-            let packets_per_second = total.estimated_packets / u64::from(rules.epoch_seconds);
-            is_flooded.then_some(FloodedDestination { prefix, vector, packets_per_second })
-        });
-        floods.collect()
+    pub fn list_packets(&self) -> impl Iterator<Item = (DestinationKey, Packets)> {
+        self.list_totals().map(|(key, total)| (key, total.get_packets()))
+    }
+
+    pub fn get_packets(&self, key: DestinationKey) -> Packets {
+        self.totals.get(&key).map(Total::get_packets).unwrap_or_default()
     }
 }
 
-/// The leading bits of the flooded destination prefixes, by vector.
-pub struct FloodedPrefixes([HashSet<u64>; Vector::ALL.len()]);
+/// The leading bits of some destination prefixes, by vector.
+#[derive(Clone, Default)]
+pub struct DestinationSet([HashSet<u64>; Vector::ALL.len()]);
 
-impl FloodedPrefixes {
-    pub fn new(floods: &[FloodedDestination]) -> Self {
-        let mut sets: [HashSet<u64>; _] = Default::default();
-        for flood in floods {
-            let prefix = Prefix::from_network(flood.prefix);
-            sets[flood.vector.get_index()].extend(prefix.map(|prefix| prefix.index));
-        }
-        Self(sets)
+impl DestinationSet {
+    pub fn insert_keys(&mut self, keys: impl Iterator<Item = DestinationKey>) {
+        keys.for_each(|(prefix, vector)| _ = self.0[vector.get_index()].insert(prefix));
     }
 
     pub fn has_vector(&self, vector: Vector) -> bool {
@@ -138,5 +181,13 @@ impl FloodedPrefixes {
     #[inline]
     pub fn contains_row<F: AddressFamily>(&self, vector: Vector, row: &Row<F>) -> bool {
         self.0[vector.get_index()].contains(&row.get_destination_prefix())
+    }
+}
+
+impl FromIterator<DestinationKey> for DestinationSet {
+    fn from_iter<I: IntoIterator<Item = DestinationKey>>(keys: I) -> Self {
+        let mut set = Self::default();
+        set.insert_keys(keys.into_iter());
+        set
     }
 }

@@ -11,10 +11,12 @@ use sodalis_sketch::{Parallelism, Report};
 use crate::address::{Ipv4, Ipv6};
 use crate::counter::{Anomalies, Counts};
 use crate::evidence::{Evidence, MAX_LIST_LENGTH, Warning, retain_heaviest_sources};
+use crate::output::Output;
 use crate::saved_window::{EpochLengthMismatch, SavedWindow};
+use crate::secret::NoiseKey;
 use crate::settings::{MemberSettings, Rules, SettingsError};
 use crate::tracker::Tracker;
-use crate::voter::Output;
+use crate::vote_lifetime::LastingVotes;
 
 /// The outcome of one epoch at one member.
 #[derive(Clone, Debug, Default)]
@@ -33,6 +35,9 @@ pub struct Detector {
     ipv4: Tracker<Ipv4>,
     ipv6: Tracker<Ipv6>,
     anomalies: Anomalies,
+    /// Whether the open epoch has had a record.
+    has_records: bool,
+    lasting_votes: LastingVotes,
 }
 
 impl Detector {
@@ -47,31 +52,45 @@ impl Detector {
         }
         let rules = Rules::new(consortium, &member.detection, epoch_seconds);
         let (ipv4, ipv6) = (Tracker::new(&rules), Tracker::new(&rules));
-        Ok(Self { rules, ipv4, ipv6, anomalies: Anomalies::default() })
+        Ok(Self {
+            rules,
+            ipv4,
+            ipv6,
+            anomalies: Anomalies::default(),
+            has_records: false,
+            lasting_votes: LastingVotes::default(),
+        })
     }
 
     /// Applies new settings and keeps the window. If the consortium raised a threshold above the
     /// member's, the consortium's applies.
     pub fn update_settings(&mut self, consortium: &DetectionSettings, member: &MemberSettings) {
         self.rules = Rules::new(consortium, &member.detection, self.rules.epoch_seconds);
-        self.ipv4.update_allowlist(&self.rules);
-        self.ipv6.update_allowlist(&self.rules);
+        self.ipv4.update_rules(&self.rules);
+        self.ipv6.update_rules(&self.rules);
+        self.lasting_votes.remove_prefixes(&self.rules.allowlist);
     }
 
     /// Adds `counts` to the open epoch. A call that reaches the memory limit rewrites the epoch's
     /// tables, so this must not run on a thread that reads a socket.
     pub fn add_counts(&mut self, counts: &Counts) {
-        self.ipv4.add_observations(&counts.ipv4, &self.rules);
-        self.ipv6.add_observations(&counts.ipv6, &self.rules);
+        self.ipv4.add_counts(&counts.ipv4, &self.rules);
+        self.ipv6.add_counts(&counts.ipv6, &self.rules);
+        self.has_records |= counts.has_records;
         self.anomalies.merge_anomalies(counts.anomalies);
     }
 
-    /// Adds `counts` that belong to a closed epoch. Their probes count in the open epoch. Their
-    /// flood packets are discarded, because they would inflate its rates.
-    pub fn add_late_counts(&mut self, counts: &Counts) {
-        self.ipv4.add_probes(&counts.ipv4, &self.rules);
-        self.ipv6.add_probes(&counts.ipv6, &self.rules);
-        self.anomalies.merge_anomalies(counts.anomalies);
+    /// Adds the probes in `counts` of the closed `epoch` to the window. They make no vote by
+    /// themselves, because a vote needs a probe in its own epoch.
+    pub fn add_late_counts(&mut self, epoch: Epoch, counts: &Counts) {
+        self.ipv4.add_late_probes(epoch, &counts.ipv4, &self.rules);
+        self.ipv6.add_late_probes(epoch, &counts.ipv6, &self.rules);
+    }
+
+    /// Replaces the random key of the noise on the flood thresholds, to make a test reproducible.
+    pub fn set_noise_key(&mut self, key: [u8; 32]) {
+        self.ipv4.noise_key = NoiseKey::from_bytes(key);
+        self.ipv6.noise_key = NoiseKey::from_bytes(key);
     }
 
     /// Returns a lower bound on the probes that the /32 or /64 of `address` sent in the window of
@@ -80,8 +99,9 @@ impl Detector {
         self.ipv4.count_window_probes(address) + self.ipv6.count_window_probes(address)
     }
 
-    /// Returns a copy of the window of the last closed epoch.
-    pub fn save_window(&self) -> SavedWindow {
+    /// Returns a copy of the window and the baselines of the last closed epoch.
+    pub fn save_window(&mut self) -> SavedWindow {
+        self.finish_close();
         let (ipv4, ipv6) = (self.ipv4.save_window(), self.ipv6.save_window());
         SavedWindow { epoch_seconds: self.rules.epoch_seconds, ipv4, ipv6 }
     }
@@ -102,21 +122,30 @@ impl Detector {
         self.ipv4.parallelism = parallelism;
     }
 
-    /// Does the work on the counts so far that would otherwise delay the close. It is optional, and
-    /// best called once, shortly before the close. Below the memory limit it changes no vote.
-    pub fn prepare_close(&mut self) {
-        self.ipv4.prepare_close(&self.rules);
-        self.ipv6.prepare_close(&self.rules);
+    /// Does the work on the counts so far that would otherwise delay the close of `epoch`. It is
+    /// optional. A further call, and the close, handle mainly the counts since the previous call.
+    pub fn prepare_close(&mut self, epoch: Epoch) {
+        self.ipv4.prepare_close(epoch, &self.rules);
+        self.ipv6.prepare_close(epoch, &self.rules);
+    }
+
+    /// Adds the last closed epoch to the baselines, and frees its memory. Call it once the report
+    /// has been sent. Otherwise it is done when the next epoch needs it.
+    pub fn finish_close(&mut self) {
+        self.ipv4.finish_close(&self.rules);
+        self.ipv6.finish_close(&self.rules);
     }
 
     /// Closes the open epoch as `epoch`, and opens the next. Epochs may be skipped. If `epoch`
     /// precedes an earlier call's, the state from after it is discarded.
     pub fn close_epoch(&mut self, epoch: Epoch) -> EpochReport {
-        let mut output = Output::default();
-        let dropped_entry_count = self.ipv4.close_epoch(epoch, &self.rules, &mut output)
-            + self.ipv6.close_epoch(epoch, &self.rules, &mut output);
+        let (mut output, has_records) = (Output::default(), mem::take(&mut self.has_records));
+        let dropped_entry_count =
+            self.ipv4.close_epoch(epoch, has_records, &self.rules, &mut output)
+                + self.ipv6.close_epoch(epoch, has_records, &self.rules, &mut output);
         output.add_probe_activity();
         let Output { mut report, mut evidence, .. } = output;
+        self.lasting_votes.extend_report(&mut report, epoch, &self.rules);
 
         let floods = &mut evidence.flooded_destinations;
         for flood in &*floods {

@@ -78,6 +78,7 @@ pub struct SourceEvidence {
 pub struct FloodedDestination {
     pub prefix: IpNet,
     pub vector: Vector,
+    /// The rate above the baseline, with the noise of the threshold.
     pub packets_per_second: u64,
 }
 

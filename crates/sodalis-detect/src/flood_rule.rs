@@ -1,64 +1,248 @@
 //! Applying the flood rule of one vector to a closed epoch.
 
-use sodalis_sketch::{Parallelism, Vector};
+use foldhash::{HashMap, HashSet};
+use sodalis_sketch::{Family, Parallelism, Vector};
 
 use crate::address::AddressFamily;
-use crate::destinations::FloodedPrefixes;
-use crate::noise::{MIN_NOISE_RECORD_COUNT, RaisedZones};
-use crate::partition::{PARTITIONS_PER_TASK, count_dropped_sources, count_rows};
-use crate::row::COUNT_SCALE;
+use crate::noise::{Depth, MIN_NOISE_RECORD_COUNT, RaisedZones, Tally};
+use crate::output::Output;
+use crate::partition::{PARTITIONS_PER_TASK, count_rows};
+use crate::peers::Peers;
+use crate::row::{Row, sum_counts, sum_estimated_packets};
+use crate::secret::NoiseKey;
+use crate::senders::{Attribution, Sender, is_usual_count};
 use crate::settings::Rules;
+use crate::surges::{Surge, VectorSurges};
 use crate::table::Table;
-use crate::voter::{MIN_SCATTERED_SOURCE_COUNT, Output, Voter};
+use crate::voter::{MIN_SCATTERED_SOURCE_COUNT, Voter};
 
-/// Applies the threshold to the rows of `tables` that go to flooded destinations. `probes` holds
-/// only rows to flooded destinations.
-pub fn apply_flood_rule<F: AddressFamily>(
-    mut tables: Vec<Table<F>>,
-    probes: &[Table<F>],
-    vector: Vector,
-    flooded: &FloodedPrefixes,
-    rules: &Rules,
-    parallelism: Parallelism,
-    output: &mut Output,
-) {
-    let threshold = u64::from(rules.flood_min_sampled_packets) * COUNT_SCALE;
-    let parallelism = parallelism.limit_to_elements(count_rows(&tables) + count_rows(probes));
-    let has_shared_rows = probes.iter().any(|table| table.has_shared_rows(vector));
-    let noise_counts = parallelism.map_tasks(tables.iter_mut().zip(probes), |(table, probes)| {
-        table.retain_rows(|row| flooded.contains_row(vector, row));
+pub struct FloodRule<'a> {
+    pub vector: Vector,
+    pub rules: &'a Rules,
+    /// One for each partition, or none.
+    pub peers: &'a [Peers],
+    pub is_warming_up: bool,
+    pub noise_key: &'a NoiseKey,
+    pub parallelism: Parallelism,
+}
+
+/// The heavy senders of some partitions to the surging destinations.
+#[derive(Default)]
+struct Survey<F: AddressFamily> {
+    /// The rows of the senders that are not ordinary, without noise, in the order of their tables.
+    rows: Vec<Row<F>>,
+    /// The sources that are a [`Sender::Flow`].
+    flow_sources: HashSet<u64>,
+    /// The hosts of `rows` that stand out from noise only together with others.
+    depths: HashMap<u64, Depth>,
+    attributions: HashMap<u64, Attribution>,
+    light_source_count: u64,
+    zones: RaisedZones,
+}
+
+impl FloodRule<'_> {
+    /// Decides which of `surges` are floods, and votes on the sources of the rows that `tables` and
+    /// `probes` have for those.
+    pub fn apply_to_tables<F: AddressFamily>(
+        &self,
+        tables: &mut [Table<F>],
+        probes: &[Table<F>],
+        surges: &mut VectorSurges,
+        output: &mut Output,
+    ) {
+        let &Self { vector, rules, .. } = self;
+        let has_probes = surges.has_probes();
+        let row_count = count_rows(tables) + if has_probes { count_rows(probes) } else { 0 };
+        let parallelism = self.parallelism.limit_to_elements(row_count);
+        // Most surges are fluctuations of ordinary traffic, which this quicker test shows.
+        let min_packets = surges.get_min_heavy_packets();
+        if min_packets > 0.0 && !has_probes {
+            let packets = parallelism
+                .map_tasks(tables.iter_mut().enumerate(), |(partition, table)| {
+                    self.sum_unusual_packets(table, self.peers.get(partition))
+                });
+            if (packets.iter().sum::<u64>() as f64) < min_packets {
+                return;
+            }
+        }
+        let tables = parallelism.map_tasks(tables.iter_mut().zip(probes), |(table, probes)| {
+            let is_surging =
+                |row: &Row<F>| surges.prefixes.contains_key(&row.get_destination_prefix());
+            let mut table = table.select_rows(has_probes.then_some(probes), vector, is_surging);
+            if vector == Vector::Udp && !rules.has_baselines() {
+                table.drop_streams();
+            }
+            table
+        });
+        let limit_factor = self.draw_limit_factor(surges);
+        let is_noisy = self.has_noise_records(&tables, limit_factor * MIN_NOISE_RECORD_COUNT);
+        let tasks = tables.chunks(PARTITIONS_PER_TASK).enumerate();
+        let surveys = parallelism.map_tasks(tasks, |(task_index, tables)| {
+            let mut survey = Survey::default();
+            for (partition, table) in (task_index * PARTITIONS_PER_TASK..).zip(tables) {
+                self.survey_table(table, self.peers.get(partition), is_noisy, &mut survey);
+            }
+            survey
+        });
+        let (mut light_source_count, mut zones) = (0, RaisedZones::default());
+        for survey in &surveys {
+            light_source_count += survey.light_source_count;
+            zones.merge_zones(survey.zones);
+            for (prefix, &attribution) in &survey.attributions {
+                let surge =
+                    surges.prefixes.get_mut(prefix).expect("only rows of surges are selected");
+                surge.attribution.add_attribution(attribution);
+            }
+        }
+        surges.decide_floods::<F>(vector, self.is_warming_up, rules);
+        if !surges.prefixes.values().any(Surge::is_flooded) {
+            return;
+        }
+        let parallelism =
+            parallelism.limit_to_elements(surveys.iter().map(|survey| survey.rows.len()).sum());
+        let outputs = parallelism
+            .map_tasks(surveys.into_iter(), |survey| self.vote_on_survey(survey, surges));
+        outputs.into_iter().for_each(|task_output| output.merge_output(task_output));
+        let is_scattered =
+            light_source_count as f64 >= limit_factor * MIN_SCATTERED_SOURCE_COUNT as f64;
+        if (is_noisy || is_scattered) && (!rules.has_baselines() || surges.has_spoofed_flood()) {
+            output.report.activity.spoofed_floods.insert_flag(vector);
+        }
+        output.evidence.add_noise_floor(Some(vector), zones);
+    }
+
+    /// Returns the packets of the heavy sources in `table` that are above their usual counts.
+    fn sum_unusual_packets<F: AddressFamily>(
+        &self,
+        table: &mut Table<F>,
+        peers: Option<&Peers>,
+    ) -> u64 {
         table.sort_rows();
-        if has_shared_rows {
-            table.copy_shared_rows(probes, vector);
-        }
-        if vector == Vector::Udp {
-            table.drop_streams();
-        }
-        table.count_noise_records(threshold)
-    });
-    let is_noisy = noise_counts.iter().sum::<f64>() >= MIN_NOISE_RECORD_COUNT;
+        let sources = table.get_rows().chunk_by(|a, b| a.get_source() == b.get_source());
+        let is_unusual = |rows: &&[Row<F>]| {
+            let count = sum_counts(rows);
+            count >= self.rules.get_flood_min_count()
+                && peers.is_none_or(|peers| {
+                    !is_usual_count(count as f64, peers.get_usual_count(rows[0].get_source()))
+                })
+        };
+        sources.filter(is_unusual).map(sum_estimated_packets).sum()
+    }
 
-    let results = parallelism.map_tasks(tables.chunks_mut(PARTITIONS_PER_TASK), |tables| {
-        let mut voter = Voter::new(Some(vector), threshold, count_dropped_sources(tables));
-        let (mut output, mut zones) = (Output::default(), RaisedZones::default());
-        for table in tables.iter_mut().map(std::mem::take) {
-            table.visit_blocks(|rows, tallies| {
-                if is_noisy && let Some(noise) = table.estimate_noise(tallies) {
-                    zones.merge_zones(noise.mark_noise::<F>(tallies, threshold, |_| false));
+    /// Returns the secret factor on the counts from which light sources are taken to be spoofed.
+    /// Ordinary clients are among them, and a prober could count those against an exact limit.
+    fn draw_limit_factor(&self, surges: &VectorSurges) -> f64 {
+        let prefix = surges.prefixes.keys().min().filter(|_| self.rules.flood_noise_packets > 0.0);
+        prefix.map_or(1.0, |&prefix| 1.0 - self.noise_key.draw_constant(prefix, self.vector) / 2.0)
+    }
+
+    fn has_noise_records<F: AddressFamily>(&self, tables: &[Table<F>], min_count: f64) -> bool {
+        let mut remaining_count = min_count;
+        tables.iter().any(|table| {
+            remaining_count -= table.count_noise_records(self.rules.get_flood_min_count());
+            remaining_count <= 0.0
+        })
+    }
+
+    fn survey_table<F: AddressFamily>(
+        &self,
+        table: &Table<F>,
+        peers: Option<&Peers>,
+        is_noisy: bool,
+        survey: &mut Survey<F>,
+    ) {
+        let threshold = self.rules.get_flood_min_count();
+        // Under the plain rule, light sources add up in the IPv6 levels above them.
+        let keeps_light_sources = F::FAMILY == Family::Ipv6 && !self.rules.has_baselines();
+        survey.light_source_count += table.dropped_source_count;
+        table.visit_blocks(|rows, tallies| {
+            if is_noisy && let Some(noise) = table.estimate_noise(tallies) {
+                survey.zones.merge_zones(noise.mark_noise::<F>(tallies, threshold));
+            }
+            for tallies in tallies.chunk_by(|a, b| F::get_source(a.host) == F::get_source(b.host)) {
+                let tallies = tallies.iter().filter(|tally| tally.depth != Depth::Noise);
+                let is_light = tallies.clone().map(|tally| tally.count).sum::<u64>() < threshold;
+                survey.light_source_count += u64::from(is_light);
+                if is_light && !keeps_light_sources {
+                    continue;
                 }
-                voter.add_block(tallies, rows, &mut output);
-            });
+                let start = survey.rows.len();
+                for tally @ &Tally { host, depth, .. } in tallies {
+                    survey.rows.extend_from_slice(&rows[tally.get_row_range()]);
+                    if depth != Depth::Host {
+                        survey.depths.insert(host, depth);
+                    }
+                }
+                if self.rules.has_baselines() {
+                    self.attribute_source(survey, start, peers, table.has_folded_rows);
+                }
+            }
+        });
+    }
+
+    /// Judges the source of the survey's rows from index `start` on, and removes an ordinary one.
+    fn attribute_source<F: AddressFamily>(
+        &self,
+        survey: &mut Survey<F>,
+        start: usize,
+        peers: Option<&Peers>,
+        is_folded: bool,
+    ) {
+        let rows = &survey.rows[start..];
+        if sum_estimated_packets(rows) < self.rules.flood_min_source_packets {
+            return survey.rows.truncate(start);
         }
-        (voter.finish_report(&mut output.report), zones, output)
-    });
-    let (mut light_source_count, mut zones) = (0, RaisedZones::default());
-    for (task_source_count, task_zones, task_output) in results {
-        light_source_count += task_source_count;
-        zones.merge_zones(task_zones);
-        output.merge_output(task_output);
+        let source = rows[0].get_source();
+        let usual_count = peers
+            .filter(|_| !self.is_warming_up)
+            .map_or(0.0, |peers| peers.get_usual_count(source));
+        let sender =
+            Sender::from_rows(rows, self.vector, usual_count, is_folded, self.is_warming_up);
+        let mut parts: Vec<_> =
+            rows.iter().map(|row| (row.get_destination_prefix(), row.estimated_packets)).collect();
+        parts.sort_unstable_by_key(|part| part.0);
+        let mut previous_region = None;
+        for parts in parts.chunk_by(|a, b| a.0 == b.0) {
+            let (prefix, packets) = (parts[0].0, parts.iter().map(|part| f64::from(part.1)).sum());
+            let is_leading = previous_region.replace(prefix >> F::REGION_BITS) != previous_region;
+            survey.attributions.entry(prefix).or_default().add_packets(sender, packets, is_leading);
+        }
+        match sender {
+            Sender::Flooder => {}
+            Sender::Flow => _ = survey.flow_sources.insert(source),
+            Sender::Ordinary(_) => survey.rows.truncate(start),
+        }
     }
-    if is_noisy || light_source_count >= MIN_SCATTERED_SOURCE_COUNT {
-        output.report.activity.spoofed_floods.insert_flag(vector);
+
+    fn vote_on_survey<F: AddressFamily>(
+        &self,
+        mut survey: Survey<F>,
+        surges: &VectorSurges,
+    ) -> Output {
+        survey.rows.retain(|row| {
+            surges.prefixes[&row.get_destination_prefix()].is_flooded()
+                && (surges.has_converging_flows || !survey.flow_sources.contains(&row.get_source()))
+        });
+        // The voter counts the light sources of `survey.rows` again, so it gets the others' number
+        // only where that decides.
+        let scattered_count =
+            Some(survey.light_source_count).filter(|&count| count >= MIN_SCATTERED_SOURCE_COUNT);
+        let mut voter = Voter::new(
+            Some(self.vector),
+            self.rules.get_flood_min_count(),
+            scattered_count.unwrap_or(0),
+        );
+        let mut output = Output::default();
+        Table::from_sorted_rows(survey.rows).visit_blocks(|rows, tallies| {
+            for tally in &mut *tallies {
+                tally.depth = survey.depths.get(&tally.host).copied().unwrap_or(Depth::Host);
+            }
+            voter.add_block(tallies, rows, &mut output, |group| {
+                let packets = group.list_rows(rows).map(|row| u64::from(row.estimated_packets));
+                packets.sum::<u64>() >= self.rules.flood_min_source_packets
+            });
+        });
+        output.add_votes(&voter.finish_votes());
+        output
     }
-    output.evidence.add_noise_floor(Some(vector), zones);
 }

@@ -6,6 +6,7 @@
 //! [`Evidence`]. `docs/detection.md` specifies the rules.
 
 mod address;
+mod baselines;
 mod classify;
 mod counter;
 mod destinations;
@@ -15,17 +16,26 @@ mod flood_rule;
 mod long_flows;
 mod noise;
 mod open_epoch;
+mod output;
 mod partition;
+mod peers;
 mod row;
 mod saved_window;
 mod scan_rule;
+mod secret;
+mod senders;
 mod settings;
 mod shrink;
 mod sorting;
+mod surges;
 mod table;
+mod targets;
 mod tracker;
+mod used_space;
+mod vote_lifetime;
 mod voter;
 mod window;
+mod window_update;
 
 pub use address::list_reserved_prefixes;
 pub use classify::{get_amplification_vector, get_service};

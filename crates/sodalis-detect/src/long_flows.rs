@@ -32,11 +32,14 @@ pub fn get_epoch_share<F: AddressFamily>(
     rules: &Rules,
 ) -> Option<EpochShare<F>> {
     let vector = observation.get_vector()?;
+    if observation.needs_baseline() && !rules.has_baselines() {
+        return None;
+    }
     let epoch_millis = u64::from(rules.epoch_seconds) * 1000;
     let duration_millis = u64::from(observation.duration_millis);
     let sampled_packets = u64::from(observation.sampled_packets);
     let mut count = sampled_packets * COUNT_SCALE;
-    let mut estimated_packets = sampled_packets * u64::from(observation.sampling_interval);
+    let mut estimated_packets = observation.estimate_packets();
     let mut is_last = true;
     if elapsed_epochs > 0 || duration_millis > epoch_millis {
         let spread_millis = duration_millis.min(MAX_SPREAD_MILLIS.max(epoch_millis));

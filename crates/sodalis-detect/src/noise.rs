@@ -23,6 +23,8 @@ pub const MIN_NOISE_RECORD_COUNT: f64 = 4096.0;
 const MIN_BLOCK_HOST_COUNT: usize = 16;
 /// The fewest hosts from which a zone gets an estimate of its own.
 const MIN_ZONE_HOST_COUNT: usize = 32;
+/// The records from which a host stands out from sparse noise.
+const LIGHT_RECORD_LIMIT: u64 = 3;
 /// A random source address does not recur within a flow, so spoofed records have few packets.
 const MAX_SPOOFED_RECORD_WEIGHT: u8 = 4;
 /// The probability that noise gets a given source reported by one member.
@@ -39,6 +41,16 @@ pub enum Depth {
     Host,
 }
 
+/// What the scan window says about a host.
+#[derive(Clone, Copy, PartialEq)]
+pub enum History {
+    New,
+    /// It has reached the threshold before.
+    Known,
+    /// It has returned more often than noise would hit one host.
+    Recurring,
+}
+
 /// The total of one host under one rule.
 #[derive(Clone)]
 pub struct Tally {
@@ -49,9 +61,22 @@ pub struct Tally {
     pub rows: Range<u32>,
     pub record_weight: u8,
     pub depth: Depth,
+    pub history: History,
 }
 
 impl Tally {
+    #[inline]
+    pub fn new(host: u64, count: u64, rows: Range<u32>, record_weight: u8) -> Self {
+        Self { host, count, rows, record_weight, depth: Depth::Host, history: History::New }
+    }
+
+    /// Returns whether noise could explain this host, given that it stays below `limit` records.
+    fn is_light(&self, limit: u64) -> bool {
+        self.record_weight <= MAX_SPOOFED_RECORD_WEIGHT
+            && self.count < limit * u64::from(self.record_weight)
+            && self.history == History::New
+    }
+
     pub fn get_row_range(&self) -> Range<usize> {
         self.rows.start as usize..self.rows.end as usize
     }
@@ -59,6 +84,21 @@ impl Tally {
 
 pub fn get_block<F: AddressFamily>(host: u64) -> u64 {
     F::get_source(host) / SOURCES_PER_BLOCK as u64
+}
+
+pub fn get_zone<F: AddressFamily>(host: u64) -> u64 {
+    F::get_source(host) / SOURCES_PER_ZONE as u64
+}
+
+/// Returns the records from which a host is not noise, in a zone of which noise has hit
+/// `host_count` hosts.
+pub fn compute_recurrence_floor<F: AddressFamily>(host_count: usize) -> u64 {
+    let hosts_per_source = f64::from(1 << (2 * F::LEVEL_BITS));
+    let fraction = host_count as f64 / hosts_per_source / SOURCES_PER_ZONE as f64;
+    if fraction > 0.5 {
+        return u64::MAX;
+    }
+    compute_poisson_quantile(-(-fraction).ln_1p(), FALSE_VOTE_PROBABILITY / hosts_per_source)
 }
 
 fn get_source_index<F: AddressFamily>(tally: &Tally) -> usize {
@@ -124,6 +164,11 @@ impl Noise {
         if tallies.len() < MIN_BLOCK_HOST_COUNT {
             return None;
         }
+        let light_hosts =
+            tallies.iter().filter(|tally| tally.is_light(LIGHT_RECORD_LIMIT * COUNT_SCALE));
+        if tallies.len() < MIN_ZONE_HOST_COUNT && light_hosts.count() < MIN_BLOCK_HOST_COUNT {
+            return None;
+        }
         let mut light_counts = [0.0; SOURCES_PER_BLOCK];
         let mut start = 0;
         let zones =
@@ -131,15 +176,12 @@ impl Noise {
         let light_limits = zones.map(get_light_host_limit::<F>);
         let (mut light_host_count, mut count_sum, mut weighted_sum) = (0, 0.0, 0.0);
         for tally in tallies {
-            let (weight, light_limit) =
-                (tally.record_weight, light_limits[get_zone_index::<F>(tally)]);
-            if weight <= MAX_SPOOFED_RECORD_WEIGHT && tally.count < light_limit * u64::from(weight)
-            {
+            if tally.is_light(light_limits[get_zone_index::<F>(tally)]) {
                 let count = tally.count as i64 as f32 / COUNT_SCALE as f32;
                 light_counts[get_source_index::<F>(tally)] += count;
                 light_host_count += 1;
                 count_sum += count;
-                weighted_sum += count * f32::from(weight);
+                weighted_sum += count * f32::from(tally.record_weight);
             }
         }
         if light_host_count < MIN_BLOCK_HOST_COUNT || count_sum == 0.0 {
@@ -175,17 +217,16 @@ impl Noise {
     }
 
     /// Lowers the depth of the `tallies` that noise explains, in the zones where it could reach
-    /// `threshold`. Returns those zones. Where a host is unlikely to be hit by noise, one for which
-    /// `is_known_host` holds is real whatever its count.
+    /// `threshold`. Returns those zones. Where a host is unlikely to be hit by noise, a known one
+    /// is real whatever its count.
     pub fn mark_noise<F: AddressFamily>(
         &self,
         tallies: &mut [Tally],
         threshold: u64,
-        is_known_host: impl FnMut(u64) -> bool,
     ) -> RaisedZones {
         let zones = self.measure_raised_zones(threshold);
         if zones.source_count > 0 {
-            self.apply_floors::<F>(tallies, is_known_host, |mean| {
+            self.apply_floors::<F>(tallies, |mean| {
                 let floors =
                     self.compute_floors::<F>(self.bound_mean(mean), |mean, prefix_count| {
                         self.compute_floor(mean, FALSE_VOTE_PROBABILITY / prefix_count)
@@ -198,12 +239,8 @@ impl Noise {
 
     /// Marks all but a few percent of the noise, in an interval that is a small part of the epoch.
     /// The floors are low, so that a real source passes them with a fraction of its final count.
-    pub fn mark_probable_noise<F: AddressFamily>(
-        &self,
-        tallies: &mut [Tally],
-        is_known_host: impl FnMut(u64) -> bool,
-    ) {
-        self.apply_floors::<F>(tallies, is_known_host, |mean| {
+    pub fn mark_probable_noise<F: AddressFamily>(&self, tallies: &mut [Tally]) {
+        self.apply_floors::<F>(tallies, |mean| {
             let mean = f64::from(mean / self.record_weight);
             (mean > 0.0).then(|| {
                 self.compute_floors::<F>(mean, |mean, prefix_count| {
@@ -248,7 +285,6 @@ impl Noise {
     fn apply_floors<F: AddressFamily>(
         &self,
         mut tallies: &mut [Tally],
-        mut is_known_host: impl FnMut(u64) -> bool,
         compute_floors: impl Fn(f32) -> Option<Floors>,
     ) {
         let mut end_index = 0;
@@ -261,7 +297,8 @@ impl Noise {
             let Some(floors) = compute_floors(means[0]) else { continue };
             for tally in &mut *zones {
                 let is_real = tally.count >= floors.host
-                    || (floors.accepts_known_hosts && is_known_host(tally.host));
+                    || tally.history == History::Recurring
+                    || (floors.accepts_known_hosts && tally.history == History::Known);
                 tally.depth = if is_real { Depth::Host } else { Depth::Noise };
             }
             attribute_residuals(zones, F::LEVEL_BITS, floors.subnet, Depth::Subnet);
@@ -301,7 +338,7 @@ fn attribute_residuals(tallies: &mut [Tally], shift: u32, floor: u64, depth: Dep
 
 /// Returns the count below which a host of `zone` is consistent with uniform noise.
 fn get_light_host_limit<F: AddressFamily>(zone: &[Tally]) -> u64 {
-    let mut record_limit = 3;
+    let mut record_limit = LIGHT_RECORD_LIMIT;
     if zone.len() >= MIN_ZONE_HOST_COUNT {
         let mut counts = [0.0; SOURCES_PER_ZONE];
         for tally in zone {

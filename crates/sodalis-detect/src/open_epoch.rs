@@ -4,14 +4,29 @@ use sodalis_sketch::{Flag, Parallelism, Vector};
 
 use crate::address::AddressFamily;
 use crate::counter::FamilyObservation;
-use crate::destinations::{Destinations, FloodedPrefixes};
+use crate::destinations::{DestinationSet, Destinations};
 use crate::long_flows::EpochShare;
 use crate::partition::{count_rows, create_partitions, get_partition};
-use crate::row::{COUNT_SCALE, Row};
+use crate::row::Row;
+use crate::scan_rule::ScanOutcome;
 use crate::settings::{Rules, Structure};
-use crate::shrink::{Loss, RuleTables, ShrinkStep, drop_new_noise, list_shrink_steps};
+use crate::shrink::{Loss, RuleTables, ShrinkStep, drop_more_noise, list_shrink_steps};
 use crate::table::Table;
 use crate::window::Window;
+
+/// Records that need a baseline can be most of a feed. Beyond this part of the rows, they get one
+/// only if their destination surged in the previous epoch.
+const BASELINE_ROW_DIVISOR: usize = 8;
+
+/// What shrinking the tables depends on.
+#[derive(Clone, Copy)]
+pub struct ShrinkContext<'a, F: AddressFamily> {
+    /// The destinations that may turn out to be flooded.
+    pub surging: &'a DestinationSet,
+    pub windows: &'a [Window<F>],
+    pub rules: &'a Rules,
+    pub parallelism: Parallelism,
+}
 
 pub struct OpenEpoch<F: AddressFamily> {
     /// One table for each partition.
@@ -24,12 +39,18 @@ pub struct OpenEpoch<F: AddressFamily> {
     pub dropped_entry_count: usize,
     /// Whether some of them were known to carry votes.
     pub has_dropped_votes: bool,
+    /// The outcome of the scan rule for the leading rows of `probes`.
+    pub scan_outcome: Option<ScanOutcome<F>>,
+    /// The records that need a baseline, and how many of them have no row.
+    pub baseline_record_counts: [usize; 2],
     row_count: usize,
+    max_row_count: usize,
     has_shrunk: bool,
+    pub is_prepared: bool,
 }
 
 impl<F: AddressFamily> OpenEpoch<F> {
-    pub fn new() -> Self {
+    pub fn new(rules: &Rules) -> Self {
         Self {
             probes: create_partitions::<F, _>(),
             floods: std::array::from_fn(|_| create_partitions::<F, _>()),
@@ -37,13 +58,18 @@ impl<F: AddressFamily> OpenEpoch<F> {
             probe_count: 0,
             dropped_entry_count: 0,
             has_dropped_votes: false,
+            scan_outcome: None,
+            baseline_record_counts: [0; 2],
             row_count: 0,
+            max_row_count: rules.get_budget_bytes(Structure::Rows) / size_of::<Row<F>>(),
             has_shrunk: false,
+            is_prepared: false,
         }
     }
 
     /// Adds `observation` as a probe if `is_probe`, and `flood_share` as its flood packets. A source
-    /// that is not reportable only adds to its destination's rate.
+    /// that is not reportable only adds to its destination's rate. `surged` are the previous epoch's
+    /// surges.
     #[inline(always)]
     pub fn add_observation(
         &mut self,
@@ -51,10 +77,11 @@ impl<F: AddressFamily> OpenEpoch<F> {
         is_probe: bool,
         flood_share: Option<&EpochShare<F>>,
         is_reportable: bool,
+        surged: &DestinationSet,
         rules: &Rules,
     ) {
         if let Some(share) = flood_share {
-            self.dropped_entry_count += self.destinations.add_share(share, is_probe, rules);
+            self.dropped_entry_count += self.destinations.add_share(observation, share, rules);
         }
         if !is_reportable {
             return;
@@ -62,9 +89,8 @@ impl<F: AddressFamily> OpenEpoch<F> {
         let partition = get_partition::<F>(observation.host.into());
         let mut shared_vector = None;
         if is_probe {
-            let estimated_packets =
-                u64::from(observation.sampled_packets) * u64::from(observation.sampling_interval);
-            let mut row = Row::new(observation, COUNT_SCALE, estimated_packets);
+            let (mut row, estimated_packets) =
+                (Row::from_probe(observation), observation.estimate_packets());
             row.set_shared(flood_share.is_some_and(|share| {
                 (share.row.count, share.estimated_packets) == (row.count, estimated_packets)
             }));
@@ -74,41 +100,44 @@ impl<F: AddressFamily> OpenEpoch<F> {
             self.row_count += 1;
         }
         if let Some(share) = flood_share.filter(|_| shared_vector.is_none()) {
+            if observation.needs_baseline() {
+                let [record_count, omitted_count] = &mut self.baseline_record_counts;
+                *record_count += 1;
+                if *record_count > self.max_row_count / BASELINE_ROW_DIVISOR
+                    && !surged.contains_row(share.vector, &share.row)
+                {
+                    *omitted_count += 1;
+                    return;
+                }
+            }
             self.floods[share.vector.get_index()][partition].add_row(share.row);
             self.row_count += 1;
         }
     }
 
-    /// At the memory limit, halves the rows by the least harmful steps that suffice.
     #[inline]
-    pub fn enforce_limit(
-        &mut self,
-        windows: &[Window<F>],
-        rules: &Rules,
-        parallelism: Parallelism,
-    ) {
-        if self.row_count >= get_max_row_count::<F>(rules) {
-            self.shrink_tables(windows, rules, parallelism);
-        }
+    pub fn is_full(&self) -> bool {
+        self.row_count >= self.max_row_count
     }
 
-    /// Sorts the tables that the close will read. If they have reached the memory limit in this
-    /// epoch, also shrinks them, so that the close has few rows and waits for no other shrink.
-    pub fn prepare_close(
-        &mut self,
-        windows: &[Window<F>],
-        rules: &Rules,
-        parallelism: Parallelism,
-    ) {
-        if self.has_shrunk && self.row_count > get_max_row_count::<F>(rules) / 2 {
-            self.shrink_tables(windows, rules, parallelism);
-        } else if self.list_rules().any(|(_, tables)| tables.iter().any(Table::has_dropped_noise)) {
-            self.apply_step(drop_new_noise, Loss::Counts, windows, rules, parallelism);
+    pub fn is_quarter_full(&self) -> bool {
+        self.row_count >= self.max_row_count / 4
+    }
+
+    /// Sorts the flood tables that the close will read. If the tables have reached the memory limit
+    /// in this epoch, first shrinks them, so that the close has few rows and waits for no shrink.
+    pub fn prepare_close(&mut self, context: ShrinkContext<F>) {
+        if self.list_rules().any(|(_, tables)| tables.iter().any(Table::has_dropped_noise)) {
+            self.apply_step(drop_more_noise, Loss::Counts, context);
         }
-        let flooded = FloodedPrefixes::new(&self.destinations.list_floods::<F>(rules));
+        // Once detail is lost, a further shrink costs nothing.
+        let divisor = if self.has_dropped_votes { 3 } else { 2 };
+        if self.has_shrunk && self.row_count > self.max_row_count / divisor {
+            self.shrink_tables(context);
+        }
         for (vector, tables) in self.list_rules() {
-            if vector.is_none_or(|vector| flooded.has_vector(vector)) {
-                let parallelism = parallelism.limit_to_elements(count_rows(tables));
+            if vector.is_some_and(|vector| context.surging.has_vector(vector)) {
+                let parallelism = context.parallelism.limit_to_elements(count_rows(tables));
                 parallelism.map_tasks(tables.iter_mut(), Table::sort_rows);
             }
         }
@@ -120,28 +149,23 @@ impl<F: AddressFamily> OpenEpoch<F> {
         floods.chain([(None, &mut self.probes)])
     }
 
+    /// Halves the rows by the least harmful steps that suffice.
     #[cold]
-    fn shrink_tables(&mut self, windows: &[Window<F>], rules: &Rules, parallelism: Parallelism) {
+    pub fn shrink_tables(&mut self, context: ShrinkContext<F>) {
         self.has_shrunk = true;
         self.list_rules().flat_map(|(_, tables)| tables).for_each(Table::release_capacity);
         for (loss, step) in list_shrink_steps::<F>() {
-            self.apply_step(step, loss, windows, rules, parallelism);
-            if self.row_count <= get_max_row_count::<F>(rules) / 2 {
+            self.apply_step(step, loss, context);
+            if self.row_count <= self.max_row_count / 2 {
                 return;
             }
         }
     }
 
-    fn apply_step(
-        &mut self,
-        step: ShrinkStep<F>,
-        loss: Loss,
-        windows: &[Window<F>],
-        rules: &Rules,
-        parallelism: Parallelism,
-    ) {
-        let flooded = FloodedPrefixes::new(&self.destinations.list_floods::<F>(rules));
-        let (old_row_count, target_row_count) = (self.row_count, get_max_row_count::<F>(rules) / 2);
+    fn apply_step(&mut self, step: ShrinkStep<F>, loss: Loss, context: ShrinkContext<F>) {
+        let ShrinkContext { surging, windows, rules, parallelism } = context;
+        let probe_row_count = count_rows(&self.probes);
+        let (old_row_count, target_row_count) = (self.row_count, self.max_row_count / 2);
         let shrink_rule = |(vector, tables): (_, &mut Vec<Table<F>>)| {
             let row_count = count_rows(tables);
             // A small rule would free little memory, so it stays exact.
@@ -149,8 +173,8 @@ impl<F: AddressFamily> OpenEpoch<F> {
                 step(RuleTables {
                     tables,
                     vector,
-                    max_row_count: row_count * target_row_count / old_row_count,
-                    flooded: &flooded,
+                    max_row_count: row_count * target_row_count / old_row_count.max(1),
+                    flooded: surging,
                     windows,
                     rules,
                     parallelism: parallelism.limit_to_elements(row_count),
@@ -159,13 +183,12 @@ impl<F: AddressFamily> OpenEpoch<F> {
             count_rows(tables)
         };
         self.row_count = self.list_rules().map(shrink_rule).sum();
+        if count_rows(&self.probes) < probe_row_count {
+            self.scan_outcome = None;
+        }
         if loss != Loss::Nothing {
             self.dropped_entry_count += old_row_count - self.row_count;
         }
         self.has_dropped_votes |= loss == Loss::Votes && self.row_count < old_row_count;
     }
-}
-
-fn get_max_row_count<F: AddressFamily>(rules: &Rules) -> usize {
-    rules.get_budget_bytes(Structure::Rows) / size_of::<Row<F>>()
 }

@@ -1,11 +1,12 @@
 //! The unit of per-source state, and the distinct values among several rows.
 
+use serde::{Deserialize, Serialize};
 use sodalis_flow::protocol::{ICMP, TCP, UDP};
 use sodalis_sketch::{FlagSet, Service, Vector};
 
 use crate::address::AddressFamily;
 use crate::classify::get_service;
-use crate::counter::FamilyObservation;
+use crate::counter::{CODED_PROTOCOLS, FamilyObservation};
 
 /// Counts are fixed-point numbers with this denominator, because a long flow contributes a
 /// fraction of its packets to each epoch. It divides a minute into any whole number of seconds.
@@ -14,10 +15,15 @@ pub const COUNT_SCALE: u64 = 60;
 /// The value at which distinct destinations and ports saturate: the highest level in the sketch.
 const MAX_DISTINCT_COUNT: usize = 16;
 
-const IS_SHARED: u8 = 0x80;
+const PROTOCOL_CODE_MASK: u8 = 0x03;
+const IS_SHARED: u8 = 0x04;
+const FOLDED_TARGETS_SHIFT: u32 = 3;
+/// As a count of folded targets, it means that they are enough for a scan.
+pub const ENOUGH_FOLDED_TARGETS: u8 = u8::MAX >> FOLDED_TARGETS_SHIFT;
 
 /// The traffic from one host to one destination address and port, under one rule.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(bound = "")]
 #[repr(C, packed(4))]
 pub struct Row<F: AddressFamily> {
     pub host: F::Host,
@@ -26,8 +32,8 @@ pub struct Row<F: AddressFamily> {
     pub count: u32,
     pub estimated_packets: u32,
     pub port: u16,
-    /// The observation's protocol, and [`IS_SHARED`].
-    protocol: u8,
+    /// The observation's protocol code, [`IS_SHARED`], and the count of folded targets.
+    flags: u8,
     /// The most that a single record added to `count`, divided by [`COUNT_SCALE`] and rounded up.
     pub record_weight: u8,
 }
@@ -41,9 +47,14 @@ impl<F: AddressFamily> Row<F> {
             count: count.try_into().unwrap_or(u32::MAX),
             estimated_packets: estimated_packets.try_into().unwrap_or(u32::MAX),
             port: observation.port,
-            protocol: observation.protocol & !IS_SHARED,
+            flags: observation.protocol_code & PROTOCOL_CODE_MASK,
             record_weight: count.div_ceil(COUNT_SCALE).try_into().unwrap_or(u8::MAX),
         }
+    }
+
+    #[inline(always)]
+    pub fn from_probe(observation: &FamilyObservation<F>) -> Self {
+        Self::new(observation, COUNT_SCALE, observation.estimate_packets())
     }
 
     pub fn get_host(&self) -> u64 {
@@ -59,7 +70,20 @@ impl<F: AddressFamily> Row<F> {
     }
 
     pub fn get_protocol(&self) -> u8 {
-        self.protocol & !IS_SHARED
+        CODED_PROTOCOLS[usize::from(self.get_protocol_code())]
+    }
+
+    pub fn get_protocol_code(&self) -> u8 {
+        self.flags & PROTOCOL_CODE_MASK
+    }
+
+    /// Returns how many other targets the rows had that were folded into this one.
+    pub fn count_folded_targets(&self) -> u8 {
+        self.flags >> FOLDED_TARGETS_SHIFT
+    }
+
+    pub fn set_folded_targets(&mut self, count: u8) {
+        self.flags = self.flags & (PROTOCOL_CODE_MASK | IS_SHARED) | count << FOLDED_TARGETS_SHIFT;
     }
 
     pub fn has_port(&self) -> bool {
@@ -71,7 +95,8 @@ impl<F: AddressFamily> Row<F> {
     /// A probe of one packet has the same row under the scan rule and under the flood rule. Storing
     /// it once halves the work in an outbreak and in a flood on unused space.
     pub fn get_shared_vector(&self) -> Option<Vector> {
-        match self.protocol ^ IS_SHARED {
+        match self.get_protocol() {
+            _ if self.flags & IS_SHARED == 0 => None,
             TCP => Some(Vector::Syn),
             UDP => Some(Vector::Udp),
             ICMP => Some(Vector::Icmp),
@@ -80,7 +105,7 @@ impl<F: AddressFamily> Row<F> {
     }
 
     pub fn set_shared(&mut self, is_shared: bool) {
-        self.protocol = self.get_protocol() | if is_shared { IS_SHARED } else { 0 };
+        self.flags = self.flags & !IS_SHARED | if is_shared { IS_SHARED } else { 0 };
     }
 
     pub fn add_counts(&mut self, other: &Self) {
@@ -88,6 +113,14 @@ impl<F: AddressFamily> Row<F> {
         self.estimated_packets = self.estimated_packets.saturating_add(other.estimated_packets);
         self.record_weight = self.record_weight.max(other.record_weight);
     }
+}
+
+pub fn sum_counts<F: AddressFamily>(rows: &[Row<F>]) -> u64 {
+    rows.iter().map(|row| u64::from(row.count)).sum()
+}
+
+pub fn sum_estimated_packets<F: AddressFamily>(rows: &[Row<F>]) -> u64 {
+    rows.iter().map(|row| u64::from(row.estimated_packets)).sum()
 }
 
 /// A set that ignores insertions once it has [`MAX_DISTINCT_COUNT`] values.

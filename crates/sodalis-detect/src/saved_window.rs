@@ -1,31 +1,126 @@
-//! The scan window in a form that is independent of its partitions.
+//! The state that a detector keeps across a restart.
 
-use serde::{Deserialize, Serialize};
+use std::fmt;
+
+use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sodalis_protocol::Epoch;
 
-/// The probes of a member's closed epochs. It has no `Debug`, because they are secret.
-#[derive(Serialize, Deserialize)]
+use crate::address::{AddressFamily, Ipv4, Ipv6};
+use crate::baselines::Baselines;
+use crate::peers::Peers;
+use crate::secret::NoiseKey;
+use crate::targets::Target;
+use crate::used_space::UsedSpace;
+
+/// Version 1 has no number, and starts with `epoch_seconds`. Later ones start with this marker,
+/// which is no epoch length, and their number.
+const VERSION_MARKER: u32 = 0;
+const VERSION: u32 = 2;
+
+/// The probes and the flood baselines of a member's closed epochs. It has no `Debug`, because they
+/// are secret.
 pub struct SavedWindow {
     pub(crate) epoch_seconds: u32,
-    pub(crate) ipv4: SavedFamily,
-    pub(crate) ipv6: SavedFamily,
+    pub(crate) ipv4: SavedFamily<Ipv4>,
+    pub(crate) ipv6: SavedFamily<Ipv6>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct SavedFamily {
-    /// The low bits of the last closed epoch.
-    pub epoch: u32,
+#[serde(bound = "")]
+pub(crate) struct SavedFamily<F: AddressFamily> {
+    pub last_epoch: Option<Epoch>,
     pub last_noisy_epoch: Option<Epoch>,
-    /// The entries of one host are newest first.
     pub entries: Vec<SavedEntry>,
+    pub used_space: UsedSpace<F>,
+    pub baselines: Baselines,
+    /// By vector and partition.
+    pub peers: Vec<Vec<Peers>>,
+    pub noise_key: NoiseKey,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct SavedEntry {
+pub struct SavedEntry {
     pub host: u64,
     /// The epochs from the entry's own to the last closed one.
     pub age: u32,
-    pub probe_count: u32,
+    pub probe_count: u16,
+    pub target: u64,
+    pub is_provisional: bool,
+}
+
+#[derive(Deserialize)]
+struct SavedFamilyV1 {
+    last_epoch: u32,
+    last_noisy_epoch: Option<Epoch>,
+    /// The host, age and probe count of each.
+    entries: Vec<(u64, u32, u32)>,
+}
+
+impl<F: AddressFamily> From<SavedFamilyV1> for SavedFamily<F> {
+    fn from(saved: SavedFamilyV1) -> Self {
+        let convert_entry = |(host, age, probe_count): (_, _, u32)| SavedEntry {
+            host,
+            age,
+            probe_count: probe_count.try_into().unwrap_or(u16::MAX),
+            target: Target::UNKNOWN.0,
+            is_provisional: false,
+        };
+        Self {
+            last_epoch: Some(Epoch(saved.last_epoch.into())),
+            last_noisy_epoch: saved.last_noisy_epoch,
+            entries: saved.entries.into_iter().map(convert_entry).collect(),
+            used_space: UsedSpace::default(),
+            baselines: Baselines::default(),
+            peers: Vec::new(),
+            noise_key: NoiseKey::generate_key(),
+        }
+    }
+}
+
+impl Serialize for SavedWindow {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (VERSION_MARKER, VERSION, self.epoch_seconds, &self.ipv4, &self.ipv6).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for SavedWindow {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(5, AnyVersion)
+    }
+}
+
+struct AnyVersion;
+
+impl<'de> Visitor<'de> for AnyVersion {
+    type Value = SavedWindow;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "a saved window of version 1 to {VERSION}")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<SavedWindow, A::Error> {
+        let fields = &mut fields;
+        let epoch_seconds = read_field(fields)?;
+        if epoch_seconds != VERSION_MARKER {
+            let [ipv4, ipv6]: [SavedFamilyV1; 2] = [read_field(fields)?, read_field(fields)?];
+            return Ok(SavedWindow { epoch_seconds, ipv4: ipv4.into(), ipv6: ipv6.into() });
+        }
+        match read_field(fields)? {
+            VERSION => Ok(SavedWindow {
+                epoch_seconds: read_field(fields)?,
+                ipv4: read_field(fields)?,
+                ipv6: read_field(fields)?,
+            }),
+            version => Err(A::Error::custom(format_args!(
+                "the saved window has version {version}, expected at most {VERSION}"
+            ))),
+        }
+    }
+}
+
+fn read_field<'de, A: SeqAccess<'de>, T: DeserializeOwned>(fields: &mut A) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| A::Error::custom("the saved window is truncated"))
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]

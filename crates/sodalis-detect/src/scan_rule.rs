@@ -1,24 +1,60 @@
-//! Applying the scan rule to a closed epoch, and moving its probes into the window.
+//! Applying the scan rule to the probes of unused space, and moving them into the window.
+//!
+//! Without noise, a source's votes depend on nothing but its own rows and window entries. So the
+//! rule runs ahead of the close, and the close repeats it only for the sources with newer rows.
+//! More rows never remove a vote, so the report gets the union.
 
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
 use sodalis_protocol::Epoch;
-use sodalis_sketch::Parallelism;
+use sodalis_sketch::{Family, Parallelism};
 
 use crate::address::AddressFamily;
-use crate::destinations::FloodedPrefixes;
 use crate::noise::{MIN_NOISE_RECORD_COUNT, Noise, RaisedZones, get_block};
-use crate::partition::{PARTITIONS_PER_TASK, count_dropped_sources, count_rows};
+use crate::output::{Output, PrefixVote};
+use crate::partition::{PARTITIONS_PER_TASK, count_dropped_sources, count_rows, create_partitions};
 use crate::row::COUNT_SCALE;
 use crate::settings::Rules;
+use crate::sorting::take_group;
 use crate::table::{NoiseInterval, Table};
-use crate::voter::{Output, Voter};
-use crate::window::Window;
+use crate::targets::{Target, TargetSet};
+use crate::voter::Voter;
+use crate::window::{Entry, Patch, Window};
+use crate::window_update::WindowUpdate;
 
-pub struct ScanRule<'a> {
+/// An epoch's noise enters the window provisionally if it fills at most this part of it.
+const PROVISIONAL_DIVISOR: usize = 8;
+
+pub struct ScanRule<'a, F: AddressFamily> {
     pub epoch: Epoch,
     pub rules: &'a Rules,
-    /// `None` if no probe belongs to a flood.
-    pub flooded: Option<&'a FloodedPrefixes>,
+    /// The partitions of the window before `epoch`.
+    pub windows: &'a [Window<F>],
+    /// The latest epoch in which the probes of the epoch or of the window were noisy.
+    pub last_noisy_epoch: Option<Epoch>,
     pub parallelism: Parallelism,
+}
+
+/// The outcome of the rule for the rows that the tables had at some time.
+pub struct ScanOutcome<F: AddressFamily> {
+    epoch: Epoch,
+    partitions: Vec<PartitionOutcome<F>>,
+    output: Output,
+    /// The noise records among the epoch's rows.
+    noise_record_count: f64,
+    zones: ByInterval<RaisedZones>,
+}
+
+#[derive(Default)]
+struct PartitionOutcome<F: AddressFamily> {
+    /// The leading rows of the table that the outcome covers.
+    row_count: usize,
+    /// Those of them that were sorted.
+    sorted_count: usize,
+    /// Each source that the first pass reported, in ascending order, and a digest of its votes.
+    digests: Vec<(u64, u64)>,
+    window: Window<F>,
 }
 
 /// A value for the probes of the closed epoch, and one for those of the whole window.
@@ -28,71 +64,85 @@ struct ByInterval<T> {
     window: T,
 }
 
-impl ScanRule<'_> {
-    /// Applies the threshold to `windows`. Where the epoch is noisy, only the hosts that stand out
-    /// enter the window, and the threshold is also applied to the epoch alone.
-    ///
-    /// It leaves in `tables` only the rows that a flood rule needs.
-    pub fn apply_to_tables<F: AddressFamily>(
+/// What one task adds to a [`ScanOutcome`], besides its partitions.
+#[derive(Default)]
+struct TaskOutput {
+    output: Output,
+    zones: ByInterval<RaisedZones>,
+    noise_record_count: f64,
+}
+
+impl<F: AddressFamily> ScanRule<'_, F> {
+    /// Returns the outcome so far, unless the close could not build on it.
+    pub fn prepare_outcome(
         &self,
         tables: &mut [Table<F>],
-        windows: &mut [Window<F>],
-        last_noisy_epoch: &mut Option<Epoch>,
-        output: &mut Output,
-    ) {
-        let element_count = count_rows(tables) + Window::count_entries(windows);
-        let parallelism = self.parallelism.limit_to_elements(element_count);
-        let is_epoch_noisy =
-            self.finish_tables(tables, windows, parallelism) >= MIN_NOISE_RECORD_COUNT;
-        let was_noisy = last_noisy_epoch.is_some_and(|last| {
-            self.epoch.0.wrapping_sub(last.0) < self.rules.window_epochs.into()
-        });
-        let is_noisy = ByInterval { epoch: is_epoch_noisy, window: is_epoch_noisy || was_noisy };
+        earlier: Option<ScanOutcome<F>>,
+    ) -> Option<ScanOutcome<F>> {
+        // The IPv6 levels above the sources add up several of them.
+        if F::FAMILY == Family::Ipv6 || self.was_noisy() || has_dropped_rows(tables) {
+            return None;
+        }
+        self.update_outcome(tables, earlier).or_else(|| {
+            let noise_record_count = self.finish_tables(tables);
+            (noise_record_count < MIN_NOISE_RECORD_COUNT)
+                .then(|| self.compute_outcome(tables, noise_record_count))
+        })
+    }
 
-        let tasks =
-            tables.chunks_mut(PARTITIONS_PER_TASK).zip(windows.chunks_mut(PARTITIONS_PER_TASK));
-        let results = parallelism.map_tasks(tasks, |(tables, windows)| {
-            self.vote_on_partitions(tables, windows, is_noisy)
+    /// Adds the epoch's votes to `output`. Returns the window that ends with the epoch, and whether
+    /// that is noisy. Where the epoch is noisy, only the hosts that stand out count in the window,
+    /// and the threshold is also applied to the epoch alone.
+    pub fn apply_to_tables(
+        &self,
+        tables: &mut [Table<F>],
+        earlier: Option<ScanOutcome<F>>,
+        output: &mut Output,
+    ) -> (Vec<Window<F>>, bool) {
+        let outcome = self.update_outcome(tables, earlier).unwrap_or_else(|| {
+            let noise_record_count = self.finish_tables(tables);
+            self.compute_outcome(tables, noise_record_count)
         });
-        let mut zones = ByInterval::<RaisedZones>::default();
-        for (task_zones, task_output) in results {
-            zones.epoch.merge_zones(task_zones.epoch);
-            zones.window.merge_zones(task_zones.window);
-            output.merge_output(task_output);
-        }
-        if is_noisy.epoch || zones.window.record_count >= MIN_NOISE_RECORD_COUNT {
-            *last_noisy_epoch = Some(self.epoch);
-        }
-        if is_noisy.window {
+        let ScanOutcome { partitions, noise_record_count, mut zones, .. } = outcome;
+        output.merge_output(outcome.output);
+        let is_epoch_noisy = noise_record_count >= MIN_NOISE_RECORD_COUNT;
+        if is_epoch_noisy || self.was_noisy() {
             zones.epoch.merge_zones(zones.window);
             output.evidence.add_noise_floor(None, zones.epoch);
         }
+        let windows = partitions.into_iter().map(|partition| partition.window).collect();
+        (windows, is_epoch_noisy || zones.window.record_count >= MIN_NOISE_RECORD_COUNT)
+    }
+
+    fn was_noisy(&self) -> bool {
+        (self.last_noisy_epoch)
+            .is_some_and(|last| self.epoch.0.wrapping_sub(last.0) < self.rules.window_epochs.into())
     }
 
     fn get_threshold(&self) -> u64 {
         u64::from(self.rules.scan_min_probes) * COUNT_SCALE
     }
 
+    fn limit_parallelism(&self, tables: &[Table<F>]) -> Parallelism {
+        self.parallelism.limit_to_elements(count_rows(tables) + Window::count_entries(self.windows))
+    }
+
     /// Sorts `tables`, and returns their noise records. If spoofed probes were dropped during the
     /// epoch, drops those since then too, which is quicker than passing them through the window and
     /// through both rules.
-    fn finish_tables<F: AddressFamily>(
-        &self,
-        tables: &mut [Table<F>],
-        windows: &[Window<F>],
-        parallelism: Parallelism,
-    ) -> f64 {
+    fn finish_tables(&self, tables: &mut [Table<F>]) -> f64 {
         let has_dropped_noise = tables.iter().any(Table::has_dropped_noise);
         let has_dropped_sources = count_dropped_sources(tables) > 0;
+        let parallelism = self.limit_parallelism(tables);
         let noise_counts =
-            parallelism.map_tasks(tables.iter_mut().zip(windows), |(table, window)| {
-                table.sort_rows();
+            parallelism.map_tasks(tables.iter_mut().zip(self.windows), |(table, window)| {
                 if has_dropped_noise {
                     table.drop_noise(
                         NoiseInterval::Whole,
                         window.create_known_host_test(self.rules),
                     );
                 }
+                table.sort_rows();
                 if has_dropped_sources {
                     table.drop_single_records(window.create_known_host_test(self.rules));
                 }
@@ -101,57 +151,171 @@ impl ScanRule<'_> {
         noise_counts.iter().sum()
     }
 
-    fn vote_on_partitions<F: AddressFamily>(
+    fn compute_outcome(&self, tables: &mut [Table<F>], noise_record_count: f64) -> ScanOutcome<F> {
+        let is_epoch_noisy = noise_record_count >= MIN_NOISE_RECORD_COUNT;
+        let is_noisy =
+            ByInterval { epoch: is_epoch_noisy, window: is_epoch_noisy || self.was_noisy() };
+        let has_all_noise = !has_dropped_rows(tables)
+            && count_rows(tables)
+                <= Window::<F>::get_max_entry_count(self.rules) / PROVISIONAL_DIVISOR;
+        let mut outcome = ScanOutcome {
+            epoch: self.epoch,
+            partitions: create_partitions::<F, _>(),
+            output: Output::default(),
+            noise_record_count,
+            zones: ByInterval::default(),
+        };
+        self.update_partitions(tables, &mut outcome, |table, window, partition, task| {
+            let (votes, window) =
+                self.vote_on_partition(table, window, is_noisy, has_all_noise, task);
+            task.output.add_votes(&votes);
+            let row_count = table.count_rows();
+            let digests = digest_sources::<F>(&votes).map(|(source, digest, _)| (source, digest));
+            let digests = if F::FAMILY == Family::Ipv4 { digests.collect() } else { Vec::new() };
+            *partition = PartitionOutcome { row_count, sorted_count: row_count, digests, window };
+        });
+        outcome
+    }
+
+    /// Returns `earlier` with the rows that `tables` got since, unless those are noisy.
+    fn update_outcome(
         &self,
         tables: &mut [Table<F>],
-        windows: &mut [Window<F>],
+        earlier: Option<ScanOutcome<F>>,
+    ) -> Option<ScanOutcome<F>> {
+        let mut outcome = earlier.filter(|earlier| earlier.epoch == self.epoch)?;
+        self.update_partitions(tables, &mut outcome, |table, window, partition, task| {
+            self.update_partition(table, window, partition, task);
+        });
+        (outcome.noise_record_count < MIN_NOISE_RECORD_COUNT).then_some(outcome)
+    }
+
+    /// Calls `update` for each partition.
+    fn update_partitions(
+        &self,
+        tables: &mut [Table<F>],
+        outcome: &mut ScanOutcome<F>,
+        update: impl Fn(&mut Table<F>, &Window<F>, &mut PartitionOutcome<F>, &mut TaskOutput) + Sync,
+    ) {
+        let parallelism = self.limit_parallelism(tables);
+        let tasks = (tables.chunks_mut(PARTITIONS_PER_TASK))
+            .zip(self.windows.chunks(PARTITIONS_PER_TASK))
+            .zip(outcome.partitions.chunks_mut(PARTITIONS_PER_TASK));
+        let task_outputs = parallelism.map_tasks(tasks, |((tables, windows), partitions)| {
+            let mut task = TaskOutput::default();
+            for ((table, window), partition) in tables.iter_mut().zip(windows).zip(partitions) {
+                update(table, window, partition, &mut task);
+            }
+            task
+        });
+        for task in task_outputs {
+            outcome.output.merge_output(task.output);
+            outcome.zones.epoch.merge_zones(task.zones.epoch);
+            outcome.zones.window.merge_zones(task.zones.window);
+            outcome.noise_record_count += task.noise_record_count;
+        }
+    }
+
+    /// Votes again on the sources that got rows after `partition` was computed.
+    fn update_partition(
+        &self,
+        table: &mut Table<F>,
+        window: &Window<F>,
+        partition: &mut PartitionOutcome<F>,
+        task: &mut TaskOutput,
+    ) {
+        if table.count_rows() == partition.row_count {
+            return;
+        }
+        let changed_table = table.copy_changed_sources(partition.sorted_count, partition.row_count);
+        partition.row_count = table.count_rows();
+        let rows = changed_table.get_rows().chunk_by(|a, b| a.get_source() == b.get_source());
+        let sources: Vec<u64> = rows.map(|rows| rows[0].get_source()).collect();
+        let (mut entries, mut changed_window) = (&window.entries[..], Window::default());
+        for &source in &sources {
+            changed_window.entries.extend(take_group(&mut entries, source, Entry::get_source));
+        }
+        task.noise_record_count += changed_table.count_noise_records(self.get_threshold());
+        let (votes, changed_window) = self.vote_on_partition(
+            &changed_table,
+            &changed_window,
+            ByInterval::default(),
+            false,
+            task,
+        );
+        let mut digests = &partition.digests[..];
+        for (source, digest, votes) in digest_sources::<F>(&votes) {
+            if take_group(&mut digests, source, |earlier| earlier.0) != [(source, digest)] {
+                task.output.add_votes(votes);
+            }
+        }
+        partition.window.patches.push(Patch { sources, entries: changed_window.entries });
+    }
+
+    fn vote_on_partition(
+        &self,
+        table: &Table<F>,
+        window: &Window<F>,
         is_noisy: ByInterval<bool>,
-    ) -> (ByInterval<RaisedZones>, Output) {
+        has_all_noise: bool,
+        TaskOutput { output, zones, .. }: &mut TaskOutput,
+    ) -> (Vec<PrefixVote>, Window<F>) {
         let threshold = self.get_threshold();
-        let create_voter = || Voter::new(None, threshold, count_dropped_sources(tables));
+        let create_voter = || Voter::new(None, threshold, table.dropped_source_count);
         let (mut epoch_voter, mut window_voter) = (create_voter(), create_voter());
-        let (mut zones, mut output) = (ByInterval::<RaisedZones>::default(), Output::default());
-        let mut window_tallies = Vec::new();
-        for (table, window) in tables.iter_mut().zip(windows) {
-            let mut is_known_host = window.create_known_host_test(self.rules);
-            let mut update = window.start_update(self.epoch, self.rules);
-            let mut flood_rows = Vec::new();
-            table.visit_blocks(|rows, epoch_tallies| {
-                if is_noisy.epoch
-                    && let Some(noise) = table.estimate_noise(epoch_tallies)
-                {
-                    let block_zones =
-                        noise.mark_noise::<F>(epoch_tallies, threshold, &mut is_known_host);
-                    if block_zones.source_count > 0 {
-                        zones.epoch.merge_zones(block_zones);
-                        epoch_voter.add_block(epoch_tallies, rows, &mut output);
-                    }
-                }
-                let block = get_block::<F>(rows[0].get_host());
-                update.skip_to_block(block, |tally| window_voter.add_inactive_host(&tally));
-                update.add_block(rows, epoch_tallies, &mut window_tallies);
-                if let Some(noise) = Noise::estimate_from_tallies::<F>(&window_tallies) {
-                    zones.window.merge_zones(match is_noisy.window {
-                        true => noise.mark_noise::<F>(&mut window_tallies, threshold, |_| false),
-                        false => noise.measure_raised_zones(threshold),
+        let mut update = WindowUpdate::new(window, self.epoch, self.rules);
+        let mut targets = TargetSet::new(self.rules.scan_min_destinations);
+        let mut tallies = Vec::new();
+        table.visit_blocks(|rows, epoch_tallies| {
+            let block = get_block::<F>(rows[0].get_host());
+            update.skip_to_block(block, |tally| window_voter.add_inactive_host(&tally));
+            if is_noisy.window {
+                update.mark_history(epoch_tallies, has_all_noise);
+            }
+            if is_noisy.epoch
+                && let Some(noise) = table.estimate_noise(epoch_tallies)
+            {
+                let block_zones = noise.mark_noise::<F>(epoch_tallies, threshold);
+                if block_zones.source_count > 0 {
+                    zones.epoch.merge_zones(block_zones);
+                    epoch_voter.add_block(epoch_tallies, rows, output, |group| {
+                        targets.clear_targets();
+                        for row in group.list_rows(rows) {
+                            targets.insert_target(Target::from_row(row));
+                        }
+                        targets.is_scan()
                     });
                 }
-                window_voter.add_block(&window_tallies, rows, &mut output);
-                if let Some(flooded) = self.flooded {
-                    flood_rows.extend(rows.iter().filter(|row| {
-                        row.get_shared_vector()
-                            .is_some_and(|vector| flooded.contains_row(vector, row))
-                    }));
-                }
-            });
-            update.skip_to_block(u64::MAX, |tally| window_voter.add_inactive_host(&tally));
-            drop(is_known_host);
-            *window = update.finish_window();
-            // The votes of the next partitions reuse the memory that this frees.
-            table.replace_rows(flood_rows);
-        }
-        epoch_voter.finish_report(&mut output.report);
-        window_voter.finish_report(&mut output.report);
-        (zones, output)
+            }
+            update.add_block(rows, epoch_tallies, has_all_noise, &mut tallies);
+            if let Some(noise) = Noise::estimate_from_tallies::<F>(&tallies) {
+                zones.window.merge_zones(match is_noisy.window {
+                    true => noise.mark_noise::<F>(&mut tallies, threshold),
+                    false => noise.measure_raised_zones(threshold),
+                });
+            }
+            window_voter
+                .add_block(&tallies, rows, output, |group| update.is_scan(group.list_indices()));
+        });
+        update.skip_to_block(u64::MAX, |tally| window_voter.add_inactive_host(&tally));
+        let mut votes = window_voter.finish_votes();
+        votes.extend(epoch_voter.finish_votes());
+        (votes, update.finish_window())
     }
+}
+
+/// Returns each source of the IPv4 `votes`, a digest of its votes without their weights, and those.
+fn digest_sources<F: AddressFamily>(
+    votes: &[PrefixVote],
+) -> impl Iterator<Item = (u64, u64, &[PrefixVote])> {
+    votes.chunk_by(|_, next| next.prefix.level != F::SOURCE_LEVEL).map(|votes| {
+        let hash_vote = |vote: &PrefixVote| {
+            FixedState::default().hash_one((vote.prefix.index, vote.attributes.to_bits()))
+        };
+        (votes[0].prefix.index, votes.iter().map(hash_vote).fold(0, u64::wrapping_add), votes)
+    })
+}
+
+fn has_dropped_rows<F: AddressFamily>(tables: &[Table<F>]) -> bool {
+    tables.iter().any(|table| table.has_dropped_noise() || table.dropped_source_count > 0)
 }

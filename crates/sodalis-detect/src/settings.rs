@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use sodalis_protocol::config::deserialize_prefixes;
 use sodalis_protocol::{DetectionSettings, DetectionSettingsError};
 
+use crate::row::COUNT_SCALE;
+
 const MIN_MEMORY_LIMIT_MIB: u32 = 4;
 
 /// A member's address space and its own detection settings.
@@ -134,7 +136,16 @@ pub(crate) struct Rules {
     pub epoch_seconds: u32,
     pub window_epochs: u32,
     pub scan_min_probes: u32,
+    pub scan_min_destinations: u32,
+    pub scan_used_space: bool,
     pub flood_min_sampled_packets: u32,
+    /// The time constant of the baselines, or 0 without them.
+    pub baseline_epochs: u32,
+    /// `flood_noise_packets_per_second`, for an epoch.
+    pub flood_noise_packets: f64,
+    /// `flood_min_source_packets_per_second`, for an epoch.
+    pub flood_min_source_packets: u64,
+    pub vote_lifetime_epochs: u32,
     pub allowlist: Vec<IpNet>,
     memory_limit_bytes: usize,
     flood_min_packets_per_second: u64,
@@ -160,6 +171,14 @@ impl Rules {
                 consortium.flood_min_sampled_packets,
                 policy.flood_min_sampled_packets,
             ),
+            scan_min_destinations: consortium.scan_min_destinations,
+            scan_used_space: consortium.scan_used_space,
+            baseline_epochs: consortium.flood_baseline_seconds.div_ceil(epoch_seconds),
+            flood_noise_packets: consortium.flood_noise_packets_per_second as f64
+                * f64::from(epoch_seconds),
+            flood_min_source_packets: (consortium.flood_min_source_packets_per_second)
+                .saturating_mul(epoch_seconds.into()),
+            vote_lifetime_epochs: consortium.vote_lifetime_seconds.div_ceil(epoch_seconds),
             allowlist: [&consortium.allowlist[..], &policy.allowlist].concat(),
             memory_limit_bytes: (policy.memory_limit_mib as usize) << 20,
             flood_min_packets_per_second: raise_to_minimum(
@@ -168,6 +187,22 @@ impl Rules {
             ),
             overrides,
         }
+    }
+
+    pub fn has_baselines(&self) -> bool {
+        self.baseline_epochs > 0
+    }
+
+    /// Returns `flood_min_sampled_packets`, times [`COUNT_SCALE`].
+    pub fn get_flood_min_count(&self) -> u64 {
+        u64::from(self.flood_min_sampled_packets) * COUNT_SCALE
+    }
+
+    /// Returns the lowest value of [`Self::get_flood_min_packets`].
+    pub fn get_lowest_flood_packets(&self) -> f64 {
+        let rates = self.overrides.iter().map(|entry| entry.flood_min_packets_per_second);
+        rates.fold(self.flood_min_packets_per_second, u64::min) as f64
+            * f64::from(self.epoch_seconds)
     }
 
     /// Returns the estimated packets in an epoch at which `destination` is flooded.
@@ -186,8 +221,10 @@ impl Rules {
         self.memory_limit_bytes
             / match structure {
                 Structure::Rows => 6,
-                Structure::Window => 12,
-                Structure::Destinations | Structure::LongFlows => 32,
+                Structure::Window => 8,
+                Structure::UsedSpace => 12,
+                Structure::Destinations | Structure::LongFlows | Structure::LastingVotes => 32,
+                Structure::Peers => 128,
             }
     }
 }
@@ -199,4 +236,8 @@ pub(crate) enum Structure {
     Window,
     Destinations,
     LongFlows,
+    UsedSpace,
+    LastingVotes,
+    /// Those of one vector.
+    Peers,
 }

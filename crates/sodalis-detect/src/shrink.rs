@@ -3,11 +3,14 @@
 use sodalis_sketch::{Parallelism, Vector};
 
 use crate::address::AddressFamily;
-use crate::destinations::FloodedPrefixes;
+use crate::destinations::DestinationSet;
 use crate::row::Row;
 use crate::settings::Rules;
 use crate::table::{Detail, NoiseInterval, Table};
 use crate::window::Window;
+
+/// A flood in which spoofed hosts recur has hit most of the hosts of each source.
+const MAX_OUTBREAK_HOSTS_PER_SOURCE: usize = 32;
 
 pub type ShrinkStep<F> = fn(RuleTables<F>);
 
@@ -28,7 +31,7 @@ pub fn list_shrink_steps<F: AddressFamily>() -> [(Loss, ShrinkStep<F>); 8] {
             let detail = if rule.vector.is_none() { Detail::Ports } else { Detail::Spread };
             rule.fold_rows(detail)
         }),
-        (Loss::Counts, drop_new_noise),
+        (Loss::Counts, |rule| rule.drop_noise(NoiseInterval::New)),
         (Loss::Counts, |rule| rule.drop_noise(NoiseInterval::Recorded)),
         // Loses the votes for probed ports beyond 16 of a host.
         (Loss::Votes, |rule| rule.fold_port_rows()),
@@ -42,8 +45,11 @@ pub fn list_shrink_steps<F: AddressFamily>() -> [(Loss, ShrinkStep<F>); 8] {
     ]
 }
 
-pub fn drop_new_noise<F: AddressFamily>(rule: RuleTables<F>) {
-    rule.drop_noise(NoiseInterval::New);
+/// Drops the noise of a rule that has dropped some before.
+pub fn drop_more_noise<F: AddressFamily>(rule: RuleTables<F>) {
+    if rule.tables.iter().any(Table::has_dropped_noise) {
+        rule.drop_noise(NoiseInterval::Whole);
+    }
 }
 
 /// The partitions of one rule, and what a step needs to know about them.
@@ -53,7 +59,7 @@ pub struct RuleTables<'a, F: AddressFamily> {
     pub vector: Option<Vector>,
     /// The rule's share of the rows that may remain.
     pub max_row_count: usize,
-    pub flooded: &'a FloodedPrefixes,
+    pub flooded: &'a DestinationSet,
     pub windows: &'a [Window<F>],
     pub rules: &'a Rules,
     pub parallelism: Parallelism,
@@ -61,20 +67,33 @@ pub struct RuleTables<'a, F: AddressFamily> {
 
 impl<'a, F: AddressFamily> RuleTables<'a, F> {
     fn fold_rows(self, detail: Detail) {
-        let is_counted = self.create_counted_row_test();
-        self.update_tables(|table, _| table.fold_rows(detail, &is_counted));
+        let is_scan_rule = self.vector.is_none();
+        let (is_counted, min_target_count) =
+            (self.create_counted_row_test(), self.get_min_target_count());
+        self.update_tables(|table, _| {
+            // The steps up to the loss of the spread were not enough before, so they are skipped.
+            let detail = if table.has_lost_spread { Detail::Counts } else { detail };
+            if table.has_lost_spread && is_scan_rule {
+                table.retain_rows(|row| unshare_row(row, &is_counted));
+            }
+            table.fold_rows(detail, min_target_count, &is_counted);
+        });
     }
 
     fn fold_port_rows(self) {
-        let is_counted = self.create_counted_row_test();
+        let (is_counted, min_target_count) =
+            (self.create_counted_row_test(), self.get_min_target_count());
         self.update_tables(|table, _| {
             if table.has_port_rows {
-                table.fold_rows(Detail::Spread, &is_counted);
+                table.fold_rows(Detail::Spread, min_target_count, &is_counted);
             }
         });
     }
 
     fn drop_noise(self, interval: NoiseInterval) {
+        if self.has_recurring_hosts() {
+            return;
+        }
         let (is_scan_rule, rules) = (self.vector.is_none(), self.rules);
         self.update_tables(|table, window| {
             let mut is_known_host = window.create_known_host_test(rules);
@@ -86,21 +105,38 @@ impl<'a, F: AddressFamily> RuleTables<'a, F> {
         let (is_scan_rule, is_counted) = (self.vector.is_none(), self.create_counted_row_test());
         self.update_tables(|table, _| {
             table.retain_rows(|row| {
-                let is_counted = is_counted(row);
-                if !is_counted {
-                    row.set_shared(false);
-                }
-                is_counted || is_scan_rule
+                if is_scan_rule { unshare_row(row, &is_counted) } else { is_counted(row) }
             })
         });
     }
 
     fn drop_single_records(self) {
+        if self.has_recurring_hosts() {
+            return;
+        }
         let (is_scan_rule, rules) = (self.vector.is_none(), self.rules);
         self.update_tables(|table, window| {
             let mut is_known_host = window.create_known_host_test(rules);
             table.drop_single_records(|host| is_scan_rule && is_known_host(host));
         });
+    }
+
+    fn get_min_target_count(&self) -> u32 {
+        if self.vector.is_none() { self.rules.scan_min_destinations } else { 1 }
+    }
+
+    /// Returns whether the rows are those of an outbreak and not of a spoofed flood: one row for
+    /// each host would fit, and a source has few hosts. Then a light host is one that has only
+    /// begun, and no step may drop it.
+    fn has_recurring_hosts(&self) -> bool {
+        if self.tables.iter().any(Table::has_dropped_noise) {
+            return false;
+        }
+        let counts = self.parallelism.map_tasks(self.tables.iter(), Table::count_hosts_and_sources);
+        let [host_count, source_count] =
+            [0, 1].map(|index| counts.iter().map(|counts| counts[index]).sum::<usize>());
+        host_count <= self.max_row_count
+            && host_count < MAX_OUTBREAK_HOSTS_PER_SOURCE * source_count
     }
 
     /// Returns a predicate for whether a row belongs to no vector, or to a flooded destination.
@@ -117,4 +153,13 @@ impl<'a, F: AddressFamily> RuleTables<'a, F> {
         let partitions = self.tables.iter_mut().zip(self.windows);
         self.parallelism.map_tasks(partitions, |(table, window)| update(table, window));
     }
+}
+
+/// Keeps the probe `row` for the scan rule only, unless it `is_counted`. Returns true.
+#[inline]
+fn unshare_row<F: AddressFamily>(row: &mut Row<F>, is_counted: impl Fn(&Row<F>) -> bool) -> bool {
+    if !is_counted(row) {
+        row.set_shared(false);
+    }
+    true
 }

@@ -98,6 +98,44 @@ pub fn merge_rows<F: AddressFamily>(rows: &mut [Row<F>], new_rows: &[Row<F>]) {
     rows[..new_count].copy_from_slice(&new_rows[..new_count]);
 }
 
+/// Removes and returns the leading `items` for which `is_leading` holds. The search is linear,
+/// because the groups are close together and a binary search would miss the cache at each step.
+#[inline]
+fn take_leading<'a, T>(items: &mut &'a [T], is_leading: impl Fn(&T) -> bool) -> &'a [T] {
+    const STRIDE: usize = 8;
+    let mut count = 0;
+    while items.get(count + STRIDE - 1).is_some_and(&is_leading) {
+        count += STRIDE;
+    }
+    count += items[count..].iter().take(STRIDE - 1).filter(|item| is_leading(item)).count();
+    items.split_off(..count).expect("count is at most the length")
+}
+
+/// Returns the sorted `items` that have `key`, and removes them and the earlier ones.
+#[inline]
+pub fn take_group<'a, T>(items: &mut &'a [T], key: u64, get_key: impl Fn(&T) -> u64) -> &'a [T] {
+    take_leading(items, |item| get_key(item) < key);
+    take_leading(items, |item| get_key(item) == key)
+}
+
+/// Replaces the `items` that have one of `keys` by `replacements`. All three are sorted.
+pub fn replace_groups<T: Copy>(
+    items: &mut Vec<T>,
+    keys: &[u64],
+    mut replacements: &[T],
+    get_key: impl Fn(&T) -> u64,
+) {
+    let (mut old_items, mut merged) =
+        (&items[..], Vec::with_capacity(items.len() + replacements.len()));
+    for &key in keys {
+        merged.extend_from_slice(take_leading(&mut old_items, |item| get_key(item) < key));
+        take_leading(&mut old_items, |item| get_key(item) == key);
+        merged.extend_from_slice(take_leading(&mut replacements, |item| get_key(item) == key));
+    }
+    merged.extend_from_slice(old_items);
+    *items = merged;
+}
+
 #[cfg(test)]
 mod tests {
     use bytemuck::Zeroable;

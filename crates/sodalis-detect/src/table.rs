@@ -10,9 +10,10 @@ use sodalis_sketch::Vector;
 
 use crate::address::AddressFamily;
 use crate::classify::MAX_PACKETS_PER_RANDOM_PORT;
-use crate::noise::{Depth, MIN_NOISE_RECORD_COUNT, Noise, RaisedZones, Tally, get_block};
-use crate::row::{COUNT_SCALE, Row, SaturatingSet, Spread};
-use crate::sorting::{merge_rows, push_row, sort_rows};
+use crate::noise::{Depth, History, MIN_NOISE_RECORD_COUNT, Noise, RaisedZones, Tally, get_block};
+use crate::row::{COUNT_SCALE, Row, SaturatingSet, Spread, sum_counts};
+use crate::sorting::{merge_rows, push_row, sort_rows, take_group};
+use crate::targets::{Target, TargetSet};
 
 /// Unsorted rows are merged once they exceed both this count and an eighth of the sorted rows. An
 /// evenly loaded IPv4 partition stays below it, so each of its rows is sorted once.
@@ -52,7 +53,9 @@ pub struct Table<F: AddressFamily> {
     /// The sources that were removed for their low counts.
     pub dropped_source_count: u64,
     /// Whether rows were folded beyond what preserves their [`Spread`].
-    has_lost_spread: bool,
+    pub has_lost_spread: bool,
+    /// Whether a row may stand for records to several targets.
+    pub has_folded_rows: bool,
     /// Whether the latest fold kept a row only for its port.
     pub has_port_rows: bool,
 }
@@ -123,13 +126,83 @@ impl<F: AddressFamily> Table<F> {
         zones.record_count
     }
 
-    /// Replaces the sorted rows by `rows`, which are some of them, and frees the others.
-    pub fn replace_rows(&mut self, rows: Vec<Row<F>>) {
-        (self.sorted_count, self.rows) = (rows.len(), rows);
+    pub fn from_sorted_rows(rows: Vec<Row<F>>) -> Self {
+        Self { sorted_count: rows.len(), rows, ..Self::default() }
     }
 
-    pub fn has_shared_rows(&self, vector: Vector) -> bool {
-        self.rows.iter().any(|row| row.get_shared_vector() == Some(vector))
+    pub fn get_rows(&self) -> &[Row<F>] {
+        &self.rows
+    }
+
+    /// Returns the number of hosts and of sources in the sorted rows.
+    pub fn count_hosts_and_sources(&self) -> [usize; 2] {
+        let first_count = usize::from(!self.rows.is_empty());
+        self.rows.array_windows().fold([first_count; 2], |[host_count, source_count], [a, b]| {
+            [
+                host_count + usize::from(a.get_host() != b.get_host()),
+                source_count + usize::from(a.get_source() != b.get_source()),
+            ]
+        })
+    }
+
+    /// Returns all rows of at least the sources that got rows since the table had `old_row_count`
+    /// rows, of which `old_sorted_count` were sorted.
+    pub fn copy_changed_sources(&mut self, old_sorted_count: usize, old_row_count: usize) -> Self {
+        if self.sorted_count != old_sorted_count {
+            self.sort_rows();
+            return Self::from_sorted_rows(self.rows.clone());
+        }
+        let [recent_rows, new_rows] =
+            [old_sorted_count..old_row_count, old_row_count..self.rows.len()].map(|range| {
+                let mut rows = self.rows[range].to_vec();
+                sort_rows(&mut rows, 0);
+                rows
+            });
+        let [mut rows, recent_rows] =
+            [&self.rows[..old_sorted_count], &recent_rows].map(|mut old_rows| {
+                let mut rows = Vec::with_capacity(old_rows.len().min(16 * new_rows.len()));
+                for row in &new_rows {
+                    rows.extend_from_slice(take_group(
+                        &mut old_rows,
+                        row.get_source(),
+                        Row::get_source,
+                    ));
+                }
+                rows
+            });
+        for other_rows in [recent_rows, new_rows] {
+            rows.extend_from_slice(&other_rows);
+            merge_rows(&mut rows, &other_rows);
+        }
+        Self::from_sorted_rows(rows)
+    }
+
+    /// Returns a sorted copy of the rows for which `is_selected` holds, with those that `probes`
+    /// shares with `vector`, and with an upper bound on their dropped noise.
+    pub fn select_rows(
+        &mut self,
+        probes: Option<&Self>,
+        vector: Vector,
+        is_selected: impl Fn(&Row<F>) -> bool,
+    ) -> Self {
+        let (sorted_rows, new_rows) = self.rows.split_at(self.sorted_count);
+        let rows: Vec<_> = sorted_rows.iter().copied().filter(&is_selected).collect();
+        let dropped_noise = mem::take(&mut self.dropped_noise);
+        let mut table = Self { sorted_count: rows.len(), rows, dropped_noise, ..*self };
+        table.rows.extend(new_rows.iter().copied().filter(&is_selected));
+        if let Some(probes) = probes {
+            let shared_rows =
+                probes.rows.iter().filter(|row| row.get_shared_vector() == Some(vector));
+            table.rows.extend(shared_rows.copied().filter(&is_selected));
+            for (&block, &noise) in &probes.dropped_noise {
+                *table.dropped_noise.entry(block).or_default() += noise;
+            }
+            table.dropped_source_count += probes.dropped_source_count;
+            table.has_lost_spread |= probes.has_lost_spread;
+            table.has_folded_rows |= probes.has_folded_rows;
+        }
+        table.sort_rows();
+        table
     }
 
     pub fn retain_rows(&mut self, is_retained: impl Fn(&mut Row<F>) -> bool) {
@@ -140,25 +213,6 @@ impl<F: AddressFamily> Table<F> {
             index += 1;
             is_retained
         });
-    }
-
-    /// Adds the rows that `other` shares with `vector`, and an upper bound on their dropped noise.
-    pub fn copy_shared_rows(&mut self, other: &Self, vector: Vector) {
-        self.sort_rows();
-        let is_copied = |row: &Row<F>| row.get_shared_vector() == Some(vector);
-        let mut rows: Vec<_> = other.rows.iter().copied().filter(is_copied).collect();
-        if rows.len() > self.rows.len() {
-            mem::swap(&mut rows, &mut self.rows);
-        }
-        self.rows.reserve_exact(rows.len());
-        self.rows.extend_from_slice(&rows);
-        merge_rows(&mut self.rows, &rows);
-        self.sorted_count = self.rows.len();
-        for (&block, &noise) in &other.dropped_noise {
-            *self.dropped_noise.entry(block).or_default() += noise;
-        }
-        self.dropped_source_count += other.dropped_source_count;
-        self.has_lost_spread |= other.has_lost_spread;
     }
 
     /// Drops the hosts that repeat a few ports. They are streams, not a random-port flood.
@@ -177,11 +231,20 @@ impl<F: AddressFamily> Table<F> {
 
     /// Folds rows of one host into one another, which preserves all counts and `detail`. Rows for
     /// which `is_counted` is false may yet be discarded by destination prefix, so they are folded
-    /// only within one.
-    pub fn fold_rows(&mut self, detail: Detail, is_counted: impl Fn(&Row<F>) -> bool) {
+    /// only within one. A host's rows still show whether it has `min_target_count` targets.
+    pub fn fold_rows(
+        &mut self,
+        detail: Detail,
+        min_target_count: u32,
+        is_counted: impl Fn(&Row<F>) -> bool,
+    ) {
+        let mut targets = TargetSet::new(min_target_count);
+        self.has_folded_rows = true;
         self.has_lost_spread |= detail == Detail::Counts;
-        let get_port =
-            |row: &Row<F>| (detail == Detail::Ports).then_some((row.get_protocol(), row.port));
+        let get_port = |row: &Row<F>| {
+            // The ports are permuted, so that the first targets are not those of the lowest ports.
+            (detail == Detail::Ports).then_some((row.get_protocol(), row.port.wrapping_mul(0x9e37)))
+        };
         let get_group = |row: &Row<F>| {
             (row.get_shared_vector(), (!is_counted(row)).then(|| row.get_destination_prefix()))
         };
@@ -199,8 +262,22 @@ impl<F: AddressFamily> Table<F> {
                 return rows.len();
             }
             rows.sort_unstable_by_key(|row| (get_group(row), get_port(row)));
-            let (mut spread, mut prefixes) = (Spread::default(), SaturatingSet::default());
             let mut retained_count = 0;
+            if detail == Detail::Counts {
+                let mut start = 0;
+                while let Some(mut row) = rows.get(start).copied() {
+                    let group = get_group(&row);
+                    let others =
+                        rows[start + 1..].iter().take_while(|other| get_group(other) == group);
+                    let end = start + 1 + others.inspect(|other| row.add_counts(other)).count();
+                    row.set_folded_targets(targets.fold_unrepeated_targets(&rows[start..end]));
+                    rows[retained_count] = row;
+                    (start, retained_count) = (end, retained_count + 1);
+                }
+                return retained_count;
+            }
+            let (mut spread, mut prefixes) = (Spread::default(), SaturatingSet::default());
+            targets.clear_targets();
             for index in 0..rows.len() {
                 let row = rows[index];
                 let starts_group =
@@ -208,8 +285,10 @@ impl<F: AddressFamily> Table<F> {
                 if starts_group {
                     (spread, prefixes) = Default::default();
                 }
-                let adds_spread = detail != Detail::Counts
-                    && spread.add_row(&row) | prefixes.insert_value(row.get_destination_prefix());
+                let adds_spread = spread.add_row(&row)
+                    | prefixes.insert_value(row.get_destination_prefix())
+                    | targets.insert_target(Target::from_row(&row))
+                    | (row.count_folded_targets() > 0);
                 if adds_spread
                     || starts_group
                     || get_port(&row) != get_port(&rows[retained_count - 1])
@@ -236,6 +315,9 @@ impl<F: AddressFamily> Table<F> {
         let Self { rows, dropped_noise, .. } = self;
         let (mut tallies, mut read_index, mut write_index) = (Vec::new(), 0, 0);
         while let Some(row_count) = tally_block(&rows[read_index..], &mut tallies) {
+            for tally in tallies.iter_mut().filter(|tally| is_known_host(tally.host)) {
+                tally.history = History::Known;
+            }
             let block = get_block::<F>(tallies[0].host);
             let can_record = dropped_noise.len() < MAX_NOISY_BLOCK_COUNT;
             let mut noise = None;
@@ -249,7 +331,7 @@ impl<F: AddressFamily> Table<F> {
                 noise = dropped_noise.get(&block).copied();
             }
             if let Some(noise) = noise {
-                noise.mark_probable_noise::<F>(&mut tallies, &mut is_known_host);
+                noise.mark_probable_noise::<F>(&mut tallies);
             }
             let retained = tallies.iter().filter(|tally| tally.depth != Depth::Noise);
             for index in retained.flat_map(Tally::get_row_range) {
@@ -352,13 +434,9 @@ fn tally_block<F: AddressFamily>(rows: &[Row<F>], tallies: &mut Vec<Tally>) -> O
             index += 1;
         }
         let rows = first_index as u32..index as u32;
-        tallies.push(Tally { host, count, rows, record_weight, depth: Depth::Host });
+        tallies.push(Tally::new(host, count, rows, record_weight));
     }
     Some(index)
-}
-
-fn sum_counts<F: AddressFamily>(rows: &[Row<F>]) -> u64 {
-    rows.iter().map(|row| u64::from(row.count)).sum()
 }
 
 /// Returns the number of leading `rows` with the key of the first, or `None` if there are none.

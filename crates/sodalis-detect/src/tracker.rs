@@ -7,150 +7,349 @@ use sodalis_protocol::Epoch;
 use sodalis_sketch::{Flag, Parallelism, Vector};
 
 use crate::address::{AddressFamily, RangeSet, list_excluded_hosts};
-use crate::counter::FamilyObservation;
-use crate::destinations::FloodedPrefixes;
-use crate::flood_rule::apply_flood_rule;
+use crate::baselines::Baselines;
+use crate::counter::{FamilyCounts, FamilyObservation};
+use crate::destinations::DestinationSet;
+use crate::flood_rule::FloodRule;
 use crate::long_flows::{LongFlow, add_long_flow, get_epoch_share};
-use crate::open_epoch::OpenEpoch;
-use crate::partition::{create_partitions, get_partition};
+use crate::open_epoch::{OpenEpoch, ShrinkContext};
+use crate::output::Output;
+use crate::partition::{count_rows, create_partitions, get_partition};
+use crate::peers::Peers;
+use crate::row::Row;
 use crate::saved_window::SavedFamily;
 use crate::scan_rule::ScanRule;
+use crate::secret::NoiseKey;
+use crate::senders::carries_streams;
 use crate::settings::Rules;
-use crate::voter::Output;
-use crate::window::Window;
+use crate::surges::Surges;
+use crate::targets::Target;
+use crate::used_space::{UsedSpace, is_spoofed_row};
+use crate::window::{Entry, Window};
+
+/// Late probes may fill this part of the window.
+const LATE_ENTRY_DIVISOR: usize = 8;
 
 pub struct Tracker<F: AddressFamily> {
     excluded_hosts: RangeSet<F::Host>,
     open_epoch: OpenEpoch<F>,
+    last_epoch: Option<Epoch>,
+    /// What [`Self::finish_close`] has yet to handle of `last_epoch`.
+    closed_epoch: Option<ClosedEpoch<F>>,
     long_flows: Vec<LongFlow<F>>,
     /// One window for each partition.
     windows: Vec<Window<F>>,
+    /// Probes of closed epochs that are not in `windows` yet.
+    late_entries: Vec<Entry<F>>,
     /// The latest epoch in which the probes of the epoch or of the window were noisy.
     last_noisy_epoch: Option<Epoch>,
+    used_space: UsedSpace<F>,
+    baselines: Baselines,
+    /// By vector and partition. A vector that has had no rows may have no partitions.
+    peers: Vec<Vec<Peers>>,
+    /// The surges of `last_epoch`, and those of them that were spoofed floods.
+    surged: DestinationSet,
+    spoofed: DestinationSet,
+    pub noise_key: NoiseKey,
     pub parallelism: Parallelism,
+}
+
+struct ClosedEpoch<F: AddressFamily> {
+    tables: OpenEpoch<F>,
+    surges: Surges,
+    has_records: bool,
 }
 
 impl<F: AddressFamily> Tracker<F> {
     pub fn new(rules: &Rules) -> Self {
         Self {
             excluded_hosts: list_excluded_hosts::<F>(&rules.allowlist),
-            open_epoch: OpenEpoch::new(),
+            open_epoch: OpenEpoch::new(rules),
+            last_epoch: None,
+            closed_epoch: None,
             long_flows: Vec::new(),
             windows: create_partitions::<F, _>(),
+            late_entries: Vec::new(),
             last_noisy_epoch: None,
+            used_space: UsedSpace::default(),
+            baselines: Baselines::default(),
+            peers: Vec::new(),
+            surged: DestinationSet::default(),
+            spoofed: DestinationSet::default(),
+            noise_key: NoiseKey::generate_key(),
             parallelism: Parallelism::SEQUENTIAL,
         }
     }
 
-    pub fn update_allowlist(&mut self, rules: &Rules) {
+    pub fn update_rules(&mut self, rules: &Rules) {
         self.excluded_hosts = list_excluded_hosts::<F>(&rules.allowlist);
+        self.open_epoch.scan_outcome = None;
+        if !rules.scan_used_space {
+            self.used_space = UsedSpace::default();
+        }
     }
 
-    pub fn add_observations(&mut self, observations: &[FamilyObservation<F>], rules: &Rules) {
-        // The window grows only in a close, but shrinking it there would delay the report.
-        let (dropped_count, has_dropped_scanners) = Window::enforce_limit(&mut self.windows, rules);
-        self.open_epoch.dropped_entry_count += dropped_count;
-        self.open_epoch.has_dropped_votes |= has_dropped_scanners;
-        for observation in observations {
-            if self.add_observation(observation, observation.is_probe(), Some(0), rules) {
+    pub fn add_counts(&mut self, counts: &FamilyCounts<F>, rules: &Rules) {
+        if self.open_epoch.is_quarter_full() && self.closed_epoch.is_some() {
+            self.finish_close(rules);
+        }
+        for observation in &counts.observations {
+            if self.add_observation(observation, observation.is_unused_space_probe(), 0, rules) {
+                let destinations = &mut self.open_epoch.destinations;
+                destinations.max_duration_ms =
+                    destinations.max_duration_ms.max(observation.duration_millis);
                 let flow = LongFlow { observation: *observation, first_epoch: None };
                 self.open_epoch.dropped_entry_count +=
                     add_long_flow(&mut self.long_flows, flow, rules);
             }
         }
+        if rules.scan_used_space {
+            self.add_used_space_counts(counts, rules);
+        }
     }
 
-    pub fn add_probes(&mut self, observations: &[FamilyObservation<F>], rules: &Rules) {
-        for observation in observations {
-            self.add_observation(observation, observation.is_probe(), None, rules);
+    fn add_used_space_counts(&mut self, counts: &FamilyCounts<F>, rules: &Rules) {
+        let probes =
+            counts.observations.iter().filter(|observation| observation.is_used_space_probe());
+        let probes = probes.map(Row::from_probe).filter(|row| !is_spoofed_row(row, &self.spoofed));
+        let logins = counts
+            .logins
+            .iter()
+            .map(|login| (Row::from_probe(&{ login.observation }), Some(login.source_port)));
+        probes.map(|row| (row, None)).chain(logins).for_each(|(row, login_port): (Row<F>, _)| {
+            if !self.excluded_hosts.contains_value(row.host) {
+                self.used_space.add_attempt(row, login_port, rules);
+            }
+        });
+        self.used_space.add_established_hosts(&counts.established_hosts);
+    }
+
+    pub fn add_late_probes(&mut self, epoch: Epoch, counts: &FamilyCounts<F>, rules: &Rules) {
+        if self.last_epoch.is_none_or(|last_epoch| epoch > last_epoch) {
+            return;
         }
+        let max_count = Window::<F>::get_max_entry_count(rules) / LATE_ENTRY_DIVISOR;
+        let is_noisy = self.last_noisy_epoch.is_some_and(|noisy_epoch| noisy_epoch >= epoch);
+        let probes = counts.observations.iter().filter(|observation| {
+            observation.is_unused_space_probe()
+                && !self.excluded_hosts.contains_value(observation.host)
+        });
+        let entries = probes.map(|probe| {
+            let target = Target::from_row(&Row::<F>::from_probe(probe));
+            Entry::new(probe.host, epoch, target, 1).with_provisional(is_noisy)
+        });
+        self.late_entries.extend(entries.take(max_count.saturating_sub(self.late_entries.len())));
     }
 
     /// Returns a lower bound on the probes of the host of `address` in the window, or 0 if
     /// `address` belongs to the other family.
     pub fn count_window_probes(&self, address: IpAddr) -> u32 {
-        let host = F::from_ip_address(address).map(F::get_host);
-        host.map(Into::into)
-            .map_or(0, |host| self.windows[get_partition::<F>(host)].count_probes(host))
+        let host = F::from_ip_address(address).map(F::get_host).map(Into::into);
+        host.map_or(0, |host| self.windows[get_partition::<F>(host)].count_probes(host) as u32)
     }
 
-    pub fn save_window(&self) -> SavedFamily {
-        Window::save_partitions(&self.windows, self.last_noisy_epoch)
+    pub fn save_window(&self) -> SavedFamily<F> {
+        SavedFamily {
+            last_epoch: self.last_epoch,
+            last_noisy_epoch: self.last_noisy_epoch,
+            entries: Window::save_entries(&self.windows, self.last_epoch.unwrap_or(Epoch(0))),
+            used_space: self.used_space.save_hosts(),
+            baselines: self.baselines.clone(),
+            peers: self.peers.clone(),
+            noise_key: self.noise_key.clone(),
+        }
     }
 
-    pub fn restore_window(&mut self, saved: SavedFamily) {
-        self.last_noisy_epoch = saved.last_noisy_epoch;
-        self.windows = Window::restore_partitions(saved);
+    pub fn restore_window(&mut self, saved: SavedFamily<F>) {
+        Window::restore_entries(
+            &mut self.windows,
+            saved.entries,
+            saved.last_epoch.unwrap_or(Epoch(0)),
+        );
+        (self.last_epoch, self.last_noisy_epoch) = (saved.last_epoch, saved.last_noisy_epoch);
+        (self.used_space, self.noise_key) = (saved.used_space, saved.noise_key);
+        (self.baselines, self.peers) = (saved.baselines, saved.peers);
+        (self.closed_epoch, self.open_epoch.scan_outcome) = (None, None);
     }
 
-    /// Adds `observation` as a probe if `is_probe`. With `elapsed_epochs`, adds the flood packets
-    /// that belong that many epochs after its own, and returns whether more remain.
+    /// Adds `observation` as a probe if `is_probe`, and the flood packets that belong
+    /// `elapsed_epochs` after its own epoch. Returns whether more remain.
     #[inline(always)]
     fn add_observation(
         &mut self,
         observation: &FamilyObservation<F>,
         is_probe: bool,
-        elapsed_epochs: Option<u64>,
+        elapsed_epochs: u64,
         rules: &Rules,
     ) -> bool {
-        let share = elapsed_epochs.and_then(|epochs| get_epoch_share(observation, epochs, rules));
+        let share = get_epoch_share(observation, elapsed_epochs, rules);
         let is_reportable = !self.excluded_hosts.contains_value(observation.host);
         self.open_epoch.add_observation(
             observation,
             is_probe,
             share.as_ref(),
             is_reportable,
+            &self.surged,
             rules,
         );
-        self.open_epoch.enforce_limit(&self.windows, rules, self.parallelism);
+        if self.open_epoch.is_full() {
+            self.shrink_tables(OpenEpoch::shrink_tables, rules);
+        }
         share.is_some_and(|share| !share.is_last)
     }
 
-    pub fn prepare_close(&mut self, rules: &Rules) {
-        self.open_epoch.prepare_close(&self.windows, rules, self.parallelism);
+    #[cold]
+    fn shrink_tables(&mut self, shrink: fn(&mut OpenEpoch<F>, ShrinkContext<F>), rules: &Rules) {
+        self.finish_close(rules);
+        let epoch = self.last_epoch.map_or(Epoch(0), |last_epoch| last_epoch + 1);
+        let mut surging = self.surged.clone();
+        surging.insert_keys(self.find_surges(epoch, rules).list_keys());
+        let (windows, parallelism) = (&self.windows, self.parallelism);
+        shrink(
+            &mut self.open_epoch,
+            ShrinkContext { surging: &surging, windows, rules, parallelism },
+        );
+    }
+
+    fn find_surges(&self, epoch: Epoch, rules: &Rules) -> Surges {
+        Surges::new::<F>(
+            epoch,
+            &self.open_epoch.destinations,
+            &self.baselines,
+            &self.noise_key,
+            rules,
+        )
+    }
+
+    pub fn prepare_close(&mut self, epoch: Epoch, rules: &Rules) {
+        self.shrink_tables(OpenEpoch::prepare_close, rules);
+        // A later preparation is too close to the close to start again after a shrink.
+        if mem::replace(&mut self.open_epoch.is_prepared, true)
+            && self.open_epoch.scan_outcome.is_none()
+        {
+            return;
+        }
+        let &mut Self { ref windows, last_noisy_epoch, parallelism, .. } = self;
+        let OpenEpoch { probes, scan_outcome, .. } = &mut self.open_epoch;
+        let scan_rule = ScanRule { epoch, rules, windows, last_noisy_epoch, parallelism };
+        *scan_outcome = scan_rule.prepare_outcome(probes, scan_outcome.take());
     }
 
     /// Adds the votes and evidence of `epoch` to `output`, and opens the next epoch. Returns the
     /// number of entries that were dropped at the memory limit.
-    pub fn close_epoch(&mut self, epoch: Epoch, rules: &Rules, output: &mut Output) -> usize {
+    pub fn close_epoch(
+        &mut self,
+        epoch: Epoch,
+        has_records: bool,
+        rules: &Rules,
+        output: &mut Output,
+    ) -> usize {
+        self.finish_close(rules);
         let mut long_flows = mem::take(&mut self.long_flows);
         long_flows.retain_mut(|LongFlow { observation, first_epoch }| {
             let elapsed_epochs = epoch.0.wrapping_sub(first_epoch.get_or_insert(epoch).0);
-            elapsed_epochs == 0
-                || self.add_observation(observation, false, Some(elapsed_epochs), rules)
+            elapsed_epochs == 0 || self.add_observation(observation, false, elapsed_epochs, rules)
         });
         self.long_flows = long_flows;
 
-        let mut closed = mem::replace(&mut self.open_epoch, OpenEpoch::new());
+        let mut surges = self.find_surges(epoch, rules);
+        let mut closed = mem::replace(&mut self.open_epoch, OpenEpoch::new(rules));
         output.report.activity.is_incomplete |= closed.has_dropped_votes;
         output.evidence.probe_count += closed.probe_count;
-        let floods = closed.destinations.list_floods::<F>(rules);
-        let flooded = FloodedPrefixes::new(&floods);
-        let parallelism = self.parallelism;
 
-        let has_flood_probes = closed.destinations.has_probes(&flooded);
-        let scan_rule =
-            ScanRule { epoch, rules, flooded: has_flood_probes.then_some(&flooded), parallelism };
-        scan_rule.apply_to_tables(
-            &mut closed.probes,
-            &mut self.windows,
-            &mut self.last_noisy_epoch,
+        let &mut Self { ref windows, ref noise_key, last_noisy_epoch, parallelism, .. } = self;
+        let scan_rule = ScanRule { epoch, rules, windows, last_noisy_epoch, parallelism };
+        let is_noisy;
+        (self.windows, is_noisy) =
+            scan_rule.apply_to_tables(&mut closed.probes, closed.scan_outcome.take(), output);
+        if is_noisy {
+            self.last_noisy_epoch = Some(epoch);
+        }
+        let is_warming_up = surges.is_warming_up;
+        for ((&vector, tables), surges) in
+            Vector::ALL.iter().zip(&mut closed.floods).zip(&mut surges.vectors)
+        {
+            if !surges.prefixes.is_empty() {
+                let peers = self.peers.get(vector.get_index()).map_or(&[][..], Vec::as_slice);
+                let flood_rule =
+                    FloodRule { vector, rules, peers, is_warming_up, noise_key, parallelism };
+                flood_rule.apply_to_tables(tables, &closed.probes, surges, output);
+            }
+        }
+        output.evidence.flooded_destinations.extend(surges.list_floods::<F>(rules));
+        (self.surged, self.spoofed) =
+            (surges.list_keys().collect(), surges.list_spoofed_keys().collect());
+
+        let skipped_count =
+            self.last_epoch.replace(epoch).map_or(0, |last| epoch.0.wrapping_sub(last.0 + 1));
+        self.used_space.close_epoch(
+            skipped_count.try_into().unwrap_or(u32::MAX),
+            &self.spoofed,
+            rules,
             output,
         );
-        for (&vector, tables) in Vector::ALL.iter().zip(closed.floods) {
-            if flooded.has_vector(vector) {
-                apply_flood_rule(
-                    tables,
-                    &closed.probes,
-                    vector,
-                    &flooded,
+        let dropped_entry_count = closed.dropped_entry_count;
+        self.closed_epoch = Some(ClosedEpoch { tables: closed, surges, has_records });
+        dropped_entry_count
+    }
+
+    /// Does the part of the last close that its report does not depend on.
+    pub fn finish_close(&mut self, rules: &Rules) {
+        let Some(epoch) = self.last_epoch else { return };
+        self.windows.iter_mut().for_each(Window::apply_patches);
+        if !self.late_entries.is_empty() {
+            Window::insert_entries(&mut self.windows, mem::take(&mut self.late_entries), epoch);
+            self.open_epoch.scan_outcome = None;
+        }
+        let Some(mut closed) = self.closed_epoch.take() else { return };
+        let (dropped_count, has_dropped_scanners) =
+            Window::enforce_limit(&mut self.windows, epoch, rules);
+        self.open_epoch.dropped_entry_count += dropped_count;
+        self.open_epoch.has_dropped_votes |= has_dropped_scanners;
+        self.used_space.expire_hosts(&self.spoofed, rules);
+        if rules.has_baselines() && closed.has_records {
+            self.baselines.add_epoch(
+                epoch,
+                &closed.tables.destinations,
+                &closed.surges,
+                F::REGION_BITS,
+                rules,
+            );
+            self.update_peers(&mut closed, rules);
+        }
+    }
+
+    fn update_peers(
+        &mut self,
+        ClosedEpoch { tables, surges, .. }: &mut ClosedEpoch<F>,
+        rules: &Rules,
+    ) {
+        let suspicious: DestinationSet = surges.list_suspicious_keys().collect();
+        let [record_count, omitted_count] = tables.baseline_record_counts;
+        let omission_scale = (record_count + 1) as f32 / (record_count - omitted_count + 1) as f32;
+        self.peers.resize_with(Vector::ALL.len(), Vec::new);
+        for ((&vector, tables), peers) in
+            Vector::ALL.iter().zip(&mut tables.floods).zip(&mut self.peers)
+        {
+            if count_rows(tables) > 0 {
+                peers.resize_with(F::PARTITION_COUNT, Peers::default);
+            }
+            let scale = if carries_streams(vector) || vector == Vector::SynAck {
+                omission_scale
+            } else {
+                1.0
+            };
+            for (table, peers) in tables.iter_mut().zip(peers) {
+                table.sort_rows();
+                let is_suspicious = |row: &Row<F>| suspicious.contains_row(vector, row);
+                peers.add_epoch(
+                    table.get_rows(),
+                    scale,
+                    is_suspicious,
+                    surges.is_warming_up,
                     rules,
-                    parallelism,
-                    output,
                 );
             }
         }
-        output.evidence.flooded_destinations.extend(floods);
-        closed.dropped_entry_count
     }
 }

@@ -2,76 +2,54 @@
 
 use std::cmp::Reverse;
 
-use sodalis_flow::protocol::UDP;
-use sodalis_sketch::{
-    Attributes, FlagSet, Kind, Level, Measure, Port, Prefix, Protocol, Report, Vector,
-};
+use sodalis_sketch::{Attributes, FlagSet, Kind, Measure, Prefix, Vector};
 
 use crate::address::AddressFamily;
-use crate::evidence::{Evidence, MAX_LIST_LENGTH, SourceEvidence, retain_heaviest_sources};
+use crate::evidence::SourceEvidence;
 use crate::noise::{Depth, Tally};
+use crate::output::{Output, PrefixVote};
 use crate::row::{COUNT_SCALE, Row, SaturatingSet, Spread};
 
 /// The number of sources below the threshold from which traffic is taken to be spoofed, even if it
 /// is too sparse to raise a floor.
 pub const MIN_SCATTERED_SOURCE_COUNT: u64 = 1 << 16;
 
-/// The report and evidence of the epoch that is being closed.
-#[derive(Default)]
-pub struct Output {
-    pub report: Report,
-    pub evidence: Evidence,
-    /// The rank that a source must reach to enter `evidence.sources`.
-    min_evidence_rank: Option<(u64, Reverse<Prefix>)>,
-    /// The rows of reported scanners for each TCP port, followed by those for each UDP port.
-    port_row_counts: Vec<u32>,
-    probed_addresses: SaturatingSet<u128>,
+/// The tallies of a block that count towards one prefix.
+#[derive(Clone, Copy)]
+pub struct TallyGroup<'a> {
+    /// The index in the block of the first of `tallies`.
+    start: usize,
+    tallies: &'a [Tally],
+    min_depth: Depth,
 }
 
-impl Output {
-    /// Adds what the voters of other partitions wrote to `other`.
-    pub fn merge_output(&mut self, other: Self) {
-        self.report.append_votes(other.report);
-        self.evidence.sources.extend(other.evidence.sources);
-        self.port_row_counts.resize(self.port_row_counts.len().max(other.port_row_counts.len()), 0);
-        for (total, row_count) in self.port_row_counts.iter_mut().zip(other.port_row_counts) {
-            *total += row_count;
-        }
-        self.probed_addresses.merge_values(&other.probed_addresses);
+impl<'a> TallyGroup<'a> {
+    /// Returns their indices in the block.
+    #[inline]
+    pub fn list_indices(self) -> impl Iterator<Item = usize> + Clone {
+        let tallies = (self.start..).zip(self.tallies);
+        tallies.filter(move |(_, tally)| tally.depth >= self.min_depth).map(|(index, _)| index)
     }
 
-    fn add_source_evidence(&mut self, source: SourceEvidence) {
-        let sources = &mut self.evidence.sources;
-        sources.push(source);
-        if sources.len() == 4 * MAX_LIST_LENGTH {
-            retain_heaviest_sources(sources);
-            self.min_evidence_rank = (sources.get(MAX_LIST_LENGTH - 1))
-                .and_then(|last| Some((last.count, Reverse(Prefix::from_network(last.prefix)?))));
-        }
+    /// Returns their part of the block's `rows`.
+    #[inline]
+    pub fn list_rows<F: AddressFamily>(self, rows: &[Row<F>]) -> impl Iterator<Item = &Row<F>> {
+        self.list_tallies().flat_map(|tally| &rows[tally.get_row_range()])
     }
 
     #[inline]
-    fn add_probe<F: AddressFamily>(&mut self, row: &Row<F>) {
-        self.probed_addresses.insert_value({ row.destination }.into());
-        if row.has_port() {
-            if self.port_row_counts.is_empty() {
-                self.port_row_counts = vec![0; 2 << 16];
-            }
-            let index = usize::from(row.get_protocol() == UDP) << 16 | usize::from(row.port);
-            self.port_row_counts[index] += 1;
-        }
+    fn list_tallies(self) -> impl Iterator<Item = &'a Tally> {
+        self.tallies.iter().filter(move |tally| tally.depth >= self.min_depth)
     }
 
-    /// Adds the activity votes for the probes of reported scanners.
-    pub fn add_probe_activity(&mut self) {
-        let activity = &mut self.report.activity;
-        let probed_ports = self.port_row_counts.iter().enumerate().filter(|(_, count)| **count > 0);
-        activity.probed_ports.extend(probed_ports.map(|(index, &row_count)| {
-            let protocol = if index >> 16 == 0 { Protocol::Tcp } else { Protocol::Udp };
-            (Port { protocol, number: index as u16 }, row_count.into())
-        }));
-        activity.probed_port_count = activity.probed_ports.len() as u64;
-        activity.probed_address_count = self.probed_addresses.count_values();
+    /// Returns the groups of the prefixes that are a host without its last `shift` bits.
+    #[inline]
+    fn split_by_prefix(self, shift: u32, min_depth: Depth) -> impl Iterator<Item = (u64, Self)> {
+        let mut end = self.start;
+        self.tallies.chunk_by(move |a, b| a.host >> shift == b.host >> shift).map(move |tallies| {
+            end += tallies.len();
+            (tallies[0].host >> shift, Self { start: end - tallies.len(), tallies, min_depth })
+        })
     }
 }
 
@@ -84,9 +62,8 @@ struct Total {
 }
 
 impl Total {
-    fn sum_tallies(tallies: &[Tally], min_depth: Depth) -> Self {
-        let tallies = tallies.iter().filter(|tally| tally.depth >= min_depth);
-        tallies.fold(Self::default(), |total, tally| Self {
+    fn sum_tallies(group: TallyGroup) -> Self {
+        group.list_tallies().fold(Self::default(), |total, tally| Self {
             count: total.count + tally.count,
             is_active: total.is_active || !tally.rows.is_empty(),
         })
@@ -105,6 +82,7 @@ pub struct Voter<F> {
     /// `None` for the scan rule.
     vector: Option<Vector>,
     threshold: u64,
+    votes: Vec<PrefixVote>,
     light_source_count: u64,
     /// For each level above the sources, the prefix of the latest source.
     open_ancestors: Vec<Ancestor>,
@@ -121,6 +99,7 @@ impl<F: AddressFamily> Voter<F> {
         Self {
             vector,
             threshold,
+            votes: Vec::new(),
             light_source_count: dropped_source_count,
             open_ancestors: open_ancestors.collect(),
             reported_ancestors: Vec::new(),
@@ -128,18 +107,46 @@ impl<F: AddressFamily> Voter<F> {
         }
     }
 
-    /// Votes on the sources of `tallies`, whose row indices refer to `rows`.
-    pub fn add_block(&mut self, tallies: &[Tally], rows: &[Row<F>], output: &mut Output) {
-        for tallies in tallies.chunk_by(|a, b| F::get_source(a.host) == F::get_source(b.host)) {
-            let source = Prefix { level: F::SOURCE_LEVEL, index: F::get_source(tallies[0].host) };
-            let total = Total::sum_tallies(tallies, Depth::Source);
+    /// Votes on the sources of `tallies`, whose row indices refer to `rows`. A prefix that reaches
+    /// the threshold gets its vote if `is_hostile` holds for its tallies.
+    #[inline]
+    pub fn add_block(
+        &mut self,
+        tallies: &[Tally],
+        rows: &[Row<F>],
+        output: &mut Output,
+        mut is_hostile: impl FnMut(TallyGroup) -> bool,
+    ) {
+        let [.., subnet_level, host_level] = *F::FAMILY.get_levels() else { return };
+        let block = TallyGroup { start: 0, tallies, min_depth: Depth::Source };
+        for (index, group) in block.split_by_prefix(2 * F::LEVEL_BITS, Depth::Source) {
+            let (source, total) =
+                (Prefix { level: F::SOURCE_LEVEL, index }, Total::sum_tallies(group));
             let is_reported = self.is_reported(total);
             self.light_source_count += u64::from(total.count < self.threshold);
+            if (!is_reported && self.open_ancestors.is_empty()) || !is_hostile(group) {
+                continue;
+            }
             self.add_to_ancestors(source, total, is_reported);
-            if is_reported {
-                let attributes = self.describe_source(source, total, tallies, rows, output);
-                output.report.add_vote(source, total.count, attributes);
-                self.vote_on_descendants(tallies, &mut output.report);
+            if !is_reported {
+                continue;
+            }
+            let attributes = self.describe_source(source, total, group, rows, output);
+            self.votes.push(PrefixVote::new(source, total.count, attributes));
+            for (level, shift, depth) in
+                [(subnet_level, F::LEVEL_BITS, Depth::Subnet), (host_level, 0, Depth::Host)]
+            {
+                for (index, group) in group.split_by_prefix(shift, depth) {
+                    let total = Total::sum_tallies(group);
+                    if self.is_reported(total) && is_hostile(group) {
+                        let prefix = Prefix { level, index };
+                        self.votes.push(PrefixVote::new(
+                            prefix,
+                            total.count,
+                            Attributes::default(),
+                        ));
+                    }
+                }
             }
         }
     }
@@ -152,17 +159,21 @@ impl<F: AddressFamily> Voter<F> {
         self.add_to_ancestors(source, Total { count: tally.count, is_active: false }, false);
     }
 
-    /// Votes on the ancestors, and returns the number of sources below the threshold. Scattered
-    /// sources add up in every ancestor, so then only those of reported sources get a vote.
-    pub fn finish_report(mut self, report: &mut Report) -> u64 {
+    /// Votes on the ancestors, and returns all votes. Scattered sources
+    /// add up in every ancestor, so then only those of reported sources get a vote.
+    pub fn finish_votes(mut self) -> Vec<PrefixVote> {
         let is_scattered = self.is_scattered();
         self.reported_ancestors.append(&mut self.open_ancestors);
         for ancestor in &self.reported_ancestors {
             if ancestor.has_reported_source || (!is_scattered && self.is_reported(ancestor.total)) {
-                report.add_vote(ancestor.prefix, ancestor.total.count, Attributes::default());
+                self.votes.push(PrefixVote::new(
+                    ancestor.prefix,
+                    ancestor.total.count,
+                    Attributes::default(),
+                ));
             }
         }
-        self.light_source_count
+        self.votes
     }
 
     fn is_scattered(&self) -> bool {
@@ -194,34 +205,19 @@ impl<F: AddressFamily> Voter<F> {
         }
     }
 
-    fn vote_on_descendants(&self, tallies: &[Tally], report: &mut Report) {
-        let [.., subnet_level, host_level] = *F::FAMILY.get_levels() else { return };
-        let mut vote_on_level = |level: Level, shift: u32, depth: Depth| {
-            for tallies in tallies.chunk_by(|a, b| a.host >> shift == b.host >> shift) {
-                let total = Total::sum_tallies(tallies, depth);
-                if self.is_reported(total) {
-                    let prefix = Prefix { level, index: tallies[0].host >> shift };
-                    report.add_vote(prefix, total.count, Attributes::default());
-                }
-            }
-        };
-        vote_on_level(subnet_level, F::LEVEL_BITS, Depth::Subnet);
-        vote_on_level(host_level, 0, Depth::Host);
-    }
-
     /// Returns the attribute votes for the source's rows in the open epoch, and records its
     /// evidence.
     fn describe_source(
         &self,
         source: Prefix,
         total: Total,
-        tallies: &[Tally],
+        group: TallyGroup,
         rows: &[Row<F>],
         output: &mut Output,
     ) -> Attributes {
         let (mut spread, mut estimated_packets) = (Spread::default(), 0);
         let mut flooded_prefixes = SaturatingSet::default();
-        for tally in tallies.iter().filter(|tally| tally.depth != Depth::Noise) {
+        for tally in group.list_tallies() {
             for row in &rows[tally.get_row_range()] {
                 spread.add_row(row);
                 estimated_packets += u64::from(row.estimated_packets);

@@ -18,7 +18,8 @@ pub(crate) enum Behavior {
     Scanner,
     /// One infected host that probes for Telnet.
     Bot,
-    /// Up to three hosts, which reach the scan threshold only over several epochs.
+    /// Up to three hosts, which reach the probe threshold only over several epochs. Most of them
+    /// repeat too few targets to be reported.
     SlowScanner,
     /// Sends one probe too few to every member, once in more than a scan window.
     SubthresholdScanner,
@@ -113,6 +114,18 @@ pub(crate) struct Observation {
 impl Observation {
     pub fn get_packet_count(&self) -> u32 {
         self.packet_counts.iter().sum()
+    }
+
+    /// Returns the targets of the hosts in `host_mask`, as a bit for each index modulo 32. A site's
+    /// probes go to consecutive targets, from the same first one in every epoch.
+    pub fn list_targets(&self, host_mask: [bool; MAX_HOST_COUNT]) -> u32 {
+        let (mut targets, mut first_index) = (0, 0);
+        for (count, is_inside) in self.packet_counts.into_iter().zip(host_mask) {
+            let bits = !u32::MAX.unbounded_shl(count * u32::from(is_inside));
+            targets |= bits.rotate_left(first_index);
+            first_index += count;
+        }
+        targets
     }
 }
 

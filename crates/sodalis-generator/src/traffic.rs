@@ -10,6 +10,10 @@ use crate::{FlowRecord, Format, MAX_MEMBER_COUNT, Scenario, sources};
 
 /// The default scan threshold, in probe records.
 pub(crate) const SCAN_MIN_PROBES: u32 = 5;
+/// The default number of distinct targets of a scan.
+pub(crate) const SCAN_MIN_TARGETS: u32 = 5;
+/// The default rate below which a sender is a bystander of a flood.
+pub(crate) const FLOOD_MIN_SOURCE_PACKETS_PER_SECOND: u32 = 100;
 /// The default flood threshold of a source, in sampled packets.
 pub(crate) const FLOOD_MIN_PACKETS: u32 = 10;
 /// The probes and the sampled flood packets from which a source stands out in a spoofed flood.
@@ -17,7 +21,8 @@ const MIN_PROBES_IN_NOISE: u32 = 50;
 const MIN_PACKETS_IN_NOISE: u32 = 100;
 /// The default scan window.
 pub(crate) const SCAN_WINDOW_SECONDS: u32 = 600;
-/// The rate of an attack's private source: twice the default flood threshold of a destination.
+/// The rate of an attack's private source: twice the default flood threshold of a destination,
+/// and so above every value of its noise.
 const ATTACK_PACKETS_PER_SECOND: u32 = 200_000;
 const ATTACK_DURATION_EPOCHS: u64 = 6;
 /// Keeps a scan of one address's ports below the flood threshold, even in 1-second epochs.

@@ -10,14 +10,18 @@ use crate::scenario::Reach;
 use crate::site::{
     Behavior, FIRST_RANGE_PORT, MAX_HOST_COUNT, Observation, SECOND_TARGET, Site, Target, Vector,
 };
-use crate::traffic::{FLOOD_MIN_PACKETS, Population, SCAN_MIN_PROBES, SCAN_WINDOW_SECONDS};
+use crate::traffic::{
+    FLOOD_MIN_PACKETS, FLOOD_MIN_SOURCE_PACKETS_PER_SECOND, Population, SCAN_MIN_PROBES,
+    SCAN_MIN_TARGETS, SCAN_WINDOW_SECONDS,
+};
 use crate::{Activity, Findings, Flood, Source, Traffic};
 
 /// An epoch with fewer contributors is withheld.
 pub const MIN_CONTRIBUTORS: usize = 5;
 const MIN_REPORTERS: usize = 3;
 const MAX_SPREAD_LEVEL: u64 = 16;
-const MAX_PACKET_LEVEL: u64 = 1_000_000_000;
+const MAX_PACKET_LEVEL: u64 = 100_000_000;
+const _: () = assert!(SCAN_MIN_TARGETS >= SCAN_MIN_PROBES, "enough targets imply enough probes");
 
 /// One member's report of a site.
 struct Report<'a> {
@@ -167,26 +171,27 @@ impl SiteEpoch<'_> {
 
     /// Applies the scan or the flood rule to the prefix that holds the hosts in `host_mask`.
     fn is_reported(&self, report: &Report, host_mask: [bool; MAX_HOST_COUNT]) -> bool {
-        let count_packets = |observation: Observation| -> u32 {
-            let counts = observation.packet_counts.into_iter().zip(host_mask);
-            counts.map(|(count, is_inside)| count * u32::from(is_inside)).sum()
-        };
-        let mut packet_count = count_packets(report.observation);
-        if let Behavior::Flooder(_) = self.population.cohort.behavior {
-            return packet_count >= FLOOD_MIN_PACKETS;
-        }
         let parameters = &self.traffic.parameters;
+        if let Behavior::Flooder(_) = self.population.cohort.behavior {
+            let packet_count = report.observation.packet_counts[0] * u32::from(host_mask[0]);
+            let estimated_packets =
+                u64::from(packet_count) * u64::from(report.member.sampling_interval);
+            return packet_count >= FLOOD_MIN_PACKETS
+                && estimated_packets
+                    >= (FLOOD_MIN_SOURCE_PACKETS_PER_SECOND * parameters.epoch_seconds).into();
+        }
         let window_epochs = SCAN_WINDOW_SECONDS.div_ceil(parameters.epoch_seconds);
         let mut earlier_epochs =
             (parameters.first_epoch..self.epoch).rev().take(window_epochs as usize - 1);
-        while (1..SCAN_MIN_PROBES).contains(&packet_count)
+        let mut targets = report.observation.list_targets(host_mask);
+        while (1..SCAN_MIN_TARGETS).contains(&targets.count_ones())
             && let Some(epoch) = earlier_epochs.next()
         {
             let observation =
                 self.traffic.observe_site(self.population, self.rank, report.member, epoch);
-            packet_count += observation.map_or(0, count_packets);
+            targets |= observation.map_or(0, |observation| observation.list_targets(host_mask));
         }
-        packet_count >= SCAN_MIN_PROBES
+        targets.count_ones() >= SCAN_MIN_TARGETS
     }
 }
 

@@ -202,9 +202,23 @@ impl Sender {
                         10
                     }
                 };
-                records.extend((0..record_count).map(|_| record));
+                // Each probe of a scanner has a target of its own, also across two epochs.
+                let first_index = if sighting_epoch == epoch { 0 } else { 8 };
+                records.extend((first_index..first_index + record_count as u8).map(|index| {
+                    FlowRecord {
+                        destination: change_last_byte(record.destination, index),
+                        ..record
+                    }
+                }));
             }
         }
         records
+    }
+}
+
+fn change_last_byte(address: IpAddr, mask: u8) -> IpAddr {
+    match address {
+        IpAddr::V4(address) => (address.to_bits() ^ u32::from(mask)).to_be_bytes().into(),
+        IpAddr::V6(address) => (address.to_bits() ^ u128::from(mask)).to_be_bytes().into(),
     }
 }

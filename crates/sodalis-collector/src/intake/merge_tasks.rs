@@ -12,9 +12,9 @@ use super::merger::Merger;
 
 /// Bounds the time for which the background task holds the detector.
 const MERGE_STEP_BYTES: usize = 1 << 20;
-/// The detector prepares its close this fraction of an epoch ahead: long enough to finish, and too
-/// short for a flood to fill the room that it made.
-const PREPARATION_LEAD_DIVISOR: u64 = 16;
+/// The detector prepares its close these fractions of an epoch ahead. The first preparation has
+/// time for a whole epoch's counts, and the second leaves few of them to the close.
+const PREPARATION_LEAD_DIVISORS: [u64; 2] = [12, 40];
 
 impl Shared {
     fn take_merge_step(&self, last_epoch: Epoch) -> Vec<(Epoch, Counts)> {
@@ -52,8 +52,14 @@ impl Shared {
 
     pub(super) async fn prepare_closes(self: Arc<Self>) -> Infallible {
         let epoch_millis = self.timing.get_epoch_millis();
-        let lead_millis = epoch_millis / PREPARATION_LEAD_DIVISOR;
+        let [first_lead, second_lead] =
+            PREPARATION_LEAD_DIVISORS.map(|divisor| epoch_millis / divisor);
         loop {
+            // A preparation that took too long skips the next one.
+            let now_millis = (self.clock)();
+            let lead_millis = std::cmp::max_by_key(first_lead, second_lead, |lead| {
+                (now_millis + lead) % epoch_millis
+            });
             self.sleep_until_phase(epoch_millis, lead_millis).await;
             let mut merger = self.merger.clone().lock_owned().await;
             let previous_report = self.reports.send_replace(None);

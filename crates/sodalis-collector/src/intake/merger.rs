@@ -48,12 +48,13 @@ impl Merger {
 
     /// Adds batches in epoch order. A batch of a later epoch closes the open one unreported, so
     /// that the counts of skipped epochs reach the window but no other epoch's flood rates. A
-    /// batch of a closed epoch is discarded, because it would vote in the wrong one.
+    /// batch of a closed epoch reaches only the window, because it would vote in the wrong one.
     pub fn add_batches(&mut self, batches: Vec<(Epoch, Counts)>) {
         for (epoch, counts) in batches {
             self.skip_to_epoch(epoch);
             if epoch < self.open_epoch {
                 self.late_batches.inc();
+                self.detector.add_late_counts(epoch, &counts);
             } else {
                 self.detector.add_counts(&counts);
             }
@@ -61,7 +62,11 @@ impl Merger {
     }
 
     pub fn prepare_close(&mut self) {
-        self.detector.prepare_close();
+        self.detector.prepare_close(self.open_epoch);
+    }
+
+    pub fn save_window(&mut self) -> SavedWindow {
+        self.detector.save_window()
     }
 
     /// Closes `epoch` with the given settings. Returns `None` if it precedes the open epoch,

@@ -47,9 +47,9 @@ impl Intake {
     pub async fn save_window(&self) {
         let (host, disk) = (&self.shared.host, self.shared.host.get_disk());
         let file_guard = self.shared.window_file_lock.clone().lock_owned().await;
-        let merger = self.shared.merger.clone().lock_owned().await;
+        let mut merger = self.shared.merger.clone().lock_owned().await;
         let encode = move || {
-            let window = merger.get_detector().save_window();
+            let window = merger.save_window();
             drop(merger);
             let body = encode_value(&window);
             (Digest::hash_bytes(HASH_CONTEXT, &body), body)

@@ -181,6 +181,8 @@ impl TestGateway {
 fn start_intake(host: &Arc<dyn Host>, link: &Link, epoch: &Arc<AtomicU64>) -> Intake {
     let test_consortium = TestConsortium::with_changes(5, |configuration| {
         configuration.timing.epoch_seconds = EPOCH_SECONDS;
+        // The tests count repeated records exactly.
+        configuration.detection = sodalis_protocol::DetectionSettings::create_plain();
         configuration.detection.scan_window_seconds = 3600;
     });
     // The clock stands in the middle of the epoch.

@@ -27,7 +27,8 @@ fn list_vectors(
     mut create_record: impl FnMut(&mut SeededRng) -> FlowRecord,
 ) -> Vec<Vector> {
     let mut rng = SeededRng::seed_from_u64(1);
-    let output = Member::default().run_epoch((0..record_count).map(|_| create_record(&mut rng)));
+    let output =
+        Member::create_plain().run_epoch((0..record_count).map(|_| create_record(&mut rng)));
     assert_eq!(output.evidence.sources.is_empty(), list_votes(&output.report).is_empty());
     output.evidence.sources.iter().filter_map(|source| source.vector).collect()
 }
@@ -37,7 +38,8 @@ fn report_needs_the_destination_rate_and_ten_sampled_packets() {
     let others = ["46.0.0.1", "47.0.0.1", "10.0.0.1"].map(parse_address);
     let run_flood = |private_packets| {
         let records = others.into_iter().zip([10, 9, private_packets]);
-        Member::default().run_epoch(records.map(|(source, packets)| create_ntp(source, packets)))
+        Member::create_plain()
+            .run_epoch(records.map(|(source, packets)| create_ntp(source, packets)))
     };
     assert!(list_sources(&run_flood(980).report).is_empty());
     let output = run_flood(981);
@@ -50,7 +52,7 @@ fn report_needs_the_destination_rate_and_ten_sampled_packets() {
 fn one_sample_at_a_high_interval_is_not_a_flood() {
     let record =
         FlowRecord { sampling_interval: NonZeroU32::new(1 << 24), ..create_ntp(ATTACKER, 1) };
-    assert!(Member::default().run_epoch([record]).evidence.flooded_destinations.is_empty());
+    assert!(Member::create_plain().run_epoch([record]).evidence.flooded_destinations.is_empty());
 }
 
 #[test]
@@ -84,7 +86,7 @@ fn media_stream_to_a_flooded_prefix_is_not_reported() {
     let flood =
         (0..3000).map(|_| create_udp(ATTACKER, get_victim(1), (40_000, rng.random()), 1, 540));
     let stream = create_udp(parse_address("52.1.1.1"), get_victim(2), (50_000, 50_002), 1, 1200);
-    let report = Member::default().run_epoch(flood.chain(repeat_n(stream, 50))).report;
+    let report = Member::create_plain().run_epoch(flood.chain(repeat_n(stream, 50))).report;
     assert_eq!(list_sources(&report), ["45.1.2.0/24"]);
 }
 
@@ -128,7 +130,7 @@ fn long_flow_counts_at_its_mean_rate_for_at_most_a_minute() {
     let count_reported_epochs = |packets, duration_seconds: u32| {
         let duration_millis = Some(duration_seconds * 1000);
         let mut records = vec![FlowRecord { duration_millis, ..create_ntp(ATTACKER, packets) }];
-        let mut member = Member::default();
+        let mut member = Member::create_plain();
         let reports = (0..10).map(|_| member.run_epoch(std::mem::take(&mut records)).report);
         reports.take_while(|report| !list_sources(report).is_empty()).count()
     };
@@ -149,17 +151,19 @@ fn longest_override_sets_the_destination_threshold() {
             flood_min_packets_per_second,
         })
         .into();
-    let mut member = Member::new(&DetectionSettings::default(), &settings);
+    let mut member = Member::new(&DetectionSettings::create_plain(), &settings);
     let mut count_sources =
         |packets| list_sources(&member.run_epoch([create_ntp(ATTACKER, packets)]).report).len();
     assert_eq!([1999, 2000].map(&mut count_sources), [0, 1]);
 }
 
 #[test]
-fn late_counts_add_probes_but_no_flood_packets() {
-    let mut member = Member::default();
+fn late_counts_reach_the_window_but_make_no_vote() {
+    let (mut member, scanner) = (Member::default(), parse_address("46.1.2.3"));
+    member.run_epoch([]);
     member.counter.add_records(&[create_ntp(ATTACKER, 5000)]);
-    member.counter.add_records(&[create_probe(parse_address("46.1.2.3"), 1); 5]);
-    member.detector.add_late_counts(&member.counter.take_counts());
-    assert_eq!(list_sources(&member.run_epoch([]).report), ["46.1.2.0/24"]);
+    member.counter.add_records(&[1, 2, 3, 4, 5].map(|index| create_probe(scanner, index)));
+    member.detector.add_late_counts(member.epoch, &member.counter.take_counts());
+    assert!(list_votes(&member.run_epoch([]).report).is_empty());
+    assert_eq!(list_sources(&member.run_epoch([create_probe(scanner, 1)]).report), ["46.1.2.0/24"]);
 }

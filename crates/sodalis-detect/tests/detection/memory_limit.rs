@@ -1,5 +1,4 @@
 use std::collections::BTreeSet;
-use std::iter::repeat_n;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use rand::SeedableRng;
@@ -25,7 +24,9 @@ fn past_the_limit_counts_only_fall_and_the_heaviest_sources_stay() {
     let mut rng = SeededRng::seed_from_u64(1);
     let count_probes = |index| if index % 500 == 0 { 200 } else { 3 + index as usize % 4 };
     let mut records: Vec<_> = (0..60_000)
-        .flat_map(|index| repeat_n(create_probe(get_host(index), 1), count_probes(index)))
+        .flat_map(|index| {
+            (0..count_probes(index)).map(move |target| create_probe(get_host(index), target as u8))
+        })
         .collect();
     let (mut limited, mut unlimited) = (Member::with_memory_limit(4), Member::default());
     for _ in 0..3 {
@@ -60,7 +61,8 @@ fn flood_survives_many_destinations_and_long_flows() {
     let mut settings =
         MemberSettings { address_space: vec![parse_prefix("2001::/16")], ..create_settings() };
     settings.detection.memory_limit_mib = 4;
-    let mut member = Member::new(&DetectionSettings::default(), &settings);
+    let mut member =
+        Member::new(&DetectionSettings { scan_used_space: false, ..Default::default() }, &settings);
     let create_record = |source, prefix_index: u128, packets| FlowRecord {
         packets: Some(packets),
         duration_millis: Some(30_000),

@@ -20,7 +20,7 @@ fn reports_and_sketches_do_not_depend_on_the_thread_count() {
                 0 => (32 << 24) + index / 4 % 100_000 * 13 * 256 + 1,
                 _ => (64 << 24) + rng.random_range(0..1 << 26),
             };
-            create_probe(IpAddr::from(Ipv4Addr::from_bits(source)), rng.random())
+            create_probe(IpAddr::from(Ipv4Addr::from_bits(source)), (index / 400_000) as u8)
         };
         let records: Vec<_> = (0..2_800_000).map(create_record).collect();
         let expected = sequential.run_epoch(records.iter().copied());

@@ -153,7 +153,7 @@ fn split_records(records: &[LabelledRecord], rng: &mut SeededRng) -> Vec<Counts>
 fn check_seed(seed: u64, max_record_count: usize, memory_limit_mib: u32) -> Votes {
     let mut rng = SeededRng::seed_from_u64(seed);
     let scan_window_seconds = WINDOW_EPOCHS as u32 * EPOCH_SECONDS;
-    let consortium = DetectionSettings { scan_window_seconds, ..DetectionSettings::default() };
+    let consortium = DetectionSettings { scan_window_seconds, ..DetectionSettings::create_plain() };
     let mut settings = create_settings();
     settings.detection.memory_limit_mib = memory_limit_mib;
     let mut member = Member::new(&consortium, &settings);
@@ -163,8 +163,8 @@ fn check_seed(seed: u64, max_record_count: usize, memory_limit_mib: u32) -> Vote
         epochs.push((0..record_count).map(|_| draw_record(&mut rng)).collect());
         for counts in split_records(&epochs[epoch_index], &mut rng) {
             member.detector.add_counts(&counts);
-            if rng.random_bool(0.1) {
-                member.detector.prepare_close();
+            if rng.random_bool(0.5) {
+                member.prepare_close();
             }
         }
         let votes = collect_votes(&member.run_epoch([]).report);
@@ -200,8 +200,8 @@ fn arbitrary_counts_do_not_panic() {
         let mut draw_bytes = |length| -> Vec<u8> {
             (0..length).map(|_| *[0, 0x2a, 0xff, rng.random()].choose(&mut rng).unwrap()).collect()
         };
-        let encoded =
-            postcard::to_stdvec(&(draw_bytes(24 * 3000), draw_bytes(40 * 3000), [0u8; 3]));
+        let lists = [24, 26, 4, 40, 42, 8].map(|size| draw_bytes(size * 3000));
+        let encoded = postcard::to_stdvec(&(lists, [0u8, 0, 0, 1]));
         let counts: Counts = postcard::from_bytes(&encoded.unwrap()).unwrap();
         let mut member = Member::with_memory_limit(4);
         for _ in 0..3 {
@@ -209,6 +209,6 @@ fn arbitrary_counts_do_not_panic() {
             assert!(!list_votes(&member.run_epoch([]).report).is_empty(), "seed={seed}");
         }
     }
-    let truncated = postcard::to_stdvec(&(vec![0u8; 23], [0u8; 4])).unwrap();
+    let truncated = postcard::to_stdvec(&(vec![0u8; 23], [0u8; 9])).unwrap();
     assert!(postcard::from_bytes::<Counts>(&truncated).is_err());
 }

@@ -15,12 +15,12 @@ fn create_probes(source: &str, count: usize) -> Vec<FlowRecord> {
 }
 
 fn is_reported(record: FlowRecord) -> bool {
-    !list_votes(&Member::default().run_epoch(repeat_n(record, 5)).report).is_empty()
+    !list_votes(&Member::create_plain().run_epoch(repeat_n(record, 5)).report).is_empty()
 }
 
 #[test]
 fn report_needs_five_probes_in_the_window_and_one_in_the_epoch() {
-    let mut member = Member::default();
+    let mut member = Member::create_plain();
     let mut count_sources = |probe_count| {
         list_sources(&member.run_epoch(create_probes("45.1.2.3", probe_count)).report).len()
     };
@@ -31,7 +31,7 @@ fn report_needs_five_probes_in_the_window_and_one_in_the_epoch() {
 #[test]
 fn window_spans_sixty_epochs_even_if_they_are_skipped() {
     for (skipped_epoch_count, expected_count) in [(58, 1), (59, 0)] {
-        let mut member = Member::default();
+        let mut member = Member::create_plain();
         member.run_epoch(create_probes("45.1.2.3", 4));
         member.epoch = member.epoch + skipped_epoch_count;
         let report = member.run_epoch(create_probes("45.1.2.3", 1)).report;
@@ -41,7 +41,7 @@ fn window_spans_sixty_epochs_even_if_they_are_skipped() {
 
 #[test]
 fn earlier_epoch_number_discards_the_window() {
-    let mut member = Member::default();
+    let mut member = Member::create_plain();
     member.run_epoch(create_probes("45.1.2.3", 4));
     member.epoch = Epoch(member.epoch.0 - 10);
     assert!(list_sources(&member.run_epoch(create_probes("45.1.2.3", 1)).report).is_empty());
@@ -110,7 +110,7 @@ fn reserved_sources_are_never_reported() {
 fn allowlisted_sources_are_never_reported() {
     let consortium = DetectionSettings {
         allowlist: vec![parse_prefix("45.1.0.0/16")],
-        ..DetectionSettings::default()
+        ..DetectionSettings::create_plain()
     };
     let mut settings = create_settings();
     settings.detection.allowlist = vec![parse_prefix("2a01:1:2::3/128")];
@@ -131,7 +131,7 @@ fn evidence_and_activity_describe_the_reported_scanner() {
     let mut records: Vec<_> = (0..6).map(|index| create_probe(scanner, index)).collect();
     records.push(create_syn(scanner, get_unused_address(scanner, 0), 22));
     records.push(create_syn(parse_address("46.1.2.3"), get_unused_address(scanner, 9), 445));
-    let output = Member::default().run_epoch(records);
+    let output = Member::create_plain().run_epoch(records);
 
     let [source] = &output.evidence.sources[..] else { panic!("expected one source") };
     assert_eq!(source.services, [Service::Ssh, Service::Telnet].into_iter().collect());
@@ -149,7 +149,7 @@ fn outbound_traffic_from_unused_space_gives_a_warning() {
     let source = parse_address("198.18.128.9");
     let outbound = create_syn(source, parse_address("45.1.2.3"), 443);
     let spoofed = create_syn(source, parse_address("198.18.1.1"), 443);
-    let mut member = Member::default();
+    let mut member = Member::create_plain();
     let expected = Warning::UnusedSpaceOriginatesTraffic { record_count: 2, source };
     assert!(member.run_epoch([outbound, outbound, spoofed]).evidence.warnings == [expected]);
     assert!(member.run_epoch([]).evidence.warnings.is_empty());

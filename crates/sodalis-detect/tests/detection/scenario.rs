@@ -82,7 +82,7 @@ impl Scenario {
                     mix_records([signal, &strays].concat(), noise_count, create_noise, rng);
                 // As in a gateway.
                 member.add_records(records.by_ref().take(noise_count as usize * 15 / 16));
-                member.detector.prepare_close();
+                member.prepare_close();
                 let report = member.run_epoch(records).report;
                 (list_votes(&report), usize::from(report.activity.is_incomplete))
             };
@@ -114,11 +114,11 @@ impl Scenario {
             let source = expected.last().unwrap().to_network();
             hosts.fill_with(|| draw_address(source, rng));
         }
-        let create_record = |host| match record_count {
+        let create_record = |(index, host)| match record_count {
             PACKETS_PER_FLOODER => self.create_flood_record(host, rng),
-            _ => create_probe(host, rng.random()),
+            _ => create_probe(host, index as u8),
         };
-        RealSource { records: hosts.into_iter().map(create_record).collect(), expected }
+        RealSource { records: hosts.into_iter().enumerate().map(create_record).collect(), expected }
     }
 
     /// Returns one probe from each of up to `count` sources, of which no two share a /24 or /32.

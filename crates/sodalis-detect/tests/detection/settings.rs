@@ -5,7 +5,7 @@ use crate::traffic::*;
 
 fn get_error(text: &str) -> String {
     let settings: MemberSettings = toml::from_str(text).unwrap();
-    settings.validate_fields(&DetectionSettings::default()).unwrap_err().to_string()
+    settings.validate_fields(&DetectionSettings::create_plain()).unwrap_err().to_string()
 }
 
 #[test]
@@ -28,7 +28,8 @@ fn invalid_settings_name_their_cause() {
 fn higher_of_the_member_and_consortium_threshold_applies() {
     let mut settings = create_settings();
     settings.detection.scan_min_probes = Some(20);
-    let mut consortium = DetectionSettings { scan_window_seconds: 10, ..Default::default() };
+    let mut consortium =
+        DetectionSettings { scan_window_seconds: 10, ..DetectionSettings::create_plain() };
     let mut member = Member::new(&consortium, &settings);
     let probe = create_probe(parse_address("45.1.2.3"), 1);
     for threshold in [20, 30] {

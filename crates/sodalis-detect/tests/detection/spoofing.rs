@@ -59,7 +59,7 @@ fn flood_beyond_the_memory_limit_releases_only_real_sources() {
 
 fn create_spoofed_probes(count: u64, rng: &mut SeededRng) -> impl Iterator<Item = FlowRecord> {
     let range = parse_prefix("45.0.0.0/8");
-    (0..count).map(move |_| create_probe(draw_address(range, rng), 1))
+    (0..count).map(move |index| create_probe(draw_address(range, rng), index as u8))
 }
 
 #[test]
@@ -69,8 +69,9 @@ fn slow_flood_does_not_accumulate_into_votes() {
     let false_vote_count: usize = reports.map(|report| list_sources(&report).len()).sum();
     assert!(false_vote_count <= 3, "false_vote_count={false_vote_count}");
 
-    let scanner = create_probe(parse_address("45.1.2.3"), 1);
-    let reports: Vec<_> = (0..6).map(|_| member.run_epoch([scanner]).report).collect();
+    let scanner = parse_address("45.1.2.3");
+    let reports: Vec<_> =
+        (0..6).map(|index| member.run_epoch([create_probe(scanner, index)]).report).collect();
     assert_eq!(list_sources(&reports[5]), ["45.1.2.0/24"]);
 }
 
@@ -80,7 +81,7 @@ fn known_scanner_stays_reported_during_a_flood() {
         let mut member = Member::with_memory_limit(memory_limit_mib);
         let mut rng = SeededRng::seed_from_u64(1);
         let scanner = create_probe(parse_address("45.1.2.3"), 1);
-        member.run_epoch([scanner; 5]);
+        member.run_epoch((0..5).map(|index| create_probe(scanner.src_addr, index)));
         let output =
             member.run_epoch([scanner].into_iter().chain(create_spoofed_probes(223_000, &mut rng)));
         assert_eq!(list_sources(&output.report), ["45.1.2.0/24"]);

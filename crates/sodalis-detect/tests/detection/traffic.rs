@@ -117,11 +117,22 @@ impl Default for Member {
 
 impl Member {
     pub fn new(consortium: &DetectionSettings, settings: &MemberSettings) -> Self {
+        let mut detector = Detector::new(consortium, settings, EPOCH_SECONDS).unwrap();
+        detector.set_noise_key([1; 32]);
         Self {
             counter: Counter::new(&settings.address_space, &settings.unused_space),
-            detector: Detector::new(consortium, settings, EPOCH_SECONDS).unwrap(),
+            detector,
             epoch: Epoch(180_000_000),
         }
+    }
+
+    /// Returns a member with every refinement of the rules off.
+    pub fn create_plain() -> Self {
+        Self::new(&DetectionSettings::create_plain(), &create_settings())
+    }
+
+    pub fn prepare_close(&mut self) {
+        self.detector.prepare_close(self.epoch + 1);
     }
 
     pub fn with_memory_limit(memory_limit_mib: u32) -> Self {

@@ -46,11 +46,11 @@ impl Default for DetectionSettings {
             scan_min_probes: 5,
             flood_min_packets_per_second: 100_000,
             flood_min_sampled_packets: 10,
-            scan_min_destinations: 1,
-            scan_used_space: false,
-            flood_baseline_seconds: 0,
-            flood_noise_packets_per_second: 0,
-            flood_min_source_packets_per_second: 0,
+            scan_min_destinations: 5,
+            scan_used_space: true,
+            flood_baseline_seconds: 300,
+            flood_noise_packets_per_second: 20_000,
+            flood_min_source_packets_per_second: 100,
             vote_lifetime_seconds: 0,
             allowlist: Vec::new(),
         }
@@ -68,6 +68,19 @@ pub enum DetectionSettingsError {
 }
 
 impl DetectionSettings {
+    /// Returns the default thresholds with every refinement off: the plain, deterministic rules.
+    pub fn create_plain() -> Self {
+        Self {
+            scan_min_destinations: 1,
+            scan_used_space: false,
+            flood_baseline_seconds: 0,
+            flood_noise_packets_per_second: 0,
+            flood_min_source_packets_per_second: 0,
+            vote_lifetime_seconds: 0,
+            ..Self::default()
+        }
+    }
+
     pub fn validate_fields(&self) -> Result<(), DetectionSettingsError> {
         let settings = [
             ("scan_window_seconds", self.scan_window_seconds.into()),

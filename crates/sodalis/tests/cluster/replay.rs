@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::Output;
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use sodalis_generator::{Detail, Findings};
 use sodalis_protocol::ledger::{EpochResult, Status};
@@ -30,15 +31,18 @@ fn read_lines<T: serde::de::DeserializeOwned>(path: &Path) -> Vec<T> {
     text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
-/// Returns `count` goflow2 records of a Telnet probe from `source` that end in `epoch`.
+/// Returns `count` goflow2 records of Telnet probes from `source` that end in `epoch`.
 fn format_probes(source: &str, epoch: u64, count: usize) -> String {
     let end_nanos = (epoch * 10 + 9) * 1_000_000_000;
-    let record = serde_json::json!({
-        "type": "IPFIX", "time_flow_start_ns": end_nanos, "time_flow_end_ns": end_nanos,
-        "src_addr": source, "dst_addr": "198.18.128.1", "proto": "TCP", "src_port": 40_000,
-        "dst_port": 23, "tcp_flags": 2, "packets": 1, "bytes": 44, "sampling_rate": 1000,
-    });
-    format!("{record}\n").repeat(count)
+    static NEXT_TARGET: AtomicU8 = AtomicU8::new(0);
+    let create_record = || {
+        serde_json::json!({
+            "type": "IPFIX", "time_flow_start_ns": end_nanos, "time_flow_end_ns": end_nanos,
+            "src_addr": source, "dst_addr": format!("198.18.128.{}", NEXT_TARGET.fetch_add(1, Ordering::Relaxed)), "proto": "TCP", "src_port": 40_000,
+            "dst_port": 23, "tcp_flags": 2, "packets": 1, "bytes": 44, "sampling_rate": 1000,
+        })
+    };
+    (0..count).map(|_| format!("{}\n", create_record())).collect()
 }
 
 fn write_member(directory: &Path, name: &str, files: &[String]) {

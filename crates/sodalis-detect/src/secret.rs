@@ -1,0 +1,38 @@
+//! The secret noise on the flood thresholds.
+
+use std::f64::consts::TAU;
+
+use serde::{Deserialize, Serialize};
+use sodalis_protocol::Epoch;
+use sodalis_sketch::Vector;
+
+/// The key from which a member derives its noise. It has no `Debug`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NoiseKey([u8; 32]);
+
+impl NoiseKey {
+    pub fn generate_key() -> Self {
+        Self(rand::random())
+    }
+
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(bytes)
+    }
+
+    /// Returns a standard normal value, which is independent for each triple of arguments.
+    pub fn draw_normal(&self, epoch: Epoch, destination: u64, vector: Vector) -> f64 {
+        let [radius, angle] = self.draw_uniform([epoch.0, destination, vector as u64]);
+        (-2.0 * radius.ln()).sqrt() * (TAU * angle).cos()
+    }
+
+    /// Returns a value in (0, 1] that is the same in every epoch, so that it cannot be averaged out.
+    pub fn draw_constant(&self, destination: u64, vector: Vector) -> f64 {
+        self.draw_uniform([u64::MAX, destination, vector as u64])[0]
+    }
+
+    fn draw_uniform(&self, inputs: [u64; 3]) -> [f64; 2] {
+        let hash = blake3::keyed_hash(&self.0, bytemuck::bytes_of(&inputs));
+        let [first, second, ..]: [u64; 4] = bytemuck::cast(*hash.as_bytes());
+        [first, second].map(|word| ((word >> 11) + 1) as f64 / (1u64 << 53) as f64)
+    }
+}

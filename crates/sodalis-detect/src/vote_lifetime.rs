@@ -1,0 +1,55 @@
+//! Repeating votes for `vote_lifetime_seconds` after their last epoch.
+
+use std::collections::BTreeMap;
+
+use ipnet::IpNet;
+use sodalis_protocol::Epoch;
+use sodalis_sketch::{Attributes, Level, Prefix, Report};
+
+use crate::settings::{Rules, Structure};
+
+/// The last epoch in which each prefix met a rule, and its attributes then.
+#[derive(Default)]
+pub struct LastingVotes(BTreeMap<Prefix, (Epoch, Attributes)>);
+
+impl LastingVotes {
+    /// Records the votes of the `report` of `epoch`, and adds the unexpired earlier ones to it with
+    /// the lowest priority.
+    pub fn extend_report(&mut self, report: &mut Report, epoch: Epoch, rules: &Rules) {
+        if rules.vote_lifetime_epochs == 0 {
+            return self.0.clear();
+        }
+        self.0.retain(|_, (last_epoch, _)| {
+            epoch.0.wrapping_sub(last_epoch.0) <= rules.vote_lifetime_epochs.into()
+        });
+        let max_count = rules.get_budget_bytes(Structure::LastingVotes)
+            / size_of::<(Prefix, Epoch, Attributes)>();
+        for level in Level::ALL {
+            for vote in report.get_votes(level) {
+                let prefix = Prefix { level, index: vote.index };
+                if self.0.len() < max_count || self.0.contains_key(&prefix) {
+                    let (last_epoch, attributes) =
+                        self.0.entry(prefix).or_insert((epoch, vote.attributes));
+                    *attributes = if *last_epoch == epoch {
+                        *attributes | vote.attributes
+                    } else {
+                        vote.attributes
+                    };
+                    *last_epoch = epoch;
+                }
+            }
+        }
+        report.activity.is_incomplete |= self.0.len() >= max_count;
+        for (&prefix, &(_, attributes)) in self.0.iter().filter(|(_, vote)| vote.0 != epoch) {
+            report.add_vote(prefix, 0, attributes);
+        }
+    }
+
+    /// Forgets the votes for the prefixes that overlap `allowlist`.
+    pub fn remove_prefixes(&mut self, allowlist: &[IpNet]) {
+        self.0.retain(|prefix, _| {
+            let network = prefix.to_network();
+            !allowlist.iter().any(|entry| entry.contains(&network) || network.contains(entry))
+        });
+    }
+}
