@@ -1,28 +1,25 @@
 //! Merges the proposals that other nodes forward to the leader into few log entries.
 
 use std::convert::Infallible;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sodalis_base::rpc::encode_value;
 use sodalis_net::CallError;
+use sodalis_net::timeouts::PROPOSAL_BATCH_INTERVAL;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::StateMachine;
-use crate::session::Session;
+use crate::instance::RaftInstance;
 use crate::types::{EncodedRecords, LogId};
-
-/// The least time between two batches. A proposal after a pause does not wait.
-const BATCH_INTERVAL: Duration = Duration::from_millis(5);
 
 pub struct QueuedProposal<S: StateMachine> {
     records: Vec<S::Record>,
     reply: oneshot::Sender<Result<LogId, CallError>>,
 }
 
-impl<S: StateMachine> Session<S> {
+impl<S: StateMachine> RaftInstance<S> {
     pub async fn commit_records(&self, records: EncodedRecords) -> Result<LogId, CallError> {
         Ok(self.raft.client_write(records).await.map_err(CallError::from_unavailability)?.log_id)
     }
@@ -30,7 +27,7 @@ impl<S: StateMachine> Session<S> {
     /// Commits `records` in one entry with the proposals that arrive at about the same time.
     pub async fn commit_in_batch(&self, records: Vec<S::Record>) -> Result<LogId, CallError> {
         let (reply, response) = oneshot::channel();
-        // If the session has ended, the proposal is dropped and `response` reports it.
+        // If the instance has ended, the proposal is dropped and `response` reports it.
         let _ = self.proposal_queue.send(QueuedProposal { records, reply });
         response.await.map_err(|_| CallError::from_unavailability("the replica is restarting"))?
     }
@@ -45,7 +42,7 @@ impl<S: StateMachine> Session<S> {
         loop {
             if !batch.is_empty() && Instant::now() >= next_batch_time {
                 commits.push(self.commit_batch(std::mem::take(&mut batch)));
-                next_batch_time = Instant::now() + BATCH_INTERVAL;
+                next_batch_time = Instant::now() + PROPOSAL_BATCH_INTERVAL;
             }
             tokio::select! {
                 biased;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use openraft::SnapshotPolicy;
 use sodalis_base::{Name, Party};
 use sodalis_net::Peer;
+use sodalis_net::timeouts::{ELECTION_TIMEOUT, PROPOSAL_TIMEOUT};
 
 use crate::types::NodeId;
 
@@ -42,7 +43,7 @@ pub struct Timeouts {
 
 impl Default for Timeouts {
     fn default() -> Self {
-        Self { election: Duration::from_millis(400), proposal: Duration::from_secs(5) }
+        Self { election: ELECTION_TIMEOUT, proposal: PROPOSAL_TIMEOUT }
     }
 }
 

@@ -10,16 +10,15 @@ use openraft::{ChangeMembers, Instant as _};
 use sodalis_base::Name;
 use sodalis_base::rpc::decode_value;
 use sodalis_net::CallError;
+use sodalis_net::timeouts::MIN_RETRY_DELAY;
 use tokio::time::Instant;
 
 use crate::StateMachine;
 use crate::config::{MIN_TOLERANT_VOTER_COUNT, check_voter_count};
+use crate::instance::RaftInstance;
 use crate::messages::{Command, CommandOutcome};
 use crate::node::Node;
-use crate::session::Session;
 use crate::types::{LogId, NodeId, RaftTypes};
-
-const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A node that waits for the leader to add it to the membership.
 pub struct PendingJoin {
@@ -56,7 +55,7 @@ pub async fn submit_command<S: StateMachine>(
             };
             if let Err(error) = &result {
                 *last_error = Some(error.clone());
-                tokio::time::sleep(RETRY_INTERVAL).await;
+                tokio::time::sleep(MIN_RETRY_DELAY).await;
             }
             result
         };
@@ -75,7 +74,7 @@ pub async fn execute_command<S: StateMachine>(
     node: &Node<S>,
     command: Command,
 ) -> Result<CommandOutcome, CallError> {
-    let session = node.get_session()?;
+    let instance = node.get_instance()?;
     match command {
         Command::Propose { proposer, records } => {
             // An entry that cannot be decoded would stop every replica.
@@ -84,37 +83,37 @@ pub async fn execute_command<S: StateMachine>(
                 Err(error) => return Ok(Err(format!("cannot decode the records: {error}"))),
             };
             if proposer.0 == node.config.name {
-                return session.commit_records(records).await.map(Ok);
+                return instance.commit_records(records).await.map(Ok);
             }
-            let log_id = session.commit_in_batch(decoded).await?;
+            let log_id = instance.commit_in_batch(decoded).await?;
             node.network.pacing.record_proposal(&proposer, log_id.index + 1);
             Ok(Ok(log_id))
         }
         Command::Join { node_id, address, has_log } => {
-            session.admit_node(node_id, address, has_log).await
+            instance.admit_node(node_id, address, has_log).await
         }
         Command::SetVoters(voters) => {
-            let _guard = session.membership_lock.lock().await;
-            session.commit_blank_entry().await?;
-            let check = session.check_new_voters(&voters, node.config.timeouts.election);
+            let _guard = instance.membership_lock.lock().await;
+            instance.commit_blank_entry().await?;
+            let check = instance.check_new_voters(&voters, node.config.timeouts.election);
             if let Err(reason) = check.await {
                 return Ok(Err(reason));
             }
             let change = ChangeMembers::ReplaceAllVoters(voters);
-            session.change_membership(change).await.map(Ok)
+            instance.change_membership(change).await.map(Ok)
         }
         Command::RemoveLearner(node_id) => {
-            let _guard = session.membership_lock.lock().await;
-            session.commit_blank_entry().await?;
-            if session.raft.voter_ids().any(|voter| voter == node_id) {
+            let _guard = instance.membership_lock.lock().await;
+            instance.commit_blank_entry().await?;
+            if instance.raft.voter_ids().any(|voter| voter == node_id) {
                 return Ok(Err(format!("{node_id} is a voter; make it a learner first")));
             }
-            session.change_membership(ChangeMembers::RemoveNodes([node_id].into())).await.map(Ok)
+            instance.change_membership(ChangeMembers::RemoveNodes([node_id].into())).await.map(Ok)
         }
     }
 }
 
-impl<S: StateMachine> Session<S> {
+impl<S: StateMachine> RaftInstance<S> {
     /// Success proves that this node led, with the current membership, after the call began.
     async fn commit_blank_entry(&self) -> Result<LogId, CallError> {
         Ok(self.raft.write_blank().await.map_err(CallError::from_unavailability)?.log_id)
@@ -151,7 +150,7 @@ impl<S: StateMachine> Session<S> {
                 tracing::warn!(%error, "cannot complete the change of the voters yet");
             }
             drop(guard);
-            tokio::time::sleep(RETRY_INTERVAL).await;
+            tokio::time::sleep(MIN_RETRY_DELAY).await;
         }
     }
 
@@ -216,7 +215,7 @@ impl<S: StateMachine> Session<S> {
         let deadline = Instant::now() + timeout;
         loop {
             match self.check_responses(voters, timeout) {
-                Err(_) if Instant::now() < deadline => tokio::time::sleep(RETRY_INTERVAL).await,
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(MIN_RETRY_DELAY).await,
                 result => return result,
             }
         }

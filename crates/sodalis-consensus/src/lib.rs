@@ -6,6 +6,7 @@
 
 mod batching;
 mod config;
+mod instance;
 mod leader;
 mod messages;
 mod network;
@@ -14,7 +15,6 @@ mod pacing;
 mod recovery;
 mod replica;
 mod service;
-mod session;
 mod status;
 mod storage;
 mod types;

@@ -8,9 +8,9 @@ use sodalis_net::CallError;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use crate::instance::RaftInstance;
 use crate::messages::LogReport;
 use crate::network::Network;
-use crate::session::Session;
 use crate::storage::{AppliedState, LogStore};
 use crate::{ReplicaConfig, ReplicaStatus, StateMachine};
 
@@ -24,7 +24,7 @@ pub struct Node<S: StateMachine> {
     /// Present while the database is open.
     pub log_store: Mutex<Option<LogStore>>,
     /// Present from the end of recovery until Raft stops.
-    pub session: Mutex<Option<Arc<Session<S>>>>,
+    pub instance: Mutex<Option<Arc<RaftInstance<S>>>>,
     pub shutdown: CancellationToken,
 }
 
@@ -32,13 +32,14 @@ impl<S: StateMachine> Node<S> {
     pub fn create_log_report(&self, log_store: &LogStore) -> LogReport {
         LogReport {
             log: log_store.summarize_log(),
-            is_leader: self.get_session().is_ok_and(|session| session.raft.is_leader()),
+            is_leader: self.get_instance().is_ok_and(|instance| instance.raft.is_leader()),
             configured_voters: self.config.voters.keys().cloned().collect(),
         }
     }
 
-    pub fn get_session(&self) -> Result<Arc<Session<S>>, CallError> {
-        let session = self.session.lock().clone();
-        session.ok_or_else(|| CallError::Unavailable(format!("{} is recovering", self.config.name)))
+    pub fn get_instance(&self) -> Result<Arc<RaftInstance<S>>, CallError> {
+        let instance = self.instance.lock().clone();
+        instance
+            .ok_or_else(|| CallError::Unavailable(format!("{} is recovering", self.config.name)))
     }
 }

@@ -13,13 +13,13 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 use tracing::Instrument;
 
+use crate::instance::run_instances;
 use crate::leader::submit_command;
 use crate::messages::Command;
 use crate::network::Network;
 use crate::node::Node;
 use crate::pacing::Pacing;
 use crate::service::add_routes;
-use crate::session::run_sessions;
 use crate::storage::AppliedState;
 use crate::types::{EncodedRecords, NodeId};
 use crate::{ConfigError, ReplicaConfig, ReplicaStatus, StateMachine};
@@ -66,12 +66,12 @@ impl<S: StateMachine> Replica<S> {
             initial_state,
             status,
             log_store: Mutex::default(),
-            session: Mutex::default(),
+            instance: Mutex::default(),
             shutdown: CancellationToken::new(),
         });
         add_routes(router, &node);
         let tasks = TaskTracker::new();
-        tasks.spawn(run_sessions(node.clone()).in_current_span());
+        tasks.spawn(run_instances(node.clone()).in_current_span());
         tasks.close();
         Ok(Self { _shutdown_guard: Arc::new(node.shutdown.clone().drop_guard()), node, tasks })
     }
@@ -116,9 +116,9 @@ impl<S: StateMachine> Replica<S> {
 
     /// Returns whether this node leads, and has asked an eligible voter to take over.
     pub async fn transfer_leadership(&self, is_eligible: impl Fn(&Name) -> bool) -> bool {
-        let Ok(session) = self.node.get_session() else { return false };
+        let Ok(instance) = self.node.get_instance() else { return false };
         let timeout = self.node.config.timeouts.election;
-        session.raft.is_leader() && session.transfer_leadership(timeout, is_eligible).await
+        instance.raft.is_leader() && instance.transfer_leadership(timeout, is_eligible).await
     }
 
     /// Transfers the leadership, if this node has it, and stops the replica.

@@ -44,7 +44,7 @@ async fn append_entries<S: StateMachine>(
     node: Arc<Node<S>>,
     request: AppendEntriesRequest<RaftTypes>,
 ) -> Result<StreamAppendResult<RaftTypes>, CallError> {
-    let result = node.get_session()?.raft.append_entries(request).await;
+    let result = node.get_instance()?.raft.append_entries(request).await;
     Ok(result.map_err(CallError::from_unavailability)?.map_err(Into::into))
 }
 
@@ -52,11 +52,11 @@ async fn request_vote<S: StateMachine>(
     node: Arc<Node<S>>,
     RequestVote { request, is_pre_vote }: RequestVote,
 ) -> Result<VoteResponse<RaftTypes>, CallError> {
-    let session = node.get_session()?;
-    session.check_candidate_log(request.last_log_id.as_ref())?;
+    let instance = node.get_instance()?;
+    instance.check_candidate_log(request.last_log_id.as_ref())?;
     let response = match is_pre_vote {
-        true => session.raft.pre_vote(request).await,
-        false => session.raft.vote(request).await,
+        true => instance.raft.pre_vote(request).await,
+        false => instance.raft.vote(request).await,
     };
     response.map_err(CallError::from_unavailability)
 }
@@ -65,8 +65,8 @@ async fn install_snapshot<S: StateMachine>(
     node: Arc<Node<S>>,
     InstallSnapshot { vote, snapshot }: InstallSnapshot,
 ) -> Result<SnapshotResponse<RaftTypes>, CallError> {
-    let session = node.get_session()?;
-    session
+    let instance = node.get_instance()?;
+    instance
         .raft
         .install_full_snapshot(vote, snapshot.into())
         .await
@@ -77,10 +77,10 @@ async fn transfer_leader<S: StateMachine>(
     node: Arc<Node<S>>,
     request: TransferLeaderRequest<RaftTypes>,
 ) -> Result<TransferLeaderResponse<RaftTypes>, CallError> {
-    let session = node.get_session()?;
+    let instance = node.get_instance()?;
     // The target of a transfer votes for itself, with at least this log.
-    session.check_candidate_log(request.last_log_id())?;
-    session.raft.handle_transfer_leader(request).await.map_err(CallError::from_unavailability)
+    instance.check_candidate_log(request.last_log_id())?;
+    instance.raft.handle_transfer_leader(request).await.map_err(CallError::from_unavailability)
 }
 
 async fn query_log<S: StateMachine>(

@@ -122,7 +122,7 @@ impl Gateway {
             None,
         );
         let party = Party::Group(group);
-        let live_peers: Vec<_> = (status.roster.list_live_nodes())
+        let live_peers: Vec<_> = (status.roster.nodes.iter().filter(|node| node.is_usable()))
             .map(|node| Peer { party: party.clone(), address: node.address.clone() })
             .collect();
         let health = GroupHealth {

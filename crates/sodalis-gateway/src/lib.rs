@@ -154,7 +154,7 @@ impl Gateway {
         tokio::select! {
             biased;
             never = self.clone().submit_epochs(source) => never,
-            never = self.ledger.follow_peers(self.client.clone(), self.peers.subscribe()) => never,
+            never = self.ledger.follow_peers_for_member(Some(self.member.clone()), self.client.clone(), self.peers.subscribe()) => never,
             never = self.observe_results() => never,
             (never, ..) = select_all(polls) => never,
             never = self.ledger.enforce_retention(self.retention) => never,

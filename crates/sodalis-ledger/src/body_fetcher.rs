@@ -6,11 +6,12 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::TryFutureExt;
+use sodalis_net::timeouts::{BODY_OFFER_TIMEOUT, OLD_BODY_TIMEOUT, RECENT_BODY_TIMEOUT};
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::ledger::BodyHasher;
-use sodalis_protocol::{Digest, Epoch, GroupId, PerGroup};
+use sodalis_protocol::rpc::Rpc;
+use sodalis_protocol::{Digest, Epoch, GroupId, Party, PerGroup};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
@@ -20,15 +21,10 @@ use crate::{BodyId, GetBody};
 
 /// Bodies this close to the head are fetched independently of the backfill of older ones.
 const RECENT_EPOCH_COUNT: u64 = 3;
-/// How long to wait for the other groups' polls. They may attach the body, and their offers keep
-/// all followers from downloading it from the group that finalized first.
-const OFFER_WAIT_DURATION: Duration = Duration::from_millis(15);
-const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(400);
-/// Bounds the effect of a false size.
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
-/// A download that is slower than this gets a concurrent one from another group.
-const MIN_BYTES_PER_MILLISECOND: u64 = 8_000;
+/// Bounds the effect of a false size on the delays that follow from it.
+const MAX_OFFERED_BYTES: u64 = 16 << 20;
+/// A node waits for as long as its own group needs to send it a body at this rate.
+const BROADCAST_BYTES_PER_MILLISECOND: u64 = 20_000;
 /// A false body can have 256 MiB, so its hashing must be suspendable.
 const HASH_CHUNK_BYTES: usize = 256 << 10;
 
@@ -36,12 +32,6 @@ const HASH_CHUNK_BYTES: usize = 256 << 10;
 enum Age {
     Recent,
     Old,
-}
-
-struct BodySource {
-    peer: Peer,
-    /// The size that the peer offered.
-    size: Option<u64>,
 }
 
 impl Follower {
@@ -57,7 +47,7 @@ impl Follower {
     /// does not block the others.
     async fn sweep_bodies(&self, age: Age, retry_delay: Duration) -> Infallible {
         let mut index = self.ledger.storage.bodies.index.subscribe();
-        let mut cursor = None;
+        let (mut cursor, mut failure_count) = (None, 0);
         loop {
             let mut next_id = None;
             let search = index.wait_for(|index| {
@@ -73,9 +63,10 @@ impl Follower {
             let body = tokio::select! {
                 biased;
                 () = arrival => continue,
-                body = self.download_body(id, age) => body,
+                body = self.download_body(id, age, failure_count) => body,
             };
             let Some(body) = body else {
+                failure_count += 1;
                 sleep(retry_delay).await;
                 continue;
             };
@@ -88,62 +79,62 @@ impl Follower {
     }
 
     /// Asks each group at most once.
-    async fn download_body(&self, id: BodyId, age: Age) -> Option<Bytes> {
+    async fn download_body(&self, id: BodyId, age: Age, failure_count: usize) -> Option<Bytes> {
+        let mut sources = self.list_body_sources(id.epoch, failure_count);
         if age == Age::Recent {
-            let has_all_offers = |claims: &PerGroup<GroupClaims>| {
-                claims
-                    .iter_by_group()
-                    .all(|(_, claims)| claims.offer.as_ref().is_some_and(|o| o.id == id))
-            };
-            drop(
-                timeout(OFFER_WAIT_DURATION, self.claims.subscribe().wait_for(has_all_offers))
-                    .await,
-            );
+            let (mut claims, first) = (self.claims.subscribe(), sources.first()?);
+            let offer = claims.wait_for(|claims| find_offered_size(claims, first, id).is_some());
+            drop(timeout(BODY_OFFER_TIMEOUT, offer).await);
         }
-        let mut groups = GroupId::ALL.to_vec();
-        groups.rotate_left((self.ledger.host.generate_public_random() % 3) as usize);
-        let mut downloads = FuturesUnordered::new();
-        loop {
-            let source = self.take_next_source(id, &mut groups);
-            let is_exhausted = source.is_none();
-            // The last download of a recent body must not hold up the next epoch's. If the link is
-            // just slow, the backfill gets the body later.
-            let mut hedge_delay = if age == Age::Old { DOWNLOAD_TIMEOUT } else { MAX_HEDGE_DELAY };
-            if let Some(BodySource { peer, size }) = source {
-                hedge_delay = compute_hedge_delay(size, age);
-                downloads.push(request_body(&self.client, peer, id));
-            }
-            match timeout(hedge_delay, downloads.next()).await {
-                Ok(Some(Ok(body))) => return Some(body),
-                Ok(Some(Err(error))) => tracing::debug!(%error, "body download failed"),
-                Ok(None) => return None,
-                Err(_) if is_exhausted => return None,
-                Err(_) => {}
-            }
+        let find_size = |peer: &Peer| find_offered_size(&self.claims.borrow(), peer, id);
+        sources.sort_by_key(|peer| find_size(peer).is_none());
+        let size = sources.iter().filter_map(find_size).min().unwrap_or(0).min(MAX_OFFERED_BYTES);
+        if self.member.is_none() {
+            sleep(Duration::from_millis(size / BROADCAST_BYTES_PER_MILLISECOND)).await;
         }
+        let client = &self.client;
+        let timeout = if age == Age::Recent { RECENT_BODY_TIMEOUT } else { OLD_BODY_TIMEOUT };
+        // No error is retryable here, so that a body that no peer has does not delay the others.
+        let attempt = |peer, timeout| {
+            request_body(client, peer, id, timeout).map_err(CallError::from_invalid_request)
+        };
+        let body =
+            client.try_candidates(&sources, GetBody::METHOD, size as usize, timeout, attempt);
+        body.await.inspect_err(|error| tracing::debug!(%error, "body download failed")).ok()
     }
 
-    /// Removes a group from `groups`, preferably one that offered the body, and returns its peer.
-    fn take_next_source(&self, id: BodyId, groups: &mut Vec<GroupId>) -> Option<BodySource> {
-        let claims = self.claims.borrow();
-        let find_offer = |group: GroupId| claims[group].offer.as_ref().filter(|o| o.id == id);
-        groups.sort_by_key(|&group| find_offer(group).is_none());
-        while !groups.is_empty() {
-            let group = groups.remove(0);
-            if let Some(offer) = find_offer(group) {
-                return Some(BodySource { peer: offer.peer.clone(), size: Some(offer.size) });
-            }
-            if let Some(peer) = self.select_peer(group, self.ledger.host.generate_public_random()) {
-                return Some(BodySource { peer, size: None });
-            }
-        }
-        None
+    /// Returns one node of each group. Consecutive members start at different nodes.
+    fn list_body_sources(&self, epoch: Epoch, failure_count: usize) -> Vec<Peer> {
+        let consortium = self.ledger.storage.consortium.borrow().clone();
+        let mut members = consortium.get_configuration(epoch).members.keys();
+        let position = (members.position(|name| Some(name) == self.member.as_ref()))
+            .unwrap_or_else(|| self.ledger.host.generate_public_random() as u32 as usize)
+            + failure_count * GroupId::ALL.len();
+        let mut groups = GroupId::ALL;
+        groups.rotate_left(position % GroupId::ALL.len());
+        let peers = self.peers.borrow();
+        let select_node = |group| {
+            let mut nodes = peers.iter().filter(|peer| peer.party == Party::Group(group));
+            nodes.nth((position / GroupId::ALL.len()).checked_rem(nodes.clone().count())?).cloned()
+        };
+        groups.into_iter().filter_map(select_node).collect()
     }
 }
 
-async fn request_body(client: &Client, peer: Peer, id: BodyId) -> Result<Bytes, CallError> {
+/// Returns the size at which the group of `peer` offered the body, if it did.
+fn find_offered_size(claims: &PerGroup<GroupClaims>, peer: &Peer, id: BodyId) -> Option<u64> {
+    let Party::Group(group) = peer.party else { return None };
+    claims[group].offer.as_ref().filter(|offer| offer.id == id).map(|offer| offer.size)
+}
+
+async fn request_body(
+    client: &Client,
+    peer: Peer,
+    id: BodyId,
+    timeout: Duration,
+) -> Result<Bytes, CallError> {
     let request = GetBody(id);
-    let call = client.call_with_attachments(&peer, &request, vec![], DOWNLOAD_TIMEOUT);
+    let call = client.call_with_attachments(&peer, &request, vec![], timeout);
     let body = call.await?.1.pop().unwrap_or_default();
     // The next request waits for this, so on the compute threads it would show their load.
     let check = async move {
@@ -173,24 +164,12 @@ fn find_missing_body(index: &BodyIndex, age: Age, cursor: Option<BodyId>) -> Opt
     (age == Age::Old || id >= first_recent).then_some(id)
 }
 
-fn compute_hedge_delay(size: Option<u64>, age: Age) -> Duration {
-    match (size, age) {
-        (Some(size), _) => {
-            let transfer_time = Duration::from_millis(size / MIN_BYTES_PER_MILLISECOND);
-            MAX_HEDGE_DELAY.min(MIN_HEDGE_DELAY + transfer_time)
-        }
-        (None, Age::Recent) => 2 * MIN_HEDGE_DELAY,
-        (None, Age::Old) => MAX_HEDGE_DELAY,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
     use sodalis_net::{Message, Request, TimeBudget, Transport};
-    use sodalis_protocol::Party;
-    use sodalis_protocol::rpc::{Rpc, encode_value};
+    use sodalis_protocol::rpc::encode_value;
     use tokio::time::Instant;
 
     use super::*;
@@ -232,7 +211,8 @@ mod tests {
         let (client, peer) = connect_to_faulty_group(256 << 20);
         let (id, start) = (BodyId { epoch: Epoch(0), hash: Digest::default() }, Instant::now());
         for _ in 0..4 {
-            let error = request_body(&client, peer.clone(), id).await.unwrap_err();
+            let error =
+                request_body(&client, peer.clone(), id, OLD_BODY_TIMEOUT).await.unwrap_err();
             assert!(error.to_string().contains("does not match its hash"), "{error}");
         }
         assert!(start.elapsed() > Duration::ZERO, "1 GiB was hashed without a suspension");
@@ -242,7 +222,7 @@ mod tests {
     async fn oversized_body_attached_to_a_poll_is_rejected() {
         let (client, peer) = connect_to_faulty_group(1 << 20);
         let request = GetEntries { first_epoch: Epoch(0), wait_millis: 1 };
-        let call = client.call_with_attachments(&peer, &request, vec![], DOWNLOAD_TIMEOUT);
+        let call = client.call_with_attachments(&peer, &request, vec![], OLD_BODY_TIMEOUT);
         let error = call.await.unwrap_err();
         assert!(error.to_string().contains("attachment of 1048576 bytes exceeds"), "{error}");
     }

@@ -7,28 +7,27 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::select_all;
+use sodalis_net::timeouts::{
+    ENTRY_RESPONSE_TIMEOUT, MAX_ENTRY_POLL_DURATION, MAX_RETRY_DELAY, MIN_ENTRY_POLL_DURATION,
+    MIN_RETRY_DELAY,
+};
 use sodalis_net::{CallError, Client, Peer};
-use sodalis_protocol::{Epoch, GroupId, Party, PerGroup};
+use sodalis_protocol::{Epoch, GroupId, Name, Party, PerGroup};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::ledger::GapPolicy;
-use crate::service::MAX_POLL_DURATION;
 use crate::{BodyId, BodyOffer, EntryBatch, GetEntries, Ledger, LedgerError};
 
-/// A poll waits until this long after its epoch's close, and at least this long.
-const MIN_POLL_DURATION: Duration = Duration::from_secs(2);
-/// How long after the end of its wait a poll times out.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
 /// A peer without news for this many polls may be cut off from its group, and is replaced.
 const MAX_EMPTY_POLL_COUNT: u32 = 8;
 
 pub(crate) struct Follower {
     pub ledger: Ledger,
     pub client: Client,
-    peers: watch::Receiver<Vec<Peer>>,
+    pub peers: watch::Receiver<Vec<Peer>>,
+    /// The member whose gateway this is.
+    pub member: Option<Name>,
     /// Determines this follower's order of the peers.
     ranking_seed: u64,
     pub claims: watch::Sender<PerGroup<GroupClaims>>,
@@ -45,7 +44,6 @@ pub(crate) struct GroupClaims {
 
 pub(crate) struct LargeBodyOffer {
     pub id: BodyId,
-    pub peer: Peer,
     pub size: u64,
 }
 
@@ -81,8 +79,20 @@ impl Ledger {
         client: Client,
         peers: watch::Receiver<Vec<Peer>>,
     ) -> Infallible {
+        self.follow_peers_for_member(None, client, peers).await
+    }
+
+    /// [`Self::follow_peers`] for a gateway. The positions of the members spread their downloads
+    /// of a large body evenly over all nodes.
+    pub async fn follow_peers_for_member(
+        &self,
+        member: Option<Name>,
+        client: Client,
+        peers: watch::Receiver<Vec<Peer>>,
+    ) -> Infallible {
         let (ranking_seed, claims) = (self.host.generate_public_random(), watch::Sender::default());
-        let follower = Follower { ledger: self.clone(), client, peers, ranking_seed, claims };
+        let follower =
+            Follower { ledger: self.clone(), client, peers, member, ranking_seed, claims };
         let polls = GroupId::ALL.map(|group| Box::pin(follower.follow_group(group)));
         tokio::select! {
             biased;
@@ -94,7 +104,7 @@ impl Ledger {
 
 impl Follower {
     /// Returns the peer of `group` at `index`, modulo the number of its peers.
-    pub fn select_peer(&self, group: GroupId, index: u64) -> Option<Peer> {
+    fn select_peer(&self, group: GroupId, index: u64) -> Option<Peer> {
         self.select_among(&self.peers.borrow(), group, index)
     }
 
@@ -109,14 +119,17 @@ impl Follower {
 
     async fn follow_group(&self, group: GroupId) -> Infallible {
         let mut peer_index = 0;
-        let mut retry_delay = MIN_RETRY_DELAY;
+        let mut backoff = self.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         loop {
             let mut empty_poll_count = 0;
             while empty_poll_count < MAX_EMPTY_POLL_COUNT
                 && let Some(peer) = self.select_peer(group, peer_index)
             {
                 match self.poll_peer(group, &peer, peer_index).await {
-                    Ok(true) => (empty_poll_count, retry_delay) = (0, MIN_RETRY_DELAY),
+                    Ok(true) => {
+                        empty_poll_count = 0;
+                        backoff.reset_delay();
+                    }
                     Ok(false) => {
                         empty_poll_count += 1;
                         sleep(MIN_RETRY_DELAY).await;
@@ -125,15 +138,14 @@ impl Follower {
                     Err(error) => {
                         report_poll_error(&peer, &error);
                         if error.is_invalid_response() {
-                            retry_delay = MAX_RETRY_DELAY;
+                            sleep(MAX_RETRY_DELAY).await;
                         }
                         break;
                     }
                 }
             }
             peer_index += 1;
-            sleep(retry_delay).await;
-            retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+            backoff.wait_before_retry().await;
         }
     }
 
@@ -147,7 +159,7 @@ impl Follower {
         let first_epoch = self.ledger.get_head().next_epoch;
         let duration = self.compute_poll_duration(first_epoch);
         let request = GetEntries { first_epoch, wait_millis: duration.as_millis() as u64 };
-        let timeout = duration + RESPONSE_TIMEOUT;
+        let timeout = duration + ENTRY_RESPONSE_TIMEOUT;
         let mut peers = self.peers.clone();
         let is_replaced =
             |peers: &Vec<Peer>| self.select_among(peers, group, peer_index).as_ref() != Some(peer);
@@ -170,7 +182,7 @@ impl Follower {
             .into());
         }
         let gap_policy = self.choose_gap_policy(group, first_epoch, first_entry.epoch);
-        self.record_offer(group, peer, &batch);
+        self.record_offer(group, &batch);
         self.import_batch(batch, attachments, gap_policy).await?;
         Ok(self.ledger.get_head().next_epoch > first_epoch)
     }
@@ -179,7 +191,8 @@ impl Follower {
     fn compute_poll_duration(&self, epoch: Epoch) -> Duration {
         let close_millis = self.ledger.storage.consortium.borrow().get_close_millis(epoch);
         let millis_until_close = close_millis.saturating_sub(self.ledger.host.get_unix_millis());
-        (Duration::from_millis(millis_until_close) + MIN_POLL_DURATION).min(MAX_POLL_DURATION)
+        (Duration::from_millis(millis_until_close) + MIN_ENTRY_POLL_DURATION)
+            .min(MAX_ENTRY_POLL_DURATION)
     }
 
     fn choose_gap_policy(&self, group: GroupId, requested: Epoch, received: Epoch) -> GapPolicy {
@@ -195,11 +208,11 @@ impl Follower {
         GapPolicy::Allow
     }
 
-    fn record_offer(&self, group: GroupId, peer: &Peer, batch: &EntryBatch) {
+    fn record_offer(&self, group: GroupId, batch: &EntryBatch) {
         if let Some((entry, BodyOffer::Available(size))) = batch.entries.last()
             && let Some(id) = BodyId::from_entry(entry)
         {
-            let offer = LargeBodyOffer { id, peer: peer.clone(), size: *size };
+            let offer = LargeBodyOffer { id, size: *size };
             self.claims.send_modify(|claims| claims[group].offer = Some(offer));
         }
     }

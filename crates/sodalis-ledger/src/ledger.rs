@@ -43,6 +43,7 @@ pub(crate) struct Storage {
     /// The entries at the end of the chain that are not in the database. Its lock is taken after
     /// that of `entries`, and is held while `head` changes.
     unsaved_entries: Mutex<Vec<Entry>>,
+    next_saved_epoch: Mutex<Epoch>,
     write_error: Mutex<Option<String>>,
     pub bodies: BodyStore,
 }
@@ -78,7 +79,7 @@ impl Ledger {
         self.storage.write_error.lock().clone()
     }
 
-    /// Returns the end of the chain, which is durable without [`Self::enable_write_behind`].
+    /// Returns the end of the chain, which may be ahead of [`Self::get_next_saved_epoch`].
     /// It moves back only if the database becomes corrupt.
     pub fn get_head(&self) -> ChainHead {
         *self.storage.head.borrow()
@@ -94,6 +95,20 @@ impl Ledger {
     /// skipped. On an error, the valid entries before the offending one are still appended.
     pub async fn append_entries(&self, entries: Vec<Entry>) -> Result<(), LedgerError> {
         self.run_job(|storage| storage.append_entries(entries, GapPolicy::Reject)).await
+    }
+
+    /// [`Self::append_entries`] for entries that are durable elsewhere. They are served before
+    /// they are written.
+    pub async fn publish_then_save(&self, entries: Vec<Entry>) -> Result<(), LedgerError> {
+        self.run_job(|storage| {
+            storage.append_unsaved_entries(entries, GapPolicy::Reject).and(storage.save_entries())
+        })
+        .await
+    }
+
+    /// Returns the first epoch after the entries that are on the disk.
+    pub fn get_next_saved_epoch(&self) -> Epoch {
+        *self.storage.next_saved_epoch.lock()
     }
 
     /// Returns up to `max_count` entries, and about 1 MiB at most, from `first_epoch` on. The first
@@ -197,6 +212,7 @@ impl Storage {
             last_entry: Mutex::default(),
             is_write_behind: AtomicBool::new(false),
             unsaved_entries: Mutex::default(),
+            next_saved_epoch: Mutex::default(),
             write_error: Mutex::default(),
             bodies,
         };
@@ -225,6 +241,8 @@ impl Storage {
         let genesis = self.consortium.borrow().get_genesis();
         let (store, summary) = EntryStore::open_on_disk(&*self.host.get_disk(), genesis.hash)?;
         let body_ids = summary.body_hashes.into_iter().map(|(epoch, hash)| BodyId { epoch, hash });
+        *self.next_saved_epoch.lock() =
+            summary.last_entry.as_ref().map_or(genesis, Entry::get_head).next_epoch;
         let unsaved_entries = self.unsaved_entries.lock();
         if unsaved_entries.is_empty() {
             self.publish_head(summary.last_entry, body_ids);
@@ -270,7 +288,7 @@ impl Storage {
             let mut unsaved_entries = self.unsaved_entries.lock();
             let verification = self.retain_valid_entries(&mut entries, gap_policy);
             if !entries.is_empty() {
-                store.write_entries(&[&unsaved_entries[..], &entries].concat())?;
+                self.write_entries(store, &[&unsaved_entries[..], &entries].concat())?;
                 unsaved_entries.clear();
                 self.publish_entries(&entries);
             }
@@ -281,7 +299,7 @@ impl Storage {
     /// Appends `entries` from a peer, and stores those of `bodies` that they name.
     pub fn import_results(
         &self,
-        mut entries: Vec<Entry>,
+        entries: Vec<Entry>,
         mut bodies: Vec<(BodyId, Bytes)>,
         gap_policy: GapPolicy,
     ) -> Result<(), LedgerError> {
@@ -289,21 +307,17 @@ impl Storage {
             let is_missing = self.bodies.index.borrow().missing.contains(id);
             is_missing && id.matches_body(body)
         };
-        let mut unsaved_entries = self.unsaved_entries.lock();
         if !self.is_write_behind.load(Ordering::Relaxed)
-            || unsaved_entries.len() >= MAX_UNSAVED_ENTRY_COUNT
+            || self.unsaved_entries.lock().len() >= MAX_UNSAVED_ENTRY_COUNT
         {
-            drop(unsaved_entries);
             self.append_entries(entries, gap_policy)?;
             bodies.retain(is_needed);
             return self.write_bodies(&bodies);
         }
-        let verification = self.retain_valid_entries(&mut entries, gap_policy);
-        unsaved_entries.extend_from_slice(&entries);
-        self.publish_entries(&entries);
-        drop(unsaved_entries);
+        let previous_head = *self.head.borrow();
+        let verification = self.append_unsaved_entries(entries, gap_policy);
         bodies.retain(is_needed);
-        if !entries.is_empty() || !bodies.is_empty() {
+        if *self.head.borrow() != previous_head || !bodies.is_empty() {
             let result = self.write_bodies(&bodies).and(self.save_entries());
             *self.write_error.lock() = result.err().map(|error| error.to_string());
         }
@@ -323,11 +337,31 @@ impl Storage {
         self.use_store(|store| {
             let entries = self.unsaved_entries.lock().clone();
             if !entries.is_empty() {
-                store.write_entries(&entries)?;
+                self.write_entries(store, &entries)?;
                 self.unsaved_entries.lock().drain(..entries.len());
             }
             Ok(())
         })
+    }
+
+    fn write_entries(&self, store: &EntryStore, entries: &[Entry]) -> Result<(), LedgerError> {
+        store.write_entries(entries)?;
+        if let Some(last_entry) = entries.last() {
+            *self.next_saved_epoch.lock() = last_entry.epoch + 1;
+        }
+        Ok(())
+    }
+
+    fn append_unsaved_entries(
+        &self,
+        mut entries: Vec<Entry>,
+        gap_policy: GapPolicy,
+    ) -> Result<(), LedgerError> {
+        let mut unsaved_entries = self.unsaved_entries.lock();
+        let verification = self.retain_valid_entries(&mut entries, gap_policy);
+        unsaved_entries.extend_from_slice(&entries);
+        self.publish_entries(&entries);
+        verification
     }
 
     fn publish_entries(&self, entries: &[Entry]) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use sodalis_net::timeouts::{BODY_WAIT_DURATION, MAX_ENTRY_POLL_DURATION};
 use sodalis_net::{CallError, Caller, Client, Peer, Router};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
@@ -12,14 +13,12 @@ use tokio::time::timeout;
 
 use crate::{BodyId, Ledger};
 
-/// The longest that [`GetEntries`] waits for an entry.
-pub(crate) const MAX_POLL_DURATION: Duration = Duration::from_secs(15);
-/// How long [`GetBody`] waits for a body that the server is itself still fetching.
-const BODY_WAIT_DURATION: Duration = Duration::from_millis(500);
 const MAX_ENTRY_COUNT: usize = 256;
 /// A gateway polls all three groups, so it downloads attached bodies up to three times. Above
 /// this size, that takes longer than a second round trip.
 const MAX_ATTACHED_BYTES: usize = 512 << 10;
+/// The same limit for all members together, whose polls a group answers at once.
+const MAX_TOTAL_ATTACHED_BYTES: usize = 16 << 20;
 
 /// Returns up to 256 entries from `first_epoch` on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,10 +107,12 @@ impl Ledger {
 }
 
 async fn serve_entries(ledger: Ledger, caller: Caller, request: GetEntries) -> Reply<EntryBatch> {
-    let duration = Duration::from_millis(request.wait_millis).min(MAX_POLL_DURATION);
+    let duration = Duration::from_millis(request.wait_millis).min(MAX_ENTRY_POLL_DURATION);
     // A node normally has the body from its own group.
     let is_gateway_poll = matches!(caller.party, Party::Member(_)) && !duration.is_zero();
-    let mut remaining_bytes = if is_gateway_poll { MAX_ATTACHED_BYTES } else { 0 };
+    let member_count = ledger.storage.consortium.borrow().get_latest().members.len();
+    let max_bytes = MAX_ATTACHED_BYTES.min(MAX_TOTAL_ATTACHED_BYTES / member_count.max(1));
+    let mut remaining_bytes = if is_gateway_poll { max_bytes } else { 0 };
     let entries = match timeout(duration, ledger.wait_for_epoch(request.first_epoch)).await {
         Ok(()) => ledger.read_entries(request.first_epoch, MAX_ENTRY_COUNT).await,
         Err(_) => Ok(Vec::new()),

@@ -118,9 +118,60 @@ assert_increasing!(
 
 // Consensus.
 
+/// The longest stall of a link or a process that must cause neither an election nor a new roster.
+pub const TOLERATED_STALL: Duration = from_millis(250);
+/// The default of `election_timeout_ms`, from which the other times of Raft are derived.
+pub const ELECTION_TIMEOUT: Duration = from_millis(400);
+pub const PROPOSAL_TIMEOUT: Duration = from_millis(5_000);
+/// The least time between two log entries of forwarded proposals. One after a pause does not wait.
+pub const PROPOSAL_BATCH_INTERVAL: Duration = from_millis(5);
+// A stall may begin just before a heartbeat, which is sent every quarter of the election timeout.
+assert_increasing!(TOLERATED_STALL.saturating_mul(4), ELECTION_TIMEOUT.saturating_mul(3));
+assert_increasing!(PROPOSAL_BATCH_INTERVAL, ELECTION_TIMEOUT.saturating_mul(8), PROPOSAL_TIMEOUT);
+
 // A group's control plane.
 
+/// How often a leader probes each node while an epoch is in progress.
+pub const PROBE_INTERVAL: Duration = from_millis(200);
+/// The same between epochs, and for a voter's probes of the other voters.
+pub const IDLE_PROBE_INTERVAL: Duration = from_millis(2_000);
+pub const LEARNER_PROBE_INTERVAL: Duration = from_millis(4_000);
+/// A node whose response to a probe is this late counts as dead.
+pub const PROBE_TIMEOUT: Duration = from_millis(600);
+/// Replaces it for a new leader's predecessor, which has been silent for `ELECTION_TIMEOUT`.
+pub const PREDECESSOR_PROBE_TIMEOUT: Duration = from_millis(60);
+/// A node's measurement of one resource counts as taking at most this long.
+pub const MEASUREMENT_TIMEOUT: Duration = from_millis(300);
+assert_increasing!(PREDECESSOR_PROBE_TIMEOUT, TOLERATED_STALL, MEASUREMENT_TIMEOUT, PROBE_TIMEOUT);
+assert_increasing!(PROBE_INTERVAL, IDLE_PROBE_INTERVAL, LEARNER_PROBE_INTERVAL);
+/// How often a leader repeats its statements to the other groups.
+pub const STATEMENT_INTERVAL: Duration = from_millis(400);
+pub const STATEMENT_TIMEOUT: Duration = from_millis(2_000);
+/// Replaces `STATEMENT_INTERVAL` while no epoch is open and every voter has confirmed them.
+pub const IDLE_STATEMENT_INTERVAL: Duration = from_millis(4_000);
+assert_increasing!(STATEMENT_INTERVAL, STATEMENT_TIMEOUT, IDLE_STATEMENT_INTERVAL);
+/// How often a voter asks for the other groups' time while that limits its own.
+pub const CLOCK_POLL_INTERVAL: Duration = from_millis(1_000);
+/// The same while it does not.
+pub const IDLE_CLOCK_POLL_INTERVAL: Duration = from_millis(5_000);
+
 // Ledger and configuration replication.
+
+/// A poll for an entry waits until this long after its epoch's close, and at least this long.
+pub const MIN_ENTRY_POLL_DURATION: Duration = from_millis(2_000);
+pub const MAX_ENTRY_POLL_DURATION: Duration = from_millis(15_000);
+/// How long after the end of its wait such a poll times out.
+pub const ENTRY_RESPONSE_TIMEOUT: Duration = from_millis(3_000);
+/// How long a download waits for its preferred group to offer the body, or for a poll to attach it.
+pub const BODY_OFFER_TIMEOUT: Duration = from_millis(15);
+/// How long a request for a body waits at a server that is itself still receiving it.
+pub const BODY_WAIT_DURATION: Duration = from_millis(500);
+/// A download of one of the newest bodies, which must not delay the next epoch's.
+pub const RECENT_BODY_TIMEOUT: Duration = from_millis(8_000);
+/// A download of an older body, which also serves links that are too slow for the shorter timeout.
+pub const OLD_BODY_TIMEOUT: Duration = from_millis(120_000);
+assert_increasing!(MIN_ENTRY_POLL_DURATION, MAX_ENTRY_POLL_DURATION);
+assert_increasing!(BODY_WAIT_DURATION.saturating_mul(3), RECENT_BODY_TIMEOUT, OLD_BODY_TIMEOUT);
 
 // Uploads, shares and evaluation.
 
@@ -177,3 +228,6 @@ pub const COUNT_DELIVERY_TIMEOUT: Duration = from_millis(5_000);
 assert_increasing!(COLLECTOR_HEARTBEAT_INTERVAL, COLLECTOR_TIMEOUT, COUNT_DELIVERY_TIMEOUT);
 
 // Administration commands.
+
+/// How long `sodalis status` waits for a leader's account of its last epoch.
+pub const TIMELINE_TIMEOUT: Duration = from_millis(1_000);

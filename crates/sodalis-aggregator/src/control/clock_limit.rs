@@ -4,10 +4,9 @@
 //! they do when they share a bad time server, the group would otherwise abort every epoch up to the
 //! false time. One group alone finalizes nothing, so waiting for a second one costs no progress.
 
-use std::time::Duration;
-
 use futures::future::join_all;
 use parking_lot::Mutex;
+use sodalis_net::timeouts::{CLOCK_POLL_INTERVAL, IDLE_CLOCK_POLL_INTERVAL};
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::member_api::GetGroupStatus;
 use sodalis_protocol::{GroupId, PerGroup};
@@ -16,9 +15,6 @@ use tokio::time::{Instant, sleep};
 use super::statements::list_voter_addresses;
 use crate::context::{NodeContext, create_peer};
 
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// The age at which a sample is renewed although it does not limit this group's time.
-const MAX_SAMPLE_AGE: Duration = Duration::from_secs(5);
 /// Covers the transit time of a sample and ordinary skew, so that neither delays a seal.
 const MAX_LEAD_MILLIS: u64 = 1_000;
 
@@ -48,18 +44,20 @@ impl ClockLimit {
                 .is_ok_and(|millis| self.limit_millis(context, millis) < millis);
             let is_due = |group: &GroupId| {
                 let sample = self.0.lock()[*group];
-                is_limiting || sample.is_none_or(|(_, time)| time.elapsed() >= MAX_SAMPLE_AGE)
+                is_limiting
+                    || sample.is_none_or(|(_, time)| time.elapsed() >= IDLE_CLOCK_POLL_INTERVAL)
             };
             let groups = context.group.get_others().into_iter().filter(is_due);
             let polls = groups.map(|group| self.poll_group(context, group));
-            tokio::join!(join_all(polls), sleep(POLL_INTERVAL));
+            tokio::join!(join_all(polls), sleep(CLOCK_POLL_INTERVAL));
         }
     }
 
     async fn poll_group(&self, context: &NodeContext, group: GroupId) {
         let poll_node = async |address: String| {
             let peer = create_peer(group, address);
-            if let Ok(status) = context.client.call_rpc(&peer, &GetGroupStatus, POLL_INTERVAL).await
+            if let Ok(status) =
+                context.client.call_rpc(&peer, &GetGroupStatus, CLOCK_POLL_INTERVAL).await
             {
                 self.0.lock()[group] = Some((status.unix_millis, Instant::now()));
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use sodalis_consensus::ReplicaStatus;
 use sodalis_protocol::epoch::{
     EvaluationQueue, GroupState, Planner, Record, RosterNode, StatementSet, StatementSigner,
-    StatementStore,
+    StatementStore, Timeline, TimelineRecorder,
 };
 use sodalis_protocol::{Epoch, Name};
 use tokio::sync::watch;
@@ -24,7 +24,11 @@ const IDLE_TICK: Duration = Duration::from_millis(500);
 /// How many final epochs keep their seal, so that a late member still gets a signed answer.
 const RETAINED_FINAL_EPOCH_COUNT: u64 = 16;
 
-pub async fn lead_group(context: Arc<NodeContext>, store: watch::Sender<StatementStore>) {
+pub async fn lead_group(
+    context: Arc<NodeContext>,
+    store: watch::Sender<StatementStore>,
+    last_timeline: watch::Sender<Option<Timeline>>,
+) {
     let mut status = context.replica.watch_status();
     let clock_limit = ClockLimit::default();
     let leaderships = async {
@@ -37,7 +41,7 @@ pub async fn lead_group(context: Arc<NodeContext>, store: watch::Sender<Statemen
                 () = send_statement_sets(&context, statement_set.subscribe()) => {}
                 () = adopt_stored_entries(&context) => {}
                 () = hand_over_while_slow(&context) => {}
-                () = propose_records(&context, &store, &statement_set, &clock_limit) => {}
+                () = propose_records(&context, &store, &statement_set, &clock_limit, &last_timeline) => {}
             }
         }
     };
@@ -67,12 +71,15 @@ async fn propose_records(
     store: &watch::Sender<StatementStore>,
     statement_set: &watch::Sender<StatementSet>,
     clock_limit: &ClockLimit,
+    last_timeline: &watch::Sender<Option<Timeline>>,
 ) {
     let elected_at = Instant::now();
     let mut writer = StatementSigner::new(context.group);
     let mut states = context.replica.watch_state();
     let mut store_changes = store.subscribe();
     let mut last_error = None;
+    let mut recorder = TimelineRecorder::default();
+    last_timeline.send_replace(None);
     let mut queue = EvaluationQueue::new();
     loop {
         let state = states.borrow_and_update().clone();
@@ -116,6 +123,12 @@ async fn propose_records(
             };
             let planned = planner.plan_records().into_iter();
             records.extend(planned.map(|record| state.abbreviate_record(record)));
+            if limited_millis > 0
+                && let Some(timeline) = recorder.observe_planner(&planner)
+            {
+                tracing::debug!(epoch = %timeline.epoch, stages = ?timeline.stage_millis, "final");
+                last_timeline.send_replace(Some(timeline));
+            }
             queue = planner.update_queue();
         } else {
             store_changes.mark_unchanged();

@@ -29,7 +29,7 @@ pub async fn store_final_entries(context: Arc<NodeContext>) {
             }
             continue;
         }
-        match context.ledger.append_entries(entries).await {
+        match context.ledger.publish_then_save(entries).await {
             Ok(()) => continue,
             // `follow_other_nodes` fills a gap.
             Err(LedgerError::Gap { .. }) => {}

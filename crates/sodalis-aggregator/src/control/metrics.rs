@@ -8,6 +8,7 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::gauge::ConstGauge;
 use sodalis_protocol::epoch::Resource;
+use sodalis_protocol::ledger::Status;
 
 use crate::context::NodeContext;
 
@@ -70,29 +71,42 @@ impl Collector for ControlMetrics {
             let gauge = ConstGauge::new(value);
             gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
         }
-        let (speed, slow_resource) =
-            (context.probes.own_speed.borrow().clone(), context.find_slow_resource());
-        let find_seconds =
-            |resource| speed.list_durations(resource).next().map(|last| last.as_secs_f64());
-        let families = [
-            (
-                "node_is_slow",
-                "Whether this node is demoted because of a resource",
-                Resource::ALL.map(|resource| f64::from(slow_resource == Some(resource))),
-            ),
-            (
-                "node_probe_seconds",
-                "The duration of this node's last probe of a resource",
-                Resource::ALL.map(|resource| find_seconds(resource).unwrap_or(f64::NAN)),
-            ),
-        ];
-        for (name, help, values) in families {
-            let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
-            for (resource, value) in Resource::ALL.into_iter().zip(values) {
-                let labels = [("resource", resource.to_string())];
-                ConstGauge::new(value).encode(family.encode_family(&labels)?)?;
-            }
-        }
-        Ok(())
+        let slow_resource = context.find_slow_resource();
+        encode_gauges(
+            &mut encoder,
+            ["node_is_slow", "Whether this node is demoted because of a resource", "resource"],
+            Resource::ALL.map(|resource| (resource, (slow_resource == Some(resource)).into())),
+        )?;
+        let speed = context.probes.own_speed.borrow().clone();
+        let get_seconds = |resource| {
+            speed.list_durations(resource).next().map_or(f64::NAN, |last| last.as_secs_f64())
+        };
+        encode_gauges(
+            &mut encoder,
+            ["node_probe_seconds", "The duration of this node's last probe", "resource"],
+            Resource::ALL.map(|resource| (resource, get_seconds(resource))),
+        )?;
+        let last_status = state
+            .get_final_epochs()
+            .values()
+            .next_back()
+            .map(|last| last.entry.outcome.get_status());
+        encode_gauges(
+            &mut encoder,
+            ["group_last_epoch_status", "Whether the last final epoch has a status", "status"],
+            [Status::Published, Status::Withheld, Status::Failed]
+                .map(|status| (status, (last_status == Some(status)).into())),
+        )
     }
+}
+
+fn encode_gauges(
+    encoder: &mut DescriptorEncoder<'_>,
+    [name, help, label_name]: [&str; 3],
+    values: impl IntoIterator<Item = (impl fmt::Display, f64)>,
+) -> fmt::Result {
+    let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+    values.into_iter().try_for_each(|(label, value)| {
+        ConstGauge::new(value).encode(family.encode_family(&[(label_name, label.to_string())])?)
+    })
 }

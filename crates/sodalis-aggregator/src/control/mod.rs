@@ -11,11 +11,12 @@ mod probes;
 mod speed;
 mod statements;
 
+use std::future::ready;
 use std::sync::Arc;
 
 use prometheus_client::registry::Registry;
 use sodalis_net::Router;
-use sodalis_protocol::epoch::StatementStore;
+use sodalis_protocol::epoch::{GetTimeline, StatementStore};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -42,11 +43,13 @@ pub fn start_control_plane(
     let receiver_state = (context.clone(), store.clone(), Arc::default());
     router.add_route(&receiver_state, statements::receive_statement_set);
     router.add_route(&receiver_state, statements::receive_relayed_statement_set);
+    let (last_timeline, timelines) = watch::channel(None);
+    router.add_route(&timelines, |timelines, _, GetTimeline| ready(Ok(timelines.borrow().clone())));
     registry.register_collector(Box::new(metrics::ControlMetrics(context.clone())));
     tasks.spawn(speed::measure_periodically(context.clone()));
     tasks.spawn(probes::probe_nodes(context.clone()));
     tasks.spawn(statements::send_overdue_statement_sets(context.clone()));
-    tasks.spawn(leader::lead_group(context.clone(), store));
+    tasks.spawn(leader::lead_group(context.clone(), store, last_timeline));
     tasks.spawn(ledger_sync::store_final_entries(context.clone()));
     tasks.spawn(ledger_sync::follow_other_nodes(context.clone()));
 }

@@ -12,6 +12,10 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_consensus::{GroupNode, ReplicaStatus};
+use sodalis_net::timeouts::{
+    IDLE_PROBE_INTERVAL, LEARNER_PROBE_INTERVAL, PREDECESSOR_PROBE_TIMEOUT, PROBE_INTERVAL,
+    PROBE_TIMEOUT,
+};
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::epoch::{Measurement, NodeObservation, SpeedHistory};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
@@ -20,15 +24,6 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::context::{NodeContext, create_peer};
-
-const LIVENESS_INTERVAL: Duration = Duration::from_millis(200);
-/// Applies between epochs, and to the probes of a voter that does not lead.
-const IDLE_INTERVAL: Duration = Duration::from_secs(2);
-const LEARNER_INTERVAL: Duration = Duration::from_secs(4);
-/// A node whose response is this late loses its shards.
-const PROBE_TIMEOUT: Duration = Duration::from_millis(800);
-/// For a new leader's first probe of its predecessor, which was silent for a whole election.
-const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(60);
 
 #[derive(Serialize, Deserialize)]
 pub struct Probe {
@@ -168,7 +163,7 @@ async fn create_response(context: &NodeContext, Probe { delay }: Probe) -> Probe
     ProbeResponse {
         unix_millis: context.host.get_unix_millis(),
         is_caught_up: context.replica.get_status().is_caught_up,
-        next_stored_epoch: context.ledger.get_head().next_epoch,
+        next_stored_epoch: context.ledger.get_next_saved_epoch(),
         speed: context.probes.own_speed.borrow().clone(),
     }
 }
@@ -186,8 +181,8 @@ pub async fn probe_nodes(context: Arc<NodeContext>) {
         let is_voter = members.iter().any(|node| node.is_voter && node.name == context.name);
         let get_interval = || match (is_leader, is_voter) {
             (true, _) => compute_leader_interval(&context),
-            (false, true) => IDLE_INTERVAL,
-            (false, false) => LEARNER_INTERVAL,
+            (false, true) => IDLE_PROBE_INTERVAL,
+            (false, false) => LEARNER_PROBE_INTERVAL,
         };
         let predecessor = other_leader.take().filter(|_| is_leader);
         let probes = targets.map(|node| {
@@ -196,7 +191,7 @@ pub async fn probe_nodes(context: Arc<NodeContext>) {
                 &context,
                 node,
                 get_interval,
-                if is_predecessor { PREDECESSOR_TIMEOUT } else { PROBE_TIMEOUT },
+                if is_predecessor { PREDECESSOR_PROBE_TIMEOUT } else { PROBE_TIMEOUT },
             )
         });
         let mut note_leader = |leader: &Option<Name>| {
@@ -222,7 +217,7 @@ pub async fn probe_nodes(context: Arc<NodeContext>) {
 /// Probes are frequent from so early on that a node that hung between epochs is found by the close.
 fn compute_leader_interval(context: &NodeContext) -> Duration {
     let duration = context.compute_time_until_close().saturating_sub(PROBE_TIMEOUT);
-    duration.clamp(LIVENESS_INTERVAL, IDLE_INTERVAL)
+    duration.clamp(PROBE_INTERVAL, IDLE_PROBE_INTERVAL)
 }
 
 async fn probe_node(
@@ -252,7 +247,7 @@ async fn probe_node(
             delay = get_interval();
         } else {
             delay = Duration::ZERO;
-            sleep(LIVENESS_INTERVAL).await;
+            sleep(PROBE_INTERVAL).await;
         }
     }
 }

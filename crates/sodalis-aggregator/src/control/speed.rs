@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use sodalis_host::SchedulerTimes;
+use sodalis_net::timeouts::MEASUREMENT_TIMEOUT;
 use sodalis_net::{CallError, Caller, Peer};
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::{Measurement, Resource, rank_nodes_from};
@@ -21,8 +22,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use crate::context::{NodeContext, create_peer};
 
 const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(3);
-/// A probe that takes longer counts as taking this long.
-const MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(300);
 /// An epoch is late after this, and after 1.25 times the shortest of the recent epochs' durations.
 const MIN_LATE_OFFSET: Duration = Duration::from_secs(1);
 const RECENT_EPOCH_COUNT: usize = 3;

@@ -23,6 +23,7 @@ mod sealing;
 mod state;
 mod statement_store;
 mod statements;
+mod timeline;
 pub mod version1;
 
 pub use abbreviation::AbbreviatedRecord;
@@ -36,3 +37,4 @@ pub use sealing::{Abstain, Abstention, Participation};
 pub use state::{EPOCH_WINDOW, EpochState, FinalEpoch, GroupState};
 pub use statement_store::StatementStore;
 pub use statements::{EpochStatements, Seal, StatementError, StatementSet, StatementSigner};
+pub use timeline::{GetTimeline, Stage, Timeline, TimelineRecorder};

@@ -44,15 +44,23 @@ impl Planner<'_> {
         // Applying records to a copy lets one batch finalize a run of failed epochs.
         let mut planned_state = self.state.clone();
         records.iter().for_each(|record| planned_state.apply_record(record.clone()));
-        let window = planned_state.get_window();
-        let first_unclosed_epoch = self.consortium.get_epoch_at(self.unix_millis);
-        for epoch in (window.start.0..window.end.min(first_unclosed_epoch).0).map(Epoch) {
+        for epoch in self.list_closed_epochs(&planned_state) {
             if let Some(record) = self.plan_epoch(epoch, &planned_state) {
                 planned_state.apply_record(record.clone());
                 records.push(record);
             }
         }
         records
+    }
+
+    /// Returns the epochs in the window of `state` that have closed.
+    pub(super) fn list_closed_epochs(
+        &self,
+        state: &GroupState,
+    ) -> impl Iterator<Item = Epoch> + use<> {
+        let window = state.get_window();
+        let end_epoch = window.end.min(self.consortium.get_epoch_at(self.unix_millis));
+        (window.start.0..end_epoch.0).map(Epoch)
     }
 
     fn plan_rosters(&self) -> Vec<Record> {

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use sodalis_protocol::epoch::{
-    EPOCH_WINDOW, LocalVote, Record, Roster, RosterNode, StatementError, StatementStore,
-    UnsignedEntry,
+    EPOCH_WINDOW, LocalVote, Record, Roster, RosterNode, Stage, StatementError, StatementStore,
+    TimelineRecorder, UnsignedEntry,
 };
 use sodalis_protocol::ledger::{AbortReason, Decision, Outcome, Status, Vote};
+use sodalis_protocol::rpc::encode_value;
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Digest, GroupId, Keyring, SigningKey};
@@ -211,4 +212,32 @@ fn successor_fails_a_signed_result_only_if_its_predecessor_equivocated() {
     assert!(hand_over_disputed_epoch(GroupId::C, false));
     assert!(!hand_over_disputed_epoch(GroupId::B, false));
     assert!(!hand_over_disputed_epoch(GroupId::C, true));
+}
+
+#[test]
+fn timeline_names_the_group_that_an_epoch_waited_for() {
+    let (mut groups, mut recorder) = (create_accepting_groups(1), TimelineRecorder::default());
+    let close_millis = groups[0].consortium.get_close_millis(FIRST);
+    let timeline =
+        [(0, 2), (2_000, 3), (20_000, 3)].into_iter().find_map(|(offset, live_count)| {
+            list_evaluated_indexes(&mut groups[..live_count], offset);
+            recorder.observe_planner(&groups[0].create_planner(close_millis + offset, 0))
+        });
+    let expected =
+        [(Stage::Leader, 0), (Stage::Seal(GroupId::C), 2_000), (Stage::Evaluation, 18_000)];
+    assert_eq!(timeline.unwrap().stage_millis, expected.into());
+}
+
+#[test]
+fn log_does_not_repeat_the_contributors() {
+    let mut groups = create_accepting_groups(1);
+    let (unix_millis, mut byte_count) = (groups[0].consortium.get_close_millis(FIRST), 0);
+    while groups[0].state.get_head().next_epoch == FIRST {
+        byte_count += exchange_statement_sets(&mut groups, 1, unix_millis);
+        let vote = Record::Vote { epoch: FIRST, vote: LocalVote::Publish { body_hash: ID } };
+        groups.iter_mut().for_each(|group| group.state.apply_record(vote.clone()));
+    }
+    let entry = &groups[0].state.get_final_epochs()[&FIRST].entry;
+    entry.verify_signatures(&groups[0].consortium).unwrap();
+    assert!(byte_count / groups.len() < encode_value(&entry.outcome).len(), "{byte_count} bytes");
 }

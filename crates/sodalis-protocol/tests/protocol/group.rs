@@ -7,6 +7,7 @@ use sodalis_protocol::epoch::{
     EvaluationQueue, GroupState, Planner, Record, StatementError, StatementSet, StatementSigner,
     StatementStore,
 };
+use sodalis_protocol::rpc::encode_value;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Keyring, Party};
 
@@ -74,13 +75,16 @@ impl Group {
         statement_set
     }
 
-    pub fn apply_planned_records(&mut self, unix_millis: u64) {
+    /// Returns the encoded size of the records.
+    pub fn apply_planned_records(&mut self, unix_millis: u64) -> usize {
         let planner = self.create_planner(unix_millis, u64::MAX);
         let records = planner.plan_records();
         self.queue = planner.update_queue();
-        for record in records {
-            self.state.apply_record(self.state.abbreviate_record(record));
-        }
+        let records =
+            Vec::from_iter(records.into_iter().map(|full| self.state.abbreviate_record(full)));
+        let byte_count = encode_value(&records).len();
+        records.into_iter().for_each(|record| self.state.apply_record(record));
+        byte_count
     }
 
     pub fn receive_statement_set(
@@ -92,7 +96,13 @@ impl Group {
     }
 }
 
-pub fn exchange_statement_sets(groups: &mut [Group], round_count: usize, unix_millis: u64) {
+/// Returns the encoded size of all groups' new records.
+pub fn exchange_statement_sets(
+    groups: &mut [Group],
+    round_count: usize,
+    unix_millis: u64,
+) -> usize {
+    let mut byte_count = 0;
     for _ in 0..round_count {
         let statement_sets: Vec<_> =
             groups.iter().map(|group| (group.id, group.sign_state())).collect();
@@ -100,7 +110,8 @@ pub fn exchange_statement_sets(groups: &mut [Group], round_count: usize, unix_mi
             for (sender, statement_set) in &statement_sets {
                 group.receive_statement_set(*sender, statement_set).unwrap();
             }
-            group.apply_planned_records(unix_millis);
+            byte_count += group.apply_planned_records(unix_millis);
         }
     }
+    byte_count
 }

@@ -3,16 +3,20 @@
 use anyhow::ensure;
 use futures::future::join_all;
 use sodalis_ledger::fetch_entries;
-use sodalis_protocol::ledger::Entry;
+use sodalis_net::timeouts::TIMELINE_TIMEOUT;
+use sodalis_net::{Client, Peer};
+use sodalis_protocol::epoch::GetTimeline;
+use sodalis_protocol::ledger::{Entry, Status};
 use sodalis_protocol::member_api::GroupStatus;
-use sodalis_protocol::{Consortium, Epoch, GroupId, Name};
+use sodalis_protocol::{Consortium, Epoch, GroupId, Name, Party};
 
 use crate::administration::connection::{CALL_TIMEOUT, Connection, ConnectionArguments};
 use crate::administration::version_status::print_versions;
 
 pub type Arguments = ConnectionArguments;
 
-/// Exits with an error unless every group has a leader and no epoch is overdue.
+/// Exits with an error unless every group has a leader, no epoch is overdue, and the last final
+/// epoch is published.
 #[tokio::main]
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let connection = Connection::open_with_config(&arguments.find_config_path()?)?;
@@ -21,7 +25,11 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut is_healthy = true;
     for (group, answer) in GroupId::ALL.into_iter().zip(&answers) {
         is_healthy &= match answer {
-            Ok((_, status)) => print_group(group, status, consortium),
+            Ok((_, status)) => {
+                let is_healthy = print_group(group, status, consortium);
+                print_timeline(client, group, status).await;
+                is_healthy
+            }
             Err(error) => {
                 println!("group {group}: unreachable: {error}");
                 false
@@ -35,7 +43,10 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         // The answering node may store the newest entry a moment after it reports it.
         let first_epoch = Epoch(status.head.next_epoch.0.saturating_sub(2));
         match fetch_entries(client, peer, first_epoch, CALL_TIMEOUT).await?.last() {
-            Some(entry) => print_entry(entry, consortium)?,
+            Some(entry) => {
+                print_entry(entry, consortium)?;
+                is_healthy &= entry.outcome.get_status() == Status::Published;
+            }
             None => println!("no epoch is final yet"),
         }
     }
@@ -57,9 +68,32 @@ fn print_group(group: GroupId, status: &GroupStatus, consortium: &Consortium) ->
         join_names(down_nodes),
         status.configuration_version,
     );
+    for node in status.roster.list_live_nodes() {
+        if let Some(resource) = node.slow_resource {
+            println!("  node {} is slow ({resource}), and has no shards", node.name);
+        }
+    }
     let waited_millis = status.unix_millis.saturating_sub(consortium.get_close_millis(next_epoch));
     status.leader.is_some()
         && waited_millis < consortium.get_configuration(next_epoch).timing.vote_deadline_ms
+}
+
+/// Prints nothing if the group has no leader, or a new one.
+async fn print_timeline(client: &Client, group: GroupId, status: &GroupStatus) -> Option<()> {
+    let address = status.roster.find_node(status.leader.as_ref()?)?.address.clone();
+    let leader = Peer { party: Party::Group(group), address };
+    let timeline = client.call_rpc(&leader, &GetTimeline, TIMELINE_TIMEOUT).await.ok()??;
+    let total_millis = timeline.stage_millis.values().copied().fold(0, u64::saturating_add);
+    let (stage, millis) = timeline.stage_millis.iter().max_by_key(|(_, millis)| **millis)?;
+    println!("  its last epoch took {total_millis} ms, and waited {millis} ms for {stage}");
+    for (label, names) in
+        [("missed its seal", timeline.missed_members), ("repeatedly", timeline.stragglers)]
+    {
+        if !names.is_empty() {
+            println!("  {label}: {}", join_names(names.iter()));
+        }
+    }
+    Some(())
 }
 
 fn print_entry(entry: &Entry, consortium: &Consortium) -> anyhow::Result<()> {
@@ -76,6 +110,10 @@ fn print_entry(entry: &Entry, consortium: &Consortium) -> anyhow::Result<()> {
             ", {contributor_count} of {member_count} members (late: {})",
             join_names(late_members)
         );
+        if !manifest.partial_contributors.is_empty() {
+            let names = join_names(manifest.partial_contributors.iter());
+            print!("\n  partial, because a collector was down or the gateway restarted: {names}");
+        }
     }
     println!();
     Ok(())

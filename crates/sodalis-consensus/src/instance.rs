@@ -21,7 +21,7 @@ use crate::storage::{LogStore, StateStore};
 use crate::types::{LogId, Membership, NodeId, Raft, RaftTypes, SeededRuntime};
 use crate::{GroupNode, ReplicaStatus, StateMachine};
 
-pub struct Session<S: StateMachine> {
+pub struct RaftInstance<S: StateMachine> {
     pub raft: Raft<S>,
     /// The result of recovery: this node supports no candidate whose log ends before it.
     min_candidate_log_id: LogId,
@@ -33,7 +33,7 @@ pub struct Session<S: StateMachine> {
 }
 
 #[derive(Debug, thiserror::Error)]
-enum SessionError {
+enum InstanceError {
     #[error(transparent)]
     Storage(#[from] io::Error),
     #[error(transparent)]
@@ -47,10 +47,10 @@ enum SessionError {
     Refused(String),
 }
 
-/// Runs one session after another until shutdown. Each failure is handled like a process restart.
-pub async fn run_sessions<S: StateMachine>(node: Arc<Node<S>>) {
+/// Runs one instance after another until shutdown. Each failure is handled like a process restart.
+pub async fn run_instances<S: StateMachine>(node: Arc<Node<S>>) {
     while !node.shutdown.is_cancelled() {
-        if let Err(error) = open_and_run_session(&node).await {
+        if let Err(error) = open_and_run_instance(&node).await {
             tracing::warn!(%error, "restarting the replica");
             let delay = tokio::time::sleep(node.config.timeouts.election);
             node.shutdown.run_until_cancelled(delay).await;
@@ -58,30 +58,30 @@ pub async fn run_sessions<S: StateMachine>(node: Arc<Node<S>>) {
     }
 }
 
-async fn open_and_run_session<S: StateMachine>(node: &Node<S>) -> Result<(), SessionError> {
+async fn open_and_run_instance<S: StateMachine>(node: &Node<S>) -> Result<(), InstanceError> {
     let (log_store, writer_task) =
         LogStore::open_on_host::<S>(node.host.clone(), node.config.get_node_id()).await?;
     *node.log_store.lock() = Some(log_store.clone());
-    let result = node.shutdown.run_until_cancelled(run_session(node, &log_store)).await;
+    let result = node.shutdown.run_until_cancelled(run_instance(node, &log_store)).await;
 
-    let session = node.session.lock().take();
+    let instance = node.instance.lock().take();
     *node.log_store.lock() = None;
     node.status.send_modify(|status| {
         (status.is_caught_up, status.is_leader, status.leader) = (false, false, None);
     });
     // Both fail only if their task panicked, which the panic hook has reported.
-    if let Some(session) = session {
-        let _ = session.raft.shutdown().await;
+    if let Some(instance) = instance {
+        let _ = instance.raft.shutdown().await;
     }
     log_store.close_database();
     let _ = writer_task.await;
     result.transpose().map(|_: Option<Infallible>| ())
 }
 
-async fn run_session<S: StateMachine>(
+async fn run_instance<S: StateMachine>(
     node: &Node<S>,
     log_store: &LogStore,
-) -> Result<Infallible, SessionError> {
+) -> Result<Infallible, InstanceError> {
     let min_candidate_log_id = recover_node(node, log_store).await?;
     let raft = Raft::new(
         node.config.get_node_id(),
@@ -94,25 +94,25 @@ async fn run_session<S: StateMachine>(
     let raft = raft.map_err(io::Error::other)?;
     let membership_lock = tokio::sync::Mutex::default();
     let (proposal_queue, proposals) = mpsc::unbounded_channel();
-    let session = Arc::new(Session {
+    let instance = Arc::new(RaftInstance {
         raft,
         min_candidate_log_id,
         membership_lock,
         pending_joins: Mutex::default(),
         proposal_queue,
     });
-    *node.session.lock() = Some(session.clone());
-    let batches = async { Ok(session.commit_batches(proposals).await) };
+    *node.instance.lock() = Some(instance.clone());
+    let batches = async { Ok(instance.commit_batches(proposals).await) };
     let voter_tasks = async {
-        session.catch_up(node).await?;
-        tokio::join!(biased; session.replace_silent_leaders(node), session.complete_voter_changes());
+        instance.catch_up(node).await?;
+        tokio::join!(biased; instance.replace_silent_leaders(node), instance.complete_voter_changes());
         Ok(())
     };
-    let (never, ..) = tokio::try_join!(session.monitor_raft(node), voter_tasks, batches)?;
+    let (never, ..) = tokio::try_join!(instance.monitor_raft(node), voter_tasks, batches)?;
     Ok(never)
 }
 
-impl<S: StateMachine> Session<S> {
+impl<S: StateMachine> RaftInstance<S> {
     pub fn check_candidate_log(&self, last_log_id: Option<&LogId>) -> Result<(), CallError> {
         let required = &self.min_candidate_log_id;
         if last_log_id < Some(required) {
@@ -122,7 +122,7 @@ impl<S: StateMachine> Session<S> {
     }
 
     /// Enables elections once the log is recovered, and reports when the state is current.
-    async fn catch_up(&self, node: &Node<S>) -> Result<(), SessionError> {
+    async fn catch_up(&self, node: &Node<S>) -> Result<(), InstanceError> {
         let mut metrics = self.raft.data_metrics();
         let recovered = metrics
             .wait_until(|metrics| self.check_candidate_log(metrics.last_log.as_ref()).is_ok());
@@ -130,13 +130,13 @@ impl<S: StateMachine> Session<S> {
             tokio::time::timeout(node.config.timeouts.proposal, recovered).await,
             Ok(Ok(_))
         ) {
-            return Err(SessionError::MissingEntry(self.min_candidate_log_id.clone()));
+            return Err(InstanceError::MissingEntry(self.min_candidate_log_id.clone()));
         }
         self.raft.runtime_config().elect(true);
 
         let address = node.config.address.clone();
         let join = Command::Join { node_id: node.config.get_node_id(), address, has_log: true };
-        let log_id = submit_command(node, join, &mut None).await.map_err(SessionError::Refused)?;
+        let log_id = submit_command(node, join, &mut None).await.map_err(InstanceError::Refused)?;
         node.applied.wait_until_applied(&log_id).await;
         node.status.send_modify(|status| status.is_caught_up = true);
         tracing::info!(log_index = log_id.index, "the replica has caught up");
@@ -170,7 +170,7 @@ impl<S: StateMachine> Session<S> {
     }
 
     /// Publishes the status until Raft fails.
-    async fn monitor_raft(&self, node: &Node<S>) -> Result<Infallible, SessionError> {
+    async fn monitor_raft(&self, node: &Node<S>) -> Result<Infallible, InstanceError> {
         let timeouts = node.config.timeouts;
         let contact_timeout = timeouts.get_learner_contact_timeout();
         let mut receiver = self.raft.metrics();
@@ -194,7 +194,7 @@ impl<S: StateMachine> Session<S> {
                     .chain(metrics.committed_membership_config.voter_ids())
                     .any(|voter| voter == metrics.id);
                 if !is_voter && last_contact.elapsed() > contact_timeout {
-                    return Err(SessionError::NoLeader);
+                    return Err(InstanceError::NoLeader);
                 }
                 (is_voter, metrics.state == ServerState::Leader)
             };
