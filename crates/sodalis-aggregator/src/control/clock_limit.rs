@@ -12,8 +12,8 @@ use sodalis_protocol::member_api::GetGroupStatus;
 use sodalis_protocol::{GroupId, PerGroup};
 use tokio::time::{Instant, sleep};
 
-use super::statements::list_voter_addresses;
-use crate::context::{NodeContext, create_peer};
+use super::statements::list_voters;
+use crate::context::NodeContext;
 
 /// Covers the transit time of a sample and ordinary skew, so that neither delays a seal.
 const MAX_LEAD_MILLIS: u64 = 1_000;
@@ -54,14 +54,13 @@ impl ClockLimit {
     }
 
     async fn poll_group(&self, context: &NodeContext, group: GroupId) {
-        let poll_node = async |address: String| {
-            let peer = create_peer(group, address);
+        let poll_node = async |peer| {
             if let Ok(status) =
                 context.client.call_rpc(&peer, &GetGroupStatus, CLOCK_POLL_INTERVAL).await
             {
                 self.0.lock()[group] = Some((status.unix_millis, Instant::now()));
             }
         };
-        join_all(list_voter_addresses(context, group).into_iter().map(poll_node)).await;
+        join_all(list_voters(context, group).into_iter().map(poll_node)).await;
     }
 }

@@ -40,15 +40,12 @@ pub fn start_control_plane(
     router.add_route(context, member_api::record_abstention);
     router.add_route(context, member_api::advance_clock);
     router.add_route(context, administration::change_nodes);
-    let receiver_state = (context.clone(), store.clone(), Arc::default());
-    router.add_route(&receiver_state, statements::receive_statement_set);
-    router.add_route(&receiver_state, statements::receive_relayed_statement_set);
+    router.add_route(&(context.clone(), store.clone()), statements::receive_statement_set);
     let (last_timeline, timelines) = watch::channel(None);
     router.add_route(&timelines, |timelines, _, GetTimeline| ready(Ok(timelines.borrow().clone())));
     registry.register_collector(Box::new(metrics::ControlMetrics(context.clone())));
     tasks.spawn(speed::measure_periodically(context.clone()));
     tasks.spawn(probes::probe_nodes(context.clone()));
-    tasks.spawn(statements::send_overdue_statement_sets(context.clone()));
     tasks.spawn(leader::lead_group(context.clone(), store, last_timeline));
     tasks.spawn(ledger_sync::store_final_entries(context.clone()));
     tasks.spawn(ledger_sync::follow_other_nodes(context.clone()));

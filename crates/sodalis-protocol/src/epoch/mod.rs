@@ -36,5 +36,7 @@ pub use roster::{MAX_NODE_COUNT, NodeWeights, Resource, Roster, RosterNode};
 pub use sealing::{Abstain, Abstention, Participation};
 pub use state::{EPOCH_WINDOW, EpochState, FinalEpoch, GroupState};
 pub use statement_store::StatementStore;
-pub use statements::{EpochStatements, Seal, StatementError, StatementSet, StatementSigner};
+pub use statements::{
+    EpochStatements, Seal, StatementError, StatementReceipt, StatementSet, StatementSigner,
+};
 pub use timeline::{GetTimeline, Stage, Timeline, TimelineRecorder};

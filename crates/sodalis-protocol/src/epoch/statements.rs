@@ -55,7 +55,15 @@ pub struct StatementSet {
 impl Rpc for StatementSet {
     const METHOD: &'static str = "group.statements.v1";
     const ACCESS: Access = Access::Groups;
-    type Response = ();
+    type Response = StatementReceipt;
+}
+
+/// Tells the sender of a [`StatementSet`] what to omit from the next one, and where to send it too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StatementReceipt {
+    /// The first epoch that is not final at the receiver.
+    pub next_epoch: Epoch,
+    pub leader_address: Option<String>,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
