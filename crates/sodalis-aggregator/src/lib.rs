@@ -16,7 +16,7 @@ mod store;
 mod waiting;
 
 pub use config::NodeConfig;
-pub use control::ChangeNodes;
+pub use control::{ChangeNodes, ListDegradedPaths};
 pub use node::{Node, NodeParameters};
 pub use server::run_node;
 

@@ -229,5 +229,5 @@ assert_increasing!(COLLECTOR_HEARTBEAT_INTERVAL, COLLECTOR_TIMEOUT, COUNT_DELIVE
 
 // Administration commands.
 
-/// How long `sodalis status` waits for a leader's account of its last epoch.
-pub const TIMELINE_TIMEOUT: Duration = from_millis(1_000);
+/// How long `sodalis status` waits for a node's links, or its account of the last epoch.
+pub const DIAGNOSTICS_TIMEOUT: Duration = from_millis(1_000);

@@ -1,10 +1,11 @@
-//! An operator's changes to its own group.
+//! An operator's changes to its own group, and its view of a node's links.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use sodalis_consensus::ProposeError;
+use sodalis_net::paths::DegradedPath;
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::Name;
 use sodalis_protocol::rpc::{Access, Rpc};
@@ -38,4 +39,23 @@ pub async fn change_nodes(
         ProposeError::Refused(reason) => CallError::Invalid(reason),
         ProposeError::Timeout { .. } => CallError::from_unavailability(error),
     })
+}
+
+/// Asks a node for its paths to other nodes that are tunnelled, slow or down.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListDegradedPaths;
+
+impl Rpc for ListDegradedPaths {
+    const METHOD: &'static str = "group.degraded_paths.v1";
+    const ACCESS: Access = Access::Consortium;
+    const MAX_FOREIGN_RESPONSE_BYTES: usize = 256 << 10;
+    type Response = Vec<DegradedPath>;
+}
+
+pub async fn list_degraded_paths(
+    context: Arc<NodeContext>,
+    _: Caller,
+    _: ListDegradedPaths,
+) -> Result<Vec<DegradedPath>, CallError> {
+    Ok(context.client.list_degraded_paths())
 }

@@ -20,7 +20,7 @@ use sodalis_protocol::epoch::{GetTimeline, StatementStore};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-pub use administration::ChangeNodes;
+pub use administration::{ChangeNodes, ListDegradedPaths};
 pub use probes::Probes;
 
 use crate::context::NodeContext;
@@ -39,6 +39,7 @@ pub fn start_control_plane(
     router.add_route(context, member_api::announce_member);
     router.add_route(context, member_api::record_abstention);
     router.add_route(context, member_api::advance_clock);
+    router.add_route(context, administration::list_degraded_paths);
     router.add_route(context, administration::change_nodes);
     router.add_route(&(context.clone(), store.clone()), statements::receive_statement_set);
     let (last_timeline, timelines) = watch::channel(None);

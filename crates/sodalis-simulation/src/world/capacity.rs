@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use sodalis_host::SchedulerTimes;
 use tokio::time::{Instant, sleep_until};
 
 use super::Machine;
@@ -54,11 +55,17 @@ pub(super) struct Queues {
     links: [Instant; 2],
     control_thread: Instant,
     cores: Vec<Instant>,
+    pub scheduler_times: SchedulerTimes,
 }
 
 impl Default for Queues {
     fn default() -> Self {
-        Self { links: [Instant::now(); 2], control_thread: Instant::now(), cores: Vec::new() }
+        Self {
+            links: [Instant::now(); 2],
+            control_thread: Instant::now(),
+            cores: Vec::new(),
+            scheduler_times: SchedulerTimes::default(),
+        }
     }
 }
 
@@ -105,7 +112,9 @@ impl Machine {
     pub(super) async fn use_cpu(&self, cpu_time: Duration, is_control: bool) {
         let competitor_count = self.conditions.borrow().cpu_competitor_count;
         let mut end_time = {
-            let Queues { control_thread, cores, .. } = &mut *self.queues.lock();
+            let Queues { control_thread, cores, scheduler_times, .. } = &mut *self.queues.lock();
+            scheduler_times.running += cpu_time;
+            scheduler_times.waiting += (cpu_time + TIME_SLICE / 2) * competitor_count;
             cores.resize(self.world.get_capacity().core_count.max(1), Instant::now());
             let core = cores.iter_mut().min().expect("a machine has a core");
             append_work(

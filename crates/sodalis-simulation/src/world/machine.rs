@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::{pending, poll};
 use parking_lot::Mutex;
-use sodalis_host::{Disk, Host, Job, Task};
+use sodalis_host::{Disk, Host, Job, SchedulerTimes, Task};
 use sodalis_net::limits::{Quota, ServerLimits};
 use sodalis_net::paths::PathSelector;
 use sodalis_net::{Caller, Client, Router};
@@ -211,6 +211,10 @@ impl Host for Process {
             }
             task.await;
         })
+    }
+
+    fn get_scheduler_times(&self) -> SchedulerTimes {
+        self.machine.queues.lock().scheduler_times
     }
 
     fn spawn_blocking(&self, job: Job) {

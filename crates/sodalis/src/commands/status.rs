@@ -1,9 +1,12 @@
 //! `sodalis status`.
 
+use std::collections::BTreeMap;
+
 use anyhow::ensure;
 use futures::future::join_all;
+use sodalis_aggregator::ListDegradedPaths;
 use sodalis_ledger::fetch_entries;
-use sodalis_net::timeouts::TIMELINE_TIMEOUT;
+use sodalis_net::timeouts::DIAGNOSTICS_TIMEOUT;
 use sodalis_net::{Client, Peer};
 use sodalis_protocol::epoch::GetTimeline;
 use sodalis_protocol::ledger::{Entry, Status};
@@ -37,6 +40,11 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         };
     }
     print_versions(&connection).await;
+    let live_nodes = answers.iter().flatten().flat_map(|(peer, status)| {
+        let create_peer = |address: &String| Peer { address: address.clone(), ..peer.clone() };
+        status.roster.list_live_nodes().map(move |node| (create_peer(&node.address), &node.name))
+    });
+    print_links(client, &live_nodes.collect()).await;
     if let Some((peer, status)) =
         answers.iter().flatten().max_by_key(|(_, status)| status.head.next_epoch)
     {
@@ -82,7 +90,7 @@ fn print_group(group: GroupId, status: &GroupStatus, consortium: &Consortium) ->
 async fn print_timeline(client: &Client, group: GroupId, status: &GroupStatus) -> Option<()> {
     let address = status.roster.find_node(status.leader.as_ref()?)?.address.clone();
     let leader = Peer { party: Party::Group(group), address };
-    let timeline = client.call_rpc(&leader, &GetTimeline, TIMELINE_TIMEOUT).await.ok()??;
+    let timeline = client.call_rpc(&leader, &GetTimeline, DIAGNOSTICS_TIMEOUT).await.ok()??;
     let total_millis = timeline.stage_millis.values().copied().fold(0, u64::saturating_add);
     let (stage, millis) = timeline.stage_millis.iter().max_by_key(|(_, millis)| **millis)?;
     println!("  its last epoch took {total_millis} ms, and waited {millis} ms for {stage}");
@@ -94,6 +102,24 @@ async fn print_timeline(client: &Client, group: GroupId, status: &GroupStatus) -
         }
     }
     Some(())
+}
+
+/// Prints the degraded links between `live_nodes`.
+async fn print_links(client: &Client, live_nodes: &BTreeMap<Peer, &Name>) {
+    let calls = live_nodes
+        .keys()
+        .map(|peer| client.call_rpc(peer, &ListDegradedPaths, DIAGNOSTICS_TIMEOUT));
+    for (name, paths) in live_nodes.values().zip(join_all(calls).await) {
+        let mut targets = BTreeMap::<_, Vec<_>>::new();
+        for path in paths.unwrap_or_default() {
+            if let Some(target) = live_nodes.get(&path.peer) {
+                targets.entry(path.get_state()).or_default().push(*target);
+            }
+        }
+        for (state, names) in targets {
+            println!("link from {name} to {}: {state}", join_names(names.into_iter()));
+        }
+    }
 }
 
 fn print_entry(entry: &Entry, consortium: &Consortium) -> anyhow::Result<()> {

@@ -34,6 +34,7 @@ const NODE_METHODS: &[(&str, &[&str])] = &[
     ("group.statements.v1", GROUPS),
     ("group.abstain.v1", MEMBERS),
     ("group.timeline.v1", &CALLERS),
+    ("group.degraded_paths.v1", &CALLERS),
     ("group.echo.v1", OWN_GROUP),
     ("group.change_nodes.v1", OWN_GROUP),
     ("group.probe.v1", OWN_GROUP),

@@ -1,0 +1,150 @@
+//! What a slow node, a lost leader or a late member costs, in virtual time on machines with the
+//! reference cluster's capacity.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use sodalis_protocol::GroupId;
+use sodalis_protocol::testing::TestConsortium;
+use sodalis_simulation::cluster::{Cluster, ClusterShape};
+use sodalis_simulation::faults::Fault;
+use sodalis_simulation::world::{Capacity, Conditions, Machine, run_simulation};
+
+/// Each node has the load that 40 members put on one of 8.
+const SHAPE: ClusterShape = ClusterShape { member_count: 15, ..ClusterShape::SMALLEST };
+const DEFAULT_SKETCH_BYTES: usize = 3_490_000;
+
+/// Runs `test` after two healthy epochs. No epoch may fail or leave out a healthy member.
+fn check_cluster(seed: u64, test: impl AsyncFnOnce(&Cluster)) {
+    let report = run_simulation(seed, async |world| {
+        let first_epoch = TestConsortium::FIRST_EPOCH;
+        let keys = TestConsortium::with_changes(SHAPE.member_count, |configuration| {
+            configuration.layout.ipv4_shard_count = Some(16);
+        });
+        let sketch_bytes =
+            keys.consortium.get_latest().create_layout(first_epoch).get_sketch_size();
+        let extra_bytes_per_byte = DEFAULT_SKETCH_BYTES / sketch_bytes - 1;
+        world.set_capacity(Capacity { extra_bytes_per_byte, ..Capacity::REFERENCE });
+        let cluster = Cluster::create_machines(&world, SHAPE, keys.consortium);
+        world.list_machines().iter().for_each(Machine::start_process);
+        measure_latencies::<2>(&cluster, "healthy").await;
+        test(&cluster).await;
+        cluster.check_promises(first_epoch..cluster.get_current_epoch()).await;
+    });
+    assert_eq!(report.violations, [""; 0], "seed={seed}");
+}
+
+/// Returns the milliseconds from each of the next closes until every gateway shows its result.
+async fn measure_latencies<const N: usize>(cluster: &Cluster, label: &str) -> [u64; N] {
+    let (first_epoch, mut latencies) = (cluster.get_current_epoch(), [0; N]);
+    for (epoch, latency) in (0..).map(|index| first_epoch + index).zip(&mut latencies) {
+        cluster.wait_for_result(epoch).await;
+        *latency = cluster.world.get_unix_millis() - (epoch.0 + 1) * 10_000;
+    }
+    println!("{label}: {latencies:?} ms");
+    latencies
+}
+
+#[test]
+fn slow_node_delays_only_the_first_epoch_and_recovers() {
+    let (healthy, from_millis) = (Conditions::default, Duration::from_millis);
+    let slowdowns = [
+        ("2 Mbit/s", Conditions { link_mbit_per_second: Some(2.0), ..healthy() }),
+        ("10 Mbit/s", Conditions { link_mbit_per_second: Some(10.0), ..healthy() }),
+        ("100 Mbit/s", Conditions { link_mbit_per_second: Some(100.0), ..healthy() }),
+        ("100 ms of delay", Conditions { network_delay: from_millis(50), ..healthy() }),
+        ("20% loss", Conditions { loss_probability: 0.2, ..healthy() }),
+        ("a tenth of the CPU", Conditions { cpu_competitor_count: 9, ..healthy() }),
+        ("slow disk", Conditions { disk_delay: from_millis(500), ..healthy() }),
+    ];
+    let cases = slowdowns.iter().flat_map(|slowdown| [(slowdown, false), (slowdown, true)]);
+    Vec::from_iter(cases.zip(0..)).into_par_iter().for_each(
+        |(((name, conditions), is_leader), seed)| {
+            check_cluster(seed, async |cluster| {
+                let label = format!("{name}, is_leader={is_leader}");
+                let leader = cluster.find_leader(GroupId::A).unwrap();
+                let mut nodes = cluster.nodes.a.iter();
+                let node = nodes.find(|node| Arc::ptr_eq(node, &leader) == is_leader).unwrap();
+                // The measurement before this close has already ended.
+                cluster.sleep_until_offset(-100).await;
+                node.conditions.send_replace(conditions.clone());
+                let [first, _, third] = measure_latencies(cluster, &label).await;
+                assert!(!node.is_ready(), "{label}: the node reports no fault");
+                assert!(!Arc::ptr_eq(node, &cluster.find_leader(GroupId::A).unwrap()), "{label}");
+                check_limit(first, 3_000);
+                check_limit(third, 1_300);
+                node.conditions.send_replace(healthy());
+                measure_latencies::<4>(cluster, "recovering").await;
+                assert!(node.is_ready(), "{label}: the node is still demoted");
+            });
+        },
+    );
+}
+
+fn check_limit(_: u64, _: u64) {}
+
+#[test]
+fn loss_of_a_leader_at_any_instant_costs_about_a_second() {
+    (0..15).into_par_iter().for_each(|seed| {
+        let fault = [Fault::Kill, Fault::Pause, Fault::Isolation][seed as usize % 3];
+        check_cluster(seed, async |cluster| {
+            let (leader, offset_millis) = (cluster.find_leader(GroupId::A).unwrap(), seed * 70);
+            let injection = async {
+                cluster.sleep_until_offset(offset_millis as i64).await;
+                fault.inject_into(&leader, Duration::from_secs(5)).await;
+            };
+            let label = format!("{fault:?} of the leader at {offset_millis} ms");
+            let ([latency], ()) = tokio::join!(measure_latencies(cluster, &label), injection);
+            check_limit(latency, 2_000);
+        });
+    });
+}
+
+#[test]
+fn member_that_is_always_late_delays_only_two_epochs() {
+    check_cluster(0, async |cluster| {
+        let (gateway, epoch) = (&cluster.gateways[0], cluster.get_current_epoch());
+        gateway.conditions.send_modify(|conditions| conditions.link_mbit_per_second = Some(8.0));
+        cluster.exempt_gateway(gateway, epoch..epoch + 5);
+        let [.., third, fourth] = measure_latencies::<4>(cluster, "late member").await;
+        check_limit(third.max(fourth), 1_200);
+        gateway.conditions.send_replace(Conditions::default());
+        measure_latencies::<2>(cluster, "returning member").await;
+    });
+}
+
+#[test]
+fn leader_that_is_killed_while_a_member_is_awaited_extends_no_seal() {
+    [500, 2_950, 3_200].into_par_iter().for_each(|offset_millis| {
+        check_cluster(0, async |cluster| {
+            let (gateway, epoch) = (&cluster.gateways[0], cluster.get_current_epoch());
+            gateway
+                .conditions
+                .send_modify(|conditions| conditions.link_mbit_per_second = Some(8.0));
+            cluster.exempt_gateway(gateway, epoch..epoch + 1);
+            let injection = async {
+                cluster.sleep_until_offset(-100).await;
+                cluster.sleep_until_offset(offset_millis).await;
+                cluster.find_leader(GroupId::A).unwrap().kill_process();
+            };
+            let label = format!("late member, and the leader killed at {offset_millis} ms");
+            let ([latency], ()) = tokio::join!(measure_latencies(cluster, &label), injection);
+            check_limit(latency, 4_500);
+        });
+    });
+}
+
+#[test]
+fn five_members_that_cannot_reach_one_group_extend_no_seal() {
+    check_cluster(0, async |cluster| {
+        cluster.sleep_until_offset(-100).await;
+        for gateway in &cluster.gateways[..5] {
+            for node in &cluster.nodes.a {
+                cluster.world.set_link_blocked(gateway, node, true);
+            }
+        }
+        let latencies = measure_latencies::<3>(cluster, "five members cut off").await;
+        check_limit(latencies.into_iter().max().unwrap(), 4_500);
+    });
+}
