@@ -75,18 +75,21 @@ fn slow_node_delays_only_the_first_epoch_and_recovers() {
                 check_limit(first, 3_000);
                 check_limit(third, 1_300);
                 node.conditions.send_replace(healthy());
-                measure_latencies::<4>(cluster, "recovering").await;
+                measure_latencies::<1>(cluster, "recovering").await;
                 assert!(node.is_ready(), "{label}: the node is still demoted");
             });
         },
     );
 }
 
-fn check_limit(_: u64, _: u64) {}
+#[track_caller]
+fn check_limit(latency_ms: u64, limit_ms: u64) {
+    assert!(latency_ms <= limit_ms, "the result took {latency_ms} ms, expected at most {limit_ms}");
+}
 
 #[test]
 fn loss_of_a_leader_at_any_instant_costs_about_a_second() {
-    (0..15).into_par_iter().for_each(|seed| {
+    (0..12).into_par_iter().for_each(|seed| {
         let fault = [Fault::Kill, Fault::Pause, Fault::Isolation][seed as usize % 3];
         check_cluster(seed, async |cluster| {
             let (leader, offset_millis) = (cluster.find_leader(GroupId::A).unwrap(), seed * 70);

@@ -1,6 +1,7 @@
 //! A node's measurements of its own links, CPU and disk. The leader compares those of all nodes.
 //!
-//! One runs before each close, while the group is idle, and further ones while an epoch is late.
+//! One runs before each close, while the group is idle, and further ones while an epoch is late or
+//! the node is demoted.
 
 use std::collections::VecDeque;
 use std::hint::black_box;
@@ -9,11 +10,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_host::SchedulerTimes;
-use sodalis_net::timeouts::MEASUREMENT_TIMEOUT;
+use sodalis_net::timeouts::{MEASUREMENT_TIMEOUT, PROBE_TIMEOUT};
 use sodalis_net::{CallError, Caller, Peer};
-use sodalis_protocol::config::ClockKind;
+use sodalis_protocol::config::{ClockKind, Timing};
 use sodalis_protocol::epoch::{Measurement, Resource, rank_nodes_from};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Digest, Epoch};
@@ -22,8 +24,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use crate::context::{NodeContext, create_peer};
 
 const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(3);
+const DEMOTED_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(1_500);
 /// An epoch is late after this, and after 1.25 times the shortest of the recent epochs' durations.
-const MIN_LATE_OFFSET: Duration = Duration::from_secs(1);
+const MIN_LATE_OFFSET: Duration = Duration::from_millis(900);
 const RECENT_EPOCH_COUNT: usize = 3;
 /// Divides the durations that are measured during an epoch, whose own load lengthens them.
 const LOAD_ALLOWANCE: u32 = 2;
@@ -64,15 +67,19 @@ pub async fn measure_periodically(context: Arc<NodeContext>) {
     if timing.clock == ClockKind::Logical {
         return;
     }
+    let scheduler_times = context.host.get_scheduler_times().into();
+    let meter = Meter { context: &context, scheduler_times };
+    tokio::join!(biased; measure_each_epoch(&meter, timing), meter.measure_while_demoted());
+}
+
+async fn measure_each_epoch(meter: &Meter<'_>, timing: Timing) {
     // Longer than the quarter of an epoch by which new weights must precede a close.
     let lead_millis = timing.get_epoch_millis() / 3;
     let lead = Duration::from_millis(lead_millis);
-    let mut meter =
-        Meter { scheduler_times: context.host.get_scheduler_times(), context: &context };
     let mut next_time = Instant::now();
     let mut epoch_durations = VecDeque::new();
     loop {
-        let Ok(now_millis) = context.get_group_millis() else {
+        let Ok(now_millis) = meter.context.get_group_millis() else {
             sleep(lead).await;
             continue;
         };
@@ -80,9 +87,9 @@ pub async fn measure_periodically(context: Arc<NodeContext>) {
         let close_millis = timing.get_close_millis(epoch);
         let close_time = Instant::now() + Duration::from_millis(close_millis - now_millis);
         sleep_until(close_time - lead).await;
-        if Instant::now() >= next_time {
+        if Instant::now() >= next_time && meter.context.find_slow_resource().is_none() {
             next_time = Instant::now() + MIN_MEASUREMENT_INTERVAL;
-            meter.measure_before_close(epoch).await;
+            meter.record_measurement().await;
         }
         sleep_until(close_time).await;
         let late_offset = epoch_durations.iter().min().map_or(lead, |shortest| *shortest * 5 / 4);
@@ -96,20 +103,29 @@ pub async fn measure_periodically(context: Arc<NodeContext>) {
 
 struct Meter<'a> {
     context: &'a NodeContext,
-    /// At the end of the last measurement before a close.
-    scheduler_times: SchedulerTimes,
+    /// At the end of the last [`Meter::record_measurement`].
+    scheduler_times: Mutex<SchedulerTimes>,
 }
 
 impl Meter<'_> {
-    async fn measure_before_close(&mut self, epoch: Epoch) {
-        let context = self.context;
-        if context.find_slow_resource() == Some(Resource::Cpu) {
-            self.scheduler_times = context.host.get_scheduler_times();
-            join_all((0..CPU_LOAD_JOB_COUNT).map(|_| self.run_hash_job())).await;
+    async fn record_measurement(&self) {
+        let is_loaded = self.context.compute_time_until_close().is_zero();
+        if let Some(measurement) = self.measure_resources(is_loaded).await {
+            self.context.probes.add_measurement(measurement);
         }
-        let is_loaded = context.replica.get_state().get_head().next_epoch < epoch;
-        context.probes.add_measurement(self.measure_resources(is_loaded).await);
-        self.scheduler_times = context.host.get_scheduler_times();
+        *self.scheduler_times.lock() = self.context.host.get_scheduler_times();
+    }
+
+    async fn measure_while_demoted(&self) {
+        loop {
+            sleep(DEMOTED_MEASUREMENT_INTERVAL).await;
+            let Some(resource) = self.context.find_slow_resource() else { continue };
+            if resource == Resource::Cpu {
+                *self.scheduler_times.lock() = self.context.host.get_scheduler_times();
+                join_all((0..CPU_LOAD_JOB_COUNT).map(|_| self.run_hash_job())).await;
+            }
+            self.record_measurement().await;
+        }
     }
 
     /// Measures at doubling offsets from `close_time`, and returns once `epoch` is final.
@@ -121,7 +137,7 @@ impl Meter<'_> {
                 sleep_until(close_time + offset).await;
                 let measurement = self.measure_resources(true).await;
                 // A value under load can demote a node, but is too inexact for a weight.
-                if !measurement.is_acceptable() {
+                if let Some(measurement) = measurement.filter(|loaded| !loaded.is_acceptable()) {
                     self.context.probes.add_measurement(measurement);
                 }
                 offset *= 2;
@@ -134,16 +150,18 @@ impl Meter<'_> {
         }
     }
 
-    async fn measure_resources(&self, is_loaded: bool) -> Measurement {
-        let (mut measurement, cpu, disk) =
+    /// Returns `None` if the node is cut off or was paused, which is a matter of liveness.
+    async fn measure_resources(&self, is_loaded: bool) -> Option<Measurement> {
+        let (links, cpu, disk) =
             tokio::join!(biased; self.measure_links(), self.measure_cpu(), self.measure_disk());
+        let mut measurement = links.filter(|_| disk < PROBE_TIMEOUT)?;
         (measurement[Resource::Cpu], measurement[Resource::Disk]) = (cpu, disk);
         let divisor = if is_loaded { LOAD_ALLOWANCE } else { 1 };
-        Measurement(measurement.0.map(|duration| duration / divisor))
+        Some(Measurement(measurement.0.map(|duration| duration / divisor)))
     }
 
     /// Takes the best of the links to up to three nodes, so that a slow peer does not count.
-    async fn measure_links(&self) -> Measurement {
+    async fn measure_links(&self) -> Option<Measurement> {
         let context = self.context;
         let roster = context.replica.get_state().get_roster(context.group).clone();
         let own_index = roster.nodes.iter().position(|node| node.name == context.name);
@@ -154,6 +172,7 @@ impl Meter<'_> {
         let mut results = join_all(links.next()).await;
         if !results.iter().flatten().any(Measurement::is_acceptable) {
             results.extend(join_all(Vec::from_iter(links.take(nodes.len().min(2)))).await);
+            results.iter().skip(1).flatten().next()?;
         }
         let rank_result = |result: &Measurement| {
             (
@@ -161,34 +180,30 @@ impl Meter<'_> {
                 result[Resource::LinkDelay] * ROUND_TRIP_COUNT + result[Resource::LinkRate],
             )
         };
-        results.into_iter().flatten().min_by_key(rank_result).unwrap_or_default()
+        results.into_iter().flatten().min_by_key(rank_result)
     }
 
-    /// Returns `None` if a call fails before its timeout, as it does at a crashed `peer`.
+    /// Returns `None` if `peer` does not answer within `PROBE_TIMEOUT`, or a connection fails.
     async fn measure_link(&self, peer: Peer) -> Option<Measurement> {
-        // Returns the mean duration of the calls that end within `MEASUREMENT_TIMEOUT`.
-        let measure_calls = async |attachments: Vec<Bytes>, max_count: u32| {
-            let (start_time, mut count) = (Instant::now(), 0);
-            while count < max_count {
-                let client = &self.context.client;
-                let call = client.call_with_attachments(
-                    &peer,
-                    &Echo,
-                    attachments.clone(),
-                    2 * MEASUREMENT_TIMEOUT,
-                );
-                match timeout_at(start_time + MEASUREMENT_TIMEOUT, call).await {
-                    Ok(response) => count += response.map(|_| 1).ok()?,
-                    Err(_) => break,
-                }
-            }
-            Some(start_time.elapsed() / count.max(1))
+        let call_echo = |attachments| {
+            self.context.client.call_with_attachments(&peer, &Echo, attachments, PROBE_TIMEOUT)
         };
+        let (start_time, mut count) = (Instant::now(), 1);
+        call_echo(Vec::new()).await.ok()?;
+        while count < ROUND_TRIP_COUNT
+            && let Ok(response) =
+                timeout_at(start_time + MEASUREMENT_TIMEOUT, call_echo(Vec::new())).await
+        {
+            response.ok()?;
+            count += 1;
+        }
         let mut result = Measurement::default();
-        result[Resource::LinkDelay] = measure_calls(Vec::new(), ROUND_TRIP_COUNT).await?;
+        result[Resource::LinkDelay] = start_time.elapsed() / count;
         if result.is_acceptable() {
-            result[Resource::LinkRate] =
-                measure_calls(vec![Bytes::from_static(&PAYLOAD)], 1).await?;
+            let (start_time, call) =
+                (Instant::now(), call_echo(vec![Bytes::from_static(&PAYLOAD)]));
+            timeout(MEASUREMENT_TIMEOUT, call).await.ok().transpose().ok()?;
+            result[Resource::LinkRate] = start_time.elapsed();
         }
         Some(result)
     }
@@ -197,7 +212,7 @@ impl Meter<'_> {
     /// the process's work. A short job alone shows neither a CPU quota nor a busy neighbour.
     async fn measure_cpu(&self) -> Duration {
         let slowdown =
-            self.context.host.get_scheduler_times().compute_slowdown(self.scheduler_times);
+            self.context.host.get_scheduler_times().compute_slowdown(*self.scheduler_times.lock());
         let jobs = async { self.run_hash_job().await.min(self.run_hash_job().await) };
         // A job that is still queued behind an evaluation says nothing about the core.
         let duration = timeout(MEASUREMENT_TIMEOUT, jobs).await.unwrap_or_default();
