@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use sodalis_consensus::ReplicaStatus;
 use sodalis_protocol::epoch::{
-    EvaluationQueue, GroupState, Planner, Record, RosterNode, StatementSet, StatementSigner,
-    StatementStore, Timeline, TimelineRecorder,
+    EvaluationQueue, GroupState, Planner, Record, Roster, RosterNode, StatementSet,
+    StatementSigner, StatementStore, Timeline, TimelineRecorder,
 };
 use sodalis_protocol::{Epoch, Name};
 use tokio::sync::watch;
@@ -110,6 +110,9 @@ async fn propose_records(
                 &consortium,
                 roster_millis,
             );
+            roster
+                .iter()
+                .for_each(|roster| log_node_changes(state.get_roster(context.group), roster));
             records.extend(roster.map(|roster| Record::SetRoster { group: context.group, roster }));
             records.extend(plan_compaction(context, &state, &status));
             let planner = Planner {
@@ -144,6 +147,18 @@ async fn propose_records(
             Ok(()) = store_changes.changed() => {}
             () = context.probes.observation_change.notified() => {}
             () = sleep(context.compute_time_until_close().clamp(TICK, IDLE_TICK)) => {}
+        }
+    }
+}
+
+fn log_node_changes(committed: &Roster, planned: &Roster) {
+    let get_condition = |node: &RosterNode| (node.is_live(), node.slow_resource);
+    for node in &planned.nodes {
+        match get_condition(node) {
+            condition if committed.find_node(&node.name).map(get_condition) == Some(condition) => {}
+            (false, _) => tracing::info!("node {} is down", node.name),
+            (true, Some(resource)) => tracing::warn!("node {} is slow ({resource})", node.name),
+            (true, None) => tracing::info!("node {} is live", node.name),
         }
     }
 }
