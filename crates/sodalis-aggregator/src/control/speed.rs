@@ -13,10 +13,10 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_host::SchedulerTimes;
-use sodalis_net::timeouts::{MEASUREMENT_TIMEOUT, PROBE_TIMEOUT};
+use sodalis_net::timeouts::{MEASUREMENT_TIMEOUT, PROBE_TIMEOUT, TOLERATED_STALL};
 use sodalis_net::{CallError, Caller, Peer};
 use sodalis_protocol::config::{ClockKind, Timing};
-use sodalis_protocol::epoch::{Measurement, Resource, rank_nodes_from};
+use sodalis_protocol::epoch::{Measurement, Resource};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Digest, Epoch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -25,7 +25,7 @@ use crate::context::{NodeContext, create_peer};
 
 const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(3);
 const DEMOTED_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(1_500);
-/// An epoch is late after this, and after 1.25 times the shortest of the recent epochs' durations.
+/// An epoch is late after this, and after 1.25 times the median of the recent epochs' durations.
 const MIN_LATE_OFFSET: Duration = Duration::from_millis(900);
 const RECENT_EPOCH_COUNT: usize = 3;
 /// Divides the durations that are measured during an epoch, whose own load lengthens them.
@@ -92,7 +92,10 @@ async fn measure_each_epoch(meter: &Meter<'_>, timing: Timing) {
             meter.record_measurement().await;
         }
         sleep_until(close_time).await;
-        let late_offset = epoch_durations.iter().min().map_or(lead, |shortest| *shortest * 5 / 4);
+        let mut sorted = Vec::from(epoch_durations.clone());
+        sorted.sort_unstable();
+        let late_offset =
+            sorted.get(sorted.len() / 2).map_or(lead, |median: &Duration| *median * 5 / 4);
         let end_time = close_time + 2 * lead;
         let late_measurements = meter.measure_while_late(epoch, close_time, late_offset);
         let _ = timeout_at(end_time, late_measurements).await;
@@ -128,7 +131,7 @@ impl Meter<'_> {
         }
     }
 
-    /// Measures at doubling offsets from `close_time`, and returns once `epoch` is final.
+    /// Measures at tripling offsets from `close_time`, and returns once `epoch` is final.
     async fn measure_while_late(&self, epoch: Epoch, close_time: Instant, late_offset: Duration) {
         let mut states = self.context.replica.watch_state();
         let measurements = async {
@@ -140,7 +143,7 @@ impl Meter<'_> {
                 if let Some(measurement) = measurement.filter(|loaded| !loaded.is_acceptable()) {
                     self.context.probes.add_measurement(measurement);
                 }
-                offset *= 2;
+                offset *= 3;
             }
         };
         tokio::select! {
@@ -152,28 +155,29 @@ impl Meter<'_> {
 
     /// Returns `None` if the node is cut off or was paused, which is a matter of liveness.
     async fn measure_resources(&self, is_loaded: bool) -> Option<Measurement> {
-        let (links, cpu, disk) =
-            tokio::join!(biased; self.measure_links(), self.measure_cpu(), self.measure_disk());
+        let (links, cpu, disk) = tokio::join!(biased; self.measure_links(is_loaded), self.measure_cpu(), self.measure_disk());
         let mut measurement = links.filter(|_| disk < PROBE_TIMEOUT)?;
         (measurement[Resource::Cpu], measurement[Resource::Disk]) = (cpu, disk);
         let divisor = if is_loaded { LOAD_ALLOWANCE } else { 1 };
         Some(Measurement(measurement.0.map(|duration| duration / divisor)))
     }
 
-    /// Takes the best of the links to up to three nodes, so that a slow peer does not count.
-    async fn measure_links(&self) -> Option<Measurement> {
+    /// Replaces a bad result by the better of two more, so that no stall or slow peer counts.
+    async fn measure_links(&self, is_loaded: bool) -> Option<Measurement> {
         let context = self.context;
         let roster = context.replica.get_state().get_roster(context.group).clone();
         let own_index = roster.nodes.iter().position(|node| node.name == context.name);
-        let mut nodes = rank_nodes_from(&roster, own_index.unwrap_or(0));
+        let mut nodes = Vec::from_iter(&roster.nodes);
+        nodes.rotate_left(own_index?);
         nodes.retain(|node| node.name != context.name && node.is_usable());
         let mut links = (nodes.iter().cycle())
-            .map(|node| self.measure_link(create_peer(context.group, &node.address)));
-        let mut results = join_all(links.next()).await;
-        if !results.iter().flatten().any(Measurement::is_acceptable) {
-            results.extend(join_all(Vec::from_iter(links.take(nodes.len().min(2)))).await);
-            results.iter().skip(1).flatten().next()?;
+            .map(|node| self.measure_link(create_peer(context.group, &node.address), is_loaded));
+        if let Ok(Some(result)) = timeout(TOLERATED_STALL, links.next()?).await
+            && result.is_acceptable()
+        {
+            return Some(result);
         }
+        let results = join_all(Vec::from_iter(links.take(nodes.len().min(2)))).await;
         let rank_result = |result: &Measurement| {
             (
                 !result.is_acceptable(),
@@ -184,27 +188,30 @@ impl Meter<'_> {
     }
 
     /// Returns `None` if `peer` does not answer within `PROBE_TIMEOUT`, or a connection fails.
-    async fn measure_link(&self, peer: Peer) -> Option<Measurement> {
+    async fn measure_link(&self, peer: Peer, is_loaded: bool) -> Option<Measurement> {
         let call_echo = |attachments| {
             self.context.client.call_with_attachments(&peer, &Echo, attachments, PROBE_TIMEOUT)
         };
-        let (start_time, mut count) = (Instant::now(), 1);
+        let (mut result, start_time) = (Measurement::default(), Instant::now());
         call_echo(Vec::new()).await.ok()?;
+        let first_round_trip = start_time.elapsed();
+        let transfer = call_echo(vec![Bytes::from_static(&PAYLOAD)]);
+        timeout(MEASUREMENT_TIMEOUT, transfer).await.ok().transpose().ok()?;
+        result[Resource::LinkRate] = start_time.elapsed().saturating_sub(2 * first_round_trip);
+        // A late epoch must not wait for the round trips if the link is already known to be slow.
+        let is_conclusive = is_loaded
+            && start_time.elapsed()
+                > 2 * LOAD_ALLOWANCE * Resource::LinkRate.get_acceptable_duration();
+        let (start_time, mut count) = (Instant::now(), 1);
         while count < ROUND_TRIP_COUNT
+            && !is_conclusive
             && let Ok(response) =
                 timeout_at(start_time + MEASUREMENT_TIMEOUT, call_echo(Vec::new())).await
         {
             response.ok()?;
             count += 1;
         }
-        let mut result = Measurement::default();
-        result[Resource::LinkDelay] = start_time.elapsed() / count;
-        if result.is_acceptable() {
-            let (start_time, call) =
-                (Instant::now(), call_echo(vec![Bytes::from_static(&PAYLOAD)]));
-            timeout(MEASUREMENT_TIMEOUT, call).await.ok().transpose().ok()?;
-            result[Resource::LinkRate] = start_time.elapsed();
-        }
+        result[Resource::LinkDelay] = (first_round_trip + start_time.elapsed()) / count;
         Some(result)
     }
 

@@ -7,9 +7,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{EpochState, GroupState, LocalVote, Planner};
+use super::{EpochState, GroupState, Planner};
 use crate::config::Timing;
-use crate::ledger::{AbortReason, find_failure_votes};
+use crate::ledger::find_failure_votes;
 use crate::{Epoch, GroupId};
 
 /// The epochs that have all three seals and no manifest, each with the Unix milliseconds at which
@@ -25,16 +25,6 @@ fn get_slot_count(timing: &Timing) -> u64 {
 /// Returns 7.5 s by default, which bounds the queue and leaves an admitted epoch about 12 s.
 fn get_max_wait_millis(timing: &Timing) -> u64 {
     timing.vote_deadline_ms / 8 * 3
-}
-
-impl GroupState {
-    /// Returns whether the last final epoch, or an open one, was shed.
-    pub fn is_overloaded(&self) -> bool {
-        let last = self.get_final_epochs().values().next_back();
-        let abort = Some(LocalVote::Abort(AbortReason::Overload));
-        last.is_some_and(|last| last.entry.get_failure_reason() == Some(AbortReason::Overload))
-            || self.get_open_epochs().values().any(|open| open.vote == abort)
-    }
 }
 
 impl Planner<'_> {

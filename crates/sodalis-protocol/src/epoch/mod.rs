@@ -29,7 +29,7 @@ pub mod version1;
 pub use abbreviation::AbbreviatedRecord;
 pub use admission::EvaluationQueue;
 pub use node_speed::{Measurement, NodeObservation, SpeedHistory};
-pub use placement::{Placement, rank_nodes_from};
+pub use placement::Placement;
 pub use planner::Planner;
 pub use record::{LocalVote, Record, UnsignedEntry};
 pub use roster::{MAX_NODE_COUNT, NodeWeights, Resource, Roster, RosterNode};

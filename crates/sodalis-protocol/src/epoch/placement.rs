@@ -94,11 +94,3 @@ fn hash_shard_and_name(shard: usize, name: &Name) -> u64 {
         (hash ^ u64::from(byte)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
     })
 }
-
-/// Returns the live nodes in cyclic order from `first_index`, then the others.
-pub fn rank_nodes_from(roster: &Roster, first_index: usize) -> Vec<&RosterNode> {
-    let (before, after) = roster.nodes.split_at(first_index);
-    let mut nodes: Vec<_> = after.iter().chain(before).collect();
-    nodes.sort_by_key(|node| !node.is_live());
-    nodes
-}

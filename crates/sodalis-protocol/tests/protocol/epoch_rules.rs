@@ -102,7 +102,7 @@ fn outage_of_one_group_does_not_count_as_overload() {
         }
         assert_eq!(list_failure_reasons(&groups[0]), [Some(AbortReason::Timeout)]);
         assert_eq!(list_evaluated_indexes(&mut groups, 27_000), [1]);
-        assert!(!groups[0].state.is_overloaded());
+        assert!(groups[0].state.get_open_epochs().values().all(|open| open.vote.is_none()));
     }
 }
 

@@ -53,6 +53,8 @@ impl Capacity {
 pub(super) struct Queues {
     /// By [`Direction`].
     links: [Instant; 2],
+    /// The rates in Mbit/s from which `links` was computed.
+    link_rates: [f64; 2],
     control_thread: Instant,
     cores: Vec<Instant>,
     pub scheduler_times: SchedulerTimes,
@@ -62,6 +64,7 @@ impl Default for Queues {
     fn default() -> Self {
         Self {
             links: [Instant::now(); 2],
+            link_rates: [0.0; 2],
             control_thread: Instant::now(),
             cores: Vec::new(),
             scheduler_times: SchedulerTimes::default(),
@@ -103,7 +106,11 @@ impl Machine {
         };
         let compute_duration = |byte_count: f64| Duration::from_secs_f64(byte_count * 8e-6 / rate);
         let duration = compute_duration(byte_count as f64);
-        let end_time = append_work(&mut self.queues.lock().links[direction as usize], duration);
+        let Queues { links, link_rates, .. } = &mut *self.queues.lock();
+        let (link, now) = (&mut links[direction as usize], Instant::now());
+        let previous_rate = std::mem::replace(&mut link_rates[direction as usize], rate);
+        *link = now + (*link - now).mul_f64(previous_rate / rate);
+        let end_time = append_work(link, duration);
         let buffer_duration = BUFFER_DURATION.max(compute_duration(MIN_BUFFER_BYTES));
         if is_small { end_time.min(Instant::now() + buffer_duration + duration) } else { end_time }
     }
