@@ -138,6 +138,9 @@ pub const IDLE_PROBE_INTERVAL: Duration = from_millis(2_000);
 pub const LEARNER_PROBE_INTERVAL: Duration = from_millis(4_000);
 /// A node whose response to a probe is this late counts as dead.
 pub const PROBE_TIMEOUT: Duration = from_millis(600);
+/// Replaces it for the first node that is this late while an epoch is late too.
+pub const LATE_PROBE_TIMEOUT: Duration = from_millis(300);
+assert_increasing!(TOLERATED_STALL, LATE_PROBE_TIMEOUT, PROBE_TIMEOUT);
 /// Replaces it for a new leader's predecessor, which has been silent for `ELECTION_TIMEOUT`.
 pub const PREDECESSOR_PROBE_TIMEOUT: Duration = from_millis(60);
 /// A node's measurement of one resource counts as taking at most this long.

@@ -40,7 +40,6 @@ pub async fn lead_group(
                 _ = status.wait_for(|status| !status.is_leader) => {}
                 () = send_statement_sets(&context, statement_set.subscribe()) => {}
                 () = adopt_stored_entries(&context) => {}
-                () = hand_over_while_slow(&context) => {}
                 () = propose_records(&context, &store, &statement_set, &clock_limit, &last_timeline) => {}
             }
         }
@@ -48,22 +47,12 @@ pub async fn lead_group(
     tokio::join!(biased; leaderships, clock_limit.poll_other_groups(&context));
 }
 
-/// Transfers the leadership to a voter that is not demoted, whenever this node is.
-async fn hand_over_while_slow(context: &NodeContext) {
-    let mut states = context.replica.watch_state();
-    loop {
-        if let Some(resource) = context.find_slow_resource() {
-            let roster = states.borrow_and_update().get_roster(context.group).clone();
-            let is_eligible =
-                |name: &Name| roster.find_node(name).is_some_and(RosterNode::is_usable);
-            if context.replica.transfer_leadership(is_eligible).await {
-                tracing::warn!(%resource, "this node is slow; transferring the leadership");
-            }
-            sleep(IDLE_TICK).await;
-        } else if states.changed().await.is_err() {
-            return;
-        }
-    }
+/// Returns whether `roster` demotes this node, and another voter has been asked to take over.
+/// `roster` need not be committed, which takes long on a slow link.
+async fn hand_over_if_slow(context: &NodeContext, roster: &Roster) -> bool {
+    let is_eligible = |name: &Name| roster.find_node(name).is_some_and(RosterNode::is_usable);
+    roster.find_node(&context.name).is_some_and(|own| own.slow_resource.is_some())
+        && context.replica.transfer_leadership(is_eligible).await
 }
 
 async fn propose_records(
@@ -80,6 +69,7 @@ async fn propose_records(
     let mut last_error = None;
     let mut recorder = TimelineRecorder::default();
     last_timeline.send_replace(None);
+    let mut next_handover_time = elected_at;
     let mut queue = EvaluationQueue::new();
     loop {
         let state = states.borrow_and_update().clone();
@@ -113,6 +103,16 @@ async fn propose_records(
             roster
                 .iter()
                 .for_each(|roster| log_node_changes(state.get_roster(context.group), roster));
+            if Instant::now() >= next_handover_time
+                && hand_over_if_slow(
+                    context,
+                    roster.as_ref().unwrap_or(state.get_roster(context.group)),
+                )
+                .await
+            {
+                tracing::warn!("this node is slow; transferring the leadership");
+                next_handover_time = Instant::now() + IDLE_TICK;
+            }
             records.extend(roster.map(|roster| Record::SetRoster { group: context.group, roster }));
             records.extend(plan_compaction(context, &state, &status));
             let planner = Planner {

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -13,8 +14,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_consensus::{GroupNode, ReplicaStatus};
 use sodalis_net::timeouts::{
-    IDLE_PROBE_INTERVAL, LEARNER_PROBE_INTERVAL, PREDECESSOR_PROBE_TIMEOUT, PROBE_INTERVAL,
-    PROBE_TIMEOUT,
+    IDLE_PROBE_INTERVAL, LATE_PROBE_TIMEOUT, LEARNER_PROBE_INTERVAL, PREDECESSOR_PROBE_TIMEOUT,
+    PROBE_INTERVAL, PROBE_TIMEOUT,
 };
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::epoch::{Measurement, NodeObservation, SpeedHistory};
@@ -62,6 +63,8 @@ pub struct Probes {
     observations: Mutex<BTreeMap<Name, Observation>>,
     /// Signals a change of any node's liveness or speed.
     pub observation_change: Notify,
+    /// Whether the epoch in progress has taken longer than usual, until a probe times out early.
+    pub is_epoch_late: AtomicBool,
     pub own_speed: watch::Sender<SpeedHistory>,
 }
 
@@ -106,6 +109,15 @@ impl Probes {
     /// Returns the epoch before which a majority of the voters has stored every entry.
     pub fn compute_majority_stored_epoch(&self, status: &ReplicaStatus) -> Option<Epoch> {
         self.compute_majority_value(status, |response, _| response.next_stored_epoch)
+    }
+
+    /// A slow node's report must cross its own link. So a leader gives up on one node sooner while an
+    /// epoch is late, but not on several, which would turn an overload into an outage.
+    async fn wait_for_early_timeout(&self, delay: Duration) {
+        sleep(delay + LATE_PROBE_TIMEOUT).await;
+        if !self.is_epoch_late.swap(false, Ordering::Relaxed) {
+            std::future::pending().await
+        }
     }
 
     fn record_response(&self, name: &Name, response: Option<ProbeResponse>) {
@@ -233,7 +245,14 @@ async fn probe_node(
             Some(create_response(context, Probe { delay }).await)
         } else {
             let send_probe = async |delay| {
-                context.client.call_rpc(&peer, &Probe { delay }, delay + timeout).await
+                let (probe, is_leader) = (Probe { delay }, context.replica.get_status().is_leader);
+                tokio::select! {
+                    biased;
+                    response = context.client.call_rpc(&peer, &probe, delay + timeout) => response,
+                    () = context.probes.wait_for_early_timeout(delay), if is_leader => {
+                        Err(CallError::from_unavailability("the probe is late"))
+                    }
+                }
             };
             match send_probe(delay).await {
                 // One reset on a lossy link must not move shards. A crashed node refuses at once.

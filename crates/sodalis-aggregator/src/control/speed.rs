@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::hint::black_box;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -99,6 +100,7 @@ async fn measure_each_epoch(meter: &Meter<'_>, timing: Timing) {
         let end_time = close_time + 2 * lead;
         let late_measurements = meter.measure_while_late(epoch, close_time, late_offset);
         let _ = timeout_at(end_time, late_measurements).await;
+        meter.context.probes.is_epoch_late.store(false, Ordering::Relaxed);
         epoch_durations.push_front(close_time.elapsed());
         epoch_durations.truncate(RECENT_EPOCH_COUNT);
     }
@@ -136,14 +138,16 @@ impl Meter<'_> {
         let mut states = self.context.replica.watch_state();
         let measurements = async {
             let mut offset = late_offset.max(MIN_LATE_OFFSET);
+            sleep_until(close_time + offset).await;
+            self.context.probes.is_epoch_late.store(true, Ordering::Relaxed);
             loop {
-                sleep_until(close_time + offset).await;
                 let measurement = self.measure_resources(true).await;
                 // A value under load can demote a node, but is too inexact for a weight.
                 if let Some(measurement) = measurement.filter(|loaded| !loaded.is_acceptable()) {
                     self.context.probes.add_measurement(measurement);
                 }
                 offset *= 3;
+                sleep_until(close_time + offset).await;
             }
         };
         tokio::select! {
