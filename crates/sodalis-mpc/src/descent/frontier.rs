@@ -35,9 +35,22 @@ pub(super) fn select_bits(vectors: &[SecretBits], positions: &[usize]) -> Vec<Se
     vectors.iter().map(|vector| vector.map_components(positions.len(), gather)).collect()
 }
 
+/// Returns the words at `positions` of each member's vector.
+pub(super) fn select_words(vectors: &[SecretBits], positions: &[usize]) -> Vec<SecretBits> {
+    let gather = |words: &[u64], output: &mut [u64]| {
+        output.iter_mut().zip(positions).for_each(|(word, &position)| *word = words[position]);
+    };
+    vectors.iter().map(|vector| vector.map_components(64 * positions.len(), gather)).collect()
+}
+
 impl Frontier {
     pub fn new(level: Level, nodes: Vec<Node>, votes: Vec<SecretBits>) -> Self {
         Self { level, nodes, votes, presence: Vec::new() }
+    }
+
+    /// Returns the source of the node at `position`, which must have one.
+    pub fn locate_source(&self, position: usize) -> usize {
+        self.nodes[position].source.expect("the node is or lies in a source")
     }
 
     /// Returns the frontier of the nodes at `positions`.

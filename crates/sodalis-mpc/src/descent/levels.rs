@@ -6,9 +6,9 @@ use sodalis_sketch::{
     Attributes, FamilyLayout, Lookup, Measure, Prefix, RowField, list_upper_bands,
 };
 
-use super::frontier::{Frontier, Node};
+use super::frontier::{Frontier, Node, select_words};
 use super::root::OpenedRoot;
-use super::sources::{AttributeSet, OpenedSource, SourceQuery};
+use super::sources::{ALL_BITS, AttributeVotes, OpenedSource, ROW_COUNT_BITS, SourceQuery};
 use super::{Descent, Member};
 use crate::{Backend, Kernel, MpcError, SecretBits};
 
@@ -52,18 +52,9 @@ impl<B: Backend> Descent<'_, B> {
             });
         }
         frontier.presence = self.read_field(layout, &frontier, RowField::Presence);
-        let mut bands = list_upper_bands(self.contributor_count, min_reporters).collect();
-        if frontier.nodes.len() > layout.row_capacity.min(layout.max_expanded_prefixes) {
-            frontier = self
-                .narrow_sources(layout, frontier, std::mem::take(&mut bands), &mut sources)
-                .await?;
-        }
-        if !frontier.nodes.is_empty() {
-            let rows = self.read_field(layout, &frontier, RowField::Attributes);
-            let query = SourceQuery::new(bands, AttributeSet::All, &rows);
-            frontier =
-                self.open_attributes_and_hosts(layout, frontier, &query, &mut sources).await?;
-        }
+        let (frontier, query) = self.narrow_sources(layout, frontier, &mut sources).await?;
+        let frontier =
+            self.open_attributes_and_hosts(layout, frontier, query, &mut sources).await?;
 
         let findings = &mut self.findings;
         findings.sources = sources.iter().map(OpenedSource::to_source).collect();
@@ -75,72 +66,94 @@ impl<B: Backend> Descent<'_, B> {
         Ok(())
     }
 
-    /// Opens the cheapest values of many sources, and returns those whose rows are worth reading.
+    /// Returns the sources whose children are read, and what remains to be opened for them.
+    ///
+    /// A few sources are opened in one step. Of many, the cheapest values are opened first, and select
+    /// the others.
     async fn narrow_sources(
         &mut self,
         layout: &FamilyLayout,
-        frontier: Frontier,
-        bands: Vec<usize>,
+        mut frontier: Frontier,
         sources: &mut [OpenedSource],
-    ) -> Result<Frontier, MpcError> {
-        // No member has a row for every node. If fewer than `min_reporters` have one, which the
-        // lowest packet level shows, every other attribute and child would open as zero.
-        let query = SourceQuery::new(bands, AttributeSet::RowCount, &[]);
-        query.open_answers(self.backend, &frontier, self.min_reporters, sources).await?;
-        let has_rows = |&position: &usize| get_packet_level(sources, frontier.nodes[position]) > 0;
-        let mut frontier =
-            frontier.select_nodes(&Vec::from_iter((0..frontier.nodes.len()).filter(has_rows)));
-        frontier.apply_presence(self.backend).await?;
-        if frontier.nodes.len() > layout.max_expanded_prefixes {
-            let rows = self.read_field(layout, &frontier, RowField::Attributes);
-            let query = SourceQuery::new(Vec::new(), AttributeSet::Packets, &rows);
-            query.open_answers(self.backend, &frontier, self.min_reporters, sources).await?;
+    ) -> Result<(Frontier, SourceQuery), MpcError> {
+        let (min_reporters, max_node_count) = (self.min_reporters, layout.max_expanded_prefixes);
+        let mut bands = list_upper_bands(self.contributor_count, min_reporters).collect();
+        let mut create_query = |frontier: &_, rows: &[_], bits| {
+            SourceQuery::new(AttributeVotes::new(frontier, rows, bits), std::mem::take(&mut bands))
+        };
+        if frontier.nodes.len() > layout.row_capacity.min(max_node_count) {
+            // No member has a row for every node. If fewer than `min_reporters` have one, which the
+            // lowest packet level shows, every other attribute and child would open as zero.
+            create_query(&frontier, &[], ROW_COUNT_BITS)
+                .open_answers(self.backend, min_reporters, sources)
+                .await?;
+            let has_rows =
+                |&position: &usize| get_packet_level(sources, frontier.nodes[position]) > 0;
+            frontier =
+                frontier.select_nodes(&Vec::from_iter((0..frontier.nodes.len()).filter(has_rows)));
+            frontier.apply_presence(self.backend).await?;
         }
-        Ok(self.truncate_frontier(layout, frontier, sources))
+        let mut rows = self.read_field(layout, &frontier, RowField::Attributes);
+        if frontier.nodes.len() << layout.child_bits <= max_node_count {
+            // The next level cannot be truncated, so it does not need the packet levels.
+            let query = create_query(&frontier, &rows, ALL_BITS);
+            return Ok((frontier, query));
+        }
+        let mut bits = 0..Attributes::KIND_BITS.end;
+        if frontier.nodes.len() > max_node_count {
+            bits.start = Measure::Packets.get_bits().end;
+            create_query(&frontier, &rows, 0..bits.start)
+                .open_answers(self.backend, min_reporters, sources)
+                .await?;
+            let positions = self.select_heaviest(layout, &frontier, sources);
+            (frontier, rows) = (frontier.select_nodes(&positions), select_words(&rows, &positions));
+        }
+        create_query(&frontier, &rows, bits)
+            .open_answers(self.backend, min_reporters, sources)
+            .await?;
+        let attributes = AttributeVotes::list_details(&frontier, &rows, sources);
+        Ok((frontier, SourceQuery { attributes, bands: Vec::new() }))
     }
 
-    /// Records the answers to `query` in `sources`, and returns the released hosts. Both take the same
-    /// rounds, unless the next level may be truncated, which needs the packet levels.
+    /// Records the answers to `query` in `sources`, and returns the released hosts. In a session, both
+    /// take the same rounds.
     async fn open_attributes_and_hosts(
         &mut self,
         layout: &FamilyLayout,
         frontier: Frontier,
-        query: &SourceQuery,
+        query: SourceQuery,
         sources: &mut [OpenedSource],
     ) -> Result<Frontier, MpcError> {
         let Self { shard, min_reporters, manifest_hash, contributor_count, .. } = *self;
-        let is_independent =
-            frontier.nodes.len() << layout.child_bits <= layout.max_expanded_prefixes;
-        if let Some(session) = self.backend.as_session().filter(|_| is_independent) {
-            let (members, findings) =
-                (std::mem::take(&mut self.members), std::mem::take(&mut self.findings));
-            let frontier = &frontier;
-            let open_hosts = |mut branch| async move {
-                let backend = &mut branch;
-                let mut descent = Descent {
-                    backend,
-                    shard,
-                    min_reporters,
-                    manifest_hash,
-                    contributor_count,
-                    members,
-                    findings,
-                };
-                Ok((
-                    descent.open_hosts(layout, frontier.copy_nodes(), &[]).await?,
-                    descent.findings,
-                ))
-            };
-            let open_answers = |mut branch| async move {
-                query.open_answers(&mut branch, frontier, min_reporters, sources).await
-            };
-            let hosts;
-            ((hosts, self.findings), ()) =
-                session.finish_in_branches(open_hosts, open_answers).await?;
-            return Ok(hosts);
+        if frontier.nodes.is_empty() {
+            return Ok(frontier);
         }
-        query.open_answers(self.backend, &frontier, min_reporters, sources).await?;
-        self.open_hosts(layout, frontier, sources).await
+        let Some(session) = self.backend.as_session() else {
+            query.open_answers(self.backend, min_reporters, sources).await?;
+            return self.open_hosts(layout, frontier, sources).await;
+        };
+        let (members, findings) =
+            (std::mem::take(&mut self.members), std::mem::take(&mut self.findings));
+        let known_sources = sources.to_vec();
+        let open_hosts = |mut branch| async move {
+            let backend = &mut branch;
+            let mut descent = Descent {
+                backend,
+                shard,
+                min_reporters,
+                manifest_hash,
+                contributor_count,
+                members,
+                findings,
+            };
+            Ok((descent.open_hosts(layout, frontier, &known_sources).await?, descent.findings))
+        };
+        let open_answers = |mut branch| async move {
+            query.open_answers(&mut branch, min_reporters, sources).await
+        };
+        let ((hosts, findings), ()) = session.finish_in_branches(open_hosts, open_answers).await?;
+        self.findings = findings;
+        Ok(hosts)
     }
 
     /// Returns a frontier that is empty or consists of hosts.
@@ -160,7 +173,7 @@ impl<B: Backend> Descent<'_, B> {
     async fn expand_frontier(
         &mut self,
         layout: &FamilyLayout,
-        frontier: Frontier,
+        mut frontier: Frontier,
         sources: &[OpenedSource],
     ) -> Result<Frontier, MpcError> {
         let level = frontier.level;
@@ -168,21 +181,20 @@ impl<B: Backend> Descent<'_, B> {
             let to_network = |node: &Node| Prefix { level, index: node.index }.to_network();
             self.findings.intermediate_prefixes.extend(frontier.nodes.iter().map(to_network));
         }
-        let frontier = self.truncate_frontier(layout, frontier, sources);
+        if frontier.nodes.len() > layout.max_expanded_prefixes {
+            frontier = frontier.select_nodes(&self.select_heaviest(layout, &frontier, sources));
+        }
         self.open_children(layout, frontier).await
     }
 
-    /// Keeps the `max_expanded_prefixes` nodes of the highest packet level, with ties broken by the
-    /// keyed hash.
-    fn truncate_frontier(
+    /// Marks the findings as truncated. Returns the positions of the `max_expanded_prefixes` nodes of the
+    /// highest packet level, with ties broken by the keyed hash.
+    fn select_heaviest(
         &mut self,
         layout: &FamilyLayout,
-        frontier: Frontier,
+        frontier: &Frontier,
         sources: &[OpenedSource],
-    ) -> Frontier {
-        if frontier.nodes.len() <= layout.max_expanded_prefixes {
-            return frontier;
-        }
+    ) -> Vec<usize> {
         let get_rank = |(position, &node): (usize, &Node)| {
             let key = layout.hash_prefix(Prefix { level: frontier.level, index: node.index });
             (Reverse(get_packet_level(sources, node)), key, position)
@@ -192,7 +204,7 @@ impl<B: Backend> Descent<'_, B> {
         let mut positions: Vec<usize> = heaviest.iter().map(|rank| rank.2).collect();
         positions.sort_unstable();
         self.findings.truncated = true;
-        frontier.select_nodes(&positions)
+        positions
     }
 
     /// Returns each member's `field` of the nodes of `frontier`.

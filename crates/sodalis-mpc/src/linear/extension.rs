@@ -107,9 +107,9 @@ pub(super) fn sum_weighted_words<'a, I: InstructionSet>(
             let mut sums = vec![[ProductSum::new(); 2]; lanes[0].as_packed::<I>().len()];
             for (row, weight) in rows.zip(row_weights) {
                 for (sums, &words) in sums.iter_mut().zip(row.as_packed::<I>()) {
-                    for power in 0..2 {
-                        let factor = broadcast_lane::<I>([weight.0[power]; 2]);
-                        sums[power] = sums[power].add_product(isa, words, factor);
+                    for (sum, coefficient) in sums.iter_mut().zip(weight.0) {
+                        let factor = broadcast_lane::<I>([coefficient; 2]);
+                        *sum = sum.add_product(isa, words, factor);
                     }
                 }
             }

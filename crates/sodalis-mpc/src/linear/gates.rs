@@ -5,13 +5,30 @@ use sodalis_sketch::SecretBuffer;
 
 use super::field::{WordRow, multiply_rows};
 use super::shares::{SharedWords, add_block_sums};
-use crate::kernel::{FieldInstructions, Kernel, dispatch};
+use crate::kernel::{FieldInstructions, InstructionSet, Kernel, dispatch};
 
 /// The elementwise sum of the products of `pairs`.
 pub(crate) struct Term {
     pub pairs: Vec<[SharedWords; 2]>,
     /// The outputs to which it is added.
     pub output_indices: Vec<usize>,
+}
+
+impl Term {
+    /// Returns one row of the sum at `sum_index` in [`WordLayer::sum_local_products`].
+    #[inline(always)]
+    fn sum_products<I: InstructionSet>(&self, isa: I, sum_index: usize, row: usize) -> WordRow {
+        let mut sum = WordRow::ZERO;
+        for [x, y] in &self.pairs {
+            let x = [&x.get_component(0)[row], &x.get_component(1)[row]];
+            let y = [&y.get_component(0)[row], &y.get_component(1)[row]];
+            sum ^= &match sum_index {
+                0 | 1 => multiply_rows(isa, x[sum_index], y[sum_index]),
+                _ => multiply_rows(isa, &(*x[0] ^ x[1]), &(*y[0] ^ y[1])),
+            };
+        }
+        sum
+    }
 }
 
 /// The gates of one chunk in one round. All factors have the same number of rows.
@@ -76,28 +93,43 @@ impl WordLayer {
     pub fn sum_local_products(&self, kernel: Kernel) -> [SecretBuffer<WordRow>; 3] {
         let row_count = self.count_factor_rows();
         assert!(row_count.is_multiple_of(self.block_length), "an output has a partial row");
+        // With many outputs, tabulating the sums of all subsets of a few terms saves additions.
+        let group_length = if self.output_count < 64 { 1 } else { 6 };
+        let groups = self.terms.chunks(group_length);
+        let mut subsets = vec![0u8; groups.len() * self.output_count];
+        for (index, term) in self.terms.iter().enumerate() {
+            let subsets = &mut subsets[index / group_length * self.output_count..];
+            let bit = 1 << (index % group_length);
+            term.output_indices.iter().for_each(|&output| subsets[output] |= bit);
+        }
+        let mut table = SecretBuffer::<WordRow>::new_zeroed(1 << group_length);
         std::array::from_fn(|sum_index| {
             let mut buffer = SecretBuffer::new_zeroed(self.count_output_rows());
-            let sums = &mut *buffer;
-            dispatch!(kernel, |isa| isa.run(
-                #[inline(always)]
-                || for row in 0..row_count {
-                    for term in &self.terms {
-                        let mut sum = WordRow::ZERO;
-                        for [x, y] in &term.pairs {
-                            let x = [&x.get_component(0)[row], &x.get_component(1)[row]];
-                            let y = [&y.get_component(0)[row], &y.get_component(1)[row]];
-                            sum ^= &match sum_index {
-                                0 | 1 => multiply_rows(isa, x[sum_index], y[sum_index]),
-                                _ => multiply_rows(isa, &(*x[0] ^ x[1]), &(*y[0] ^ y[1])),
-                            };
+            let (sums, table) = (&mut *buffer, &mut *table);
+            for (terms, subsets) in groups.clone().zip(subsets.chunks(self.output_count)) {
+                dispatch!(kernel, |isa| isa.run(
+                    #[inline(always)]
+                    || for row in 0..row_count {
+                        for (index, term) in terms.iter().enumerate() {
+                            let sum = term.sum_products(isa, sum_index, row);
+                            for subset in 0..1 << index {
+                                table[(1 << index) + subset] = sum ^ &table[subset];
+                            }
                         }
-                        for output in &term.output_indices {
-                            add_block_sums(sums, output * row_count + row, &sum, self.block_length);
+                        for (output, &subset) in subsets.iter().enumerate() {
+                            if subset != 0 {
+                                let sum = &table[usize::from(subset)];
+                                add_block_sums(
+                                    sums,
+                                    output * row_count + row,
+                                    sum,
+                                    self.block_length,
+                                );
+                            }
                         }
                     }
-                }
-            ));
+                ));
+            }
             buffer
         })
     }

@@ -162,8 +162,9 @@ fn level_with_more_checks_than_fit_in_a_message_equals_the_oracle() {
     // 2,106 prefixes have 539,136 children.
     for (member, report) in reports.iter_mut().enumerate() {
         for index in member / 2 * 26..(member / 2 + 1) * 26 {
-            let slash_32 =
-                0x2a00_0000 + (index << 8) + if index % 26 == 0 { 255 } else { member % 2 };
+            let slash_32 = 0x2a00_0000
+                + (index << 8)
+                + if index.is_multiple_of(26) { 255 } else { member % 2 };
             report.add_host(
                 std::net::Ipv6Addr::from_bits((slash_32 as u128) << 96).into(),
                 1,

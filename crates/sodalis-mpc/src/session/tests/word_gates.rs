@@ -181,7 +181,7 @@ fn checks_are_nonzero_exactly_from_the_threshold_on() {
         for block_length in [1, 32] {
             // Most cells are just below the threshold, and every 45th has some count up to 12.
             let count_votes =
-                |cell: usize| if cell % 45 == 0 { cell / 45 % 13 } else { threshold - 1 };
+                |cell: usize| if cell.is_multiple_of(45) { cell / 45 % 13 } else { threshold - 1 };
             let votes = SharedVectors::draw_votes(12, 33, count_votes);
             let blocks = run_sessions(async |party, mut session| {
                 let checks =
