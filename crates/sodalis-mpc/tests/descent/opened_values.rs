@@ -78,17 +78,32 @@ fn transcript_can_be_simulated_from_the_findings() {
 
 #[test]
 fn vote_for_a_level_without_the_lower_ones_opens_no_gap() {
-    let consortium = Consortium::new(&LayoutParameters::new_minimal(), 3, 0);
-    let valid_code = Attributes::default().with_measure(Measure::Packets, 1_000_000);
-    let highest_bit = Attributes::from_bits(1 << valid_code.to_bits().ilog2());
-    let [valid_record, gapped_record] = [valid_code, highest_bit].map(|third_vote| {
-        let mut reports = vec![Report::default(); 5];
-        for (report, attributes) in reports.iter_mut().zip([valid_code, valid_code, third_vote]) {
-            report.add_host(get_ipv4_host(7, 7), 1, attributes);
+    // The attributes are opened in one, two and three steps.
+    for max_expanded_prefixes in [256, 16, 2] {
+        let parameters =
+            LayoutParameters { max_expanded_prefixes, ..LayoutParameters::new_minimal() };
+        let consortium = Consortium::new(&parameters, 3, 0);
+        for measure in Measure::ALL {
+            let valid_code = Attributes::default().with_measure(measure, u64::MAX);
+            let gap = 1 << (measure.get_bits().end - 2);
+            let gapped_code = Attributes::from_bits(valid_code.to_bits() ^ gap);
+            let [valid_record, gapped_record] = [valid_code, gapped_code].map(|third_vote| {
+                let mut reports = vec![Report::default(); 5];
+                for (report, attributes) in
+                    reports.iter_mut().zip([valid_code, valid_code, third_vote])
+                {
+                    (0..12).for_each(|offset| {
+                        report.add_host(get_ipv4_host(offset, 7), 1, attributes)
+                    });
+                }
+                record_merge(&consortium, &reports)
+            });
+            assert_eq!(
+                gapped_record, valid_record,
+                "max_expanded_prefixes={max_expanded_prefixes}"
+            );
         }
-        record_merge(&consortium, &reports)
-    });
-    assert_eq!(gapped_record, valid_record);
+    }
 }
 
 #[test]

@@ -67,6 +67,11 @@ fn start_session<C: Channel>(channel: C, party: PartyIndex) -> Session<C> {
     Session::start_on_channel(channel, party, &CONTEXT).unwrap()
 }
 
+fn start_with_fixed_keys<C: Channel>(channel: C, party: PartyIndex, right_byte: u8) -> Session<C> {
+    let keys = [9, right_byte].map(|byte| Key::copy_from(&[byte; 32]));
+    Session::start_with_keys(channel, party, &CONTEXT, keys).unwrap()
+}
+
 fn read_vectors<'a>(vectors: &'a [&'a SecretBits]) -> impl Fn(InputRange, &mut [u64]) + Sync {
     |range, words| {
         let component = vectors[range.input_index].get_component(range.component_index);
@@ -305,14 +310,8 @@ fn coins_depend_on_the_key_that_a_party_lacks_and_differ_within_a_session() {
                 }
             };
             let right_byte = party.to_usize() as u8 + 3 * u8::from(varied_party == Some(party));
-            let keys = [9, right_byte].map(|byte| Key::copy_from(&[byte; 32]));
-            let mut session = Session::start_with_keys(
-                InterceptedChannel { inner, intercept },
-                party,
-                &CONTEXT,
-                keys,
-            )
-            .unwrap();
+            let mut session =
+                start_with_fixed_keys(InterceptedChannel { inner, intercept }, party, right_byte);
             session.prepare_cells(Some(3), 1).await.unwrap();
             session.open_if_zero(&[], &[]).await.unwrap();
             let coin = *session.coin.as_ref().unwrap().expose_bytes();
@@ -326,6 +325,38 @@ fn coins_depend_on_the_key_that_a_party_lacks_and_differ_within_a_session() {
         coins.extend(tossed.chunks(32).map(<[u8]>::to_vec));
     }
     assert_eq!(coins.len(), 4 * 2);
+}
+
+#[test]
+fn the_later_coin_assigns_the_slots() {
+    let [mut first, mut second] = [1, 2].map(|coin_byte| {
+        let [pads, ..] = run_parties(async |party, channel| {
+            let mut session = start_with_fixed_keys(channel, party, party.to_usize() as u8);
+            session.prepare_cells(Some(40), 1).await.unwrap();
+            session.coin = Some(Key::copy_from(&[coin_byte; 32]));
+            session.take_vote_pads(40, 64).unwrap().read_pads()
+        });
+        Vec::from_iter(pads.iter().map(|bits| bits.get_component(0)[0]))
+    });
+    assert_ne!(first, second);
+    first.sort_unstable();
+    second.sort_unstable();
+    assert_eq!(first, second);
+}
+
+#[test]
+fn branches_share_no_randomness_with_each_other_or_their_parent() {
+    let keys = run_sessions(async |_, mut session| {
+        async fn toss_coin(session: &mut Session<impl Channel>) -> Result<[u8; 32], MpcError> {
+            session.open_if_zero(&[], &[]).await?;
+            Ok(*session.coin.take().unwrap().expose_bytes())
+        }
+        let parent = toss_coin(&mut session).await?;
+        let run_branch = async |mut branch| toss_coin(&mut branch).await;
+        let (first, second) = session.finish_in_branches(run_branch, run_branch).await?;
+        Ok(BTreeSet::from([parent, first, second]))
+    });
+    assert_eq!(keys.len(), 3);
 }
 
 /// Opens a value under `condition` with fixed keys. Returns the sum of the key shares that party 0
@@ -345,14 +376,11 @@ fn open_under_condition(
                 view.1.extend_from_slice(&message[17..]);
             }
         };
-        let keys = [9, party.to_usize() as u8].map(|byte| Key::copy_from(&[byte; 32]));
-        let mut session = Session::start_with_keys(
+        let mut session = start_with_fixed_keys(
             InterceptedChannel { inner, intercept },
             party,
-            &CONTEXT,
-            keys,
-        )
-        .unwrap();
+            party.to_usize() as u8,
+        );
         session
             .open_if_zero(&[&condition.get_shares(party)[0]], &[&value.get_shares(party)[0]])
             .await
