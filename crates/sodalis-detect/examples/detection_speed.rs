@@ -10,7 +10,6 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::time::{Duration, Instant};
 
 use nix::sys::resource::{UsageWho, getrusage};
-use nix::time::ClockId;
 use rand::{Rng, SeedableRng};
 use sodalis_flow::FlowRecord;
 use sodalis_sketch::{
@@ -61,14 +60,6 @@ fn create_record(workload: &str, index: u64, rng: &mut SeededRng) -> FlowRecord 
         }
         _ => panic!("WORKLOAD is {workload:?}, expected one of: {WORKLOADS}"),
     }
-}
-
-fn measure_cpu_time<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
-    let get_cpu_time = || Duration::from(ClockId::CLOCK_PROCESS_CPUTIME_ID.now().expect("Linux"));
-    let start = get_cpu_time();
-    let output = work();
-    *total += get_cpu_time() - start;
-    output
 }
 
 /// Returns a digest of the votes, for comparing two versions of the detector.

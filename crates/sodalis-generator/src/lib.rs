@@ -8,6 +8,7 @@
 mod export;
 mod filler;
 mod findings;
+mod intent;
 mod member;
 mod pacing;
 mod random;
@@ -21,6 +22,7 @@ mod truth;
 
 pub use export::{DatagramSink, ExportStatistics, Exporter, FileSink, Format, UdpSink};
 pub use findings::{Activity, Detail, Difference, Findings, Flood, Source};
+pub use intent::{Intent, IntentTraffic, LabelledSource, SourceClass};
 pub use member::{AddressPlan, MAX_MEMBER_COUNT, get_member_name};
 pub use pacing::{Clock, EpochExport, Feed, Generator, LogicalClock, SystemClock};
 pub use record::FlowRecord;

@@ -1,5 +1,8 @@
 //! Stateless pseudorandomness, so that any part of the traffic can be computed on its own.
 
+use std::f64::consts::TAU;
+use std::ops::Range;
+
 /// A position in a tree of independent pseudorandom values. Not cryptographic.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Key(pub u64);
@@ -24,6 +27,30 @@ impl Key {
     #[inline]
     pub fn draw_bernoulli(self, probability: f64) -> bool {
         f64::from(self.0 as u32) < probability * (1u64 << 32) as f64
+    }
+
+    /// Returns a value in (0, 1].
+    fn draw_fraction(self) -> f64 {
+        ((self.0 >> 11) + 1) as f64 / (1u64 << 53) as f64
+    }
+
+    pub fn draw_log_uniform(self, range: Range<f64>) -> f64 {
+        range.start * (range.end / range.start).powf(self.draw_fraction())
+    }
+
+    /// Uses the normal approximation for a `mean` above 50.
+    pub fn draw_poisson(self, mean: f64) -> u32 {
+        let draw = |index| self.derive_key(index).draw_fraction();
+        if mean > 50.0 {
+            let normal = (-2.0 * draw(0).ln()).sqrt() * (TAU * draw(1)).cos();
+            return (mean + normal * mean.sqrt()).round() as u32;
+        }
+        let mut time = 0.0;
+        let arrivals = (0..).take_while(|&index| {
+            time -= draw(index).ln();
+            time < mean
+        });
+        arrivals.count() as u32
     }
 
     /// Maps `index` through a bijection of `0..bound`, by cycle walking.

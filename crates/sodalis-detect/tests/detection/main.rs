@@ -1,8 +1,13 @@
 //! The detection rules, through the public API.
 
+mod baselines;
 mod flood_rule;
+mod innocents;
+mod intent;
 mod memory_limit;
 mod parallelism;
+mod prober;
+mod probing;
 mod reference;
 mod scan_rule;
 mod scenario;

@@ -6,7 +6,7 @@ use rand::seq::SliceRandom;
 use sodalis_detect::{EpochReport, MemberSettings, Warning};
 use sodalis_flow::FlowRecord;
 use sodalis_protocol::DetectionSettings;
-use sodalis_sketch::Prefix;
+use sodalis_sketch::{Level, Prefix};
 
 use crate::traffic::*;
 
@@ -90,4 +90,34 @@ fn port_scan_keeps_its_ports_while_noise_is_dropped() {
     assert!(has_memory_warning(&output) && !output.report.activity.is_incomplete);
     let ports = output.report.activity.probed_ports.iter().map(|(port, _)| port.number);
     assert_eq!(ports.filter(|port| (1000..1100).contains(port)).count(), 100);
+}
+
+#[test]
+fn outbreak_in_random_order_loses_no_source() {
+    for (memory_limit_mib, source_count, stride, probe_count) in
+        [(16, 40_960, 2, 5), (1024, 1_100_000, 3, 11)]
+    {
+        let mut indices = Vec::from_iter(0..source_count * probe_count);
+        indices.shuffle(&mut SeededRng::seed_from_u64(1));
+        let resolver = create_probe(parse_address("20.0.0.1"), 1);
+        let mut records = indices.into_iter().map(|index: u32| {
+            let source =
+                Ipv4Addr::from_bits((32 << 24) + index / probe_count * stride * 256).into();
+            let destination = get_used_address(source, 128 + (index % 61) as u8, index as u8);
+            FlowRecord { sampling_interval: None, ..create_syn(source, destination, 23) }
+        });
+        let mut member = Member::with_memory_limit(memory_limit_mib);
+        member.add_records([resolver; 20]);
+        for percent in [92, 5] {
+            member.add_records(
+                records.by_ref().take((source_count * probe_count / 100 * percent) as usize),
+            );
+            member.prepare_close();
+        }
+        let output = member.run_epoch(records.chain([resolver; 20]));
+        assert!(has_memory_warning(&output) && output.evidence.noise_floors.is_empty());
+        let sources =
+            BTreeSet::from_iter(output.report.get_votes(Level::V4Slash24).map(|vote| vote.index));
+        assert_eq!(sources.len(), source_count as usize);
+    }
 }

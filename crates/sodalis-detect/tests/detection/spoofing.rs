@@ -121,3 +121,42 @@ fn outbreak_is_not_noise() {
         assert!(report.activity.spoofed_floods.is_empty());
     }
 }
+
+#[test]
+fn dense_scanners_that_recur_are_not_noise() {
+    const HOST_COUNT: u32 = 16_384;
+    for hosts_per_block in [32, 256, 1024] {
+        let mut member = Member::default();
+        let host_counts = (0..8).map(|epoch_index| {
+            let hosts = (0..HOST_COUNT)
+                .map(|index| Ipv4Addr::from_bits((45 << 24) + index * (65_536 / hosts_per_block)));
+            let report =
+                member.run_epoch(hosts.map(|host| create_probe(host.into(), epoch_index))).report;
+            list_votes(&report).iter().filter(|prefix| prefix.level.is_host()).count() as u32
+        });
+        assert_eq!(
+            Vec::from_iter(host_counts),
+            [[0; 4], [HOST_COUNT; 4]].concat(),
+            "hosts_per_block={hosts_per_block}"
+        );
+    }
+}
+
+#[test]
+fn slow_flood_from_a_small_range_is_no_scan_of_used_space() {
+    let (range, mut rng) = (parse_prefix("45.16.16.0/20"), SeededRng::seed_from_u64(1));
+    let mut member = Member::default();
+    for epoch_index in 0..30 {
+        let records = (0..4000).map(|index| {
+            let source = draw_address(range, &mut rng);
+            FlowRecord {
+                sampling_interval: None,
+                ..create_syn(source, get_used_address(source, 1, index as u8), 80)
+            }
+        });
+        assert!(
+            list_votes(&member.run_epoch(records).report).is_empty(),
+            "epoch_index={epoch_index}"
+        );
+    }
+}

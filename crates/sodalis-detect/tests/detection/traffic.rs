@@ -5,9 +5,11 @@
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use ipnet::IpNet;
-use rand::Rng;
+use nix::time::ClockId;
+use rand::{Rng, SeedableRng};
 use sodalis_detect::{Counter, Detector, EpochReport, MemberSettings};
 use sodalis_flow::FlowRecord;
 use sodalis_flow::protocol::{TCP, UDP};
@@ -131,6 +133,10 @@ impl Member {
         Self::new(&DetectionSettings::create_plain(), &create_settings())
     }
 
+    pub fn set_noise_seed(&mut self, seed: u64) {
+        self.detector.set_noise_key(SeededRng::seed_from_u64(seed).random());
+    }
+
     pub fn prepare_close(&mut self) {
         self.detector.prepare_close(self.epoch + 1);
     }
@@ -187,4 +193,24 @@ pub fn mix_records(
 pub fn list_sources(report: &Report) -> Vec<String> {
     let sources = list_votes(report).into_iter().filter(|prefix| prefix.level.is_source());
     sources.map(|prefix| prefix.to_network().to_string()).collect()
+}
+
+/// Returns an example's `N` leading integers, and the settings in its other arguments, each a line
+/// of TOML.
+pub fn parse_arguments<const N: usize>() -> ([usize; N], DetectionSettings) {
+    let mut arguments = std::env::args().skip(1);
+    let numbers = [(); N].map(|()| {
+        let number = arguments.next().and_then(|text| text.parse().ok());
+        number.unwrap_or_else(|| panic!("expected {N} integers, and then settings"))
+    });
+    (numbers, toml::from_str(&Vec::from_iter(arguments).join("\n")).unwrap())
+}
+
+/// Adds the CPU time that the process uses during `work` to `total`.
+pub fn measure_cpu_time<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let get_cpu_time = || Duration::from(ClockId::CLOCK_PROCESS_CPUTIME_ID.now().expect("Linux"));
+    let start = get_cpu_time();
+    let output = work();
+    *total += get_cpu_time() - start;
+    output
 }

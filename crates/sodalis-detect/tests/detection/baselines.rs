@@ -1,0 +1,113 @@
+//! The flood rule with baselines.
+
+use std::iter::once;
+
+use rand::SeedableRng;
+use sodalis_flow::FlowRecord;
+use sodalis_protocol::DetectionSettings;
+
+use crate::traffic::*;
+
+const ATTACKER: &str = "45.0.0.1";
+const PEER: &str = "46.0.0.1";
+
+fn create_syns(source: &str, packets_per_second: u64) -> FlowRecord {
+    let source = parse_address(source);
+    FlowRecord {
+        packets: Some(packets_per_second / 100),
+        ..create_syn(source, get_used_address(source, 1, 1), 443)
+    }
+}
+
+/// Runs an epoch with `crowd_rate` packets a second from light clients, and the `heavy` senders.
+/// Returns the reported sources, and whether there is a flood.
+fn run_epoch(member: &mut Member, crowd_rate: u64, heavy: &[(&str, u64)]) -> (Vec<String>, bool) {
+    let (clients, mut rng) = (parse_prefix("80.0.0.0/5"), SeededRng::seed_from_u64(member.epoch.0));
+    let template = create_syns(PEER, 100);
+    let crowd = (0..crowd_rate / 100)
+        .map(|_| FlowRecord { src_addr: draw_address(clients, &mut rng), ..template });
+    let report = member
+        .run_epoch(crowd.chain(heavy.iter().map(|&(source, rate)| create_syns(source, rate))))
+        .report;
+    (list_sources(&report), !report.activity.flood_rates.is_empty())
+}
+
+fn expect_attacker() -> (Vec<String>, bool) {
+    (vec!["45.0.0.0/24".into()], true)
+}
+
+#[test]
+fn busy_destination_is_not_flooded_but_its_attacker_is_found_in_any_epoch() {
+    for quiet_epoch_count in [0, 1, 2, 20] {
+        let mut member = Member::default();
+        for _ in 0..quiet_epoch_count {
+            assert_eq!(run_epoch(&mut member, 300_000, &[]), (vec![], false));
+        }
+        for _ in 0..10 {
+            assert_eq!(run_epoch(&mut member, 300_000, &[(ATTACKER, 170_000)]), expect_attacker());
+        }
+        assert_eq!(run_epoch(&mut member, 300_000, &[]), (vec![], false));
+    }
+}
+
+#[test]
+fn baselines_and_peers_survive_a_restart_and_a_silent_feed() {
+    let mut member = Member::default();
+    (0..5).for_each(|_| _ = run_epoch(&mut member, 200_000, &[(PEER, 30_000)]));
+    let saved = postcard::to_stdvec(&member.detector.save_window()).unwrap();
+    let mut member = Member { epoch: member.epoch + 3, ..Member::default() };
+    member.detector.restore_window(postcard::from_bytes(&saved).unwrap()).unwrap();
+    let flood = [(PEER, 30_000), (ATTACKER, 50_000)];
+    assert_eq!(run_epoch(&mut member, 200_000, &flood), expect_attacker());
+    (0..100).for_each(|_| _ = member.run_epoch([]));
+    assert_eq!(run_epoch(&mut member, 200_000, &flood[..1]), (vec![], false));
+}
+
+#[test]
+fn flood_that_grows_for_half_an_hour_is_reported_for_an_hour() {
+    let mut member = Member::default();
+    (0..60).for_each(|_| _ = run_epoch(&mut member, 10_000, &[]));
+    for index in 1..=540 {
+        let rate = 300_000 * index.min(180) / 180;
+        let outcome = run_epoch(&mut member, 10_000, &[(ATTACKER, rate)]);
+        assert!(rate < 100_000 || outcome == expect_attacker(), "index={index}: {outcome:?}");
+    }
+}
+
+#[test]
+fn lasting_change_becomes_the_baseline() {
+    let consortium = DetectionSettings { flood_baseline_seconds: 10, ..Default::default() };
+    let mut member = Member::new(&consortium, &create_settings());
+    (0..3).for_each(|_| _ = run_epoch(&mut member, 10_000, &[]));
+    let floods = Vec::from_iter((0..100).map(|_| run_epoch(&mut member, 200_000, &[]).1));
+    assert_eq!((&floods[..10], &floods[90..]), (&[true; 10][..], &[false; 10][..]));
+}
+
+#[test]
+fn new_flows_are_a_flood_only_if_several_converge() {
+    let create_flow = |index: u8| {
+        let source = [45, index, 0, 1].into();
+        create_udp(source, get_used_address(source, 1, 1), (40_000, 27_015), 2000, 1200)
+    };
+    let plain = DetectionSettings::create_plain();
+    for (consortium, flow_count, expected_count) in
+        [(Default::default(), 2, 0), (Default::default(), 3, 3), (plain, 3, 0)]
+    {
+        let mut member = Member::new(&consortium, &create_settings());
+        (0..3).for_each(|_| _ = run_epoch(&mut member, 1000, &[]));
+        let report = member.run_epoch((0..flow_count).map(create_flow)).report;
+        assert_eq!(
+            (list_sources(&report).len(), report.activity.flood_rates.is_empty()),
+            (expected_count, expected_count == 0)
+        );
+    }
+}
+
+#[test]
+fn vote_lasts_for_its_lifetime() {
+    let consortium = DetectionSettings { vote_lifetime_seconds: 30, ..Default::default() };
+    let mut member = Member::new(&consortium, &create_settings());
+    let epochs = once(vec![create_syns(ATTACKER, 200_000)]).chain(vec![vec![]; 4]);
+    let counts = epochs.map(|records| list_votes(&member.run_epoch(records).report).len());
+    assert_eq!(Vec::from_iter(counts), [3, 3, 3, 3, 0]);
+}
