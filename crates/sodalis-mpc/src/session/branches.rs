@@ -102,6 +102,9 @@ impl<C: Channel> Session<C> {
             kernel: self.kernel,
             parallelism: self.parallelism,
             coin: self.coin.as_ref().map(|coin| Key::copy_from(coin.expose_bytes())),
+            // Each branch verifies the parent's remaining gates itself, before it opens anything.
+            reports: self.reports.clone(),
+            is_withholding_reports: self.is_withholding_reports,
             sent_digest: self.sent_digest,
             received_digest: self.received_digest,
             ..Session::new(peers)

@@ -10,7 +10,7 @@ use crate::proof::{self, Element, EquationShare, VerifierInput};
 use crate::{Channel, Kernel, MessageKind, MpcError, PartyIndex, linear};
 
 /// Covers all proofs since the previous report.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Report {
     /// Whether the proofs are of word gates, and not of AND gates.
     has_word_gates: bool,

@@ -39,18 +39,25 @@ struct Record {
 }
 
 /// Appends its round to each message.
-struct RecordingChannel<'a>(MemoryChannel, &'a mut Record);
+struct RecordingChannel<'a> {
+    channel: MemoryChannel,
+    record: &'a mut Record,
+    altered_index: Option<usize>,
+}
 
 impl Channel for RecordingChannel<'_> {
     fn send(&mut self, to: PartyIndex, message: Bytes) -> Result<(), ChannelError> {
-        self.1.kinds.extend(MessageKind::parse_header(&message));
-        self.1.byte_count += message.len();
-        self.0.send(to, [&message[..], &[self.1.round_count + 1]].concat().into())
+        let mut bytes = [&message[..], &[self.record.round_count + 1]].concat();
+        bytes[1] ^= u8::from(self.altered_index == Some(self.record.kinds.len()));
+        self.record.kinds.extend(MessageKind::parse_header(&message));
+        self.record.byte_count += message.len();
+        self.channel.send(to, bytes.into())
     }
 
     async fn receive(&mut self, from: PartyIndex) -> Result<Bytes, ChannelError> {
-        let mut message = self.0.receive(from).await?;
-        self.1.round_count = self.1.round_count.max(message.split_off(message.len() - 1)[0]);
+        let mut message = self.channel.receive(from).await?;
+        self.record.round_count =
+            self.record.round_count.max(message.split_off(message.len() - 1)[0]);
         Ok(message)
     }
 }
@@ -61,11 +68,13 @@ struct Evaluation {
     has_idle_time: [bool; 3],
     /// Otherwise all shards arrive, and then the events end.
     has_manifest: bool,
+    /// The message of party 2 in which a bit is flipped.
+    altered_index: Option<usize>,
 }
 
 impl Evaluation {
     fn new(shard: usize) -> Self {
-        Self { shard, has_idle_time: [true; 3], has_manifest: true }
+        Self { shard, has_idle_time: [true; 3], has_manifest: true, altered_index: None }
     }
 
     fn record_party(
@@ -87,7 +96,8 @@ impl Evaluation {
                 ..consortium.create_parameters(sketches.len())
             };
             let mut record = Record::default();
-            let channel = RecordingChannel(channel, &mut record);
+            let altered_index = self.altered_index.filter(|_| party.to_usize() == 2);
+            let channel = RecordingChannel { channel, record: &mut record, altered_index };
             (
                 evaluate_shard(channel, party, &consortium.layout, self.shard, &parameters, events)
                     .await,
@@ -240,6 +250,34 @@ fn the_coin_that_selects_the_locators_waits_for_the_manifest() {
                 early_coin_count + usize::from(has_manifest),
                 "{member_count} members"
             );
+        }
+    }
+}
+
+/// Wrong challenges affect nothing but a report, so they pass unless that proof is verified.
+#[test]
+fn no_proof_is_left_unverified_when_the_descent_branches() {
+    let parameters = LayoutParameters {
+        ipv4_scope: "11.0.0.0/12".parse().unwrap(),
+        ..create_layout_parameters()
+    };
+    let consortium = Consortium::new(&parameters, 3, 0);
+    // Both linear rows and more sources than a member has rows defer the reports of some gates.
+    let mut report = Report::default();
+    (0..300).for_each(|offset| report.add_host(get_ipv4_host(offset, 1), 1, Attributes::default()));
+    for (shard, sketches) in [
+        (IPV6_SHARD, build_sparse_sketches(&consortium, 225)),
+        (IPV4_SHARD, consortium.build_sketches(&vec![report; 3])),
+    ] {
+        let (_, record) = Evaluation::new(shard).record_party(&consortium, &sketches);
+        for (index, kind) in record.kinds.into_iter().enumerate() {
+            if matches!(kind, MessageKind::Challenges | MessageKind::WordChallenges) {
+                let evaluation =
+                    Evaluation { altered_index: Some(index), ..Evaluation::new(shard) };
+                let expected = MpcError::TranscriptMismatch { prover: PartyIndex::ALL[2] };
+                let (outcome, _) = evaluation.record_party(&consortium, &sketches);
+                assert_eq!(outcome.err(), Some(expected), "shard {shard}, message {index}");
+            }
         }
     }
 }
