@@ -22,7 +22,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EPOCH_MS: u64 = 1000 * EPOCH_SECONDS as u64;
 /// The times in an epoch at which a gateway finishes the last close, and prepares the next twice.
-const STEP_TIMES_MS: [u64; 3] = [1000, EPOCH_MS - EPOCH_MS / 12, EPOCH_MS - EPOCH_MS / 40];
+const STEP_TIMES_MS: [u64; 3] = [1000, EPOCH_MS - EPOCH_MS / 8, EPOCH_MS - EPOCH_MS / 40];
 
 struct Collector<'a> {
     member: &'a mut Member,
@@ -99,7 +99,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         measure_cpu_time(&mut close, || member.run_epoch([]));
         let total = count + merge + finish + first + second + close;
         println!(
-            "count {count:.0?}, merge {merge:.0?}, after the last close {finish:.0?}, preparations \
+            "count {count:.1?}, merge {merge:.1?}, after the last close {finish:.0?}, preparations \
              {first:.0?} and {second:.0?}, close {close:.0?}: {:.1} ns/record",
             total.as_nanos() as f64 / record_count as f64,
         );

@@ -20,7 +20,8 @@ use traffic::*;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const WORKLOADS: &str = "ordinary, outbreak, heavy-outbreak, spoofed, spoofed-unused, spoofed-ipv6";
+const WORKLOADS: &str =
+    "ordinary, hosting, outbreak, heavy-outbreak, spoofed, spoofed-unused, spoofed-ipv6";
 const BATCH_RECORD_COUNT: u64 = 1000;
 const OUTBREAK_SOURCE_COUNT: u64 = 1_000_000;
 
@@ -34,8 +35,9 @@ fn create_record(workload: &str, index: u64, rng: &mut SeededRng) -> FlowRecord 
     let random_source = IpAddr::from(rng.random::<[u8; 4]>());
     let used_address = get_used_address(random_source, rng.random_range(0..128), rng.random());
     match workload {
-        // 1% probes, 3% connection attempts, 6% small UDP flows and 90% established TCP.
-        "ordinary" => FlowRecord {
+        // 1% probes, 3% connection attempts, 6% small UDP flows and 90% bare ACKs, which come
+        // from servers or from clients.
+        "ordinary" | "hosting" => FlowRecord {
             sampling_interval: None,
             ..match rng.random_range(0..100) {
                 0 => create_probe(get_scanner(rng.random_range(0..50_000)), rng.random()),
@@ -43,6 +45,7 @@ fn create_record(workload: &str, index: u64, rng: &mut SeededRng) -> FlowRecord 
                 4..10 => create_udp(random_source, used_address, (50_000, 30_000), 1, 200),
                 _ => FlowRecord {
                     tcp_flags: Some(ACK),
+                    src_port: Some(if workload == "hosting" { 40_000 } else { 443 }),
                     ..create_syn(random_source, used_address, 443)
                 },
             }
@@ -100,7 +103,7 @@ fn main() {
                 measure_cpu_time(&mut merge_time, || member.detector.finish_close());
             }
             // As in a gateway.
-            if [12, 40].map(|divisor| batch_count - batch_count / divisor).contains(&batch_index) {
+            if [8, 40].map(|divisor| batch_count - batch_count / divisor).contains(&batch_index) {
                 prepare_time = Duration::ZERO;
                 measure_cpu_time(&mut prepare_time, || member.prepare_close());
                 merge_time += prepare_time;

@@ -136,6 +136,8 @@ pub struct RangeSet<T> {
     coverage: Box<[u8; (1 << 16) / 4]>,
 }
 
+/// Independent comparisons with this many ranges are quicker than a binary search.
+const MAX_SCANNED_RANGE_COUNT: usize = 7;
 const IS_COVERED: u8 = 1;
 const IS_PARTLY_COVERED: u8 = 2;
 
@@ -176,6 +178,12 @@ impl<T: Copy + Ord + Into<u128>> RangeSet<T> {
         let bits = self.coverage[index / 4] >> (index % 4 * 2);
         if bits & IS_PARTLY_COVERED == 0 {
             return bits & IS_COVERED != 0;
+        }
+        if self.ranges.len() <= MAX_SCANNED_RANGE_COUNT {
+            return self
+                .ranges
+                .iter()
+                .fold(false, |is_found, range| is_found | (range.0 <= value) & (value <= range.1));
         }
         let index = self.ranges.partition_point(|range| range.1 < value);
         self.ranges.get(index).is_some_and(|range| range.0 <= value)

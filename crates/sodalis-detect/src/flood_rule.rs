@@ -54,6 +54,8 @@ impl FloodRule<'_> {
         let has_probes = surges.has_probes();
         let row_count = count_rows(tables) + if has_probes { count_rows(probes) } else { 0 };
         let parallelism = self.parallelism.limit_to_elements(row_count);
+        parallelism
+            .map_tasks(tables.iter_mut(), |table| table.drop_scattered_rows(std::iter::empty()));
         // Most surges are fluctuations of ordinary traffic, which this quicker test shows.
         let min_packets = surges.get_min_heavy_packets();
         if min_packets > 0.0 && !has_probes {
@@ -65,9 +67,13 @@ impl FloodRule<'_> {
                 return;
             }
         }
+        let low_bits =
+            surges.prefixes.keys().fold(0u128, |bits, prefix| bits | 1 << (prefix % 128));
         let tables = parallelism.map_tasks(tables.iter_mut().zip(probes), |(table, probes)| {
-            let is_surging =
-                |row: &Row<F>| surges.prefixes.contains_key(&row.get_destination_prefix());
+            let is_surging = |row: &Row<F>| {
+                let prefix = row.get_destination_prefix();
+                low_bits >> (prefix % 128) & 1 == 1 && surges.prefixes.contains_key(&prefix)
+            };
             let mut table = table.select_rows(has_probes.then_some(probes), vector, is_surging);
             if vector == Vector::Udp && !rules.has_baselines() {
                 table.drop_streams();

@@ -12,9 +12,9 @@ use std::ops::{AddAssign, Range};
 use crate::address::AddressFamily;
 use crate::row::COUNT_SCALE;
 
-const SOURCES_PER_ZONE: usize = 16;
+pub const SOURCES_PER_ZONE: usize = 16;
 const ZONES_PER_BLOCK: usize = 16;
-const SOURCES_PER_BLOCK: usize = SOURCES_PER_ZONE * ZONES_PER_BLOCK;
+pub const SOURCES_PER_BLOCK: usize = SOURCES_PER_ZONE * ZONES_PER_BLOCK;
 
 /// The noise records from which a floor is applied. A smaller cluster of light sources is taken to
 /// be real.
@@ -158,6 +158,11 @@ impl RaisedZones {
 }
 
 impl Noise {
+    /// Returns the noise of `mean` single-packet records for each source.
+    pub fn from_uniform_mean(mean: f32) -> Self {
+        Self { means: [mean; ZONES_PER_BLOCK], record_weight: 1.0 }
+    }
+
     /// Estimates the noise among the `tallies` of one block, which are sorted by host. Hosts and
     /// sources that stand out from their neighbours are left out, so real sources do not add to it.
     pub fn estimate_from_tallies<F: AddressFamily>(tallies: &[Tally]) -> Option<Self> {

@@ -10,7 +10,9 @@ use crate::partition::{count_rows, create_partitions, get_partition};
 use crate::row::Row;
 use crate::scan_rule::ScanOutcome;
 use crate::settings::{Rules, Structure};
-use crate::shrink::{Loss, RuleTables, ShrinkStep, drop_more_noise, list_shrink_steps};
+use crate::shrink::{
+    Loss, RuleTables, ShrinkStep, drop_all_noise, drop_scattered_rows, list_shrink_steps,
+};
 use crate::table::Table;
 use crate::window::Window;
 
@@ -127,8 +129,12 @@ impl<F: AddressFamily> OpenEpoch<F> {
     /// Sorts the flood tables that the close will read. If the tables have reached the memory limit
     /// in this epoch, first shrinks them, so that the close has few rows and waits for no shrink.
     pub fn prepare_close(&mut self, context: ShrinkContext<F>) {
-        if self.list_rules().any(|(_, tables)| tables.iter().any(Table::has_dropped_noise)) {
-            self.apply_step(drop_more_noise, Loss::Counts, context);
+        if self.has_shrunk || self.is_prepared {
+            self.apply_step(drop_scattered_rows, Loss::Nothing, context);
+        }
+        if !self.is_prepared {
+            // The memory limit is not the cause, so the rows are not counted as dropped.
+            self.apply_step(drop_all_noise, Loss::Nothing, context);
         }
         // Once detail is lost, a further shrink costs nothing.
         let divisor = if self.has_dropped_votes { 3 } else { 2 };
@@ -152,7 +158,7 @@ impl<F: AddressFamily> OpenEpoch<F> {
     /// Halves the rows by the least harmful steps that suffice.
     #[cold]
     pub fn shrink_tables(&mut self, context: ShrinkContext<F>) {
-        self.has_shrunk = true;
+        (self.has_shrunk, self.scan_outcome) = (true, None);
         self.list_rules().flat_map(|(_, tables)| tables).for_each(Table::release_capacity);
         for (loss, step) in list_shrink_steps::<F>() {
             self.apply_step(step, loss, context);
@@ -164,7 +170,6 @@ impl<F: AddressFamily> OpenEpoch<F> {
 
     fn apply_step(&mut self, step: ShrinkStep<F>, loss: Loss, context: ShrinkContext<F>) {
         let ShrinkContext { surging, windows, rules, parallelism } = context;
-        let probe_row_count = count_rows(&self.probes);
         let (old_row_count, target_row_count) = (self.row_count, self.max_row_count / 2);
         let shrink_rule = |(vector, tables): (_, &mut Vec<Table<F>>)| {
             let row_count = count_rows(tables);
@@ -183,9 +188,6 @@ impl<F: AddressFamily> OpenEpoch<F> {
             count_rows(tables)
         };
         self.row_count = self.list_rules().map(shrink_rule).sum();
-        if count_rows(&self.probes) < probe_row_count {
-            self.scan_outcome = None;
-        }
         if loss != Loss::Nothing {
             self.dropped_entry_count += old_row_count - self.row_count;
         }

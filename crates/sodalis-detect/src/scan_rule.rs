@@ -1,6 +1,6 @@
 //! Applying the scan rule to the probes of unused space, and moving them into the window.
 //!
-//! Without noise, a source's votes depend on nothing but its own rows and window entries. So the
+//! A source's votes depend on its own rows and window entries, and on its block's noise. So the
 //! rule runs ahead of the close, and the close repeats it only for the sources with newer rows.
 //! More rows never remove a vote, so the report gets the union.
 
@@ -24,7 +24,7 @@ use crate::window::{Entry, Patch, Window};
 use crate::window_update::WindowUpdate;
 
 /// An epoch's noise enters the window provisionally if it fills at most this part of it.
-const PROVISIONAL_DIVISOR: usize = 8;
+const PROVISIONAL_DIVISOR: usize = 4;
 
 pub struct ScanRule<'a, F: AddressFamily> {
     pub epoch: Epoch,
@@ -80,14 +80,17 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         earlier: Option<ScanOutcome<F>>,
     ) -> Option<ScanOutcome<F>> {
         // The IPv6 levels above the sources add up several of them.
-        if F::FAMILY == Family::Ipv6 || self.was_noisy() || has_dropped_rows(tables) {
+        if F::FAMILY == Family::Ipv6 || count_dropped_sources(tables) > 0 {
             return None;
         }
-        self.update_outcome(tables, earlier).or_else(|| {
-            let noise_record_count = self.finish_tables(tables);
-            (noise_record_count < MIN_NOISE_RECORD_COUNT)
-                .then(|| self.compute_outcome(tables, noise_record_count))
-        })
+        if earlier.is_some() {
+            return self.update_outcome(tables, earlier);
+        }
+        // Noise that is still among the rows or in the window can be estimated only from whole blocks.
+        let noise_record_count = self.sort_tables(tables);
+        (noise_record_count < MIN_NOISE_RECORD_COUNT || has_dropped_rows(tables))
+            .then(|| self.compute_outcome(tables, noise_record_count))
+            .filter(|outcome| outcome.zones.window.record_count < MIN_NOISE_RECORD_COUNT)
     }
 
     /// Adds the epoch's votes to `output`. Returns the window that ends with the epoch, and whether
@@ -100,7 +103,8 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         output: &mut Output,
     ) -> (Vec<Window<F>>, bool) {
         let outcome = self.update_outcome(tables, earlier).unwrap_or_else(|| {
-            let noise_record_count = self.finish_tables(tables);
+            self.drop_last_noise(tables);
+            let noise_record_count = self.sort_tables(tables);
             self.compute_outcome(tables, noise_record_count)
         });
         let ScanOutcome { partitions, noise_record_count, mut zones, .. } = outcome;
@@ -127,34 +131,44 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         self.parallelism.limit_to_elements(count_rows(tables) + Window::count_entries(self.windows))
     }
 
-    /// Sorts `tables`, and returns their noise records. If spoofed probes were dropped during the
-    /// epoch, drops those since then too, which is quicker than passing them through the window and
-    /// through both rules.
-    fn finish_tables(&self, tables: &mut [Table<F>]) -> f64 {
+    /// If spoofed probes were dropped during the epoch, drops those since then too, which is quicker
+    /// than passing them through the window and through both rules.
+    fn drop_last_noise(&self, tables: &mut [Table<F>]) {
         let has_dropped_noise = tables.iter().any(Table::has_dropped_noise);
         let has_dropped_sources = count_dropped_sources(tables) > 0;
-        let parallelism = self.limit_parallelism(tables);
-        let noise_counts =
-            parallelism.map_tasks(tables.iter_mut().zip(self.windows), |(table, window)| {
+        self.limit_parallelism(tables).map_tasks(
+            tables.iter_mut().zip(self.windows),
+            |(table, window)| {
                 if has_dropped_noise {
+                    table.drop_scattered_rows(window.list_counted_hosts());
                     table.drop_noise(
                         NoiseInterval::Whole,
                         window.create_known_host_test(self.rules),
                     );
                 }
-                table.sort_rows();
                 if has_dropped_sources {
                     table.drop_single_records(window.create_known_host_test(self.rules));
                 }
-                table.count_noise_records(self.get_threshold())
-            });
+            },
+        );
+    }
+
+    /// Sorts `tables`, and returns their noise records.
+    fn sort_tables(&self, tables: &mut [Table<F>]) -> f64 {
+        let noise_counts = self.limit_parallelism(tables).map_tasks(tables.iter_mut(), |table| {
+            table.sort_rows();
+            table.count_noise_records(self.get_threshold())
+        });
         noise_counts.iter().sum()
     }
 
-    fn compute_outcome(&self, tables: &mut [Table<F>], noise_record_count: f64) -> ScanOutcome<F> {
+    fn find_noisy_intervals(&self, noise_record_count: f64) -> ByInterval<bool> {
         let is_epoch_noisy = noise_record_count >= MIN_NOISE_RECORD_COUNT;
-        let is_noisy =
-            ByInterval { epoch: is_epoch_noisy, window: is_epoch_noisy || self.was_noisy() };
+        ByInterval { epoch: is_epoch_noisy, window: is_epoch_noisy || self.was_noisy() }
+    }
+
+    fn compute_outcome(&self, tables: &mut [Table<F>], noise_record_count: f64) -> ScanOutcome<F> {
+        let is_noisy = self.find_noisy_intervals(noise_record_count);
         let has_all_noise = !has_dropped_rows(tables)
             && count_rows(tables)
                 <= Window::<F>::get_max_entry_count(self.rules) / PROVISIONAL_DIVISOR;
@@ -171,23 +185,25 @@ impl<F: AddressFamily> ScanRule<'_, F> {
             task.output.add_votes(&votes);
             let row_count = table.count_rows();
             let digests = digest_sources::<F>(&votes).map(|(source, digest, _)| (source, digest));
-            let digests = if F::FAMILY == Family::Ipv4 { digests.collect() } else { Vec::new() };
+            let mut digests = Vec::from_iter(digests);
+            digests.sort();
             *partition = PartitionOutcome { row_count, sorted_count: row_count, digests, window };
         });
         outcome
     }
 
-    /// Returns `earlier` with the rows that `tables` got since, unless those are noisy.
+    /// Returns `earlier` with the rows that `tables` got since, unless those made it noisy.
     fn update_outcome(
         &self,
         tables: &mut [Table<F>],
         earlier: Option<ScanOutcome<F>>,
     ) -> Option<ScanOutcome<F>> {
         let mut outcome = earlier.filter(|earlier| earlier.epoch == self.epoch)?;
+        let is_noisy = self.find_noisy_intervals(outcome.noise_record_count);
         self.update_partitions(tables, &mut outcome, |table, window, partition, task| {
-            self.update_partition(table, window, partition, task);
+            self.update_partition(table, window, is_noisy, partition, task);
         });
-        (outcome.noise_record_count < MIN_NOISE_RECORD_COUNT).then_some(outcome)
+        (is_noisy.epoch || outcome.noise_record_count < MIN_NOISE_RECORD_COUNT).then_some(outcome)
     }
 
     /// Calls `update` for each partition.
@@ -221,9 +237,11 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         &self,
         table: &mut Table<F>,
         window: &Window<F>,
+        is_noisy: ByInterval<bool>,
         partition: &mut PartitionOutcome<F>,
         task: &mut TaskOutput,
     ) {
+        table.drop_scattered_rows(window.list_counted_hosts());
         if table.count_rows() == partition.row_count {
             return;
         }
@@ -236,16 +254,10 @@ impl<F: AddressFamily> ScanRule<'_, F> {
             changed_window.entries.extend(take_group(&mut entries, source, Entry::get_source));
         }
         task.noise_record_count += changed_table.count_noise_records(self.get_threshold());
-        let (votes, changed_window) = self.vote_on_partition(
-            &changed_table,
-            &changed_window,
-            ByInterval::default(),
-            false,
-            task,
-        );
-        let mut digests = &partition.digests[..];
+        let (votes, changed_window) =
+            self.vote_on_partition(&changed_table, &changed_window, is_noisy, false, task);
         for (source, digest, votes) in digest_sources::<F>(&votes) {
-            if take_group(&mut digests, source, |earlier| earlier.0) != [(source, digest)] {
+            if partition.digests.binary_search(&(source, digest)).is_err() {
                 task.output.add_votes(votes);
             }
         }

@@ -4,6 +4,7 @@ use sodalis_sketch::{Parallelism, Vector};
 
 use crate::address::AddressFamily;
 use crate::destinations::DestinationSet;
+use crate::partition::count_rows;
 use crate::row::Row;
 use crate::settings::Rules;
 use crate::table::{Detail, NoiseInterval, Table};
@@ -11,6 +12,9 @@ use crate::window::Window;
 
 /// A flood in which spoofed hosts recur has hit most of the hosts of each source.
 const MAX_OUTBREAK_HOSTS_PER_SOURCE: usize = 32;
+
+/// The rows of one rule that a close handles in about 60 ms of CPU time.
+const MAX_CLOSE_ROW_COUNT: usize = 1 << 21;
 
 pub type ShrinkStep<F> = fn(RuleTables<F>);
 
@@ -25,8 +29,9 @@ pub enum Loss {
 }
 
 /// Returns the steps, least harmful first.
-pub fn list_shrink_steps<F: AddressFamily>() -> [(Loss, ShrinkStep<F>); 8] {
+pub fn list_shrink_steps<F: AddressFamily>() -> [(Loss, ShrinkStep<F>); 9] {
     [
+        (Loss::Counts, drop_scattered_rows),
         (Loss::Nothing, |rule| {
             let detail = if rule.vector.is_none() { Detail::Ports } else { Detail::Spread };
             rule.fold_rows(detail)
@@ -45,11 +50,44 @@ pub fn list_shrink_steps<F: AddressFamily>() -> [(Loss, ShrinkStep<F>); 8] {
     ]
 }
 
-/// Drops the noise of a rule that has dropped some before.
-pub fn drop_more_noise<F: AddressFamily>(rule: RuleTables<F>) {
-    if rule.tables.iter().any(Table::has_dropped_noise) {
-        rule.drop_noise(NoiseInterval::Whole);
+pub fn drop_scattered_rows<F: AddressFamily>(rule: RuleTables<F>) {
+    let is_scan_rule = rule.vector.is_none();
+    if rule.has_dropped_noise() {
+        rule.update_tables(|table, window| {
+            table.drop_scattered_rows(window.list_counted_hosts().take_while(|_| is_scan_rule));
+        });
     }
+}
+
+/// Drops the noise of a rule that has dropped some before, or whose rows are too many for a quick
+/// close and are nearly all from different hosts.
+pub fn drop_all_noise<F: AddressFamily>(rule: RuleTables<F>) {
+    let row_count = count_rows(rule.tables);
+    let is_large = row_count >= MAX_CLOSE_ROW_COUNT
+        && rule.vector.is_none_or(|vector| rule.flooded.has_vector(vector));
+    if is_large {
+        rule.parallelism.map_tasks(rule.tables.iter_mut(), Table::sort_rows);
+    }
+    if rule.has_dropped_noise()
+        || (is_large && rule.count_hosts_and_sources()[0] > row_count / 8 * 7)
+    {
+        let (is_scan_rule, rules) = (rule.vector.is_none(), rule.rules);
+        rule.update_tables(|table, window| {
+            drop_noise(table, NoiseInterval::Whole, is_scan_rule.then_some(window), rules)
+        });
+    }
+}
+
+/// Spares the known hosts of `window`.
+fn drop_noise<F: AddressFamily>(
+    table: &mut Table<F>,
+    interval: NoiseInterval,
+    window: Option<&Window<F>>,
+    rules: &Rules,
+) {
+    let mut is_known_host = window.map(|window| window.create_known_host_test(rules));
+    table
+        .drop_noise(interval, |host| is_known_host.as_mut().is_some_and(|is_known| is_known(host)));
 }
 
 /// The partitions of one rule, and what a step needs to know about them.
@@ -96,8 +134,7 @@ impl<'a, F: AddressFamily> RuleTables<'a, F> {
         }
         let (is_scan_rule, rules) = (self.vector.is_none(), self.rules);
         self.update_tables(|table, window| {
-            let mut is_known_host = window.create_known_host_test(rules);
-            table.drop_noise(interval, |host| is_scan_rule && is_known_host(host));
+            drop_noise(table, interval, is_scan_rule.then_some(window), rules)
         });
     }
 
@@ -129,14 +166,20 @@ impl<'a, F: AddressFamily> RuleTables<'a, F> {
     /// each host would fit, and a source has few hosts. Then a light host is one that has only
     /// begun, and no step may drop it.
     fn has_recurring_hosts(&self) -> bool {
-        if self.tables.iter().any(Table::has_dropped_noise) {
-            return false;
+        !self.has_dropped_noise() && {
+            let [host_count, source_count] = self.count_hosts_and_sources();
+            host_count <= self.max_row_count
+                && host_count < MAX_OUTBREAK_HOSTS_PER_SOURCE * source_count
         }
+    }
+
+    fn has_dropped_noise(&self) -> bool {
+        self.tables.iter().any(Table::has_dropped_noise)
+    }
+
+    fn count_hosts_and_sources(&self) -> [usize; 2] {
         let counts = self.parallelism.map_tasks(self.tables.iter(), Table::count_hosts_and_sources);
-        let [host_count, source_count] =
-            [0, 1].map(|index| counts.iter().map(|counts| counts[index]).sum::<usize>());
-        host_count <= self.max_row_count
-            && host_count < MAX_OUTBREAK_HOSTS_PER_SOURCE * source_count
+        [0, 1].map(|index| counts.iter().map(|counts| counts[index]).sum())
     }
 
     /// Returns a predicate for whether a row belongs to no vector, or to a flooded destination.

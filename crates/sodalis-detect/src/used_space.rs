@@ -122,14 +122,19 @@ pub fn is_spoofed_row<F: AddressFamily>(row: &Row<F>, spoofed: &DestinationSet) 
 impl<F: AddressFamily> UsedSpace<F> {
     /// Adds the `row` of a probe, or of a login from source port `login_port`.
     pub fn add_attempt(&mut self, row: Row<F>, login_port: Option<u16>, rules: &Rules) {
-        let is_full = self.is_full(rules);
+        let load = self.measure_load(rules);
         // HTTPS clients must leave room for the hosts that try other ports.
-        let candidate = match is_full || (row.port == 443 && self.measure_load(rules) >= 0.5) {
-            true => self.candidates.get_mut(&row.get_host()),
-            false => Some(self.candidates.entry(row.get_host()).or_default()),
+        let (is_full, admits_host) = (load >= 1.0, load < if row.port == 443 { 0.5 } else { 1.0 });
+        let is_syn = login_port.is_none() && row.get_protocol() == TCP;
+        // A spoofed flood fills the table in its first epoch, and then costs no cache miss.
+        if is_syn && !admits_host && !self.filter.may_contain_host(row.get_host()) {
+            return;
+        }
+        let candidate = match admits_host {
+            false => self.candidates.get_mut(&row.get_host()),
+            true => Some(self.candidates.entry(row.get_host()).or_default()),
         };
         let Some(candidate) = candidate else { return };
-        let is_syn = login_port.is_none() && row.get_protocol() == TCP;
         let is_single =
             is_syn && row.port == 443 && candidate.syn_count == 0 && candidate.attempts.is_empty();
         let lifetime = match is_single {
@@ -171,11 +176,6 @@ impl<F: AddressFamily> UsedSpace<F> {
                 candidate.established_count = candidate.established_count.saturating_add(1);
             }
         }
-    }
-
-    /// Returns whether new hosts and targets are being ignored.
-    fn is_full(&self, rules: &Rules) -> bool {
-        self.measure_load(rules) >= 1.0
     }
 
     /// Returns the used fraction of the memory budget.
@@ -277,7 +277,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         });
         self.attempt_count = attempt_count;
         let mut min_count = 2;
-        while self.is_full(rules) {
+        while self.measure_load(rules) >= 1.0 {
             self.candidates.retain(|_, candidate| candidate.attempts.len() >= min_count);
             self.attempt_count =
                 self.candidates.values().map(|candidate| candidate.attempts.len()).sum();

@@ -160,6 +160,11 @@ impl<F: AddressFamily> Window<F> {
         }
     }
 
+    /// Returns the host of each entry that is not provisional.
+    pub fn list_counted_hosts(&self) -> impl Iterator<Item = u64> {
+        self.entries.iter().filter(|entry| !entry.is_provisional()).map(Entry::get_host)
+    }
+
     fn list_hosts(&self) -> impl Iterator<Item = &[Entry<F>]> {
         self.entries.chunk_by(|a, b| a.get_host() == b.get_host())
     }

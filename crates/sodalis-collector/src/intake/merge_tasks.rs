@@ -14,7 +14,7 @@ use super::merger::Merger;
 const MERGE_STEP_BYTES: usize = 1 << 20;
 /// The detector prepares its close these fractions of an epoch ahead. The first preparation has
 /// time for a whole epoch's counts, and the second leaves few of them to the close.
-const PREPARATION_LEAD_DIVISORS: [u64; 2] = [12, 40];
+const PREPARATION_LEAD_DIVISORS: [u64; 2] = [8, 40];
 
 impl Shared {
     fn take_merge_step(&self, last_epoch: Epoch) -> Vec<(Epoch, Counts)> {

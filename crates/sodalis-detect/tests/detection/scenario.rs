@@ -81,8 +81,11 @@ impl Scenario {
                 let mut records =
                     mix_records([signal, &strays].concat(), noise_count, create_noise, rng);
                 // As in a gateway.
-                member.add_records(records.by_ref().take(noise_count as usize * 15 / 16));
-                member.prepare_close();
+                for permille in [875, 100] {
+                    member
+                        .add_records(records.by_ref().take(noise_count as usize * permille / 1000));
+                    member.prepare_close();
+                }
                 let report = member.run_epoch(records).report;
                 (list_votes(&report), usize::from(report.activity.is_incomplete))
             };

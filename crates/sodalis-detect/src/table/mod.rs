@@ -3,6 +3,9 @@
 //! Rows are sorted by host before they are read, so closing an epoch is a sequential pass in which
 //! every prefix is contiguous.
 
+mod folding;
+mod spoofing;
+
 use std::mem;
 
 use foldhash::HashMap;
@@ -10,44 +13,23 @@ use sodalis_sketch::Vector;
 
 use crate::address::AddressFamily;
 use crate::classify::MAX_PACKETS_PER_RANDOM_PORT;
-use crate::noise::{Depth, History, MIN_NOISE_RECORD_COUNT, Noise, RaisedZones, Tally, get_block};
-use crate::row::{COUNT_SCALE, Row, SaturatingSet, Spread, sum_counts};
+use crate::noise::{MIN_NOISE_RECORD_COUNT, Noise, RaisedZones, Tally, get_block};
+use crate::row::{COUNT_SCALE, Row, Spread, sum_counts};
 use crate::sorting::{merge_rows, push_row, sort_rows, take_group};
-use crate::targets::{Target, TargetSet};
+pub use folding::Detail;
+pub use spoofing::NoiseInterval;
 
 /// Unsorted rows are merged once they exceed both this count and an eighth of the sorted rows. An
 /// evenly loaded IPv4 partition stays below it, so each of its rows is sorted once.
 const MIN_MERGE_ROW_COUNT: usize = 1 << 16;
-/// The most blocks whose dropped noise is recorded. IPv4 has 57,344.
-const MAX_NOISY_BLOCK_COUNT: usize = 1 << 17;
-
-/// The part of the epoch whose noise sets the floors of [`Table::drop_noise`].
-#[derive(Clone, Copy, PartialEq)]
-pub enum NoiseInterval {
-    /// The time since noise was last recorded. Its noise is estimated and recorded.
-    New,
-    /// The time until then. A spoofed prefix that once passed the floor of `New` keeps growing and
-    /// passes it every time, but not this one.
-    Recorded,
-    /// Both.
-    Whole,
-}
-
-/// What [`Table::fold_rows`] preserves.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Detail {
-    Counts,
-    /// Also the [`Spread`] of each host, and so its attribute votes.
-    Spread,
-    /// Also each of its ports, and so the votes for probed ports.
-    Ports,
-}
 
 #[derive(Default)]
 pub struct Table<F: AddressFamily> {
     rows: Vec<Row<F>>,
     /// The leading rows that are sorted.
     sorted_count: usize,
+    /// The leading rows that [`Self::drop_scattered_rows`] has handled.
+    filtered_count: usize,
     /// By block, the noise in the rows that [`Self::drop_noise`] removed.
     dropped_noise: HashMap<u64, Noise>,
     /// The sources that were removed for their low counts.
@@ -150,7 +132,7 @@ impl<F: AddressFamily> Table<F> {
     pub fn copy_changed_sources(&mut self, old_sorted_count: usize, old_row_count: usize) -> Self {
         if self.sorted_count != old_sorted_count {
             self.sort_rows();
-            return Self::from_sorted_rows(self.rows.clone());
+            return self.create_subtable(self.rows.clone());
         }
         let [recent_rows, new_rows] =
             [old_sorted_count..old_row_count, old_row_count..self.rows.len()].map(|range| {
@@ -174,7 +156,20 @@ impl<F: AddressFamily> Table<F> {
             rows.extend_from_slice(&other_rows);
             merge_rows(&mut rows, &other_rows);
         }
-        Self::from_sorted_rows(rows)
+        self.create_subtable(rows)
+    }
+
+    /// Returns a table of the sorted `rows`, with the dropped noise of their blocks.
+    fn create_subtable(&self, rows: Vec<Row<F>>) -> Self {
+        let mut table = Self::from_sorted_rows(rows);
+        if self.has_dropped_noise() {
+            let sources = table.rows.chunk_by(|a, b| a.get_source() == b.get_source());
+            let blocks = sources.map(|rows| get_block::<F>(rows[0].get_host()));
+            table
+                .dropped_noise
+                .extend(blocks.filter_map(|block| self.dropped_noise.get_key_value(&block)));
+        }
+        table
     }
 
     /// Returns a sorted copy of the rows for which `is_selected` holds, with those that `probes`
@@ -213,6 +208,7 @@ impl<F: AddressFamily> Table<F> {
             index += 1;
             is_retained
         });
+        self.filtered_count = 0;
     }
 
     /// Drops the hosts that repeat a few ports. They are streams, not a random-port flood.
@@ -227,120 +223,6 @@ impl<F: AddressFamily> Table<F> {
             let is_stream = !spread.ports.is_saturated() && sum_counts(rows) > max_count;
             if is_stream { 0 } else { rows.len() }
         });
-    }
-
-    /// Folds rows of one host into one another, which preserves all counts and `detail`. Rows for
-    /// which `is_counted` is false may yet be discarded by destination prefix, so they are folded
-    /// only within one. A host's rows still show whether it has `min_target_count` targets.
-    pub fn fold_rows(
-        &mut self,
-        detail: Detail,
-        min_target_count: u32,
-        is_counted: impl Fn(&Row<F>) -> bool,
-    ) {
-        let mut targets = TargetSet::new(min_target_count);
-        self.has_folded_rows = true;
-        self.has_lost_spread |= detail == Detail::Counts;
-        let get_port = |row: &Row<F>| {
-            // The ports are permuted, so that the first targets are not those of the lowest ports.
-            (detail == Detail::Ports).then_some((row.get_protocol(), row.port.wrapping_mul(0x9e37)))
-        };
-        let get_group = |row: &Row<F>| {
-            (row.get_shared_vector(), (!is_counted(row)).then(|| row.get_destination_prefix()))
-        };
-        // In a spoofed flood nearly every host has one row, so runs of those are skipped together.
-        let count_group_rows = |rows: &[Row<F>]| match rows
-            .windows(2)
-            .position(|pair| pair[0].get_host() == pair[1].get_host())
-        {
-            Some(0) => count_host_rows(rows),
-            single_count => single_count.or((!rows.is_empty()).then_some(rows.len())),
-        };
-        let mut has_port_rows = false;
-        self.rewrite_groups(count_group_rows, |rows| {
-            if count_host_rows(rows) == Some(1) {
-                return rows.len();
-            }
-            rows.sort_unstable_by_key(|row| (get_group(row), get_port(row)));
-            let mut retained_count = 0;
-            if detail == Detail::Counts {
-                let mut start = 0;
-                while let Some(mut row) = rows.get(start).copied() {
-                    let group = get_group(&row);
-                    let others =
-                        rows[start + 1..].iter().take_while(|other| get_group(other) == group);
-                    let end = start + 1 + others.inspect(|other| row.add_counts(other)).count();
-                    row.set_folded_targets(targets.fold_unrepeated_targets(&rows[start..end]));
-                    rows[retained_count] = row;
-                    (start, retained_count) = (end, retained_count + 1);
-                }
-                return retained_count;
-            }
-            let (mut spread, mut prefixes) = (Spread::default(), SaturatingSet::default());
-            targets.clear_targets();
-            for index in 0..rows.len() {
-                let row = rows[index];
-                let starts_group =
-                    index == 0 || get_group(&row) != get_group(&rows[retained_count - 1]);
-                if starts_group {
-                    (spread, prefixes) = Default::default();
-                }
-                let adds_spread = spread.add_row(&row)
-                    | prefixes.insert_value(row.get_destination_prefix())
-                    | targets.insert_target(Target::from_row(&row))
-                    | (row.count_folded_targets() > 0);
-                if adds_spread
-                    || starts_group
-                    || get_port(&row) != get_port(&rows[retained_count - 1])
-                {
-                    has_port_rows |= !adds_spread && !starts_group;
-                    rows[retained_count] = row;
-                    retained_count += 1;
-                } else {
-                    rows[retained_count - 1].add_counts(&row);
-                }
-            }
-            retained_count
-        });
-        self.has_port_rows = has_port_rows;
-    }
-
-    /// Drops the rows that the noise of `interval` explains.
-    pub fn drop_noise(
-        &mut self,
-        interval: NoiseInterval,
-        mut is_known_host: impl FnMut(u64) -> bool,
-    ) {
-        self.sort_rows();
-        let Self { rows, dropped_noise, .. } = self;
-        let (mut tallies, mut read_index, mut write_index) = (Vec::new(), 0, 0);
-        while let Some(row_count) = tally_block(&rows[read_index..], &mut tallies) {
-            for tally in tallies.iter_mut().filter(|tally| is_known_host(tally.host)) {
-                tally.history = History::Known;
-            }
-            let block = get_block::<F>(tallies[0].host);
-            let can_record = dropped_noise.len() < MAX_NOISY_BLOCK_COUNT;
-            let mut noise = None;
-            if interval != NoiseInterval::Recorded && can_record {
-                noise = Noise::estimate_from_tallies::<F>(&tallies);
-                if let Some(noise) = noise {
-                    *dropped_noise.entry(block).or_default() += noise;
-                }
-            }
-            if interval != NoiseInterval::New {
-                noise = dropped_noise.get(&block).copied();
-            }
-            if let Some(noise) = noise {
-                noise.mark_probable_noise::<F>(&mut tallies);
-            }
-            let retained = tallies.iter().filter(|tally| tally.depth != Depth::Noise);
-            for index in retained.flat_map(Tally::get_row_range) {
-                rows[write_index] = rows[read_index + index];
-                write_index += 1;
-            }
-            read_index += row_count;
-        }
-        self.truncate_rows(write_index);
     }
 
     /// Drops the sources that have a single row of one record, except for known hosts.
@@ -414,7 +296,7 @@ impl<F: AddressFamily> Table<F> {
     /// Keeps the first `row_count` rows, which are sorted.
     fn truncate_rows(&mut self, row_count: usize) {
         self.rows.truncate(row_count);
-        self.sorted_count = row_count;
+        (self.sorted_count, self.filtered_count) = (row_count, 0);
     }
 }
 
