@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, Ipv6Addr};
 use std::ops::Range;
 
 use ipnet::{Ipv4Net, Ipv6Net};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Family, Layout};
 
@@ -30,8 +30,10 @@ pub struct LayoutParameters {
     /// The IPv4 sources that have a root cell. Addresses from 224.0.0.0 up never do.
     pub ipv4_scope: Ipv4Net,
     /// The IPv6 sources that have a root cell; a subnet of 2000::/3. The default is the allocated /12s.
+    #[serde(deserialize_with = "deserialize_optional_setting")]
     pub ipv6_scope: Option<Ipv6Net>,
     /// The default follows the number of members; see [`Self::adapt_to_members`].
+    #[serde(deserialize_with = "deserialize_optional_setting")]
     pub ipv4_shard_count: Option<usize>,
     pub ipv6_shard_count: usize,
     /// A member's rows for each of the IPv4 levels /24 and /28, across the shards.
@@ -42,6 +44,33 @@ pub struct LayoutParameters {
     pub max_expanded_prefixes: usize,
     /// The highest port that has a cell in the activity block.
     pub max_probed_port: u16,
+}
+
+/// Reads `"default"` as `None`, because a proposal cannot remove a key that an earlier version set.
+fn deserialize_optional_setting<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    input: D,
+) -> Result<Option<T>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(rename_all = "snake_case")]
+    enum Keyword {
+        Default,
+    }
+    #[derive(Deserialize)]
+    #[serde(
+        untagged,
+        expecting = "expected \"default\", a prefix for a scope or a number for a count"
+    )]
+    enum Setting<T> {
+        Keyword(Keyword),
+        Value(Option<T>),
+    }
+    if !input.is_human_readable() {
+        return Option::deserialize(input);
+    }
+    Ok(match Setting::deserialize(input)? {
+        Setting::Keyword(Keyword::Default) => None,
+        Setting::Value(value) => value,
+    })
 }
 
 impl Default for LayoutParameters {

@@ -26,6 +26,7 @@ fn shard_count_follows_the_members_unless_it_is_configured() {
         ("{}", 40, 18),
         ("{}", 400, 34),
         ("{}", 1000, 66),
+        (r#"{"ipv4_shard_count": "default", "ipv6_scope": "default"}"#, 1000, 66),
         (r#"{"ipv4_shard_count": 16}"#, 1000, 18),
         (r#"{"ipv4_shard_count": 4, "ipv6_shard_count": 4}"#, 400, 9),
         (r#"{"ipv4_row_capacity": 40000}"#, 1000, 34),
