@@ -7,7 +7,8 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize, Serializer};
 use sodalis_flow::{FlowRecord, visit_matching_records};
 
-const FILTER_BITS_PER_PREFIX: usize = 128;
+/// 10,000 hosts then take 32 KiB, and under 1% of the other addresses pass the filter.
+const FILTER_KEYS_PER_WORD: usize = 4;
 
 /// Estimates from all records: sampled counts multiplied by their sampling intervals.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,10 +35,11 @@ impl AddAssign for TrafficTotals {
 pub struct WatchedSources {
     /// Sorted and disjoint.
     prefixes: Vec<IpNet>,
-    /// The first and last search key of each of `prefixes`, for IPv4 and for IPv6.
-    ranges: [Vec<(u128, u128)>; 2],
-    /// A bitmap of the leading 24 bits that overlap a prefix, in both families and modulo its
-    /// length. It spares most records the search, and is small enough to stay cached.
+    /// The first and last address of each of `prefixes`.
+    ipv4_ranges: Vec<(u32, u32)>,
+    ipv6_ranges: Vec<(u128, u128)>,
+    /// A blocked Bloom filter of the leading 24 bits that overlap a prefix, in both families. It
+    /// spares most records the search, and is small enough to stay cached.
     filter: Vec<u64>,
 }
 
@@ -50,48 +52,59 @@ impl Serialize for WatchedSources {
 impl From<Vec<IpNet>> for WatchedSources {
     fn from(prefixes: Vec<IpNet>) -> Self {
         let prefixes = IpNet::aggregate(&prefixes);
-        let bit_count = (prefixes.len() * FILTER_BITS_PER_PREFIX).next_power_of_two();
-        let mut filter = vec![0; bit_count.clamp(64, 1 << 24) / 64];
-        let mut ranges = [Vec::new(), Vec::new()];
+        let list_keys =
+            |prefix: &IpNet| get_filter_key(prefix.network())..=get_filter_key(prefix.broadcast());
+        let keys = prefixes.iter().flat_map(list_keys);
+        let mut filter = vec![0; (keys.clone().count() / FILTER_KEYS_PER_WORD).next_power_of_two()];
+        for key in keys {
+            let (index, mask) = locate_key(key, filter.len());
+            filter[index] |= mask;
+        }
+        let (mut ipv4_ranges, mut ipv6_ranges) = (Vec::new(), Vec::new());
         for prefix in &prefixes {
-            let range = (get_search_key(prefix.network()), get_search_key(prefix.broadcast()));
-            ranges[usize::from(prefix.addr().is_ipv6())].push(range);
-            for key in get_filter_key(prefix.network())..=get_filter_key(prefix.broadcast()) {
-                let index = (key / 64) & (filter.len() - 1);
-                filter[index] |= 1 << (key % 64);
+            match prefix {
+                IpNet::V4(net) => ipv4_ranges.push((net.network().into(), net.broadcast().into())),
+                IpNet::V6(net) => ipv6_ranges.push((net.network().into(), net.broadcast().into())),
             }
         }
-        Self { prefixes, ranges, filter }
-    }
-}
-
-fn get_search_key(address: IpAddr) -> u128 {
-    match address {
-        IpAddr::V4(address) => address.to_bits().into(),
-        IpAddr::V6(address) => address.to_bits(),
+        Self { prefixes, ipv4_ranges, ipv6_ranges, filter }
     }
 }
 
 #[inline]
-fn get_filter_key(address: IpAddr) -> usize {
+fn get_filter_key(address: IpAddr) -> u32 {
     match address {
-        IpAddr::V4(address) => address.to_bits() as usize >> 8,
-        IpAddr::V6(address) => (address.to_bits() >> 104) as usize,
+        IpAddr::V4(address) => address.to_bits() >> 8,
+        IpAddr::V6(address) => (address.to_bits() >> 104) as u32,
     }
+}
+
+/// Returns the index of the word of `key`, and its three bits. `word_count` is a power of two.
+#[inline]
+fn locate_key(key: u32, word_count: usize) -> (usize, u64) {
+    let hash = u64::from(key).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let mask = 1 << (hash >> 58) | 1 << (hash >> 52 & 63) | 1 << (hash >> 46 & 63);
+    ((hash >> 24) as usize & (word_count - 1), mask)
+}
+
+fn search_ranges<T: Ord>(ranges: &[(T, T)], address: T) -> bool {
+    let index = ranges.partition_point(|range| range.1 < address);
+    ranges.get(index).is_some_and(|range| range.0 <= address)
 }
 
 impl WatchedSources {
     /// Returns `false` for most addresses outside the prefixes.
     #[inline]
     fn passes_filter(&self, address: IpAddr) -> bool {
-        let key = get_filter_key(address);
-        self.filter[(key / 64) & (self.filter.len() - 1)] >> (key % 64) & 1 != 0
+        let (index, mask) = locate_key(get_filter_key(address), self.filter.len());
+        self.filter[index] & mask == mask
     }
 
     fn search_prefixes(&self, address: IpAddr) -> bool {
-        let (ranges, key) = (&self.ranges[usize::from(address.is_ipv6())], get_search_key(address));
-        let index = ranges.partition_point(|range| range.1 < key);
-        ranges.get(index).is_some_and(|range| range.0 <= key)
+        match address {
+            IpAddr::V4(address) => search_ranges(&self.ipv4_ranges, address.into()),
+            IpAddr::V6(address) => search_ranges(&self.ipv6_ranges, address.into()),
+        }
     }
 
     pub(super) fn measure_records(&self, records: &[FlowRecord]) -> TrafficTotals {

@@ -13,8 +13,10 @@ use crate::{Coverage, ExporterHealth, ExporterSettings, FlowRecord};
 const MAX_PLAUSIBLE_INTERVAL: u32 = 1 << 20;
 /// The longest usual active timeout, within which an exporter reports each of its flows.
 const MAX_ACTIVE_TIMEOUT_MILLIS: u64 = 30 * 60_000;
-/// After this many records, only one of each datagram is compared with the address space.
-const MAX_COVERAGE_RECORDS: u64 = 1 << 20;
+/// After this many records, only one datagram in [`INSPECTION_INTERVAL`] is inspected for warnings.
+const FULLY_INSPECTED_RECORD_COUNT: u64 = 1 << 20;
+/// A prime, so that it does not keep meeting the same one of an exporter's alternating templates.
+const INSPECTION_INTERVAL: u64 = 31;
 
 /// Returns whether `interval` is more probably an exporter's fault than its setting. NetFlow and
 /// IPFIX exporters that write a usual interval in little-endian order give a multiple of 65,536.
@@ -30,6 +32,8 @@ pub(crate) struct Exporter {
     pub sends_sflow: bool,
     allows_inference: bool,
     first_arrival_unix_millis: Option<u64>,
+    /// The datagrams and rows so far.
+    unit_count: u64,
 }
 
 impl Exporter {
@@ -41,6 +45,7 @@ impl Exporter {
             sends_sflow: false,
             allows_inference,
             first_arrival_unix_millis: None,
+            unit_count: 0,
         }
     }
 
@@ -62,31 +67,38 @@ impl Exporter {
                 records.extract_if(first_index.., |new| !self.settings.accepts_record(new));
             self.health.counters.filtered_records += removed.count() as u64;
         }
-        if let Some(offset) = records[first_index..].iter().position(is_unusual) {
-            let is_removed = |new: &mut _| is_unusual(new) && !self.admit_unusual_record(new);
-            records.extract_if(first_index + offset.., is_removed).for_each(drop);
+        let is_regular = records[first_index..]
+            .iter()
+            .all(|record| record.sampling_interval.is_some() & !needs_validation(record));
+        if !is_regular && records[first_index..].iter().any(needs_validation) {
+            records.extract_if(first_index.., |new| !self.validate_record(new)).for_each(drop);
         }
         let new_records = &mut records[first_index..];
         if self.settings.corrects_records() {
             new_records.iter_mut().for_each(|record| self.settings.correct_record(record));
+        } else if !is_regular {
+            let lacking = new_records.iter().filter(|record| record.sampling_interval.is_none());
+            self.health.counters.records_without_interval += lacking.count() as u64;
         }
-        if let Some(space) = address_space.filter(|_| self.health.coverage != Coverage::Member) {
-            self.update_coverage(new_records, space);
+        self.unit_count += 1;
+        if self.health.counters.records < FULLY_INSPECTED_RECORD_COUNT {
+            self.inspect_records(new_records, 1, address_space);
+        } else if self.unit_count.is_multiple_of(INSPECTION_INTERVAL) {
+            self.inspect_records(new_records, INSPECTION_INTERVAL, address_space);
         }
-        self.health.counters.count_records(new_records);
+        self.health.counters.records += new_records.len() as u64;
         if let Some(record) = new_records.last() {
             self.health.sampling_interval = record.sampling_interval;
         }
     }
 
-    /// Returns whether `record` counts.
-    fn admit_unusual_record(&mut self, record: &mut FlowRecord) -> bool {
+    /// Discards an implausible interval, and returns whether `record` counts.
+    fn validate_record(&mut self, record: &mut FlowRecord) -> bool {
         let counters = &mut self.health.counters;
         if self.allows_inference && record.is_empty() {
             counters.records_without_traffic += 1;
             return false;
         }
-        counters.count_missing_fields(record);
         if self.settings.sampling_interval.is_none()
             && record.sampling_interval.is_some_and(|n| is_implausible(n, self.sends_sflow))
         {
@@ -97,27 +109,35 @@ impl Exporter {
         true
     }
 
-    fn update_coverage(&mut self, records: &[FlowRecord], space: &AddressSpace) {
-        let is_sampled = self.health.counters.records > MAX_COVERAGE_RECORDS;
-        for record in records.iter().take(if is_sampled { 1 } else { usize::MAX }) {
-            let tunnel = Tunnel::identify_transport(record.protocol.unwrap_or(0), record.dst_port);
-            let coverage = match (space.contains_address(record.dst_addr), tunnel) {
-                (false, _) => Coverage::OtherNetworks,
-                (true, Some(_)) => Coverage::Tunnels,
-                (true, None) => Coverage::Member,
-            };
-            self.health.coverage = self.health.coverage.max(coverage);
+    /// Updates what only warnings and metrics use. Each record stands for `weight` records.
+    fn inspect_records(
+        &mut self,
+        records: &[FlowRecord],
+        weight: u64,
+        space: Option<&AddressSpace>,
+    ) {
+        let ExporterHealth { counters, coverage, .. } = &mut self.health;
+        for record in records {
+            counters.inspect_record(record, weight);
+            if let Some(space) = space.filter(|_| *coverage != Coverage::Member) {
+                *coverage = find_coverage(record, space).max(*coverage);
+            }
         }
     }
 }
 
-/// Returns whether `record` may lack a field, be empty, or have an implausible interval.
+/// Returns whether `record` may be empty, or have an implausible interval.
 #[inline(always)]
-fn is_unusual(record: &FlowRecord) -> bool {
-    record.protocol.is_none()
-        | record.src_port.is_none()
-        | record.dst_port.is_none()
-        | record.packets.is_none()
-        | (record.bytes.unwrap_or(0) == 0)
+fn needs_validation(record: &FlowRecord) -> bool {
+    (record.packets == Some(0))
         | (record.sampling_interval.map_or(0, u32::from) > MAX_USUAL_INTERVAL)
+}
+
+fn find_coverage(record: &FlowRecord, space: &AddressSpace) -> Coverage {
+    let tunnel = Tunnel::identify_transport(record.protocol.unwrap_or(0), record.dst_port);
+    match (space.contains_address(record.dst_addr), tunnel) {
+        (false, _) => Coverage::OtherNetworks,
+        (true, Some(_)) => Coverage::Tunnels,
+        (true, None) => Coverage::Member,
+    }
 }

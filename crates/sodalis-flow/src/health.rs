@@ -12,7 +12,8 @@ pub(crate) const MAX_USUAL_INTERVAL: u32 = 65_536;
 const MAX_CLOCK_SKEW_SECONDS: u64 = 60;
 const LONG_FLOW_MILLIS: u32 = 65_000;
 
-/// Totals since the decoder first saw an exporter.
+/// Totals since the decoder first saw an exporter. After about a million records, those that describe
+/// a field other than the sampling interval are estimated from a sample of the datagrams.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExporterCounters {
     pub datagrams: u64,
@@ -72,33 +73,23 @@ impl ExporterCounters {
         } += 1;
     }
 
-    /// Counts the fields that `record` lacks.
-    pub(crate) fn count_missing_fields(&mut self, record: &FlowRecord) {
-        let is_udp = record.protocol == Some(protocol::UDP);
-        let has_ports = is_udp || record.protocol == Some(protocol::TCP);
-        self.unknown_protocols += u64::from(record.protocol.is_none());
-        self.records_without_packets += u64::from(record.packets.is_none());
-        self.udp_records_without_bytes += u64::from(is_udp && record.bytes.unwrap_or(0) == 0);
+    /// Adds `weight` to each counter that describes a field of `record`.
+    pub(crate) fn inspect_record(&mut self, record: &FlowRecord, weight: u64) {
+        let [is_tcp, is_udp] = [protocol::TCP, protocol::UDP].map(|n| record.protocol == Some(n));
+        let count_if = |condition| if condition { weight } else { 0 };
+        self.unknown_protocols += count_if(record.protocol.is_none());
+        self.records_without_packets += count_if(record.packets.is_none());
+        self.udp_records_without_bytes += count_if(is_udp && record.bytes.unwrap_or(0) == 0);
+        self.ingress_records += count_if(record.direction == Some(Direction::Ingress));
+        self.egress_records += count_if(record.direction == Some(Direction::Egress));
+        self.long_records += count_if(record.duration_millis > Some(LONG_FLOW_MILLIS));
+        self.tcp_records += count_if(is_tcp);
+        self.tcp_records_without_flags += count_if(is_tcp && record.get_tcp_flags().is_none());
         if !record.is_later_fragment {
             self.records_without_ports +=
-                u64::from(has_ports && record.src_port.and(record.dst_port).is_none());
+                count_if((is_tcp || is_udp) && record.src_port.and(record.dst_port).is_none());
             self.icmp_records_without_type +=
-                u64::from(record.is_icmp() && record.get_icmp_type().is_none());
-        }
-    }
-
-    #[inline(never)]
-    pub(crate) fn count_records(&mut self, records: &[FlowRecord]) {
-        self.records += records.len() as u64;
-        for record in records {
-            let is_tcp = record.protocol == Some(protocol::TCP);
-            self.records_without_interval += u64::from(record.sampling_interval.is_none());
-            self.ingress_records += u64::from(record.direction == Some(Direction::Ingress));
-            self.egress_records += u64::from(record.direction == Some(Direction::Egress));
-            self.long_records += u64::from(record.duration_millis.unwrap_or(0) > LONG_FLOW_MILLIS);
-            self.tcp_records += u64::from(is_tcp);
-            self.tcp_records_without_flags +=
-                u64::from(is_tcp & (record.tcp_flags.unwrap_or(0) == 0));
+                count_if(record.is_icmp() && record.get_icmp_type().is_none());
         }
     }
 }

@@ -34,14 +34,22 @@ impl SetContext<'_> {
     /// Appends the records of `run`, which are normalized if `flows` is present.
     pub fn decode_run(&self, run: &RecordRun, flows: Option<&mut FlowTable>, output: &mut Output) {
         let first_index = output.records.len();
-        output.records.resize(first_index + run.rows.len(), FlowRecord::EMPTY);
+        // In the usual case, this saves three passes over the records.
+        let sampling_interval = (self.options.iter().flatten().next())
+            .and_then(|options| options.find_uniform_interval())
+            .filter(|_| !self.template.has_sampling_ratio);
+        let initial = FlowRecord { sampling_interval, ..FlowRecord::EMPTY };
+        output.records.resize(first_index + run.rows.len(), initial);
         let records = &mut output.records[first_index..];
 
         let has_addresses = read_addresses(run, records);
         read_integers(run, records);
         read_icmp_types(run, records);
         self.read_times(run, records);
-        self.read_intervals(run, records);
+        read_stated_intervals(run, self.template.has_sampling_ratio, records);
+        if sampling_interval.is_none() {
+            self.apply_options(run, records);
+        }
 
         let mut flows = flows.filter(|_| self.template.needs_normalization);
         if has_addresses && !self.template.has_packet_section && flows.is_none() {
@@ -60,8 +68,7 @@ impl SetContext<'_> {
         output.records.drain(decoded_range);
     }
 
-    fn read_intervals(&self, run: &RecordRun, records: &mut [FlowRecord]) {
-        read_stated_intervals(run, self.template.has_sampling_ratio, records);
+    fn apply_options(&self, run: &RecordRun, records: &mut [FlowRecord]) {
         for options in self.options.iter().flatten() {
             if has_all_intervals(records) {
                 return;

@@ -118,6 +118,12 @@ impl DomainOptions {
         }
     }
 
+    /// Returns the domain's interval, unless a narrower scope has one.
+    pub fn find_uniform_interval(&self) -> Option<NonZeroU32> {
+        let (scope, interval) = self.intervals.first_key_value()?;
+        (self.intervals.len() == 1 && *scope == Scope::Domain).then_some(*interval)
+    }
+
     /// Returns the interval that all samplers have in common.
     pub fn find_common_sampler_interval(&self) -> Option<NonZeroU32> {
         let create_scope = [Scope::Sampler, Scope::MeasuredSampler]
@@ -153,10 +159,6 @@ impl DomainOptions {
         use Field::{InputInterface, LineCardId, MeteringProcessId, OutputInterface, SamplerId};
 
         let get_interval = |scope| self.intervals.get(&scope).copied();
-        let domain_interval = get_interval(Scope::Domain);
-        if self.intervals.len() == 1 && domain_interval.is_some() {
-            return fill_missing_intervals(records, domain_interval);
-        }
         let [ingress, egress] = [Direction::Ingress, Direction::Egress].map(Some);
         self.fill_by_field(run, SamplerId, Scope::Sampler, None, records);
         if has_all_intervals(records) {
@@ -171,7 +173,7 @@ impl DomainOptions {
         self.fill_by_egress_interface(run, Scope::Interface, records);
         self.fill_by_field(run, MeteringProcessId, Scope::MeteringProcess, None, records);
         self.fill_by_field(run, LineCardId, Scope::LineCard, None, records);
-        fill_missing_intervals(records, domain_interval);
+        fill_missing_intervals(records, get_interval(Scope::Domain));
         self.fill_by_field(run, SamplerId, Scope::MeasuredSampler, None, records);
     }
 
