@@ -15,6 +15,7 @@ const ETHERTYPE_PPPOE_SESSION: u16 = 0x8864;
 const MAX_PSEUDOWIRE_DEPTH: u32 = 2;
 
 impl<'a> IpPacket<'a> {
+    #[inline(always)]
     pub fn parse_ethernet(frame: &'a [u8]) -> Result<Self, SkipReason> {
         Self::parse_ethertype(ETHERTYPE_ETHERNET, frame)
     }
@@ -29,6 +30,7 @@ impl<'a> IpPacket<'a> {
     }
 
     /// Parses `bytes`, which follow `ethertype`.
+    #[inline(always)]
     pub fn parse_ethertype(ethertype: u16, bytes: &'a [u8]) -> Result<Self, SkipReason> {
         Self::parse_ip(find_ip_header(ethertype, bytes, 0)?)
     }

@@ -36,6 +36,7 @@ pub(crate) struct Fragment {
 }
 
 impl<'a> IpPacket<'a> {
+    #[inline(always)]
     pub fn parse_ip(bytes: &'a [u8]) -> Result<Self, SkipReason> {
         match bytes.first() {
             Some(0x45..=0x4f) => Self::parse_ipv4(bytes).ok_or(SkipReason::Truncated),
@@ -45,6 +46,7 @@ impl<'a> IpPacket<'a> {
         }
     }
 
+    #[inline(always)]
     fn parse_ipv4(bytes: &'a [u8]) -> Option<Self> {
         let mut cursor = Cursor(bytes);
         let [version_and_length, _service] = cursor.read_array()?;
@@ -67,6 +69,7 @@ impl<'a> IpPacket<'a> {
         })
     }
 
+    #[inline(always)]
     fn parse_ipv6(bytes: &'a [u8]) -> Option<Self> {
         let mut cursor = Cursor(bytes);
         cursor.skip_bytes(4)?;
@@ -116,33 +119,44 @@ impl<'a> IpPacket<'a> {
 
     /// Makes `record` describe this packet, or with `space` the one that it tunnels. The fields that
     /// the exporter supplies are kept, unless they describe the tunnel.
+    #[inline(always)]
     pub fn fill_record(
-        self,
+        &self,
         space: Option<&AddressSpace>,
         record: &mut FlowRecord,
     ) -> Result<(), SkipReason> {
-        let packet = self.remove_tunnels(space)?;
-        let packets = record.packets.unwrap_or(1).max(1);
-        if packet.length != self.length {
-            (record.bytes, record.src_port, record.dst_port) = (None, None, None);
+        match space.filter(|_| self.find_tunnel().is_some()) {
+            None => self.copy_fields(record),
+            Some(space) => {
+                let inner = self.remove_tunnels(space)?;
+                if inner.length != self.length {
+                    (record.bytes, record.src_port, record.dst_port) = (None, None, None);
+                }
+                inner.copy_fields(record);
+            }
         }
-        let stated_bytes = packets.checked_mul(packet.length.into()).filter(|&bytes| bytes > 0);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn copy_fields(&self, record: &mut FlowRecord) {
+        let packets = record.packets.unwrap_or(1).max(1);
+        let stated_bytes = packets.checked_mul(self.length.into()).filter(|&bytes| bytes > 0);
         record.bytes = record.bytes.filter(|&bytes| bytes > 0).or(stated_bytes);
         record.packets = Some(packets);
-        (record.src_addr, record.dst_addr) = (packet.src_addr, packet.dst_addr);
-        record.protocol = Some(packet.protocol);
-        record.is_later_fragment = packet.fragment.offset != 0;
+        (record.src_addr, record.dst_addr) = (self.src_addr, self.dst_addr);
+        record.protocol = Some(self.protocol);
+        record.is_later_fragment = self.fragment.offset != 0;
 
-        let header = if record.is_later_fragment { &[] } else { packet.payload };
-        let has_ports = matches!(packet.protocol, protocol::TCP | protocol::UDP);
+        let header = if record.is_later_fragment { &[] } else { self.payload };
+        let has_ports = matches!(self.protocol, protocol::TCP | protocol::UDP);
         let mut ports = Cursor(header);
         record.src_port = ports.read_u16().or(record.src_port).filter(|_| has_ports);
         record.dst_port = ports.read_u16().or(record.dst_port).filter(|_| has_ports);
         let tcp_flags = header.get(13).copied().or(record.tcp_flags);
-        record.tcp_flags = tcp_flags.filter(|_| packet.protocol == protocol::TCP);
+        record.tcp_flags = tcp_flags.filter(|_| self.protocol == protocol::TCP);
         record.icmp_type =
             header.first().copied().or(record.icmp_type).filter(|_| record.is_icmp());
-        Ok(())
     }
 }
 

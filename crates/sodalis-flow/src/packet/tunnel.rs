@@ -66,16 +66,18 @@ impl Tunnel {
 }
 
 impl IpPacket<'_> {
+    #[inline(always)]
+    pub(super) fn find_tunnel(&self) -> Option<Tunnel> {
+        let dst_port = Cursor(self.payload).read_u32().map(|ports| ports as u16);
+        Tunnel::identify_transport(self.protocol, dst_port).filter(|_| self.fragment.offset == 0)
+    }
+
     /// Returns the packet inside the tunnels that the member's network carries. A tunnel that enters
     /// `space` from outside stays closed: its sender could hide a flood behind any inner header.
-    #[inline]
-    pub fn remove_tunnels(mut self, space: Option<&AddressSpace>) -> Result<Self, SkipReason> {
+    pub(super) fn remove_tunnels(mut self, space: &AddressSpace) -> Result<Self, SkipReason> {
         for _ in 0..MAX_TUNNEL_DEPTH {
-            let dst_port = Cursor(self.payload).read_u32().map(|ports| ports as u16);
-            let Some(tunnel) = Tunnel::identify_transport(self.protocol, dst_port) else { break };
-            if self.fragment.offset != 0
-                || space.is_none_or(|space| space.is_inbound(self.src_addr, self.dst_addr))
-            {
+            let Some(tunnel) = self.find_tunnel() else { break };
+            if space.is_inbound(self.src_addr, self.dst_addr) {
                 break;
             }
             let payload = self.payload.get(if self.protocol == UDP { 8 } else { 0 }..);

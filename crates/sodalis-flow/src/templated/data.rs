@@ -34,22 +34,14 @@ impl SetContext<'_> {
     /// Appends the records of `run`, which are normalized if `flows` is present.
     pub fn decode_run(&self, run: &RecordRun, flows: Option<&mut FlowTable>, output: &mut Output) {
         let first_index = output.records.len();
-        // In the usual case, this saves three passes over the records.
-        let sampling_interval = (self.options.iter().flatten().next())
-            .and_then(|options| options.find_uniform_interval())
-            .filter(|_| !self.template.has_sampling_ratio);
-        let initial = FlowRecord { sampling_interval, ..FlowRecord::EMPTY };
-        output.records.resize(first_index + run.rows.len(), initial);
+        append_empty_records(output.records, run.rows.len());
         let records = &mut output.records[first_index..];
 
         let has_addresses = read_addresses(run, records);
         read_integers(run, records);
         read_icmp_types(run, records);
         self.read_times(run, records);
-        read_stated_intervals(run, self.template.has_sampling_ratio, records);
-        if sampling_interval.is_none() {
-            self.apply_options(run, records);
-        }
+        self.read_intervals(run, records);
 
         let mut flows = flows.filter(|_| self.template.needs_normalization);
         if has_addresses && !self.template.has_packet_section && flows.is_none() {
@@ -68,10 +60,14 @@ impl SetContext<'_> {
         output.records.drain(decoded_range);
     }
 
-    fn apply_options(&self, run: &RecordRun, records: &mut [FlowRecord]) {
+    fn read_intervals(&self, run: &RecordRun, records: &mut [FlowRecord]) {
+        read_stated_intervals(run, self.template.has_sampling_ratio, records);
         for options in self.options.iter().flatten() {
             if has_all_intervals(records) {
                 return;
+            }
+            if let interval @ Some(_) = options.find_uniform_interval() {
+                return fill_missing_intervals(records, interval);
             }
             options.fill_intervals(run, self.key.template_id, records);
         }
@@ -80,6 +76,14 @@ impl SetContext<'_> {
         {
             fill_missing_intervals(records, options.find_common_sampler_interval());
         }
+    }
+}
+
+/// A block copy uses wider and fewer stores than `Vec::resize`, which writes field by field.
+fn append_empty_records(records: &mut Vec<FlowRecord>, count: usize) {
+    static BLOCK: [FlowRecord; 16] = [FlowRecord::EMPTY; 16];
+    for offset in (0..count).step_by(BLOCK.len()) {
+        records.extend_from_slice(&BLOCK[..BLOCK.len().min(count - offset)]);
     }
 }
 
