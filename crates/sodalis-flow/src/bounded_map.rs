@@ -1,55 +1,44 @@
 //! A hash map for keys that senders choose.
 
-use std::collections::hash_map::Entry;
 use std::hash::Hash;
+
+use indexmap::IndexMap;
 
 /// Holds at most `capacity` entries. When full, it evicts the least recently used quarter, which
 /// keeps the amortized cost of an insertion constant.
 pub(crate) struct BoundedMap<K, V> {
-    entries: foldhash::HashMap<K, (u64, V)>,
+    entries: IndexMap<K, (u64, V), foldhash::fast::RandomState>,
+    /// Datagrams arrive in bursts, so comparing with the last used key saves most hashing.
+    last_index: usize,
     capacity: usize,
     use_count: u64,
 }
 
 impl<K: Hash + Eq, V> BoundedMap<K, V> {
     pub fn new(capacity: usize) -> Self {
-        Self { entries: Default::default(), capacity, use_count: 0 }
+        Self { entries: Default::default(), last_index: 0, capacity, use_count: 0 }
     }
 
+    #[inline]
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        let (last_use, value) = self.entries.get_mut(key)?;
-        self.use_count += 1;
-        *last_use = self.use_count;
-        Some(value)
+        self.find_index(key).map(|index| self.use_entry(index))
     }
 
+    #[inline]
     pub fn get_or_insert_with(&mut self, key: K, create: impl FnOnce() -> V) -> &mut V {
-        if self.entries.len() >= self.capacity && !self.entries.contains_key(&key) {
-            self.evict_entries();
-        }
-        self.use_count += 1;
-        let (last_use, value) = self.entries.entry(key).or_insert_with(|| (0, create()));
-        *last_use = self.use_count;
-        value
+        let index = self.find_index(&key).unwrap_or_else(|| self.add_entry(key, create()));
+        self.use_entry(index)
     }
 
-    /// Inserts nothing if `create` returns `None`. A present key costs one lookup.
+    /// Inserts nothing if `create` returns `None`.
+    #[inline]
     pub fn get_or_try_insert_with(
         &mut self,
         key: K,
         create: impl FnOnce() -> Option<V>,
     ) -> Option<&mut V> {
-        if self.entries.len() >= self.capacity && !self.entries.contains_key(&key) {
-            let value = create()?;
-            return Some(self.get_or_insert_with(key, || value));
-        }
-        let (last_use, value) = match self.entries.entry(key) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert((0, create()?)),
-        };
-        self.use_count += 1;
-        *last_use = self.use_count;
-        Some(value)
+        let index = self.find_index(&key).or_else(|| Some(self.add_entry(key, create()?)))?;
+        Some(self.use_entry(index))
     }
 
     pub fn insert_entry(&mut self, key: K, value: V) {
@@ -58,7 +47,7 @@ impl<K: Hash + Eq, V> BoundedMap<K, V> {
     }
 
     pub fn remove_entry(&mut self, key: &K) {
-        self.entries.remove(key);
+        self.entries.swap_remove(key);
     }
 
     pub fn retain_entries(&mut self, predicate: impl Fn(&K, &V) -> bool) {
@@ -68,6 +57,29 @@ impl<K: Hash + Eq, V> BoundedMap<K, V> {
     /// Iterates in an unspecified order.
     pub fn iter_entries(&self) -> impl Iterator<Item = (&K, &V)> {
         self.entries.iter().map(|(key, (_, value))| (key, value))
+    }
+
+    #[inline]
+    fn find_index(&self, key: &K) -> Option<usize> {
+        match self.entries.get_index(self.last_index) {
+            Some((last_key, _)) if last_key == key => Some(self.last_index),
+            _ => self.entries.get_index_of(key),
+        }
+    }
+
+    #[inline]
+    fn use_entry(&mut self, index: usize) -> &mut V {
+        let (last_use, value) = &mut self.entries[index];
+        self.use_count += 1;
+        (*last_use, self.last_index) = (self.use_count, index);
+        value
+    }
+
+    fn add_entry(&mut self, key: K, value: V) -> usize {
+        if self.entries.len() >= self.capacity {
+            self.evict_entries();
+        }
+        self.entries.insert_full(key, (0, value)).0
     }
 
     #[cold]

@@ -142,6 +142,7 @@ fn read_flow_sample(mut cursor: Cursor, is_expanded: bool, output: &mut Output) 
     Some(())
 }
 
+#[inline(always)]
 fn read_sampled_header(
     mut cursor: Cursor,
     space: Option<&AddressSpace>,

@@ -41,6 +41,7 @@ impl<'a> IpPacket<'a> {
 }
 
 /// `depth` is the number of enclosing pseudowires.
+#[inline(always)]
 fn find_ip_header(mut ethertype: u16, bytes: &[u8], depth: u32) -> Result<&[u8], SkipReason> {
     let mut cursor = Cursor(bytes);
     loop {
@@ -81,6 +82,7 @@ fn find_ip_in_ppp(frame: &[u8]) -> Result<&[u8], SkipReason> {
 
 /// Labels do not state what they carry: IP, or an Ethernet frame with or without a control word
 /// (RFC 4448). A MAC address can start like any of them (RFC 8469), so each reading is validated.
+#[inline(never)]
 fn find_ip_in_mpls_payload(payload: &[u8], depth: u32) -> Result<&[u8], SkipReason> {
     const ARP_START: &[u8] = &[8, 6, 0, 1];
     let first_byte = *payload.first().ok_or(Truncated)?;
