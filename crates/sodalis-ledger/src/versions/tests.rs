@@ -119,7 +119,8 @@ async fn node_learns_a_version_from_any_endpoint_of_its_group_before_a_poll_ends
 /// Appends a version on `base_version` that starts in `first_epoch`.
 fn extend_history(history: &Consortium, base_version: u32, first_epoch: Epoch) -> Consortium {
     let successor = history.get_latest().create_successor(first_epoch);
-    let successor = Configuration { base_version: Some(base_version), ..successor };
+    let groups = history.find_version(base_version).unwrap().groups.clone();
+    let successor = Configuration { base_version: Some(base_version), groups, ..successor };
     let mut extended = history.clone();
     extended.append_version(TestConsortium::sign_configuration(successor)).unwrap();
     extended
