@@ -93,3 +93,27 @@ Five members at 5M spoofed records a second shared six loaded cores with their g
 aggregators. Two runs dropped nothing and had no late sketch. Four later ones dropped up to 0.5%, and
 had late sketches unless the offset was raised. In the one that was traced, the listener was runnable
 almost throughout and got 9% to 47% of a core. No buffer covers that.
+
+## After the decoder's fixes
+
+All figures are from a shared Zen 5, where one binary varied by 20% or more between runs. The receive loop
+alone took 47 ns a record, so the roofline for single datagrams is 21M records per CPU-second. The rest of
+the typical profile was decoding and health (about 25%), the blocklist test (13%) and classification (5%).
+
+The fixes first made decoding slower: the check for missing fields doubled the cost of the health counts.
+
+| Change | Gain | Measured |
+| --- | --- | --- |
+| The blocklist's bitmap of 256 KiB becomes a Bloom filter of 32 KiB | From 26 to 33, down to 17 to 23 | Samples per 100 of the kernel's |
+| Warnings from one datagram in 31, after a million records | From 14 to 16, down to 5 to 6 | The same |
+| Compare with the last used key before hashing | From parity with 0.1.0 to 15% faster | In memory, one exporter, alternating |
+| Inline sFlow's packet parser, and test for a tunnel before copying the packet | 52 to 42 ns | The same, fastest pass |
+
+In memory, IPFIX and v9 went from 13.1 to 11.1 ns a record. sFlow went from 32.5 to 38.2 ns, which remains
+a loss. Over sockets, the listener went from 11.4 to 12.0M records per CPU-second up to 12.2 to 13.2M on
+typical traffic. In a spoofed flood it fell from 9.0 to 9.9M down to 8.3 to 8.8M, and with detection from
+4.8 to 5.6M down to 3.7M. Those runs include the new detection rules, whose share was not profiled.
+
+Without a measurable gain: six health counts packed into one word, batches of 16 KiB, and a batching delay
+of 1 ms. Storing the interval while initializing each record was slower, because it turned a copy into 14
+scattered stores.
