@@ -24,7 +24,8 @@ const MEMBERS: &[&str] = &["m01-c1", "m02"];
 
 /// Each method of a node of group a, with the `CALLERS` that reach its handler.
 const NODE_METHODS: &[(&str, &[&str])] = &[
-    ("consortium.get_configuration.v1", &CALLERS),
+    ("consortium.get_next_versions.v1", &CALLERS),
+    ("consortium.get_version_report.v1", &CALLERS),
     ("evaluation.deliver.v2", GROUPS),
     ("evaluation.hello.v2", GROUPS),
     ("evaluation.report.v1", OWN_GROUP),
