@@ -1,4 +1,4 @@
-//! The choice of circuits, from public values only. `docs/verification.md` has the measurements.
+//! The choice of circuits, from public values only. `journal/linear-merge.md` has the measurements.
 
 use sodalis_sketch::{Layout, ShardLayout};
 
