@@ -5,6 +5,29 @@
 A member's counts come from any number of collectors. They must land in the right epoch, never count
 twice, and be complete soon after the close, because the sketch must be ready 500 ms later.
 
+## Exact epochs
+
+This replaces the timeout, the carry-over and the incarnation rule below, each of which moved or lost
+votes without a mark.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Is a collector slow or dead? | A timeout on its watermark: load would then set the public partial flag | A heartbeat outside the queue of counts. A backlog makes the sketch late, and 1 s of silence makes it partial |
+| How is silence measured? | By the clock: after its own pause, a gateway would find every collector dead | In steps of 100 ms that the gateway has run |
+| When is a dead collector forgotten? | After an hour: its loss is then unmarked | When an administrator removes it. The names are on disk |
+| A retry across a gateway's restart | Discard it: it can hold counts of an epoch that the new process reports in full | Accept it unless its epoch closed before the start. The saved window holds only closed epochs |
+| A socket that overflows during a suspension | Only `incomplete_reports`: a fault would remove a vote unmarked | Partial, if the thread stood still for 1 s. That shows one bit about the traffic in the pause |
+
+- Two races moved records although they had kernel timestamps. An empty read confirmed the time after the
+  call instead of before it, and the wall and consortium clocks were read at different moments.
+- An idle listener confirmed a close after up to 29 ms. It no longer blocks near the close, and confirms
+  after 1 to 4 ms.
+- The window is saved 1 s after every close instead of every 30 s. A crash in that second still loses the
+  closed epoch's probes from later windows.
+- In 504 epochs of 2 s on real processes, with one member's gateway and collector paused and killed, no
+  source was false. None was missing in the 287 epochs with three full reporters; 144 epochs had a partial
+  contributor. The test is `member_faults_leave_500_epochs_exact`. It has no partition or CPU starvation.
+
 ## When to close
 
 - **At the upload offset.** The first plan. It leaves no time to build and store the sketch.

@@ -6,6 +6,56 @@ An upload has a fixed size, but the time to build it does not: it grows with the
 prefixes. If the upload starts when the sketch is ready, every group can read a member's attack load
 from the arrival time, which P7 forbids.
 
+## Slots, and no vote in another epoch
+
+This replaces the standby and the carry-over below. They hid lateness at the price of wrong results: under
+process faults, 166 of 1,161 epochs differed from what their contributors had been sent. A right result now
+outranks hiding lateness. Shards leave in fixed slots; a gateway that misses one sends filler, and then a
+new submission in one late slot, or abstains.
+
+    taskset -c 0,1 cargo run --release -p sodalis-gateway --example upload_timing -- \
+        --epoch-seconds 10 --epochs 4 --block-epochs 4 --scenario outbreak --records-per-second 3000000
+
+Milliseconds after the close, medians of four epochs on two cores, at load averages of 11 to 39 on 32 cores.
+Each row is one run, so the machine's load differs between rows.
+
+| Traffic | Version | Counts merged | Report | First shard | Last shard |
+|---|---|---|---|---|---|
+| Spoofed flood, 5M records/s | Rules applied at the close | | | 190 | 224 |
+| | Prepared twice in the epoch, faster shards | 2 to 8 | 71 to 144 | 129 | 166 |
+| Outbreak, 3M records/s | Rules applied at the close | | | 323 | 420 |
+| | Prepared twice in the epoch, faster shards | 1 to 2 | 14 to 39 | 154 | 219 |
+
+- **The first slot binds, not the last.** The first shard needs the whole report and its partition. With
+  slots from 100 to 250 ms, 40 two-core gateways with typical traffic had their first shard within 50 ms
+  in 93% of 560 builds, within 75 ms in 99.5%, and missed once. So the slots now run from 150 to 250 ms.
+  What that costs the result was not measured; a node's link suggests about 30 ms.
+- **The slots do not fit the worst traffic on slow hosts.** Those gateways needed 200 to 350 ms for an
+  outbreak's first shard. Fitting that would delay every result by about 250 ms.
+- **The late slot was at half of the remaining time, 1.6 s.** A third, 1.14 s, still follows the collector
+  timeout of 1 s, and the rebuild of an outbreak.
+- **I guessed that page faults made the partition slow**, 130 ms in an outbreak. With the allocator's
+  purging off, the first shard took 185 ms, so they do not.
+- **Filler is built before the close, in every epoch**, and unused parts are freed after the header.
+  Either on the timer's thread would shift a slot by an amount that depends on the traffic.
+
+## Priorities with slots
+
+At nice 19, the collector, the API or any other process starved the sketch. The example ran with epochs of
+1 s, in which an outbreak keeps the compute threads busy through all slots, and 30 to 32 epochs of each
+kind. Its mock groups hash each shard in place of TLS. Other jobs shared the cores.
+
+| `compute_niceness` | 0 | **5** | 10 | 19 |
+|---|---|---|---|---|
+| Shift of a shard's mean time by traffic, ms | 0.19 | 0.09 | 0.02 | 0.11 |
+| Standard error | 0.13 | 0.11 | 0.08 | 0.05 |
+
+These runs do not tell the values apart: one shard is little work, and the I/O threads preempt when they
+wake. At 5, a busy neighbour leaves a compute thread a quarter of its core, against 1.4% at 19. The
+listeners have the same value, so they cannot outrank the sketch.
+
+The remaining sections describe the first design.
+
 ## The normal case
 
 The first plan was to cut the counts at the upload offset and then build, which leaks the build time

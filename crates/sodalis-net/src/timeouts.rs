@@ -224,7 +224,7 @@ assert_increasing!(STALLED_SEAL_DELAY, STALLED_EVALUATION_DELAY, FETCH_TIMEOUT, 
 /// Between a collector's heartbeats, and before it repeats a failed request.
 pub const COLLECTOR_HEARTBEAT_INTERVAL: Duration = from_millis(200);
 /// A collector that is silent for this long is down or unreachable. Its gateway then submits
-/// without it, in the late slot at the latest, which is 1.6 s after the close by default.
+/// without it, in the late slot at the latest, which is 1.14 s after the close by default.
 pub const COLLECTOR_TIMEOUT: Duration = from_millis(1_000);
 /// For one request with up to 5 MiB of a collector's counts.
 pub const COUNT_DELIVERY_TIMEOUT: Duration = from_millis(5_000);

@@ -7,8 +7,10 @@ use sodalis_protocol::Configuration;
 use sodalis_sketch::{Layout, get_component_size};
 
 /// The time from the first slot to the last, unless the rate needs more or the deadline allows
-/// less. A group of 8 nodes at 0.7 Gbit/s takes about as long to receive 40 submissions.
-const SLOT_SPAN: Duration = Duration::from_millis(150);
+/// less. The first shard waits for the whole report, and the others follow within about this time.
+const SLOT_SPAN: Duration = Duration::from_millis(100);
+/// The late slot follows the last slot by this fraction of the time that the seal deadline leaves.
+const LATE_SLOT_DIVISOR: u32 = 3;
 /// The slots take at most this fraction of the time from the first one to the seal deadline.
 const MAX_SPAN_DIVISOR: u32 = 4;
 
@@ -17,8 +19,8 @@ const MAX_SPAN_DIVISOR: u32 = 4;
 pub struct UploadSchedule {
     /// One for each shard of [`Layout::list_upload_order`]. The header follows the last shard.
     pub slots: Vec<Duration>,
-    /// When a gateway that missed a slot sends a whole submission. It is halfway between the last
-    /// slot and the latest start that meets the seal deadline, and absent if there is no such time.
+    /// When a gateway that missed a slot sends a whole submission. Absent if that could not meet
+    /// the seal deadline.
     pub late_slot: Option<Duration>,
 }
 
@@ -48,7 +50,8 @@ impl UploadSchedule {
         };
         let slots = layout.list_upload_order().into_iter().map(compute_slot).collect();
         let end = first_slot + span;
-        let late_slot = deadline.checked_sub(end + transfer_time).map(|slack| end + slack / 2);
+        let late_slot =
+            deadline.checked_sub(end + transfer_time).map(|slack| end + slack / LATE_SLOT_DIVISOR);
         Self { slots, late_slot }
     }
 }
@@ -72,9 +75,9 @@ mod tests {
     fn slots_follow_the_offset_and_the_rate_and_meet_the_deadline() {
         let keys = TestConsortium::with_changes(5, |c| c.layout = Default::default());
         for (offset_millis, rate, expected_last_millis, expected_late_millis) in [
-            (100, 360, 240..=250, Some(1550..=1625)),
-            (500, 360, 640..=650, Some(1750..=1825)),
-            (100, 30, 800..=1100, Some(1540..=1560)),
+            (150, 360, 240..=250, Some(1100..=1170)),
+            (500, 360, 590..=600, Some(1330..=1400)),
+            (100, 30, 800..=1100, Some(1300..=1450)),
             (100, 13, 1800..=2400, None),
             (5000, 360, 5050..=5100, None),
         ] {

@@ -34,7 +34,7 @@ impl Default for Timing {
         Self {
             clock: ClockKind::System,
             epoch_seconds: 10,
-            upload_offset_ms: 100,
+            upload_offset_ms: 150,
             seal_deadline_ms: 3_000,
             max_seal_deadline_ms: 10_000,
             vote_deadline_ms: 20_000,

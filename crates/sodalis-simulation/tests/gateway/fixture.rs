@@ -33,7 +33,7 @@ use tokio::time::sleep;
 pub const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 /// The last slot, in which the header leaves, plus the network's delay.
 pub const ON_TIME_MILLIS: Range<i64> = 240..275;
-pub const LATE_SLOT_MILLIS: Range<i64> = 1625..1650;
+pub const LATE_SLOT_MILLIS: Range<i64> = 1166..1190;
 
 #[derive(Clone, Debug)]
 pub struct Upload {

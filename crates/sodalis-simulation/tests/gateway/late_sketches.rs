@@ -60,10 +60,10 @@ fn slow_report_leaves_in_a_fixed_slot_of_its_own_epoch_or_never() {
     let [on_time, late] = [ON_TIME_MILLIS, LATE_SLOT_MILLIS].map(Some);
     let cases = [
         (0, &on_time),
-        (95, &on_time),
-        (105, &late),
-        (1600, &late),
-        (1650, &None),
+        (145, &on_time),
+        (155, &late),
+        (1140, &late),
+        (1190, &None),
         (0, &on_time),
         // This report also delays the next two.
         (20_500, &None),
@@ -81,7 +81,7 @@ fn slow_report_leaves_in_a_fixed_slot_of_its_own_epoch_or_never() {
                 fixture.assert_uploaded_at(epoch, expected.clone());
                 assert_eq!(list_carried_epochs(&fixture, epoch), [index]);
             } else {
-                fixture.assert_abstained_at(epoch, 1625..1650);
+                fixture.assert_abstained_at(epoch, 1166..1190);
             }
         }
     });
@@ -90,7 +90,7 @@ fn slow_report_leaves_in_a_fixed_slot_of_its_own_epoch_or_never() {
 #[test]
 fn filler_has_the_times_and_sizes_of_real_shards_and_is_in_no_submission() {
     run_simulation(0, async |world| {
-        let delays = [(FIRST_EPOCH + 1, Duration::from_millis(120))];
+        let delays = [(FIRST_EPOCH + 1, Duration::from_millis(170))];
         let fixture =
             Fixture::start_servers(&world, |f| f.state.lock().report_delays.extend(delays));
         fixture.sleep_until(FIRST_EPOCH + 1, 3000).await;
@@ -104,7 +104,7 @@ fn filler_has_the_times_and_sizes_of_real_shards_and_is_in_no_submission() {
             let [real, filler, late] = &shards[..] else { panic!("got {} uploads", shards.len()) };
             // The network's delay varies by a few milliseconds.
             assert!(real.offset_millis.abs_diff(filler.offset_millis) <= 10, "shard {index}");
-            assert!(index != order[0] || (100..125).contains(&real.offset_millis));
+            assert!(index != order[0] || (150..175).contains(&real.offset_millis));
             assert!(real.blobs.iter().map(|b| b.len()).eq(filler.blobs.iter().map(|b| b.len())));
             assert!(LATE_SLOT_MILLIS.contains(&late.offset_millis) && late.id != filler.id);
         }
@@ -121,7 +121,7 @@ fn gateway_abstains_on_time_while_no_compute_job_runs() {
         let fixture = Fixture::start_servers(&world, |f| f.state.lock().compute_runtime = handle);
         for epoch in (0..3).map(|index| FIRST_EPOCH + index) {
             fixture.sleep_until(epoch, 3000).await;
-            fixture.assert_abstained_at(epoch, 1625..1650);
+            fixture.assert_abstained_at(epoch, 1166..1190);
         }
     });
 }
