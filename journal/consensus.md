@@ -73,3 +73,16 @@ the samples of a profile. Its debug assertions are off; openraft's own stay on.
 
 A group of 5 voters and 100 learners, started at once, caught up and committed on every node. That
 run takes 22 s of CPU, so the test keeps 30 learners.
+
+## A faster failover
+
+A lost leader may cost about 0.55 s, and links stall for 200 ms. Halving the timeouts makes the lease
+200 ms, so each such stall would silence the leader. The lease stays at 400 ms, and the follower now
+triggers its pre-vote itself, 10 to 40 ms after the lease, where openraft adds 200 to 400. In the
+simulation a proposal then survives a power loss of the leader within 500 ms, and pauses of 250 ms cause
+no election. All voters poll the other groups' clocks, so a new leader has samples and open connections.
+
+## An abandoned change of the voters
+
+openraft commits the second step of a joint change in the caller's future. A caller that timed out left
+the group needing both majorities. A leader now completes any joint membership that it finds.

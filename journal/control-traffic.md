@@ -74,3 +74,28 @@ The write calls fell by 10%. The CPU time fell by more than they explain, becaus
 
 What still grows as members times nodes is `shares.store`: 2,600 calls at 40 members and 64 nodes.
 A look-up of missing shares asks every node, and made 30,000 calls in 10 s under overload.
+
+## The control path of a streamed epoch
+
+| Part | Raft commits | Trips between sites | Other fsyncs | Reference cluster, median |
+| --- | ---: | ---: | ---: | ---: |
+| Last committed `Accept` to the manifest at the last evaluator | 2 | 1 | 0 | 28 ms |
+| `Vote` to the result at a gateway | 3 | 3 | 1 | 56 ms |
+
+These are from one run of 10 epochs, with fsyncs of about 5 ms and round trips of 3 ms within a group. No
+step waits for a tick. The remaining fsync, of the node's ledger, was removed afterwards: the entry is
+already durable in the Raft log. That gain was not measured by itself.
+
+| Not built | Why |
+| --- | --- |
+| Sign the entry with the vote | Two signed results and one abort could then be neither published nor failed. |
+| Sign before `Finalize` commits | A faulty group can show the next leader an abort, and the group would sign twice. |
+| Seal in the last `Accept`'s entry | Saves one commit, but puts the straggler rules into the stored state machine. |
+| Assemble the entry at every node | Saves the `Adopt` commit, but sends every statement to every node. |
+| Omit the roster from status replies | About 1 KB a reply at 16 nodes, against 2.3 MB of shares a member. |
+| A persistent map for the accepted set | It is cloned once for each batch, at most every 5 ms, not for each `Accept`. |
+
+At 1,000 members a manifest has 38 KB. The log held it three times, and now holds only its difference
+from the group's own seal. Statements drop the seal after a commit vote, and the last entry once the
+receiver has it. Polls attach a body only up to 16 MiB divided by the member count; gateways download a
+larger one once, from a node that their position in the member list selects.

@@ -119,3 +119,18 @@ Wrong guess: the misleading reason had been seen in a trial, and was judged to b
 
 `backlog_at_the_end_of_an_outage_does_not_count_as_overload` fails without it. What remains: an outage that starts
 after an epoch's seals and ends 1 or 2 s before its deadline leaves no seal overdue, and can still start shedding.
+
+## Slots in place of the mode
+
+The mode needed a history of 16 epochs, a guess whether a timeout was an outage, and a flag to the
+gateways. It still called a partition `overload`, and shed epochs after the load had ended.
+
+| Option | Verdict |
+| --- | --- |
+| Two slots, always | On paper: with 10 s epochs no epoch ever waits, and evaluations of 15 s share the cores and all time out. |
+| One slot; shed by the time since the close | On paper: sheds the backlog after a group's outage, with a false reason. |
+| Abort the running epoch when the next is ready | On paper: nothing that takes longer than an epoch is ever published. |
+| One slot for each 2.5 s of epochs; shed the queue when an epoch with all three seals has waited 7.5 s | Chosen. The `overload` scenario passes unchanged. |
+
+The cost: an evaluation that stalls for over 17.5 s fails the next epoch too, which a second slot used to
+save. Shed epochs' uploads are no longer spared. The one-core runs above were not repeated.

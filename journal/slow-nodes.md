@@ -1,0 +1,49 @@
+# Slow nodes
+
+## Problem
+
+One node of three at 10 Mbit/s failed every epoch, and reported itself healthy. At 100 Mbit/s or with 100 ms
+of delay, epochs took 2.2 to 3.9 s for as long as the fault lasted.
+
+## What to measure
+
+| Option | Verdict |
+| --- | --- |
+| Each shard's duration | Not built. It includes the other groups' nodes and the members, which could then steer the placement. |
+| The leader probes every node | Not built. A slow leader sees only slow nodes. |
+| Each node probes its neighbour, and two more after a bad result | Chosen. The leader compares the reports. |
+| A short CPU job alone | On paper: it fits in a quota, and the scheduler favours a waking thread. A long one costs a third of the CPU budget. |
+| That job times the kernel's ratio of waiting to running | Chosen. Only a demoted node, which has no work, makes load to measure it. |
+
+On 24 healthy reference machines, the round trip was 1.5 to 4.8 ms, the transfer 7 to 32 ms, the CPU job
+1.0 to 1.6 ms and the fsync 2.6 to 12 ms. In 10 epochs none was demoted, and the weights were 6 to 10.
+**The gain of the weights was not measured.**
+
+## Placement
+
+Rendezvous hashing moves the fewest shards, but balances 18 shards over 8 nodes badly. The earlier greedy
+pass over the live nodes could move the first dead node's shards again when a second died. Now the greedy
+pass fixes each shard's first two nodes from the weights alone, and hashing orders the rest.
+
+## The first epoch
+
+Simulated, with the fault starting 100 ms before the close. Seconds for a slow follower and a slow leader,
+one run each, so differences under 0.3 s are noise.
+
+| Version | 10 Mbit/s | 100 Mbit/s | 100 ms | 20% loss |
+| --- | --- | --- | --- | --- |
+| Round trips first; no transfer if they are slow | 2.6, 2.2 | 3.3, 3.2 | 2.7, 2.3 | 2.6, 2.5 |
+| Transfer first; no round trips in a late epoch if it is slow | 2.8, 2.6 | 2.4, 2.2 | 2.2, 2.2 | 2.9, 3.1 |
+| Give up on the first peer after 250 ms | 2.9, 2.6 | 2.3, 2.2 | 2.2, 2.2 | 3.3, 3.2 |
+| Hand over before the commit; one shorter probe timeout | 2.9, 2.7 | 2.3, 2.1 | 2.2, 2.1 | 2.9, 2.5 |
+
+With loss or 10 Mbit/s the first epoch lies at the 3 s target, not safely below it: 0.95 s until the epoch
+counts as late, 0.7 s to measure, 0.3 s for the report to cross the slow link, and 0.9 s to upload and
+evaluate again.
+
+## Wrong guesses
+
+- **A later demotion is better than none.** At 100 Mbit/s, a demotion at 2.6 s restarted the shards and the
+  epoch took 3.3 s. The second measurement now comes at three times the first's offset.
+- **A probe without an answer means a slow link.** A node that had been cut off then stayed unhealthy for
+  three epochs. Such a measurement is discarded, and a demoted node measures every 1.5 s.

@@ -1,0 +1,32 @@
+# Stragglers and partial contributors
+
+## Problem
+
+One member at 15 Mbit/s made every epoch take 4 s. One restarted gateway of 8, or five members that could
+not reach one group, made it take over 10 s. The rules are in [fault tolerance](../docs/fault-tolerance.md#late-members).
+
+## Decisions
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| What is a missed seal? | Only the group's own `Seal` record | An abort seals too. A faulty group could abort two epochs just before a chosen upload, and have that member dropped. |
+| Does a dead gateway miss seals? | Only the first | It stops announcing itself. So it is awaited, and counted, in its first epoch back. |
+| More stragglers than the limit | Wait for all | Waiting for any one costs the same 3 s. |
+| Members that only the other seals have | End the extension at 3 s | Two seals make them contributors anyway. |
+
+The first idea for the last row was a plain seal. A faulty group could then show a full seal to end the
+wait, and a smaller one for the manifest. So one record applies both, and only if no `Accept` came between.
+
+In the simulation, a member at 8 Mbit/s makes four epochs take 3.47, 3.38, 0.85 and 0.85 s, against 0.76 s
+without it.
+
+## Stored formats
+
+A flag in every manifest would change the hash and the encoding of stored entries. An outcome without
+partial contributors therefore keeps its encoding, and one with them has two new variants. Ledgers, alarms
+and saved results need no conversion, and no starting epoch has to be agreed. Only the Raft log is
+converted, in one transaction. Shares of an epoch that is open during the upgrade cannot be evaluated,
+because the sketch changed too.
+
+A configuration hash that omits default values was rejected: a later default would silently change what was
+signed. Version 1 hashes the frozen fields of 0.1.0 and admits no other value; version 2 hashes everything.
