@@ -25,7 +25,7 @@ pub const MAX_PACKETS_PER_RANDOM_PORT: u64 = 4;
 const MAX_SMALL_PACKET_BYTES: u64 = 600;
 /// The packets that a client sends in one connection with a few failed logins. A check of the
 /// banner has fewer, and a session more.
-const LOGIN_PACKETS: RangeInclusive<u64> = 8..=60;
+const LOGIN_PACKETS: RangeInclusive<u64> = 11..=60;
 
 /// Returns the sampled packets of `record`. A record without a packet count stands for one packet.
 #[inline]

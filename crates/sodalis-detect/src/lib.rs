@@ -44,3 +44,4 @@ pub use detector::{Detector, EpochReport};
 pub use evidence::{Evidence, FloodedDestination, NoiseFloor, SourceEvidence, Warning};
 pub use saved_window::{EpochLengthMismatch, SavedWindow};
 pub use settings::{DestinationOverride, MemberPolicy, MemberSettings, SettingsError};
+pub use used_space::MIN_USED_SPACE_TARGETS;

@@ -288,7 +288,8 @@ impl<F: AddressFamily> Tracker<F> {
             rules,
             output,
         );
-        let dropped_entry_count = closed.dropped_entry_count;
+        let dropped_entry_count =
+            closed.dropped_entry_count + mem::take(&mut self.used_space.overflow_count);
         self.closed_epoch = Some(ClosedEpoch { tables: closed, surges, has_records });
         dropped_entry_count
     }

@@ -20,7 +20,7 @@ use crate::table::Table;
 use crate::voter::Voter;
 
 /// The distinct targets or connections from which a host is reported, unless a setting is higher.
-const MIN_ATTEMPT_COUNT: u32 = 16;
+pub const MIN_USED_SPACE_TARGETS: u32 = 16;
 /// The factor on that count where no record shows whether an attempt succeeded.
 const AMBIGUOUS_FACTOR: usize = 3;
 /// The factor on that count for the attempts that are kept of a host.
@@ -66,6 +66,9 @@ pub struct UsedSpace<F: AddressFamily> {
     /// The epochs that have passed.
     clock: u32,
     attempt_count: usize,
+    /// The records that arrived while the table was full.
+    #[serde(skip)]
+    pub overflow_count: usize,
     /// The hosts that have enough attempts for a vote, and a record in the open epoch.
     #[serde(skip)]
     queued_hosts: Vec<u64>,
@@ -105,7 +108,7 @@ impl HostFilter {
 }
 
 fn get_min_attempt_count(rules: &Rules) -> usize {
-    MIN_ATTEMPT_COUNT.max(rules.scan_min_probes).max(rules.scan_min_destinations) as usize
+    MIN_USED_SPACE_TARGETS.max(rules.scan_min_probes).max(rules.scan_min_destinations) as usize
 }
 
 /// Returns whether `row` may be part of one of the `spoofed` floods.
@@ -125,6 +128,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         let load = self.measure_load(rules);
         // HTTPS clients must leave room for the hosts that try other ports.
         let (is_full, admits_host) = (load >= 1.0, load < if row.port == 443 { 0.5 } else { 1.0 });
+        self.overflow_count += usize::from(is_full);
         let is_syn = login_port.is_none() && row.get_protocol() == TCP;
         // A spoofed flood fills the table in its first epoch, and then costs no cache miss.
         if is_syn && !admits_host && !self.filter.may_contain_host(row.get_host()) {

@@ -8,6 +8,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 /// The longest `scan_window_seconds`. It bounds the per-epoch state that a gateway retains.
 const MAX_SCAN_WINDOW_SECONDS: u32 = 86_400;
+/// The highest `scan_min_destinations`. The work for each source grows with its square.
+const MAX_SCAN_MIN_DESTINATIONS: u32 = 256;
 
 /// The consortium's detection thresholds. A member may raise a threshold, not lower it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +65,8 @@ pub enum DetectionSettingsError {
     ZeroSetting(&'static str),
     #[error("scan_window_seconds is {0}, expected at most {MAX_SCAN_WINDOW_SECONDS}")]
     WindowTooLong(u32),
+    #[error("scan_min_destinations is {0}, expected at most {MAX_SCAN_MIN_DESTINATIONS}")]
+    TooManyDestinations(u32),
     #[error("allowlist prefix {0} has host bits set; the enclosing prefix is {prefix}", prefix = .0.trunc())]
     HostBitsSet(IpNet),
 }
@@ -85,6 +89,7 @@ impl DetectionSettings {
         let settings = [
             ("scan_window_seconds", self.scan_window_seconds.into()),
             ("scan_min_probes", self.scan_min_probes.into()),
+            ("scan_min_destinations", self.scan_min_destinations.into()),
             ("flood_min_packets_per_second", self.flood_min_packets_per_second),
             ("flood_min_sampled_packets", self.flood_min_sampled_packets.into()),
         ];
@@ -93,6 +98,9 @@ impl DetectionSettings {
         }
         if self.scan_window_seconds > MAX_SCAN_WINDOW_SECONDS {
             return Err(DetectionSettingsError::WindowTooLong(self.scan_window_seconds));
+        }
+        if self.scan_min_destinations > MAX_SCAN_MIN_DESTINATIONS {
+            return Err(DetectionSettingsError::TooManyDestinations(self.scan_min_destinations));
         }
         match self.allowlist.iter().find(|prefix| **prefix != prefix.trunc()) {
             Some(prefix) => Err(DetectionSettingsError::HostBitsSet(*prefix)),
@@ -129,6 +137,7 @@ mod tests {
         assert_eq!(validate_toml("scan_min_probes = 0"), Err(ZeroSetting("scan_min_probes")));
         assert_eq!(validate_toml("scan_window_seconds = 86401"), Err(WindowTooLong(86_401)));
         assert_eq!(validate_toml("allowlist = ['8.8.8.8', ' 2001:4860::/32']"), Ok(()));
+        assert_eq!(validate_toml("scan_min_destinations = 257"), Err(TooManyDestinations(257)));
         let prefix = "8.8.8.8/24".parse().unwrap();
         assert_eq!(validate_toml("allowlist = ['8.8.8.8/24']"), Err(HostBitsSet(prefix)));
     }

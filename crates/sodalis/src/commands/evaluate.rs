@@ -10,7 +10,8 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use ipnet::IpNet;
-use sodalis_detect::{EpochReport, MemberSettings, Warning};
+use sodalis_detect::{EpochReport, MIN_USED_SPACE_TARGETS, MemberSettings, Warning};
+use sodalis_flow::ExporterCounters;
 use sodalis_protocol::config::Timing;
 use sodalis_protocol::{DetectionSettings, Epoch};
 use sodalis_sketch::{Attributes, Level, Prefix, Report, Vector};
@@ -84,6 +85,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     summary.write_sources(stdout)?;
     summary.write_floods(stdout)?;
     write_sensitivity(stdout, &members[0].settings, &detection, &recording.files[0])?;
+    write_classes(stdout, &members[0].settings, &detection, &recording.files[0])?;
     Ok(summary.write_faults(stdout, &recording.files[0])?)
 }
 
@@ -205,7 +207,11 @@ fn write_sensitivity(
     if address_count == 0 {
         return writeln!(output, "  none, because unused_space has no IPv4 prefix");
     }
-    let min_probes = member.detection.scan_min_probes.unwrap_or(detection.scan_min_probes);
+    let min_probes = member
+        .detection
+        .scan_min_probes
+        .unwrap_or(detection.scan_min_probes)
+        .max(detection.scan_min_destinations);
     let window_seconds =
         u64::from(detection.scan_window_seconds).next_multiple_of(Timing::default().epoch_seconds);
     let exporters = files.iter().flat_map(|file| &file.exporters);
@@ -216,4 +222,74 @@ fn write_sensitivity(
         let rate = (f64::from(min_probes) / visible_fraction / window_seconds as f64).ceil();
         writeln!(output, "  {rate} packets/s at a sampling interval of {interval}")
     })
+}
+
+/// Writes which classes of attacks the feed can show at its highest sampling interval, and what
+/// would improve that.
+fn write_classes(
+    output: &mut impl Write,
+    member: &MemberSettings,
+    detection: &DetectionSettings,
+    files: &[RecordedFile],
+) -> io::Result<()> {
+    let exporters = Vec::from_iter(files.iter().flat_map(|file| &file.exporters));
+    let intervals = exporters.iter().filter_map(|exporter| exporter.sampling_interval);
+    let interval = intervals.max().map_or(1, |interval| u64::from(interval.get()));
+    // An obstacle is one that every exporter has.
+    let find_obstacle = |count_records: fn(&ExporterCounters) -> u64, remedy| {
+        exporters.iter().all(|exporter| count_records(&exporter.counters) > 0).then_some(remedy)
+    };
+    let no_flags = find_obstacle(
+        |counters| counters.tcp_records_without_flags.saturating_sub(counters.tcp_records / 2),
+        "export TCP flags",
+    );
+    let no_bytes =
+        find_obstacle(|counters| counters.udp_records_without_bytes, "export byte counts");
+    let no_unused_space = member.unused_space.is_empty().then_some("set unused_space");
+    let no_used_space = (!detection.scan_used_space).then_some("turn scan_used_space on");
+    let no_baselines =
+        (detection.flood_baseline_seconds == 0).then_some("set flood_baseline_seconds");
+
+    let policy = &member.detection;
+    let min_probes = policy
+        .scan_min_probes
+        .unwrap_or(detection.scan_min_probes)
+        .max(detection.scan_min_destinations);
+    let format_scan = |count: u32| {
+        format!("{} packets in {} s", u64::from(count) * interval, detection.scan_window_seconds)
+    };
+    let (unused, used) =
+        (format_scan(min_probes), format_scan(min_probes.max(MIN_USED_SPACE_TARGETS)));
+    let min_samples =
+        policy.flood_min_sampled_packets.unwrap_or(detection.flood_min_sampled_packets);
+    let rate = (u64::from(min_samples) * interval).div_ceil(Timing::default().epoch_seconds);
+    let flood = format!("{} packets/s", rate.max(detection.flood_min_source_packets_per_second));
+    let classes = [
+        ("Scans of unused space", &unused, vec![no_unused_space]),
+        ("Scans of used space", &used, vec![no_used_space, no_flags]),
+        ("Brute force", &used, vec![no_used_space, no_flags, no_bytes]),
+        ("SYN floods", &flood, vec![no_flags]),
+        ("ACK, RST and SYN-ACK floods", &flood, vec![no_baselines, no_flags, no_bytes]),
+        ("Amplification", &flood, vec![no_bytes]),
+        ("ICMP and random UDP floods", &flood, vec![]),
+        ("GRE and one-port UDP floods", &flood, vec![no_baselines]),
+        ("Carpet bombing", &flood, vec![no_baselines]),
+    ];
+    writeln!(
+        output,
+        "\nClasses that this feed can see, and what a source must send to this member:"
+    )?;
+    for (name, minimum, obstacles) in classes {
+        match Vec::from_iter(obstacles.into_iter().flatten()).join(" and ").as_str() {
+            "" => writeln!(output, "  {name:<28} yes, from {minimum}")?,
+            remedies => writeln!(output, "  {name:<28} no: {remedies}")?,
+        }
+    }
+    if interval > 1 {
+        writeln!(
+            output,
+            "  A sampling interval below {interval} would lower these in proportion."
+        )?;
+    }
+    Ok(())
 }

@@ -171,10 +171,23 @@ fn evaluate_shows_sources_sensitivity_and_faults() {
     );
 
     // 5 probes in 600 s, of which 1 in 1,000 is sampled and 1 in 2^18 hits the unused /18.
-    let expected_parts =
-        ["would report: 1\n  45.0.0.0/24", "2184534 packets/s", "2 TCP records have no flags"];
+    let expected_parts = [
+        "would report: 1\n  45.0.0.0/24",
+        "2184534 packets/s",
+        "2 TCP records have no flags",
+        "Scans of used space          yes, from 16000 packets in 600 s",
+        "SYN floods                   yes, from 1000 packets/s",
+    ];
     assert!(expected_parts.iter().all(|part| stdout.contains(part)), "{stdout}");
     let epochs: Vec<serde_json::Value> = read_lines(&path.join("epochs.jsonl"));
     let hosts: Vec<_> = epochs.iter().map(|epoch| epoch["hosts"].to_string()).collect();
     assert_eq!(hosts, ["[]", "[\"45.0.0.1/32\"]"]);
+
+    write_member(
+        path,
+        "m2",
+        &[format_probes("45.0.0.1", FIRST_EPOCH, 3).replace("\"tcp_flags\":2", "\"tcp_flags\":0")],
+    );
+    let stdout = run_successfully(path, "evaluate members/m2");
+    assert!(stdout.contains("SYN floods                   no: export TCP flags"), "{stdout}");
 }
