@@ -179,11 +179,11 @@ assert_increasing!(BODY_WAIT_DURATION.saturating_mul(3), RECENT_BODY_TIMEOUT, OL
 // Uploads, shares and evaluation.
 
 /// A node answers a gateway's poll for a receipt after this long, which shows that it is alive.
-pub const MIN_POLL_DURATION: Duration = from_millis(250);
+pub const MIN_POLL_DURATION: Duration = from_millis(200);
 /// Lengthens that poll in a large consortium, so that a group gets at most 500 polls a second.
 pub const POLL_DURATION_PER_MEMBER: Duration = from_millis(2);
 /// A gateway polls another node if the answer is this late. It doubles with each timeout.
-pub const MIN_POLL_RESPONSE_TIMEOUT: Duration = from_millis(250);
+pub const MIN_POLL_RESPONSE_TIMEOUT: Duration = from_millis(200);
 pub const MAX_POLL_RESPONSE_TIMEOUT: Duration = from_millis(4_000);
 /// How long a handler waits for its node to get the shard, manifest or attempt that a call names.
 pub const CATCH_UP_TIMEOUT: Duration = from_millis(2_000);
@@ -200,7 +200,7 @@ pub const CHECK_TIMEOUT: Duration = from_millis(7_000);
 /// For one shard from a gateway, including its wait behind the earlier ones.
 pub const UPLOAD_TIMEOUT: Duration = from_millis(8_000);
 /// Shares count as lost only after this long, because a restarting node or gateway may have them.
-pub const SHARE_LOSS_TIMEOUT: Duration = from_millis(10_000);
+pub const SHARE_LOSS_TIMEOUT: Duration = from_millis(8_000);
 /// An evaluator sends its findings again if the group has not voted after this long.
 pub const REPORT_TIMEOUT: Duration = from_millis(5_000);
 /// Sessions start this long before their epoch's close, or half an epoch if that is shorter.

@@ -195,7 +195,7 @@ fn another_group_gets_only_the_common_component_of_a_contributor() {
             let response = cluster.call_machine(caller, evaluator, &request, Vec::new()).await;
             response.map(|(_, blobs)| blobs)
         };
-        cluster.submit_all(&submissions[..5], &GroupId::ALL).await;
+        submissions[..5].iter().for_each(|it| drop(cluster.start_upload(it, &GroupId::ALL)));
         cluster.start_upload(&submissions[5], &[A]);
         assert_error_contains(fetch("b1", "m01").await, "no manifest");
         sleep(Duration::from_secs(8)).await;

@@ -82,6 +82,8 @@ pub struct State {
     pub losses: BTreeSet<Loss>,
     /// Replaces the gateway's compute runtime.
     pub compute_runtime: Option<Handle>,
+    /// The node that its group's roster lists as dead.
+    pub dead_node: Option<&'static str>,
     pub shards: Vec<ReceivedShard>,
     /// One for each header that arrived, with the shards that it commits to.
     pub uploads: Vec<Upload>,
@@ -298,19 +300,25 @@ impl Fixture {
         self.world.get_unix_millis() as i64 - self.keys.consortium.get_close_millis(epoch) as i64
     }
 
-    fn create_status(&self, machine: &Machine, group: GroupId) -> GroupStatus {
+    fn create_roster(&self, group: GroupId) -> Roster {
+        let dead_node = self.state.lock().dead_node;
         let nodes = list_node_names(group).map(|name| RosterNode {
             slow_resource: None,
             address: World::get_address(&name),
+            live_since: (dead_node != Some(name.as_str())).then_some(Epoch(0)),
             name,
             is_voter: true,
-            live_since: Some(sodalis_protocol::Epoch(0)),
         });
+        let generation = 1 + u64::from(dead_node.is_some());
+        Roster { generation, nodes: nodes.collect(), ..Roster::default() }
+    }
+
+    fn create_status(&self, machine: &Machine, group: GroupId) -> GroupStatus {
         let clock_offset_millis = machine.conditions.borrow().clock_offset_millis;
         let head = self.state.lock().ledgers[0].get_head();
         GroupStatus {
             unix_millis: self.world.get_unix_millis().saturating_add_signed(clock_offset_millis),
-            roster: Roster { generation: 1, nodes: nodes.collect(), ..Roster::default() },
+            roster: self.create_roster(group),
             leader: None,
             head,
             configuration_version: 1,
@@ -322,8 +330,13 @@ impl Fixture {
         &self,
         machine: &Machine,
         group: GroupId,
-        Submit { header, .. }: Submit,
+        Submit { header, roster_generation, .. }: Submit,
     ) -> Result<SubmitResponse, CallError> {
+        let roster = self.create_roster(group);
+        if roster.generation > roster_generation {
+            let roster = Some(roster.into());
+            return Ok(SubmitResponse::Pending { missing_shards: [].into(), roster });
+        }
         let (consortium, node) = (&self.keys.consortium, machine.identity.name.clone());
         let (epoch, submission_id) = (header.epoch, header.validate_header(consortium).unwrap());
         let offset_millis = self.get_offset_millis(epoch);

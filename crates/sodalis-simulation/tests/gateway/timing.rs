@@ -54,6 +54,7 @@ fn failed_node_costs_a_bounded_delay() {
             let epoch = FIRST_EPOCH + 1;
             fixture.sleep_until(epoch, 90).await;
             inject_fault(&fixture);
+            fixture.state.lock().dead_node = Some("a1");
             fixture.sleep_until(epoch, 250 + max_delay_millis).await;
             assert_eq!(fixture.get_record(epoch).await.get_state(), SubmissionState::Acknowledged);
         });
