@@ -17,6 +17,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use sodalis_net::Router;
 use sodalis_net::timeouts::SESSION_LEAD_TIME;
+use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::{GroupState, Placement};
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, PerGroup};
 use tokio::sync::watch;
@@ -146,8 +147,10 @@ impl Evaluation {
                     manifest.configuration_hash == configuration_hash
                         && manifest.is_evaluated(consortium)
                 }
+                // On a logical clock, the seal is at the close.
                 None => {
-                    epoch < first_distant_epoch
+                    timing.clock == ClockKind::System
+                        && epoch < first_distant_epoch
                         && epochs.len() < MAX_EARLY_EPOCH_COUNT
                         && now_millis.saturating_sub(timing.get_close_millis(epoch))
                             < timing.vote_deadline_ms

@@ -20,7 +20,7 @@ use sodalis_protocol::epoch::{GroupState, LocalVote, Record, RosterNode};
 use sodalis_protocol::ledger::{AbortReason, compute_body_hash};
 use sodalis_protocol::rpc::{Access, Rpc};
 use sodalis_protocol::{Digest, Epoch};
-use sodalis_sketch::Findings;
+use sodalis_sketch::{Findings, Parallelism};
 use tokio::time::timeout;
 
 use crate::context::{NodeContext, create_peer};
@@ -152,7 +152,9 @@ impl ResultCollector {
 
     async fn commit_result(self: Arc<Self>, epoch: Epoch, findings: BTreeMap<usize, Bytes>) {
         let (context, mut timer) = (&self.context, self.stages.start_timer(epoch, "result"));
-        let (body, body_hash) = match context.host.run_compute(|| merge_findings(findings)).await {
+        let parallelism = Parallelism::new(context.host.get_job_thread_count());
+        let merge = move || merge_findings(findings, parallelism);
+        let (body, body_hash) = match context.host.run_compute(merge).await {
             Ok(merged) => merged,
             Err(error) => {
                 tracing::error!(%epoch, %error, "cannot merge the findings; voting to abort");
@@ -205,8 +207,11 @@ impl ResultCollector {
     }
 }
 
-fn merge_findings(findings: BTreeMap<usize, Bytes>) -> anyhow::Result<(Bytes, Digest)> {
-    let body = Findings::merge_encoded(&Vec::from_iter(findings.values()))?;
+fn merge_findings(
+    findings: BTreeMap<usize, Bytes>,
+    parallelism: Parallelism,
+) -> anyhow::Result<(Bytes, Digest)> {
+    let body = Findings::merge_encoded(&Vec::from_iter(findings.values()), parallelism)?;
     let body_hash = compute_body_hash(&body);
     Ok((body.into(), body_hash))
 }

@@ -10,15 +10,15 @@ use crate::{Activity, FlagSet, Level, Measure, Port, Prefix, Protocol};
 pub(super) const VERSION: u8 = 1;
 
 #[derive(Default, Serialize, Deserialize)]
-struct Columns {
+pub(super) struct Columns {
     /// For each level, each prefix's index minus the previous prefix's index.
-    index_deltas: [Vec<u64>; Level::ALL.len()],
+    pub index_deltas: [Vec<u64>; Level::ALL.len()],
     /// For each source, `min_members` and the bits of [`encode_source`].
-    sources: Vec<(u16, u128)>,
-    probed_ports: Vec<(Protocol, u16)>,
-    activity_summary: SummaryWords,
-    truncated: bool,
-    invalid_shards: Vec<InvalidShard>,
+    pub sources: Vec<(u16, u128)>,
+    pub probed_ports: Vec<(Protocol, u16)>,
+    pub activity_summary: SummaryWords,
+    pub truncated: bool,
+    pub invalid_shards: Vec<InvalidShard>,
 }
 
 const KIND_SHIFT: u32 = 24;
@@ -108,44 +108,6 @@ impl Findings {
             ..decode_source(prefix, min_members, bits)
         }))
     }
-
-    /// Combines the encoded findings of distinct shards, in any order, without expanding them.
-    pub fn merge_encoded(shards: &[impl AsRef<[u8]>]) -> Result<Vec<u8>, FindingsError> {
-        let shards: Vec<_> = shards
-            .iter()
-            .map(|bytes| Columns::decode_bytes(bytes.as_ref()))
-            .collect::<Result<_, _>>()?;
-        let mut merged = Columns::default();
-        let mut source_columns: Vec<_> = shards.iter().map(|shard| shard.sources.iter()).collect();
-        for level in Level::ALL {
-            // Indices have at most 64 bits, so the shard's number fits below them in one key.
-            let mut keys = Vec::new();
-            for (number, shard) in shards.iter().enumerate() {
-                keys.extend(
-                    shard.list_indices(level).map(|index| u128::from(index) << 64 | number as u128),
-                );
-            }
-            keys.sort();
-            let mut previous_index = 0;
-            for key in keys {
-                let index = (key >> 64) as u64;
-                merged.index_deltas[level as usize].push(index - previous_index);
-                previous_index = index;
-                if level.is_source() {
-                    merged.sources.extend(source_columns[key as usize].next());
-                }
-            }
-        }
-        for shard in shards {
-            merged.probed_ports.extend(shard.probed_ports);
-            let summary_words = merged.activity_summary.iter_mut().zip(shard.activity_summary);
-            summary_words.for_each(|(merged, word)| *merged |= word);
-            merged.truncated |= shard.truncated;
-            merged.invalid_shards.extend(shard.invalid_shards);
-        }
-        merged.invalid_shards.sort();
-        Ok(merged.encode_bytes())
-    }
 }
 
 impl Columns {
@@ -153,7 +115,7 @@ impl Columns {
         postcard::to_extend(self, vec![VERSION]).expect("a Vec accepts any number of bytes")
     }
 
-    fn decode_bytes(bytes: &[u8]) -> Result<Self, FindingsError> {
+    pub fn decode_bytes(bytes: &[u8]) -> Result<Self, FindingsError> {
         match postcard::take_from_bytes(bytes)? {
             (VERSION, body) => Ok(postcard::from_bytes(body)?),
             (version, _) => Err(FindingsError::UnknownVersion(version)),
@@ -189,7 +151,7 @@ impl Columns {
         })
     }
 
-    fn list_indices(&self, level: Level) -> impl Iterator<Item = u64> {
+    pub fn list_indices(&self, level: Level) -> impl Iterator<Item = u64> {
         self.index_deltas[level as usize].iter().scan(0u64, |index, &delta| {
             *index = index.wrapping_add(delta);
             Some(*index)

@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use sodalis_net::timeouts::{
     MAX_RETRY_DELAY, MIN_POLL_DURATION, MIN_RETRY_DELAY, POLL_DURATION_PER_MEMBER, UPLOAD_TIMEOUT,
 };
-use sodalis_net::{CallError, Peer};
+use sodalis_net::{CallError, Peer, RateLimiter};
 use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShard};
 use sodalis_protocol::submission::{Receipt, SubmissionHeader};
 use sodalis_protocol::{Epoch, GroupId, Name, Party, Signed, Statement};
@@ -21,6 +21,8 @@ use tokio::time::{Instant, sleep};
 use super::Uploader;
 use super::state::{Action, GroupUpload};
 
+/// Keeps a faulty group that answers every poll at once from occupying this gateway.
+const MAX_POLLS_PER_SECOND: f64 = 10.0;
 const FAILURE_COUNT_FOR_WARNING: u32 = 3;
 
 /// What the gateway hands to an upload.
@@ -32,8 +34,7 @@ pub enum Input {
 
 enum CallResult {
     Shard(usize, Result<Name, CallError>),
-    /// With the time that the call took.
-    Header(Result<SubmitResponse, CallError>, Duration),
+    Header(Result<SubmitResponse, CallError>),
 }
 
 pub struct UploadDriver {
@@ -43,6 +44,7 @@ pub struct UploadDriver {
     state: GroupUpload,
     shards: BTreeMap<usize, Arc<SplitShard>>,
     header: Option<Arc<Signed<SubmissionHeader>>>,
+    poll_limiter: RateLimiter,
     failure_count: u32,
 }
 
@@ -58,6 +60,7 @@ impl UploadDriver {
             state,
             shards: BTreeMap::new(),
             header: None,
+            poll_limiter: RateLimiter::new(MAX_POLLS_PER_SECOND, MAX_POLLS_PER_SECOND),
             failure_count: 0,
         }
     }
@@ -85,8 +88,8 @@ impl UploadDriver {
                         result.as_ref().err().inspect(|error| self.log_failure(error));
                         self.state.handle_shard_result(shard, result);
                     }
-                    Ok(CallResult::Header(result, duration)) => {
-                        if let Some(receipt) = self.handle_response(result, duration) {
+                    Ok(CallResult::Header(result)) => {
+                        if let Some(receipt) = self.handle_response(result) {
                             return receipt;
                         }
                     }
@@ -147,9 +150,8 @@ impl UploadDriver {
                 let wait_millis = poll_duration.as_millis() as u64;
                 let request = Submit { header, roster_generation, wait_millis };
                 async move {
-                    let start = Instant::now();
                     let call = client.call_rpc(&peer, &request, poll_duration + response_timeout);
-                    CallResult::Header(call.await, start.elapsed())
+                    CallResult::Header(call.await)
                 }
                 .boxed()
             }
@@ -161,14 +163,13 @@ impl UploadDriver {
     fn handle_response(
         &mut self,
         result: Result<SubmitResponse, CallError>,
-        duration: Duration,
     ) -> Option<Option<Signed<Receipt>>> {
         match result.and_then(|response| self.check_response(response)) {
             Ok(SubmitResponse::Receipt(receipt)) => Some(Some(receipt)),
             Ok(SubmitResponse::Expired) => Some(None),
             Ok(SubmitResponse::Pending { missing_shards, roster }) => {
-                // A faulty group that answers at once must not keep this gateway busy.
-                let delay = MIN_POLL_DURATION.saturating_sub(duration) / 4;
+                let now = Instant::now();
+                let delay = self.poll_limiter.charge_amount(1.0, now).unwrap_or(now) - now;
                 roster.iter().for_each(|new| self.uploader.set_roster(self.group, new.clone()));
                 self.state.handle_progress(&missing_shards, roster, delay);
                 None

@@ -144,8 +144,7 @@ fn a_group_fetches_only_its_own_components_of_a_committed_manifest() {
                 FetchShares { epoch, shard, members: vec![submission.header.member.clone()] };
             Ok(group.client.call_with_attachments(peer, &request, Vec::new(), TIMEOUT).await?.1)
         };
-    let [node_of_a, node_of_b] =
-        [GroupId::A, GroupId::B].map(|holder| stepped.list_peers(holder).remove(0));
+    let node_of_a = stepped.list_peers(GroupId::A).remove(0);
 
     let error = wait_until("the node answers", || {
         let answer = stepped.block_on(fetch_component(&node_of_a, 0, &submissions[0]));
@@ -157,8 +156,10 @@ fn a_group_fetches_only_its_own_components_of_a_committed_manifest() {
 
     for submission in &submissions {
         for (shard, blobs) in submission.components.iter().enumerate() {
-            for (peer, component) in [(&node_of_a, 0), (&node_of_b, 2)] {
-                let fetched = wait_until("the node finds the shard in its group", || {
+            for (holder, component) in [(GroupId::A, 0), (GroupId::B, 2)] {
+                let mut peers = stepped.list_peers(holder).into_iter().cycle();
+                let fetched = wait_until("a node of the group has the shard", || {
+                    let peer = &peers.next().unwrap();
                     let fetched = stepped.retry_call(|| fetch_component(peer, shard, submission));
                     Some(fetched.unwrap()).filter(|blobs| !blobs.is_empty())
                 });

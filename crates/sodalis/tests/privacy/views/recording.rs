@@ -67,6 +67,8 @@ impl ReceivedView {
             MessageKind::Setup => 1 + 32,
             // These follow from the result and the recipient's own components.
             MessageKind::Opening | MessageKind::OpeningDigest => return,
+            // Shard ids and the manifest's digest are public.
+            MessageKind::Announcement => return,
             _ => 1,
         };
         self.add_bytes(sender, &format!("{kind:?}"), &payload[public_length..]);
@@ -133,7 +135,8 @@ pub fn measure_monitoring(cluster: &TestCluster) -> Features {
             wait_until("the node serves metrics", || cluster.fetch_text(&name, "/metrics"));
         for line in metrics.lines().filter(|line| !line.starts_with('#')) {
             let (series, value) = line.rsplit_once(' ').unwrap();
-            features.insert(format!("{name}: {series}"), value.parse().unwrap());
+            let value = Some(value.parse::<f64>().unwrap()).filter(|value| !value.is_nan());
+            features.extend(value.map(|value| (format!("{name}: {series}"), value)));
         }
         let log = fs::read_to_string(cluster.get_process_path(&name, "log")).unwrap();
         // The first word of a line is its time.
