@@ -68,7 +68,7 @@ impl Evidence {
 
     pub fn get_action(&self) -> Action {
         let has_unnamed_flood = self.kinds.contains_flag(Kind::Flood) && self.vectors.is_empty();
-        if self.vectors.iter_flags().any(is_reflection) {
+        if self.vectors.iter_flags().any(Vector::is_reflection) {
             Action::RateLimit
         } else if self.kinds.is_empty() || has_unnamed_flood {
             Action::Monitor
@@ -87,9 +87,4 @@ impl Evidence {
 /// Returns the names of `flags`, separated by spaces.
 fn join_names<F: Flag>(flags: FlagSet<F>) -> String {
     Vec::from_iter(flags.iter_flags().map(F::get_name)).join(" ")
-}
-
-/// Large amplified responses arrive as fragments, which have no port to name their protocol.
-pub(crate) fn is_reflection(vector: Vector) -> bool {
-    !matches!(vector.get_name(), "syn" | "icmp" | "udp" | "ack_rst" | "gre")
 }

@@ -80,8 +80,8 @@ function renderBlocklist(status) {
   /** @type {[string, string][]} */
   const figures = [
     ["Listed", isUnknown(blocklist) ? "unknown" : formatCount(blocklist.entry_count)],
-    ["Never reported by this member", formatCount(value.unreported_count)],
-    [`Listed before its first report${lead}`, formatCount(value.listed_first_count)],
+    ["Reported only by others", formatCount(value.unreported_count)],
+    [`Listed before own report${lead}`, formatCount(value.listed_first_count)],
     ["Released but protected", formatCount(blocklist.protected_count)],
     ["Over the size limit", formatCount(blocklist.omitted_count)],
     [`${impactLabel}, packets`, formatShare(impact.blocked_packets, impact.packets, formatCount)],

@@ -14,7 +14,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sodalis_detect::get_amplification_vector;
 use sodalis_protocol::{Digest, Name};
-use sodalis_sketch::{Flag, Vector};
+use sodalis_sketch::Vector;
 
 use crate::{
     Action, Blocklist, BlocklistEntry, BlocklistSettings, Evidence, MispEvent, OutputPolicy,
@@ -90,9 +90,11 @@ static REFLECTED_TRAFFIC: LazyLock<Vec<(Vector, ReflectedTraffic)>> = LazyLock::
     let by_port = (0..=u16::MAX).filter_map(|port| {
         Some((get_amplification_vector(port)?, ReflectedTraffic::UdpSourcePort(port)))
     });
-    let syn_ack = Vector::ALL.iter().find(|vector| vector.get_name() == "syn_ack");
-    let syn_ack = syn_ack.map(|&vector| (vector, ReflectedTraffic::TcpSynAck));
-    by_port.chain([(Vector::Fragment, ReflectedTraffic::Fragments)]).chain(syn_ack).collect()
+    let others = [
+        (Vector::Fragment, ReflectedTraffic::Fragments),
+        (Vector::SynAck, ReflectedTraffic::TcpSynAck),
+    ];
+    by_port.chain(others).collect()
 });
 
 impl Format {
@@ -204,13 +206,15 @@ pub fn format_address_or_prefix(prefix: IpNet) -> String {
 
 #[cfg(test)]
 mod tests {
+    use sodalis_sketch::Flag;
+
     use super::*;
 
     #[test]
     fn exactly_the_reflection_vectors_have_a_rate_limit_rule() {
         for &vector in Vector::ALL {
             let has_rule = REFLECTED_TRAFFIC.iter().any(|&(other, _)| other == vector);
-            assert_eq!(has_rule, crate::evidence::is_reflection(vector), "vector={vector}");
+            assert_eq!(has_rule, vector.is_reflection(), "vector={vector}");
         }
     }
 }

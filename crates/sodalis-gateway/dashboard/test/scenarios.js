@@ -112,6 +112,7 @@ export async function navigateViews({ page, waitForText, signIn, runStep }) {
   await waitForText("#contributors", /m01 absent\s*m02 partial\s*m03/);
   await waitForText("#activity", "Unknown: the epoch is withheld.");
   await page.goBack();
+  await page.fill("#search", "");
 
   await page.setViewportSize({ width: 360, height: 740 });
   await page.locator("#sources").getByText("and 1 more").click();

@@ -213,7 +213,7 @@ fn allowlist_applies_at_once_is_durable_and_expires() {
         ("remove 11.0.0.1", "11.0.0.1/32 is not in the allowlist"),
         ("add 11.0.0.1/24 --reason typo", "the enclosing prefix is 11.0.0.0/24"),
         ("add 11.0.0.1 --reason=", "reason must be one line"),
-        ("add 11.0.0.1 --reason test --expires soon", "expected a duration"),
+        ("add 11.0.0.1 --reason test --expires soon", "expected a positive duration"),
     ] {
         assert_contains(
             &gateway.run_command(&format!("allowlist {arguments}")).unwrap_err(),

@@ -19,9 +19,9 @@ const BYSTANDER: &str = "11.0.3.1";
 fn publish_attackers(gateway: &TestGateway) {
     gateway.publish_sources(vec![
         create_scanner(SCANNER),
-        create_flooder(REFLECTOR, &[Vector::Ntp, Vector::Fragment]),
+        create_flooder(REFLECTOR, &[Vector::Ntp, Vector::Fragment, Vector::SynAck]),
         create_scanner("2a00:1::1"),
-        create_flooder("2a00:2::1", &[Vector::Dns, Vector::Fragment]),
+        create_flooder("2a00:2::1", &[Vector::Dns, Vector::Fragment, Vector::SynAck]),
     ]);
 }
 
@@ -206,7 +206,7 @@ fn bird_announces_and_withdraws_routes() {
 
     let gateway =
         gateway.restart_gateway(&format!("blocklist.enforce = true\n{}", settings.concat()));
-    let routes = wait_for_routes(8);
+    let routes = wait_for_routes(10);
     for expected in [
         "\n11.0.1.1/32 ",
         "\n2a00:1::/64 ",
@@ -214,6 +214,7 @@ fn bird_announces_and_withdraws_routes() {
         "flow4 { src 11.0.1.1/32; }",
         "(generic, 0x80060000, 0x0)",
         "flow4 { src 11.0.2.1/32; proto 17; sport 123; }",
+        "flow4 { src 11.0.2.1/32; proto 6; tcp flags 0x12/0x12; }",
         "flow6 { src 2a00:2::/64; next header 17; sport 53; }",
         // 1,250,000 as an IEEE float.
         "(generic, 0x80060000, 0x49989680)",
@@ -245,13 +246,13 @@ fn bird_announces_and_withdraws_routes() {
     assert_contains(&run_birdc("disable device1"), "already disabled");
 
     gateway.run_command(&format!("allowlist add {SCANNER} --reason customer")).unwrap();
-    assert!(!wait_for_routes(6).contains(SCANNER));
+    assert!(!wait_for_routes(8).contains(SCANNER));
     gateway.set_time(FIRST_EPOCH + 2, 600);
     wait_for_routes(0);
 
     let gateway =
         gateway.restart_gateway(&format!("blocklist.enforce = true\n{}", settings.concat()));
-    wait_for_routes(6);
+    wait_for_routes(8);
     let config_path = gateway.get_path("gateway.toml");
     drop(gateway);
     let mut command = Command::new(env!("CARGO_BIN_EXE_sodalis"));

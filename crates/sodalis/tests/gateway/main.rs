@@ -15,6 +15,7 @@ mod enforcement;
 mod events;
 mod http_server;
 mod limits;
+mod measurements;
 mod namespace;
 mod outputs;
 #[path = "../common/requirements.rs"]

@@ -175,6 +175,12 @@ impl TestGateway {
     }
 
     pub fn publish_findings(&self, findings: &Findings) -> Epoch {
+        let epoch = self.append_findings(findings);
+        self.wait_for_blocklist(epoch, "epoch", epoch.0.into())
+    }
+
+    /// Like [`Self::publish_findings`], but it does not wait for the blocklist.
+    pub fn append_findings(&self, findings: &Findings) -> Epoch {
         let (ledger, body) = (self.gateway.get_ledger(), findings.encode_bytes());
         let epoch = ledger.get_head().next_epoch;
         let body_hash = self.runtime.block_on(ledger.store_body(epoch, body.into())).unwrap().hash;
@@ -192,25 +198,32 @@ impl TestGateway {
         Arc::make_mut(&mut manifest)
             .partial_contributors
             .insert(TestConsortium::get_member_name(1));
-        self.append_outcome(Outcome::Withheld { manifest })
+        self.wait_for_blocklist(
+            self.append_outcome(Outcome::Withheld { manifest }),
+            "stale",
+            true.into(),
+        )
     }
 
     pub fn fail_epoch(&self) -> Epoch {
-        self.append_outcome(Outcome::Failed)
+        self.wait_for_blocklist(self.append_outcome(Outcome::Failed), "stale", true.into())
     }
 
-    /// Appends the next entry just after its close, and waits until the blocklist reflects it.
+    /// Appends the next entry just after its close.
     fn append_outcome(&self, outcome: Outcome) -> Epoch {
         let ledger = self.gateway.get_ledger();
         let entry = self.keys.create_entry(ledger.get_head(), outcome);
-        let (epoch, is_published) = (entry.epoch, entry.outcome.get_body_hash().is_some());
+        let epoch = entry.epoch;
         self.set_time(epoch, 1);
         self.runtime.block_on(ledger.append_entries(vec![entry])).unwrap();
+        epoch
+    }
+
+    /// Waits until `epoch` is the newest, and the blocklist's summary has `expected` in `field`.
+    fn wait_for_blocklist(&self, epoch: Epoch, field: &str, expected: Value) -> Epoch {
         wait_until("the blocklist reflects the entry", || {
             let status = self.fetch_json("/v1/status");
             let is_analyzed = status["epochs"].as_array()?.last()?["epoch"] == epoch.0;
-            let (field, expected) =
-                if is_published { ("epoch", Value::from(epoch.0)) } else { ("stale", true.into()) };
             (is_analyzed && status["blocklist"][field] == expected).then_some(epoch)
         })
     }
