@@ -205,8 +205,9 @@ pub const SHARE_LOSS_TIMEOUT: Duration = from_millis(8_000);
 pub const REPORT_TIMEOUT: Duration = from_millis(5_000);
 /// Sessions start this long before their epoch's close, or half an epoch if that is shorter.
 pub const SESSION_LEAD_TIME: Duration = from_millis(2_400);
-/// Shares are copied once no upload has arrived for this long, and there is still no manifest.
-pub const STALLED_SEAL_DELAY: Duration = from_millis(600);
+/// Shares are copied once no upload has arrived for this long, and there is still no manifest. It
+/// exceeds the default gap before a gateway's late slot, whose upload would compete with the copies.
+pub const STALLED_SEAL_DELAY: Duration = from_millis(1_000);
 /// The same with a manifest. It exceeds the time of the largest evaluation.
 pub const STALLED_EVALUATION_DELAY: Duration = from_millis(3_500);
 /// A third node gets a copy of a shard if the second has not confirmed its own after this long.

@@ -9,21 +9,17 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use sodalis_net::timeouts::{
-    CHECK_TIMEOUT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, STALLED_EVALUATION_DELAY, STALLED_SEAL_DELAY,
-};
+use sodalis_net::timeouts::{CHECK_TIMEOUT, MAX_RETRY_DELAY, MIN_RETRY_DELAY};
 use sodalis_protocol::Digest;
-use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::{GroupState, Placement, Record, Roster};
 use sodalis_protocol::submission::{SubmissionHeader, Verdict};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::CheckShards;
 use crate::context::{NodeContext, create_peer};
 use crate::stages::StageTimer;
-use crate::store::EpochShares;
+use crate::store::{EpochShares, wait_until_stalled};
 
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
 pub enum Phase {
@@ -104,7 +100,7 @@ impl AcceptanceTask {
         let replicate = async {
             tokio::select! {
                 biased;
-                () = self.wait_until_stalled() => {}
+                () = wait_until_stalled(context, &self.shares) => {}
                 never = self.supply_new_evaluators(generation) => match never {},
             }
             self.check_evaluators(true).await;
@@ -123,25 +119,6 @@ impl AcceptanceTask {
         loop {
             self.wait_for_roster_change(generation).await;
             generation = self.check_evaluators(false).await;
-        }
-    }
-
-    /// Waits until no upload has arrived for so long that copies delay neither uploads nor gates.
-    async fn wait_until_stalled(&self) {
-        let (context, epoch) = (&self.context, self.header.epoch);
-        // A logical clock advances only after the receipts.
-        while context.get_consortium().get_latest().timing.clock == ClockKind::System {
-            let state = context.replica.get_state();
-            let delay = match state.get_open_epochs().get(&epoch) {
-                Some(open) if open.manifest.is_none() => STALLED_SEAL_DELAY,
-                _ => STALLED_EVALUATION_DELAY,
-            };
-            let stall_time = self.shares.get_last_arrival_time() + delay;
-            if stall_time <= Instant::now() {
-                return;
-            }
-            drop(state);
-            sleep_until(stall_time).await;
         }
     }
 

@@ -5,14 +5,20 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sodalis_net::CallError;
-use sodalis_net::timeouts::{COPY_TIMEOUT, SHARE_COPY_HEDGE_DELAY};
-use sodalis_protocol::epoch::{Placement, RosterNode};
+use sodalis_net::timeouts::{
+    COPY_TIMEOUT, SHARE_COPY_HEDGE_DELAY, STALLED_EVALUATION_DELAY, STALLED_SEAL_DELAY,
+};
+use sodalis_protocol::config::ClockKind;
+use sodalis_protocol::epoch::{GroupState, Placement, RosterNode};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{ShardRecord, ShareStore, SubmittedShard};
-use crate::context::create_peer;
+use super::{EpochShares, ShardRecord, ShareStore, SubmittedShard};
+use crate::context::{NodeContext, create_peer};
 use crate::replication::write_copies;
+
+/// The shards that one node copies at a time. The others wait if the stall ends.
+pub(super) const MAX_CONCURRENT_COPY_COUNT: usize = 32;
 
 /// Makes the two attached components durable on the called node.
 #[derive(Serialize, Deserialize)]
@@ -25,6 +31,24 @@ impl Rpc for StoreCopy {
     type Response = ();
 }
 
+/// Waits until no upload has arrived for so long that copies delay neither uploads nor gates.
+pub async fn wait_until_stalled(context: &NodeContext, shares: &EpochShares) {
+    // A logical clock advances only after the receipts.
+    while context.get_consortium().get_latest().timing.clock == ClockKind::System {
+        let state = context.replica.get_state();
+        let delay = match state.get_open_epochs().get(&shares.epoch) {
+            Some(open) if open.manifest.is_none() => STALLED_SEAL_DELAY,
+            _ => STALLED_EVALUATION_DELAY,
+        };
+        let stall_time = shares.get_last_arrival_time() + delay;
+        if stall_time <= Instant::now() {
+            return;
+        }
+        drop(state);
+        sleep_until(stall_time).await;
+    }
+}
+
 impl ShareStore {
     /// Returns once `submitted` is durable on two nodes. A repeated call sends no second copy, so
     /// the work continues if the caller is cancelled.
@@ -34,14 +58,26 @@ impl ShareStore {
     ) -> Result<(), CallError> {
         let replicate = async move {
             let replication = &submitted.1.replication;
-            replication.get_or_try_init(|| self.write_shard_copies(&submitted)).await.copied()
+            let is_obsolete = |state: &GroupState| state.are_shares_obsolete(submitted.0.epoch);
+            tokio::select! {
+                biased;
+                () = self.context.wait_for_state(|state| is_obsolete(state).then_some(())) => {
+                    Err(CallError::from_unavailability("the epoch is decided"))
+                }
+                result = replication.get_or_try_init(|| self.write_shard_copies(&submitted)) => {
+                    result.copied()
+                }
+            }
         };
         tokio::spawn(replicate).await.map_err(CallError::from_unavailability)?
     }
 
     async fn write_shard_copies(&self, submitted: &SubmittedShard) -> Result<(), CallError> {
         let (context, (header, shard)) = (&self.context, submitted);
-        let (roster, shares) = (context.get_own_roster(), self.get_epoch_shares(header.epoch));
+        let _permit = self.copy_permits.acquire().await;
+        let shares = self.get_epoch_shares(header.epoch);
+        wait_until_stalled(context, &shares).await;
+        let roster = context.get_own_roster();
         let placement = Placement::new(context.group, &roster, &shares.layout, header.epoch);
         let request = StoreCopy(ShardRecord::new(header, shard));
         let write_copy = async |node: RosterNode| {
@@ -69,8 +105,10 @@ impl ShareStore {
         let epoch = submitted.0.epoch;
         let write = timeout(COPY_TIMEOUT, self.files.write_shard(submitted)).await;
         write.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(|error| {
-            self.write_errors.inc();
-            tracing::warn!(%epoch, %error, "the shares are in memory only");
+            if !self.context.replica.get_state().are_shares_obsolete(epoch) {
+                self.write_errors.inc();
+                tracing::warn!(%epoch, %error, "the shares are in memory only");
+            }
             CallError::Unavailable(format!("cannot write shares: {error}"))
         })
     }

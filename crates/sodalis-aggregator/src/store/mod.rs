@@ -23,6 +23,7 @@ use prometheus_client::registry::Registry;
 use sodalis_net::timeouts::SHARE_DELETION_INTERVAL;
 use sodalis_net::{CallError, Router};
 use sodalis_protocol::{Epoch, Statement};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -38,6 +39,7 @@ pub struct ShareStore {
     context: Arc<NodeContext>,
     epochs: Mutex<BTreeMap<Epoch, Arc<EpochShares>>>,
     files: Arc<ShareFiles>,
+    copy_permits: Semaphore,
     stored_submissions: Gauge,
     recovered_shards: Counter,
     write_errors: Counter,
@@ -54,6 +56,7 @@ pub async fn start_store(
         context: context.clone(),
         epochs: Mutex::default(),
         files: ShareFiles::new(context.host.clone()),
+        copy_permits: Semaphore::new(copies::MAX_CONCURRENT_COPY_COUNT),
         stored_submissions: Gauge::default(),
         recovered_shards: Counter::default(),
         write_errors: Counter::default(),
