@@ -11,6 +11,7 @@ pub mod member_api;
 pub mod quorum;
 mod signing;
 pub mod submission;
+#[cfg(feature = "test-keys")]
 pub mod testing;
 mod trust;
 

@@ -2,12 +2,8 @@
 
 mod administration;
 mod allocator;
-mod benchmark;
 mod commands;
 mod gateway_client;
-mod local_cluster;
-mod recording;
-mod replay;
 mod result_file;
 
 use std::io::IsTerminal;
@@ -46,7 +42,7 @@ fn main() -> ExitCode {
         .with_ansi(std::io::stderr().is_terminal())
         .init();
     match disable_core_dumps()
-        .and_then(|()| local_cluster::bind_to_supervisor())
+        .and_then(|()| sodalis_testbed::bind_to_supervisor())
         .and_then(|()| commands::run_command(command_line.command))
     {
         Ok(()) => ExitCode::SUCCESS,

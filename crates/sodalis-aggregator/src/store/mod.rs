@@ -27,7 +27,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-pub use copies::StoreCopy;
+pub use copies::{StoreCopy, wait_until_stalled};
 pub use epoch_shares::{EpochShares, Origin, SubmittedShard};
 use files::ShareFiles;
 pub use recovery::FetchShares;

@@ -7,13 +7,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+use sodalis_host::{IfExists, write_private_file};
 use sodalis_host::{parse_private_file, read_toml_file};
 use sodalis_net::certificates::{create_authority, issue_certificate};
 use sodalis_net::tls::Credentials;
 use sodalis_protocol::{Name, Party, PublicKey, SigningKey};
 use zeroize::Zeroizing;
-
-use super::{IfExists, write_private_file};
 
 const PUBLIC_FILE_FORMAT: u32 = 1;
 

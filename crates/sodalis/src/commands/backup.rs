@@ -9,6 +9,7 @@ use anyhow::{Context, bail};
 use futures::future::join_all;
 use serde::de::IgnoredAny;
 use sodalis_blocklist::ALLOWLIST_FILE;
+use sodalis_host::{IfExists, write_private_file};
 use sodalis_host::{SystemHost, create_directory_durably, ignore_not_found};
 use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE};
 use sodalis_net::Peer;
@@ -18,7 +19,6 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::administration::connection::{Connection, ConnectionArguments};
-use crate::administration::{IfExists, write_private_file};
 
 /// A gateway's receipts of final epochs, and its alarms, which exist nowhere else.
 const RECORD_DIRECTORIES: [&str; 2] = ["submissions-v1", "alarms-v1"];

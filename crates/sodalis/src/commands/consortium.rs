@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use sodalis_host::{IfExists, write_private_file};
 use sodalis_host::{get_unix_millis, parse_file, read_settings_file, read_toml_file};
 use sodalis_ledger::read_keyring;
 use sodalis_protocol::config::SignedConfiguration;
@@ -17,7 +18,6 @@ use crate::administration::keys::{KeyDirectory, PublicFile};
 use crate::administration::proposal::{
     Changes, create_proposal, find_base, print_differences, read_proposal,
 };
-use crate::administration::{IfExists, write_private_file};
 
 #[derive(clap::Args)]
 pub struct Arguments {

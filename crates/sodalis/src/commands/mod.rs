@@ -3,23 +3,19 @@
 mod aggregator;
 mod allowlist;
 mod backup;
-mod benchmark;
-mod cluster;
 mod collector;
 mod config;
 mod consortium;
 mod decode;
-mod demo;
-mod evaluate;
 mod explain;
 mod gateway;
-mod generate;
 mod group;
 mod keys;
-mod replay;
 mod sample;
 mod status;
 mod verify;
+
+use sodalis_testbed::commands::{benchmark, cluster, demo, evaluate, generate, replay};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -2,12 +2,12 @@
 
 use std::path::PathBuf;
 
+use sodalis_host::{IfExists, write_private_file};
 use sodalis_host::{parse_file, parse_private_file};
 use sodalis_protocol::{Consortium, Digest};
 
 use crate::administration::prefixes::PrefixArguments;
 use crate::administration::sample::{check_sample_size, draw_sample};
-use crate::administration::{IfExists, write_private_file};
 
 #[derive(clap::Args)]
 pub struct Arguments {

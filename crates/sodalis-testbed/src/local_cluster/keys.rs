@@ -2,11 +2,10 @@
 
 use std::path::Path;
 
+use sodalis_host::{IfExists, write_private_file};
 use sodalis_net::certificates::{CertificateAndKey, create_authority, issue_certificate};
 use sodalis_net::tls::Credentials;
 use sodalis_protocol::{Name, SigningKey};
-
-use crate::administration::{IfExists, write_private_file};
 
 /// A group's or a member's signing key and certificate authority.
 pub(super) struct PartyKeys {
