@@ -37,6 +37,8 @@ impl Prometheus {
         std::fs::write(cluster.get_path().join("prometheus.yml"), config.to_string()).unwrap();
         let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
         let mut command = Command::new("prometheus");
+        // Debian's build defaults to the system's configuration and storage.
+        command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=prometheus"]);
         command.args(["--log.level=error", &format!("--web.listen-address={address}")]);
         let daemon = Daemon::spawn_command(command.current_dir(cluster.get_path()));
         Self { url: format!("http://{address}/api/v1/query"), _daemon: daemon }
