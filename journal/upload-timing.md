@@ -23,6 +23,7 @@ Each row is one run, so the machine's load differs between rows.
 |---|---|---|---|---|---|
 | Spoofed flood, 5M records/s | Rules applied at the close | | | 190 | 224 |
 | | Prepared twice in the epoch, faster shards | 2 to 8 | 71 to 144 | 129 | 166 |
+| | The same, with less left to the close | | | 74 | 110 |
 | Outbreak, 3M records/s | Rules applied at the close | | | 323 | 420 |
 | | Prepared twice in the epoch, faster shards | 1 to 2 | 14 to 39 | 154 | 219 |
 

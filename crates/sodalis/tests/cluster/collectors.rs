@@ -14,7 +14,10 @@ fn publish_split_probes(cluster: &TestCluster, source_count: usize) -> Vec<Strin
         for (member_index, member) in ["m01", "m02", "m03"].into_iter().enumerate() {
             for (collector_index, suffix) in ["", "-c1", "-c2"].into_iter().enumerate() {
                 let probes = probe_counts.map(|(source, counts)| {
-                    create_probes(member_index, source, counts[collector_index])
+                    // Each collector sees other targets, because a scanner needs 5 distinct ones.
+                    let first_index: u16 = counts[..collector_index].iter().sum();
+                    let probe_count = first_index + counts[collector_index];
+                    create_probes(member_index, source, probe_count).split_off(first_index.into())
                 });
                 cluster.send_records(&format!("{member}{suffix}"), &probes.concat());
             }
