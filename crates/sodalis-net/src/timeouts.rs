@@ -66,7 +66,7 @@ pub const PATH_PROBE_TIMEOUT: Duration = from_millis(800);
 /// Covers the eleven round trips of a tunnel's three handshakes and its probes.
 pub const TUNNEL_SEARCH_TIMEOUT: Duration = from_millis(1_200);
 /// A bulk request that a tunnel has not answered after this long starts a search for another.
-pub const TUNNEL_STALL_TIMEOUT: Duration = from_millis(1_500);
+pub const TUNNEL_STALL_TIMEOUT: Duration = from_millis(850);
 pub const CONNECT_TIMEOUT: Duration = from_millis(2_000);
 pub const SILENCE_CHECK_INTERVAL: Duration = from_millis(500);
 /// A connection whose server owes a frame for this long fails.
@@ -105,7 +105,9 @@ pub const WRITE_TIMEOUT: Duration = from_millis(15_000);
 pub const IDLE_PING_INTERVAL: Duration = from_millis(30_000);
 /// A server closes a connection without a frame for this long.
 pub const FRAME_TIMEOUT: Duration = from_millis(40_000);
-/// A tunnel without calls ends after this long, and so does the report of a slow path.
+/// A path counts as slow for this long after its last probe, which spans the time between epochs.
+pub const PATH_REPORT_LIFETIME: Duration = from_millis(12_000);
+/// A tunnel without calls ends after this long.
 pub const PATH_STATE_LIFETIME: Duration = from_millis(45_000);
 pub const MAX_PATH_COMPARISON_INTERVAL: Duration = from_millis(120_000);
 /// A direct link without calls for this long closes.

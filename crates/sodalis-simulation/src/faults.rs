@@ -1,4 +1,4 @@
-//! The faults that a scenario can inject into one machine.
+//! The faults that a scenario can inject into one machine, or into the links between machines.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,6 +32,79 @@ pub enum Fault {
     LossyNetwork,
     /// The wall clock jumps by an hour, either way, and later back.
     ClockJump,
+    /// With a value in the unit of its kind.
+    Slow(Slowness, f64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Slowness {
+    /// In Mbit/s, each way.
+    LinkRate,
+    /// In milliseconds, each way.
+    Delay,
+    /// In percent of the packets, each way.
+    Loss,
+    /// In percent of the CPU that remains.
+    Cpu,
+    /// In milliseconds for each job.
+    Disk,
+}
+
+impl Slowness {
+    /// Returns the value at `severity`, from 0 for mild to 1 for nearly dead, on a logarithmic scale.
+    pub fn interpolate_value(self, severity: f64) -> f64 {
+        let (mild, nearly_dead): (f64, f64) = match self {
+            Self::LinkRate => (500.0, 0.5),
+            Self::Delay => (2.0, 3_000.0),
+            Self::Loss => (0.5, 70.0),
+            Self::Cpu => (50.0, 0.2),
+            Self::Disk => (5.0, 8_000.0),
+        };
+        (10.0 * mild * (nearly_dead / mild).powf(severity)).round() / 10.0
+    }
+
+    fn apply_value(self, value: f64, conditions: &mut Conditions) {
+        match self {
+            Self::LinkRate => conditions.link_mbit_per_second = Some(value),
+            Self::Delay => conditions.network_delay = Duration::from_secs_f64(value / 1000.0),
+            Self::Loss => conditions.loss_probability = value / 100.0,
+            Self::Cpu => conditions.cpu_competitor_count = (100.0 / value - 1.0).round() as u32,
+            Self::Disk => conditions.disk_delay = Duration::from_secs_f64(value / 1000.0),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum LinkFault {
+    Partition,
+    /// In percent of the packets.
+    Loss(f64),
+}
+
+impl LinkFault {
+    /// Applies the fault to both directions of every link from `left` to `right`, for `duration`.
+    pub async fn inject_between(
+        self,
+        left: &[Arc<Machine>],
+        right: &[Arc<Machine>],
+        duration: Duration,
+    ) {
+        let (world, names) = (&left[0].world, [left, right].map(|side| &side[0].identity.name));
+        tracing::warn!(fault = ?self, first_machines = ?names, ?duration, "injecting");
+        world.count_event("faults");
+        let set_active = |is_active: bool| {
+            let links = left.iter().flat_map(|a| right.iter().flat_map(move |b| [(a, b), (b, a)]));
+            links.for_each(|(source, target)| match self {
+                Self::Partition => world.set_link_blocked(source, target, is_active),
+                Self::Loss(percent) => {
+                    world.set_link_loss(source, target, f64::from(is_active) * percent / 100.0)
+                }
+            });
+        };
+        set_active(true);
+        sleep(duration).await;
+        set_active(false);
+    }
 }
 
 impl Fault {
@@ -52,6 +125,19 @@ impl Fault {
         Self::ClockJump,
     ];
 
+    /// Returns each kind of slow fault, with a random severity.
+    pub fn draw_slow_faults(world: &World) -> Vec<Self> {
+        let kinds = <Slowness as clap::ValueEnum>::value_variants().iter();
+        kinds
+            .map(|&kind| Self::Slow(kind, kind.interpolate_value(world.draw_number(0.0..=1.0))))
+            .collect()
+    }
+
+    /// Returns every kind of fault.
+    pub fn draw_all_faults(world: &World) -> Vec<Self> {
+        Self::ALL.into_iter().chain(Self::draw_slow_faults(world)).collect()
+    }
+
     /// Returns whether the machine forgets data that it had synced.
     pub fn loses_synced_data(self) -> bool {
         matches!(self, Self::OldDisk | Self::EmptyDisk | Self::CorruptDisk)
@@ -59,6 +145,13 @@ impl Fault {
 
     /// Applies the fault for `duration`, then ends it. The process is running afterwards.
     pub async fn inject_into(self, machine: &Arc<Machine>, duration: Duration) {
+        let index = machine.fault_periods.lock().len();
+        machine.fault_periods.lock().push(machine.world.get_unix_millis()..u64::MAX);
+        self.apply_and_end(machine, duration).await;
+        machine.fault_periods.lock()[index].end = machine.world.get_unix_millis();
+    }
+
+    async fn apply_and_end(self, machine: &Arc<Machine>, duration: Duration) {
         let world = &machine.world;
         tracing::warn!(fault = ?self, machine = %machine.identity.name, ?duration, "injecting");
         world.count_event("faults");
@@ -113,6 +206,7 @@ impl Fault {
     fn degrade_conditions(self, world: &World, conditions: &mut Conditions) {
         match self {
             Self::SlowDisk => conditions.disk_delay = world.draw_millis(50..=500),
+            Self::Slow(kind, value) => kind.apply_value(value, conditions),
             Self::Pause => conditions.is_paused = true,
             Self::LossyNetwork => {
                 conditions.loss_probability = world.draw_number(0.01..0.2);
@@ -158,7 +252,8 @@ pub async fn inject_random_faults(
     let world = &machines[0].world;
     let end_time = world.get_elapsed_time() + duration;
     // Each run has its own mix, so that rare combinations are frequent in some runs.
-    let mut faults: Vec<_> = Fault::ALL.into_iter().filter(|_| world.draw_bool(0.5)).collect();
+    let mut faults: Vec<_> =
+        Fault::draw_all_faults(world).into_iter().filter(|_| world.draw_bool(0.5)).collect();
     faults.push(Fault::PowerLoss);
     let max_gap_millis = world.draw_item(max_gap_seconds) * 1000;
     let machines_with_lost_data = parking_lot::Mutex::new(Vec::<Arc<Machine>>::new());

@@ -9,7 +9,7 @@ pub mod raft_group;
 pub mod world;
 
 use std::ops::Range;
-use std::panic::catch_unwind;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use rayon::prelude::*;
@@ -17,7 +17,8 @@ use rayon::prelude::*;
 use crate::cluster::configuration_change::run_configuration_change;
 use crate::cluster::large_groups::run_learner_loss;
 use crate::cluster::scenarios::{self, NODE_DEGRADATIONS, NODE_LOSSES};
-use crate::world::{RunReport, run_simulation};
+use crate::faults::Fault;
+use crate::world::{RunReport, World, run_simulation};
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Scenario {
@@ -32,7 +33,14 @@ pub enum Scenario {
     NodeDegradation,
     /// One node of each group has lossy or partly blocked links; no epoch may fail.
     BadLinks,
-    /// Gateways fail; no other member may be left out.
+    /// One node of each group has a slow link, CPU or disk, from mild to nearly dead; every epoch
+    /// must be complete.
+    SlowNodes,
+    /// Two groups, or some members and a group, lose packets or cannot reach each other; every epoch
+    /// must be complete.
+    Partitions,
+    /// Gateways and collectors fail or are slow; results must be exact, and no other member may be
+    /// left out or marked as partial.
     GatewayFaults,
     /// A configuration version takes effect while nodes and gateways fail; no epoch may fail.
     ConfigurationChange,
@@ -55,15 +63,17 @@ pub enum Scenario {
 }
 
 /// The share of each scenario in 100 consecutive seeds of [`Scenario::Mixed`].
-const MIXED_PERCENTAGES: [(Scenario, usize); 10] = [
-    (Scenario::NodeLoss, 20),
-    (Scenario::ConfigurationChange, 7),
-    (Scenario::Chaos, 15),
-    (Scenario::BadLinks, 15),
-    (Scenario::NodeDegradation, 13),
-    (Scenario::GatewayFaults, 10),
-    (Scenario::MajorityLoss, 10),
-    (Scenario::Stragglers, 6),
+const MIXED_PERCENTAGES: [(Scenario, usize); 12] = [
+    (Scenario::NodeLoss, 18),
+    (Scenario::SlowNodes, 16),
+    (Scenario::Partitions, 7),
+    (Scenario::ConfigurationChange, 5),
+    (Scenario::Chaos, 12),
+    (Scenario::BadLinks, 8),
+    (Scenario::NodeDegradation, 8),
+    (Scenario::GatewayFaults, 12),
+    (Scenario::MajorityLoss, 6),
+    (Scenario::Stragglers, 4),
     (Scenario::Blackout, 3),
     (Scenario::Overload, 1),
 ];
@@ -81,12 +91,24 @@ impl Scenario {
     }
 
     pub fn run_seed(self, seed: u64) -> RunReport {
-        run_simulation(seed, async |world| match self.select_scenario(seed) {
+        run_simulation(seed, async |world| self.run_in_world(world).await)
+    }
+
+    pub fn run_seeds(self, seeds: Range<u64>) -> Vec<RunReport> {
+        run_seeds(seeds, async |world| self.run_in_world(world).await)
+    }
+
+    async fn run_in_world(self, world: World) {
+        match self.select_scenario(world.get_seed()) {
             Self::Mixed => unreachable!("a mix consists of other scenarios"),
             Self::Raft => raft_group::run_raft_scenario(world).await,
             Self::NodeLoss => scenarios::run_node_faults(world, NODE_LOSSES).await,
             Self::NodeDegradation => scenarios::run_node_faults(world, NODE_DEGRADATIONS).await,
             Self::BadLinks => scenarios::run_node_faults(world, scenarios::BAD_LINKS).await,
+            Self::SlowNodes => {
+                scenarios::run_node_faults(world.clone(), &Fault::draw_slow_faults(&world)).await
+            }
+            Self::Partitions => scenarios::run_partitions(world).await,
             Self::GatewayFaults => scenarios::run_gateway_faults(world).await,
             Self::ConfigurationChange => run_configuration_change(world).await,
             Self::LearnerLoss => run_learner_loss(world).await,
@@ -97,18 +119,19 @@ impl Scenario {
             Self::Blackout => scenarios::run_outage(world, Duration::from_secs(1)).await,
             Self::HourOutage => scenarios::run_outage(world, Duration::from_secs(3_600)).await,
             Self::DayOutage => scenarios::run_outage(world, Duration::from_secs(86_400)).await,
-        })
+        }
     }
+}
 
-    /// Runs `seeds` in parallel. A panic counts as a violation.
-    pub fn run_seeds(self, seeds: Range<u64>) -> Vec<RunReport> {
-        let run_seed = |seed| {
-            catch_unwind(|| self.run_seed(seed)).unwrap_or_else(|_| RunReport {
-                seed,
-                violations: vec!["panic".to_owned()],
-                ..RunReport::default()
-            })
-        };
-        seeds.collect::<Vec<_>>().into_par_iter().with_max_len(1).map(run_seed).collect()
-    }
+/// Runs `scenario` with each of `seeds`, in parallel. A panic counts as a violation.
+pub fn run_seeds(seeds: Range<u64>, scenario: impl AsyncFn(World) + Sync) -> Vec<RunReport> {
+    let run_seed = |seed| {
+        let report = catch_unwind(AssertUnwindSafe(|| run_simulation(seed, &scenario)));
+        report.unwrap_or_else(|_| RunReport {
+            seed,
+            violations: vec!["panic".to_owned()],
+            ..RunReport::default()
+        })
+    };
+    seeds.collect::<Vec<_>>().into_par_iter().with_max_len(1).map(run_seed).collect()
 }

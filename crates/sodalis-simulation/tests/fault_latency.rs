@@ -7,27 +7,20 @@ use std::time::Duration;
 use rayon::prelude::*;
 use sodalis_protocol::GroupId;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_simulation::cluster::{Cluster, ClusterShape};
+use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
 use sodalis_simulation::faults::Fault;
-use sodalis_simulation::world::{Capacity, Conditions, Machine, run_simulation};
+use sodalis_simulation::world::{Conditions, run_simulation};
 
 /// Each node has the load that 40 members put on one of 8.
 const SHAPE: ClusterShape = ClusterShape { member_count: 15, ..ClusterShape::SMALLEST };
-const DEFAULT_SKETCH_BYTES: usize = 3_490_000;
 
 /// Runs `test` after two healthy epochs. No epoch may fail or leave out a healthy member.
 fn check_cluster(seed: u64, test: impl AsyncFnOnce(&Cluster)) {
     let report = run_simulation(seed, async |world| {
         let first_epoch = TestConsortium::FIRST_EPOCH;
-        let keys = TestConsortium::with_changes(SHAPE.member_count, |configuration| {
-            configuration.layout.ipv4_shard_count = Some(16);
-        });
-        let sketch_bytes =
-            keys.consortium.get_latest().create_layout(first_epoch).get_sketch_size();
-        let extra_bytes_per_byte = DEFAULT_SKETCH_BYTES / sketch_bytes - 1;
-        world.set_capacity(Capacity { extra_bytes_per_byte, ..Capacity::REFERENCE });
-        let cluster = Cluster::create_machines(&world, SHAPE, keys.consortium);
-        world.list_machines().iter().for_each(Machine::start_process);
+        let options =
+            ClusterOptions { layout_size: LayoutSize::Small, ..ClusterOptions::default() };
+        let cluster = Cluster::start_with_capacity(&world, SHAPE, options);
         measure_latencies::<2>(&cluster, "healthy").await;
         test(&cluster).await;
         cluster.check_promises(first_epoch..cluster.get_current_epoch()).await;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sodalis_protocol::GroupId;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_simulation::cluster::{Cluster, ClusterShape};
+use sodalis_simulation::cluster::{Cluster, ClusterShape, PlantedBug};
 use sodalis_simulation::raft_group::RaftGroup;
 use sodalis_simulation::world::{FileSystem, World, run_simulation};
 use tokio::time::sleep;
@@ -22,15 +22,23 @@ async fn check_first_epoch(cluster: &Cluster) {
     cluster.check_promises(TestConsortium::FIRST_EPOCH..TestConsortium::FIRST_EPOCH + 1).await;
 }
 
+/// Keeps the first epoch open for longer than its receipts take.
+fn delay_evaluation(cluster: &Cluster) {
+    for node in &cluster.nodes.c {
+        node.conditions.send_modify(|it| it.compute_time = Duration::from_secs(15));
+    }
+}
+
 #[test]
 fn acknowledgement_before_fsync_is_caught() {
     expect_violation("P1", async |world| {
         let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
         sleep(Duration::from_secs(5)).await;
-        let nodes = &cluster.nodes[GroupId::A];
+        let nodes = [&cluster.nodes.a[..], &cluster.nodes.b].concat();
         nodes.iter().for_each(|node| node.file_system.lock().ignores_sync = true);
+        delay_evaluation(&cluster);
         // The receipts have left, and no gateway will upload again.
-        cluster.sleep_until_offset(600).await;
+        sleep(Duration::from_secs(11)).await;
         cluster.gateways.iter().for_each(|gateway| gateway.kill_process());
         nodes.iter().for_each(|node| node.cut_power());
         world.list_machines().iter().for_each(|machine| machine.start_process());
@@ -46,8 +54,10 @@ fn second_seal_is_caught() {
         let nodes = &cluster.nodes[GroupId::A];
         let backups: Vec<_> =
             nodes.iter().map(|node| node.file_system.lock().take_backup()).collect();
+        delay_evaluation(&cluster);
         // Restoring all voters at once makes the group forget its first seal.
         cluster.sleep_until_offset(600).await;
+        cluster.gateways[0].kill_process();
         for (node, backup) in nodes.iter().zip(backups) {
             node.cut_power();
             *node.file_system.lock() = backup;
@@ -62,10 +72,41 @@ fn double_count_is_caught() {
     for promise in ["P2", "P3"] {
         expect_violation(promise, async |world| {
             let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
-            cluster.plant_double_count();
+            cluster.plant_bug(PlantedBug::DoubleCount);
             check_first_epoch(&cluster).await;
         });
     }
+}
+
+#[test]
+fn stale_or_silently_lost_vote_of_a_disrupted_member_is_caught() {
+    for bug in [PlantedBug::StaleVote, PlantedBug::LostVote] {
+        expect_violation("P3", async |world| {
+            let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+            cluster.plant_bug(bug);
+            cluster.exempt_gateway_permanently(&cluster.gateways[0]);
+            check_first_epoch(&cluster).await;
+        });
+    }
+}
+
+#[test]
+fn retry_loop_without_backoff_is_caught() {
+    expect_violation("traffic", async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        let (client, node) =
+            (cluster.gateways[0].get_process().unwrap().create_client(), &cluster.nodes.a[0]);
+        let peer =
+            sodalis_net::Peer { party: node.identity.party.clone(), address: node.address.clone() };
+        let request = sodalis_protocol::member_api::AdvanceClock { unix_millis: 0 };
+        let retry = async || {
+            while client.call_rpc(&peer, &request, Duration::from_secs(1)).await.is_err() {}
+        };
+        tokio::select! {
+            _ = futures::future::join(retry(), retry()) => {}
+            () = check_first_epoch(&cluster) => {}
+        }
+    });
 }
 
 #[test]

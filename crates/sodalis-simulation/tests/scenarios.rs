@@ -6,7 +6,8 @@ use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{GroupId, Party};
 use sodalis_simulation::Scenario;
 use sodalis_simulation::cluster::configuration_change::create_changed_consortium;
-use sodalis_simulation::cluster::{Cluster, ClusterShape};
+use sodalis_simulation::cluster::targets::{Condition, MeasurementPlan};
+use sodalis_simulation::cluster::{Cluster, ClusterShape, LayoutSize};
 use sodalis_simulation::faults::Fault;
 use sodalis_simulation::world::{Machine, run_simulation};
 
@@ -35,6 +36,42 @@ fn degraded_node_in_each_group_fails_no_epoch() {
 #[test]
 fn bad_links_of_one_node_in_each_group_fail_no_epoch() {
     check_scenario(Scenario::BadLinks, 1);
+}
+
+#[test]
+fn slow_node_in_each_group_fails_no_epoch() {
+    check_scenario(Scenario::SlowNodes, 1);
+}
+
+#[test]
+fn partition_between_two_parties_fails_no_epoch() {
+    check_scenario(Scenario::Partitions, 1);
+}
+
+#[test]
+fn healthy_or_partitioned_cluster_meets_its_latency_target() {
+    let plan = MeasurementPlan {
+        member_count: 10,
+        node_count: 3,
+        layout_size: LayoutSize::Small,
+        epoch_count: 2,
+    };
+    for condition in [
+        Condition::ColdStart,
+        Condition::PartitionedMembers,
+        Condition::PartitionedGroups,
+        Condition::FaultyForwarder,
+    ] {
+        let report = run_simulation(0, async |world| {
+            let latencies = plan.measure_condition(&world, condition).await;
+            let [target, _] = condition.get_targets(plan.member_count);
+            assert!(
+                latencies.iter().all(|latency| *latency <= target),
+                "{condition:?}: {latencies:?}"
+            );
+        });
+        assert_eq!(report.violations, [""; 0], "{condition:?}");
+    }
 }
 
 #[test]

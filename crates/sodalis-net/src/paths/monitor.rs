@@ -19,9 +19,11 @@ use super::{DegradedPath, Links, ProbeTarget, Route};
 use crate::timeouts::*;
 use crate::{Backoff, Peer, Request};
 
-/// A tunnel replaces a working direct path that stalls this often before the tunnel stalls once.
-/// If both lose a fifth of their packets, that happens in at most 4% of the comparisons.
-const DECISIVE_STALL_COUNT: usize = 4;
+/// A tunnel replaces a working direct path that stalls this often in 16 probes, if 16 of its own do
+/// not stall. With the same loss on both, at any rate, that happens in at most 4% of the comparisons.
+const DECISIVE_STALL_COUNT: usize = 3;
+/// A tunnel replaces a silent direct path after this many fast probes, which a lossy peer rarely passes.
+const OUTAGE_PROBE_COUNT: usize = 4;
 /// Limits a series of probes. A tunnel also ends after this many fast direct probes in a row, which
 /// a path with 20% loss achieves once in 1,000 series.
 const SERIES_PROBE_COUNT: usize = 32;
@@ -122,7 +124,7 @@ impl Path {
     pub fn report_degradation(&self) -> Option<DegradedPath> {
         let forwarder = self.tunnel.borrow().clone().and_then(|route| route.forwarder);
         let (time, round_trip) = self.state.lock().measurement?;
-        let is_slow = time.elapsed() < PATH_STATE_LIFETIME
+        let is_slow = time.elapsed() < PATH_REPORT_LIFETIME
             && round_trip.is_none_or(|round_trip| round_trip > STALLED_PROBE_DURATION / 2);
         (is_slow || forwarder.is_some()).then(|| DegradedPath {
             peer: self.direct.peer.clone(),
@@ -199,16 +201,16 @@ impl Path {
         let direct_answer = async {
             if has_failed || probe.await.is_err() {
                 while self.links.probe_route(&self.direct).await.is_err() {
-                    sleep(STALLED_PROBE_DURATION / 2).await;
+                    sleep(MIN_RETRY_DELAY).await;
                 }
             }
         };
         let search = async {
             let is_due = self.state.lock().outage_searches.try_start();
-            let tunnel = if is_due { self.open_tunnel(None).await } else { None }?;
-            self.links.prepare_route(&tunnel, Lane::Bulk);
+            let tunnel =
+                if is_due { self.open_tunnel(None, OUTAGE_PROBE_COUNT).await } else { None }?;
             // The peer may just have started or resumed.
-            sleep(STALLED_PROBE_DURATION).await;
+            sleep(2 * MIN_RETRY_DELAY).await;
             self.state.lock().outage_searches.reset_delay();
             Some(tunnel)
         };
@@ -219,27 +221,28 @@ impl Path {
         }
     }
 
+    /// Returns a tunnel that does not stall during a time in which the direct path keeps stalling.
     async fn compare_with_tunnel(&self) -> Option<Route> {
-        let tunnel = self.open_tunnel(None).await?;
-        let mut stall_count = 0;
-        for _ in 0..SERIES_PROBE_COUNT {
-            let (direct, tunnelled) =
-                tokio::join!(self.measure_route(&self.direct), self.measure_route(&tunnel));
-            if is_stalled(tunnelled) {
-                return None;
+        let confirm_stalls = async {
+            let mut stall_count = 0;
+            for _ in 0..SERIES_PROBE_COUNT / 2 {
+                let probe = timeout(STALLED_PROBE_DURATION, self.links.probe_route(&self.direct));
+                stall_count += usize::from(!matches!(probe.await, Ok(Ok(()))));
+                if stall_count == DECISIVE_STALL_COUNT {
+                    return Ok(());
+                }
             }
-            stall_count += usize::from(is_stalled(direct));
-            if stall_count == DECISIVE_STALL_COUNT {
-                self.state.lock().comparisons.reset_delay();
-                return Some(tunnel);
-            }
-        }
-        None
+            Err(())
+        };
+        let search = async { self.open_tunnel(None, SERIES_PROBE_COUNT / 2).await.ok_or(()) };
+        let ((), tunnel) = tokio::try_join!(confirm_stalls, search).ok()?;
+        self.state.lock().comparisons.reset_delay();
+        Some(tunnel)
     }
 
-    /// Returns the first tunnel that answers, of one through each group. `suspect` starts late, so
-    /// that a faulty group cannot keep a path by answering first.
-    async fn open_tunnel(&self, suspect: Option<&Party>) -> Option<Route> {
+    /// Returns the first tunnel that opens and passes `fast_probe_count` probes, of one through each
+    /// group. `suspect` starts late, so that a faulty group cannot keep a path by answering first.
+    async fn open_tunnel(&self, suspect: Option<&Party>, fast_probe_count: usize) -> Option<Route> {
         let peer = &self.direct.peer;
         let open_through = async |forwarder: Peer| {
             if Some(&forwarder.party) == suspect {
@@ -249,13 +252,23 @@ impl Path {
                 Request::encode_rpc(&ProbeTarget(peer.clone()), Vec::new(), TUNNEL_SEARCH_TIMEOUT);
             self.links.send_on_route(&Route::create_direct(&forwarder), request).await.ok()?;
             let route = Route { peer: peer.clone(), forwarder: Some(forwarder) };
-            self.links.probe_route(&route).await.is_ok().then_some(route)
+            self.links.prepare_route(&route, Lane::Bulk);
+            self.links.probe_route(&route).await.ok()?;
+            for _ in 0..fast_probe_count {
+                timeout(STALLED_PROBE_DURATION, self.links.probe_route(&route)).await.ok()?.ok()?;
+            }
+            Some(route)
         };
         let forwarders = self.directory.lock().select_forwarders(peer, self.links.draw_random());
         let attempts =
             FuturesUnordered::from_iter(forwarders.into_iter().map(|it| open_through(it)));
         let mut tunnels = attempts.filter_map(std::future::ready);
-        timeout(TUNNEL_SEARCH_TIMEOUT, tunnels.next()).await.ok()?
+        timeout(
+            TUNNEL_SEARCH_TIMEOUT + STALLED_PROBE_DURATION * fast_probe_count as u32,
+            tunnels.next(),
+        )
+        .await
+        .ok()?
     }
 
     /// Sends calls through `route` until it fails or stalls. Returns the tunnel to use next.
@@ -294,7 +307,7 @@ impl Path {
             pending().await
         };
         let replacement = tokio::select! {
-            replacement = self.open_tunnel(Some(&forwarder.party)) => replacement,
+            replacement = self.open_tunnel(Some(&forwarder.party), 0) => replacement,
             never = withdraw_if_down => never,
         };
         sleep(MIN_RETRY_DELAY).await;
@@ -330,8 +343,4 @@ impl Path {
     fn record_measurement(&self, round_trip: Option<Duration>) {
         self.state.lock().measurement = Some((Instant::now(), round_trip));
     }
-}
-
-fn is_stalled(round_trip: Option<Duration>) -> bool {
-    round_trip.is_none_or(|round_trip| round_trip > STALLED_PROBE_DURATION)
 }

@@ -11,6 +11,7 @@ use sodalis_base::rpc::Lane;
 use sodalis_base::{Party, PerGroup};
 use tokio::io::{AsyncRead, AsyncWrite, ReadHalf};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 use tokio_rustls::{TlsAcceptor, TlsConnector, server};
 
 use super::frame::{FrameHeader, FrameKind, Purpose, create_protocol_error};
@@ -42,6 +43,7 @@ pub struct Endpoint {
     pub trust: TrustStore,
     pub metrics: TransportMetrics,
     pub threads: IoThreads,
+    pub start_time: Instant,
     pacers: Option<PerGroup<Pacer>>,
 }
 
@@ -66,6 +68,7 @@ impl Endpoint {
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
             resolver: Resolver::new(),
+            start_time: Instant::now(),
             trust,
             metrics: TransportMetrics::default(),
             threads: IoThreads::new(own_party),

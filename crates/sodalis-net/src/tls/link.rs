@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use sodalis_base::rpc::Lane;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::call_table::CallTable;
@@ -122,10 +123,14 @@ impl LinkTask {
                 ping_time = Instant::now();
             }
             let start_time = Instant::now();
-            sleep(SILENCE_CHECK_INTERVAL).await;
+            // All links check at the same instants, so that one wake-up serves them all.
+            let phase = (start_time - self.endpoint.start_time).as_nanos()
+                % SILENCE_CHECK_INTERVAL.as_nanos();
+            sleep_until(start_time + SILENCE_CHECK_INTERVAL - Duration::from_nanos(phase as u64))
+                .await;
             let is_silent = calls.is_frame_due() && !calls.has_frame_since(start_time);
             silent_interval_count = if is_silent { silent_interval_count + 1 } else { 0 };
-            if SILENCE_CHECK_INTERVAL * silent_interval_count >= CONNECTION_SILENCE_TIMEOUT {
+            if SILENCE_CHECK_INTERVAL * silent_interval_count > CONNECTION_SILENCE_TIMEOUT {
                 let cause = format!("no answer to heartbeats for {CONNECTION_SILENCE_TIMEOUT:?}");
                 return Err(io::Error::new(io::ErrorKind::TimedOut, cause));
             }

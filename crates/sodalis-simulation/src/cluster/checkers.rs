@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use sodalis_protocol::ledger::{AbortReason, ChainHead, Decision, Status};
+use sodalis_protocol::ledger::{ChainHead, Status};
 use sodalis_protocol::submission::Verdict;
+use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch, GroupId};
 
 use super::RESULT_TIMEOUT;
@@ -46,9 +47,8 @@ fn check_acknowledged_submissions(history: &History, _: &Consortium) -> Result<(
             );
         }
     }
-    for ((epoch, group), decisions) in &history.votes.0 {
-        let has_lost_shares = decisions.contains(&Decision::Abort(AbortReason::LostShares));
-        ensure!(!has_lost_shares, "epoch {epoch}: group {group} lost accepted shares");
+    for (epoch, loss) in &history.share_losses {
+        ensure!(loss.is_permitted, "epoch {epoch}: a group lost accepted shares");
     }
     for Delivery { entry, .. } in history.list_distinct_results() {
         let Some(manifest) = entry.outcome.get_manifest() else { continue };
@@ -89,7 +89,9 @@ fn check_contributors(history: &History, consortium: &Consortium) -> Result<(), 
                 "epoch {epoch}: {member} did not send submission {id}"
             );
         }
-        if let Some(findings) = findings {
+        if let Some(findings) = findings
+            && !history.has_collectors
+        {
             let reference = compute_reference_findings(consortium, manifest);
             ensure!(
                 *findings == reference,
@@ -100,7 +102,7 @@ fn check_contributors(history: &History, consortium: &Consortium) -> Result<(), 
     Ok(())
 }
 
-/// Exactly the hosts that 3 contributors reported are released.
+/// Exactly the hosts that 3 contributors reported are released. Only a partial one may lack votes.
 fn check_released_sources(history: &History, _: &Consortium) -> Result<(), String> {
     for Delivery { entry, findings, .. } in history.list_distinct_results() {
         let Some((manifest, findings)) = entry.outcome.get_manifest().zip(findings.as_ref()) else {
@@ -108,26 +110,32 @@ fn check_released_sources(history: &History, _: &Consortium) -> Result<(), Strin
         };
         let hosts = findings.sources.iter().flat_map(|source| &source.hosts);
         let released: BTreeSet<_> = hosts.map(|host| host.addr()).collect();
-        let (epoch, expected) = (entry.epoch, list_expected_hosts(manifest));
-        let differences: Vec<_> = released.symmetric_difference(&expected).collect();
+        let (epoch, contributors) = (entry.epoch, manifest.contributors.keys());
+        let permitted = list_expected_hosts(contributors.clone(), epoch);
+        let false_hosts = Vec::from_iter(released.difference(&permitted));
+        ensure!(false_hosts.is_empty(), "epoch {epoch}: {false_hosts:?} are wrongly released");
+        let full_contributors =
+            contributors.filter(|member| !manifest.partial_contributors.contains(member));
+        let required = list_expected_hosts(full_contributors, epoch);
+        let missing_hosts = Vec::from_iter(required.difference(&released));
+        ensure!(missing_hosts.is_empty(), "epoch {epoch}: {missing_hosts:?} are missing");
         ensure!(
-            differences.is_empty(),
-            "epoch {epoch}: {differences:?} are wrongly released or missing"
-        );
-        ensure!(
-            findings.sources.len() == expected.len(),
+            findings.sources.len() == released.len(),
             "epoch {epoch}: a source has no reported host"
         );
     }
     Ok(())
 }
 
-/// Under 5 contributors, an epoch is withheld and never evaluated; otherwise it is not withheld.
+/// Under 5 full contributors, an epoch is withheld and never evaluated; otherwise it is not withheld.
 fn check_withholding(history: &History, _: &Consortium) -> Result<(), String> {
     for Delivery { entry, .. } in history.list_distinct_results() {
         let Some(manifest) = entry.outcome.get_manifest() else { continue };
-        let (epoch, status, count) =
-            (entry.epoch, entry.outcome.get_status(), manifest.contributors.len());
+        let (epoch, status, count) = (
+            entry.epoch,
+            entry.outcome.get_status(),
+            manifest.contributors.len() - manifest.partial_contributors.len(),
+        );
         ensure!(
             (count < 5) == (status == Status::Withheld),
             "epoch {epoch} is {status} with {count} contributors"
@@ -199,7 +207,7 @@ pub fn check_latency(
     epochs: Range<Epoch>,
 ) -> Result<Vec<Duration>, String> {
     let mut latencies = Vec::new();
-    for member in history.deliveries.keys() {
+    for member in history.list_working_members() {
         let deliveries = history.collect_first_deliveries(member);
         for epoch in (epochs.start.0..epochs.end.0).map(Epoch) {
             let Some(delivery) = deliveries.get(&epoch) else {
@@ -226,13 +234,22 @@ pub fn check_completeness(history: &History, epochs: Range<Epoch>) -> Result<(),
     for entry in results.filter(|entry| epochs.contains(&entry.epoch)) {
         let epoch = entry.epoch;
         let Some(manifest) = entry.outcome.get_manifest() else {
+            if history.share_losses.get(&epoch).is_some_and(|loss| loss.is_permitted) {
+                continue;
+            }
             return Err(format!("epoch {epoch} failed: {:?}", entry.get_failure_reason()));
         };
-        for member in history.deliveries.keys() {
+        for member in history.list_working_members() {
             let is_disrupted = history.disrupted_members.contains(&(epoch, member.clone()));
             ensure!(
                 is_disrupted || manifest.contributors.contains_key(member),
                 "epoch {epoch} leaves out {member}"
+            );
+            // Every gateway starts during the first epoch.
+            let may_be_partial = is_disrupted || epoch == TestConsortium::FIRST_EPOCH;
+            ensure!(
+                may_be_partial || !manifest.partial_contributors.contains(member),
+                "epoch {epoch} marks {member} as partial"
             );
         }
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use sodalis_ledger::StoreBody;
 use sodalis_net::Message;
 use sodalis_protocol::epoch::StatementSet;
-use sodalis_protocol::ledger::{Contributors, Decision, Entry, compute_body_hash};
+use sodalis_protocol::ledger::{AbortReason, Contributors, Decision, Entry, compute_body_hash};
 use sodalis_protocol::member_api::{Submit, SubmitResponse};
 use sodalis_protocol::rpc::{Rpc, decode_value};
 use sodalis_protocol::submission::Verdict;
@@ -49,6 +49,14 @@ pub struct Delivery {
     pub unix_millis: u64,
 }
 
+/// The state when the first vote for a loss of shares was seen.
+pub struct ShareLoss {
+    pub unix_millis: u64,
+    pub acknowledged_members: BTreeSet<Name>,
+    /// Set by `Cluster::classify_share_losses`.
+    pub is_permitted: bool,
+}
+
 #[derive(Default)]
 pub struct History {
     /// The submission ids that a node has answered, by epoch and member.
@@ -57,6 +65,8 @@ pub struct History {
     pub verdicts: Variants<(Epoch, Name, GroupId), Verdict>,
     pub seals: Variants<(Epoch, GroupId), Contributors>,
     pub votes: Variants<(Epoch, GroupId), Decision>,
+    /// The epochs that a group has voted to abort for lost shares.
+    pub share_losses: BTreeMap<Epoch, ShareLoss>,
     pub approvals: Variants<(Epoch, GroupId), Digest>,
     /// The hashes of the results that any group computed, published or not.
     pub computed_bodies: Variants<Epoch, Digest>,
@@ -64,6 +74,9 @@ pub struct History {
     pub deliveries: BTreeMap<Name, Vec<Vec<Delivery>>>,
     /// The epochs whose submission a member's own faults may have prevented.
     pub disrupted_members: BTreeSet<(Epoch, Name)>,
+    pub permanently_disrupted_members: BTreeSet<Name>,
+    /// Whether the reports, and so their attributes, came from the detector.
+    pub has_collectors: bool,
 }
 
 fn decode_request<R: Rpc>(exchange: &Exchange) -> Option<R> {
@@ -82,7 +95,7 @@ impl History {
             self.submissions.insert_value(key, &header.compute_digest(consortium));
             self.record_receipt(decode_response::<Submit>(exchange));
         } else if let Some(statement_set) = decode_request::<StatementSet>(exchange) {
-            self.record_statement_set(&statement_set);
+            self.record_statement_set(&statement_set, exchange.server.world.get_unix_millis());
         } else if let Some(StoreBody { epoch }) = decode_request(exchange) {
             self.computed_bodies
                 .insert_value(epoch, &compute_body_hash(&exchange.request.attachments[0]));
@@ -96,18 +109,35 @@ impl History {
         }
     }
 
-    fn record_statement_set(&mut self, statement_set: &StatementSet) {
+    fn record_statement_set(&mut self, statement_set: &StatementSet, unix_millis: u64) {
         for (&epoch, statements) in &statement_set.epochs {
             if let Some(seal) = &statements.seal {
                 self.seals.insert_value((epoch, seal.group), &seal.accepted);
             }
             if let Some(vote) = &statements.vote {
                 self.votes.insert_value((epoch, vote.group), &vote.decision);
+                if vote.decision == Decision::Abort(AbortReason::LostShares) {
+                    let members =
+                        self.deliveries.keys().filter(|member| self.is_acknowledged(epoch, member));
+                    let acknowledged_members = members.cloned().collect();
+                    let loss = ShareLoss { unix_millis, acknowledged_members, is_permitted: false };
+                    self.share_losses.entry(epoch).or_insert(loss);
+                }
             }
             if let Some(approval) = &statements.approval {
                 self.approvals.insert_value((epoch, approval.group), &approval.entry_hash);
             }
         }
+    }
+
+    fn is_acknowledged(&self, epoch: Epoch, member: &Name) -> bool {
+        let get_verdicts = |group| self.verdicts.get_values(&(epoch, member.clone(), group));
+        GroupId::ALL.into_iter().all(|group| get_verdicts(group).contains(&Verdict::Accepted))
+    }
+
+    /// Returns the members that are healthy at least at times.
+    pub fn list_working_members(&self) -> impl Iterator<Item = &Name> {
+        self.deliveries.keys().filter(|member| !self.permanently_disrupted_members.contains(member))
     }
 
     pub fn list_deliveries(&self) -> impl Iterator<Item = (&Name, &Delivery)> {

@@ -1,12 +1,16 @@
-//! A whole consortium: real aggregator nodes and gateways, with the minimal sketch layout.
+//! A whole consortium: real aggregator nodes and gateways.
 
 mod checkers;
+mod collection;
 pub mod configuration_change;
 mod history;
 pub mod large_groups;
+mod options;
 mod processes;
 mod reports;
 pub mod scenarios;
+pub mod targets;
+mod traffic;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,35 +19,36 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sodalis_aggregator::Node;
+use sodalis_net::Caller;
 use sodalis_protocol::ledger::EpochResult;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch, GroupId, Name, Party, PerGroup};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use self::checkers::{SAFETY_CHECKERS, check_completeness, check_latency, check_progress};
 use self::history::{Delivery, History};
+pub use self::options::{ClusterOptions, ClusterShape, LayoutSize};
 use self::processes::{run_gateway, run_node};
 use crate::world::{Machine, World};
 
 /// The time that P8 allows a result.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// A demoted node returns after three good measurements, of which the first needs a whole epoch.
+const PROMOTION_TIMEOUT: Duration = Duration::from_secs(45);
+/// Under any fault, a party sends at most this many times the bound of a healthy epoch in one epoch.
+const MAX_TRAFFIC_FACTOR: f64 = 4.0;
+
+/// A bug in the first member's gateway, which the checkers must notice.
 #[derive(Clone, Copy, Debug)]
-pub struct ClusterShape {
-    pub voter_count: usize,
-    pub learner_count: usize,
-    pub member_count: usize,
-}
-
-impl ClusterShape {
-    pub const SMALLEST: Self = Self { voter_count: 3, learner_count: 0, member_count: 5 };
-
-    pub fn draw_shape(world: &World) -> Self {
-        let (voter_count, learner_count) =
-            world.draw_item(&[(3, 0), (3, 0), (3, 1), (3, 2), (5, 0)]);
-        Self { voter_count, learner_count, member_count: world.draw_number(5..=7) }
-    }
+pub enum PlantedBug {
+    /// It also casts the second member's votes.
+    DoubleCount,
+    /// It also casts its own votes of the previous epoch.
+    StaleVote,
+    /// It casts no vote, and does not mark itself as partial.
+    LostVote,
 }
 
 pub struct Cluster {
@@ -52,6 +57,8 @@ pub struct Cluster {
     /// The voters of each group, then its learners.
     pub nodes: PerGroup<Vec<Arc<Machine>>>,
     pub gateways: Vec<Arc<Machine>>,
+    /// One for each gateway, or none.
+    pub collectors: Vec<Arc<Machine>>,
     shared: Arc<SharedState>,
 }
 
@@ -63,8 +70,7 @@ struct SharedState {
     installed_consortiums: watch::Sender<BTreeMap<Name, Arc<Consortium>>>,
     history: Mutex<History>,
     running_nodes: Mutex<BTreeMap<Name, Weak<Node>>>,
-    /// A planted bug: the first member's gateway also casts the votes of this member.
-    duplicated_member: Mutex<Option<Name>>,
+    planted_bug: Mutex<Option<PlantedBug>>,
 }
 
 impl SharedState {
@@ -74,7 +80,28 @@ impl SharedState {
 }
 
 impl Cluster {
-    /// Starts every process at the start of the consortium's first epoch.
+    /// Like [`Self::start_machines`], on machines with the capacity of the reference cluster.
+    pub fn start_with_capacity(
+        world: &World,
+        shape: ClusterShape,
+        options: ClusterOptions,
+    ) -> Self {
+        tracing::warn!(?shape, ?options, "starting the cluster");
+        let consortium = options.create_consortium(shape.member_count);
+        world.set_capacity(options.compute_capacity(&consortium));
+        let mut cluster = Self::create_machines(world, shape, consortium);
+        cluster.shared.history.lock().has_collectors = options.has_collectors;
+        for gateway in cluster.gateways.iter().filter(|_| options.has_collectors) {
+            let Caller { party, name: member } = gateway.identity.clone();
+            let name = format!("{member}-c1").parse().expect("the name is valid");
+            let program = move |process| collection::run_collector(process, member.clone());
+            cluster.collectors.push(world.add_machine(party, name, program));
+        }
+        world.list_machines().iter().for_each(Machine::start_process);
+        cluster
+    }
+
+    /// Starts every process at the start of the consortium's first epoch, with the minimal layout.
     pub fn start_machines(world: &World, shape: ClusterShape) -> Self {
         tracing::warn!(?shape, "starting the cluster");
         let cluster =
@@ -94,7 +121,7 @@ impl Cluster {
             installed_consortiums: watch::Sender::default(),
             history: Mutex::default(),
             running_nodes: Mutex::default(),
-            duplicated_member: Mutex::default(),
+            planted_bug: Mutex::default(),
         });
         let nodes = PerGroup::from_fn(|group| {
             let names: Vec<Name> = (1..=shape.voter_count + shape.learner_count)
@@ -121,7 +148,7 @@ impl Cluster {
         world.set_observer(move |exchange| {
             observer.history.lock().record_exchange(exchange, &observer.consortium)
         });
-        Self { world: world.clone(), shape, nodes, gateways, shared }
+        Self { world: world.clone(), shape, nodes, gateways, collectors: Vec::new(), shared }
     }
 
     /// Replaces the `consortium.toml` of `machine`, which survives the loss of its data directory.
@@ -152,13 +179,28 @@ impl Cluster {
         self.nodes[group].iter().find(is_leader).cloned()
     }
 
+    /// Returns the leader half of the time, and otherwise any node.
+    pub fn draw_node(&self, group: GroupId) -> Arc<Machine> {
+        let leader = self.find_leader(group).filter(|_| self.world.draw_bool(0.5));
+        leader.unwrap_or_else(|| self.world.draw_item(&self.nodes[group]))
+    }
+
     /// Waits until every node of `group` reports that it is healthy, and returns how long that took.
     pub async fn wait_for_group(&self, group: GroupId) -> Duration {
-        let is_healthy = || self.nodes[group].iter().all(|machine| machine.is_ready());
-        self.world.wait_until(RESULT_TIMEOUT, is_healthy).await.unwrap_or_else(|| {
-            self.world.report_violation("liveness", format_args!("group {group} is unhealthy"));
-            RESULT_TIMEOUT
-        })
+        let (world, start_time) = (&self.world, Instant::now());
+        let list_unhealthy = || self.nodes[group].iter().filter(|machine| !machine.is_ready());
+        let is_demoted = |machine: &Arc<Machine>| {
+            let name = &machine.identity.name;
+            let node = self.shared.running_nodes.lock().get(name).and_then(Weak::upgrade);
+            node.and_then(|it| it.get_state().get_roster(group).find_node(name)?.slow_resource)
+                .is_some()
+        };
+        if world.wait_until(RESULT_TIMEOUT, || list_unhealthy().all(is_demoted)).await.is_none()
+            || world.wait_until(PROMOTION_TIMEOUT, || list_unhealthy().count() == 0).await.is_none()
+        {
+            world.report_violation("liveness", format_args!("group {group} is unhealthy"));
+        }
+        start_time.elapsed()
     }
 
     /// Exempts `gateway` from contributing to, and promptly showing, `epochs`.
@@ -168,9 +210,18 @@ impl Cluster {
         self.shared.history.lock().disrupted_members.extend(exemptions);
     }
 
-    /// Makes the next process of the first gateway cast the second member's votes a second time.
-    pub fn plant_double_count(&self) {
-        *self.shared.duplicated_member.lock() = Some(self.gateways[1].identity.name.clone());
+    /// Exempts `gateway` from contributing to and showing any epoch, for a fault that never ends.
+    pub fn exempt_gateway_permanently(&self, gateway: &Machine) {
+        self.shared
+            .history
+            .lock()
+            .permanently_disrupted_members
+            .insert(gateway.identity.name.clone());
+    }
+
+    /// Applies to the next process of the first gateway.
+    pub fn plant_bug(&self, bug: PlantedBug) {
+        *self.shared.planted_bug.lock() = Some(bug);
     }
 
     /// Waits until every gateway has shown `epoch`, for at most the time that P8 allows.
@@ -179,9 +230,11 @@ impl Cluster {
         sleep(Duration::from_millis(close_millis.saturating_sub(self.world.get_unix_millis())))
             .await;
         let is_shown = || {
-            self.shared.history.lock().deliveries.values().all(|processes| {
+            let history = self.shared.history.lock();
+            history.deliveries.iter().all(|(member, processes)| {
                 let newest = processes.last().and_then(|deliveries| deliveries.last());
                 newest.is_some_and(|delivery| delivery.entry.epoch >= epoch)
+                    || history.permanently_disrupted_members.contains(member)
             })
         };
         self.world.wait_until(RESULT_TIMEOUT, is_shown).await;
@@ -201,9 +254,11 @@ impl Cluster {
     /// must also be on time, not failed, and include every healthy member.
     pub async fn check_promises(&self, healthy_epochs: Range<Epoch>) {
         self.wait_for_result(Epoch(healthy_epochs.end.0 - 1)).await;
+        self.classify_share_losses();
         for (promise, check) in SAFETY_CHECKERS {
             self.run_checker(promise, check);
         }
+        self.check_traffic(MAX_TRAFFIC_FACTOR);
         let epochs = healthy_epochs.clone();
         self.run_checker("completeness", |history, _| check_completeness(history, epochs));
         self.check_latency(healthy_epochs);
@@ -222,9 +277,46 @@ impl Cluster {
         });
     }
 
+    /// Returns the time from each close to the slowest healthy gateway, at most what P8 allows.
+    pub fn list_latencies(&self, epochs: Range<Epoch>) -> Vec<Duration> {
+        let history = self.shared.history.lock();
+        let find_latency = |epoch| {
+            check_latency(&history, &self.shared.consortium, epoch..epoch + 1)
+                .ok()?
+                .into_iter()
+                .max()
+        };
+        (epochs.start.0..epochs.end.0)
+            .map(|it| find_latency(Epoch(it)).unwrap_or(RESULT_TIMEOUT))
+            .collect()
+    }
+
     /// Checks that each `window_length` consecutive ones of `epochs` include a published one.
     pub fn check_progress(&self, epochs: Range<Epoch>, window_length: usize) {
         self.run_checker("progress", |history, _| check_progress(history, epochs, window_length));
+    }
+
+    /// Until its acknowledgement, a submission's second copy is its gateway's. Its loss is therefore
+    /// permitted only if both a node and that gateway had a fault between the close and the loss.
+    fn classify_share_losses(&self) {
+        let History { share_losses, seals, .. } = &mut *self.shared.history.lock();
+        for (&epoch, loss) in share_losses {
+            let period = self.shared.consortium.get_close_millis(epoch)..loss.unix_millis;
+            let is_sealed = |member: &Name| {
+                let mut seals =
+                    GroupId::ALL.into_iter().flat_map(|group| seals.get_values(&(epoch, group)));
+                seals.any(|seal| seal.contains_key(member))
+            };
+            let mut nodes = self.nodes.iter_by_group().flat_map(|(_, nodes)| nodes);
+            loss.is_permitted = nodes.any(|node| node.had_fault_during(&period))
+                && self.gateways.iter().any(|gateway| {
+                    let member = &gateway.identity.name;
+                    gateway.had_fault_during(&period)
+                        && is_sealed(member)
+                        && !loss.acknowledged_members.contains(member)
+                });
+            self.world.count_event("epochs with lost shares");
+        }
     }
 
     fn run_checker(

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::SharedState;
+use super::collection::start_intake;
 use super::history::Delivery;
 use super::reports::GeneratedReports;
 use crate::raft_group::create_replica_config;
@@ -85,13 +86,25 @@ pub async fn run_gateway(process: Arc<Process>, shared: Arc<SharedState>) {
         sleep(RESTART_DELAY).await;
     };
     process.set_ready(true);
-    let mut reporters = vec![identity.name.clone()];
-    if identity.name == TestConsortium::get_member_name(0) {
-        reporters.extend(shared.duplicated_member.lock().clone());
-    }
+    let has_collectors = shared.history.lock().has_collectors;
+    let submit_reports = async {
+        if !has_collectors {
+            let member = identity.name.clone();
+            let bug =
+                shared.planted_bug.lock().filter(|_| member == TestConsortium::get_member_name(0));
+            return gateway.clone().run_tasks(Arc::new(GeneratedReports { member, bug })).await;
+        }
+        let intake = start_intake(&process, &versions, &gateway).await;
+        tokio::select! {
+            biased;
+            never = gateway.clone().run_tasks(Arc::new(intake.clone())) => never,
+            never = intake.save_collectors_continuously() => never,
+            never = intake.save_window_periodically() => never,
+        }
+    };
     tokio::select! {
         biased;
-        never = gateway.clone().run_tasks(Arc::new(GeneratedReports(reporters))) => match never {},
+        never = submit_reports => match never {},
         () = record_deliveries(&process, gateway.get_ledger(), &shared) => {}
         () = follow_versions(&process, &versions, gateway.get_ledger(), &shared) => {}
     }

@@ -10,8 +10,8 @@ use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Epoch, GroupId};
 use tokio::time::{Instant, sleep};
 
-use super::{Cluster, ClusterShape};
-use crate::faults::{Fault, inject_random_faults};
+use super::{Cluster, ClusterOptions, ClusterShape};
+use crate::faults::{Fault, LinkFault, Slowness, inject_random_faults};
 use crate::world::{Machine, World};
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
@@ -38,14 +38,22 @@ pub const BAD_LINKS: &[Fault] = &[Fault::PartialPartition, Fault::LossyNetwork];
 
 /// Starts a cluster of a random shape, and waits until it is healthy.
 async fn start_cluster(world: &World) -> Cluster {
-    let cluster = Cluster::start_machines(world, ClusterShape::draw_shape(world));
+    start_with_options(world, ClusterShape::draw_shape(world), ClusterOptions::default()).await
+}
+
+async fn start_with_options(
+    world: &World,
+    shape: ClusterShape,
+    options: ClusterOptions,
+) -> Cluster {
+    let cluster = Cluster::start_with_capacity(world, shape, options);
     join_all(GroupId::ALL.map(|group| cluster.wait_for_group(group))).await;
     cluster
 }
 
 /// Sleeps until a random moment, most often one between an epoch's upload and its result.
 async fn sleep_until_critical_moment(cluster: &Cluster) {
-    let ranges = [490..=600, 500..=1_200, 500..=1_200, -1_000..=2_500, 0..=9_999];
+    let ranges = [-100..=350, 100..=1_000, 100..=1_000, -1_000..=2_500, 0..=9_999];
     let range = cluster.world.draw_item(&ranges);
     cluster.sleep_until_offset(cluster.world.draw_number(range)).await;
 }
@@ -71,8 +79,7 @@ pub(super) async fn disrupt_one_node_per_group(
     let disrupt_group = async |group| {
         while world.get_elapsed_time() < end_time {
             sleep_until_critical_moment(cluster).await;
-            let leader = cluster.find_leader(group).filter(|_| world.draw_bool(0.5));
-            let machine = leader.unwrap_or_else(|| world.draw_item(&cluster.nodes[group]));
+            let machine = cluster.draw_node(group);
             world.draw_item(faults).inject_into(&machine, draw_fault_duration(world)).await;
             world.record_duration(
                 "end of fault to healthy group",
@@ -85,10 +92,29 @@ pub(super) async fn disrupt_one_node_per_group(
     join_all(GroupId::ALL.map(disrupt_group)).await;
 }
 
-/// Up to two gateways have faults. No epoch fails or leaves out one of the other members.
-pub async fn run_gateway_faults(world: World) {
+/// One group loses its links to another group or to some members, or a part of their packets. No
+/// epoch fails or leaves out a member.
+pub async fn run_partitions(world: World) {
     let cluster = start_cluster(&world).await;
-    disrupt_gateways(&cluster, FAULT_END_TIME).await;
+    while world.get_elapsed_time() < FAULT_END_TIME {
+        sleep_until_critical_moment(&cluster).await;
+        let group = world.draw_item(&GroupId::ALL);
+        let members = &cluster.gateways[..world.draw_number(1..=cluster.gateways.len())];
+        let others = world.draw_item(&[&cluster.nodes[group.get_next()], members]);
+        let loss = LinkFault::Loss(Slowness::Loss.interpolate_value(world.draw_number(0.0..=1.0)));
+        let fault = world.draw_item(&[LinkFault::Partition, loss]);
+        fault.inject_between(&cluster.nodes[group], others, draw_fault_duration(&world)).await;
+    }
+    cluster.check_promises(FIRST_EPOCH..cluster.get_current_epoch()).await;
+}
+
+/// Up to two members have faults on their gateways and collectors. Every result is exact, and no
+/// epoch fails or leaves out one of the other members.
+pub async fn run_gateway_faults(world: World) {
+    let shape = ClusterShape { member_count: 7, ..ClusterShape::draw_shape(&world) };
+    let options = ClusterOptions { has_collectors: true, ..ClusterOptions::default() };
+    let cluster = start_with_options(&world, shape, options).await;
+    disrupt_gateways(&cluster, FAULT_END_TIME + Duration::from_secs(10)).await;
     cluster.check_promises(FIRST_EPOCH..cluster.get_current_epoch() + 2).await;
 }
 
@@ -98,8 +124,11 @@ pub(super) async fn disrupt_gateways(cluster: &Cluster, end_time: Duration) {
     let disrupt_gateway = async |gateway: &Arc<Machine>| {
         while world.get_elapsed_time() < end_time {
             sleep_until_critical_moment(cluster).await;
-            let (fault, start_epoch) = (world.draw_item(&Fault::ALL), cluster.get_current_epoch());
-            fault.inject_into(gateway, draw_fault_duration(world)).await;
+            let (fault, start_epoch) =
+                (world.draw_item(&Fault::draw_all_faults(world)), cluster.get_current_epoch());
+            let mut machines = world.list_machines();
+            machines.retain(|machine| machine.identity.party == gateway.identity.party);
+            fault.inject_into(&world.draw_item(&machines), draw_fault_duration(world)).await;
             if fault != Fault::ClockJump {
                 // A gateway needs a moment to resume, which may fall into the next epoch.
                 sleep(Duration::from_secs(2)).await;
@@ -119,14 +148,14 @@ pub(super) async fn disrupt_gateways(cluster: &Cluster, end_time: Duration) {
 pub async fn run_stragglers(world: World) {
     let cluster = start_cluster(&world).await;
     let timing = Timing::default();
-    let pause_offset_millis = timing.upload_offset_ms - 10;
+    let pause_offset_millis = timing.upload_offset_ms + 100;
     sleep(
         Duration::from_millis(timing.get_epoch_millis() + pause_offset_millis)
             - world.get_elapsed_time(),
     )
     .await;
     let delay_gateway = async |gateway: &Arc<Machine>| {
-        let resume_offset_millis = timing.max_seal_deadline_ms - 20 + world.draw_number(0..60);
+        let resume_offset_millis = timing.seal_deadline_ms - 300 + world.draw_number(0..300);
         let duration = Duration::from_millis(resume_offset_millis - pause_offset_millis);
         cluster.exempt_gateway(gateway, FIRST_EPOCH..FIRST_EPOCH + 1);
         Fault::Pause.inject_into(gateway, duration).await;

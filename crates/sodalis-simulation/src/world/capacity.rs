@@ -24,28 +24,33 @@ pub struct Capacity {
     /// Whether a new connection takes its round trips.
     pub has_handshakes: bool,
     pub handshake_cpu_time: Duration,
+    /// For the start of each task on the compute threads.
+    pub job_cpu_time: Duration,
     /// For each end of a request or response.
     pub message_cpu_time: Duration,
     /// For each end: the kernel, TLS, hashing and the disk.
     pub cpu_nanos_per_byte: f64,
     /// Computing and proving the gates behind one byte that a group sends to another.
     pub cpu_nanos_per_gate_byte: f64,
-    /// Each byte of shares or gates stands for this many more, so that a small layout causes the
+    /// Each byte of shares stands for this many more, so that a small layout causes the
     /// load of a large one.
-    pub extra_bytes_per_byte: usize,
+    pub extra_bytes_per_share_byte: f64,
+    pub extra_bytes_per_gate_byte: f64,
 }
 
 impl Capacity {
     /// The machines of the reference cluster. `journal/simulated-capacity.md` has the calibration.
     pub const REFERENCE: Self = Self {
-        link_mbit_per_second: Some(720.0),
+        link_mbit_per_second: Some(580.0),
         core_count: 4,
         has_handshakes: true,
         handshake_cpu_time: Duration::from_micros(500),
+        job_cpu_time: Duration::from_micros(200),
         message_cpu_time: Duration::from_micros(15),
-        cpu_nanos_per_byte: 3.0,
-        cpu_nanos_per_gate_byte: 10.0,
-        extra_bytes_per_byte: 0,
+        cpu_nanos_per_byte: 4.0,
+        cpu_nanos_per_gate_byte: 15.0,
+        extra_bytes_per_share_byte: 0.0,
+        extra_bytes_per_gate_byte: 0.0,
     };
 }
 

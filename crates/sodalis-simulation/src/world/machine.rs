@@ -1,6 +1,7 @@
 //! A simulated machine, and the one process at a time that runs on it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -63,6 +64,8 @@ pub struct Machine {
     pub address: String,
     pub file_system: Arc<Mutex<FileSystem>>,
     pub conditions: watch::Sender<Conditions>,
+    /// When each injected fault began and ended, in Unix milliseconds.
+    pub(crate) fault_periods: Mutex<Vec<Range<u64>>>,
     pub(super) index: usize,
     pub(super) queues: Mutex<Queues>,
     pub(super) core: tokio::sync::Mutex<()>,
@@ -117,6 +120,13 @@ impl Machine {
         self.get_process().is_some_and(|process| process.is_ready.load(Ordering::Relaxed))
     }
 
+    pub fn had_fault_during(&self, unix_millis: &Range<u64>) -> bool {
+        let periods = self.fault_periods.lock();
+        periods
+            .iter()
+            .any(|period| period.start <= unix_millis.end && unix_millis.start <= period.end)
+    }
+
     /// Kills the process. Its unsynced writes stay in the page cache.
     pub fn kill_process(&self) {
         if let Some(process) = self.process.lock().take() {
@@ -130,7 +140,7 @@ impl Machine {
         self.file_system.lock().lose_power(&mut *self.world.lock_random());
     }
 
-    pub(super) async fn wait_until_resumed(&self) {
+    pub(crate) async fn wait_until_resumed(&self) {
         if self.conditions.borrow().is_paused {
             let _ = self.conditions.subscribe().wait_for(|conditions| !conditions.is_paused).await;
         }
@@ -190,6 +200,10 @@ impl Host for Process {
         self.machine.world.draw_number(0..=u64::MAX)
     }
 
+    fn get_scheduler_times(&self) -> SchedulerTimes {
+        self.machine.queues.lock().scheduler_times
+    }
+
     fn get_compute_runtime(&self) -> Handle {
         Handle::current()
     }
@@ -197,7 +211,7 @@ impl Host for Process {
     fn spawn_compute(&self, mut task: Task) -> JoinHandle<()> {
         let machine = self.machine.clone();
         tokio::spawn(async move {
-            machine.use_cpu(Duration::ZERO, false).await;
+            machine.use_cpu(machine.world.get_capacity().job_cpu_time, false).await;
             for _ in 0..COMPUTE_SLICE_COUNT {
                 if poll!(&mut task).is_ready() {
                     return;
@@ -211,10 +225,6 @@ impl Host for Process {
             }
             task.await;
         })
-    }
-
-    fn get_scheduler_times(&self) -> SchedulerTimes {
-        self.machine.queues.lock().scheduler_times
     }
 
     fn spawn_blocking(&self, job: Job) {

@@ -4,6 +4,7 @@ mod capacity;
 mod disk;
 mod file;
 mod machine;
+mod message_size;
 mod network;
 mod transmission;
 
@@ -81,6 +82,7 @@ pub struct RunReport {
     pub durations: Vec<(&'static str, Duration)>,
     /// How often each named event occurred, which shows what the run covered.
     pub event_counts: BTreeMap<String, u64>,
+    pub maxima: BTreeMap<String, usize>,
 }
 
 /// Runs `scenario` in virtual time.
@@ -102,7 +104,7 @@ pub fn run_simulation(seed: u64, scenario: impl AsyncFnOnce(World)) -> RunReport
             traffic: Mutex::default(),
             observer: Mutex::default(),
             trace: Mutex::default(),
-            report: Mutex::default(),
+            report: Mutex::new(RunReport { seed, ..RunReport::default() }),
         }));
         tracing::error!(seed, "starting the simulation");
         scenario(world.clone()).await;
@@ -142,6 +144,7 @@ impl World {
             conditions: watch::Sender::default(),
             index: self.0.machines.lock().len(),
             queues: Mutex::default(),
+            fault_periods: Mutex::default(),
             core: tokio::sync::Mutex::default(),
             program: Box::new(move |process| program(process).boxed()),
             process: Mutex::default(),
@@ -289,6 +292,16 @@ impl World {
 
     pub fn count_event(&self, name: impl ToString) {
         *self.0.report.lock().event_counts.entry(name.to_string()).or_default() += 1;
+    }
+
+    pub fn record_maximum(&self, name: String, value: usize) {
+        let mut report = self.0.report.lock();
+        let maximum = report.maxima.entry(name).or_default();
+        *maximum = value.max(*maximum);
+    }
+
+    pub fn get_seed(&self) -> u64 {
+        self.0.report.lock().seed
     }
 
     pub fn record_duration(&self, name: &'static str, duration: Duration) {

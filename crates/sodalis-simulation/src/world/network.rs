@@ -8,18 +8,15 @@ use parking_lot::Mutex;
 use sodalis_net::paths::{Links, PathSelector, Route};
 use sodalis_net::timeouts::{CONNECT_TIMEOUT, CONNECTION_SILENCE_TIMEOUT, SILENCE_CHECK_INTERVAL};
 use sodalis_net::{CallError, Message, Peer, Request, Transport};
-use sodalis_protocol::Party;
 use sodalis_protocol::rpc::Lane;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Duration, Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
-use super::transmission::{Failure, Hops, OVERHEAD_BYTES};
+use super::message_size::compute_message_size;
+use super::transmission::{Failure, Hops};
 use super::{Machine, Process};
-
-/// The attachments of all other methods are shares or gates, whose size follows the layout.
-const UNSCALED_METHOD_PREFIXES: [&str; 4] = ["consortium.", "group.", "ledger.", "raft."];
 
 /// A request that a server has answered, whether or not the answer arrives.
 pub struct Exchange<'a> {
@@ -246,8 +243,10 @@ impl Connection {
         let router = process.router.lock().clone().ok_or(Failure::Reset)?;
         server.world.record_event(&(&client.address, &server.address, method));
         let handler = async {
-            let (quota, byte_count) =
-                (process.get_quota(&client.identity.party), self.count_bytes(method, &request).0);
+            let (quota, byte_count) = (
+                process.get_quota(&client.identity.party),
+                compute_message_size(&server.world, method, &request).0,
+            );
             quota.throttle_frame(byte_count).await;
             let _reservation = quota.reserve_request(byte_count)?;
             let deadline = Instant::now() + timeout;
@@ -279,14 +278,6 @@ impl Connection {
         Ok(response)
     }
 
-    /// Returns the size of `message` on a link, and how much of that is shares or gates.
-    fn count_bytes(&self, method: &str, message: &Message) -> (usize, usize) {
-        let is_scaled = !UNSCALED_METHOD_PREFIXES.iter().any(|prefix| method.starts_with(prefix));
-        let data_bytes = if is_scaled { message.count_bytes() - message.body.len() } else { 0 };
-        let extra_bytes = data_bytes * self.get_client().world.get_capacity().extra_bytes_per_byte;
-        (OVERHEAD_BYTES + message.count_bytes() + extra_bytes, data_bytes + extra_bytes)
-    }
-
     async fn transfer_message(
         &self,
         direction_index: usize,
@@ -297,16 +288,14 @@ impl Connection {
         let (hops, exclusive_use) = &self.directions[direction_index];
         let (sender, recipient) = (&hops.0[0], &hops.0[hops.0.len() - 1]);
         let (world, capacity) = (&sender.world, sender.world.get_capacity());
-        let (byte_count, data_bytes) = self.count_bytes(method, message);
+        let (byte_count, gate_bytes) = compute_message_size(world, method, message);
         let compute_cpu_time = |count, nanos| Duration::from_nanos((count as f64 * nanos) as u64);
         let cpu_time =
             capacity.message_cpu_time + compute_cpu_time(byte_count, capacity.cpu_nanos_per_byte);
         let departure = async {
-            if matches!((&sender.identity.party, &recipient.identity.party),
-                (Party::Group(from), Party::Group(to)) if from != to && data_bytes > 0)
-            {
+            if gate_bytes > 0 {
                 sender
-                    .use_cpu(compute_cpu_time(data_bytes, capacity.cpu_nanos_per_gate_byte), false)
+                    .use_cpu(compute_cpu_time(gate_bytes, capacity.cpu_nanos_per_gate_byte), false)
                     .await;
             }
             sender.use_cpu(cpu_time, self.lane == Lane::Control).await;

@@ -192,7 +192,7 @@ fn a_submission_of_another_epoch_or_member_or_size_is_refused() {
 
 #[test]
 fn a_member_beyond_its_limits_does_not_block_the_others() {
-    const REQUESTS_PER_CONNECTION: usize = 5;
+    const REQUESTS_PER_CONNECTION: usize = 10;
     let mut stepped = SteppedCluster::start_processes();
     let limits = ServerLimits::default().member;
     let peers: Vec<_> =

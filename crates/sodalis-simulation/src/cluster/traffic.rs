@@ -1,0 +1,57 @@
+//! Bounds on the calls and bytes of an epoch, so that amplification fails a run.
+
+use sodalis_protocol::Party;
+
+use super::Cluster;
+use crate::world::Traffic;
+
+/// The limit for a gateway on schedule, to all three groups together.
+const UPLOAD_BYTES: usize = 7_500_000;
+
+impl Cluster {
+    /// Checks that no party sends more than `factor` times the traffic of a healthy epoch, in any epoch.
+    pub fn check_traffic(&self, factor: f64) {
+        for ((period_index, party), by_method) in self.world.get_traffic() {
+            let healthy = self.compute_healthy_traffic(&party);
+            let measures: [(_, fn(&Traffic) -> usize); 2] =
+                [("calls", |traffic| traffic.call_count), ("bytes", |traffic| traffic.byte_count)];
+            for (unit, get_amount) in measures {
+                let amount: usize = by_method.values().map(get_amount).sum();
+                let role = if matches!(party, Party::Group(_)) { "group" } else { "member" };
+                let percent = 100 * amount / get_amount(&healthy);
+                self.world.record_maximum(
+                    format!("{unit} of a {role}, % of a healthy epoch's bound"),
+                    percent,
+                );
+                if percent as f64 > 100.0 * factor {
+                    let largest = by_method.iter().max_by_key(|(_, traffic)| get_amount(traffic));
+                    self.world.report_violation(
+                        "traffic",
+                        format!("{party} sent {amount} {unit} in period {period_index}, {percent}% of a healthy epoch's bound; most in {largest:?}"),
+                    );
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Every term is linear in the members, the nodes or the shards, except each member's shards.
+    fn compute_healthy_traffic(&self, party: &Party) -> Traffic {
+        let configuration = self.shared.consortium.get_latest();
+        let shard_count = configuration.create_layout(configuration.first_epoch).get_shard_count();
+        let (member_count, node_count) = (self.gateways.len(), self.nodes.a.len());
+        match party {
+            Party::Member(_) => Traffic {
+                call_count: 3 * shard_count + 60 + 150 * usize::from(!self.collectors.is_empty()),
+                byte_count: UPLOAD_BYTES,
+            },
+            Party::Group(_) => Traffic {
+                call_count: 250 * node_count
+                    + 150 * shard_count
+                    + (10 + shard_count) * member_count,
+                // The levels; the speed probes; and a member's gates, second copy and result.
+                byte_count: 30_000_000 + 2_500_000 * node_count + 4_500_000 * member_count,
+            },
+        }
+    }
+}

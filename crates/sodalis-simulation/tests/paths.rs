@@ -1,0 +1,241 @@
+//! The choice between a direct path and a tunnel, with one gateway and nodes that only answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use sodalis_net::paths::NodeAddress;
+use sodalis_net::{Client, Peer};
+use sodalis_protocol::rpc::{Access, Lane, Rpc};
+use sodalis_protocol::{GroupId, Name, Party, PerGroup};
+use sodalis_simulation::faults::{Fault, LinkFault, Slowness};
+use sodalis_simulation::world::{Capacity, Machine, Process, World, run_simulation};
+use tokio::time::{Instant, sleep};
+
+const SEED_COUNT: u64 = 20;
+const PAYLOAD: &[u8] = &[0; 1 << 20];
+const WHOLE_RUN: Duration = Duration::from_secs(3_600);
+
+#[derive(Serialize, Deserialize)]
+struct Upload;
+
+impl Rpc for Upload {
+    const METHOD: &'static str = "test.upload.v1";
+    const ACCESS: Access = Access::Consortium;
+    type Response = ();
+}
+
+fn list_names(group: GroupId) -> [Name; 2] {
+    [1, 2].map(|number| format!("{group}{number}").parse().unwrap())
+}
+
+async fn answer_uploads(process: Arc<Process>) {
+    for group in GroupId::ALL {
+        let nodes = list_names(group).map(|name| NodeAddress {
+            address: World::get_address(&name),
+            is_forwarder: name != process.machine.identity.name,
+        });
+        process.create_client().set_group_nodes(group, nodes);
+    }
+    let mut router = process.create_router();
+    router.add_route(&(), async |(), _, Upload| Ok(()));
+    process.serve_requests(router);
+}
+
+/// `caller` uploads to the first node of group A.
+struct Network {
+    caller: [Arc<Machine>; 1],
+    nodes: PerGroup<[Arc<Machine>; 2]>,
+    client: Client,
+}
+
+impl Network {
+    /// Returns the duration of the call, or `None` if it fails.
+    async fn upload_payload(&self) -> Option<Duration> {
+        let peer =
+            Peer { party: Party::Group(GroupId::A), address: self.nodes.a[0].address.clone() };
+        let (start_time, timeout) = (Instant::now(), Duration::from_secs(30));
+        let call = self.client.call_with_attachments(&peer, &Upload, vec![PAYLOAD.into()], timeout);
+        call.await.ok().map(|_| start_time.elapsed())
+    }
+
+    async fn assert_upload_within(&self, limit_ms: u128) {
+        let (duration, seed) = (self.upload_payload().await, self.caller[0].world.get_seed());
+        assert!(duration.is_some_and(|it| it.as_millis() < limit_ms), "seed={seed}: {duration:?}");
+    }
+
+    fn find_forwarder(&self) -> Option<Party> {
+        Some(self.client.list_degraded_paths().pop()?.forwarder?.party)
+    }
+
+    /// Returns the bytes of all uploads, in units of `PAYLOAD`.
+    fn count_sent_payloads(&self) -> f64 {
+        let traffic = self.caller[0].world.get_traffic();
+        let uploads = traffic.values().filter_map(|by_method| by_method.get(Upload::METHOD));
+        uploads.map(|it| it.byte_count).sum::<usize>() as f64 / PAYLOAD.len() as f64
+    }
+}
+
+fn run_as_party(party: Party, test: impl AsyncFn(&Network)) {
+    for seed in 0..SEED_COUNT {
+        run_simulation(seed, async |world| {
+            world.set_capacity(Capacity::REFERENCE);
+            let nodes = PerGroup::from_fn(|group| {
+                list_names(group)
+                    .map(|name| world.add_machine(Party::Group(group), name, answer_uploads))
+            });
+            let caller =
+                world.add_machine(party.clone(), "caller".parse().unwrap(), answer_uploads);
+            world.list_machines().iter().for_each(Machine::start_process);
+            sleep(Duration::from_secs(1)).await;
+            let client = caller.get_process().unwrap().create_client();
+            let network = Network { caller: [caller], nodes, client };
+            network.assert_upload_within(100).await;
+            test(&network).await;
+        });
+    }
+}
+
+fn run_as_member(test: impl AsyncFn(&Network)) {
+    run_as_party(Party::Member("caller".parse().unwrap()), test);
+}
+
+async fn run_during(fault: impl Future<Output = ()>, test: impl Future<Output = ()>) {
+    tokio::select! {
+        biased;
+        () = fault => panic!("the fault ended before the test"),
+        () = test => {}
+    }
+}
+
+#[test]
+fn healthy_path_is_neither_probed_nor_reported() {
+    run_as_member(async |network| {
+        network.assert_upload_within(60).await;
+        let traffic = network.caller[0].world.get_traffic();
+        assert!(traffic.values().flat_map(|it| it.keys()).all(|method| *method == Upload::METHOD));
+        assert_eq!(network.client.list_degraded_paths(), []);
+    });
+}
+
+#[test]
+fn pending_call_moves_to_a_tunnel_which_ends_with_the_partition() {
+    run_as_member(async |network| {
+        let partition = LinkFault::Partition.inject_between(
+            &network.caller,
+            &network.nodes.a,
+            Duration::from_secs(20),
+        );
+        tokio::join!(biased; partition, async {
+            network.assert_upload_within(1_200).await;
+            sleep(Duration::from_secs(10)).await;
+            network.assert_upload_within(100).await;
+            assert!(network.find_forwarder().is_some());
+        });
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(network.client.list_degraded_paths(), []);
+    });
+}
+
+#[test]
+fn blocked_link_within_a_group_is_bypassed_inside_that_group() {
+    run_as_party(Party::Group(GroupId::A), async |network| {
+        run_during(
+            LinkFault::Partition.inject_between(&network.caller, &network.nodes.a[..1], WHOLE_RUN),
+            async {
+                network.assert_upload_within(1_000).await;
+                assert_eq!(network.find_forwarder(), Some(Party::Group(GroupId::A)));
+            },
+        )
+        .await;
+    });
+}
+
+#[test]
+fn lossy_path_is_replaced_by_a_tunnel_without_loss() {
+    run_as_member(async |network| {
+        run_during(
+            LinkFault::Loss(20.0).inject_between(&network.caller, &network.nodes.a, WHOLE_RUN),
+            async {
+                for _ in 0..8 {
+                    network.upload_payload().await;
+                }
+                sleep(Duration::from_secs(2)).await;
+                for _ in 0..20 {
+                    network.assert_upload_within(200).await;
+                }
+            },
+        )
+        .await;
+    });
+}
+
+#[test]
+fn peer_that_is_slow_or_dead_on_every_path_gets_no_second_copy() {
+    let slow_values = [
+        (Slowness::LinkRate, [100.0, 10.0, 1.0]),
+        (Slowness::Delay, [50.0, 200.0, 500.0]),
+        (Slowness::Cpu, [30.0, 10.0, 3.0]),
+        (Slowness::Loss, [1.0, 10.0, 20.0]),
+    ];
+    let slow_faults =
+        slow_values.into_iter().flat_map(|(kind, values)| values.map(|it| Fault::Slow(kind, it)));
+    for fault in slow_faults.chain([Fault::Kill, Fault::PowerLoss, Fault::Pause, Fault::Isolation])
+    {
+        let total = std::cell::Cell::new(0.0);
+        run_as_member(async |network| {
+            run_during(fault.inject_into(&network.nodes.a[0], WHOLE_RUN), async {
+                for _ in 0..9 {
+                    network.upload_payload().await;
+                }
+            })
+            .await;
+            total.set(total.get() + network.count_sent_payloads());
+        });
+        // Under loss, a tunnel sometimes passes all its probes by chance.
+        let limit = if matches!(fault, Fault::Slow(Slowness::Loss, _)) { 1.05 } else { 1.001 };
+        let copy_count = total.get() / (10 * SEED_COUNT) as f64;
+        assert!(copy_count < limit, "{fault:?}: {copy_count} copies of each upload");
+    }
+}
+
+#[test]
+fn faulty_forwarders_cannot_withhold_a_call_from_a_working_direct_path() {
+    run_as_member(async |network| {
+        let partition = LinkFault::Partition.inject_between(
+            &network.caller,
+            &network.nodes.a,
+            Duration::from_secs(2),
+        );
+        tokio::join!(biased; partition, network.assert_upload_within(1_200));
+        for machine in network.caller[0].world.list_machines() {
+            machine
+                .conditions
+                .send_modify(|it| it.withheld_tunnel_lanes = vec![Lane::Control, Lane::Bulk]);
+        }
+        assert!(network.find_forwarder().is_some());
+        network.assert_upload_within(900).await;
+    });
+}
+
+#[test]
+fn faulty_group_that_withholds_a_tunnel_loses_it_to_the_third_group() {
+    run_as_member(async |network| {
+        for node in &network.nodes.b {
+            node.conditions.send_modify(|it| it.withheld_tunnel_lanes = vec![Lane::Bulk]);
+        }
+        // The faulty group therefore answers every search first.
+        for node in &network.nodes.c {
+            node.conditions.send_modify(|it| it.network_delay = Duration::from_millis(5));
+        }
+        run_during(
+            LinkFault::Partition.inject_between(&network.caller, &network.nodes.a, WHOLE_RUN),
+            async {
+                network.assert_upload_within(2_800).await;
+                assert_eq!(network.find_forwarder(), Some(Party::Group(GroupId::C)));
+                network.assert_upload_within(150).await;
+            },
+        )
+        .await;
+    });
+}
