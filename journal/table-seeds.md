@@ -23,7 +23,7 @@ With common seeds, a group interleaved up to 32 members' tables and read them wi
 | A serial dependency between the steps, which gave scalar code for 16-bit slots | 1.9 |
 | One flat loop of 128 slots with a bit test, for both components (chosen) | 1.6 |
 
-The wrong guess was that the table version would stay vectorized. The flat loop is no faster, but has only one loop to vectorize. Hashing a level's prefixes once instead of once for each member saved another 0.5.
+The wrong guess was that the table version would stay vectorized. The flat loop is no faster, and its conditional loads took 3.5 CPU-seconds in `typical 400` with AVX2. With the masks computed in a loop of their own, `typical 100` takes 2.7 CPU-seconds in all with AVX2 and 2.1 with AVX-512, and no kernel takes more than 0.2. Hashing a level's prefixes once instead of once for each member saved another 0.5.
 
 Building shard by shard first copied all 3 million votes of an outbreak into partitions. Ranking the roots first, and dropping the lower votes of /24s that cannot get a row, took the fastest build from 162 to 103 ms under load. That only restored the earlier speed: 147, 90 and 95 ms, against 140, 96 and 98 for 0.1.0 in alternating runs.
 

@@ -3,7 +3,7 @@
 //! A key's value is the XOR of the slots that its equation selects. Reading is linear in the table,
 //! so it works on additive shares. A key that was not inserted reads as an arbitrary value.
 
-use std::ops::{BitAnd, BitXorAssign, Shl};
+use std::ops::{BitAnd, BitXorAssign, Not, Shl};
 
 use bytemuck::Pod;
 
@@ -56,7 +56,13 @@ impl Equation {
 
 /// An unsigned integer that is one slot of a table.
 pub(crate) trait Slot:
-    Pod + Eq + From<u8> + BitAnd<Output = Self> + BitXorAssign + Shl<usize, Output = Self>
+    Pod
+    + Eq
+    + From<u8>
+    + BitAnd<Output = Self>
+    + BitXorAssign
+    + Not<Output = Self>
+    + Shl<usize, Output = Self>
 {
 }
 
@@ -73,8 +79,8 @@ impl<T: Slot> SlotSelector<T> {
         Self(std::array::from_fn(|slot| T::from(1) << (slot % (8 * size_of::<T>()))))
     }
 
-    /// Reads `equation` from two tables. One flat loop over contiguous arrays compiles to masked
-    /// vector XORs; nested loops or a table of masks compile to gathers or to scalar code.
+    /// Reads `equation` from two tables. Flat loops over contiguous arrays compile to vector code;
+    /// nested loops or a table of masks compile to gathers or to scalar code.
     #[inline(always)]
     pub fn read_values(&self, equation: Equation, tables: [&[u8]; 2]) -> [T; 2] {
         let (size, zero) = (size_of::<T>(), T::zeroed());
@@ -84,13 +90,17 @@ impl<T: Slot> SlotSelector<T> {
         {
             words.fill(bytemuck::pod_read_unaligned(bytes));
         }
+        for (word, &bit) in words.iter_mut().zip(&self.0) {
+            *word = if *word & bit == bit { !zero } else { zero };
+        }
+        // Otherwise the loads become conditional, which AVX2 cannot vectorize for narrow slots.
+        let masks = std::hint::black_box(&words);
         let windows = tables.map(|table| &table[equation.start * size..][..RIBBON_WIDTH * size]);
         let mut sums = [zero; 2];
         for slot in 0..RIBBON_WIDTH {
-            let is_selected = words[slot] & self.0[slot] != zero;
             for (sum, window) in sums.iter_mut().zip(windows) {
-                let value = bytemuck::pod_read_unaligned(&window[slot * size..][..size]);
-                *sum ^= if is_selected { value } else { zero };
+                let value: T = bytemuck::pod_read_unaligned(&window[slot * size..][..size]);
+                *sum ^= value & masks[slot];
             }
         }
         sums
