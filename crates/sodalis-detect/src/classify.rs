@@ -33,6 +33,12 @@ pub fn count_packets(record: &FlowRecord) -> u64 {
     record.packets.unwrap_or(1).max(1)
 }
 
+/// Returns whether `record` has only SYNs. Then it is a probe of any address, and has [`Vector::Syn`].
+#[inline(always)]
+pub fn is_syn(record: &FlowRecord) -> bool {
+    (record.protocol == Some(TCP)) & (record.tcp_flags == Some(SYN)) & !record.is_later_fragment
+}
+
 /// Returns whether `record` is TCP of a connection whose handshake has completed.
 #[inline(always)]
 pub fn is_established(record: &FlowRecord) -> bool {

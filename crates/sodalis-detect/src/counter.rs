@@ -18,7 +18,7 @@ use sodalis_sketch::{Flag, Vector};
 use crate::address::{AddressFamily, Ipv4, Ipv6, RangeSet};
 use crate::classify::{
     count_packets, get_baseline_vector, get_vector, is_established, is_login, is_probe,
-    is_server_data, is_used_space_probe,
+    is_server_data, is_syn, is_used_space_probe,
 };
 
 const _: () = assert!(cfg!(target_endian = "little"), "observations are sent as little-endian");
@@ -309,6 +309,16 @@ impl<F: AddressFamily> Space<F> {
                 anomalies.unused_source = anomalies.unused_source.max(Some(record.src_addr));
             }
             return;
+        }
+        // A shortcut for the records of an outbreak and of most spoofed floods.
+        if is_syn(record) {
+            let space = if self.unused.contains_value(destination) { IS_UNUSED } else { 0 };
+            let class = Vector::Syn as u8 | IS_PROBE | space;
+            return counts.observations.push(create_observation::<F>(
+                record,
+                (source, destination),
+                class,
+            ));
         }
         anomalies.missing_flags_count +=
             u64::from(record.protocol == Some(TCP) && record.get_tcp_flags().is_none());

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use foldhash::HashMap;
 use sodalis_flow::protocol::UDP;
 use sodalis_sketch::{Attributes, Port, Prefix, Protocol, Report};
 
@@ -31,12 +32,17 @@ pub struct Output {
     pub evidence: Evidence,
     /// The rank that a source must reach to enter `evidence.sources`.
     pub min_evidence_rank: Option<(u64, Reverse<Prefix>)>,
-    /// The rows of reported scanners for each TCP port, followed by those for each UDP port.
-    port_row_counts: Vec<u32>,
+    /// The rows of reported scanners for each port.
+    port_row_counts: HashMap<Port, u64>,
     probed_addresses: SaturatingSet<u128>,
 }
 
 impl Output {
+    /// Returns an empty output for a task whose evidence will be merged into this one.
+    pub fn create_task_output(&self) -> Self {
+        Self { min_evidence_rank: self.min_evidence_rank, ..Self::default() }
+    }
+
     pub fn add_votes(&mut self, votes: &[PrefixVote]) {
         for &PrefixVote { prefix, weight, attributes } in votes {
             self.report.add_vote(prefix, weight, attributes);
@@ -46,10 +52,13 @@ impl Output {
     /// Adds what the voters of other partitions wrote to `other`.
     pub fn merge_output(&mut self, other: Self) {
         self.report.append_votes(other.report);
-        self.evidence.sources.extend(other.evidence.sources);
-        self.port_row_counts.resize(self.port_row_counts.len().max(other.port_row_counts.len()), 0);
-        for (total, row_count) in self.port_row_counts.iter_mut().zip(other.port_row_counts) {
-            *total += row_count;
+        for source in other.evidence.sources {
+            if get_evidence_rank(&source) >= self.min_evidence_rank {
+                self.add_source_evidence(source);
+            }
+        }
+        for (port, row_count) in other.port_row_counts {
+            *self.port_row_counts.entry(port).or_default() += row_count;
         }
         self.probed_addresses.merge_values(&other.probed_addresses);
     }
@@ -59,8 +68,7 @@ impl Output {
         sources.push(source);
         if sources.len() == 4 * MAX_LIST_LENGTH {
             retain_heaviest_sources(sources);
-            self.min_evidence_rank = (sources.get(MAX_LIST_LENGTH - 1))
-                .and_then(|last| Some((last.count, Reverse(Prefix::from_network(last.prefix)?))));
+            self.min_evidence_rank = sources.get(MAX_LIST_LENGTH - 1).and_then(get_evidence_rank);
         }
     }
 
@@ -68,23 +76,21 @@ impl Output {
     pub fn add_probe<F: AddressFamily>(&mut self, row: &Row<F>) {
         self.probed_addresses.insert_value({ row.destination }.into());
         if row.has_port() {
-            if self.port_row_counts.is_empty() {
-                self.port_row_counts = vec![0; 2 << 16];
-            }
-            let index = usize::from(row.get_protocol() == UDP) << 16 | usize::from(row.port);
-            self.port_row_counts[index] += 1;
+            let protocol = if row.get_protocol() == UDP { Protocol::Udp } else { Protocol::Tcp };
+            *self.port_row_counts.entry(Port { protocol, number: row.port }).or_default() += 1;
         }
     }
 
     /// Adds the activity votes for the probes of reported scanners.
     pub fn add_probe_activity(&mut self) {
         let activity = &mut self.report.activity;
-        let probed_ports = self.port_row_counts.iter().enumerate().filter(|(_, count)| **count > 0);
-        activity.probed_ports.extend(probed_ports.map(|(index, &row_count)| {
-            let protocol = if index >> 16 == 0 { Protocol::Tcp } else { Protocol::Udp };
-            (Port { protocol, number: index as u16 }, row_count.into())
-        }));
+        activity.probed_ports.extend(self.port_row_counts.drain());
+        activity.probed_ports.sort_unstable();
         activity.probed_port_count = activity.probed_ports.len() as u64;
         activity.probed_address_count = self.probed_addresses.count_values();
     }
+}
+
+fn get_evidence_rank(source: &SourceEvidence) -> Option<(u64, Reverse<Prefix>)> {
+    Some((source.count, Reverse(Prefix::from_network(source.prefix)?)))
 }

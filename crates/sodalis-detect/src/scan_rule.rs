@@ -218,7 +218,8 @@ impl<F: AddressFamily> ScanRule<'_, F> {
             .zip(self.windows.chunks(PARTITIONS_PER_TASK))
             .zip(outcome.partitions.chunks_mut(PARTITIONS_PER_TASK));
         let task_outputs = parallelism.map_tasks(tasks, |((tables, windows), partitions)| {
-            let mut task = TaskOutput::default();
+            let mut task =
+                TaskOutput { output: outcome.output.create_task_output(), ..TaskOutput::default() };
             for ((table, window), partition) in tables.iter_mut().zip(windows).zip(partitions) {
                 update(table, window, partition, &mut task);
             }

@@ -8,7 +8,7 @@ use sodalis_sketch::{Flag, Parallelism, Vector};
 
 use crate::address::{AddressFamily, RangeSet, list_excluded_hosts};
 use crate::baselines::Baselines;
-use crate::counter::{FamilyCounts, FamilyObservation};
+use crate::counter::{FamilyCounts, FamilyObservation, Login};
 use crate::destinations::DestinationSet;
 use crate::flood_rule::FloodRule;
 use crate::long_flows::{LongFlow, add_long_flow, get_epoch_share};
@@ -93,7 +93,21 @@ impl<F: AddressFamily> Tracker<F> {
         if self.open_epoch.is_quarter_full() && self.closed_epoch.is_some() {
             self.finish_close(rules);
         }
+        let mut spoofed_key = None;
         for observation in &counts.observations {
+            if rules.scan_used_space && observation.is_used_space_probe() {
+                let key = Some((
+                    F::get_destination_prefix(observation.destination),
+                    observation.protocol_code,
+                ));
+                if key == spoofed_key
+                    || is_spoofed_row(&Row::<F>::from_probe(observation), &self.spoofed)
+                {
+                    spoofed_key = key;
+                } else {
+                    self.add_attempt(observation, None, rules);
+                }
+            }
             if self.add_observation(observation, observation.is_unused_space_probe(), 0, rules) {
                 let destinations = &mut self.open_epoch.destinations;
                 destinations.max_duration_ms =
@@ -104,24 +118,23 @@ impl<F: AddressFamily> Tracker<F> {
             }
         }
         if rules.scan_used_space {
-            self.add_used_space_counts(counts, rules);
+            for &Login { observation, source_port } in &counts.logins {
+                self.add_attempt(&observation, Some(source_port), rules);
+            }
+            self.used_space.add_established_hosts(&counts.established_hosts);
         }
     }
 
-    fn add_used_space_counts(&mut self, counts: &FamilyCounts<F>, rules: &Rules) {
-        let probes =
-            counts.observations.iter().filter(|observation| observation.is_used_space_probe());
-        let probes = probes.map(Row::from_probe).filter(|row| !is_spoofed_row(row, &self.spoofed));
-        let logins = counts
-            .logins
-            .iter()
-            .map(|login| (Row::from_probe(&{ login.observation }), Some(login.source_port)));
-        probes.map(|row| (row, None)).chain(logins).for_each(|(row, login_port): (Row<F>, _)| {
-            if !self.excluded_hosts.contains_value(row.host) {
-                self.used_space.add_attempt(row, login_port, rules);
-            }
-        });
-        self.used_space.add_established_hosts(&counts.established_hosts);
+    #[inline(always)]
+    fn add_attempt(
+        &mut self,
+        observation: &FamilyObservation<F>,
+        login_port: Option<u16>,
+        rules: &Rules,
+    ) {
+        if !self.excluded_hosts.contains_value(observation.host) {
+            self.used_space.add_attempt(Row::from_probe(observation), login_port, rules);
+        }
     }
 
     pub fn add_late_probes(&mut self, epoch: Epoch, counts: &FamilyCounts<F>, rules: &Rules) {

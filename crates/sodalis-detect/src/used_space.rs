@@ -125,9 +125,11 @@ pub fn is_spoofed_row<F: AddressFamily>(row: &Row<F>, spoofed: &DestinationSet) 
 impl<F: AddressFamily> UsedSpace<F> {
     /// Adds the `row` of a probe, or of a login from source port `login_port`.
     pub fn add_attempt(&mut self, row: Row<F>, login_port: Option<u16>, rules: &Rules) {
-        let load = self.measure_load(rules);
+        let (byte_count, budget) =
+            (self.estimate_byte_count(), rules.get_budget_bytes(Structure::UsedSpace));
         // HTTPS clients must leave room for the hosts that try other ports.
-        let (is_full, admits_host) = (load >= 1.0, load < if row.port == 443 { 0.5 } else { 1.0 });
+        let (is_full, admits_host) =
+            (byte_count >= budget, byte_count < if row.port == 443 { budget / 2 } else { budget });
         self.overflow_count += usize::from(is_full);
         let is_syn = login_port.is_none() && row.get_protocol() == TCP;
         // A spoofed flood fills the table in its first epoch, and then costs no cache miss.
@@ -182,12 +184,11 @@ impl<F: AddressFamily> UsedSpace<F> {
         }
     }
 
-    /// Returns the used fraction of the memory budget.
-    fn measure_load(&self, rules: &Rules) -> f32 {
+    fn estimate_byte_count(&self) -> usize {
         // The table and the vectors may be half empty.
         let byte_count = self.candidates.len() * size_of::<(u64, Candidate<F>)>()
             + self.attempt_count * size_of::<Attempt<F>>();
-        1.5 * byte_count as f32 / rules.get_budget_bytes(Structure::UsedSpace) as f32
+        byte_count + byte_count / 2
     }
 
     /// Adds the votes of the open epoch, which follows `skipped_epoch_count` epochs that were not
@@ -281,7 +282,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         });
         self.attempt_count = attempt_count;
         let mut min_count = 2;
-        while self.measure_load(rules) >= 1.0 {
+        while self.estimate_byte_count() >= rules.get_budget_bytes(Structure::UsedSpace) {
             self.candidates.retain(|_, candidate| candidate.attempts.len() >= min_count);
             self.attempt_count =
                 self.candidates.values().map(|candidate| candidate.attempts.len()).sum();
