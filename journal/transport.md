@@ -23,7 +23,9 @@ In a profile of one group (40 members, three nodes, loopback), AES-GCM decryptio
 samples. Wake-ups and context switches (`finish_task_switch`, `_raw_spin_unlock_irqrestore`) were
 about 10%. Encryption is not the cost that it was expected to be.
 
-## Not tried
+## Not tried at first
+
+Both were taken up in [call-layer.md](call-layer.md).
 
 - Connections idle for most of an epoch, so `net.ipv4.tcp_slow_start_after_idle` may add round
   trips on a wide-area link. Loopback cannot show this.
