@@ -8,12 +8,14 @@ use crate::world::Traffic;
 /// The limit for a gateway on schedule, to all three groups together.
 const UPLOAD_BYTES: usize = 7_500_000;
 
+type Measure = fn(&Traffic) -> usize;
+
 impl Cluster {
     /// Checks that no party sends more than `factor` times the traffic of a healthy epoch, in any epoch.
     pub fn check_traffic(&self, factor: f64) {
         for ((period_index, party), by_method) in self.world.get_traffic() {
             let healthy = self.compute_healthy_traffic(&party);
-            let measures: [(_, fn(&Traffic) -> usize); 2] =
+            let measures: [(_, Measure); 2] =
                 [("calls", |traffic| traffic.call_count), ("bytes", |traffic| traffic.byte_count)];
             for (unit, get_amount) in measures {
                 let amount: usize = by_method.values().map(get_amount).sum();
