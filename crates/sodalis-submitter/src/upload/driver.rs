@@ -170,7 +170,9 @@ impl UploadDriver {
             Ok(SubmitResponse::Pending { missing_shards, roster }) => {
                 let now = Instant::now();
                 let delay = self.poll_limiter.charge_amount(1.0, now).unwrap_or(now) - now;
-                roster.iter().for_each(|new| self.uploader.set_roster(self.group, new.clone()));
+                roster.into_iter().for_each(|new| self.uploader.set_roster(self.group, new));
+                // The gateway's status polls may have brought a newer one.
+                let roster = Some(self.uploader.rosters.lock()[self.group].clone());
                 self.state.handle_progress(&missing_shards, roster, delay);
                 None
             }

@@ -18,6 +18,10 @@ use sodalis_sketch::Layout;
 /// honest groups share. An honest group fetches the shard from the others after that.
 const MAX_TRANSMISSION_COUNT: u32 = 4;
 
+/// The header moves to another node after this many polls. A node that cannot apply its group's log
+/// keeps answering, but never with a newer roster or a receipt.
+const MAX_POLLS_PER_NODE: u64 = 5;
+
 /// A call to make after `delay`. It cancels the previous call for the same shard or header.
 #[derive(Debug, PartialEq)]
 pub enum Action {
@@ -70,7 +74,7 @@ pub struct GroupUpload {
     poll_index: u64,
     /// The node that gets the header, once there is one.
     header_address: Option<String>,
-    failed_addresses: BTreeSet<String>,
+    tried_addresses: BTreeSet<String>,
     response_timeout: Duration,
     backoff: Backoff,
     actions: VecDeque<Action>,
@@ -100,7 +104,7 @@ impl GroupUpload {
             member_index: 0,
             poll_index: 0,
             header_address: None,
-            failed_addresses: BTreeSet::new(),
+            tried_addresses: BTreeSet::new(),
             response_timeout: MIN_POLL_RESPONSE_TIMEOUT,
             backoff,
             actions: VecDeque::new(),
@@ -170,6 +174,9 @@ impl GroupUpload {
                 self.handle_built_shard(shard);
             }
         }
+        if self.poll_index.is_multiple_of(MAX_POLLS_PER_NODE) {
+            self.tried_addresses.extend(self.header_address.take());
+        }
         self.send_header(delay);
     }
 
@@ -178,7 +185,7 @@ impl GroupUpload {
         if error.get_class() == ErrorClass::Refused {
             return false;
         }
-        self.failed_addresses.extend(self.header_address.take());
+        self.tried_addresses.extend(self.header_address.take());
         let mut delay = self.backoff.draw_delay();
         if matches!(error, CallError::Timeout(_)) {
             self.response_timeout = MAX_POLL_RESPONSE_TIMEOUT.min(2 * self.response_timeout);
@@ -218,10 +225,10 @@ impl GroupUpload {
         candidates.rotate_left(self.member_index % evaluators.len().max(1));
         candidates.extend(self.roster.list_live_nodes().map(|node| &node.address));
         candidates.extend(&self.endpoints);
-        if candidates.iter().all(|address| self.failed_addresses.contains(*address)) {
-            self.failed_addresses.clear();
+        if candidates.iter().all(|address| self.tried_addresses.contains(*address)) {
+            self.tried_addresses.clear();
         }
-        candidates.retain(|address| !self.failed_addresses.contains(*address));
+        candidates.retain(|address| !self.tried_addresses.contains(*address));
         let address = current.unwrap_or(candidates[0]).clone();
         (self.header_address, self.poll_index) = (Some(address.clone()), self.poll_index + 1);
         let response_timeout = self.response_timeout;
@@ -301,6 +308,18 @@ mod tests {
             sent_shards.extend(report_missing(&mut upload, 1));
         }
         assert_eq!(sent_shards.len(), upload.shards.len() * MAX_TRANSMISSION_COUNT as usize);
+    }
+
+    #[test]
+    fn header_leaves_a_node_that_answers_without_progress() {
+        let mut upload = start_upload();
+        deliver_shards(&mut upload);
+        let first_address = upload.header_address.clone();
+        for _ in 0..MAX_POLLS_PER_NODE {
+            assert_eq!(upload.header_address, first_address);
+            assert!(report_missing(&mut upload, usize::MAX).is_empty());
+        }
+        assert_ne!(upload.header_address, first_address);
     }
 
     #[test]
