@@ -38,7 +38,7 @@ pub enum MessageKind {
     Coin = 13,
     /// To the next party: the hash of the component that it lacks of that key.
     CoinDigest = 14,
-    /// To the previous party: a share of a key, and an `Opening` encrypted with that key.
+    /// To the previous party: a share of a key, its commitment, and an `Opening` encrypted with it.
     ConditionalOpening = 15,
     /// To the next party: a share of a key, and an `OpeningDigest` keyed with it.
     ConditionalOpeningDigest = 16,
