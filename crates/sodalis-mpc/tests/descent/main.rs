@@ -9,3 +9,4 @@ mod oracle;
 mod streaming;
 mod support;
 mod sweeps;
+mod tampering;
