@@ -47,3 +47,14 @@ evaluate again.
   epoch took 3.3 s. The second measurement now comes at three times the first's offset.
 - **A probe without an answer means a slow link.** A node that had been cut off then stayed unhealthy for
   three epochs. Such a measurement is discarded, and a demoted node measures every 1.5 s.
+
+## Real processes
+
+Nine nodes and their gateways shared three cores of a busy machine, one run each. With one node's link
+shaped to 10 Mbit/s, three epochs took 2.6, 0.67 and 0.72 s at the leader; at 100 Mbit/s, 2.2, 0.69 and 0.64 s.
+
+**A node that shared its core with 9 busy loops was not demoted in time**, in three runs. Its probe took 14
+to 30 ms, but its contended peers' took 6 to 13 ms. Its second epoch took over 5 s each time, once 11.9 s, and
+the later ones about 1 s. The cause of that stall was not found. Multiplying the job's time by the waits of
+all threads demoted healthy nodes, so the larger of the two counts now, for compute threads only. Two healthy
+nodes were still demoted briefly in a minute.

@@ -62,7 +62,7 @@ pub trait Host: Send + Sync + 'static {
         self.get_compute_runtime().spawn(task)
     }
 
-    /// Returns how long the process has run, and has waited for a core.
+    /// Returns how long the compute threads have run, and have waited for a core.
     fn get_scheduler_times(&self) -> SchedulerTimes {
         SchedulerTimes::default()
     }

@@ -1,10 +1,10 @@
-//! How long the process's threads have run, and have waited for a core.
+//! How long the process's compute threads have run, and have waited for a core.
 
 use std::fs;
 use std::time::Duration;
 
 /// Less running time than this is too little to judge the waiting time by.
-const MIN_RUNNING_TIME: Duration = Duration::from_millis(20);
+const MIN_RUNNING_TIME: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SchedulerTimes {
@@ -14,11 +14,15 @@ pub struct SchedulerTimes {
 }
 
 impl SchedulerTimes {
-    /// Sums the live threads. Both times are zero if the kernel does not report them.
+    /// Sums the live compute threads. Both times are zero if the kernel does not report them.
     pub(crate) fn read_from_kernel() -> Self {
         let mut times = Self::default();
         for thread in fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
-            let text = fs::read_to_string(thread.path().join("schedstat")).unwrap_or_default();
+            let read_file = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
+            if read_file("comm").trim_end() != "compute" {
+                continue;
+            }
+            let text = read_file("schedstat");
             let mut fields = text.split(' ').flat_map(str::parse).map(Duration::from_nanos);
             times.running += fields.next().unwrap_or_default();
             times.waiting += fields.next().unwrap_or_default();

@@ -219,15 +219,16 @@ impl Meter<'_> {
         Some(result)
     }
 
-    /// Multiplies the time of a fixed job by the factor by which waiting for a core has lengthened
-    /// the process's work. A short job alone shows neither a CPU quota nor a busy neighbour.
+    /// Returns the time of a fixed job, or `MIN_HASH_DURATION` times the factor by which waiting for a
+    /// core has lengthened the compute work. The job alone shows no CPU quota or busy neighbour.
     async fn measure_cpu(&self) -> Duration {
         let slowdown =
             self.context.host.get_scheduler_times().compute_slowdown(*self.scheduler_times.lock());
         let jobs = async { self.run_hash_job().await.min(self.run_hash_job().await) };
         // A job that is still queued behind an evaluation says nothing about the core.
         let duration = timeout(MEASUREMENT_TIMEOUT, jobs).await.unwrap_or_default();
-        duration.max(MIN_HASH_DURATION).mul_f64(slowdown)
+        // A preemption of the job would otherwise count twice, and demote a node on shared cores.
+        duration.min(2 * MIN_HASH_DURATION).max(MIN_HASH_DURATION.mul_f64(slowdown))
     }
 
     async fn run_hash_job(&self) -> Duration {

@@ -38,7 +38,7 @@ impl Resource {
             Self::LinkDelay => 15,
             // 240 Mbit/s.
             Self::LinkRate => 35,
-            Self::Cpu => 4,
+            Self::Cpu => 6,
             Self::Disk => 100,
         })
     }
