@@ -45,6 +45,8 @@ evaluate again.
 
 - **A later demotion is better than none.** At 100 Mbit/s, a demotion at 2.6 s restarted the shards and the
   epoch took 3.3 s. The second measurement now comes at three times the first's offset.
+- **One measurement finds 20% loss.** It passed once by chance, and that epoch took 4.8 s. A passing
+  measurement in which a probe stalled is now repeated at once.
 - **A probe without an answer means a slow link.** A node that had been cut off then stayed unhealthy for
   three epochs. Such a measurement is discarded, and a demoted node measures every 1.5 s.
 

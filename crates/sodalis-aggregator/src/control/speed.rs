@@ -141,7 +141,14 @@ impl Meter<'_> {
             sleep_until(close_time + offset).await;
             self.context.probes.is_epoch_late.store(true, Ordering::Relaxed);
             loop {
-                let measurement = self.measure_resources(true).await;
+                let start_time = Instant::now();
+                let mut measurement = self.measure_resources(true).await;
+                // A lossy link can pass by chance, but then one of the probes has stalled.
+                if measurement.is_none_or(|first| first.is_acceptable())
+                    && start_time.elapsed() > TOLERATED_STALL
+                {
+                    measurement = self.measure_resources(true).await;
+                }
                 // A value under load can demote a node, but is too inexact for a weight.
                 if let Some(measurement) = measurement.filter(|loaded| !loaded.is_acceptable()) {
                     self.context.probes.add_measurement(measurement);
@@ -200,7 +207,10 @@ impl Meter<'_> {
         call_echo(Vec::new()).await.ok()?;
         let first_round_trip = start_time.elapsed();
         let transfer = call_echo(vec![Bytes::from_static(&PAYLOAD)]);
-        timeout(MEASUREMENT_TIMEOUT, transfer).await.ok().transpose().ok()?;
+        // In a late epoch, it ends as soon as its duration suffices for a demotion.
+        let transfer_timeout =
+            if is_loaded { MEASUREMENT_TIMEOUT * 3 / 5 } else { MEASUREMENT_TIMEOUT };
+        timeout(transfer_timeout, transfer).await.ok().transpose().ok()?;
         result[Resource::LinkRate] = start_time.elapsed().saturating_sub(2 * first_round_trip);
         // A late epoch must not wait for the round trips if the link is already known to be slow.
         let is_conclusive = is_loaded
