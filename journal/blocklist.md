@@ -69,7 +69,8 @@ under the read-only `/etc`.
 
 ## Dry run
 
-`text` and `json` are data and list the same entries either way. The nftables rules only count.
+`json` is data and lists the same entries either way. So did a `text` file, until it turned out that its
+reader is usually a firewall; over HTTP it is unchanged, because 0.1.0 documented that. The nftables rules only count.
 BIRD imports through `import none` with `keep filtered`, so the operator can see the routes and no
 session can export them. A CrowdSec bouncer gets no bans. With enforcement on, Debian's
 crowdsec-firewall-bouncer 0.0.25 installed all 30 bans of a test cluster, and removed one after
@@ -82,7 +83,7 @@ any output does.
 
 Vectors are known per /24, not per host, so one reflector makes all released hosts of its /24 rate
 limited. A flood with no agreed vector, or a source with no agreed kind, might be a reflector and is
-only monitored. Flags accumulate over an entry's life: otherwise an NTP server that is also spoofed
+only monitored. Flags accumulate over the unexpired epochs: otherwise an NTP server that is also spoofed
 as a scanner would alternate between a limit and a blackhole.
 
 Every rule rests on packets without a handshake, so `spoofable` is true for all but reflectors.
@@ -98,3 +99,47 @@ stops at once, and reporting from the next epoch.
 The page polls one status document and one page of sources, so its cost does not depend on the
 result's size. It has no framework or build step. It creates only text nodes, and its content
 security policy requires Trusted Types, so an assignment to `innerHTML` would throw.
+
+## An action that depends only on unexpired epochs
+
+Flags first accumulated for an entry's whole life. A scanner whose neighbour reflected NTP once stayed rate
+limited for good, and a restarted gateway blocked it. `max_entries` had the same kind of fault: it
+discarded state, so the list depended on when the gateway had started.
+
+| Option | Verdict |
+|---|---|
+| Keep the 60 results, and merge them in each epoch | Rejected on paper: 6 GB in an outbreak |
+| A last epoch for each flag | Rejected on paper: over 40 numbers an entry, and levels are not flags |
+| Keep each observation until a later one implies it | Chosen: one row for a steady source. A property test compares it with a fresh start |
+
+The limit now applies to the snapshot. Above 4M rows the weakest are still discarded.
+
+## Extending a ban
+
+The firewall bouncer 0.0.25 skips an address that is in its set, so an extension did nothing.
+
+| Option | Verdict |
+|---|---|
+| Long bans, ended by deletions | Rejected: a dead gateway would leave them in place |
+| Send the ban again after it lapses | Rejected: unblocked for up to a poll interval |
+| Delete and add in every epoch | Rejected: that version reads its whole set for every 200 changes |
+| Delete and add once 25% to 50% of the time has passed | Chosen, only for that `User-Agent`, because the API does not fix the order of `new` and `deleted` |
+
+Deletions were lost at a restart because the log of bans was in memory. Deriving them from the event log
+would miss a change of `enforce`, so the log has a file. A shorter `expiry_seconds` was the same kind of
+fault, and is also a replacement.
+
+## Reloads
+
+With 20 datagrams waiting in NFQUEUE, a script that deletes the table delivered 0, and the flushing one 20.
+It loads 50,000 entries in 0.5 to 0.8 s. Anonymous counters vanish with their rules, so they are named.
+
+The first comparison that suggests itself for "unchanged" is the file's bytes. The stale comment changes
+those at each failed epoch, and nftables timeouts each second, so the hash omits comments and the time.
+
+## TLD name servers
+
+The complete list is the root zone's glue, of which no copy was at hand. The built-in list was written by a
+model from its knowledge of the registries' networks, and only a few of its addresses were compared with
+public configuration files. It should be regenerated from the root zone. `root_zone_file` gives a member
+the exact set.

@@ -11,7 +11,9 @@ mod own_reports;
 pub use addresses::{
     AddressHistory, AddressIndex, DailyReleases, PrefixReleases, ReleaseCounts, Releases,
 };
-pub use events::{Change, Event, EventBatch, EventId, EventLog, EventType, RemovalReason};
+pub use events::{
+    Change, Event, EventBatch, EventCursor, EventId, EventLog, EventType, RemovalReason,
+};
 pub use own_reports::{ListValue, OwnReports};
 
 /// Merges `additions` into `rows`. Both are in ascending order of key, without repetition.

@@ -48,6 +48,8 @@ impl History {
 
 impl Frontend {
     pub(super) async fn index_results(&self) -> Infallible {
+        // After a start, both decode old results, one at a time. Enforcement goes first.
+        self.blocklist.wait_for_blocklist().await;
         let index = self.history.addresses.clone();
         let next_epoch = self
             .retry_storage_job("read the address history", move || index.read_next_epoch())

@@ -11,7 +11,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
-use sodalis_history::{EventId, EventType};
+use sodalis_history::{EventCursor, EventType};
 use sodalis_protocol::Digest;
 use ureq::http::{Uri, header};
 use ureq::tls::{RootCerts, TlsConfig};
@@ -144,24 +144,28 @@ impl Webhook {
         health.error = error;
     }
 
-    /// Sends one request, and advances `cursor`. Returns `false` at the end of the log.
+    /// Sends one request, and advances `acknowledged`. Returns `false` at the end of the log.
     async fn deliver_next_events(
         &self,
         frontend: &Frontend,
-        cursor: &mut Option<EventId>,
+        acknowledged: &mut Option<EventCursor>,
     ) -> anyhow::Result<bool> {
         let (feed, name) = (&frontend.events, self.cursor_name.clone());
-        let first_after_id = match *cursor {
-            Some(id) => id,
+        let start = match *acknowledged {
+            Some(cursor) => cursor,
             None => feed.use_log(move |log| log.read_cursor(&name)).await?,
         };
-        let (mut after_id, mut events, mut has_gap) = (first_after_id, String::new(), false);
+        let (mut cursor, mut events, mut has_gap) = (start, String::new(), false);
         let types = &self.receiver.settings.types;
-        while events.len() < TARGET_REQUEST_BYTES
-            && let batch = feed.use_log(move |log| log.read_batch(after_id)).await?
-            && !batch.lines.is_empty()
-        {
-            has_gap |= (1..batch.compacted_id).contains(&first_after_id);
+        while events.len() < TARGET_REQUEST_BYTES {
+            let batch = feed.use_log(move |log| log.read_batch(cursor.after_id)).await?;
+            if !cursor.advance_past(&batch) {
+                (cursor, events, has_gap) = (EventCursor::default(), String::new(), true);
+                continue;
+            }
+            if batch.lines.is_empty() {
+                break;
+            }
             for line in batch.lines.lines() {
                 if types.is_empty()
                     || types.contains(&serde_json::from_str::<EventHeader>(line)?.event_type)
@@ -169,12 +173,11 @@ impl Webhook {
                     events.extend([if events.is_empty() { "" } else { "," }, line]);
                 }
             }
-            after_id = batch.last_id;
         }
-        if after_id == first_after_id {
+        if cursor == start {
             return Ok(false);
         }
-        if !events.is_empty() {
+        if has_gap || !events.is_empty() {
             let member = serde_json::to_string(&frontend.gateway.member)?;
             let body =
                 format!(r#"{{"member":{member},"compacted":{has_gap},"events":[{events}]}}"#);
@@ -184,9 +187,9 @@ impl Webhook {
             std::thread::Builder::new().spawn(move || sender.send(receiver.post_body(body)))?;
             response.await??;
         }
-        *cursor = Some(after_id);
+        *acknowledged = Some(cursor);
         let name = self.cursor_name.clone();
-        feed.use_log(move |log| log.write_cursor(&name, after_id)).await.map(|()| true)
+        feed.use_log(move |log| log.write_cursor(&name, cursor)).await.map(|()| true)
     }
 }
 

@@ -8,7 +8,7 @@ use axum::response::Response;
 use jiff::Timestamp;
 use jiff::civil::Date;
 use serde::Deserialize;
-use sodalis_history::{EventBatch, EventId};
+use sodalis_history::{EventBatch, EventCursor, EventId};
 
 use super::Api;
 use super::error::{ApiError, ApiResult};
@@ -23,14 +23,12 @@ pub struct EventQuery {
 }
 
 /// Reads the log in order, and fails if retention deletes events that the reader needs.
-struct EventCursor {
+struct EventReader {
     feed: EventFeed,
-    after_id: EventId,
-    /// The deletion of events up to this id does not affect the reader.
-    known_compacted_id: EventId,
+    cursor: EventCursor,
 }
 
-impl EventCursor {
+impl EventReader {
     async fn open_at_query(feed: EventFeed, query: EventQuery) -> ApiResult<Self> {
         let after_id = match (query.after, query.since.as_deref().map(parse_time).transpose()?) {
             (Some(id), _) => id,
@@ -40,25 +38,23 @@ impl EventCursor {
                 .map_err(ApiError::from_unavailability)?,
             (None, None) => 0,
         };
-        let is_resumed = query.after.is_some_and(|id| id > 0);
-        let mut cursor =
-            Self { feed, after_id, known_compacted_id: if is_resumed { 0 } else { u64::MAX } };
-        cursor.known_compacted_id = cursor.read_batch().await?.compacted_id;
-        Ok(Self { after_id, ..cursor })
+        let cursor = EventCursor { after_id, ..EventCursor::default() };
+        // A gap must be known before the response's status is sent.
+        Self { feed: feed.clone(), cursor }.read_batch().await?;
+        Ok(Self { feed, cursor })
     }
 
     async fn read_batch(&mut self) -> ApiResult<EventBatch> {
-        let after_id = self.after_id;
+        let after_id = self.cursor.after_id;
         let batch = self.feed.use_log(move |log| log.read_batch(after_id)).await;
         let batch = batch.map_err(ApiError::from_unavailability)?;
-        if batch.compacted_id > after_id.max(self.known_compacted_id) {
+        if !self.cursor.advance_past(&batch) {
             let cause = format!(
                 "events after id {after_id} are no longer retained; discard the state that the \
                  earlier ones built, and read from after=0"
             );
             return Err(ApiError(StatusCode::GONE, cause));
         }
-        self.after_id = batch.last_id;
         Ok(batch)
     }
 }
@@ -85,12 +81,12 @@ pub async fn list_events(
     State(api): State<Api>,
     Query(query): Query<EventQuery>,
 ) -> ApiResult<Response> {
-    let mut cursor = EventCursor::open_at_query(api.frontend.events.clone(), query).await?;
-    let last_id = cursor.feed.use_log(|log| log.read_last_id()).await;
+    let mut reader = EventReader::open_at_query(api.frontend.events.clone(), query).await?;
+    let last_id = reader.feed.use_log(|log| log.read_last_id()).await;
     let last_id = last_id.map_err(ApiError::from_unavailability)?;
     Ok(stream_response(JSON_LINES, |body| async move {
-        while cursor.after_id < last_id
-            && let EventBatch { lines, .. } = cursor.read_batch().await?
+        while reader.cursor.after_id < last_id
+            && let EventBatch { lines, .. } = reader.read_batch().await?
             && !lines.is_empty()
         {
             body.send_bytes(lines).await?;
@@ -106,12 +102,12 @@ pub async fn stream_events(
 ) -> ApiResult<Response> {
     let query = EventQuery { after: parse_last_event_id(&headers)?.or(query.after), ..query };
     let permit = api.budget.admit_stream()?;
-    let mut cursor = EventCursor::open_at_query(api.frontend.events.clone(), query).await?;
+    let mut reader = EventReader::open_at_query(api.frontend.events.clone(), query).await?;
     Ok(stream_response(SERVER_SENT_EVENTS, |body| async move {
-        let (_permit, mut appends) = (permit, cursor.feed.watch_last_id());
+        let (_permit, mut appends) = (permit, reader.feed.watch_last_id());
         loop {
             let mut chunk = Vec::new();
-            for line in cursor.read_batch().await?.lines.lines() {
+            for line in reader.read_batch().await?.lines.lines() {
                 write!(
                     chunk,
                     "id: {}\ndata: {line}\n\n",

@@ -10,6 +10,7 @@ use ipnet::IpNet;
 use jiff::Timestamp;
 use parking_lot::Mutex;
 use redb::{ReadTransaction, ReadableTable, TableDefinition, WriteTransaction};
+use serde::{Deserialize, Serialize};
 use sodalis_blocklist::{Blocklist, Evidence};
 use sodalis_host::Disk;
 use sodalis_protocol::Epoch;
@@ -46,6 +47,28 @@ pub struct EventBatch {
     pub last_id: EventId,
     /// The log is complete after this id. Up to it, only open events are retained.
     pub compacted_id: EventId,
+}
+
+/// A reader's position. The default is the beginning of the log.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct EventCursor {
+    pub after_id: EventId,
+    /// The `compacted_id` of the last batch, whose effect the reader has already seen.
+    pub compacted_id: EventId,
+}
+
+impl EventCursor {
+    /// Moves past `batch`, which was read after `after_id`. Returns `false` instead if events that
+    /// the reader needs have been deleted.
+    #[must_use]
+    pub fn advance_past(&mut self, batch: &EventBatch) -> bool {
+        let is_complete =
+            self.after_id == 0 || batch.compacted_id <= self.after_id.max(self.compacted_id);
+        if is_complete {
+            *self = Self { after_id: batch.last_id, compacted_id: batch.compacted_id };
+        }
+        is_complete
+    }
 }
 
 impl EventLog {
@@ -163,15 +186,15 @@ impl EventLog {
         })
     }
 
-    /// Returns the id up to which `consumer` has acknowledged events, or 0.
-    pub fn read_cursor(&self, consumer: &str) -> Result<EventId> {
+    /// Returns the position up to which `consumer` has acknowledged events.
+    pub fn read_cursor(&self, consumer: &str) -> Result<EventCursor> {
         self.database
             .read_snapshot(|snapshot| read_metadata(snapshot, &format!("cursor {consumer}")))
     }
 
-    pub fn write_cursor(&self, consumer: &str, id: EventId) -> Result<()> {
+    pub fn write_cursor(&self, consumer: &str, cursor: EventCursor) -> Result<()> {
         let name = format!("cursor {consumer}");
-        self.database.commit_change(|transaction| write_metadata(transaction, &name, &id))
+        self.database.commit_change(|transaction| write_metadata(transaction, &name, &cursor))
     }
 
     fn use_tracker<T>(&self, action: impl FnOnce(&mut Tracker) -> Result<T>) -> Result<T> {
@@ -287,6 +310,12 @@ mod tests {
 
         log.remove_events_before(get_time(20)).unwrap();
         assert_eq!(log.read_batch(0).unwrap().compacted_id, compacted_id);
+        let advance_cursor = |cursor: &mut EventCursor| {
+            cursor.advance_past(&log.read_batch(cursor.after_id).unwrap())
+        };
+        let mut new_cursor = EventCursor::default();
+        assert!((0..4).all(|_| advance_cursor(&mut new_cursor)));
+        assert!(!advance_cursor(&mut EventCursor { after_id: compacted_id - 1, compacted_id: 0 }));
         let is_listing = |event: &&Event| matches!(event.change, Change::SourceListed(_));
         let expected = Vec::from_iter(all_events[10..].iter().filter(is_listing).cloned());
         assert_eq!(read_events(&log, 0), expected);

@@ -10,7 +10,7 @@ use sodalis_blocklist::{BlocklistEntry, Evidence};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::Vector;
 
-pub use self::log::{EventBatch, EventLog};
+pub use self::log::{EventBatch, EventCursor, EventLog};
 
 /// Consecutive within one log, and below 2^53. 0 precedes every event.
 pub type EventId = u64;
