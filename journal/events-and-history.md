@@ -35,6 +35,10 @@ in several requests would then have been told of a gap, so the cursor also has t
 
 The ledger is the write-ahead log, so no epoch waits for an fsync of the index.
 
+After a restart in an outbreak, the blocklist took 19.6 s. I guessed that the history's replay competed
+with it, and made that wait. The next run took 21.5 s, while the shared machine was slower in general
+(`explain` 511 ms instead of 279), so no gain is shown. The list needs 60 results of 1.1M sources decoded.
+
 ## Value
 
 "Before it first reached us" would need a record of every source in all flows. The gateway has only its
