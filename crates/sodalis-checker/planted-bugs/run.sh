@@ -12,6 +12,7 @@ declare -A CASES=(
     [unsynced-log]="Durability power-loss"
     [second-seal]="Durability stragglers"
     [double-count]="Threshold leaders"
+    [stale-vote]="Threshold late-slot,late-slot"
     [skipped-epoch]="Order leaders,leaders"
     [empty-disk-vote]="Durability lost-copy"
 )

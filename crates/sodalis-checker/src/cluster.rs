@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use ipnet::IpNet;
 use nix::sched::{CloneFlags, setns};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// The time from the close until the uploads start, by default.
-pub const UPLOAD_OFFSET_MS: u64 = 500;
+pub const UPLOAD_OFFSET_MS: u64 = 150;
 
 /// One entry of `cluster.json`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -39,9 +40,24 @@ impl Process {
     }
 }
 
+/// Returns the member of a gateway such as `m01`, or of a separate collector such as `m01-c1`.
+pub fn get_member_name(process_name: &str) -> &str {
+    process_name.split_once("-c").map_or(process_name, |(member, _)| member)
+}
+
+/// One entry of `topology.json`.
+#[derive(Clone, Deserialize)]
+pub struct Assignment {
+    pub role: String,
+    pub name: String,
+    pub host: String,
+}
+
 pub struct Cluster {
     /// The processes on this machine.
     pub processes: Vec<Process>,
+    /// The processes on all machines.
+    pub assignments: Vec<Assignment>,
     /// All members of the consortium.
     pub members: Vec<String>,
     pub epoch_ms: u64,
@@ -51,29 +67,41 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn load_directory(directory: &Path) -> Result<Self> {
-        #[derive(Deserialize)]
-        struct ProcessList {
-            processes: Vec<Process>,
-        }
-        let read_file = |name: &str| {
-            let path = directory.join(name);
-            fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
-        };
-        let list: ProcessList = serde_json::from_str(&read_file("cluster.json")?)?;
-        let consortium: serde_json::Value = toml::from_str(&read_file("consortium.toml")?)?;
+        let consortium: serde_json::Value =
+            toml::from_str(&read_file(&directory.join("consortium.toml"))?)?;
         let configuration = &consortium["versions"][0]["configuration"];
         let members = configuration["members"].as_object().context("no members table")?;
         let get_timing =
             |key: &str| configuration["timing"][key].as_u64().with_context(|| format!("no {key}"));
         Ok(Self {
-            processes: list.processes,
+            processes: load_processes(&directory.join("cluster.json"))?,
+            assignments: load_assignments(directory)?,
             members: members.keys().cloned().collect(),
             epoch_ms: get_timing("epoch_seconds")? * 1000,
             max_seal_deadline_ms: get_timing("max_seal_deadline_ms")?,
         })
     }
 
+    /// Returns the names of the processes that receive the records of `member`, its gateway first.
+    pub fn list_collector_names(&self, member: &str) -> Vec<&str> {
+        let names = self.assignments.iter().map(|assignment| assignment.name.as_str());
+        names.filter(|name| get_member_name(name) == member).collect()
+    }
+
     pub fn list_gateways(&self) -> impl Iterator<Item = &Process> {
         self.processes.iter().filter(|process| process.role == "gateway")
     }
+}
+
+pub fn load_assignments(directory: &Path) -> Result<Vec<Assignment>> {
+    load_processes(&directory.join("topology.json"))
+}
+
+fn load_processes<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
+    let mut document: serde_json::Value = serde_json::from_str(&read_file(path)?)?;
+    Ok(serde_json::from_value(document["processes"].take())?)
+}
+
+fn read_file(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }

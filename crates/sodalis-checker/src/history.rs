@@ -23,11 +23,6 @@ pub enum Event {
     },
     Traffic(Traffic),
     Submission(Submission),
-    /// The gateway's metrics say that this epoch's sketch missed the upload offset.
-    LateSketch {
-        member: String,
-        epoch: u64,
-    },
     Observation(Observation),
     /// The content behind the `digest` of observations.
     Entry {
@@ -47,14 +42,14 @@ pub enum Event {
     },
 }
 
-/// One epoch's records for one member.
+/// One epoch's records for one collector of `member`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Traffic {
     pub member: String,
     pub epoch: u64,
     pub record_count: u64,
-    /// The collector counted every record that decides the result before the epoch's close.
-    pub is_confirmed: bool,
+    /// The agent sent every record that decides the result within the epoch.
+    pub is_complete: bool,
 }
 
 /// An answer of `/v1/submissions/{epoch}`.
@@ -111,6 +106,8 @@ pub struct Entry {
     pub reason: Option<serde_json::Value>,
     pub contributors: Vec<String>,
     #[serde(default)]
+    pub partial_contributors: Vec<String>,
+    #[serde(default)]
     pub submission_ids: Vec<String>,
     pub sources: Vec<Source>,
     #[serde(default)]
@@ -124,6 +121,16 @@ pub struct Entry {
     pub previous_hash: String,
     pub hash: String,
     pub signatures: BTreeMap<String, String>,
+}
+
+impl Entry {
+    pub fn is_full_contributor(&self, member: &String) -> bool {
+        self.contributors.contains(member) && !self.partial_contributors.contains(member)
+    }
+
+    pub fn has_lost_shares(&self) -> bool {
+        self.reason.as_ref().is_some_and(|reason| reason == "lost_shares")
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -152,7 +159,7 @@ pub struct Activity {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fault {
     pub kind: FaultKind,
-    /// A member, or an aggregator node, whose name starts with its group's letter.
+    /// A member, a separate collector, or an aggregator node, whose name starts with its group's letter.
     pub process: String,
     pub start_ms: u64,
     /// When the cause was removed, or the process was started again.
@@ -170,7 +177,11 @@ pub struct Fault {
 pub enum FaultKind {
     Kill,
     LeaderKill,
+    /// `SIGTERM`, and a later start.
+    Restart,
     Pause,
+    /// The process runs for a tenth of the time or less.
+    Starvation,
     OldDisk,
     EmptyDisk,
     CorruptDisk,
@@ -182,8 +193,32 @@ pub enum FaultKind {
     Partition,
     OneWayPartition,
     PacketLoss,
+    /// A low rate or a high delay.
+    SlowLink,
     /// A gateway cannot reach one group.
     GroupPartition,
+}
+
+impl FaultKind {
+    /// Whether the process is paused or ended until the repair.
+    pub fn stops_process(self) -> bool {
+        use FaultKind::{
+            CorruptDisk, EmptyDisk, Kill, LeaderKill, OldDisk, Pause, PowerLoss, Replacement,
+            Restart,
+        };
+        matches!(
+            self,
+            Pause
+                | Kill
+                | LeaderKill
+                | Restart
+                | OldDisk
+                | EmptyDisk
+                | CorruptDisk
+                | PowerLoss
+                | Replacement
+        )
+    }
 }
 
 /// Appends events to a file, and keeps a time that later jumps of the system clock do not change.

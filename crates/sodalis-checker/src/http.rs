@@ -25,12 +25,8 @@ impl HttpClient {
 
     /// Fails unless the status is a success.
     pub fn fetch_text(&self, path: &str) -> Result<String> {
-        self.fetch_text_within(path, REQUEST_TIMEOUT)
-    }
-
-    fn fetch_text_within(&self, path: &str, timeout: Duration) -> Result<String> {
         let request = self.create_request(path)?;
-        let response = request.config().timeout_global(Some(timeout)).build().call()?;
+        let response = request.config().timeout_global(Some(REQUEST_TIMEOUT)).build().call()?;
         Ok(std::io::read_to_string(response.into_body().into_reader())?)
     }
 
@@ -43,15 +39,7 @@ impl HttpClient {
 
     /// Returns, for each of `names`, the sum of that metric over its labels.
     pub fn fetch_metrics<const N: usize>(&self, names: [&str; N]) -> Result<[u64; N]> {
-        self.fetch_metrics_within(names, REQUEST_TIMEOUT)
-    }
-
-    pub fn fetch_metrics_within<const N: usize>(
-        &self,
-        names: [&str; N],
-        timeout: Duration,
-    ) -> Result<[u64; N]> {
-        let text = self.fetch_text_within("/metrics", timeout)?;
+        let text = self.fetch_text("/metrics")?;
         Ok(names.map(|name| {
             text.lines()
                 .filter(|line| line.split(['{', ' ']).next() == Some(name))

@@ -6,6 +6,7 @@ use anyhow::Result;
 use clap::Parser;
 use sodalis_checker::agent::{TrafficOptions, run_agent};
 use sodalis_checker::check::check_history;
+use sodalis_checker::driver::host::{HostOptions, run_host};
 use sodalis_checker::driver::namespaces::{is_isolated, rerun_isolated};
 use sodalis_checker::driver::{RunOptions, run_faults};
 use sodalis_checker::history::{Recorder, load_events};
@@ -15,7 +16,9 @@ use sodalis_checker::history::{Recorder, load_events};
 enum Command {
     /// Run a local cluster under load and faults, and check its history
     Run(RunOptions),
-    /// Send traffic to this machine's gateways, and record their answers
+    /// Run one machine of a cluster under load and faults. Needs root, and a machine without other work
+    Host(HostOptions),
+    /// Send traffic to this machine's collectors, and record the answers of its gateways
     Agent {
         /// The directory of a running `sodalis cluster up`
         #[arg(long)]
@@ -45,6 +48,7 @@ fn main() -> Result<ExitCode> {
             return Ok(ExitCode::from(u8::from(!rerun_isolated()?.success())));
         }
         Command::Run(options) => run_faults(&options)?,
+        Command::Host(options) => return run_host(&options).map(|()| ExitCode::SUCCESS),
         Command::Agent { dir, traffic, start_time, stop_file, output } => {
             let recorder = Arc::new(Recorder::open_file(&output)?);
             run_agent(&dir, &traffic, start_time * 1000, &stop_file, recorder)?;

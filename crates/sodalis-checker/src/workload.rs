@@ -1,9 +1,9 @@
 //! The seeded sources of each epoch, and which members see them.
 //!
 //! Marker sources belong to one epoch. Every member is in triples, which vanish if its contribution
-//! is lost, and in pairs, which appear if it is counted twice. A contribution that moves to another
-//! epoch releases that epoch's markers. Each source has a top-level prefix of its own, so counts of
-//! different sources never add up.
+//! is lost, and in pairs, which appear if it is counted twice. It also sees sources one epoch before
+//! two other members do, which appear if its vote is stale. Each source has a top-level prefix of its
+//! own, so counts of different sources never add up.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
@@ -30,6 +30,8 @@ pub struct Workload {
     pub seed: u64,
     pub members: Vec<String>,
     pub epoch_ms: u64,
+    /// The collectors of each member, the embedded one included.
+    pub collector_count: usize,
     /// Scanners that return in every epoch, with Zipf-distributed visibility.
     pub bulk_source_count: u64,
 }
@@ -94,6 +96,9 @@ impl Workload {
             }
             // The third member is one probe short.
             markers.add_source(member_index, 3, at_threshold)[0].behavior = below_threshold;
+            // The third member's vote belongs to the previous epoch.
+            markers.add_source(member_index, 3, at_threshold)[0].behavior =
+                create_scan(SCAN_THRESHOLD, 0);
             // Three members see three hosts of one prefix, so no host may be released.
             for (index, sighting) in
                 markers.add_source(member_index, 3, at_threshold).iter_mut().enumerate()

@@ -9,10 +9,12 @@ use std::sync::LazyLock;
 use sodalis_checker::agent::TrafficOptions;
 use sodalis_checker::check::{Promise, check_history};
 use sodalis_checker::driver::{Round, RunOptions, run_faults};
-use sodalis_checker::history::{Endpoint, Entry, Event, Observation, Source, Status};
+use sodalis_checker::history::{
+    Endpoint, Entry, Event, Fault, FaultKind, Observation, Source, Status,
+};
 use sodalis_checker::workload::{Behavior, Workload};
 
-const MEMBER_COUNT: usize = 6;
+const MEMBER_COUNT: usize = 7;
 /// A small sketch, and a seal deadline that a loaded machine can meet.
 const SETTINGS: &str = r#"
 timing = { seal_deadline_ms = 8000 }
@@ -26,6 +28,8 @@ static HISTORY: LazyLock<Vec<Event>> = LazyLock::new(|| {
     let cluster_arguments = [
         "--members",
         &MEMBER_COUNT.to_string(),
+        "--collectors-per-member",
+        "2",
         "--epoch-seconds",
         "2",
         "--settings",
@@ -41,6 +45,9 @@ static HISTORY: LazyLock<Vec<Event>> = LazyLock::new(|| {
             Round::Leaders,
             Round::Nodes,
             Round::Gateway,
+            Round::LateSlot,
+            Round::Members,
+            Round::Members,
             Round::Nodes,
             Round::MostGateways,
             Round::Majority,
@@ -69,7 +76,7 @@ fn locate_binary() -> PathBuf {
 }
 
 /// The history without the faults that could excuse a violation, and an epoch in it that has the
-/// confirmed and timely input of all members.
+/// complete input of all members.
 struct Mutation {
     events: Vec<Event>,
     epoch: u64,
@@ -80,10 +87,9 @@ impl Mutation {
         let mut events = HISTORY.clone();
         events.retain(|event| !matches!(event, Event::Fault(_)));
         let is_complete = |epoch| {
-            let confirmed = events.iter().filter(|event| matches!(event, Event::Traffic(traffic) if traffic.epoch == epoch && traffic.is_confirmed));
-            confirmed.count() == MEMBER_COUNT
-                && !events.iter().any(|event| matches!(event, Event::LateSketch { epoch: late_epoch, .. } if *late_epoch == epoch))
-                && events.iter().any(|event| matches!(event, Event::Entry { entry, .. } if entry.epoch == epoch && entry.contributors.len() == MEMBER_COUNT))
+            let complete = events.iter().filter(|event| matches!(event, Event::Traffic(traffic) if traffic.epoch == epoch && traffic.is_complete));
+            complete.count() == 2 * MEMBER_COUNT
+                && events.iter().any(|event| matches!(event, Event::Entry { entry, .. } if entry.epoch == epoch && entry.contributors.len() == MEMBER_COUNT && entry.partial_contributors.is_empty()))
         };
         let Event::Start { first_epoch, .. } = events[0] else { panic!("no start event") };
         let epoch = (first_epoch..first_epoch + 100)
@@ -104,12 +110,12 @@ impl Mutation {
         entry.expect("the epoch has no result")
     }
 
-    /// Releases a scanner whose members sent these numbers of probes in the epoch.
-    fn release_source(&mut self, probe_counts: &[u32]) {
+    /// Releases a scanner whose members sent these numbers of probes in the previous epoch and this one.
+    fn release_source(&mut self, probe_counts: &[(u32, u32)]) {
         let sightings = self.get_workload().list_sightings(self.epoch);
-        let expected_behaviors = probe_counts
-            .iter()
-            .map(|&probe_count| Behavior::Scan { probe_count, previous_probe_count: 0 });
+        let expected_behaviors = probe_counts.iter().map(|&(previous_probe_count, probe_count)| {
+            Behavior::Scan { probe_count, previous_probe_count }
+        });
         let source = sightings
             .chunk_by(|left, right| left.address == right.address)
             .filter(|source| source[0].address.is_ipv4() && source.len() > 1)
@@ -125,11 +131,23 @@ impl Mutation {
         });
     }
 
-    /// Records a late sketch of every member in the epoch.
-    fn add_late_sketches(&mut self) {
-        for member in self.get_workload().members.clone() {
-            self.events.push(Event::LateSketch { member, epoch: self.epoch });
-        }
+    /// Adds a fault that starts `offset_ms` after the close, and lasts 10 ms.
+    fn add_fault(&mut self, kind: FaultKind, process: &str, offset_ms: i64) {
+        let close_ms = (self.epoch + 1) * self.get_workload().epoch_ms;
+        let start_ms = close_ms.saturating_add_signed(offset_ms);
+        self.events.push(Event::Fault(Fault {
+            kind,
+            process: process.into(),
+            start_ms,
+            repair_ms: start_ms + 10,
+            healthy_ms: Some(start_ms + 10),
+            copy_ms: None,
+        }));
+    }
+
+    fn has_violation(&self, promise: Promise) -> bool {
+        let mut violations = check_history(&self.events).unwrap().violations.into_iter();
+        violations.any(|violation| (violation.promise, violation.epoch) == (promise, self.epoch))
     }
 
     fn assert_violation(&self, promise: Promise, expected_text: &str) {
@@ -166,11 +184,11 @@ fn check_fails_after_missed_window() {
 }
 
 #[test]
-fn check_fails_without_confirmed_input() {
+fn check_fails_without_complete_input() {
     let mut events = HISTORY.clone();
     for event in &mut events {
         if let Event::Traffic(traffic) = event {
-            traffic.is_confirmed = false;
+            traffic.is_complete = false;
         }
     }
     let report = check_history(&events).unwrap();
@@ -254,25 +272,63 @@ fn check_detects_contribution_in_another_epoch() {
 }
 
 #[test]
-fn check_detects_late_votes_missing_from_next_epoch() {
+fn check_detects_stale_vote_of_faulty_member() {
     let mut mutation = Mutation::new();
-    mutation.add_late_sketches();
-    mutation.epoch += 1;
-    mutation.assert_violation(Promise::Contributors, "omitted");
+    for member in mutation.get_workload().members.clone() {
+        mutation.add_fault(FaultKind::Pause, &member, -2005);
+        mutation.get_entry().partial_contributors.push(member);
+    }
+    mutation.release_source(&[(5, 0), (0, 5), (0, 5)]);
+    mutation.assert_violation(Promise::Threshold, "at most 2 reporters");
 }
 
 #[test]
-fn check_accepts_repeated_votes_only_after_late_sketch() {
+fn check_excuses_lost_votes_only_of_partial_contributors() {
     let mut mutation = Mutation::new();
-    let previous_entry = mutation.get_entry().clone();
-    mutation.epoch += 1;
-    mutation.get_entry().sources = previous_entry.sources;
-    mutation.get_entry().intermediate_prefixes = previous_entry.intermediate_prefixes;
-    mutation.assert_violation(Promise::Threshold, "released");
-    mutation.add_late_sketches();
-    let report = check_history(&mutation.events).unwrap();
-    let mut violations = report.violations.iter().filter(|found| found.epoch == mutation.epoch);
-    assert!(violations.all(|violation| violation.promise != Promise::Threshold), "{report}");
+    let members = mutation.get_workload().members.clone();
+    for member in &members {
+        mutation.add_fault(FaultKind::Kill, member, -1000);
+        mutation.add_fault(FaultKind::Kill, &format!("{member}-c1"), -1000);
+    }
+    mutation.get_entry().sources.pop();
+    mutation.assert_violation(Promise::Contributors, "omitted");
+    mutation.get_entry().partial_contributors = members;
+    assert!(!mutation.has_violation(Promise::Contributors));
+    mutation.assert_violation(Promise::Withholding, "0 full contributors");
+}
+
+#[test]
+fn check_detects_partial_contributor_without_fault() {
+    let mut mutation = Mutation::new();
+    mutation.add_fault(FaultKind::Kill, "m02-c1", -1000);
+    mutation.get_entry().partial_contributors.push("m01".into());
+    mutation.assert_violation(Promise::Contributors, "m01 is partial");
+}
+
+#[test]
+fn check_excuses_lost_shares_only_before_acknowledgement() {
+    // The reason, when m01 is killed, whether it was acknowledged, and the killed nodes.
+    for (reason, offset_ms, is_acknowledged, nodes, is_excused) in [
+        ("lost_shares", 700, false, &["a1", "b1"][..], true),
+        ("lost_shares", 300, false, &["a1"], true),
+        ("lost_shares", 700, false, &["a1"], false),
+        ("lost_shares", 300, false, &[], false),
+        ("lost_shares", 700, true, &["a1", "b1"], false),
+        ("lost_shares", 100, false, &["a1", "b1"], false),
+        ("lost_shares", 1500, false, &["a1", "b1"], false),
+        ("timeout", 700, false, &["a1", "b1"], false),
+    ] {
+        let mut mutation = Mutation::new();
+        mutation.get_entry().status = Status::Failed;
+        mutation.get_entry().reason = Some(reason.into());
+        mutation.add_fault(FaultKind::Kill, "m01", offset_ms);
+        nodes.iter().for_each(|node| mutation.add_fault(FaultKind::Kill, node, 400));
+        mutation.events.retain(|event| {
+            is_acknowledged || !matches!(event, Event::Submission(answer) if answer.member == "m01")
+        });
+        let case = (reason, offset_ms, is_acknowledged, nodes);
+        assert_eq!(mutation.has_violation(Promise::Tolerance), !is_excused, "{case:?}");
+    }
 }
 
 #[test]
@@ -287,7 +343,7 @@ fn check_detects_skipped_epoch() {
 
 #[test]
 fn check_detects_source_with_two_reporters() {
-    for probe_counts in [&[5, 5][..], &[4, 5, 5]] {
+    for probe_counts in [&[(0, 5), (0, 5)][..], &[(0, 4), (0, 5), (0, 5)]] {
         let mut mutation = Mutation::new();
         mutation.release_source(probe_counts);
         mutation.assert_violation(Promise::Threshold, "at most 2 reporters");
@@ -305,7 +361,7 @@ fn check_detects_wrong_contributor_list() {
 fn check_detects_publication_with_four_contributors() {
     let mut mutation = Mutation::new();
     mutation.get_entry().contributors.truncate(4);
-    mutation.assert_violation(Promise::Withholding, "4 contributors");
+    mutation.assert_violation(Promise::Withholding, "4 full contributors");
 }
 
 #[test]

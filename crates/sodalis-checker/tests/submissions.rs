@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use sodalis_checker::check::check_history;
 use sodalis_checker::history::Event;
 
-const UPLOAD_MS: u64 = 20_500;
+const UPLOAD_MS: u64 = 20_150;
 const PENDING_MS: u64 = 20_900;
 const ACKNOWLEDGEMENT_MS: u64 = 21_000;
 const SECOND_ANSWER_MS: u64 = 23_000;
@@ -71,7 +71,8 @@ fn check_events(is_counted: bool, added_events: &[Value]) -> Vec<String> {
     let contributor = if is_counted { "m01" } else { "m02" };
     let events = [
         json!({"event": "start", "first_epoch": 1, "workload":
-            {"seed": 107, "members": ["m01", "m02"], "epoch_ms": 10000, "bulk_source_count": 10}}),
+            {"seed": 107, "members": ["m01", "m02"], "epoch_ms": 10000, "collector_count": 1,
+                "bulk_source_count": 10}}),
         json!({"event": "entry", "digest": "digest", "entry": {"epoch": 1, "status": "withheld",
             "contributors": [contributor], "submission_ids": ["id"], "sources": [],
             "previous_hash": "", "hash": "", "signatures": {}}}),

@@ -1,4 +1,4 @@
-//! Sends the workload to the gateways of one machine, and records their answers.
+//! Sends the workload to the collectors of one machine, and records the answers of its gateways.
 
 mod observer;
 mod sender;
@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, get_member_name};
 use crate::history::{Event, Recorder};
 use crate::workload::{MAX_MEMBER_COUNT, Workload};
 use observer::Observer;
@@ -26,7 +26,7 @@ pub struct TrafficOptions {
     /// Scanners besides the marker sources
     #[arg(long, default_value_t = 10_000)]
     pub bulk_sources: u64,
-    /// Ordinary records for each member
+    /// Ordinary records for each collector
     #[arg(long, default_value_t = 100_000)]
     pub records_per_second: u64,
 }
@@ -59,6 +59,7 @@ pub fn run_agent(
         seed: options.seed,
         members: cluster.members.clone(),
         epoch_ms: cluster.epoch_ms,
+        collector_count: cluster.list_collector_names(&cluster.members[0]).len(),
         bulk_source_count: options.bulk_sources,
     };
     let first_epoch = start_ms.div_ceil(cluster.epoch_ms);
@@ -71,10 +72,17 @@ pub fn run_agent(
         recorded_digests: Mutex::default(),
     });
     let mut threads = Vec::new();
-    for gateway in cluster.list_gateways() {
-        let mut sender = Sender::new(agent.clone(), gateway, options.records_per_second)?;
-        let observer = Observer::start_threads(agent.clone(), gateway);
-        threads.push(thread::spawn(move || observer.finish_run(sender.send_epochs()?)));
+    for process in cluster.processes.iter().filter(|process| process.flow_addr.is_some()) {
+        let names = cluster.list_collector_names(get_member_name(&process.name));
+        let index = names.iter().position(|name| *name == process.name);
+        let index = index.with_context(|| format!("topology.json lacks {}", process.name))?;
+        let mut sender = Sender::new(agent.clone(), process, index, options.records_per_second)?;
+        let observer =
+            (process.role == "gateway").then(|| Observer::start_threads(agent.clone(), process));
+        threads.push(thread::spawn(move || {
+            let last_epoch = sender.send_epochs()?;
+            observer.map_or(Ok(()), |observer| observer.finish_run(last_epoch))
+        }));
     }
     threads.into_iter().try_for_each(|thread| thread.join().expect("agent thread panicked"))
 }

@@ -17,7 +17,6 @@ use crate::http::HttpClient;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long after its close an epoch's submission is polled, and the last result is awaited.
 const RESULT_TIMEOUT_MS: u64 = 40_000;
-const LATE_SKETCH_COUNTER_NAME: &str = "sodalis_gateway_late_sketches_total";
 
 /// The newest answer for one epoch.
 struct PolledAnswer {
@@ -31,7 +30,6 @@ pub struct Observer {
     member: String,
     client: HttpClient,
     last_streamed_epoch: AtomicU64,
-    late_sketch_count: AtomicU64,
     is_finished: AtomicBool,
 }
 
@@ -42,7 +40,6 @@ impl Observer {
             member: gateway.name.clone(),
             client: HttpClient::new(gateway),
             last_streamed_epoch: AtomicU64::new(agent.first_epoch - 1),
-            late_sketch_count: AtomicU64::new(0),
             is_finished: AtomicBool::new(false),
             agent,
         });
@@ -138,7 +135,6 @@ impl Observer {
         let epoch_ms = self.agent.workload.epoch_ms;
         let last_streamed_epoch = self.last_streamed_epoch.load(Ordering::Relaxed);
         let oldest_epoch = last_streamed_epoch.max((time_ms - RESULT_TIMEOUT_MS) / epoch_ms);
-        let mut is_changed = false;
         for epoch in oldest_epoch..time_ms / epoch_ms {
             let request_ms = self.agent.recorder.get_time_ms();
             let Some(submission) = self.fetch_submission(epoch)? else { continue };
@@ -158,22 +154,6 @@ impl Observer {
                 self.agent.recorder.record_event(&event)?;
             }
             self.record_submission(submission)?;
-            is_changed = true;
-        }
-        match answers.last_key_value() {
-            Some((&newest_epoch, _)) if is_changed => self.poll_late_sketches(newest_epoch),
-            _ => Ok(()),
-        }
-    }
-
-    /// Attributes a new late sketch to `epoch`. A restart resets the gateway's counter.
-    fn poll_late_sketches(&self, epoch: u64) -> Result<()> {
-        if let Ok([count]) = self.client.fetch_metrics([LATE_SKETCH_COUNTER_NAME])
-            && self.late_sketch_count.swap(count, Ordering::Relaxed) != count
-            && count > 0
-        {
-            let member = self.member.clone();
-            self.agent.recorder.record_event(&Event::LateSketch { member, epoch })?;
         }
         Ok(())
     }

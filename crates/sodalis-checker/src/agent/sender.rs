@@ -1,31 +1,32 @@
-//! Sends one member's flow records.
+//! Sends one collector's flow records.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ipnet::IpNet;
 use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use super::Agent;
-use crate::cluster::Process;
+use crate::cluster::{Process, get_member_name};
 use crate::history::{Event, Traffic};
-use crate::http::HttpClient;
 use crate::ipfix::{ACK, FlowRecord, Message, SYN, encode_messages};
 use crate::workload::{Behavior, SHARED_PORT};
 
 const TICK_MS: u64 = 10;
 const ORDINARY_RECORD_COUNT: usize = 100_000;
-const COUNTER_NAMES: [&str; 2] =
-    ["sodalis_collector_records_total", "sodalis_collector_kernel_drops_total"];
+/// The records that decide a result are spread over the epoch, without this time at each end.
+const SEND_MARGIN_MS: u64 = 300;
+/// The most by which the agent's clock may differ from the consortium's.
+const MAX_CLOCK_ERROR_MS: u64 = 100;
 
 pub struct Sender {
     agent: Arc<Agent>,
     member: String,
     member_index: usize,
-    client: HttpClient,
+    collector_index: usize,
     socket: UdpSocket,
     flow_address: SocketAddr,
     used_address: IpAddr,
@@ -37,15 +38,21 @@ pub struct Sender {
 }
 
 impl Sender {
-    pub fn new(agent: Arc<Agent>, gateway: &Process, records_per_second: u64) -> Result<Self> {
+    pub fn new(
+        agent: Arc<Agent>,
+        collector: &Process,
+        collector_index: usize,
+        records_per_second: u64,
+    ) -> Result<Self> {
+        let member = get_member_name(&collector.name);
         let find_address = |space: &[IpNet], is_ipv4: bool| {
             let prefix = space.iter().find(|prefix| prefix.addr().is_ipv4() == is_ipv4);
             prefix
                 .and_then(|prefix| prefix.hosts().nth(1))
-                .with_context(|| format!("{} lacks an address family in {space:?}", gateway.name))
+                .with_context(|| format!("{} lacks an address family in {space:?}", collector.name))
         };
-        let used_address = find_address(&gateway.address_space, true)?;
-        let flow_address = gateway.flow_addr.as_deref().context("gateway without flow_addr")?;
+        let used_address = find_address(&collector.address_space, true)?;
+        let flow_address = collector.flow_addr.as_deref().context("collector without flow_addr")?;
         let mut random = StdRng::seed_from_u64(agent.workload.seed);
         let ordinary_records: Vec<_> = (0..ORDINARY_RECORD_COUNT)
             .map(|_| FlowRecord {
@@ -56,17 +63,17 @@ impl Sender {
                 packet_count: 1,
             })
             .collect();
-        let member_index = agent.workload.members.iter().position(|name| *name == gateway.name);
-        gateway.enter_namespace()?;
+        let member_index = agent.workload.members.iter().position(|name| name == member);
+        collector.enter_namespace()?;
         Ok(Self {
-            member: gateway.name.clone(),
-            member_index: member_index.context("gateway is not a member")?,
-            client: HttpClient::new(gateway),
+            member: member.to_owned(),
+            member_index: member_index.context("collector without a member")?,
+            collector_index,
             socket: UdpSocket::bind("0.0.0.0:0")?,
             flow_address: flow_address.to_socket_addrs()?.next().context("unknown flow_addr")?,
             used_address,
-            unused_ipv4_address: find_address(&gateway.unused_space, true)?,
-            unused_ipv6_address: find_address(&gateway.unused_space, false)?,
+            unused_ipv4_address: find_address(&collector.unused_space, true)?,
+            unused_ipv6_address: find_address(&collector.unused_space, false)?,
             ordinary_messages: encode_messages(&ordinary_records),
             records_per_second,
             sent_record_count: 0,
@@ -82,13 +89,16 @@ impl Sender {
         self.agent.recorder.sleep_until(epoch * epoch_ms);
         loop {
             let initial_record_count = self.sent_record_count;
-            let is_confirmed = self.send_decisive_records(epoch)?;
-            self.send_until((epoch + 1) * epoch_ms, &mut [])?;
+            let close_ms = (epoch + 1) * epoch_ms;
+            let mut messages = self.create_messages(epoch);
+            self.send_until(epoch * epoch_ms + SEND_MARGIN_MS, &mut [])?;
+            let is_complete = self.send_until(close_ms - SEND_MARGIN_MS, &mut messages)?;
+            self.send_until(close_ms, &mut [])?;
             self.agent.recorder.record_event(&Event::Traffic(Traffic {
                 member: self.member.clone(),
                 epoch,
                 record_count: self.sent_record_count - initial_record_count,
-                is_confirmed,
+                is_complete,
             }))?;
             if self.agent.stop_file.exists() {
                 return Ok(epoch);
@@ -97,51 +107,23 @@ impl Sender {
         }
     }
 
-    /// Sends the records that decide the result, between 10% and 50% of the epoch. Returns whether
-    /// the collector had counted them all by 90%.
-    fn send_decisive_records(&mut self, epoch: u64) -> Result<bool> {
-        let epoch_ms = self.agent.workload.epoch_ms;
-        let compute_time_ms = |percent: u64| epoch * epoch_ms + epoch_ms * percent / 100;
-        let mut messages = encode_messages(&self.create_records(epoch));
-        self.send_until(compute_time_ms(10), &mut [])?;
-        let initial_counters = self.fetch_counters(compute_time_ms(70));
-        let initial_record_count = self.sent_record_count;
-        self.send_until(compute_time_ms(50), &mut messages)?;
-        let Ok([received_count, drop_count]) = initial_counters else { return Ok(false) };
-        let expected_count = received_count + self.sent_record_count - initial_record_count;
-        for percent in [60, 70, 80] {
-            self.send_until(compute_time_ms(percent), &mut [])?;
-            if let Ok([count, new_drop_count]) = self.fetch_counters(compute_time_ms(90))
-                && count >= expected_count
-            {
-                let is_in_time = self.agent.recorder.get_time_ms() < compute_time_ms(90);
-                return Ok(is_in_time && new_drop_count == drop_count);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Fails at `deadline_ms`. A longer wait for a paused gateway would move records into a later
-    /// epoch, in which a scanner's probes of two epochs meet the flood rule.
-    fn fetch_counters(&self, deadline_ms: u64) -> Result<[u64; 2]> {
-        let timeout_ms = deadline_ms.saturating_sub(self.agent.recorder.get_time_ms());
-        self.client.fetch_metrics_within(COUNTER_NAMES, Duration::from_millis(timeout_ms.max(1)))
-    }
-
-    /// Spreads `messages` and ordinary records evenly over the time until `end_ms`.
-    fn send_until(&mut self, end_ms: u64, messages: &mut [Message]) -> Result<()> {
+    /// Spreads `messages` and ordinary records evenly over the time until `end_ms`. Returns false if
+    /// it omitted a message, which a stall of this thread could have moved into the next epoch.
+    fn send_until(&mut self, end_ms: u64, messages: &mut [Message]) -> Result<bool> {
         let agent = self.agent.clone();
         let start_ms = agent.recorder.get_time_ms();
         let tick_count = (end_ms.saturating_sub(start_ms) / TICK_MS).max(1);
-        let messages_per_tick = messages.len().div_ceil(tick_count as usize);
-        let mut messages = messages.iter_mut();
+        let deadline_ms = end_ms + SEND_MARGIN_MS - MAX_CLOCK_ERROR_MS;
+        let mut sent_count = 0;
         let mut ordinary_messages = std::mem::take(&mut self.ordinary_messages);
         let mut ordinary_index = self.sent_record_count as usize;
         for tick in 1..=tick_count {
-            messages
-                .by_ref()
-                .take(messages_per_tick)
-                .try_for_each(|message| self.send_message(message))?;
+            while sent_count < messages.len() * tick as usize / tick_count as usize
+                && agent.recorder.get_time_ms() < deadline_ms
+            {
+                self.send_message(&mut messages[sent_count])?;
+                sent_count += 1;
+            }
             let tick_end_ms = start_ms + tick * TICK_MS;
             let target_count = self.sent_record_count + self.records_per_second * TICK_MS / 1000;
             // A late tick omits its ordinary records, so that a stall causes no burst.
@@ -155,7 +137,7 @@ impl Sender {
         }
         self.ordinary_messages = ordinary_messages;
         agent.recorder.sleep_until(end_ms);
-        Ok(())
+        Ok(sent_count == messages.len())
     }
 
     fn send_message(&mut self, message: &mut Message) -> Result<()> {
@@ -164,6 +146,19 @@ impl Sender {
         self.socket.send_to(datagram, self.flow_address)?;
         self.sent_record_count += u64::from(message.record_count);
         Ok(())
+    }
+
+    /// Returns this collector's part of the member's records, in a random order. One source's records
+    /// reach several collectors, at any time of the epoch.
+    fn create_messages(&self, epoch: u64) -> Vec<Message> {
+        let mut random = StdRng::seed_from_u64(epoch << 8 | self.member_index as u64);
+        let mut records = self.create_records(epoch);
+        let collector_count = self.agent.workload.collector_count;
+        records.retain(|_| random.random_range(0..collector_count) == self.collector_index);
+        records.shuffle(&mut random);
+        let mut messages = encode_messages(&records);
+        messages.shuffle(&mut random);
+        messages
     }
 
     fn create_records(&self, epoch: u64) -> Vec<FlowRecord> {

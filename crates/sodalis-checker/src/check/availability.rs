@@ -1,6 +1,7 @@
 //! P8, the tolerance of one lost node in each group, and recovery.
 
 use super::run::Run;
+use super::unacknowledged::is_unacknowledged_loss;
 use super::{Promise, Report};
 use crate::history::Status;
 
@@ -21,6 +22,9 @@ pub fn check_tolerance(run: &Run, report: &mut Report) {
                 !entry.contributors.contains(member) && run.is_member_healthy(member, entry.epoch)
             })
             .collect();
+        if is_unacknowledged_loss(run, entry.epoch) {
+            continue;
+        }
         if entry.status == Status::Failed {
             let reason = entry.reason.clone().unwrap_or_default();
             report.add_violation(Promise::Tolerance, entry.epoch, format!("failed: {reason}"));
@@ -60,7 +64,7 @@ pub fn check_latency(run: &Run, report: &mut Report) {
 
 pub fn check_recovery(run: &Run, report: &mut Report) {
     let epoch_ms = run.workload.epoch_ms;
-    for fault in run.schedule.node_faults.iter().chain(&run.schedule.gateway_faults) {
+    for fault in run.schedule.list_faults() {
         if fault.healthy_ms.is_none() {
             let description =
                 format!("{} did not become healthy after {:?}", fault.process, fault.kind);

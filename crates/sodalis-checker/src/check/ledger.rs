@@ -34,11 +34,12 @@ pub fn check_entries(run: &Run, report: &mut Report) {
 
 fn check_form(entry: &Entry, report: &mut Report) {
     let Entry { epoch, status, .. } = *entry;
-    let contributor_count = entry.contributors.len();
+    let contributor_count =
+        entry.contributors.iter().filter(|member| entry.is_full_contributor(member)).count();
     if status != Status::Failed
         && (status == Status::Withheld) != (contributor_count < MIN_CONTRIBUTORS)
     {
-        let description = format!("{status:?} with {contributor_count} contributors");
+        let description = format!("{status:?} with {contributor_count} full contributors");
         report.add_violation(Promise::Withholding, epoch, description);
     }
     let is_empty = entry.sources.is_empty()

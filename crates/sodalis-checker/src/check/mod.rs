@@ -8,6 +8,7 @@ mod schedule;
 mod sources;
 mod submissions;
 mod summary;
+mod unacknowledged;
 
 use std::fmt;
 
@@ -20,11 +21,12 @@ use run::Run;
 pub enum Promise {
     /// P1: an acknowledged submission is counted once, or its epoch fails.
     Durability,
-    /// P2: a result lists exactly its contributors, and holds all that they reported.
+    /// P2: a result lists exactly its contributors, holds every vote of the full ones, and
+    /// marks only faulty ones as partial.
     Contributors,
-    /// P3: whatever is released had 3 reporters.
+    /// P3: whatever is released had 3 reporters in that epoch.
     Threshold,
-    /// P4: an epoch with fewer than 5 contributors is withheld.
+    /// P4: an epoch with fewer than 5 full contributors is withheld.
     Withholding,
     /// P5: an epoch has one result.
     Uniqueness,
@@ -54,7 +56,7 @@ pub struct Report {
     pub required_prefix_count: usize,
     /// Prefixes that some contributor reported, and that had to stay secret.
     pub forbidden_prefix_count: usize,
-    /// Prefixes for which both answers were right, because records may have been lost.
+    /// Prefixes for which both answers were right, because a reporter was partial.
     pub uncertain_prefix_count: usize,
     summary: String,
 }

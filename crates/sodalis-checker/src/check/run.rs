@@ -20,9 +20,8 @@ pub struct Run<'a> {
     pub observations: BTreeMap<&'a str, Vec<&'a Observation>>,
     /// By epoch and member, in the order of time.
     pub submissions: BTreeMap<(u64, &'a str), Vec<&'a Submission>>,
-    pub traffic: BTreeMap<(u64, &'a str), &'a Traffic>,
-    /// The epochs and members whose sketches missed the upload offset.
-    pub late_sketches: BTreeSet<(u64, &'a str)>,
+    /// By epoch and member, one for each collector.
+    pub traffic: BTreeMap<(u64, &'a str), Vec<&'a Traffic>>,
     /// By epoch and member, when the result first appeared on the stream.
     pub arrival_times_ms: BTreeMap<(u64, &'a str), u64>,
     /// The member and time of the first streamed result after each start of an agent.
@@ -48,7 +47,6 @@ impl<'a> Run<'a> {
             observations: BTreeMap::new(),
             submissions: BTreeMap::new(),
             traffic: BTreeMap::new(),
-            late_sketches: BTreeSet::new(),
             arrival_times_ms: BTreeMap::new(),
             stream_starts: BTreeSet::new(),
         };
@@ -79,10 +77,7 @@ impl<'a> Run<'a> {
                         .push(submission);
                 }
                 Event::Traffic(traffic) => {
-                    run.traffic.insert((traffic.epoch, &traffic.member), traffic);
-                }
-                Event::LateSketch { member, epoch } => {
-                    run.late_sketches.insert((*epoch, member));
+                    run.traffic.entry((traffic.epoch, &traffic.member)).or_default().push(traffic);
                 }
                 Event::End { member, last_epoch } => {
                     last_epochs.insert(member, *last_epoch);
@@ -128,16 +123,22 @@ impl<'a> Run<'a> {
         epoch * self.workload.epoch_ms..=first_arrival_ms.unwrap_or(u64::MAX)
     }
 
-    /// Whether the member's gateway had no fault during the epoch's lifetime.
+    /// Whether neither the gateway nor a collector of `member` had a fault during the epoch's lifetime.
     pub fn is_member_healthy(&self, member: &str, epoch: u64) -> bool {
-        self.schedule.list_gateway_faults(member, self.get_lifetime_ms(epoch)).next().is_none()
+        self.schedule.list_member_faults(member, self.get_lifetime_ms(epoch)).next().is_none()
     }
 
-    /// Whether the sketch of `member` for `epoch` must hold the workload's reports.
-    pub fn is_input_certain(&self, member: &str, epoch: u64) -> bool {
-        // The sketch is final at the upload offset.
-        let interval_ms = epoch * self.workload.epoch_ms..=self.get_upload_ms(epoch);
-        self.traffic.get(&(epoch, member)).is_some_and(|traffic| traffic.is_confirmed)
-            && self.schedule.list_gateway_faults(member, interval_ms).next().is_none()
+    /// Whether all records of `epoch` were sent to all collectors of `member`, running or not.
+    pub fn is_input_complete(&self, member: &str, epoch: u64) -> bool {
+        let traffic = self.traffic.get(&(epoch, member)).into_iter().flatten();
+        traffic.filter(|traffic| traffic.is_complete).count() == self.workload.collector_count
+    }
+
+    /// Whether the scan window of `member` must hold its records of `epoch`.
+    pub fn is_window_complete(&self, member: &String, epoch: u64) -> bool {
+        let variants = self.entries.get(&epoch);
+        self.is_input_complete(member, epoch)
+            && (self.is_member_healthy(member, epoch)
+                || variants.is_some_and(|variants| variants[0].1.is_full_contributor(member)))
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use crate::cluster::get_member_name;
 use crate::history::{Event, Fault, FaultKind};
 use crate::workload::Workload;
 
@@ -18,10 +19,11 @@ pub struct Outage {
 pub struct Schedule<'a> {
     pub node_faults: Vec<&'a Fault>,
     pub gateway_faults: Vec<&'a Fault>,
+    pub collector_faults: Vec<&'a Fault>,
     pub outages: Vec<Outage>,
 }
 
-fn get_end_ms(fault: &Fault) -> u64 {
+pub fn get_end_ms(fault: &Fault) -> u64 {
     fault.healthy_ms.unwrap_or(u64::MAX)
 }
 
@@ -31,8 +33,11 @@ impl<'a> Schedule<'a> {
             Event::Fault(fault) => Some(fault),
             _ => None,
         });
-        let (gateway_faults, node_faults): (Vec<_>, Vec<_>) =
-            faults.partition(|fault| workload.members.contains(&fault.process));
+        let (member_faults, node_faults): (Vec<_>, Vec<_>) = faults.partition(|fault| {
+            workload.members.iter().any(|member| member == get_member_name(&fault.process))
+        });
+        let (gateway_faults, collector_faults) =
+            member_faults.into_iter().partition(|fault| workload.members.contains(&fault.process));
         let mut outages: Vec<Outage> = Vec::new();
         let mut intervals = BTreeSet::new();
         for first in &node_faults {
@@ -59,7 +64,7 @@ impl<'a> Schedule<'a> {
                 _ => outages.push(Outage { start_ms, repair_ms, end_ms }),
             }
         }
-        Self { node_faults, gateway_faults, outages }
+        Self { node_faults, gateway_faults, collector_faults, outages }
     }
 
     /// Returns the gateway's faults that overlap `interval_ms`, without those that it must mask.
@@ -68,12 +73,25 @@ impl<'a> Schedule<'a> {
         member: &str,
         interval_ms: RangeInclusive<u64>,
     ) -> impl Iterator<Item = &&'a Fault> {
-        self.gateway_faults.iter().filter(move |fault| {
-            fault.process == member
+        self.list_member_faults(member, interval_ms).filter(move |fault| fault.process == member)
+    }
+
+    /// Like [`Self::list_gateway_faults`], with the faults of the member's separate collectors.
+    pub fn list_member_faults(
+        &self,
+        member: &str,
+        interval_ms: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = &&'a Fault> {
+        self.gateway_faults.iter().chain(&self.collector_faults).filter(move |fault| {
+            get_member_name(&fault.process) == member
                 && !matches!(fault.kind, FaultKind::ClockJump | FaultKind::GroupPartition)
                 && fault.start_ms <= *interval_ms.end()
                 && *interval_ms.start() <= get_end_ms(fault)
         })
+    }
+
+    pub fn list_faults(&self) -> Vec<&'a Fault> {
+        [&self.node_faults[..], &self.gateway_faults, &self.collector_faults].concat()
     }
 
     pub fn list_outages(&self, interval_ms: RangeInclusive<u64>) -> impl Iterator<Item = &Outage> {

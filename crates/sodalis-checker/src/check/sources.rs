@@ -15,7 +15,9 @@ const MIN_REPORTERS: usize = 3;
 /// The members that report a prefix, as bit sets.
 #[derive(Default)]
 struct Votes {
+    /// The full contributors that were sent its records. No fault excuses these votes.
     certain: u64,
+    /// Those, and the contributors that may lack some of its records.
     possible: u64,
     kind: &'static str,
 }
@@ -39,34 +41,25 @@ fn compute_votes(run: &Run, entry: &Entry) -> HashMap<IpNet, Votes> {
         let members = run.workload.members.iter().enumerate();
         members.filter(|(_, member)| predicate(member)).map(|(index, _)| 1 << index).sum()
     };
-    let select_certain = |epoch| select_members(&|member| run.is_input_certain(member, epoch));
-    let select_late =
-        |epoch| select_members(&|member| run.late_sketches.contains(&(epoch, member.as_str())));
+    let epoch = entry.epoch;
+    let possible = select_members(&|member| entry.contributors.contains(member));
+    let certain = select_members(&|member| {
+        entry.is_full_contributor(member) && run.is_input_complete(member, epoch)
+    });
+    let certain_before = select_members(&|member| run.is_window_complete(member, epoch - 1));
     let mut votes: HashMap<IpNet, Votes> = HashMap::new();
-    let mut epoch = entry.epoch;
-    let mut possible = select_members(&|member| entry.contributors.contains(member));
-    let mut certain = possible & select_certain(epoch) & !select_late(epoch);
-    while possible != 0 && epoch >= *run.epochs.start() {
-        let certain_before = select_certain(epoch - 1);
-        for sighting in run.workload.list_sightings(epoch) {
-            let member_bit = possible & 1 << sighting.member_index;
-            let Some(kind) = sighting.behavior.get_reported_kind().filter(|_| member_bit != 0)
-            else {
-                continue;
-            };
-            let window = if sighting.behavior.needs_previous_epoch() { certain_before } else { !0 };
-            for prefix in list_levels(sighting.address) {
-                let votes = votes.entry(prefix).or_default();
-                votes.possible |= member_bit;
-                votes.certain |= member_bit & certain & window;
-                votes.kind = kind;
-            }
+    for sighting in run.workload.list_sightings(epoch) {
+        let member_bit = possible & 1 << sighting.member_index;
+        let Some(kind) = sighting.behavior.get_reported_kind().filter(|_| member_bit != 0) else {
+            continue;
+        };
+        let window = if sighting.behavior.needs_previous_epoch() { certain_before } else { !0 };
+        for prefix in list_levels(sighting.address) {
+            let votes = votes.entry(prefix).or_default();
+            votes.possible |= member_bit;
+            votes.certain |= member_bit & certain & window;
+            votes.kind = kind;
         }
-        // A late gateway may repeat the preceding epoch's votes. That epoch's unconfirmed records
-        // may have arrived in this one, and its late votes must be in the next timely sketch.
-        possible &= select_late(epoch) | !certain_before | select_late(epoch - 1);
-        certain &= if epoch == entry.epoch { certain_before & select_late(epoch - 1) } else { 0 };
-        epoch -= 1;
     }
     votes
 }

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use super::gateway_disk::RecordHistory;
 use super::run::Run;
+use super::unacknowledged::is_unacknowledged_loss;
 use super::{Promise, Report};
-use crate::history::{Endpoint, FaultKind, Status, Submission};
+use crate::history::{Endpoint, Entry, FaultKind, Status, Submission};
 
 pub fn check_submissions(run: &Run, report: &mut Report) {
     for (&(epoch, member), answers) in &run.submissions {
@@ -72,8 +73,9 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
             if is_counted(submission) == Some(false) {
                 add_violation(Promise::Durability, "was acknowledged, but not counted");
             }
-            let reason = entry.and_then(|entry| entry.reason.as_ref());
-            if reason.is_some_and(|reason| reason == "lost_shares") && !may_lose_shares(run, epoch)
+            if entry.is_some_and(Entry::has_lost_shares)
+                && !may_lose_shares(run, epoch)
+                && !is_unacknowledged_loss(run, epoch)
             {
                 add_violation(
                     Promise::Durability,
@@ -153,6 +155,13 @@ pub fn check_contributors(run: &Run, report: &mut Report) {
                 entry.contributors
             );
             report.add_violation(Promise::Contributors, epoch, description);
+        }
+        for member in &entry.partial_contributors {
+            if !entry.contributors.contains(member) || run.is_member_healthy(member, epoch) {
+                let description =
+                    format!("{member} is partial, but is no contributor with a fault");
+                report.add_violation(Promise::Contributors, epoch, description);
+            }
         }
         for (member, id) in entry.contributors.iter().zip(&entry.submission_ids) {
             if !counted_ids.insert(id) {

@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 
 use super::availability::is_epoch_protected;
 use super::run::Run;
+use super::unacknowledged::is_unacknowledged_loss;
 use crate::history::Status;
 
 pub fn summarize_run(run: &Run) -> String {
     let mut lines = Vec::new();
-    for (role, faults) in
-        [("node", &run.schedule.node_faults), ("gateway", &run.schedule.gateway_faults)]
-    {
+    for (role, faults) in [
+        ("node", &run.schedule.node_faults),
+        ("gateway", &run.schedule.gateway_faults),
+        ("collector", &run.schedule.collector_faults),
+    ] {
         let mut recovery_times_ms: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for fault in faults {
             let duration_ms =
@@ -55,7 +58,7 @@ pub fn summarize_run(run: &Run) -> String {
         {
             healthy_count += 1;
             included_count += usize::from(entry.contributors.contains(member));
-            certain_count += usize::from(run.is_input_certain(member, epoch));
+            certain_count += usize::from(run.is_input_complete(member, epoch));
             let close_ms = run.get_close_ms(epoch);
             if let Some(&arrival_ms) = run.arrival_times_ms.get(&(epoch, member))
                 && run.schedule.list_gateway_faults(member, close_ms..=arrival_ms).next().is_none()
@@ -64,20 +67,38 @@ pub fn summarize_run(run: &Run) -> String {
             }
         }
     }
-    let record_count: u64 = run.traffic.values().map(|traffic| traffic.record_count).sum();
+    let record_count: u64 =
+        run.traffic.values().flatten().map(|traffic| traffic.record_count).sum();
     lines.push(format!("epochs {:?}: {status_counts:?}", run.epochs));
-    lines.push(format!("late sketches: {}", run.late_sketches.len()));
+    let excused_epochs = run.epochs.clone().filter(|&epoch| is_unacknowledged_loss(run, epoch));
+    lines.push(format!("epochs that lost unacknowledged shares: {}", excused_epochs.count()));
+    lines.push(describe_faulty_members(run));
     lines.push(format!("records sent: {record_count}"));
     lines.push(format!(
-        "healthy members outside group outages: {healthy_count} member-epochs, {included_count} included, {certain_count} with confirmed input"
+        "healthy members outside group outages: {healthy_count} member-epochs, {included_count} included, {certain_count} with complete input"
     ));
     lines.push(format!("their close to result: {}", describe_durations(latencies_ms)));
     lines.join("\n") + "\n"
 }
 
+fn describe_faulty_members(run: &Run) -> String {
+    let (mut full_count, mut partial_count, mut absent_count) = (0, 0, 0);
+    for entry in run.list_entries().filter(|entry| entry.status == Status::Published) {
+        let members = run.workload.members.iter();
+        for member in members.filter(|member| !run.is_member_healthy(member, entry.epoch)) {
+            full_count += usize::from(entry.is_full_contributor(member));
+            partial_count += usize::from(entry.partial_contributors.contains(member));
+            absent_count += usize::from(!entry.contributors.contains(member));
+        }
+    }
+    format!(
+        "faulty members in published epochs: {full_count} full, {partial_count} partial, {absent_count} absent"
+    )
+}
+
 /// Counts overlapping faults once. A power loss of all machines is one set, but a fault of each process.
 fn count_fault_sets(run: &Run) -> usize {
-    let mut faults = [&run.schedule.node_faults[..], &run.schedule.gateway_faults].concat();
+    let mut faults = run.schedule.list_faults();
     faults.sort_by_key(|fault| fault.start_ms);
     let (mut set_count, mut end_ms) = (0, 0);
     for fault in faults {

@@ -19,7 +19,8 @@ use crate::history::{FaultKind, Recorder};
 
 const BRIDGE_NAMESPACE: &str = "bridge";
 /// The rate of a machine in the reference cluster, in each direction.
-const LINK_SHAPER: &str = "root tbf rate 700mbit burst 256kb latency 50ms";
+const LINK_RATE: &str = "700mbit";
+const SLOW_LINK_RATES: [&str; 3] = ["2mbit", "10mbit", "100mbit"];
 const GROUP_SUBNET_COUNT: u8 = 3;
 const DISK_BYTES: i64 = 1 << 30;
 /// How often a full disk is filled again, because the process deletes files.
@@ -37,7 +38,7 @@ pub struct Machine {
     pub random: StdRng,
 }
 
-/// Subnets 0 to 2 hold the groups, and subnet 3 the gateways.
+/// Subnets 0 to 2 hold the groups, subnet 3 the gateways, and subnet 4 the separate collectors.
 pub fn get_address(subnet_index: u8, host_number: u8) -> Ipv4Addr {
     Ipv4Addr::new(192, 168, subnet_index, host_number)
 }
@@ -55,17 +56,15 @@ impl Machine {
     pub fn create_devices(&self) -> Result<()> {
         let Self { name, address, .. } = self;
         run_command(Command::new("ip").args(["netns", "add", name]))?;
-        for command_line in [
-            format!("ip link add name {name} up master br0 type veth peer eth0 netns {name}"),
-            format!("tc qdisc add dev {name} {LINK_SHAPER}"),
-        ] {
-            run_in_namespace(BRIDGE_NAMESPACE, &command_line)?;
-        }
+        run_in_namespace(
+            BRIDGE_NAMESPACE,
+            &format!("ip link add name {name} up master br0 type veth peer eth0 netns {name}"),
+        )?;
+        self.set_link_rate(LINK_RATE)?;
         for command_line in [
             "ip link set lo up",
             "ip link set eth0 up",
             &format!("ip address add {address}/16 dev eth0"),
-            &format!("tc qdisc add dev eth0 {LINK_SHAPER}"),
             "sysctl net.ipv4.tcp_slow_start_after_idle=0",
         ] {
             run_in_namespace(name, command_line)?;
@@ -77,8 +76,12 @@ impl Machine {
     }
 
     /// Returns the variables with which libfaketime shifts only the wall clock.
-    pub fn get_environment(&self) -> [(&'static str, String); 5] {
-        [
+    /// A collector gets none, because the kernel's timestamps of its datagrams would not be shifted.
+    pub fn get_environment(&self) -> Vec<(&'static str, String)> {
+        if !self.is_node() {
+            return Vec::new();
+        }
+        vec![
             ("LD_PRELOAD", CLOCK_LIBRARY.into()),
             ("FAKETIME_TIMESTAMP_FILE", self.get_state_path("clock")),
             ("FAKETIME_NO_CACHE", "1".into()),
@@ -105,6 +108,13 @@ impl Machine {
                 recorder.sleep_until(repair_ms);
                 self.set_clock_offset(0)?;
                 Ok(format!("{offset_seconds} s"))
+            }
+            FaultKind::SlowLink => {
+                let rate = SLOW_LINK_RATES[self.random.random_range(0..SLOW_LINK_RATES.len())];
+                self.set_link_rate(rate)?;
+                recorder.sleep_until(repair_ms);
+                self.set_link_rate(LINK_RATE)?;
+                Ok(rate.into())
             }
             _ => {
                 let filters = self.choose_filters(kind)?;
@@ -146,9 +156,8 @@ impl Machine {
         let subnet = format!("{}/24", get_address(subnet_index, 0));
         // A third of a node's faults affect only the links to one group, which may be its own. A
         // gateway must mask such a fault, and the other kinds would excuse its absence.
-        let is_node = self.address.octets()[2] < GROUP_SUBNET_COUNT;
         let is_partial =
-            kind == FaultKind::GroupPartition || (is_node && self.random.random_ratio(1, 3));
+            kind == FaultKind::GroupPartition || (self.is_node() && self.random.random_ratio(1, 3));
         let mut filters = self.create_filters(is_partial.then_some(&subnet));
         match kind {
             FaultKind::Partition | FaultKind::GroupPartition => {}
@@ -177,6 +186,15 @@ impl Machine {
         let chain = format!("chain faults {{ type filter hook forward priority 0; {rules}}}");
         let command_line = format!("nft table bridge {} {{ {chain}; }}", self.name);
         run_in_namespace(BRIDGE_NAMESPACE, &command_line)
+    }
+
+    fn set_link_rate(&self, rate: &str) -> Result<()> {
+        let shaper = format!("root tbf rate {rate} burst 256kb latency 50ms");
+        run_in_namespace(
+            BRIDGE_NAMESPACE,
+            &format!("tc qdisc replace dev {} {shaper}", self.name),
+        )?;
+        run_in_namespace(&self.name, &format!("tc qdisc replace dev eth0 {shaper}"))
     }
 
     fn set_clock_offset(&self, offset_seconds: i32) -> Result<()> {
@@ -211,6 +229,10 @@ impl Machine {
     fn mount_disk(&self) -> Result<()> {
         let arguments = ["-o", "loop,discard,noauto_da_alloc", &self.get_state_path("image")];
         run_command(Command::new("mount").args(arguments).arg(&self.disk_directory))
+    }
+
+    fn is_node(&self) -> bool {
+        self.address.octets()[2] < GROUP_SUBNET_COUNT
     }
 
     fn get_state_path(&self, extension: &str) -> String {

@@ -9,15 +9,18 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use super::rounds::{Driver, PROCESS_FAULTS, PlannedFault, create_faults};
 use crate::history::FaultKind;
 
-const MACHINE_FAULTS: [FaultKind; 7] = [
+pub const MACHINE_FAULTS: [FaultKind; 8] = [
     FaultKind::FullDisk,
     FaultKind::PowerLoss,
     FaultKind::Replacement,
-    FaultKind::ClockJump,
+    FaultKind::Starvation,
+    FaultKind::SlowLink,
     FaultKind::Partition,
     FaultKind::OneWayPartition,
     FaultKind::PacketLoss,
 ];
+const NODE_FAULTS: [FaultKind; 3] =
+    [FaultKind::LeaderKill, FaultKind::LeaderKill, FaultKind::ClockJump];
 /// Five of 40 are more than a tenth, and so extend the seal deadline.
 const GATEWAY_COUNTS: [usize; 6] = [1, 1, 2, 2, 3, 5];
 
@@ -30,7 +33,7 @@ impl Driver {
     ) -> BTreeMap<usize, PlannedFault> {
         let mut faults = BTreeMap::new();
         for nodes in groups {
-            let kind = self.choose_kind(FaultKind::LeaderKill);
+            let kind = self.choose_kind(&NODE_FAULTS);
             let mut node = nodes.choose(&mut self.random);
             if self.random.random_ratio(1, 3) || kind == FaultKind::LeaderKill {
                 node = nodes.iter().find(|&&index| self.processes[index].is_leader());
@@ -47,7 +50,7 @@ impl Driver {
     ) -> BTreeMap<usize, PlannedFault> {
         let count = *GATEWAY_COUNTS.choose(&mut self.random).expect("the array is not empty");
         let kinds: Vec<_> =
-            (0..count).map(|_| self.choose_kind(FaultKind::GroupPartition)).collect();
+            (0..count).map(|_| self.choose_kind(&[FaultKind::GroupPartition; 2])).collect();
         let gateways = gateways.into_iter().choose_multiple(&mut self.random, count);
         create_faults(gateways, &kinds, interval_ms)
     }
@@ -65,9 +68,9 @@ impl Driver {
         faults
     }
 
-    /// `role_kind` applies to only nodes or only gateways, and has twice the weight of the others.
-    fn choose_kind(&mut self, role_kind: FaultKind) -> FaultKind {
-        let kinds = [&PROCESS_FAULTS[..], &MACHINE_FAULTS, &[role_kind; 2]].concat();
+    /// `role_kinds` apply to only nodes or only gateways.
+    fn choose_kind(&mut self, role_kinds: &[FaultKind]) -> FaultKind {
+        let kinds = [&PROCESS_FAULTS[..], &MACHINE_FAULTS, role_kinds].concat();
         kinds[self.random.random_range(0..kinds.len())]
     }
 }

@@ -1,8 +1,10 @@
 //! Runs a local cluster, an agent and a seeded sequence of faults.
 
+pub mod host;
 mod machine;
 mod machine_rounds;
 pub mod namespaces;
+mod plan;
 pub mod power_loss;
 mod process;
 mod rounds;
@@ -29,7 +31,8 @@ use rounds::Driver;
 pub use rounds::Round;
 
 const NAMESPACE_ROUNDS: &str = "node-machines,all-machines,node-machines,all-machines,leaders,\
-    all-machines,node-machines,all-machines,majority,node-machines,all-machines,node-machines,\
+    members,members,all-machines,node-machines,all-machines,majority,members,members,\
+    node-machines,all-machines,node-machines,\
     all-machines,site,node-machines,all-machines,power-loss,node-machines,all-machines,blackout";
 
 #[derive(clap::Args)]
@@ -46,7 +49,7 @@ pub struct RunOptions {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "leaders,nodes,gateway,leaders,nodes,gateway,most-gateways,majority",
+        default_value = "leaders,nodes,members,gateway,members,leaders,nodes,members,most-gateways,majority",
         default_value_if("namespaces", "true", NAMESPACE_ROUNDS)
     )]
     pub rounds: Vec<Round>,
@@ -55,9 +58,9 @@ pub struct RunOptions {
     /// The longest time from a fault to its repair; six times as long in a `majority` round, and sometimes an epoch longer on emulated machines
     #[arg(long, default_value_t = 6000)]
     pub max_downtime_ms: u64,
-    /// Three in four faults start between 450 ms and this time after a close; 2200 with `--namespaces`
-    #[arg(long, default_value_t = 1200, default_value_if("namespaces", "true", "2200"))]
-    #[arg(value_parser = clap::value_parser!(u64).range(451..))]
+    /// Three in four faults start between 100 ms and this time after a close
+    #[arg(long, default_value_t = 1200)]
+    #[arg(value_parser = clap::value_parser!(u64).range(101..))]
     pub max_offset_ms: u64,
     /// Give each process its own network namespace, disk and clock, and use the rounds for those by default. Needs root
     #[arg(long)]
@@ -107,6 +110,7 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
         max_downtime_ms: options.max_downtime_ms,
         max_offset_ms: options.max_offset_ms,
         node_fault_count: 0,
+        has_machines: options.namespaces,
     };
     let stop_file = options.dir.join("stop");
     let start_ms = recorder.get_time_ms() + cluster.epoch_ms;
@@ -125,22 +129,27 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
         File::create(&stop_file)?;
         result.and(agent.join().expect("agent panicked"))
     })?;
-    driver.processes.iter_mut().try_for_each(ManagedProcess::ensure_running)?;
+    driver.processes.iter().try_for_each(ManagedProcess::ensure_running)?;
+    verify_ledgers(&options.sodalis, &cluster, &cluster_directory)?;
+    load_events(&history_path)
+}
 
-    let ledger_path = options.dir.join("ledger.jsonl");
+/// Runs `sodalis verify` on the whole ledger of each gateway on this machine.
+fn verify_ledgers(binary: &Path, cluster: &Cluster, directory: &Path) -> Result<()> {
+    let ledger_path = directory.join("ledger.jsonl");
     for gateway in cluster.list_gateways() {
         let mut ledger = HttpClient::new(gateway).open_stream("/v1/epochs?after=0", 0)?;
         std::io::copy(&mut ledger, &mut File::create(&ledger_path)?)?;
-        let mut command = Command::new(&options.sodalis);
+        let mut command = Command::new(binary);
         command
             .arg("verify")
             .arg(&ledger_path)
             .arg("--consortium")
-            .arg(cluster_directory.join("consortium.toml"));
+            .arg(directory.join("consortium.toml"));
         let output = command.output()?;
         ensure!(output.status.success(), "the ledger of {} is invalid: {output:?}", gateway.name);
     }
-    load_events(&history_path)
+    Ok(())
 }
 
 /// Returns the running `cluster up` and its processes.

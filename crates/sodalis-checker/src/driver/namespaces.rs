@@ -16,13 +16,15 @@ use super::machine::{
     CLOCK_LIBRARY, Machine, create_bridge, get_address, get_namespace_path, run_command,
 };
 use super::process::ManagedProcess;
-use crate::cluster::Process;
+use crate::cluster::{Assignment, Process, get_member_name, load_assignments};
 
 const ISOLATION_VARIABLE: &str = "SODALIS_CHECKER_IS_ISOLATED";
 /// Each group's name, node count and voter count.
 const GROUP_SIZES: [(&str, u8, u8); 3] = [("a", 5, 3), ("b", 3, 3), ("c", 5, 5)];
 const MAX_NODE_COUNT: u8 = 5;
-const GATEWAY_SUBNET_INDEX: u8 = 3;
+/// The roles of a member's processes, and their subnets.
+const MEMBER_SUBNETS: [(&str, u8); 2] = [("gateway", 3), ("collector", 4)];
+const MAX_HOST_NUMBER: u8 = 254;
 
 /// Whether [`rerun_isolated`] started this process.
 pub fn is_isolated() -> bool {
@@ -55,14 +57,19 @@ pub fn start_cluster(options: &RunOptions, directory: &Path) -> Result<Vec<Manag
     create_cluster_files(options, directory)?;
 
     let mut random = StdRng::seed_from_u64(options.traffic.seed);
-    let mut processes = Vec::new();
+    let mut processes: Vec<ManagedProcess> = Vec::new();
     let mut start_machine = |role: &str, name: String, address, config: Table| -> Result<()> {
         let process_directory = directory.join(format!("{role}s/{name}"));
         let disk_directory = process_directory.join("disk");
         let machine =
             Machine { name, address, disk_directory, random: StdRng::from_rng(&mut random) };
         machine.create_devices()?;
-        let process = configure_process(&options.sodalis, role, &machine, config)?;
+        let mut process = configure_process(&options.sodalis, role, &machine, config)?;
+        let member = get_member_name(&machine.name);
+        if let Some(gateway) = processes.iter().find(|managed| managed.process.name == member) {
+            process.address_space.clone_from(&gateway.process.address_space);
+            process.unused_space.clone_from(&gateway.process.unused_space);
+        }
         let mut managed = ManagedProcess::new(process, process_directory, Some(machine), None);
         managed.start_process()?;
         processes.push(managed);
@@ -83,10 +90,14 @@ pub fn start_cluster(options: &RunOptions, directory: &Path) -> Result<Vec<Manag
             start_machine("aggregator", format!("{group}{number}"), address, config)?;
         }
     }
-    for number in 1..=u8::try_from(fs::read_dir(directory.join("gateways"))?.count())? {
-        let name = format!("m{number:02}");
-        let config = load_config(&directory.join("gateways").join(&name))?;
-        start_machine("gateway", name, get_address(GATEWAY_SUBNET_INDEX, number), config)?;
+    // `cluster init` has assigned the hosts in this order.
+    let assignments = load_assignments(directory)?;
+    for (role, subnet_index) in MEMBER_SUBNETS {
+        let selected = assignments.iter().filter(|assignment| assignment.role == role);
+        for (number, Assignment { name, .. }) in (1..=MAX_HOST_NUMBER).zip(selected) {
+            let config = load_config(&directory.join(format!("{role}s/{name}")))?;
+            start_machine(role, name.clone(), get_address(subnet_index, number), config)?;
+        }
     }
 
     for managed in &processes {
@@ -100,11 +111,10 @@ pub fn start_cluster(options: &RunOptions, directory: &Path) -> Result<Vec<Manag
 /// `cluster init` gives all groups the same size, so the extra nodes are never started.
 fn create_cluster_files(options: &RunOptions, directory: &Path) -> Result<()> {
     let list_hosts = |subnet_index| -> Value {
-        let addresses = (1..=MAX_NODE_COUNT).map(|number| get_address(subnet_index, number));
+        let addresses = (1..=MAX_HOST_NUMBER).map(|number| get_address(subnet_index, number));
         addresses.map(|address| address.to_string()).collect::<Vec<_>>().into()
     };
-    // No configuration contains a gateway's address, so that list need not be complete.
-    let names = GROUP_SIZES.map(|(group, ..)| group).into_iter().chain(["gateways"]);
+    let names = GROUP_SIZES.map(|(group, ..)| group).into_iter().chain(["gateways", "collectors"]);
     let hosts: Table = names.map(String::from).zip((0..).map(list_hosts)).collect();
     let hosts_path = options.dir.join("hosts.toml");
     fs::write(&hosts_path, hosts.to_string())?;

@@ -7,9 +7,9 @@ use std::process::{Child, Command};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use nix::unistd::{Pid, syncfs};
 use rand::Rng;
 
 use super::machine::{Machine, run_command};
@@ -21,6 +21,9 @@ use crate::http::HttpClient;
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// The first damages every page. The second spares most headers, so that a file still opens.
 const CORRUPTION_STRIDES: [usize; 2] = [1000, 50_021];
+const STARVATION_SLICE_MS: u64 = 5;
+/// The stops between two slices, which leave a tenth or a fortieth of the time.
+const STARVATION_STOPS_MS: [u64; 2] = [45, 195];
 
 /// Kills the child when dropped.
 pub struct ChildGuard(pub Child);
@@ -101,13 +104,9 @@ impl ManagedProcess {
         wait_until(|| self.client.fetch_text("/healthz").is_ok())
     }
 
-    /// Fails if the process on an emulated machine has crashed, which the next restart would hide.
-    pub fn ensure_running(&mut self) -> Result<()> {
-        if let (Some(_), Some(child)) = (&self.machine, &mut self.child)
-            && let Some(status) = child.0.try_wait()?
-        {
-            bail!("{} exited by itself with {status}", self.process.name);
-        }
+    /// Fails if the process has crashed, which the next restart would hide.
+    pub fn ensure_running(&self) -> Result<()> {
+        ensure!(!self.has_exited(), "{} exited by itself", self.process.name);
         Ok(())
     }
 
@@ -122,14 +121,12 @@ impl ManagedProcess {
         repair_ms: u64,
         recorder: &Recorder,
     ) -> Result<()> {
-        use FaultKind::{
-            CorruptDisk, EmptyDisk, Kill, LeaderKill, OldDisk, Pause, PowerLoss, Replacement,
-        };
-        let is_process_stopped = matches!(
-            kind,
-            Pause | Kill | LeaderKill | OldDisk | EmptyDisk | CorruptDisk | PowerLoss | Replacement
-        );
-        if !is_process_stopped && let Some(machine) = &mut self.machine {
+        if kind == FaultKind::Starvation {
+            return self.starve_process(repair_ms, recorder);
+        }
+        if !kind.stops_process()
+            && let Some(machine) = &mut self.machine
+        {
             let start_ms = recorder.get_time_ms();
             let parameters = machine.apply_fault(kind, repair_ms, recorder)?;
             writeln!(self.open_log()?, "sodalis-checker: end of {kind:?}: {parameters}")?;
@@ -138,6 +135,19 @@ impl ManagedProcess {
         self.start_fault(kind, recorder)?;
         recorder.sleep_until(repair_ms);
         self.repair_fault(recorder)
+    }
+
+    /// Lets the process run only for `STARVATION_SLICE_MS` at a time, until `repair_ms`.
+    fn starve_process(&self, repair_ms: u64, recorder: &Recorder) -> Result<()> {
+        let start_ms = recorder.get_time_ms();
+        let stop_ms = STARVATION_STOPS_MS[repair_ms as usize % STARVATION_STOPS_MS.len()];
+        while recorder.get_time_ms() < repair_ms {
+            self.send_signal(Signal::SIGSTOP)?;
+            thread::sleep(Duration::from_millis(stop_ms));
+            self.send_signal(Signal::SIGCONT)?;
+            thread::sleep(Duration::from_millis(STARVATION_SLICE_MS));
+        }
+        self.record_recovery(FaultKind::Starvation, start_ms, recorder)
     }
 
     /// Pauses the process, or ends it and damages its disk, until `repair_fault` is called.
@@ -151,10 +161,12 @@ impl ManagedProcess {
                 kill(Pid::from_raw(self.process.pid), Signal::SIGSTOP)?;
                 machine.cut_power(kind == FaultKind::Replacement, self.child.take())
             }
+            (FaultKind::Restart, _) => self.end_process(Signal::SIGTERM),
             _ => {
-                self.kill_process()?;
+                self.end_process(Signal::SIGKILL)?;
                 self.damage_disk(kind)?;
-                if self.machine.is_some() && matches!(kind, FaultKind::Kill | FaultKind::LeaderKill)
+                if self.sync_recorder.is_none()
+                    && matches!(kind, FaultKind::Kill | FaultKind::LeaderKill)
                 {
                     self.save_old_disk(recorder)?;
                 }
@@ -178,7 +190,12 @@ impl ManagedProcess {
     }
 
     /// Waits until the process is healthy after the repair that has just ended.
-    fn record_recovery(&self, kind: FaultKind, start_ms: u64, recorder: &Recorder) -> Result<()> {
+    pub fn record_recovery(
+        &self,
+        kind: FaultKind,
+        start_ms: u64,
+        recorder: &Recorder,
+    ) -> Result<()> {
         let repair_ms = recorder.get_time_ms();
         let healthy_ms = self.wait_until_healthy().then(|| recorder.get_time_ms());
         let process = self.process.name.clone();
@@ -210,16 +227,16 @@ impl ManagedProcess {
         Ok(kill(Pid::from_raw(self.process.pid), signal)?)
     }
 
-    fn kill_process(&mut self) -> Result<()> {
-        if self.child.take().is_none() {
-            self.send_signal(Signal::SIGKILL)?;
-            // A zombie keeps its main thread's entry.
-            let task_directory = format!("/proc/{}/task", self.process.pid);
-            let has_exited =
-                wait_until(|| fs::read_dir(&task_directory).map_or(0, Iterator::count) <= 1);
-            ensure!(has_exited, "{} survived SIGKILL", self.process.name);
-        }
+    pub fn end_process(&mut self, signal: Signal) -> Result<()> {
+        self.send_signal(signal)?;
+        ensure!(wait_until(|| self.has_exited()), "{} survived {signal}", self.process.name);
+        self.child = None;
         Ok(())
+    }
+
+    fn has_exited(&self) -> bool {
+        // A zombie keeps its main thread's entry.
+        fs::read_dir(format!("/proc/{}/task", self.process.pid)).map_or(0, Iterator::count) <= 1
     }
 
     pub fn start_process(&mut self) -> Result<()> {
@@ -257,7 +274,7 @@ impl ManagedProcess {
             return machine.sync_disk();
         }
         let Some(recorder) = self.sync_recorder.as_ref().filter(|_| data_directory.exists()) else {
-            return Ok(());
+            return Ok(syncfs(File::open(&self.directory)?)?);
         };
         visit_files(data_directory, &|path| match kind {
             FaultKind::PowerLoss => recorder.restore_contents(path),

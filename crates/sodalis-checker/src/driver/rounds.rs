@@ -10,17 +10,25 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 
+use super::machine_rounds::MACHINE_FAULTS;
+use super::plan::{MAX_LEAD_MS, choose_interval_near_close};
 use super::process::ManagedProcess;
 use crate::history::{FaultKind, Recorder};
 
 pub const GROUPS: [&str; 3] = ["a", "b", "c"];
-pub const PROCESS_FAULTS: [FaultKind; 5] = [
+pub const PROCESS_FAULTS: [FaultKind; 6] = [
     FaultKind::Kill,
     FaultKind::OldDisk,
     FaultKind::Pause,
     FaultKind::EmptyDisk,
     FaultKind::CorruptDisk,
+    FaultKind::Restart,
 ];
+/// Added to the choices for gateways and collectors: a process that keeps its state but misses the
+/// close is the one that can move a vote.
+pub const DELAY_FAULTS: [FaultKind; 4] =
+    [FaultKind::Pause, FaultKind::Pause, FaultKind::Pause, FaultKind::Starvation];
+const MEMBER_FAULT_COUNT: usize = 2;
 
 /// Faults that overlap. The next round starts when all processes are healthy.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -31,12 +39,16 @@ pub enum Round {
     Nodes,
     /// The same, for one gateway
     Gateway,
+    /// The same or starvation, around the close, for two gateways or separate collectors. With
+    /// `--namespaces`, also any fault of their machines
+    Members,
+    /// Pauses two gateways across the close, so that they take the late slot
+    LateSlot,
     /// Kills all but four gateways for two epochs
     MostGateways,
     /// Kills or pauses all but one node of a group
     Majority,
-    /// Pauses all but five gateways from before their upload until after the seal, and stalls the
-    /// sync of the result until they have an answer
+    /// Has one gateway upload after the seal, and stalls the sync of the result until it has an answer
     Stragglers,
     /// Cuts the power of all nodes, between the receipts and the seal
     PowerLoss,
@@ -74,6 +86,7 @@ pub struct Driver {
     pub max_downtime_ms: u64,
     pub max_offset_ms: u64,
     pub node_fault_count: usize,
+    pub has_machines: bool,
 }
 
 impl Driver {
@@ -101,6 +114,12 @@ impl Driver {
                 let gateway = gateways.into_iter().choose_multiple(&mut self.random, 1);
                 let kind = PROCESS_FAULTS.into_iter().choose_multiple(&mut self.random, 1);
                 create_faults(gateway, &kind, interval_ms)
+            }
+            Round::Members => self.plan_members(),
+            Round::LateSlot => {
+                let close_ms = close_ms + self.epoch_ms;
+                let gateways = gateways.into_iter().take(MEMBER_FAULT_COUNT);
+                create_faults(gateways, &[FaultKind::Pause], close_ms - 50..close_ms + 450)
             }
             Round::MostGateways => {
                 let interval_ms = self.choose_interval(round, close_ms);
@@ -168,10 +187,25 @@ impl Driver {
         })
     }
 
+    fn plan_members(&mut self) -> BTreeMap<usize, PlannedFault> {
+        let close_ms = (self.recorder.get_time_ms() + MAX_LEAD_MS).next_multiple_of(self.epoch_ms);
+        let machine_faults: &[_] = if self.has_machines { &MACHINE_FAULTS } else { &[] };
+        let kinds = [&PROCESS_FAULTS[..], &DELAY_FAULTS, machine_faults].concat();
+        let indices = (0..self.processes.len())
+            .filter(|&index| self.processes[index].process.group.is_none())
+            .choose_multiple(&mut self.random, MEMBER_FAULT_COUNT);
+        let plan_fault = |index| {
+            let kind = kinds[self.random.random_range(0..kinds.len())];
+            let interval_ms = choose_interval_near_close(&mut self.random, close_ms, self.epoch_ms);
+            (index, PlannedFault { kind, interval_ms })
+        };
+        indices.into_iter().map(plan_fault).collect()
+    }
+
     /// Most faults hit the upload, the seal, the evaluation or the vote, which follow the close.
     fn choose_interval(&mut self, round: Round, close_ms: u64) -> Range<u64> {
         let offset_range_ms =
-            if self.random.random_ratio(3, 4) { 450..self.max_offset_ms } else { 0..self.epoch_ms };
+            if self.random.random_ratio(3, 4) { 100..self.max_offset_ms } else { 0..self.epoch_ms };
         let start_ms = close_ms + self.random.random_range(offset_range_ms);
         let downtime_ms = match round {
             Round::MostGateways => 2 * self.epoch_ms,

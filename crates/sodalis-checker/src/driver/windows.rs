@@ -3,7 +3,10 @@
 //! Each holds its window open, and waits for observable state before every step. A step whose
 //! condition is not met records a `MissedWindow` event, and the round still repairs its faults.
 
+use std::fs;
+
 use anyhow::{Context, Result};
+use nix::sys::signal::Signal;
 use serde_json::Value;
 
 use super::process::{wait_until, wait_until_deadline};
@@ -13,8 +16,9 @@ use crate::cluster::UPLOAD_OFFSET_MS;
 use crate::history::{Event, FaultKind};
 use crate::http::HttpClient;
 
-/// With fewer contributors, an epoch is withheld without an evaluation.
-const MIN_CONTRIBUTOR_COUNT: usize = 5;
+/// Appended to a gateway's configuration. The offset exceeds the default seal deadline.
+const LATE_UPLOAD_SETTINGS: &str =
+    "\n[submission]\nupload_offset_ms = 4500\nallow_late_upload = true\n";
 /// How long before the close the processes that must miss the uploads are stopped.
 const STOP_LEAD_MS: u64 = 500;
 /// The default vote deadline of 20 s after the close, less 3 s for the vote.
@@ -25,30 +29,40 @@ const OUTAGE_DURATION_MS: u64 = 1000;
 const ELECTION_INTERVAL_MS: u64 = 4000;
 
 impl Driver {
-    /// Has gateways upload after all three seals of an epoch and before its finalization. A group
+    /// Has a gateway upload after all three seals of an epoch and before its finalization. A group
     /// votes only once the result is durable, so a stall of that sync keeps the epoch open.
     pub(super) fn run_stragglers(&mut self) -> Result<()> {
-        let stragglers: Vec<_> =
-            self.list_indices(None).into_iter().skip(MIN_CONTRIBUTOR_COUNT).collect();
-        let epoch = self.wait_for_target_epoch()?;
-        self.require_condition(epoch, !stragglers.is_empty(), "there are at most 5 members")?;
+        let straggler = self.list_indices(None)[0];
+        // The restarted gateway needs an epoch to learn the consortium's time.
+        let epoch = self.wait_for_target_epoch()? + 2;
         let sync_recorder =
             self.processes[0].sync_recorder.as_ref().context("no --sync-recorder")?;
         let stall = SyncStall::block_syncs(sync_recorder, &format!("ledger/bodies-v1/{epoch}-"))?;
-        self.start_faults_before_close(epoch, &stragglers, FaultKind::Pause)?;
+        let process = &mut self.processes[straggler];
+        let config_path = process.process.data_dir.with_file_name("config.toml");
+        let config = fs::read_to_string(&config_path)?;
+        process.start_fault(FaultKind::Restart, &self.recorder)?;
+        fs::write(&config_path, config.clone() + LATE_UPLOAD_SETTINGS)?;
+        process.start_process()?;
 
         // A result implies equal manifests, and a manifest needs all three seals.
         let deadline_ms = self.get_close_ms(epoch) + MAX_EPOCH_DELAY_MS;
         let is_sealed =
             wait_until_deadline(&self.recorder, deadline_ms, || stall.has_blocked_process());
         self.require_condition(epoch, is_sealed, "no node began to sync the result")?;
-        self.repair_faults(&stragglers)?;
+        let is_early =
+            self.have_state(&[straggler], epoch, &["pending", "acknowledged", "refused"]);
+        self.require_condition(epoch, !is_early, "the straggler uploaded before the result")?;
         let is_answered = wait_until_deadline(&self.recorder, deadline_ms, || {
-            self.have_state(&stragglers, epoch, &["acknowledged", "refused"])
+            self.have_state(&[straggler], epoch, &["acknowledged", "refused"])
         });
-        self.require_condition(epoch, is_answered, "a straggler has no verdict on its upload")?;
+        self.require_condition(epoch, is_answered, "the straggler has no verdict on its upload")?;
         let is_open = self.is_epoch_open(epoch);
-        self.require_condition(epoch, is_open, "the epoch became final during the sync stall")
+        self.require_condition(epoch, is_open, "the epoch became final during the sync stall")?;
+        drop(stall);
+        fs::write(config_path, config)?;
+        self.processes[straggler].end_process(Signal::SIGTERM)?;
+        self.repair_faults(&[straggler])
     }
 
     /// Cuts the power of all nodes while acknowledged submissions wait for the seal.
@@ -59,10 +73,12 @@ impl Driver {
         self.wait_for_receipts(epoch, &absent_gateways)?;
         self.start_faults(&nodes, FaultKind::PowerLoss)?;
         self.recorder.sleep_until(self.recorder.get_time_ms() + OUTAGE_DURATION_MS);
-        self.repair_faults(&[nodes, absent_gateways].concat())?;
+        self.repair_faults(&nodes)?;
         // A node that is still down at the result excuses lost shares.
         let is_timely = self.recorder.get_time_ms() < self.get_seal_deadline_ms(epoch);
-        self.require_condition(epoch, is_timely, "a process was unhealthy at the seal deadline")
+        self.require_condition(epoch, is_timely, "a process was unhealthy at the seal deadline")?;
+        // A restarted gateway abstains, which ends the wait for it.
+        self.repair_faults(&absent_gateways)
     }
 
     /// In each group, runs a follower that has missed the receipts and a voter that has lost them
@@ -137,11 +153,11 @@ impl Driver {
         Ok(epoch)
     }
 
-    /// Kills and returns more than a tenth of the gateways, so that the groups wait for the longer
-    /// seal deadline.
+    /// Kills and returns more than two and more than a tenth of the gateways, so that the groups wait
+    /// for the longer seal deadline.
     fn delay_seal(&mut self, epoch: u64) -> Result<Vec<usize>> {
         let mut gateways = self.list_indices(None);
-        let absent_gateways = gateways.split_off(gateways.len() - gateways.len() / 10 - 1);
+        let absent_gateways = gateways.split_off(gateways.len() - (gateways.len() / 10).max(2) - 1);
         self.start_faults_before_close(epoch, &absent_gateways, FaultKind::Kill)?;
         Ok(absent_gateways)
     }

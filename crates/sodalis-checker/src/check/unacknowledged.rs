@@ -1,0 +1,49 @@
+//! The one case in which an epoch may fail although no group had an outage.
+//!
+//! Until its receipts, a submission is only in the memory of its evaluators, and its gateway sends
+//! it again if one is lost. Any two groups can repair the third.
+
+use std::collections::BTreeSet;
+
+use super::run::Run;
+use super::schedule::get_end_ms;
+use crate::history::{Fault, FaultKind};
+
+/// The time after the close by which a timely upload has reached every group.
+const UPLOAD_END_MS: u64 = 500;
+/// The time after the close by which a timely upload is acknowledged.
+const ACKNOWLEDGEMENT_MS: u64 = 1250;
+
+/// Whether `epoch` failed as `lost_shares` after a gateway became unavailable between its upload and
+/// its acknowledgement, while two groups lost or lacked its shares.
+pub fn is_unacknowledged_loss(run: &Run, epoch: u64) -> bool {
+    let close_ms = run.get_close_ms(epoch);
+    let window_ms = run.get_upload_ms(epoch)..=close_ms + ACKNOWLEDGEMENT_MS;
+    let node_faults = run.schedule.node_faults.iter().filter(|fault| {
+        is_unavailable(fault)
+            && fault.start_ms <= *window_ms.end()
+            && *window_ms.start() <= get_end_ms(fault)
+    });
+    let losing_groups: BTreeSet<_> = node_faults.map(|fault| &fault.process[..1]).collect();
+    let is_cause = |fault: &&Fault| {
+        let mut answers = run.submissions.get(&(epoch, &fault.process)).into_iter().flatten();
+        // A contributor is in two seals, so its interrupted upload misses at most one group.
+        let lacking_group_count = usize::from(fault.start_ms <= close_ms + UPLOAD_END_MS);
+        is_unavailable(fault)
+            && window_ms.contains(&fault.start_ms)
+            && answers.all(|answer| answer.state != "acknowledged")
+            && losing_groups.len() + lacking_group_count >= 2
+    };
+    run.entries.get(&epoch).is_some_and(|variants| variants[0].1.has_lost_shares())
+        && run.schedule.gateway_faults.iter().any(is_cause)
+}
+
+fn is_unavailable(fault: &Fault) -> bool {
+    use FaultKind::{
+        ClockJump, FullDisk, GroupPartition, PacketLoss, SlowDisk, SlowLink, Starvation,
+    };
+    !matches!(
+        fault.kind,
+        ClockJump | FullDisk | GroupPartition | PacketLoss | SlowDisk | SlowLink | Starvation
+    )
+}
