@@ -21,6 +21,8 @@ use crate::cluster::Cluster;
 use crate::history::{Event, Fault, FaultKind, Recorder};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
+/// How long the process outlives the run, so that the other machines get their last result.
+const SHUTDOWN_DELAY: Duration = Duration::from_secs(60);
 const CLOCK_JUMPS_SECONDS: [i64; 4] = [3600, -3600, 7, -7];
 
 #[derive(clap::Args)]
@@ -92,8 +94,13 @@ pub fn run_host(options: &HostOptions) -> Result<()> {
         let results = threads.into_iter().map(|thread| thread.join().expect("thread panicked"));
         results.fold(result, Result::and)
     })?;
+    // The agent of an aggregator's machine returns at once.
+    while !wait_until(|| stop_file.exists()) {}
     managed.ensure_running()?;
-    verify_ledgers(&options.sodalis, &cluster, directory)
+    verify_ledgers(&options.sodalis, &cluster, directory)?;
+    println!("the history is complete");
+    thread::sleep(SHUTDOWN_DELAY);
+    Ok(())
 }
 
 /// Keeps the modification time of `path` current, and returns the one that an earlier run left.
