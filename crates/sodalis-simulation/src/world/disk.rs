@@ -22,6 +22,8 @@ pub struct FileSystem {
     files: BTreeMap<String, SharedFile>,
     /// The names as of the last sync of their directory.
     durable_files: BTreeMap<String, SharedFile>,
+    /// The names in which `files` and `durable_files` may differ.
+    changed_paths: BTreeSet<String>,
     /// Makes every write fail.
     pub is_full: bool,
     /// Makes every sync a no-op: a planted bug.
@@ -75,9 +77,17 @@ impl FileSystem {
     }
 
     fn sync_directory(&mut self, directory: &str) {
-        self.durable_files.retain(|path, _| get_directory(path) != directory);
-        let files = self.files.iter().filter(|(path, _)| get_directory(path) == directory);
-        self.durable_files.extend(files.map(|(path, file)| (path.clone(), file.clone())));
+        for path in self.changed_paths.extract_if(.., |path| get_directory(path) == directory) {
+            match self.files.get(&path) {
+                Some(file) => self.durable_files.insert(path, file.clone()),
+                None => self.durable_files.remove(&path),
+            };
+        }
+    }
+
+    fn unlink_file(&mut self, path: &str) -> io::Result<SharedFile> {
+        self.changed_paths.insert(path.to_owned());
+        self.files.remove(path).ok_or(ErrorKind::NotFound.into())
     }
 
     fn check_directory(&self, directory: &str) -> io::Result<()> {
@@ -95,6 +105,7 @@ impl FileSystem {
 
     fn open_or_create_file(&mut self, path: &str) -> io::Result<SharedFile> {
         self.check_directory(get_directory(path))?;
+        self.changed_paths.insert(path.to_owned());
         Ok(self.files.entry(path.to_owned()).or_default().clone())
     }
 }
@@ -156,7 +167,8 @@ impl Disk for SimulatedDisk {
     fn rename_file(&self, source: &str, destination: &str) -> io::Result<()> {
         let mut file_system = self.begin_write()?;
         file_system.check_directory(get_directory(destination))?;
-        let file = file_system.files.remove(source).ok_or(ErrorKind::NotFound)?;
+        let file = file_system.unlink_file(source)?;
+        file_system.changed_paths.insert(destination.to_owned());
         file_system.files.insert(destination.to_owned(), file);
         Ok(())
     }
@@ -169,7 +181,7 @@ impl Disk for SimulatedDisk {
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
-        self.begin_write()?.files.remove(path).map(drop).ok_or(ErrorKind::NotFound.into())
+        self.begin_write()?.unlink_file(path).map(drop)
     }
 
     fn list_directory(&self, directory: &str) -> io::Result<Vec<String>> {
