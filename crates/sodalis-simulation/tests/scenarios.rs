@@ -53,7 +53,7 @@ fn healthy_or_partitioned_cluster_meets_its_latency_target() {
     let plan = MeasurementPlan {
         member_count: 10,
         node_count: 3,
-        layout_size: LayoutSize::Small,
+        layout_size: Some(LayoutSize::Small),
         epoch_count: 2,
     };
     for condition in [

@@ -161,8 +161,9 @@ pub struct MeasurementPlan {
     pub member_count: usize,
     #[arg(long = "nodes-per-group", default_value_t = 8, value_parser = clap::value_parser!(u16).range(3..))]
     pub node_count: u16,
-    #[arg(long = "layout", default_value = "small")]
-    pub layout_size: LayoutSize,
+    /// The default is small, or full above 64 members: a small layout overstates the linear merge.
+    #[arg(long = "layout")]
+    pub layout_size: Option<LayoutSize>,
     #[arg(long = "epochs", default_value_t = 5, value_parser = clap::value_parser!(u64).range(1..))]
     pub epoch_count: u64,
 }
@@ -187,6 +188,8 @@ impl MeasurementPlan {
             learner_count: usize::from(node_count) - 3,
             member_count,
         };
+        let default_size = if member_count > 64 { LayoutSize::Full } else { LayoutSize::Small };
+        let layout_size = layout_size.unwrap_or(default_size);
         let options = ClusterOptions { layout_size, ..ClusterOptions::default() };
         let cluster = Cluster::start_with_capacity(world, shape, options);
         let first_epoch = TestConsortium::FIRST_EPOCH + u64::from(!is_healthy);

@@ -3,7 +3,7 @@
 use sodalis_protocol::Party;
 
 use super::Cluster;
-use crate::world::Traffic;
+use crate::world::{TRAFFIC_PERIOD, Traffic};
 
 /// The limit for a gateway on schedule, to all three groups together.
 const UPLOAD_BYTES: usize = 7_500_000;
@@ -13,6 +13,8 @@ type Measure = fn(&Traffic) -> usize;
 impl Cluster {
     /// Checks that no party sends more than `factor` times the traffic of a healthy epoch, in any epoch.
     pub fn check_traffic(&self, factor: f64) {
+        let epoch_seconds = self.shared.consortium.get_latest().timing.epoch_seconds;
+        let epochs_per_period = TRAFFIC_PERIOD.as_secs().div_ceil(epoch_seconds) as usize;
         for ((period_index, party), by_method) in self.world.get_traffic() {
             let healthy = self.compute_healthy_traffic(&party);
             let measures: [(_, Measure); 2] =
@@ -20,7 +22,7 @@ impl Cluster {
             for (unit, get_amount) in measures {
                 let amount: usize = by_method.values().map(get_amount).sum();
                 let role = if matches!(party, Party::Group(_)) { "group" } else { "member" };
-                let percent = 100 * amount / get_amount(&healthy);
+                let percent = 100 * amount / (epochs_per_period * get_amount(&healthy));
                 self.world.record_maximum(
                     format!("{unit} of a {role}, % of a healthy epoch's bound"),
                     percent,
@@ -51,8 +53,8 @@ impl Cluster {
                 call_count: 250 * node_count
                     + 150 * shard_count
                     + (10 + shard_count) * member_count,
-                // The levels; the speed probes; and a member's gates, second copy and result.
-                byte_count: 30_000_000 + 2_500_000 * node_count + 4_500_000 * member_count,
+                // The levels; the speed probes; and a member's gates and result.
+                byte_count: 30_000_000 + 2_500_000 * node_count + 2_500_000 * member_count,
             },
         }
     }
