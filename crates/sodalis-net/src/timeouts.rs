@@ -210,8 +210,10 @@ pub const SESSION_LEAD_TIME: Duration = from_millis(2_400);
 /// Shares are copied once no upload has arrived for this long, and there is still no manifest. It
 /// exceeds the default gap before a gateway's late slot, whose upload would compete with the copies.
 pub const STALLED_SEAL_DELAY: Duration = from_millis(1_000);
-/// The same with a manifest. It exceeds the time of the largest evaluation.
-pub const STALLED_EVALUATION_DELAY: Duration = from_millis(3_500);
+/// The same with a manifest. It must exceed an outbreak's evaluation, which the copies would slow.
+pub const STALLED_EVALUATION_DELAY: Duration = from_millis(3_000);
+/// Added to that for each contributor.
+pub const STALLED_EVALUATION_DELAY_PER_MEMBER: Duration = from_millis(12);
 /// A third node gets a copy of a shard if the second has not confirmed its own after this long.
 pub const SHARE_COPY_HEDGE_DELAY: Duration = from_millis(1_500);
 /// The time for a copy of a small result body, after which a further one starts.

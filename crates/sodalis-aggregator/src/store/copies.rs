@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sodalis_net::CallError;
 use sodalis_net::timeouts::{
-    COPY_TIMEOUT, SHARE_COPY_HEDGE_DELAY, STALLED_EVALUATION_DELAY, STALLED_SEAL_DELAY,
+    COPY_TIMEOUT, SHARE_COPY_HEDGE_DELAY, STALLED_EVALUATION_DELAY,
+    STALLED_EVALUATION_DELAY_PER_MEMBER, STALLED_SEAL_DELAY,
 };
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::{GroupState, Placement, RosterNode};
@@ -36,10 +37,11 @@ pub async fn wait_until_stalled(context: &NodeContext, shares: &EpochShares) {
     // A logical clock advances only after the receipts.
     while context.get_consortium().get_latest().timing.clock == ClockKind::System {
         let state = context.replica.get_state();
-        let delay = match state.get_open_epochs().get(&shares.epoch) {
-            Some(open) if open.manifest.is_none() => STALLED_SEAL_DELAY,
-            _ => STALLED_EVALUATION_DELAY,
-        };
+        let open = state.get_open_epochs().get(&shares.epoch);
+        let delay = open.and_then(|open| open.manifest.as_ref()).map_or(STALLED_SEAL_DELAY, |it| {
+            STALLED_EVALUATION_DELAY
+                + STALLED_EVALUATION_DELAY_PER_MEMBER * it.contributors.len() as u32
+        });
         let stall_time = shares.get_last_arrival_time() + delay;
         if stall_time <= Instant::now() {
             return;

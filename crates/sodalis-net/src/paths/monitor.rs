@@ -260,8 +260,7 @@ impl Path {
             Some(route)
         };
         let forwarders = self.directory.lock().select_forwarders(peer, self.links.draw_random());
-        let attempts =
-            FuturesUnordered::from_iter(forwarders.into_iter().map(open_through));
+        let attempts = FuturesUnordered::from_iter(forwarders.into_iter().map(open_through));
         let mut tunnels = attempts.filter_map(std::future::ready);
         timeout(
             TUNNEL_SEARCH_TIMEOUT + STALLED_PROBE_DURATION * fast_probe_count as u32,
