@@ -84,3 +84,33 @@ Past the memory limit, ties among the lightest sources follow partition order in
   most of a core, and a backlog that outlasts half the offset goes into the next epoch.
 - A close can wait for a shrink at the memory limit, which costs 0.9 CPU-seconds in a heavy outbreak.
 - IPv6 has one partition, so it closes on one thread.
+
+## Moving the work into the epoch
+
+The streamed upload starts 100 ms after the close, so the close got a budget of 30 ms. All times are CPU
+times at a load average of 30 to 80 on 32 vCPUs, where one binary varied by a factor of two.
+
+| Change | Measured on | Before | After | Kept |
+| --- | --- | --- | --- | --- |
+| Vote ahead, and replace the changed sources' votes and entries at the close | Outbreak with 15% of its sources changed | 233 ms | 190 to 305 ms | No |
+| Vote ahead, append only changed votes, and patch the window after the close | The same | 125 to 147 ms | 77 to 93 ms | Yes |
+| The same | The generator's outbreak, whose probes end before the close | | 5 to 14 ms | Yes |
+| A second preparation, 250 ms ahead | Spoofed flood without real sources | 196 ms | 65 ms | Yes |
+| Drop spoofed rows by dense counters, without sorting | `spoofed-flood` | 107 to 274 ms | 46 to 114 ms | Yes |
+| The same, and vote ahead although the epoch is noisy | `spoofed-unused` | 164 to 212 ms | 61 to 129 ms | Yes |
+| No floors for blocks without a heavy source | `spoofed-flood` | 50 to 114 ms | 40 to 43 ms | Yes |
+| Ports in a map, and evidence cut before it is merged | `typical` | 5 to 9 ms | 3 to 6 ms | Yes |
+
+Only the second row was timed alternately three times. The wrong guess was that replacing votes is cheap:
+it copies all 3M of them and the whole window. More rows never remove a vote, so appending suffices.
+
+The price is paid where hosts probe throughout the epoch. Half of the sources then change between the two
+preparations, and a record of such an outbreak costs 100 to 140 ns instead of 61 to 68. Peak memory rose
+from 259 to 438 MiB there, and from 325 to 450 MiB in a flood.
+
+Over real sockets, in three alternating runs against 0.1.0 and with the faster decoder:
+
+| M records per CPU-second | 0.1.0 | Now |
+| --- | --- | --- |
+| `typical` | 11.5, 9.7, 10.4 | 13.0, 11.3, 11.5 |
+| `spoofed-flood` | 5.9, 4.7, 4.9 | 5.8, 5.2, 5.7 |

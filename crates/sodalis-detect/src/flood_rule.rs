@@ -162,6 +162,14 @@ impl FloodRule<'_> {
         let keeps_light_sources = F::FAMILY == Family::Ipv6 && !self.rules.has_baselines();
         survey.light_source_count += table.dropped_source_count;
         table.visit_blocks(|rows, tallies| {
+            // Most blocks that are left after a shrink need no floor, which is the slow part.
+            if table.has_dropped_noise() && !keeps_light_sources {
+                let mut sources = rows.chunk_by(|a, b| a.get_source() == b.get_source());
+                if survey.zones.source_count > 0 && sources.all(|rows| sum_counts(rows) < threshold)
+                {
+                    return;
+                }
+            }
             if is_noisy && let Some(noise) = table.estimate_noise(tallies) {
                 survey.zones.merge_zones(noise.mark_noise::<F>(tallies, threshold));
             }
