@@ -46,3 +46,6 @@ threshold clear of three standard deviations with a margin.
 - **Bare ACKs would be cheap.** A feed of 90% clients' ACKs went from 20 to 98 ns a record. Sampling single
   segments down to 1:32 and a bitmap in front of the host table gave 24 against 11, on a quieter machine.
   Thinning by load was set aside, because a prober could measure the load.
+- **One usual rate for each source would do.** On 40 members, 4 of 30 epochs lacked a flooder whose /24
+  also held a busy client of other destinations. Tests with six members never had such a /24. A peer now
+  also records the /16s that it sends to.

@@ -129,7 +129,9 @@ impl FloodRule<'_> {
             let count = sum_counts(rows);
             count >= self.rules.get_flood_min_count()
                 && peers.is_none_or(|peers| {
-                    !is_usual_count(count as f64, peers.get_usual_count(rows[0].get_source()))
+                    let peer = peers.get_peer(rows[0].get_source());
+                    !is_usual_count(count as f64, peer.get_usual_count())
+                        || peer.is_heavy_in_new_regions(rows, self.rules)
                 })
         };
         sources.filter(is_unusual).map(sum_estimated_packets).sum()
@@ -202,14 +204,20 @@ impl FloodRule<'_> {
         peers: Option<&Peers>,
         is_folded: bool,
     ) {
+        let (rows, peers) = (&survey.rows[start..], peers.filter(|_| !self.is_warming_up));
+        let source = rows[0].get_source();
+        let peer = peers.map(|peers| peers.get_peer(source)).unwrap_or_default();
+        let mut usual_count = peer.get_usual_count();
+        if is_usual_count(sum_counts(rows) as f64, usual_count)
+            && peer.is_heavy_in_new_regions(rows, self.rules)
+        {
+            survey.rows.extract_if(start.., |row| !peer.is_new_region(row)).for_each(drop);
+            usual_count = 0.0;
+        }
         let rows = &survey.rows[start..];
         if sum_estimated_packets(rows) < self.rules.flood_min_source_packets {
             return survey.rows.truncate(start);
         }
-        let source = rows[0].get_source();
-        let usual_count = peers
-            .filter(|_| !self.is_warming_up)
-            .map_or(0.0, |peers| peers.get_usual_count(source));
         let sender =
             Sender::from_rows(rows, self.vector, usual_count, is_folded, self.is_warming_up);
         let mut parts: Vec<_> =
@@ -234,8 +242,9 @@ impl FloodRule<'_> {
         surges: &VectorSurges,
     ) -> Output {
         survey.rows.retain(|row| {
-            surges.prefixes[&row.get_destination_prefix()].is_flooded()
-                && (surges.has_converging_flows || !survey.flow_sources.contains(&row.get_source()))
+            let surge = &surges.prefixes[&row.get_destination_prefix()];
+            surge.is_flooded()
+                && (surge.has_converging_flows || !survey.flow_sources.contains(&row.get_source()))
         });
         // The voter counts the light sources of `survey.rows` again, so it gets the others' number
         // only where that decides.

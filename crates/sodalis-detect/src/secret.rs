@@ -30,9 +30,17 @@ impl NoiseKey {
         self.draw_uniform([u64::MAX, destination, vector as u64])[0]
     }
 
+    /// Returns uniform words, which are independent for each pair of arguments.
+    pub fn draw_host_words(&self, time: u32, host: u64) -> [u64; 4] {
+        self.draw_words([time.into(), host, u64::MAX])
+    }
+
+    fn draw_words(&self, inputs: [u64; 3]) -> [u64; 4] {
+        bytemuck::cast(*blake3::keyed_hash(&self.0, bytemuck::bytes_of(&inputs)).as_bytes())
+    }
+
     fn draw_uniform(&self, inputs: [u64; 3]) -> [f64; 2] {
-        let hash = blake3::keyed_hash(&self.0, bytemuck::bytes_of(&inputs));
-        let [first, second, ..]: [u64; 4] = bytemuck::cast(*hash.as_bytes());
+        let [first, second, ..] = self.draw_words(inputs);
         [first, second].map(|word| ((word >> 11) + 1) as f64 / (1u64 << 53) as f64)
     }
 }

@@ -224,7 +224,7 @@ impl Rules {
                 Structure::Window => 8,
                 Structure::UsedSpace => 12,
                 Structure::Destinations | Structure::LongFlows | Structure::LastingVotes => 32,
-                Structure::Peers => 128,
+                Structure::Peers => 64,
             }
     }
 }

@@ -49,6 +49,8 @@ pub struct Surge {
     /// The packets of the flood, once it is decided that there is one.
     flood_packets: Option<f64>,
     is_spoofed: bool,
+    /// Whether single flows are part of the flood.
+    pub has_converging_flows: bool,
 }
 
 /// The surges of one vector.
@@ -57,8 +59,6 @@ pub struct VectorSurges {
     pub prefixes: HashMap<u64, Surge>,
     /// The threshold and the excess of the regions that may be carpet-bombed.
     regions: HashMap<u64, (Threshold, f64)>,
-    /// Whether single flows converge on a flooded destination.
-    pub has_converging_flows: bool,
 }
 
 pub struct Surges {
@@ -280,7 +280,7 @@ impl VectorSurges {
             surge.is_spoofed = (!vector.is_reflection() || vector == Vector::Fragment)
                 && packets - surge.attribution.flood_packets - surge.attribution.flow_packets
                     >= nominal.max(MIN_NOISE_RECORD_COUNT * surge.sampling_interval);
-            self.has_converging_flows |=
+            surge.has_converging_flows =
                 !is_warming_up && surge.attribution.has_converging_flows(noisy);
         }
         if !self.regions.is_empty() {
@@ -316,7 +316,7 @@ impl VectorSurges {
             {
                 surge.flood_packets =
                     Some(count_packets(surge.attribution)).filter(|&packets| packets > 0.0);
-                self.has_converging_flows |= has_flows;
+                surge.has_converging_flows = has_flows;
             }
         }
     }

@@ -298,6 +298,7 @@ impl<F: AddressFamily> Tracker<F> {
         self.used_space.close_epoch(
             skipped_count.try_into().unwrap_or(u32::MAX),
             &self.spoofed,
+            &self.noise_key,
             rules,
             output,
         );

@@ -13,8 +13,10 @@ use crate::address::AddressFamily;
 use crate::classify::{is_peer_to_peer_port, is_service_port};
 use crate::counter::Unaligned;
 use crate::destinations::DestinationSet;
+use crate::noise::SOURCES_PER_ZONE;
 use crate::output::Output;
 use crate::row::{COUNT_SCALE, Row};
+use crate::secret::NoiseKey;
 use crate::settings::{Rules, Structure};
 use crate::table::Table;
 use crate::voter::Voter;
@@ -197,6 +199,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         &mut self,
         skipped_epoch_count: u32,
         spoofed: &DestinationSet,
+        key: &NoiseKey,
         rules: &Rules,
         output: &mut Output,
     ) {
@@ -207,7 +210,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         self.queued_hosts.sort_unstable();
         let mut rows = Vec::new();
         for host in std::mem::take(&mut self.queued_hosts) {
-            let is_noise = self.is_in_spoofed_range(host);
+            let is_noise = self.is_in_spoofed_range(host, key);
             let Some(candidate) = self.candidates.get_mut(&host) else { continue };
             candidate.is_queued = false;
             candidate.attempts.retain(|attempt| {
@@ -240,9 +243,11 @@ impl<F: AddressFamily> UsedSpace<F> {
     }
 
     /// Returns whether most hosts around `host` have probed too, as in a randomly spoofed range.
-    fn is_in_spoofed_range(&self, host: u64) -> bool {
+    /// The sample is secret and new in each epoch, so that a prober cannot test for a chosen host.
+    fn is_in_spoofed_range(&self, host: u64, key: &NoiseKey) -> bool {
+        let zone_host_count = (SOURCES_PER_ZONE as u64) << (2 * F::LEVEL_BITS);
         let neighbours =
-            [1, 2, 4, 8].map(|step: u64| host ^ (step << (2 * F::LEVEL_BITS)) ^ (step * 29));
+            key.draw_host_words(self.clock, host).map(|word| host ^ (word % zone_host_count));
         neighbours
             .iter()
             .filter(|neighbour| !self.candidates.contains_key(neighbour))

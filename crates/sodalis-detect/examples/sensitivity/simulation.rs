@@ -138,6 +138,8 @@ impl Scan {
             })));
         }
         let mut releases = Releases(BTreeMap::new());
+        let (unused_space, mut target_rng) =
+            (create_settings().unused_space[0], SeededRng::seed_from_u64(2));
         for epoch_number in 1..=SCAN_EPOCH_COUNT {
             let close_seconds = f64::from(epoch_number) * EPOCH_LENGTH;
             let exported_seconds = close_seconds - f64::from(self.timeout_seconds);
@@ -147,6 +149,10 @@ impl Scan {
                 let records = sources.iter().zip(counts);
                 records
                     .flat_map(|((record, _), count)| std::iter::repeat_n(*record, count))
+                    .map(|record| FlowRecord {
+                        dst_addr: draw_address(unused_space, &mut target_rng),
+                        ..record
+                    })
                     .collect()
             });
         }

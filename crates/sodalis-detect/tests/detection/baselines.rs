@@ -111,3 +111,16 @@ fn vote_lasts_for_its_lifetime() {
     let counts = epochs.map(|records| list_votes(&member.run_epoch(records).report).len());
     assert_eq!(Vec::from_iter(counts), [3, 3, 3, 3, 0]);
 }
+
+#[test]
+fn usual_traffic_to_one_region_excuses_no_flood_of_another() {
+    let mut settings = create_settings();
+    settings.address_space.push(parse_prefix("198.19.0.0/16"));
+    let mut member = Member::new(&DetectionSettings::default(), &settings);
+    let usual = FlowRecord { dst_addr: parse_address("198.19.0.1"), ..create_syns(PEER, 5000) };
+    (0..5).for_each(|_| _ = member.run_epoch([usual]));
+    let report = member
+        .run_epoch([usual, create_syns(ATTACKER, 200_000), create_syns("46.0.0.2", 1000)])
+        .report;
+    assert_eq!(list_sources(&report), ["45.0.0.0/24", "46.0.0.0/24"]);
+}
