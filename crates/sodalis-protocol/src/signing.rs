@@ -75,6 +75,11 @@ impl SigningKey {
         PublicKey(bytes.expect("an Ed25519 public key has 32 bytes"))
     }
 
+    /// Returns a secret that lasts as long as this key. Each use needs its own `context`.
+    pub fn derive_secret(&self, context: &'static str) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(Digest::hash_bytes(context, self.seed.as_slice()).0)
+    }
+
     pub fn sign_digest(&self, digest: Digest) -> Signature {
         let bytes = self.key_pair.sign(&digest.0).as_ref().try_into();
         Signature(bytes.expect("an Ed25519 signature has 64 bytes"))

@@ -15,6 +15,9 @@ use crate::{DensityCheck, Family, LayoutParameters, Level, Port, Prefix, Protoco
 const CELLS_PER_VOTE: usize = 13;
 /// A member's IPv6 /48 votes, as a multiple of its IPv6 rows.
 const IPV6_SOURCES_PER_ROW: usize = 8;
+/// Each level has this fraction of its table's capacity as spare rows, in whole blocks.
+const SPARE_ROW_DIVISOR: usize = 16;
+const SPARE_ROWS_PER_BLOCK: usize = 32;
 
 /// The layout of one epoch's sketches. Sizes depend on the parameters only.
 #[derive(Clone)]
@@ -162,6 +165,8 @@ pub struct FamilyLayout {
     pub cell_count: usize,
     /// A member's rows in one table.
     pub row_capacity: usize,
+    /// Further rows for each level, of which a member uses a secret part.
+    pub(crate) spare_row_count: usize,
     pub root_vote_capacity: usize,
     pub(crate) source_vote_capacity: usize,
     pub max_expanded_prefixes: usize,
@@ -195,9 +200,13 @@ impl FamilyLayout {
             Family::Ipv4 => &[&[children, attributes], &[children, fingerprint]],
             Family::Ipv6 => &[&[children, attributes, fingerprint]],
         };
+        let spare_row_count =
+            row_capacity / SPARE_ROW_DIVISOR / SPARE_ROWS_PER_BLOCK * SPARE_ROWS_PER_BLOCK;
+        let levels_per_table = (family.get_levels().len() - 1) / table_fields.len();
+        let max_row_count = row_capacity + levels_per_table * spare_row_count;
         let mut shard_size = presence.get_range().end;
         let mut append_plane = |&(field, slot_bits): &(RowField, usize)| {
-            let plane = Plane::new(shard_size, row_capacity, 16, slot_bits);
+            let plane = Plane::new(shard_size, max_row_count, 16, slot_bits);
             shard_size = plane.get_range().end;
             (field, plane)
         };
@@ -210,6 +219,7 @@ impl FamilyLayout {
             shard_size,
             cell_count,
             row_capacity,
+            spare_row_count,
             root_vote_capacity,
             source_vote_capacity,
             max_expanded_prefixes: parameters.max_expanded_prefixes / shard_count,

@@ -4,13 +4,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use sodalis_protocol::submission::{compute_share_context, find_explicit_component};
-use sodalis_protocol::{Consortium, Epoch, Keyring, Loss, LossCause, Name, SignatureError};
+use sodalis_protocol::{
+    Consortium, Epoch, Keyring, Loss, LossCause, Name, Party, SignatureError, SigningKey,
+};
 use sodalis_sketch::{
     Layout, Level, Overflow, Parallelism, Report, SketchBuilder, SplitShard, create_filler_shard,
     split_shard,
 };
 
 use crate::{Submission, SubmissionRecord};
+
+/// The decoys derive from the member's signing key, so they survive the loss of its data directory.
+const DECOY_KEY_CONTEXT: &str = "sodalis row decoys v1";
 
 /// What one slot sends.
 pub struct UploadPart {
@@ -68,6 +73,13 @@ impl SubmissionBuilder {
         layout.list_upload_order().into_iter().map(create_part).collect()
     }
 
+    fn find_signing_key<'a>(&self, keyring: &'a Keyring) -> Result<&'a SigningKey, SignatureError> {
+        let (signer, epoch) = (Party::Member(self.member.clone()), self.epoch);
+        let public_key = self.consortium.get_configuration(epoch).find_signing_key(&signer);
+        let key = public_key.and_then(|public_key| keyring.find_key(public_key));
+        key.ok_or(SignatureError::MissingKey { signer, epoch })
+    }
+
     /// Builds a submission of `report`, with new table seeds and shares in each call.
     pub fn build_parts(
         &self,
@@ -79,7 +91,9 @@ impl SubmissionBuilder {
     ) -> Result<(), SignatureError> {
         let vote_count = Level::ALL.iter().map(|&level| report.count_votes(level)).sum();
         let parallelism = parallelism.limit_to_elements(vote_count);
-        let sketch = SketchBuilder::new(&self.layout, &[report], parallelism);
+        let decoy_key = self.find_signing_key(keyring)?.derive_secret(DECOY_KEY_CONTEXT);
+        let sketch =
+            SketchBuilder::new(&self.layout, &[report], parallelism).with_decoys(&decoy_key);
         let build_shard =
             |index| split_shard(&sketch.build_shard(index), self.explicit_component, &self.context);
         let mut order = self.layout.list_upload_order();

@@ -12,7 +12,7 @@ pub(super) struct Candidate {
     /// See [`FamilyLayout::hash_prefix`].
     pub hash: u64,
     pub attributes: Attributes,
-    weight: u32,
+    pub weight: u32,
     /// A root cell, or the parent's row index followed by `child_bits` bits.
     pub cell: u32,
 }
@@ -56,7 +56,8 @@ impl Ranking {
         let vote_count = select_heaviest(&mut candidates, vote_capacity);
         let dropped_vote_count = candidates.len() - vote_count;
         candidates.truncate(vote_count);
-        let max_row_count = select_heaviest(&mut candidates, layout.row_capacity);
+        let max_row_count =
+            select_heaviest(&mut candidates, layout.row_capacity + layout.spare_row_count);
         Self { candidates, max_row_count, input_count, dropped_vote_count }
     }
 

@@ -1,6 +1,7 @@
 //! Builds the shards of a [`Report`], one at a time.
 
 mod candidates;
+mod decoys;
 mod partition;
 mod prefixes;
 mod tables;
@@ -15,6 +16,7 @@ use crate::sketch::generate_table_seed;
 use crate::{
     ActivityVotes, Layout, Level, Parallelism, Report, Shard, ShardLayout, Sketch, TableSeed,
 };
+use decoys::Decoys;
 use partition::{Partition, partition_family};
 
 /// What a report lost to the sketch's limits. These counts must stay within the member.
@@ -54,6 +56,7 @@ pub struct SketchBuilder {
     overflows: Vec<OnceLock<Overflow>>,
     activity: ActivityVotes,
     out_of_scope_count: usize,
+    decoys: Option<Decoys>,
 }
 
 impl SketchBuilder {
@@ -73,7 +76,21 @@ impl SketchBuilder {
         let in_scope_count: usize =
             partitions.iter().map(|partition| partition.root.input_count).sum();
         let out_of_scope_count = root_vote_count - in_scope_count;
-        Self { layout: layout.clone(), partitions, overflows, activity, out_of_scope_count }
+        Self {
+            layout: layout.clone(),
+            partitions,
+            overflows,
+            activity,
+            out_of_scope_count,
+            decoys: None,
+        }
+    }
+
+    /// Uses a secret part of the spare rows. `member_key` must be secret, and the same in every
+    /// epoch. Without this call, a prober that fills a table can count the other rows.
+    #[must_use]
+    pub fn with_decoys(self, member_key: &[u8; 32]) -> Self {
+        Self { decoys: Some(Decoys::new(member_key, &self.layout)), ..self }
     }
 
     /// Returns the number of /24s whose sources get no vote because they are outside `ipv4_scope`
@@ -98,8 +115,9 @@ impl SketchBuilder {
         let mut shard = Shard::new(&self.layout, index, table_seed);
         match self.layout.get_shard_layout(index) {
             ShardLayout::Prefixes(family, shard_index) => {
-                let partition = &self.partitions[index];
-                let overflow = prefixes::write_shard(family, shard_index, partition, &mut shard);
+                let (partition, decoys) = (&self.partitions[index], self.decoys.as_ref());
+                let overflow =
+                    prefixes::write_shard(family, shard_index, partition, decoys, &mut shard);
                 _ = self.overflows[index].set(overflow);
             }
             ShardLayout::Activity(layout) => {

@@ -3,6 +3,7 @@
 use foldhash::HashMap;
 
 use super::candidates::{Candidate, Ranking, select_heaviest};
+use super::decoys::Decoys;
 use super::partition::Partition;
 use super::set_bit;
 use super::tables::{Row, write_presence_table, write_row_table};
@@ -16,9 +17,10 @@ pub(super) fn write_shard(
     layout: &FamilyLayout,
     shard_index: usize,
     Partition { root, lower_votes }: &Partition,
+    decoys: Option<&Decoys>,
     shard: &mut Shard,
 ) -> Overflow {
-    let mut builder = ShardBuilder::new(layout, shard_index, shard);
+    let mut builder = ShardBuilder::new(layout, shard_index, decoys, shard);
     builder.add_level(layout.get_root_level(), root, lower_votes);
     let mut first_parent_row = 0;
     for &level in &layout.family.get_levels()[1..] {
@@ -77,6 +79,7 @@ struct ShardBuilder<'a> {
     layout: &'a FamilyLayout,
     /// The index among the shards of the family.
     index: usize,
+    decoys: Option<&'a Decoys>,
     bytes: &'a mut [u8],
     /// Maps a prefix's hash to its key in this shard's tables.
     key_hasher: Hasher,
@@ -90,13 +93,18 @@ struct ShardBuilder<'a> {
 }
 
 impl<'a> ShardBuilder<'a> {
-    fn new(layout: &'a FamilyLayout, index: usize, shard: &'a mut Shard) -> Self {
+    fn new(
+        layout: &'a FamilyLayout,
+        index: usize,
+        decoys: Option<&'a Decoys>,
+        shard: &'a mut Shard,
+    ) -> Self {
         let slot_counts = layout.tables.iter().map(|table| table[0].1.slot_count);
         let placements =
             slot_counts.map(|slot_count| (layout.row_capacity, Solver::new(slot_count))).collect();
         let (rows, absent_keys, overflow) = Default::default();
         let (key_hasher, bytes) = (Hasher::from_seed(&shard.table_seed), &mut *shard.bytes);
-        Self { layout, index, bytes, key_hasher, rows, placements, absent_keys, overflow }
+        Self { layout, index, decoys, bytes, key_hasher, rows, placements, absent_keys, overflow }
     }
 
     fn add_level(&mut self, level: Level, ranking: &Ranking, lower_votes: &Report) {
@@ -128,10 +136,15 @@ impl<'a> ShardBuilder<'a> {
         reserve: RowReserve,
     ) -> usize {
         let (capacity, solver) = &mut self.placements[self.layout.get_table_index(level)];
-        let selected_count = select_heaviest(candidates, *capacity - reserve.count_rows(*capacity));
-        candidates[..selected_count].sort_unstable_by_key(Candidate::get_rank);
+        let regular_count = candidates.len().min(*capacity - reserve.count_rows(*capacity));
+        let ranked_count = select_heaviest(candidates, regular_count + self.layout.spare_row_count);
+        candidates[..ranked_count].sort_unstable_by_key(Candidate::get_rank);
+        let spare_count = self.decoys.map_or(0, |decoys| {
+            let excess = &candidates[regular_count..ranked_count];
+            decoys.count_spare_rows(self.layout, self.index, level, excess)
+        });
         let mut row_count = 0;
-        for index in 0..selected_count {
+        for index in 0..regular_count + spare_count {
             let Candidate { hash, attributes, cell, .. } = candidates[index];
             let key = self.key_hasher.hash_value(hash);
             if solver.insert_equation(key, false) {
@@ -147,7 +160,7 @@ impl<'a> ShardBuilder<'a> {
                 row_count += 1;
             }
         }
-        *capacity -= row_count;
+        *capacity -= row_count.min(regular_count);
         row_count
     }
 

@@ -111,9 +111,8 @@ fn dependent_probes_show_a_vote_only_if_the_table_seed_is_reused() {
     }
 }
 
-/// This measures a limit that `docs/privacy.md` states.
 #[test]
-fn probes_that_fill_a_table_show_how_many_rows_were_used() {
+fn without_decoys_probes_that_fill_a_table_count_the_other_rows() {
     for (shard, probe_count, expected_row_counts) in
         [(IPV4_SHARD, 4096, [4096, 3996, 3096]), (IPV6_SHARD, 4096, [4087, 3986, 3085])]
     {
@@ -125,5 +124,66 @@ fn probes_that_fill_a_table_show_how_many_rows_were_used() {
             target.count_rows(&builder.build_shard_with_seed(shard, [1; 16]), 0..probe_count)
         });
         assert_eq!(row_counts, expected_row_counts, "shard={shard}");
+    }
+}
+
+/// More than the regular and the spare rows of a level of sources.
+const FILLING_PROBE_COUNT: u64 = 4700;
+const MEMBER_COUNT: u8 = 24;
+
+/// Returns how many probes of `probe_weight` keep a row beside `source_count` sources of weight 6.
+fn count_probe_rows(target: &Target, member: u8, source_count: u64, probe_weight: u64) -> u64 {
+    let sources = (0..source_count).map(|index| (PROBER_SOURCE_COUNT + index, 6));
+    let probes = (0..FILLING_PROBE_COUNT).map(|number| (number, probe_weight));
+    let builder = target.create_builder(sources.chain(probes)).with_decoys(&[member; 32]);
+    target.count_rows(&builder.build_shard_with_seed(target.shard, [1; 16]), 0..FILLING_PROBE_COUNT)
+}
+
+fn compute_deviation(values: &[u64]) -> f64 {
+    let mean = values.iter().sum::<u64>() as f64 / values.len() as f64;
+    let squares = values.iter().map(|&value| (value as f64 - mean).powi(2));
+    (squares.sum::<f64>() / values.len() as f64).sqrt()
+}
+
+/// This measures a limit that `docs/privacy.md` states. All members have 100 sources in the shard,
+/// so the deviation among them is the error of the prober's estimate.
+#[test]
+fn decoys_hide_the_row_count_from_light_and_from_heavy_probes() {
+    for shard in [IPV4_SHARD, IPV6_SHARD] {
+        let target = Target::new(shard, 0);
+        let [light_counts, heavy_counts] = [5, 1000].map(|probe_weight| {
+            let count_rows = |member| count_probe_rows(&target, member, 100, probe_weight);
+            Vec::from_iter((0..MEMBER_COUNT).map(count_rows))
+        });
+        // A secret capacity alone would cancel in these differences.
+        let differences = Vec::from_iter(
+            heavy_counts.iter().zip(&light_counts).map(|(heavy, light)| heavy - light),
+        );
+        let deviations = [light_counts, differences].map(|values| compute_deviation(&values));
+        println!("shard={shard} deviations={deviations:.0?}");
+        let min_deviation = target.get_family().spare_row_count as f64 / 6.0;
+        assert!(deviations.iter().all(|&deviation| deviation > min_deviation), "{deviations:?}");
+    }
+}
+
+#[test]
+fn decoys_do_not_average_out_over_epochs() {
+    for shard in [IPV4_SHARD, IPV6_SHARD] {
+        let count_rows = |epoch| count_probe_rows(&Target::new(shard, epoch), 1, 100, 5);
+        let deviation = compute_deviation(&Vec::from_iter((0..12).map(count_rows)));
+        // At most 4,096 IPv4 decoys, each in one of 16 shards, have a deviation of 15.5.
+        assert!(deviation < 20.0, "shard={shard} deviation={deviation}");
+    }
+}
+
+#[test]
+fn decoys_never_take_a_row_of_the_stated_capacity() {
+    let target = Target::new(IPV4_SHARD, 0);
+    let capacity = target.get_family().row_capacity as u64;
+    for member in 0..MEMBER_COUNT {
+        let votes = (0..2 * capacity).map(|number| (number, 1 + u64::from(number < capacity)));
+        let builder = target.create_builder(votes).with_decoys(&[member; 32]);
+        let shard = builder.build_shard_with_seed(IPV4_SHARD, [member; 16]);
+        assert_eq!(target.count_rows(&shard, 0..capacity), capacity, "member={member}");
     }
 }
