@@ -4,6 +4,7 @@
 //! before its start. So a file of any age can lack probes, but never repeats one.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use anyhow::Context;
 use sodalis_detect::SavedWindow;
@@ -16,8 +17,8 @@ use super::Intake;
 const PATH: &str = "scan-window-v1";
 /// The file is a hash with this context, and then the encoded window.
 const HASH_CONTEXT: &str = "sodalis scan window v1";
-/// The time from a close to the save, by which the upload has normally ended. A crash before it
-/// loses the closed epoch's probes from the window.
+/// The time from a report to the save, by which the upload has normally ended. A crash before it
+/// loses the closed epoch's probes from the window, and makes the next epoch partial.
 const MAX_SAVE_DELAY_MILLIS: u64 = 1000;
 
 impl Intake {
@@ -37,8 +38,11 @@ impl Intake {
     pub async fn save_window_periodically(&self) -> Infallible {
         let epoch_millis = self.shared.timing.get_epoch_millis();
         let delay_millis = MAX_SAVE_DELAY_MILLIS.min(epoch_millis / 2);
+        let mut reports = self.watch_reports();
         loop {
-            self.shared.sleep_until_phase(epoch_millis, epoch_millis - delay_millis).await;
+            // The sender lives as long as `self`.
+            while reports.changed().await.is_ok() && reports.borrow().is_none() {}
+            tokio::time::sleep(Duration::from_millis(delay_millis)).await;
             self.save_window().await;
         }
     }

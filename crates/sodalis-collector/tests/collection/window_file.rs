@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use sodalis_collector::CountSink;
-use sodalis_protocol::Epoch;
+use sodalis_protocol::{Epoch, LossCause};
+use tokio::time::sleep;
 
 use crate::support::*;
 
@@ -51,6 +53,35 @@ async fn saved_window_is_used_only_if_it_is_intact_and_recent() {
         let epoch = Epoch(FIRST_EPOCH.0.strict_add_signed(epoch_offset));
         assert_eq!(count_restored_probes(&mut gateway, &bytes, epoch).await, expected, "{index}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_close_is_saved_without_waiting_for_the_next_epoch() {
+    let gateway = TestGateway::start_gateway();
+    let close_late = async {
+        sleep(Duration::from_secs(5)).await;
+        gateway.close_epoch(FIRST_EPOCH).await;
+        let disk = gateway.host.get_disk();
+        wait_until("the window is saved", || disk.read_file(WINDOW_FILE).is_ok()).await;
+    };
+    tokio::select! {
+        never = gateway.intake.save_window_periodically() => match never {},
+        () = close_late => {}
+    }
+}
+
+/// Readers derive the gaps of a window from the partial and absent members of its epochs.
+#[tokio::test]
+async fn window_that_lost_a_closed_epoch_is_first_used_in_a_partial_one() {
+    let mut gateway = TestGateway::start_gateway();
+    gateway.intake.save_window().await;
+    gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 3));
+    gateway.close_epoch(FIRST_EPOCH).await;
+    gateway.restart_gateway();
+    gateway.intake.restore_window().await;
+    let causes = gateway.list_loss_causes(FIRST_EPOCH + 1).await;
+    assert_eq!(gateway.intake.count_window_probes(SCANNER.parse().unwrap()).await, 0);
+    assert!(causes.contains(&LossCause::GatewayStarted), "{causes:?}");
 }
 
 /// Restarts `gateway` in `epoch` on the window file `bytes`, and closes that epoch.

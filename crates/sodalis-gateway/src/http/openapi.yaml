@@ -88,6 +88,25 @@ paths:
       responses:
         "200": { description: One row a source., content: { text/csv: { schema: { type: string } } } }
         default: { $ref: "#/components/responses/error" }
+  /v1/epochs/{epoch}/window-gaps:
+    get:
+      operationId: getWindowGaps
+      summary: The contributors whose scan window may lack records after a fault
+      parameters:
+        - $ref: "#/components/parameters/epoch"
+      responses:
+        "200":
+          description: "`last_gaps` maps each such member to the last epoch of the window in which no entry shows it as a full contributor."
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [epoch, first_epoch, last_gaps]
+                properties:
+                  epoch: { type: integer }
+                  first_epoch: { type: integer }
+                  last_gaps: { type: object, additionalProperties: { type: integer } }
+        default: { $ref: "#/components/responses/error" }
   /v1/events:
     get:
       operationId: listEvents
