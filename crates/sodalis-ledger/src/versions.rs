@@ -242,8 +242,13 @@ impl VersionStore {
             return Ok(());
         };
         let current_epoch = known.get_epoch_at(self.host.get_unix_millis());
-        let change =
-            admission::Change { known: &known, extended: &extended, changed_epoch, current_epoch };
+        let change = admission::Change {
+            known: &known,
+            extended: &extended,
+            changed_epoch,
+            current_epoch,
+            next_ledger_epoch: ledger.get_head().next_epoch,
+        };
         change.check_admission(&self.party, source)?;
         let remedy = change.describe_remedy();
 

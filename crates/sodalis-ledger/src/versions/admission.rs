@@ -17,11 +17,13 @@ pub(super) struct Change<'a> {
     /// The first epoch that the two histories give different versions.
     pub changed_epoch: Epoch,
     pub current_epoch: Epoch,
+    /// The first epoch without an entry in this process's ledger.
+    pub next_ledger_epoch: Epoch,
 }
 
 impl Change<'_> {
     pub fn check_admission(&self, party: &Party, source: Source) -> anyhow::Result<()> {
-        let Self { known, extended, changed_epoch, current_epoch } = *self;
+        let Self { known, extended, changed_epoch, current_epoch, .. } = *self;
         match (party, source) {
             (Party::Member(_), Source::InstalledFile) | (Party::Group(_), Source::TrustedPeers) => {
             }
@@ -41,9 +43,24 @@ impl Change<'_> {
                     extended.is_effective(version),
                     "it cancels version {version}, which has started, and only one group serves it"
                 );
+                // The group that signs last can withhold a version until after its start. A node that
+                // accepted it without the entries since then could never verify them.
+                ensure!(
+                    current_epoch < changed_epoch || self.is_ledger_current(),
+                    "it changes epoch {changed_epoch}, which has started, only one group serves \
+                     it, and this node's ledger ends before epoch {}",
+                    self.next_ledger_epoch
+                );
             }
         }
         Ok(())
+    }
+
+    /// Returns whether the ledger has every epoch whose vote deadline passed over one epoch ago.
+    fn is_ledger_current(&self) -> bool {
+        let timing = self.known.get_configuration(self.current_epoch).timing;
+        let open_epoch_count = timing.vote_deadline_ms.div_ceil(timing.get_epoch_millis()) + 1;
+        self.next_ledger_epoch + open_epoch_count >= self.current_epoch
     }
 
     /// Whoever holds two groups' keys can read a member's sketches, so the member approves new ones.

@@ -148,6 +148,7 @@ fn installed_version_never_changes_a_started_epoch() {
                         extended: &extended,
                         changed_epoch,
                         current_epoch,
+                        next_ledger_epoch: current_epoch,
                     };
                     let is_admitted =
                         |source| change.check_admission(&Party::Group(GroupId::A), source).is_ok();
@@ -163,6 +164,30 @@ fn installed_version_never_changes_a_started_epoch() {
         }
     }
     assert!(cancellation_count > 100, "{cancellation_count}");
+}
+
+#[test]
+fn one_group_cannot_give_a_withheld_version_to_a_node_whose_ledger_is_behind() {
+    let (first_epoch, known) = (TestConsortium::FIRST_EPOCH, TestConsortium::new(5).consortium);
+    let changed_epoch = first_epoch + 10;
+    let extended = extend_history(&known, 1, changed_epoch);
+    for (source, current_offset, ledger_offset, expected) in [
+        (Source::OtherGroup, 100, 0, false),
+        (Source::OtherGroup, 100, 10, false),
+        (Source::OtherGroup, 100, 99, true),
+        (Source::OtherGroup, 9, 0, true),
+        (Source::TrustedPeers, 100, 0, true),
+    ] {
+        let change = admission::Change {
+            known: &known,
+            extended: &extended,
+            changed_epoch,
+            current_epoch: first_epoch + current_offset,
+            next_ledger_epoch: first_epoch + ledger_offset,
+        };
+        let result = change.check_admission(&Party::Group(GroupId::A), source);
+        assert_eq!(result.is_ok(), expected, "ledger_offset={ledger_offset}: {result:?}");
+    }
 }
 
 #[tokio::test]
