@@ -192,3 +192,26 @@ fn extension_ends_only_in_the_record_that_includes_the_missing_members() {
     group.state.apply_record(record);
     assert!(!group.state.is_sealed(FIRST), "the manifest was planned for another seal");
 }
+
+/// Group a lacks member 19, so its abbreviated manifest differs from its seal.
+#[test]
+fn faulty_seal_neither_sets_nor_clears_a_partial_flag() {
+    let get_name = TestConsortium::get_member_name;
+    let mut groups = GroupId::ALL.map(Group::new);
+    let seals = [(vec![0], 0..19), (vec![0, 19], 0..20), (Vec::from_iter(1..20), 0..20)];
+    for (group, (partial_indexes, accepted_indexes)) in groups.iter_mut().zip(seals) {
+        for member in partial_indexes.into_iter().map(get_name) {
+            let record =
+                Record::Accept { epoch: FIRST, member, submission_id: ID, is_partial: true };
+            group.state.apply_record(record);
+        }
+        seal_epoch(group, FIRST, accepted_indexes);
+    }
+    let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 3_000;
+    exchange_statement_sets(&mut groups, 2, unix_millis);
+    for group in &groups[..2] {
+        let manifest = group.state.get_open_epochs()[&FIRST].manifest.clone().unwrap();
+        assert_eq!(manifest.contributors.len(), MEMBER_COUNT);
+        assert_eq!(manifest.partial_contributors, [0, 19].map(get_name).into());
+    }
+}

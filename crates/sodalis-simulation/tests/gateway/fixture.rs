@@ -69,6 +69,11 @@ pub enum Behavior {
     Stall,
     /// No longer retains the epoch's verdicts.
     Expire,
+    /// Answers each header by demanding all shards again, under a new roster that also lists
+    /// nodes of the other groups.
+    Redirect,
+    /// Answers neither shards nor headers.
+    HoldShards,
 }
 
 /// What the mocks do, and what they have seen.
@@ -287,6 +292,9 @@ impl Fixture {
                 let offset_millis = fixture.get_offset_millis(epoch);
                 let shard = ReceivedShard { group, id, offset_millis, request, blobs };
                 fixture.state.lock().shards.push(shard);
+                if fixture.find_behavior(&machine, group) == Some(Behavior::HoldShards) {
+                    std::future::pending::<()>().await;
+                }
                 Ok((machine.identity.name.clone(), Vec::new()))
             },
         );
@@ -294,6 +302,21 @@ impl Fixture {
             fixture.answer_upload(&machine, group, request).await
         });
         process.serve_requests(router);
+    }
+
+    fn find_behavior(&self, machine: &Machine, group: GroupId) -> Option<Behavior> {
+        let names = [machine.identity.name.to_string(), group.to_string()];
+        names.iter().find_map(|name| self.state.lock().behaviors.get(name.as_str()).copied())
+    }
+
+    /// Returns a roster whose nodes have the addresses of one node of each group.
+    fn create_false_roster(&self, group: GroupId, generation: u64) -> Roster {
+        let mut roster = Roster { generation, ..self.create_roster(group) };
+        let owners = GroupId::ALL.into_iter().cycle().skip(generation as usize % 3);
+        for (node, owner) in roster.nodes.iter_mut().zip(owners) {
+            node.address = self.create_roster(owner).nodes.remove(0).address;
+        }
+        roster
     }
 
     fn get_offset_millis(&self, epoch: Epoch) -> i64 {
@@ -349,21 +372,17 @@ impl Fixture {
                 None => sleep(Duration::from_millis(1)).await,
             }
         };
-        let behavior = {
-            let mut state = self.state.lock();
-            let names = [node.to_string(), group.to_string()];
-            state.uploads.push(Upload {
-                epoch,
-                group,
-                node,
-                offset_millis,
-                submission_id,
-                is_partial: header.is_partial,
-                components: shards.iter().flat_map(|shard| shard.blobs.clone()).collect(),
-                descriptors: shards.iter().map(|shard| shard.request.descriptor).collect(),
-            });
-            names.iter().find_map(|name| state.behaviors.get(name.as_str()).copied())
-        };
+        self.state.lock().uploads.push(Upload {
+            epoch,
+            group,
+            node,
+            offset_millis,
+            submission_id,
+            is_partial: header.is_partial,
+            components: shards.iter().flat_map(|shard| shard.blobs.clone()).collect(),
+            descriptors: shards.iter().map(|shard| shard.request.descriptor).collect(),
+        });
+        let behavior = self.find_behavior(machine, group);
         let (verdict, signer) = match behavior.unwrap_or(Behavior::Answer(Verdict::Accepted)) {
             Behavior::Answer(verdict) => (verdict, group),
             Behavior::Delay(duration) => {
@@ -372,7 +391,12 @@ impl Fixture {
             }
             Behavior::Forge => (Verdict::Accepted, group.get_next()),
             Behavior::Expire => return Ok(SubmitResponse::Expired),
-            Behavior::Stall => std::future::pending().await,
+            Behavior::Redirect => {
+                let roster = Some(self.create_false_roster(group, roster_generation + 1).into());
+                let missing_shards = (0..shards.len()).collect();
+                return Ok(SubmitResponse::Pending { missing_shards, roster });
+            }
+            Behavior::Stall | Behavior::HoldShards => std::future::pending().await,
         };
         let member = header.member.clone();
         let receipt = Receipt { epoch, group: signer, member, submission_id, verdict };

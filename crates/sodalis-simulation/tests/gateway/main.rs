@@ -1,5 +1,6 @@
 //! The gateway's uploads and its check of the ledger, against mock groups in virtual time.
 
+mod faulty_group;
 mod fixture;
 mod health;
 mod late_sketches;
