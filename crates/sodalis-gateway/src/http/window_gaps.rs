@@ -4,6 +4,7 @@
 //! of those records or in a later one. So the signed entries of the window show every such member.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -29,7 +30,7 @@ pub struct WindowGaps {
 }
 
 impl WindowGaps {
-    fn new(consortium: &Consortium, epoch: Epoch, manifest: Option<&Manifest>) -> Self {
+    fn new(consortium: &Consortium, epoch: Epoch, manifest: Option<&Arc<Manifest>>) -> Self {
         let configuration = consortium.get_configuration(epoch);
         let detection = &configuration.detection;
         // A lasting vote depends on the window of the epoch that it was made in.
@@ -50,7 +51,7 @@ impl WindowGaps {
     }
 
     /// Calls must have ascending epochs. A failed or skipped epoch is a gap for every contributor.
-    fn add_epoch(&mut self, epoch: Epoch, manifest: Option<&Manifest>) {
+    fn add_epoch(&mut self, epoch: Epoch, manifest: Option<&Arc<Manifest>>) {
         let skipped_epoch = epoch.get_previous().filter(|_| epoch > self.next_epoch);
         for member in &self.contributors {
             let is_full = manifest.is_some_and(|manifest| {
@@ -97,7 +98,7 @@ mod tests {
             let manifest = Manifest::clone(&keys.create_manifest(epoch));
             match epoch == FAULT_EPOCH {
                 true => add_fault(&mut gaps, manifest),
-                false => gaps.add_epoch(epoch, Some(&manifest)),
+                false => gaps.add_epoch(epoch, Some(&manifest.into())),
             }
         }
         gaps.last_gaps.into_values().collect()
@@ -108,11 +109,11 @@ mod tests {
         type AddFault = fn(&mut WindowGaps, Manifest);
         let add_partial: AddFault = |gaps, mut manifest| {
             manifest.partial_contributors.insert(TestConsortium::get_member_name(0));
-            gaps.add_epoch(FAULT_EPOCH, Some(&manifest));
+            gaps.add_epoch(FAULT_EPOCH, Some(&manifest.into()));
         };
         let add_absent: AddFault = |gaps, mut manifest| {
             manifest.contributors.pop_first();
-            gaps.add_epoch(FAULT_EPOCH, Some(&manifest));
+            gaps.add_epoch(FAULT_EPOCH, Some(&manifest.into()));
         };
         let add_failed: AddFault = |gaps, _| gaps.add_epoch(FAULT_EPOCH, None);
         let skip_entry: AddFault = |_, _| {};
