@@ -68,7 +68,7 @@ mod tests {
             ("upload_mbit_per_second = 11", None),
             ("upload_mbit_per_second = 10", Some("is 10, expected at least 11")),
             ("submission.upload_offset_ms = 2900", None),
-            ("submission.upload_offset_ms = 2950", Some("is 360, expected at least 595")),
+            ("submission.upload_offset_ms = 2950", Some("is 360, expected at least 625")),
             ("submission.upload_offset_ms = 3000", Some("less than seal_deadline_ms = 3000")),
             ("submission = { upload_offset_ms = 5000, allow_late_upload = true }", None),
         ] {

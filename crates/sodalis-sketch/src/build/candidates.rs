@@ -45,15 +45,21 @@ pub(super) struct Ranking {
 }
 
 impl Ranking {
+    /// `count_spare_votes` gets the best candidates beyond `vote_capacity`, sorted by rank.
     pub fn new(
         layout: &FamilyLayout,
         mut candidates: Vec<Candidate>,
         cell_count: usize,
         vote_capacity: usize,
+        count_spare_votes: impl Fn(&[Candidate]) -> usize,
     ) -> Self {
         let input_count = candidates.len();
         merge_duplicates(&mut candidates, cell_count);
-        let vote_count = select_heaviest(&mut candidates, vote_capacity);
+        let max_count = select_heaviest(&mut candidates, vote_capacity + layout.spare_row_count);
+        let regular_count = select_heaviest(&mut candidates[..max_count], vote_capacity);
+        let excess = &mut candidates[regular_count..max_count];
+        excess.sort_unstable_by_key(Candidate::get_rank);
+        let vote_count = regular_count + count_spare_votes(excess);
         let dropped_vote_count = candidates.len() - vote_count;
         candidates.truncate(vote_count);
         let max_row_count =

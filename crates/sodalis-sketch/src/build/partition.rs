@@ -63,7 +63,9 @@ fn rank_roots(
     parallelism.map_tasks((0..layout.shard_count).map(take_lists), |mut lists| {
         let mut candidates = lists.pop().unwrap_or_default();
         lists.into_iter().for_each(|list| candidates.extend(list));
-        let root = Ranking::new(layout, candidates, layout.cell_count, layout.root_vote_capacity);
+        // The density check admits no spare votes.
+        let root =
+            Ranking::new(layout, candidates, layout.cell_count, layout.root_vote_capacity, |_| 0);
         Partition { root, lower_votes: Report::default() }
     })
 }

@@ -38,7 +38,13 @@ pub(super) fn write_shard(
             builder.set_votes(level, &candidates);
         } else {
             let cell_count = builder.rows.len() << layout.child_bits;
-            let ranking = Ranking::new(layout, candidates, cell_count, layout.source_vote_capacity);
+            let ranking = Ranking::new(
+                layout,
+                candidates,
+                cell_count,
+                layout.source_vote_capacity,
+                |excess| builder.count_spare_rows(level, excess),
+            );
             builder.add_level(level, &ranking, lower_votes);
         }
     }
@@ -135,14 +141,13 @@ impl<'a> ShardBuilder<'a> {
         candidates: &mut [Candidate],
         reserve: RowReserve,
     ) -> usize {
-        let (capacity, solver) = &mut self.placements[self.layout.get_table_index(level)];
-        let regular_count = candidates.len().min(*capacity - reserve.count_rows(*capacity));
+        let table_index = self.layout.get_table_index(level);
+        let capacity = self.placements[table_index].0;
+        let regular_count = candidates.len().min(capacity - reserve.count_rows(capacity));
         let ranked_count = select_heaviest(candidates, regular_count + self.layout.spare_row_count);
         candidates[..ranked_count].sort_unstable_by_key(Candidate::get_rank);
-        let spare_count = self.decoys.map_or(0, |decoys| {
-            let excess = &candidates[regular_count..ranked_count];
-            decoys.count_spare_rows(self.layout, self.index, level, excess)
-        });
+        let spare_count = self.count_spare_rows(level, &candidates[regular_count..ranked_count]);
+        let (capacity, solver) = &mut self.placements[table_index];
         let mut row_count = 0;
         for index in 0..regular_count + spare_count {
             let Candidate { hash, attributes, cell, .. } = candidates[index];
@@ -162,6 +167,10 @@ impl<'a> ShardBuilder<'a> {
         }
         *capacity -= row_count.min(regular_count);
         row_count
+    }
+
+    fn count_spare_rows(&self, level: Level, excess: &[Candidate]) -> usize {
+        self.decoys.map_or(0, |it| it.count_spare_rows(self.layout, self.index, level, excess))
     }
 
     fn set_votes(&mut self, level: Level, candidates: &[Candidate]) {

@@ -187,3 +187,27 @@ fn decoys_never_take_a_row_of_the_stated_capacity() {
         assert_eq!(target.count_rows(&shard, 0..capacity), capacity, "member={member}");
     }
 }
+
+#[test]
+fn decoys_also_hide_the_count_from_probes_that_exhaust_the_ipv6_votes() {
+    let target = Target::new(IPV6_SHARD, 0);
+    let count_dropped_votes = |member| {
+        let weigh_source = |number| (number, 5 + u64::from(number < 100));
+        let votes = (0..PROBER_SOURCE_COUNT + 1000).map(weigh_source);
+        let builder = target.create_builder(votes).with_decoys(&[member; 32]);
+        (0..=IPV6_SHARD).for_each(|shard| drop(builder.build_shard(shard)));
+        builder.sum_overflow().dropped_vote_count as u64
+    };
+    let deviation = compute_deviation(&Vec::from_iter((0..MEMBER_COUNT).map(count_dropped_votes)));
+    println!("deviation={deviation:.0}");
+    assert!(deviation > target.get_family().spare_row_count as f64 / 6.0, "deviation={deviation}");
+}
+
+/// This measures a limit that `docs/privacy.md` states.
+#[test]
+fn decoys_do_not_hide_a_change_of_the_row_count() {
+    let [before, after] = [(0, 100), (1, 300)].map(|(epoch, source_count)| {
+        count_probe_rows(&Target::new(IPV6_SHARD, epoch), 1, source_count, 5)
+    });
+    assert!((before - after).abs_diff(200) <= 2, "before={before} after={after}");
+}

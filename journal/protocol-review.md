@@ -1,0 +1,66 @@
+# Review of the streamed protocol
+
+**This is a language model's review**, in under an hour, by a model that wrote none of the reviewed code. It is no audit. Its own fixes have had no second review. A finding without a test was read, not reproduced.
+
+## Fixed or mitigated
+
+| Finding | Change | Test |
+| --- | --- | --- |
+| A scan window lacks records for ten minutes after a fault, but only one epoch was marked | `window-gaps`, below | `fault_is_listed_for_as_long_as_its_epoch_is_in_the_window` |
+| The window was saved 1 s after the nominal close, so a close that took longer stayed unsaved for an epoch | The save follows the report | `late_close_is_saved_without_waiting_for_the_next_epoch` |
+| A full table gave a member's row count | [Decoys](row-decoys.md) | `decoys_hide_the_row_count_from_light_and_from_heavy_probes` |
+| The group that signs last could withhold a version, and later serve it to a node with an empty or old disk. No stored entry contradicted it, and the node could not verify the real ledger afterwards | A started version from one other group needs a current ledger | `one_group_cannot_give_a_withheld_version_to_a_node_whose_ledger_is_behind` |
+
+### Window gaps
+
+Every restart loses the open epoch's probes, even after SIGTERM. A crash within 1 s of a report also loses that epoch's, and a lost file all of them.
+
+| Option | Outcome |
+| --- | --- |
+| Write the window before the header | Its size, and so the header's time, follows the traffic. It saves neither the open epoch nor a lost file. |
+| Log probes as they arrive | Disk writes that a sender controls, and still no help after a lost disk or a collector's crash |
+| `is_partial` for a whole window | A restart of most gateways would withhold ten minutes of epochs |
+| A second signed flag | It changes the header, seal, manifest and entry, to state what the ledger already implies |
+| Derive the mark from the ledger | Chosen |
+
+A fault that removes records makes its member partial or absent in their epoch or a later one. So a contributor that was full in every epoch of the window lacks none, except for losses that depend on traffic. The mark is conservative: a late member and a failed epoch count too. The votes are still lost, and a reader of a single result does not see the mark.
+
+## Checked, with one faulty group
+
+| Area | Conclusion | Tests with a faulty group |
+| --- | --- | --- |
+| Slots, filler, late slot, abstention | A ready part never causes a send. Filler and real shards share the uploader and its retries. | `late_sketches.rs` has honest groups only |
+| Rosters and placement | A group's roster routes only its own components, to peers with its certificate. Speeds are measured within a group. | Added: `gateway/faulty_group.rs` |
+| Flow control | Pacers and quotas are per party | Added: held shards, in the simulator. Quotas: `tls/tests.rs` |
+| Tunnels | A forwarder sees ciphertext, and the direct path is tried too | `paths.rs`, `tls/tests/tunnels.rs` |
+| Share recovery | The caller's identity selects the component, under a committed manifest | `storage.rs`, `authorization.rs` |
+| Stragglers, `SealWithManifest` | An abort makes no straggler, and another seal ends a wait only in the record that includes the member | `sealing.rs` |
+| Partial flags, abbreviated records | A flag needs two seals. Abbreviations refer only to write-once state. | The model check. Added: `faulty_seal_neither_sets_nor_clears_a_partial_flag` |
+| Receipts | An acceptance needs fsyncs on two nodes, or a committed entry that counts the submission, whose body was on two disks before the vote. Dead nodes do not lower the two; a roster of one node does. | `storage.rs` |
+| Versions | Adoption verifies the affected stored entries, under the locks that appends take. A result names its configuration, and a group signs one entry an epoch under any history. | `versions/tests.rs` |
+
+I found no way for one group to set a flag, obtain a third component or make two entries valid. It can exclude a member only by the documented flooding, or as below.
+
+## Open
+
+1. **Two histories can govern a started epoch, without two outcomes.** A faulty group withholds a signed version and its own signature of an entry. It gives one honest group the entry, and the other the version. Each then refuses what the other has, until a later version cancels the withheld one. A faulty group can stall the ledger anyway.
+2. Operators who sign two proposals with one number let the last signer fork the configuration.
+3. If the two honest groups' clocks differ by over 1 s, the third can move a chosen gateway's median between them. That gateway abstains with `clock_stepped`.
+4. The limit of 4 transmissions ignores connection errors. A group that reads a shard and resets the connection gets it again after at most 640 ms, within its own pacer, until the epoch ends.
+5. A forwarder charges a tunnel's responses to the target. A faulty caller can use up that target's tunnel rate at one forwarder, which matters only to parties that need a tunnel.
+6. A collector whose queue overflows after a failed call reports `collector_unreachable`, which is public. Load could cause both.
+
+Votes that depend on other traffic, as read at `0ea2d90` and passed to the detector's author:
+
+| Place | What a prober learns |
+| --- | --- |
+| `is_in_spoofed_range` | Whether a chosen host contacted the member: it tests four fixed neighbours, ordinary clients included |
+| The admission limit of `UsedSpace` | The number of sampled clients |
+| `has_repeated_ports` | A /24's ordinary UDP records: it has no baseline or noise |
+| `draw_limit_factor` | A /24's light clients: the prober chooses the prefix that keys the factor |
+| `MAX_RISE` | An ordinary rate above the threshold, from the steepest unlisted ramp |
+| `has_converging_flows` | Nothing, but flows to one destination list the single flows to every other flooded one |
+
+## Not checked
+
+The circuits, proofs, early root gates and density check; Raft; TLS framing and certificates; the collector's sockets; the detector's shrinking and scan rule. No timing was measured.
