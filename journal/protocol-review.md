@@ -6,6 +6,7 @@
 
 | Finding | Change | Test |
 | --- | --- | --- |
+| **Two valid entries for one epoch.** A replaced group that was still running took its own handover for its inheritance, and signed an abort vote under its original key, even after signing the result. One faulty group could show that vote as the evidence on which a successor signs a failure. The test reproduces the vote. | Only a successor's key signs for inherited epochs | `replaced_group_that_still_runs_never_votes_against_the_result_that_it_signed` |
 | A scan window lacks records for ten minutes after a fault, but only one epoch was marked | `window-gaps`, below | `fault_is_listed_for_as_long_as_its_epoch_is_in_the_window` |
 | The window was saved 1 s after the nominal close, so a close that took longer stayed unsaved for an epoch | The save follows the report | `late_close_is_saved_without_waiting_for_the_next_epoch` |
 | A full table gave a member's row count | [Decoys](row-decoys.md) | `decoys_hide_the_row_count_from_light_and_from_heavy_probes` |
@@ -39,7 +40,7 @@ A fault that removes records makes its member partial or absent in their epoch o
 | Receipts | An acceptance needs fsyncs on two nodes, or a committed entry that counts the submission, whose body was on two disks before the vote. Dead nodes do not lower the two; a roster of one node does. | `storage.rs` |
 | Versions | Adoption verifies the affected stored entries, under the locks that appends take. A result names its configuration, and a group signs one entry an epoch under any history. | `versions/tests.rs` |
 
-I found no way for one group to set a flag, obtain a third component or make two entries valid. It can exclude a member only by the documented flooding, or as below.
+With these fixes, I found no way for one group to set a flag, obtain a third component or make two entries valid. It can exclude a member only by the documented flooding, or as below.
 
 ## Open
 

@@ -80,6 +80,10 @@ impl SigningKey {
         Zeroizing::new(Digest::hash_bytes(context, self.seed.as_slice()).0)
     }
 
+    pub fn sign_statement<T: Statement>(&self, statement: T, consortium: &Consortium) -> Signed<T> {
+        Signed { signature: self.sign_digest(statement.compute_digest(consortium)), statement }
+    }
+
     pub fn sign_digest(&self, digest: Digest) -> Signature {
         let bytes = self.key_pair.sign(&digest.0).as_ref().try_into();
         Signature(bytes.expect("an Ed25519 signature has 64 bytes"))
@@ -188,6 +192,6 @@ impl Keyring {
             let (signer, epoch) = (statement.get_signer(), statement.get_epoch());
             return Err(SignatureError::MissingKey { signer, epoch });
         };
-        Ok(Signed { signature: key.sign_digest(statement.compute_digest(consortium)), statement })
+        Ok(key.sign_statement(statement, consortium))
     }
 }

@@ -75,9 +75,9 @@ async fn propose_records(
         let state = states.borrow_and_update().clone();
         let consortium = context.get_consortium();
         let keyring = context.get_keyring();
-        let written = writer.sign_state(&state, &consortium, &keyring).and_then(|mut own| {
-            own.add_inherited_epochs(context.group, &store.borrow(), &consortium, &keyring)?;
-            Ok(own)
+        let written = writer.sign_state(&state, &consortium, &keyring).map(|mut own| {
+            own.add_inherited_epochs(context.group, &store.borrow(), &consortium, &keyring);
+            own
         });
         match written {
             Ok(current) if current == *statement_set.borrow() => {}

@@ -9,21 +9,26 @@ use std::sync::Arc;
 
 use super::{EPOCH_WINDOW, EpochStatements, StatementSet, StatementStore};
 use crate::ledger::{AbortReason, Decision, EntryApproval, Vote, find_failure_votes};
-use crate::{Consortium, Digest, GroupId, Keyring, SignatureError, Signed, Statement};
+use crate::{Consortium, Digest, GroupId, Keyring, Signed, Statement};
 
 impl StatementSet {
     /// Adds the statements of `group` about the epochs before its handover that are still open.
+    ///
+    /// Only a successor's key signs them. The predecessor may still be running, and an abort vote
+    /// under its key would be the evidence for failing an epoch whose result it has signed.
     pub fn add_inherited_epochs(
         &mut self,
         group: GroupId,
         store: &StatementStore,
         consortium: &Consortium,
         keyring: &Keyring,
-    ) -> Result<(), SignatureError> {
-        let inherited = store
-            .list_epochs_open_elsewhere(group)
-            .filter(|(epoch, _)| consortium.list_later_handovers(group, *epoch).next().is_some());
-        for (epoch, others) in inherited.take(EPOCH_WINDOW as usize - self.epochs.len()) {
+    ) {
+        let inherited = store.list_epochs_open_elsewhere(group).filter_map(|(epoch, others)| {
+            let key = (consortium.list_later_handovers(group, epoch))
+                .find_map(|handover| keyring.find_key(handover.groups[group].signing_key))?;
+            Some((epoch, others, key))
+        });
+        for (epoch, others, key) in inherited.take(EPOCH_WINDOW as usize - self.epochs.len()) {
             let decision = Decision::Abort(AbortReason::LostShares);
             let has_result = others.into_iter().any(|other| find_approved_commit(other).is_some());
             let vote = (!has_result).then_some(Vote { epoch, group, decision });
@@ -33,15 +38,12 @@ impl StatementSet {
                 entry_hash,
             });
             let statements = EpochStatements {
-                vote: vote.map(|vote| keyring.sign_statement(vote, consortium)).transpose()?,
-                approval: approval
-                    .map(|approval| keyring.sign_statement(approval, consortium))
-                    .transpose()?,
+                vote: vote.map(|vote| key.sign_statement(vote, consortium)),
+                approval: approval.map(|approval| key.sign_statement(approval, consortium)),
                 ..EpochStatements::default()
             };
             self.epochs.insert(epoch, Arc::new(statements));
         }
-        Ok(())
     }
 }
 

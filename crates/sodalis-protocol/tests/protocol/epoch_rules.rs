@@ -241,3 +241,19 @@ fn log_does_not_repeat_the_contributors() {
     entry.verify_signatures(&groups[0].consortium).unwrap();
     assert!(byte_count / groups.len() < encode_value(&entry.outcome).len(), "{byte_count} bytes");
 }
+
+/// An abort vote under the original key is the evidence on which a successor signs a failure, so
+/// one faulty group could use it to fail an epoch whose result is valid.
+#[test]
+fn replaced_group_that_still_runs_never_votes_against_the_result_that_it_signed() {
+    let mut groups = GroupId::ALL.map(Group::new);
+    let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
+    exchange_statement_sets(&mut groups, 4, unix_millis);
+    let mut predecessor = std::mem::replace(&mut groups[2], Group::new(GroupId::C));
+    let expected = predecessor.sign_state();
+    assert!(expected.epochs[&FIRST].approval.is_some());
+
+    replace_group_c(&mut groups);
+    predecessor.consortium = groups[0].consortium.clone();
+    assert_eq!(predecessor.sign_state().epochs[&FIRST].vote, expected.epochs[&FIRST].vote);
+}

@@ -71,7 +71,7 @@ impl Group {
         let Self { id, consortium, state, store, keyring, .. } = self;
         let mut statement_set =
             StatementSigner::new(*id).sign_state(state, consortium, keyring).unwrap();
-        statement_set.add_inherited_epochs(*id, store, consortium, keyring).unwrap();
+        statement_set.add_inherited_epochs(*id, store, consortium, keyring);
         statement_set
     }
 
