@@ -56,23 +56,25 @@ fn firewall_bouncer_follows_extensions_exemptions_and_restarts() {
     let programs = find_program("crowdsec-firewall-bouncer").and(find_program("nft"));
     let Some(namespace) = programs.and_then(|_| Namespace::create_isolated()) else { return };
     namespace.run_inside(|| {
-        let gateway = TestGateway::start_gateway(ENFORCED);
+        // Every ban outlasts `TIMEOUT`, so no step can pass through an expiry in the kernel.
+        let settings = "blocklist.enforce = true\nblocklist.expiry_seconds = 1200";
+        let gateway = TestGateway::start_gateway(settings);
         gateway.publish_sources(["11.0.1.1", "11.0.2.1", "11.0.3.1"].map(create_scanner).into());
-        (0..18).for_each(|_| _ = gateway.fail_epoch());
+        (0..66).for_each(|_| _ = gateway.fail_epoch());
         let _bouncer = start_bouncer(&gateway);
-        wait_for_bans(&namespace, &[("11.0.1.1", 1), ("11.0.2.1", 1), ("11.0.3.1", 1)]);
+        wait_for_bans(&namespace, &[("11.0.1.1", 8), ("11.0.2.1", 8), ("11.0.3.1", 8)]);
 
         gateway.publish_sources(vec![
             create_scanner("11.0.1.1"),
             create_flooder("11.0.2.1", &[Vector::Ntp]),
         ]);
-        wait_for_bans(&namespace, &[("11.0.1.1", 4), ("11.0.3.1", 1)]);
+        wait_for_bans(&namespace, &[("11.0.1.1", 19), ("11.0.3.1", 8)]);
 
         let gateway =
-            gateway.restart_gateway(&format!("{ENFORCED}\ndetection.allowlist = ['11.0.3.0/24']"));
-        wait_for_bans(&namespace, &[("11.0.1.1", 4)]);
-        let gateway = gateway.restart_gateway(&ENFORCED.replace("300", "240"));
-        wait_for_bans(&namespace, &[("11.0.1.1", 3)]);
+            gateway.restart_gateway(&format!("{settings}\ndetection.allowlist = ['11.0.3.0/24']"));
+        wait_for_bans(&namespace, &[("11.0.1.1", 19)]);
+        let gateway = gateway.restart_gateway(&settings.replace("1200", "900"));
+        wait_for_bans(&namespace, &[("11.0.1.1", 14), ("11.0.3.1", 3)]);
         let _gateway = gateway.restart_gateway("");
         wait_for_bans(&namespace, &[]);
     });
