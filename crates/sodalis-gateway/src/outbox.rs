@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
+use anyhow::ensure;
 use bytes::Bytes;
 use prometheus_client::metrics::counter::Counter;
 use serde::de::DeserializeOwned;
@@ -21,6 +22,7 @@ use zeroize::Zeroizing;
 const OUTBOX_DIRECTORY: &str = "outbox-v1";
 const ARCHIVE_DIRECTORY: &str = "submissions-v1";
 const ALARM_DIRECTORY: &str = "alarms-v1";
+const SHARES_FORMAT_TAG: &[u8] = b"sodalis outbox 2\n";
 
 /// The evidence of a [`Violation`], which anyone with `consortium.toml` can verify.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,7 +59,8 @@ impl Outbox {
 
     pub fn write_shares(&self, submission: &Submission) -> io::Result<()> {
         let parts = submission.encode_parts();
-        let parts: Vec<&[u8]> = parts.iter().map(Bytes::as_ref).collect();
+        let parts =
+            Vec::from_iter([SHARES_FORMAT_TAG].into_iter().chain(parts.iter().map(Bytes::as_ref)));
         write_durably(&*self.disk, &get_shares_path(submission.header.epoch), &parts)
     }
 
@@ -66,9 +69,11 @@ impl Outbox {
         epoch: Epoch,
         consortium: &Consortium,
     ) -> anyhow::Result<Option<Submission>> {
-        let bytes = ignore_not_found(self.disk.read_file(&get_shares_path(epoch)))?;
-        let bytes = bytes.map(|bytes| Bytes::from_owner(Zeroizing::new(bytes)));
-        bytes.map(|bytes| Submission::decode_bytes(bytes, consortium)).transpose()
+        let path = get_shares_path(epoch);
+        let Some(bytes) = ignore_not_found(self.disk.read_file(&path))? else { return Ok(None) };
+        let bytes = Bytes::from_owner(Zeroizing::new(bytes));
+        ensure!(bytes.starts_with(SHARES_FORMAT_TAG), "{path} is damaged, or from another release");
+        Submission::decode_bytes(bytes.slice(SHARES_FORMAT_TAG.len()..), consortium).map(Some)
     }
 
     pub fn remove_shares(&self, epoch: Epoch) -> io::Result<()> {
