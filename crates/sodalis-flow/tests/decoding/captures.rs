@@ -1,18 +1,13 @@
 //! Exports of real routers, whose licences keep them out of this repository.
 
-use std::io::Write;
-
 use serde_json::Value;
 use sodalis_flow::{ExporterPolicy, FlowFile};
 
 #[test]
+#[ignore = "needs third-party captures in SODALIS_FLOW_CAPTURES"]
 fn vendor_captures_decode_to_expected_records() {
-    let Some(directory) = std::env::var_os("SODALIS_FLOW_CAPTURES") else {
-        // The test harness would capture `eprintln!`.
-        let message = b"skipped: SODALIS_FLOW_CAPTURES names no directory of vendor captures\n";
-        std::io::stderr().write_all(message).unwrap();
-        return;
-    };
+    let directory = std::env::var_os("SODALIS_FLOW_CAPTURES")
+        .expect("SODALIS_FLOW_CAPTURES must name a directory of NAME.pcap and NAME.expected.jsonl");
     let entries = std::fs::read_dir(&directory).unwrap();
     let paths = entries.map(|entry| entry.unwrap().path());
     let captures: Vec<_> = paths.filter(|path| path.extension() == Some("pcap".as_ref())).collect();

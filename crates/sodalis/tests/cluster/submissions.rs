@@ -6,6 +6,7 @@ use sodalis_protocol::ledger::Status;
 use sodalis_protocol::{Epoch, GroupId};
 use sodalis_submitter::{Submission, SubmissionState};
 
+use crate::requirements::require_or_skip;
 use crate::support::{
     TestCluster, TestMember, create_command, create_probes, format_all, list_prefixes, wait_until,
 };
@@ -37,7 +38,13 @@ fn submit_until_acknowledged(
             (member.upload_submission(&submission).get_state() == SubmissionState::Acknowledged)
                 .then_some(submission)
         };
-        Some((epoch, members.iter().zip(REPORTED_HOSTS).map(submit).collect::<Option<_>>()?))
+        // A receipt may wait for the epoch's result, so the uploads must be concurrent.
+        let submissions: Option<_> = std::thread::scope(|scope| {
+            let inputs = members.iter().zip(REPORTED_HOSTS);
+            let threads = Vec::from_iter(inputs.map(|input| scope.spawn(move || submit(input))));
+            threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+        });
+        Some((epoch, submissions?))
     })
 }
 
@@ -148,8 +155,9 @@ fn io_threads_of_a_gateway_have_a_shorter_time_slice_than_its_other_threads() {
     };
     let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
     let version: Vec<u32> = release.split('.').map_while(|part| part.parse().ok()).collect();
-    if version < vec![6, 12] || read_slice("/proc/self".as_ref()).is_none() {
-        return eprintln!("skipped: Linux {} has no visible per-thread slice", release.trim());
+    let own_slice = read_slice("/proc/self".as_ref()).filter(|_| version >= vec![6, 12]);
+    if require_or_skip(own_slice, "Linux 6.12 with se.slice in /proc/self/sched").is_none() {
+        return;
     }
     let cluster = TestCluster::start_processes("");
     let tasks = std::fs::read_dir(format!("/proc/{}/task", cluster.get_process("m01").pid));
