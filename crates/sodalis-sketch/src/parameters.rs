@@ -176,6 +176,11 @@ impl LayoutParameters {
             let expected = "one less than a multiple of 256";
             return Err(LayoutError::new("max_probed_port", self.max_probed_port, expected));
         }
+        Ok(())
+    }
+
+    /// Applies [`MAX_SKETCH_SIZE`] to parameters that passed [`Self::validate_fields`].
+    pub fn check_sketch_size(&self) -> Result<(), LayoutError> {
         let size = Layout::from_valid_fields(self, &[0; 32], 0).get_sketch_size();
         if size > MAX_SKETCH_SIZE {
             let name = "the sketch size for ipv4_row_capacity and ipv6_row_capacity";

@@ -277,6 +277,10 @@ impl Configuration {
         }
         self.timing.validate_fields()?;
         self.layout.validate_fields().map_err(|error| format!("layout: {error}"))?;
+        // Release 0.1.0 signed layouts of any size, and they stay in the history.
+        if self.hash_version != version1::get_hash_version() {
+            self.layout.check_sketch_size().map_err(|error| format!("layout: {error}"))?;
+        }
         self.detection.validate_fields().map_err(|error| format!("detection: {error}"))
     }
 

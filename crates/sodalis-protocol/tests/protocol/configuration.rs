@@ -5,6 +5,9 @@ use sodalis_protocol::config::SignedConfiguration;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Configuration, Consortium, PerGroup, SigningKey};
 
+const FIRST_RELEASE_HISTORY: &str =
+    include_str!("../../../../fixtures/0.1.0/deployment/consortium.toml");
+
 fn create_successor(consortium: &Consortium) -> Configuration {
     consortium.get_latest().create_successor(TestConsortium::FIRST_EPOCH + 10)
 }
@@ -81,7 +84,7 @@ fn signing_key_file_round_trips_and_debug_is_redacted() {
 
 #[test]
 fn first_hash_version_keeps_its_signatures_and_admits_no_unsigned_setting() {
-    let text = include_str!("../../../../fixtures/0.1.0/deployment/consortium.toml");
+    let text = FIRST_RELEASE_HISTORY;
     let consortium: Consortium = text.parse().unwrap();
     assert_eq!(consortium.encode_file(), text);
     let default_count = sodalis_protocol::DetectionSettings::default().scan_min_destinations;
@@ -90,4 +93,16 @@ fn first_hash_version_keeps_its_signatures_and_admits_no_unsigned_setting() {
     let edited = text.replace("scan_min_probes", "scan_min_destinations = 7\nscan_min_probes");
     let error = edited.parse::<Consortium>().unwrap_err().to_string();
     assert!(error.contains("hash_version is 1"), "{error}");
+}
+
+#[test]
+fn sketch_size_limit_exempts_the_first_hash_version() {
+    let consortium: Consortium = FIRST_RELEASE_HISTORY.parse().unwrap();
+    let latest = consortium.get_latest();
+    let mut successor = latest.create_successor(latest.first_epoch + 10);
+    successor.layout.ipv4_row_capacity = 1 << 23;
+    let error = successor.check_successor_of(Some(&consortium)).unwrap_err().to_string();
+    assert!(error.contains("at most 33554432 bytes"), "{error}");
+    successor.hash_version = 1;
+    successor.check_successor_of(Some(&consortium)).unwrap();
 }
