@@ -3,5 +3,6 @@
 mod intake;
 mod losses;
 mod sockets;
+mod stored_formats;
 mod support;
 mod window_file;

@@ -1,7 +1,5 @@
 //! The scan window across a restart of the gateway.
 
-use std::fs;
-use std::path::Path;
 use std::time::Duration;
 
 use sodalis_collector::CountSink;
@@ -10,9 +8,8 @@ use tokio::time::sleep;
 
 use crate::support::*;
 
-const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
-const WINDOW_FILE: &str = "scan-window-v1";
-const SCANNER: &str = "11.0.0.7";
+pub const WINDOW_FILE: &str = "scan-window-v1";
+pub const SCANNER: &str = "11.0.0.7";
 
 #[tokio::test]
 async fn saved_window_keeps_closed_epochs_and_repeats_no_probe() {
@@ -85,39 +82,11 @@ async fn window_that_lost_a_closed_epoch_is_first_used_in_a_partial_one() {
 }
 
 /// Restarts `gateway` in `epoch` on the window file `bytes`, and closes that epoch.
-async fn count_restored_probes(gateway: &mut TestGateway, bytes: &[u8], epoch: Epoch) -> u32 {
+pub async fn count_restored_probes(gateway: &mut TestGateway, bytes: &[u8], epoch: Epoch) -> u32 {
     gateway.host.get_disk().write_file(WINDOW_FILE, &[bytes]).unwrap();
     gateway.set_epoch(epoch);
     gateway.restart_gateway();
     gateway.intake.restore_window().await;
     gateway.close_epoch(epoch).await;
     gateway.intake.count_window_probes(SCANNER.parse().unwrap()).await
-}
-
-#[tokio::test]
-async fn window_fixture_of_every_release_is_restored() {
-    let paths = fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().path());
-    let releases: Vec<_> = paths.filter(|path| path.is_dir()).collect();
-    assert!(!releases.is_empty());
-    for release in releases {
-        let bytes = fs::read(release.join("intake").join(WINDOW_FILE)).unwrap();
-        let probe_count =
-            count_restored_probes(&mut TestGateway::start_gateway(), &bytes, FIRST_EPOCH + 1).await;
-        assert_eq!(probe_count, 3, "{release:?}");
-    }
-}
-
-#[tokio::test]
-#[ignore = "writes this version's fixture, unless it exists"]
-async fn write_fixture() {
-    let directory = Path::new(FIXTURES).join(env!("CARGO_PKG_VERSION")).join("intake");
-    if !directory.exists() {
-        let gateway = TestGateway::start_gateway();
-        gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 3));
-        gateway.close_epoch(FIRST_EPOCH).await;
-        gateway.intake.save_window().await;
-        let bytes = gateway.host.get_disk().read_file(WINDOW_FILE).unwrap();
-        fs::create_dir_all(&directory).unwrap();
-        fs::write(directory.join(WINDOW_FILE), bytes).unwrap();
-    }
 }

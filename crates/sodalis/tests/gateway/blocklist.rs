@@ -13,7 +13,7 @@ fn create_probes(source: &str) -> Vec<FlowRecord> {
 }
 
 /// Sends probes from `sources`, then from a marker, and returns the /24s that the member reports.
-fn report_probes(gateway: &TestGateway, sources: &[&str]) -> usize {
+pub fn report_probes(gateway: &TestGateway, sources: &[&str]) -> usize {
     wait_until("an epoch counts all probes", || {
         let sources = ["11.9.8.1"].iter().chain(sources).chain(&["11.9.9.1"]);
         gateway.send_records(&Vec::from_iter(sources.flat_map(|source| create_probes(source))));
@@ -293,16 +293,17 @@ fn dry_run_measures_own_traffic_from_blocked_sources() {
     assert!(packets % 7 == 0 && blocked_packets <= packets / 7, "{blocked_packets} of {packets}");
 }
 
+/// `expected` holds `entry_count`, `unreported_count` and `listed_first_count`.
+pub fn wait_for_value(gateway: &TestGateway, expected: Value) {
+    wait_until(&format!("the value figures are {expected}"), || {
+        let value = &gateway.fetch_json("/v1/status")["blocklist_value"];
+        let names = ["entry_count", "unreported_count", "listed_first_count"];
+        (json!(names.map(|name| &value[name])) == expected).then_some(())
+    });
+}
+
 #[test]
 fn value_counts_entries_that_the_member_reported_later_or_never() {
-    let wait_for_value = |gateway: &TestGateway, expected: Value| {
-        wait_until(&format!("the value figures are {expected}"), || {
-            let value = &gateway.fetch_json("/v1/status")["blocklist_value"];
-            (json!([value["entry_count"], value["unreported_count"], value["listed_first_count"]])
-                == expected)
-                .then_some(())
-        });
-    };
     let gateway = TestGateway::start_gateway("");
     report_probes(&gateway, &["11.0.0.1"]);
     let report_epoch = gateway.intake.get_status().epoch.unwrap();

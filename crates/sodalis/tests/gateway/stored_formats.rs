@@ -1,12 +1,14 @@
 //! The commands read the keys, configuration and saved results of each release, and the gateway
-//! reads its allowlist and alarms. See `fixtures/README.md`.
+//! reads its data directory. See `fixtures/README.md`.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
+use serde_json::{Value, json};
 use sodalis_gateway::Alarm;
+use sodalis_host::{SystemHost, write_json_file};
 use sodalis_net::tls::Credentials;
 use sodalis_protocol::Digest;
 use sodalis_protocol::ledger::Outcome;
@@ -14,6 +16,7 @@ use sodalis_protocol::testing::TestConsortium;
 use sodalis_submitter::{Inclusion, SubmissionRecord, Violation};
 use tempfile::TempDir;
 
+use crate::blocklist::{report_probes, wait_for_value};
 use crate::support::*;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
@@ -108,6 +111,28 @@ fn gateway_reads_the_fixture_of_every_release() {
 }
 
 #[test]
+fn gateway_continues_the_history_of_every_release_that_has_one() {
+    for release in list_releases().into_iter().filter(|release| !release.ends_with("0.1.0")) {
+        let directory = copy_fixture(&release.join("history"), "");
+        run_script(directory.path(), "tar -xzf data.tar.gz");
+        let gateway = TestGateway::start_in(Arc::new(directory), "");
+        wait_for_value(&gateway, json!([3, 2, 0]));
+        assert_eq!(gateway.fetch_text("/v1/events"), gateway.read_file("events.jsonl"));
+        assert_eq!(format!("{}\n", fetch_history(&gateway)), gateway.read_file("history.json"));
+        // This gateway is in a dry run, so it deletes the bans that the stored one has sent.
+        let changes = gateway.fetch_json("/v1/decisions/stream");
+        assert_eq!(changes["deleted"].as_array().map(Vec::len), Some(3), "{changes}");
+    }
+}
+
+fn fetch_history(gateway: &TestGateway) -> Value {
+    wait_until("the history has 11.0.1.1", || {
+        let history = gateway.fetch_json("/v1/explain/11.0.1.1")["history"].take();
+        history.to_string().contains("11.0.1.1/32").then_some(history)
+    })
+}
+
+#[test]
 #[ignore = "writes this version's fixtures, unless they exist"]
 fn write_fixture() {
     let release = Path::new(FIXTURES).join(env!("CARGO_PKG_VERSION"));
@@ -118,6 +143,9 @@ fn write_fixture() {
     }
     if !release.join("gateway").exists() {
         write_gateway_fixture(&release.join("gateway"));
+    }
+    if !release.join("history").exists() {
+        write_history_fixture(&release.join("history"));
     }
 }
 
@@ -143,6 +171,32 @@ fn write_gateway_fixture(directory: &Path) {
         },
         entry: keys.create_entry(keys.consortium.get_genesis(), outcome),
     };
+    let data_directory = TempDir::new().unwrap();
+    let disk = SystemHost::open_directory(data_directory.path()).unwrap().get_disk();
+    write_json_file(&*disk, "alarm", &alarm).unwrap();
     let path = directory.join(format!("alarms-v1/{FIRST_EPOCH}.json"));
-    fs::write(path, serde_json::to_vec(&alarm).unwrap()).unwrap();
+    fs::write(path, disk.read_file("alarm").unwrap()).unwrap();
+}
+
+/// The member reports 11.0.0.1, the consortium releases it with two other hosts, and a bouncer
+/// fetches their bans.
+fn write_history_fixture(directory: &Path) {
+    let data_directory = Arc::new(TempDir::new().unwrap());
+    let gateway = TestGateway::start_in(data_directory.clone(), "blocklist.enforce = true");
+    report_probes(&gateway, &["11.0.0.1"]);
+    let report_epoch = gateway.intake.get_status().epoch.unwrap();
+    while gateway.fail_epoch() < report_epoch {}
+    gateway.publish_sources(create_scanners(3));
+    wait_for_value(&gateway, json!([3, 2, 0]));
+    gateway.fetch_text("/v1/decisions/stream?startup=true");
+    let events = wait_until("each host has an event", || {
+        Some(gateway.fetch_text("/v1/events")).filter(|events| events.lines().count() == 3)
+    });
+    let history = fetch_history(&gateway);
+    drop(gateway);
+    fs::create_dir_all(directory).unwrap();
+    fs::write(directory.join("events.jsonl"), events).unwrap();
+    fs::write(directory.join("history.json"), format!("{history}\n")).unwrap();
+    run_script(data_directory.path(), "tar -czf data.tar.gz data");
+    fs::copy(data_directory.path().join("data.tar.gz"), directory.join("data.tar.gz")).unwrap();
 }

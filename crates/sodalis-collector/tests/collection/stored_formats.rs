@@ -1,0 +1,54 @@
+//! The intake restores the files of each release. See `fixtures/README.md`.
+
+use std::fs;
+use std::path::Path;
+
+use sodalis_collector::CountSink;
+use sodalis_collector::intake::RemovalError;
+
+use crate::support::*;
+use crate::window_file::{SCANNER, WINDOW_FILE, count_restored_probes};
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
+const COLLECTOR_FILE: &str = "collectors-v1.json";
+
+#[tokio::test]
+async fn intake_restores_the_fixture_of_every_release() {
+    let paths = fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().path());
+    let releases: Vec<_> = paths.filter(|path| path.is_dir()).collect();
+    assert!(!releases.is_empty());
+    for release in releases {
+        let read_fixture = |name| fs::read(release.join("intake").join(name)).unwrap();
+        let (mut gateway, window) = (TestGateway::start_gateway(), read_fixture(WINDOW_FILE));
+        let probe_count = count_restored_probes(&mut gateway, &window, FIRST_EPOCH + 1).await;
+        assert_eq!(probe_count, 3, "{release:?}");
+
+        if !release.ends_with("0.1.0") {
+            let disk = gateway.host.get_disk();
+            disk.write_file(COLLECTOR_FILE, &[&read_fixture(COLLECTOR_FILE)]).unwrap();
+            gateway.intake.restore_collectors().await;
+            let name = "edge".parse().unwrap();
+            let removal = gateway.intake.remove_collector(&name);
+            assert_eq!(removal, Err(RemovalError::Running(name)), "{release:?}");
+        }
+    }
+}
+
+#[tokio::test]
+#[ignore = "writes this version's fixture, unless it exists"]
+async fn write_fixture() {
+    let directory = Path::new(FIXTURES).join(env!("CARGO_PKG_VERSION")).join("intake");
+    if directory.exists() {
+        return;
+    }
+    let gateway = TestGateway::start_gateway();
+    gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 3));
+    gateway.close_epoch(FIRST_EPOCH).await;
+    gateway.intake.save_window().await;
+    let _connection = gateway.connect_uplink().await;
+    gateway.intake.save_collectors().await.unwrap();
+    fs::create_dir_all(&directory).unwrap();
+    for name in [WINDOW_FILE, COLLECTOR_FILE] {
+        fs::write(directory.join(name), gateway.host.get_disk().read_file(name).unwrap()).unwrap();
+    }
+}
