@@ -100,7 +100,7 @@ fn sketch_size_limit_exempts_the_first_hash_version() {
     let consortium: Consortium = FIRST_RELEASE_HISTORY.parse().unwrap();
     let latest = consortium.get_latest();
     let mut successor = latest.create_successor(latest.first_epoch + 10);
-    successor.layout.ipv4_row_capacity = 1 << 23;
+    successor.layout.ipv6_row_capacity = 1 << 20;
     let error = successor.check_successor_of(Some(&consortium)).unwrap_err().to_string();
     assert!(error.contains("at most 33554432 bytes"), "{error}");
     successor.hash_version = 1;

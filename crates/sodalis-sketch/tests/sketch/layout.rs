@@ -72,7 +72,8 @@ fn invalid_parameter_is_named() {
         (r#"{"max_probed_port": 1000}"#, "max_probed_port is 1000"),
     ] {
         let parameters: LayoutParameters = serde_json::from_str(json).unwrap();
-        let message = parameters.validate_fields().unwrap_err().to_string();
+        let result = parameters.validate_fields().and_then(|()| parameters.check_sketch_size());
+        let message = result.unwrap_err().to_string();
         assert!(message.contains(expected), "{json}: {message}");
     }
 }
