@@ -177,3 +177,12 @@ fn outbreak_releases_every_source() {
     let findings = check_epochs(create_parameters(Scenario::Outbreak, 5, 0), 2);
     assert!(findings.sources.len() > 1_000_000, "only {} sources", findings.sources.len());
 }
+
+/// At this rate, the /24s of some flooders also hold busy ordinary clients.
+#[test]
+#[ignore = "sends 2B records"]
+fn busy_typical_traffic_equals_ground_truth() {
+    let parameters = create_parameters(Scenario::Typical, 12, 1_000_000);
+    let formats = vec![Format::Ipfix];
+    check_epochs(TrafficParameters { seed: 508, formats, ..parameters }, 16);
+}
