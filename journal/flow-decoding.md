@@ -108,3 +108,10 @@ both carry the same bytes, so a deletion within a second of an update, with equa
 copy. No capture of a real firewall with updates, or of an exporter with only totals, was available.
 Elements 23 and 24 are the reverse direction at some exporters and a copy at others, so they count only
 where 1 and 2 are absent or 0.
+
+## Element numbers
+
+A model wrote `templated/element.rs` without a copy of IANA's IPFIX registry. Every IANA number in it was later
+compared with the registry's copy in Debian's `python3-ipfix` 0.9.7. Cisco's element 40005, the NetFlow v9
+scope types, and the values of `firewallEvent`, `natEvent`, `flowEndReason` and `biflowDirection` were compared
+with the tables of several public decoders each. None differed.
