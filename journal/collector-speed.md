@@ -117,3 +117,45 @@ typical traffic. In a spoofed flood it fell from 9.0 to 9.9M down to 8.3 to 8.8M
 Without a measurable gain: six health counts packed into one word, batches of 16 KiB, and a batching delay
 of 1 ms. Storing the interval while initializing each record was slower, because it turned a copy into 14
 scattered stores.
+
+## Release 0.1.0 against nfcapd and 0.2.0
+
+[The manual](../docs/collector.md#speed) has the method. Debian's nfcapd decodes and writes uncompressed files to memory.
+
+The collector accepts datagrams that the kernel has coalesced (`UDP_GRO`). *Single* rows have none.
+*Coalesced* rows, from `--segmentation-offload`, have up to 44 in each read. A network card's receive
+offload lies between the two, depending on how bursty the exporters are; that was not measured.
+
+Figures are millions of records per CPU-second, as ranges over three alternating runs of 10 or 20 s on
+an otherwise idle AMD EPYC (Zen 3) virtual machine with 32 vCPUs. Up to eight receivers ran at the same
+time, on separate CPUs.
+
+| Traffic | Datagrams | Sent, M/s | Collector | With detection | nfcapd | nfcapd lost, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| IPFIX, typical | Coalesced | 5 | 20.3 to 21.4 | 18.8 to 19.8 | 3.7 to 4.3 | 0 to 2 |
+| v9, typical | Coalesced | 5 | 21.8 to 23.6 | 20.2 to 21.8 | not run | |
+| IPFIX, typical | Single | 5 | 11.3 to 13.0 | 10.9 to 12.4 | 1.8 to 3.7 | 0 to 40 |
+| v9, typical | Single | 5 | 12.7 to 13.4 | 12.1 to 12.8 | 1.8 to 3.3 | 1 to 36 |
+| v5, typical | Single | 2 | 9.9 to 11.2 | 9.1 to 10.0 | 5.9 to 7.1 | 0 |
+| sFlow, typical | Single | 2 | 4.8 to 5.3 | 4.6 to 5.0 | not run | |
+| IPFIX, spoofed flood | Coalesced | 5 | 14.6 to 15.3 | 7.1 to 7.6 | 3.9 to 4.4 | 0 |
+| v9, spoofed flood | Coalesced | 5 | 15.9 to 17.2 | 7.4 to 8.1 | not run | |
+| IPFIX, spoofed flood | Single | 5 | 9.6 to 10.6 | 5.6 to 6.2 | 1.9 to 3.8 | 0 to 35 |
+| v9, spoofed flood | Single | 5 | 10.4 to 12.2 | 5.9 to 6.9 | 1.9 to 3.3 | 3 to 34 |
+| v5, spoofed flood | Single | 2 | 8.3 to 9.2 | 4.3 to 5.2 | 6.8 to 7.6 | 0 |
+| sFlow, spoofed flood | Single | 2 | 4.3 to 4.5 | 2.9 to 3.2 | not run | |
+
+Sodalis lost no record in any run. Its peak memory, detection included, was 98 MiB for typical traffic
+and 426 MiB in the flood, whose longest close took 222 ms. The target of 12M records per CPU-second is
+met for typical v9 and coalesced IPFIX, in one run of three for single IPFIX datagrams, and not in a
+spoofed flood.
+
+The table is of release 0.1.0. These are three alternating runs of each release on a Zen 5 virtual machine
+that also ran builds, with single IPFIX datagrams at 4M to 5M records a second. None lost a record.
+
+| Traffic | Release | Collector | With detection | Peak MiB |
+| --- | --- | --- | --- | --- |
+| Typical | 0.1.0 | 11.4 to 12.0 | 10.4 to 10.8 | 84 |
+| Typical | 0.2.0 | 12.2 to 13.2 | 10.3 to 11.1 | 124 |
+| Spoofed flood | 0.1.0 | 9.0 to 9.9 | 4.8 to 5.6 | 406 |
+| Spoofed flood | 0.2.0 | 8.3 to 8.8 | 3.7 to 3.8 | 438 |

@@ -233,7 +233,7 @@ their controls passed, and so did the 73 promises and 10,000 simulation seeds.
 9. **The late-sketch fallback departs from the required detection rules**, by which a record belongs to the
    epoch in which it arrives. Votes count in two epochs, or one epoch late, and the result does not show
    it. A submission is still counted once, and three distinct members still reported each source. Runs 5 and
-   6 were judged by [the documented behaviour](../docs/fault-tolerance.md#late-sketches); by the required
+   6 were judged by the behaviour that was documented then; by the required
    rules, the epochs with and after a late sketch would be wrong.
 
 ## The replaced rule

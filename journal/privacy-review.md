@@ -461,7 +461,7 @@ masks also from the batch's. Both sides hash the same gate messages before a pro
 received in the order sent. With the wider chunks, a layer for 400 members exceeds 2^21 gates, and its
 segment has several batches. Each is checked.
 
-**The argument in `docs/verification.md`** matches the code, and I re-derived its bounds. It leaves one
+**The argument in the specification** matches the code, and I re-derived its bounds. It leaves one
 step implicit: "the share of `c` follows from `U·V = c`" needs an honest prover's statement to stay true
 after a cheater's wrong gates. That holds; see "Altered earlier gates" above.
 

@@ -27,6 +27,6 @@ A smaller root is not enough: an honest member may vote for 3,465 /24s, which is
 | Count each member's votes among a level's children | Not built. A small frontier stays below any honest capacity, and a count is deep. |
 | A fingerprint in each row, checked for each released prefix that the member voted for | Chosen. 8 gates for each prefix and member, and 157 KB an upload. |
 
-Opening the verdict before its proofs would have saved a round at each level, but breaks the rule that nothing unverified is opened. The [conditional opening](../docs/verification.md#conditional-openings) saves it instead.
+Opening the verdict before its proofs would have saved a round at each level, but breaks the rule that nothing unverified is opened. The [conditional opening](../crates/sodalis-mpc/PROTOCOL.md#conditional-openings) saves it instead.
 
 Sources have no fingerprint check, because a source may have a vote without a row. A member with valid rows under prefixes that it knows can still vote for all their children. It is named at the next level, unless those children are hosts.

@@ -3,7 +3,7 @@
 //! A [`Circuit`] is a Boolean function of one cell's inputs, and a [`Job`] applies it to many
 //! cells, 64 to a word. A [`Backend`] evaluates jobs: [`Session`] on replicated shares, with two
 //! peers of which one may be malicious, and [`Plaintext`] in the clear, as the reference.
-//! `docs/verification.md` specifies the protocol.
+//! `PROTOCOL.md` specifies the protocol.
 
 mod backend;
 mod bits;

@@ -232,17 +232,15 @@ fn collector_serves_its_metrics_on_loopback_only() {
 
 #[test]
 fn documented_configurations_are_valid() {
-    let manual = include_str!("../../../../docs/collector.md");
+    let manual = concat!(
+        include_str!("../../../../docs/collector.md"),
+        include_str!("../../../../docs/routers.md")
+    );
     let blocks: Vec<_> = manual.split("```toml\n").skip(1).collect();
-    assert_eq!(blocks.len(), 3);
+    assert_eq!(blocks.len(), 2);
     for block in blocks {
         let mut table: toml::Table = block.split("```").next().unwrap().parse().unwrap();
-        if table.contains_key("gateway") {
-            table.try_into::<CollectorConfig>().unwrap().collector.validate_fields().unwrap();
-        } else {
-            let settings: CollectorSettings =
-                table.remove("collector").unwrap().try_into().unwrap();
-            assert_eq!(settings.exporters.len(), 2);
-        }
+        let settings: CollectorSettings = table.remove("collector").unwrap().try_into().unwrap();
+        assert_eq!(settings.exporters.len(), 2);
     }
 }

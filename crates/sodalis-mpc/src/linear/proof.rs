@@ -3,7 +3,7 @@
 //!
 //! Output word `j` gets the weight `γ^j` in the extension field, and each product the sum of the
 //! weights of its outputs. That leaves one inner product, which a sumcheck halves until one masked
-//! product remains. `docs/verification.md` has the security argument.
+//! product remains. `PROTOCOL.md` has the security argument.
 
 use sodalis_sketch::SecretBuffer;
 

@@ -3,7 +3,7 @@
 //!
 //! A random linear combination turns the gates into one claim about a polynomial `Q`. Evaluating
 //! `Q` at a random argument leaves an inner product over GF(2^128), with one term for 64 gates,
-//! and a sumcheck halves that until one masked product remains. `docs/verification.md` gives the
+//! and a sumcheck halves that until one masked product remains. `PROTOCOL.md` gives the
 //! details and the security argument.
 
 mod extension;

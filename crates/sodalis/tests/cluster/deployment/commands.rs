@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use super::{AGREE, Guide};
+use super::{Guide, INSTALL};
 
 /// Returns a guide in which member `m1` has set up its gateway, and the output of `compare`.
 fn set_up_member() -> (Guide, String) {
@@ -10,7 +10,7 @@ fn set_up_member() -> (Guide, String) {
     let comparison = super::assemble_first_version(&mut guide);
     guide.run_block(
         "m1",
-        (AGREE, 3),
+        INSTALL,
         &[("FINGERPRINT", comparison.split_whitespace().last().unwrap())],
     );
     let variables = [

@@ -1,4 +1,5 @@
-//! Runs the shell blocks of `docs/deployment.md`, with a loopback address for each machine.
+//! Runs the shell blocks of the operators' and the members' guide, with a loopback address for each
+//! machine.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -13,7 +14,10 @@ use tempfile::TempDir;
 use crate::common::TIMEOUT;
 use crate::support::{create_command, send_signal, wait_until};
 
-const GUIDE: &str = include_str!("../../../../../docs/deployment.md");
+const GUIDE: &str = concat!(
+    include_str!("../../../../../docs/deployment.md"),
+    include_str!("../../../../../docs/join.md")
+);
 /// What differs on one machine, and in a test that cannot wait for two days.
 const SUBSTITUTIONS: [(&str, &str); 4] = [
     ("/var/lib/sodalis", "data"),

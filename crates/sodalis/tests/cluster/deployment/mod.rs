@@ -24,6 +24,9 @@ use crate::support::{acquire_cluster_permit, create_command, list_prefixes, wait
 const AGREE: &str = "Agree on a configuration";
 const CHANGE: &str = "Change the configuration";
 const CHANGE_NODES: &str = "Change a group's nodes";
+const CREATE_MEMBER_KEYS: (&str, usize) = ("Create the member's keys", 0);
+const INSTALL: (&str, usize) = ("Install the configuration", 0);
+const SHOW_STATUS: (&str, usize) = ("Send flows", 0);
 const SCANNER: &str = "11.1.2.3";
 /// The deadlines are long, so that a loaded machine delays an epoch instead of failing it.
 const SETTINGS: &str = "
@@ -73,7 +76,7 @@ impl Deployment {
     }
 
     fn create_member(&mut self, member: &str) {
-        self.guide.run_block(member, ("Create keys", 1), &[("MEMBER", member)]);
+        self.guide.run_block(member, CREATE_MEMBER_KEYS, &[("MEMBER", member)]);
         self.members.push(member.to_owned());
     }
 
@@ -91,7 +94,7 @@ impl Deployment {
         self.run_as_operator(self.operators[0], (AGREE, 2), &[]);
         let parties = self.operators.iter().map(|operator| operator.directory);
         for party in parties.chain(self.members.iter().map(String::as_str)) {
-            self.guide.run_block(party, (AGREE, 3), &[("FINGERPRINT", fingerprint)]);
+            self.guide.run_block(party, INSTALL, &[("FINGERPRINT", fingerprint)]);
         }
         self.read_consortium().get_latest().first_epoch
     }
@@ -102,7 +105,7 @@ impl Deployment {
 
     fn approve_at_gateways(&mut self) {
         for member in &self.members {
-            self.guide.run_block(member, (CHANGE, 2), &[]);
+            self.guide.run_block(member, ("Keep it running", 0), &[]);
         }
     }
 
@@ -119,11 +122,13 @@ impl Deployment {
         let variables = [
             ("MEMBER", member),
             ("HOST", &host),
+            ("GATEWAY", &host),
             ("ADDRESS_SPACE", "198.18.0.0/16"),
             ("UNUSED_SPACE", "198.18.128.0/17"),
             ("ROUTERS", "127.0.0.0/8"),
         ];
         self.guide.run_block(member, ("Set up a gateway", 0), &variables);
+        self.guide.run_block(member, ("Add a collector", 0), &variables);
         self.guide.start_service("gateway", &format!("{member}/gateway"));
 
         let config =
@@ -209,7 +214,7 @@ impl Deployment {
 
     fn wait_for_status(&mut self, expected: &str) -> String {
         wait_until(expected, || {
-            let status = self.guide.try_block("m2", ("Set up a gateway", 1), &[]).ok();
+            let status = self.guide.try_block("m2", SHOW_STATUS, &[]).ok();
             status.filter(|status| status.contains(expected))
         })
     }
@@ -270,7 +275,7 @@ impl Deployment {
         self.operators[2] = successor;
         self.run_as_operator(successor, ("Create keys", 0), &[]);
         let fingerprint = self.read_consortium().get_latest().compute_hash().to_string();
-        self.run_as_operator(successor, (AGREE, 3), &[("FINGERPRINT", &fingerprint)]);
+        self.run_as_operator(successor, INSTALL, &[("FINGERPRINT", &fingerprint)]);
         let first_epoch = self.agree_on_version(("Replace a lost group", 0), "", "8s");
         self.install_on_node(self.operators[0]);
         self.approve_at_gateways();
@@ -312,7 +317,7 @@ fn guide_deploys_and_changes_a_consortium_without_losing_an_epoch() {
     let mut deployment = Deployment::start_processes();
     let first_epoch =
         deployment.wait_for_all_members(deployment.read_consortium().get_genesis().next_epoch);
-    let status = deployment.guide.run_block("m2", ("Set up a gateway", 1), &[]);
+    let status = deployment.guide.run_block("m2", SHOW_STATUS, &[]);
     assert!(status.contains("group c: leader c"), "{status}");
     assert_eq!(deployment.guide.receive_notification(), "WATCHDOG_USEC=60000000\nWATCHDOG=1\n");
 
@@ -368,7 +373,7 @@ fn create_keys() -> Guide {
         let variables = [("GROUP", group), ("HOST1", "x"), ("HOST2", "y"), ("HOST3", "z")];
         guide.run_block(group, ("Create keys", 0), &variables);
     }
-    guide.run_block("m1", ("Create keys", 1), &[("MEMBER", "m1")]);
+    guide.run_block("m1", CREATE_MEMBER_KEYS, &[("MEMBER", "m1")]);
     guide
 }
 
@@ -397,7 +402,7 @@ fn member_refuses_to_install_a_foreign_authority_in_its_name() {
         create_keys_with_added_authority(|_| create_authority().unwrap().certificate_pem);
     let comparison = assemble_first_version(&mut guide);
     let fingerprint = comparison.split_whitespace().last().unwrap();
-    let error = guide.try_block("m1", (AGREE, 3), &[("FINGERPRINT", fingerprint)]).unwrap_err();
+    let error = guide.try_block("m1", INSTALL, &[("FINGERPRINT", fingerprint)]).unwrap_err();
     assert!(error.contains("gives member m1 a signing key or authority"), "{error}");
 }
 
