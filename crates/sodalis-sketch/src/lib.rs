@@ -2,7 +2,7 @@
 //!
 //! A cell is one vote by one member. Merging adds up the votes, and only the cells that reach
 //! `min_reporters` are opened. The data flows [`Report`] → [`Shard`]s → [`SplitShard`]s →
-//! [`Findings`]; `docs/sketch.md` specifies the formats.
+//! [`Findings`]; `FORMAT.md` specifies the formats.
 
 mod activity;
 mod attributes;
