@@ -55,7 +55,7 @@ Votes that depend on other traffic, as read at `0ea2d90` and passed to the detec
 
 | Place | What a prober learns |
 | --- | --- |
-| `is_in_spoofed_range` | Whether a chosen host contacted the member: it tests four fixed neighbours, ordinary clients included |
+| `is_in_spoofed_range` | Whether a chosen host contacted the member: it tested four fixed neighbours, ordinary clients included. They are now secret, and change with each epoch. |
 | The admission limit of `UsedSpace` | The number of sampled clients |
 | `has_repeated_ports` | A /24's ordinary UDP records: it has no baseline or noise |
 | `draw_limit_factor` | A /24's light clients: the prober chooses the prefix that keys the factor |
