@@ -73,3 +73,5 @@ Wrong guesses, all found in the simulation:
 - A forwarder that passes probes and withholds uploads held one for 3.0 s, past the seal. Opening the bulk
   tunnel earlier and suspecting it after 850 ms brought that below 2.8 s. It takes both a partition and a
   faulty group; with a working direct path the delay is under 0.9 s.
+- An isolated gateway asked three forwarders about every node, 121 times in an epoch, which broke the bound on
+  calls. A forwarder whose own path is down is no longer asked.

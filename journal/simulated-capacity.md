@@ -42,5 +42,5 @@ The full layout costs 4 CPU-seconds an epoch at 40 members, so sweeps multiply t
   added 915 MB to the same links, and the epoch took 16.6 s.
 - At a cold start with 1,000 members, healthy nodes were demoted for their link rate while uploads filled
   their links.
-- Loss of 1% to 4% stays below the demotion threshold, and keeps epochs at 2 to 3 s. That overstates it,
+- Loss of 1% to 4% stays below the demotion threshold, and keeps epochs at 2 to 3.5 s. That overstates it,
   because real TCP repairs most such losses without a timeout.

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use sodalis_base::{GroupId, Party, PerGroup};
+use tokio::time::Instant;
 
 use crate::Peer;
+use crate::timeouts::MAX_TUNNEL_SEARCH_INTERVAL;
 
 /// A node from its group's roster or configured endpoints.
 #[derive(Clone, Debug)]
@@ -15,9 +17,13 @@ pub struct NodeAddress {
     pub is_forwarder: bool,
 }
 
-/// Maps each address to its [`NodeAddress::is_forwarder`].
 #[derive(Default)]
-pub struct Directory(PerGroup<BTreeMap<String, bool>>);
+pub struct Directory {
+    /// Maps each address to its [`NodeAddress::is_forwarder`].
+    nodes: PerGroup<BTreeMap<String, bool>>,
+    /// The peers whose last direct probe failed, with its time.
+    failure_times: BTreeMap<Peer, Instant>,
+}
 
 impl Directory {
     /// Returns whether that changed anything. Of two entries for one address, the later counts.
@@ -27,23 +33,35 @@ impl Directory {
         nodes: impl IntoIterator<Item = NodeAddress>,
     ) -> bool {
         let nodes = nodes.into_iter().map(|node| (node.address, node.is_forwarder)).collect();
-        std::mem::replace(&mut self.0[group], nodes) != self.0[group]
+        std::mem::replace(&mut self.nodes[group], nodes) != self.nodes[group]
     }
 
     pub fn list_peers(&self) -> impl Iterator<Item = Peer> {
-        (self.0.iter_by_group())
+        (self.nodes.iter_by_group())
             .flat_map(|(group, nodes)| nodes.keys().map(move |address| create_peer(group, address)))
     }
 
-    /// Returns one forwarder of each group that has one besides `target`.
-    pub fn select_forwarders(&self, target: &Peer, random: u64) -> Vec<Peer> {
+    pub fn record_probe(&mut self, peer: &Peer, is_answered: bool) {
+        match is_answered {
+            true => self.failure_times.remove(peer),
+            false => self.failure_times.insert(peer.clone(), Instant::now()),
+        };
+    }
+
+    /// Returns one forwarder of each group that has one besides `target`. It skips those that this
+    /// process cannot reach, so an isolated or overloaded process asks nobody.
+    pub fn select_forwarders(&mut self, target: &Peer, random: u64) -> Vec<Peer> {
+        self.failure_times.retain(|_, time| time.elapsed() < MAX_TUNNEL_SEARCH_INTERVAL);
         let select = |(group, nodes): (GroupId, &BTreeMap<String, bool>)| {
             let mut usable = (nodes.iter())
-                .filter(|(address, is_forwarder)| **is_forwarder && **address != target.address);
+                .filter(|(address, is_forwarder)| **is_forwarder && **address != target.address)
+                .filter(|(address, _)| {
+                    !self.failure_times.contains_key(&create_peer(group, address))
+                });
             let index = (random as usize).checked_rem(usable.clone().count())?;
             usable.nth(index).map(|(address, _)| create_peer(group, address))
         };
-        self.0.iter_by_group().filter_map(select).collect()
+        self.nodes.iter_by_group().filter_map(select).collect()
     }
 }
 

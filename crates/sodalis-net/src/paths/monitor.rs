@@ -340,6 +340,7 @@ impl Path {
     }
 
     fn record_measurement(&self, round_trip: Option<Duration>) {
+        self.directory.lock().record_probe(&self.direct.peer, round_trip.is_some());
         self.state.lock().measurement = Some((Instant::now(), round_trip));
     }
 }
