@@ -1,5 +1,6 @@
 //! `gateway.toml`.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
@@ -46,6 +47,9 @@ pub struct GatewayConfig {
     pub allow_unauthenticated_api: bool,
     /// The socket for the member's separate collectors.
     pub collector_listen: Option<SocketAddr>,
+    /// Separate collectors that are expected even if the data directory has no record of them.
+    #[serde(default)]
+    pub expected_collectors: BTreeSet<Name>,
     /// How long results and receipts are kept.
     #[serde(default)]
     pub retention: Retention,

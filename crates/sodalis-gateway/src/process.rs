@@ -79,6 +79,9 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     let intake = Intake::start_with_parameters(parameters, &mut router)?;
     intake.restore_window().await;
     intake.restore_collectors().await;
+    if collector_listener.is_some() || !config.expected_collectors.is_empty() {
+        intake.require_collectors(config.expected_collectors.clone());
+    }
     let frontend =
         Frontend::open_for_gateway(gateway.clone(), intake.clone(), &config, prefixed_registry)
             .await?;

@@ -30,6 +30,15 @@ impl SavedCollectors {
 }
 
 impl Intake {
+    /// Expects the separate collectors `names`, and at least one. Unlike the file, the
+    /// configuration survives the loss of the data directory.
+    pub fn require_collectors(&self, names: BTreeSet<Name>) {
+        self.shared.collectors.send_modify(|table| {
+            table.has_listener = true;
+            table.expect_collectors(names);
+        });
+    }
+
     /// Expects the collectors of an earlier process. Call it before [`Self::save_collectors`].
     pub async fn restore_collectors(&self) {
         let (host, disk) = (&self.shared.host, self.shared.host.get_disk());

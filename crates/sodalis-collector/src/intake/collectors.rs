@@ -91,10 +91,12 @@ pub(super) struct CollectorTable {
     remote: BTreeMap<Name, Collector>,
     /// Whether any collector has reported a decoded record to this process.
     pub has_records: bool,
+    /// Whether the gateway listens for separate collectors, so that an empty `remote` lacks one.
+    pub has_listener: bool,
 }
 
 impl CollectorTable {
-    /// Expects `names`, which an earlier process of the gateway knew.
+    /// Expects `names`, which are configured, or which an earlier process of the gateway knew.
     pub fn expect_collectors(&mut self, names: BTreeSet<Name>) {
         for name in names {
             self.remote.entry(name).or_default();
@@ -158,7 +160,7 @@ impl CollectorTable {
             let causes = collector.list_losses(epoch)?.into_iter();
             losses.extend(causes.map(|cause| Loss { cause, collector: Some(name.clone()) }));
         }
-        if self.iter_collectors().next().is_none() {
+        if self.remote.is_empty() && (self.has_listener || self.embedded.is_none()) {
             losses.insert(LossCause::NoCollector.into());
         }
         Some(losses)

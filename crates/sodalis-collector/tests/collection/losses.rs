@@ -81,3 +81,21 @@ async fn restarted_gateway_expects_its_collectors_until_they_are_removed() {
     gateway.intake.remove_collector(&name).unwrap();
     assert_eq!(run_epoch(&gateway, 2, &[]).await, [NoCollector]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn gateway_with_empty_disk_misses_its_separate_collectors() {
+    let gateway = TestGateway::start_gateway();
+    gateway.intake.require_collectors([].into());
+    gateway.intake.advance_watermark(([127, 0, 0, 1], 2055).into(), Epoch(u64::MAX));
+    run_epoch(&gateway, 0, &[]).await;
+    assert!(run_epoch(&gateway, 1, &[]).await.contains(&NoCollector));
+}
+
+#[tokio::test(start_paused = true)]
+async fn configured_collector_is_missed_before_it_has_connected() {
+    let gateway = TestGateway::start_gateway();
+    gateway.intake.require_collectors(["absent".parse().unwrap()].into());
+    let (uplink, _task) = gateway.connect_uplink().await;
+    run_epoch(&gateway, 0, &[&uplink]).await;
+    assert_eq!(run_epoch(&gateway, 1, &[&uplink]).await, [CollectorUnreachable]);
+}

@@ -229,6 +229,10 @@ impl ClusterDirectory {
                 });
                 if feed.collector_count > 1 {
                     config.insert("collector_listen".into(), listen_addr.into());
+                    let collectors = self.list_party_processes(&process.party).skip(1);
+                    let names: Vec<_> =
+                        collectors.map(|collector| collector.name.as_str()).collect();
+                    config.insert("expected_collectors".into(), names.into());
                 }
             }
             (Party::Group(group), _) => config.extend(toml::toml! {
