@@ -86,7 +86,7 @@ async fn restarted_gateway_expects_its_collectors_until_they_are_removed() {
 async fn gateway_with_empty_disk_misses_its_separate_collectors() {
     let gateway = TestGateway::start_gateway();
     gateway.intake.require_collectors([].into());
-    gateway.intake.advance_watermark(([127, 0, 0, 1], 2055).into(), Epoch(u64::MAX));
+    gateway.intake.advance_watermark(([127, 0, 0, 1], 2055).into(), FIRST_EPOCH + 2);
     run_epoch(&gateway, 0, &[]).await;
     assert!(run_epoch(&gateway, 1, &[]).await.contains(&NoCollector));
 }
