@@ -1,6 +1,6 @@
 //! The process's memory allocator. `journal/share-storage.md` has the measurements.
 
-use libmimalloc_sys::{mi_option_purge_delay, mi_option_set_default};
+use libmimalloc_sys::{mi_collect, mi_option_purge_delay, mi_option_set_default};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -13,4 +13,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 pub fn retain_freed_pages() {
     // SAFETY: The call stores one integer in mimalloc's option table, and takes no pointer.
     unsafe { mi_option_set_default(mi_option_purge_delay, 3_600_000) }
+    // An earlier free has scheduled a purge with the old delay, which would take all free pages.
+    // SAFETY: The call releases only free memory, and takes no pointer.
+    unsafe { mi_collect(true) }
+}
+
+/// Writes and frees `size_mib` of the heap on a thread of its own.
+///
+/// A virtual machine's host can take 6 ms for each MiB that is written for the first time. A new
+/// gateway's first sketch would then miss both slots; see `journal/fault-check.md`.
+pub fn prefault_heap(size_mib: usize) {
+    std::thread::spawn(move || drop(std::hint::black_box(vec![vec![1u8; 1 << 20]; size_mib])));
 }
