@@ -214,8 +214,9 @@ pub const STALLED_SEAL_DELAY: Duration = from_millis(1_000);
 pub const STALLED_EVALUATION_DELAY: Duration = from_millis(3_000);
 /// Added to that for each contributor.
 pub const STALLED_EVALUATION_DELAY_PER_MEMBER: Duration = from_millis(12);
-/// A third node gets a copy of a shard if the second has not confirmed its own after this long.
-pub const SHARE_COPY_HEDGE_DELAY: Duration = from_millis(1_500);
+/// A third node gets a copy of a shard if the second has not confirmed its own after this long. With
+/// [`STALLED_SEAL_DELAY`], it must end before the default seal deadline of 3 s.
+pub const SHARE_COPY_HEDGE_DELAY: Duration = from_millis(1_000);
 /// The time for a copy of a small result body, after which a further one starts.
 pub const MIN_BODY_TRANSFER_TIME: Duration = from_millis(25);
 /// How often a node looks for shares that no epoch needs any more.
