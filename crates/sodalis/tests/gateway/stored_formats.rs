@@ -126,9 +126,9 @@ fn gateway_continues_the_history_of_every_release_that_has_one() {
 }
 
 fn fetch_history(gateway: &TestGateway) -> Value {
-    wait_until("the history has 11.0.1.1", || {
-        let history = gateway.fetch_json("/v1/explain/11.0.1.1")["history"].take();
-        history.to_string().contains("11.0.1.1/32").then_some(history)
+    wait_until("the history has 12.0.0.1", || {
+        let history = gateway.fetch_json("/v1/explain/12.0.0.1")["history"].take();
+        history.to_string().contains("12.0.0.1/32").then_some(history)
     })
 }
 
@@ -183,6 +183,9 @@ fn write_gateway_fixture(directory: &Path) {
 fn write_history_fixture(directory: &Path) {
     let data_directory = Arc::new(TempDir::new().unwrap());
     let gateway = TestGateway::start_in(data_directory.clone(), "blocklist.enforce = true");
+    // The address history writes its rows to the file after 360 epochs.
+    gateway.publish_sources(vec![create_scanner("12.0.0.1")]);
+    (0..360).for_each(|_| _ = gateway.publish_sources(Vec::new()));
     report_probes(&gateway, &["11.0.0.1"]);
     let report_epoch = gateway.intake.get_status().epoch.unwrap();
     while gateway.fail_epoch() < report_epoch {}
@@ -190,7 +193,7 @@ fn write_history_fixture(directory: &Path) {
     wait_for_value(&gateway, json!([3, 2, 0]));
     gateway.fetch_text("/v1/decisions/stream?startup=true");
     let events = wait_until("each host has an event", || {
-        Some(gateway.fetch_text("/v1/events")).filter(|events| events.lines().count() == 3)
+        Some(gateway.fetch_text("/v1/events")).filter(|events| events.contains("11.0.2.1/32"))
     });
     let history = fetch_history(&gateway);
     drop(gateway);
