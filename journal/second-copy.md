@@ -1,0 +1,53 @@
+# The second copy of a share
+
+In 0.1.0 a group accepted a submission once two nodes had fsynced each shard. The copy was half of a
+group's upload intake, and the seal waited for the slowest one.
+
+| Design | The seal needs | A receipt needs |
+| --- | --- | --- |
+| Copy first | Each shard in the memory of two nodes | Two fsynced copies |
+| **Copy on a stall** | Each shard in its evaluator's memory | The final entry, or two fsynced copies |
+
+Both were built; the loser is [a patch](../experiments/second-copy/README.md). In the chosen design the
+gateway is the second copy until it has its receipts, and each component also has a holder in another group.
+
+## Latency and cost
+
+40 members at 120M records/s on 3 groups of 8 four-core machines, in this order on the same machines.
+The runs are short, so p99 is the worst epoch. Bytes are for a group and epoch.
+
+| Design | p50, ms | p99, ms | CPU-seconds | Received, MB |
+| --- | ---: | ---: | ---: | ---: |
+| Copy first | 1,282 | 1,454 | 3.81 | 321 |
+| Copy on a stall | 888 | 1,000 | 3.45 | 230 |
+| Copy on a stall | 867 | 1,093 | 3.83 | 232 |
+| Copy first | 1,112 | 1,227 | 3.89 | 317 |
+| Copy on a stall | 987 | 1,113 | 3.86 | 234 |
+| Copy first | 1,103 | 1,227 | 4.03 | 319 |
+
+The copy delays the manifest by 290 ms, of which early root gates win back about half.
+
+## Failed epochs
+
+| Fault between the `Accept` and the receipt | Copy on a stall |
+| --- | --- |
+| One node of every group | The gateways send the same bytes again |
+| A gateway, and its shard's evaluator in one group | The other groups supply the components |
+| A gateway, and its shard is lost or missing in two groups | **The epoch fails** as `lost_shares`, unless the gateway returns within 8 s |
+
+The window runs from 0.3 s after the close to the final entry, about 0.9 s. Copy first survives the last
+case by construction. It was not run under the fault mix, so that side of the comparison is reasoned.
+
+In the simulation, 4 of 1,092 epochs failed this way in the scenario that combines node and gateway faults,
+and none in 900 seeds of the standard mix. The failure is signed and visible, no acknowledged submission is
+lost, and the next epoch's scan window still holds the scanners. That was judged cheaper than 0.1 to 0.4 s
+in every epoch.
+
+## When copies start
+
+Copies "at low priority" in every epoch would share the links with the gates, and TCP has no priorities
+across connections. So they start only when the epoch stalls: 1 s without a manifest, or 3 s with one.
+
+- 0.6 s was too short. A gateway in the late slot made every node copy while that gateway uploaded.
+- A fixed 3 s was too short at 400 members, where a healthy epoch takes about that long. The copies doubled the
+  intake of an epoch that was already slow. The delay now grows by 12 ms a member.
