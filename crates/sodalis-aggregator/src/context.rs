@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -97,10 +98,14 @@ impl NodeContext {
         self.replica.get_state().get_roster(self.group).clone()
     }
 
-    /// Fails if this node is cut off from a majority of its voters, so its state may be stale.
-    pub fn check_majority(&self) -> Result<(), CallError> {
+    /// Fails if this node is cut off from a majority of its voters, or lags behind its leader's roster.
+    pub fn check_freshness(&self) -> Result<(), CallError> {
         if self.probes.is_majority_down(&self.replica.get_status()) {
             return Err(CallError::from_unavailability("a majority of the voters does not answer"));
+        }
+        let min_generation = self.probes.min_roster_generation.load(Ordering::Relaxed);
+        if self.get_own_roster().generation < min_generation {
+            return Err(CallError::from_unavailability("this node lags behind its group's log"));
         }
         Ok(())
     }

@@ -4,31 +4,32 @@
 //! `tokio::time`. That makes a whole cluster runnable, deterministically, in one thread.
 
 mod config_file;
+mod cpu_share;
 mod disk;
 mod duration;
 mod idle_thread;
 mod json_file;
 mod list_file;
 mod private_file;
-mod scheduler;
 mod signals;
 mod system;
 mod time_slice;
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 pub use config_file::{parse_file, parse_private_file, read_toml_file, resolve_paths};
+pub use cpu_share::CPU_MEASUREMENT_TIMEOUT_FACTOR;
 pub use disk::{Disk, SystemDisk, create_directory_durably, ignore_not_found, write_durably};
 pub use duration::parse_duration;
 pub use idle_thread::run_at_idle_priority;
 pub use json_file::{read_json_file, write_json_file};
 pub use list_file::{read_list_file, read_settings_file, split_list};
 pub use private_file::{IfExists, write_private_file};
-pub use scheduler::SchedulerTimes;
 pub use signals::wait_for_termination;
 pub use system::{SystemHost, get_compute_thread_count, get_unix_millis, start_compute_threads};
 pub use time_slice::shorten_time_slice;
@@ -40,7 +41,7 @@ const MAX_JOB_THREAD_COUNT: usize = 4;
 pub type Job = Box<dyn FnOnce() + Send>;
 
 /// A unit of asynchronous work.
-pub type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
+pub type Task<T = ()> = Pin<Box<dyn Future<Output = T> + Send>>;
 
 /// The operating system services that one process uses.
 pub trait Host: Send + Sync + 'static {
@@ -62,9 +63,10 @@ pub trait Host: Send + Sync + 'static {
         self.get_compute_runtime().spawn(task)
     }
 
-    /// Returns how long the compute threads have run, and have waited for a core.
-    fn get_scheduler_times(&self) -> SchedulerTimes {
-        SchedulerTimes::default()
+    /// Demands `cpu_time` on each thread of a job, and returns the elapsed time divided by the CPU
+    /// time obtained: 1 on idle cores, and 10 with a tenth of them.
+    fn measure_cpu_slowdown(&self, _cpu_time: Duration) -> Task<f64> {
+        Box::pin(async { 1.0 })
     }
 
     /// Starts work that blocks on the disk outside the asynchronous runtime.

@@ -3,11 +3,11 @@
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::{Disk, Host, Job, SchedulerTimes, SystemDisk};
+use crate::{Disk, Host, Job, SystemDisk, Task, cpu_share};
 
 static COMPUTE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let runtime = Builder::new_multi_thread().thread_name("compute").enable_time().build();
@@ -65,8 +65,8 @@ impl Host for SystemHost {
         COMPUTE_RUNTIME.handle().clone()
     }
 
-    fn get_scheduler_times(&self) -> SchedulerTimes {
-        SchedulerTimes::read_from_kernel()
+    fn measure_cpu_slowdown(&self, cpu_time: Duration) -> Task<f64> {
+        Box::pin(cpu_share::measure_slowdown(self.get_compute_runtime(), cpu_time))
     }
 
     fn spawn_blocking(&self, job: Job) {

@@ -11,7 +11,7 @@ impl NodeContext {
     pub fn check_health(&self) -> Result<(), CallError> {
         let state = self.get_current_state()?;
         self.get_group_millis()?;
-        self.check_majority()?;
+        self.check_freshness()?;
         if self.replica.get_status().leader.is_none() {
             return Err(CallError::from_unavailability("the group has no leader"));
         }

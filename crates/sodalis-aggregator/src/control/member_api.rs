@@ -16,7 +16,7 @@ pub async fn get_group_status(
     _: GetGroupStatus,
 ) -> Result<GroupStatus, CallError> {
     let (state, consortium) = (context.get_current_state()?, context.get_consortium());
-    context.check_majority()?;
+    context.check_freshness()?;
     let unix_millis = context.get_group_millis()?;
     let epoch_to_announce = match &caller.party {
         Party::Member(member) => find_epoch_to_announce(&state, &consortium, member, unix_millis),

@@ -79,7 +79,7 @@ impl Collector for ControlMetrics {
         )?;
         let speed = context.probes.own_speed.borrow().clone();
         let get_seconds = |resource| {
-            speed.list_durations(resource).next().map_or(f64::NAN, |last| last.as_secs_f64())
+            speed.find_latest().map_or(f64::NAN, |latest| latest[resource].as_secs_f64())
         };
         encode_gauges(
             &mut encoder,

@@ -9,6 +9,7 @@ mod member_api;
 mod metrics;
 mod probes;
 mod speed;
+mod speed_rounds;
 mod statements;
 
 use std::future::ready;
@@ -45,7 +46,7 @@ pub fn start_control_plane(
     let (last_timeline, timelines) = watch::channel(None);
     router.add_route(&timelines, |timelines, _, GetTimeline| ready(Ok(timelines.borrow().clone())));
     registry.register_collector(Box::new(metrics::ControlMetrics(context.clone())));
-    tasks.spawn(speed::measure_periodically(context.clone()));
+    tasks.spawn(speed_rounds::measure_periodically(context.clone()));
     tasks.spawn(probes::probe_nodes(context.clone()));
     tasks.spawn(leader::lead_group(context.clone(), store, last_timeline));
     tasks.spawn(ledger_sync::store_final_entries(context.clone()));

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -18,7 +18,7 @@ use sodalis_net::timeouts::{
     PROBE_INTERVAL, PROBE_TIMEOUT,
 };
 use sodalis_net::{CallError, Caller};
-use sodalis_protocol::epoch::{Measurement, NodeObservation, SpeedHistory};
+use sodalis_protocol::epoch::{Measurement, NodeObservation, Round, SpeedHistory};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, Name};
 use tokio::sync::{Notify, watch};
@@ -30,6 +30,8 @@ use crate::context::{NodeContext, create_peer};
 pub struct Probe {
     /// How long the node delays its response, unless it stops being caught up or measures its speed.
     delay: Duration,
+    /// The generation of the committed roster, if the sender is the leader.
+    roster_generation: Option<u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -65,6 +67,8 @@ pub struct Probes {
     pub observation_change: Notify,
     /// Whether the epoch in progress has taken longer than usual, until a probe times out early.
     pub is_epoch_late: AtomicBool,
+    /// The generation of a roster that this node has had at least `PROBE_INTERVAL` to apply.
+    pub min_roster_generation: AtomicU64,
     pub own_speed: watch::Sender<SpeedHistory>,
 }
 
@@ -74,9 +78,9 @@ impl Probes {
         self.observations.lock().get(name)?.is_live
     }
 
-    pub fn add_measurement(&self, measurement: Measurement) {
-        tracing::debug!(?measurement, "measured link delay, link rate, CPU and disk");
-        self.own_speed.send_modify(|speed| speed.add_measurement(measurement));
+    pub fn add_measurement(&self, round: Round, measurement: Measurement) {
+        tracing::debug!(?round.kind, ?measurement, "measured link delay, link rate, CPU and disk");
+        self.own_speed.send_modify(|speed| speed.add_measurement(round, measurement));
     }
 
     pub fn list_observations(&self, status: &ReplicaStatus) -> Vec<NodeObservation> {
@@ -161,7 +165,10 @@ pub async fn answer_probe(
     Ok(create_response(&context, probe).await)
 }
 
-async fn create_response(context: &NodeContext, Probe { delay }: Probe) -> ProbeResponse {
+async fn create_response(
+    context: &NodeContext,
+    Probe { delay, roster_generation }: Probe,
+) -> ProbeResponse {
     if !delay.is_zero() {
         let mut statuses = context.replica.watch_status();
         let mut speeds = context.probes.own_speed.subscribe();
@@ -169,7 +176,9 @@ async fn create_response(context: &NodeContext, Probe { delay }: Probe) -> Probe
             biased;
             _ = statuses.wait_for(|status| !status.is_caught_up) => {}
             _ = speeds.changed() => {}
-            () = sleep(delay) => {}
+            () = sleep(delay) => if let Some(generation) = roster_generation {
+                context.probes.min_roster_generation.store(generation, Ordering::Relaxed);
+            },
         }
     }
     ProbeResponse {
@@ -241,11 +250,13 @@ async fn probe_node(
     let peer = create_peer(context.group, &node.address);
     let (mut delay, mut timeout) = (Duration::ZERO, first_timeout);
     loop {
+        let is_leader = context.replica.get_status().is_leader;
+        let roster_generation = is_leader.then(|| context.get_own_roster().generation);
         let response = if node.name == context.name {
-            Some(create_response(context, Probe { delay }).await)
+            Some(create_response(context, Probe { delay, roster_generation }).await)
         } else {
             let send_probe = async |delay| {
-                let (probe, is_leader) = (Probe { delay }, context.replica.get_status().is_leader);
+                let probe = Probe { delay, roster_generation };
                 tokio::select! {
                     biased;
                     response = context.client.call_rpc(&peer, &probe, delay + timeout) => response,

@@ -1,44 +1,36 @@
 //! A node's measurements of its own links, CPU and disk. The leader compares those of all nodes.
-//!
-//! One runs before each close, while the group is idle, and further ones while an epoch is late or
-//! the node is demoted.
 
-use std::collections::VecDeque;
 use std::hint::black_box;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use sodalis_host::SchedulerTimes;
 use sodalis_net::timeouts::{MEASUREMENT_TIMEOUT, PROBE_TIMEOUT, TOLERATED_STALL};
 use sodalis_net::{CallError, Caller, Peer};
-use sodalis_protocol::config::{ClockKind, Timing};
-use sodalis_protocol::epoch::{Measurement, Resource};
+use sodalis_protocol::Digest;
+use sodalis_protocol::epoch::{Measurement, Resource, RoundKind};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::{Digest, Epoch};
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::context::{NodeContext, create_peer};
 
-const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(3);
-const DEMOTED_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(1_500);
-/// An epoch is late after this, and after 1.25 times the median of the recent epochs' durations.
-const MIN_LATE_OFFSET: Duration = Duration::from_millis(900);
-const RECENT_EPOCH_COUNT: usize = 3;
-/// Divides the durations that are measured during an epoch, whose own load lengthens them.
+/// Divides the link and disk durations that are measured during an epoch, whose own load lengthens them.
 const LOAD_ALLOWANCE: u32 = 2;
 /// With 20% loss, two of this many round trips wait for a retransmission in 97% of the probes.
 const ROUND_TRIP_COUNT: u32 = 24;
 /// Hashing `PAYLOAD` this many times takes about `MIN_HASH_DURATION` on a fast core.
 const HASH_COUNT: usize = 10;
 const MIN_HASH_DURATION: Duration = Duration::from_millis(1);
-/// A node that was demoted for its CPU has no load that would show a quota or a busy neighbour, so
-/// it runs this many hash jobs at once.
-const CPU_LOAD_JOB_COUNT: usize = 150;
+/// Exceeds a tenth of the 100 ms period of a CPU quota. A shorter job shows no quota or competitor.
+const SHORT_CPU_LOAD: Duration = Duration::from_millis(15);
+/// A slowdown above this under `SHORT_CPU_LOAD` is measured again, under at least twice that load.
+const SUSPICIOUS_SLOWDOWN: f64 = 2.0;
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A node with longer stalls counts as dead most of the time.
+const MAX_STALL: Duration = Duration::from_secs(2);
 const DISK_PROBE_PATH: &str = "disk-probe";
 
 static PAYLOAD: [u8; 512 << 10] = [0; _];
@@ -63,114 +55,55 @@ pub async fn answer_echo(
     Ok(((), attachments))
 }
 
-pub async fn measure_periodically(context: Arc<NodeContext>) {
-    let timing = context.get_consortium().get_latest().timing;
-    if timing.clock == ClockKind::Logical {
-        return;
-    }
-    let scheduler_times = context.host.get_scheduler_times().into();
-    let meter = Meter { context: &context, scheduler_times };
-    tokio::join!(biased; measure_each_epoch(&meter, timing), meter.measure_while_demoted());
-}
-
-async fn measure_each_epoch(meter: &Meter<'_>, timing: Timing) {
-    // Longer than the quarter of an epoch by which new weights must precede a close.
-    let lead_millis = timing.get_epoch_millis() / 3;
-    let lead = Duration::from_millis(lead_millis);
-    let mut next_time = Instant::now();
-    let mut epoch_durations = VecDeque::new();
-    loop {
-        let Ok(now_millis) = meter.context.get_group_millis() else {
-            sleep(lead).await;
-            continue;
-        };
-        let epoch = timing.get_epoch_at(now_millis.saturating_add(lead_millis / 2));
-        let close_millis = timing.get_close_millis(epoch);
-        let close_time = Instant::now() + Duration::from_millis(close_millis - now_millis);
-        sleep_until(close_time - lead).await;
-        if Instant::now() >= next_time && meter.context.find_slow_resource().is_none() {
-            next_time = Instant::now() + MIN_MEASUREMENT_INTERVAL;
-            meter.record_measurement().await;
-        }
-        sleep_until(close_time).await;
-        let mut sorted = Vec::from(epoch_durations.clone());
-        sorted.sort_unstable();
-        let late_offset =
-            sorted.get(sorted.len() / 2).map_or(lead, |median: &Duration| *median * 5 / 4);
-        let end_time = close_time + 2 * lead;
-        let late_measurements = meter.measure_while_late(epoch, close_time, late_offset);
-        let _ = timeout_at(end_time, late_measurements).await;
-        meter.context.probes.is_epoch_late.store(false, Ordering::Relaxed);
-        epoch_durations.push_front(close_time.elapsed());
-        epoch_durations.truncate(RECENT_EPOCH_COUNT);
-    }
-}
-
-struct Meter<'a> {
+pub struct Meter<'a> {
     context: &'a NodeContext,
-    /// At the end of the last [`Meter::record_measurement`].
-    scheduler_times: Mutex<SchedulerTimes>,
+    /// How long the latest sleeps of `STALL_CHECK_INTERVAL` took.
+    sleep_durations: Mutex<[Duration; 5]>,
 }
 
-impl Meter<'_> {
-    async fn record_measurement(&self) {
-        let is_loaded = self.context.compute_time_until_close().is_zero();
-        if let Some(measurement) = self.measure_resources(is_loaded).await {
-            self.context.probes.add_measurement(measurement);
-        }
-        *self.scheduler_times.lock() = self.context.host.get_scheduler_times();
+impl<'a> Meter<'a> {
+    pub fn new(context: &'a NodeContext) -> Self {
+        Self { context, sleep_durations: Mutex::default() }
     }
 
-    async fn measure_while_demoted(&self) {
+    pub async fn record_stalls(&self) {
         loop {
-            sleep(DEMOTED_MEASUREMENT_INTERVAL).await;
-            let Some(resource) = self.context.find_slow_resource() else { continue };
-            if resource == Resource::Cpu {
-                *self.scheduler_times.lock() = self.context.host.get_scheduler_times();
-                join_all((0..CPU_LOAD_JOB_COUNT).map(|_| self.run_hash_job())).await;
-            }
-            self.record_measurement().await;
+            let start_time = Instant::now();
+            sleep(STALL_CHECK_INTERVAL).await;
+            let mut durations = self.sleep_durations.lock();
+            durations.rotate_right(1);
+            durations[0] = start_time.elapsed();
         }
     }
 
-    /// Measures at tripling offsets from `close_time`, and returns once `epoch` is final.
-    async fn measure_while_late(&self, epoch: Epoch, close_time: Instant, late_offset: Duration) {
-        let mut states = self.context.replica.watch_state();
-        let measurements = async {
-            let mut offset = late_offset.max(MIN_LATE_OFFSET);
-            sleep_until(close_time + offset).await;
-            self.context.probes.is_epoch_late.store(true, Ordering::Relaxed);
-            loop {
-                let start_time = Instant::now();
-                let mut measurement = self.measure_resources(true).await;
-                // A lossy link can pass by chance, but then one of the probes has stalled.
-                if measurement.is_none_or(|first| first.is_acceptable())
-                    && start_time.elapsed() > TOLERATED_STALL
-                {
-                    measurement = self.measure_resources(true).await;
-                }
-                // A value under load can demote a node, but is too inexact for a weight.
-                if let Some(measurement) = measurement.filter(|loaded| !loaded.is_acceptable()) {
-                    self.context.probes.add_measurement(measurement);
-                }
-                offset *= 3;
-                sleep_until(close_time + offset).await;
-            }
-        };
-        tokio::select! {
+    /// Returns `None` if the node is cut off or was paused once, which is a matter of liveness.
+    pub async fn measure_resources(&self, kind: RoundKind) -> Option<Measurement> {
+        let is_loaded = self.context.compute_time_until_close().is_zero();
+        let (links, cpu, disk) = tokio::join!(
             biased;
-            _ = states.wait_for(|state| state.get_head().next_epoch > epoch) => {}
-            () = measurements => {}
+            self.measure_links(is_loaded),
+            self.measure_cpu(kind),
+            self.measure_disk(),
+        );
+        let mut measurement = (links.filter(|_| disk < PROBE_TIMEOUT))
+            .or(self.find_repeated_stall().map(|_| Measurement::default()))?;
+        measurement[Resource::Disk] = disk;
+        if is_loaded {
+            measurement.0 = measurement.0.map(|duration| duration / LOAD_ALLOWANCE);
         }
+        measurement[Resource::Cpu] = cpu.unwrap_or_else(|| {
+            let history = self.context.probes.own_speed.borrow();
+            history.find_latest().unwrap_or_default()[Resource::Cpu]
+        });
+        Some(measurement)
     }
 
-    /// Returns `None` if the node is cut off or was paused, which is a matter of liveness.
-    async fn measure_resources(&self, is_loaded: bool) -> Option<Measurement> {
-        let (links, cpu, disk) = tokio::join!(biased; self.measure_links(is_loaded), self.measure_cpu(), self.measure_disk());
-        let mut measurement = links.filter(|_| disk < PROBE_TIMEOUT)?;
-        (measurement[Resource::Cpu], measurement[Resource::Disk]) = (cpu, disk);
-        let divisor = if is_loaded { LOAD_ALLOWANCE } else { 1 };
-        Some(Measurement(measurement.0.map(|duration| duration / divisor)))
+    /// Returns the second longest of the recent stalls, so that a single pause does not count.
+    fn find_repeated_stall(&self) -> Option<Duration> {
+        let mut durations = *self.sleep_durations.lock();
+        durations.sort_unstable();
+        let [.., stall, _] = durations;
+        (stall > STALL_CHECK_INTERVAL * 3 / 2).then_some(stall.min(MAX_STALL))
     }
 
     /// Replaces a bad result by the better of two more, so that no stall or slow peer counts.
@@ -229,16 +162,33 @@ impl Meter<'_> {
         Some(result)
     }
 
-    /// Returns the time of a fixed job, or `MIN_HASH_DURATION` times the factor by which waiting for a
-    /// core has lengthened the compute work. The job alone shows no CPU quota or busy neighbour.
-    async fn measure_cpu(&self) -> Duration {
-        let slowdown =
-            self.context.host.get_scheduler_times().compute_slowdown(*self.scheduler_times.lock());
-        let jobs = async { self.run_hash_job().await.min(self.run_hash_job().await) };
-        // A job that is still queued behind an evaluation says nothing about the core.
-        let duration = timeout(MEASUREMENT_TIMEOUT, jobs).await.unwrap_or_default();
-        // A preemption of the job would otherwise count twice, and demote a node on shared cores.
-        duration.min(2 * MIN_HASH_DURATION).max(MIN_HASH_DURATION.mul_f64(slowdown))
+    /// Returns `MIN_HASH_DURATION` times the slowdown under load, or the time of a fixed job if that
+    /// is longer. A demoted node's lone result would not be comparable, so it has none.
+    async fn measure_cpu(&self, kind: RoundKind) -> Option<Duration> {
+        let measure_job = async || {
+            let jobs = async { self.run_hash_job().await.min(self.run_hash_job().await) };
+            let duration = timeout(MEASUREMENT_TIMEOUT, jobs).await.unwrap_or_default();
+            // A longer time is a preemption, and says nothing about the core.
+            duration.min(2 * MIN_HASH_DURATION)
+        };
+        match kind {
+            RoundKind::Routine => Some(measure_job().await),
+            RoundKind::WithCpuLoad => Some(measure_job().await.max(self.measure_cpu_share().await)),
+            RoundKind::DuringEpoch => Some(self.measure_cpu_share().await),
+            RoundKind::Recovery => None,
+        }
+    }
+
+    async fn measure_cpu_share(&self) -> Duration {
+        let host = &self.context.host;
+        let mut slowdown = host.measure_cpu_slowdown(SHORT_CPU_LOAD).await;
+        let stall = self.find_repeated_stall();
+        if slowdown > SUSPICIOUS_SLOWDOWN || stall.is_some() {
+            // If the process runs for a tenth of the time, this load spans two stalls.
+            let cpu_time = (stall.unwrap_or_default() / 4).max(2 * SHORT_CPU_LOAD);
+            slowdown = host.measure_cpu_slowdown(cpu_time).await;
+        }
+        MIN_HASH_DURATION.mul_f64(slowdown)
     }
 
     async fn run_hash_job(&self) -> Duration {

@@ -37,7 +37,7 @@ impl Ingest {
         if let Some(answer) = self.find_answer(&state, &header, id, Phase::Receiving) {
             return self.create_response(&header, id, answer);
         }
-        context.check_majority()?;
+        context.check_freshness()?;
         let progress = self.start_acceptance(&state, &header, id)?;
 
         let (mut states, mut phases) = (context.replica.watch_state(), progress.phase.subscribe());

@@ -28,7 +28,7 @@ pub mod version1;
 
 pub use abbreviation::AbbreviatedRecord;
 pub use admission::EvaluationQueue;
-pub use node_speed::{Measurement, NodeObservation, SpeedHistory};
+pub use node_speed::{Measurement, NodeObservation, Round, RoundKind, SpeedHistory};
 pub use placement::Placement;
 pub use planner::Planner;
 pub use record::{LocalVote, Record, UnsignedEntry};

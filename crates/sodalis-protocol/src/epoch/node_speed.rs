@@ -15,12 +15,16 @@ use super::roster::MAX_WEIGHT_CHANGE_COUNT;
 use super::{NodeWeights, Resource, Roster, RosterNode};
 use crate::{Consortium, Epoch, Name};
 
-/// A node is demoted once a probe takes this many times the group's median.
+/// A node is demoted once a probe takes this many times the median of its round.
 const DEMOTION_RATIO: u32 = 3;
 /// A demoted node returns after this many measurements below two thirds of the limit.
 const RECOVERY_MEASUREMENT_COUNT: usize = 3;
+/// The longest CPU probe on cores that the node has to itself.
+const UNCONTENDED_CPU_DURATION: Duration = Duration::from_millis(2);
 /// A weight follows the median of this many measurements.
 const HISTORY_LENGTH: usize = 5;
+/// Measurements that were due at most this far apart belong to one round.
+const ROUND_TOLERANCE_MILLIS: u64 = 700;
 /// At most one node in this many is demoted.
 const DEMOTED_SHARE_DIVISOR: usize = 3;
 const MIN_WEIGHT: f64 = 3.0;
@@ -68,19 +72,53 @@ impl IndexMut<Resource> for Measurement {
     }
 }
 
+/// The occasion of a measurement. Only the results of one round are comparable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Round {
+    pub kind: RoundKind,
+    /// When the measurement was due, on the group's clock.
+    pub unix_millis: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RoundKind {
+    /// Between epochs.
+    Routine,
+    /// Between epochs, with a load that shows the node's share of its cores.
+    WithCpuLoad,
+    /// The same while an epoch is in progress, which makes it too inexact for a weight.
+    DuringEpoch,
+    /// A demoted node alone measures its links and disk, and repeats its last CPU result.
+    Recovery,
+}
+
 /// A node's latest measurements, newest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SpeedHistory(Vec<Measurement>);
+pub struct SpeedHistory {
+    latest: Vec<(Round, Measurement)>,
+    between_epochs: Vec<Measurement>,
+}
 
 impl SpeedHistory {
-    pub fn add_measurement(&mut self, measurement: Measurement) {
-        self.0.insert(0, measurement);
-        self.0.truncate(HISTORY_LENGTH);
+    pub fn add_measurement(&mut self, round: Round, measurement: Measurement) {
+        self.latest.insert(0, (round, measurement));
+        self.latest.truncate(RECOVERY_MEASUREMENT_COUNT);
+        if matches!(round.kind, RoundKind::Routine | RoundKind::WithCpuLoad) {
+            self.between_epochs.insert(0, measurement);
+            self.between_epochs.truncate(HISTORY_LENGTH);
+        }
     }
 
-    /// Returns the durations of the probes of `resource`, newest first.
-    pub fn list_durations(&self, resource: Resource) -> impl Iterator<Item = Duration> {
-        self.0.iter().map(move |measurement| measurement[resource])
+    pub fn find_latest(&self) -> Option<Measurement> {
+        self.latest.first().map(|(_, measurement)| *measurement)
+    }
+
+    fn find_measurement(&self, round: Round) -> Option<Measurement> {
+        let is_in_round = |own: &Round| {
+            own.kind == round.kind
+                && own.unix_millis.abs_diff(round.unix_millis) <= ROUND_TOLERANCE_MILLIS
+        };
+        self.latest.iter().find(|(own, _)| is_in_round(own)).map(|(_, measurement)| *measurement)
     }
 }
 
@@ -139,22 +177,28 @@ impl Roster {
 
     /// Returns the slowest nodes among those over a limit, each with its slowest resource.
     fn choose_demotions(&self, observations: &[NodeObservation]) -> BTreeMap<Name, Resource> {
-        let limits = Measurement(Resource::ALL.map(|resource| {
-            let live = observations.iter().filter(|node| node.is_live != Some(false));
-            let median =
-                find_median(live.filter_map(|node| node.speed.list_durations(resource).next()));
-            (median.unwrap_or_default().saturating_mul(DEMOTION_RATIO))
-                .max(resource.get_acceptable_duration())
-        }));
+        let live = observations.iter().filter(|node| node.is_live != Some(false));
+        let speeds = Vec::from_iter(live.map(|node| &node.speed));
+        let latest_limits = compute_limits(speeds.iter().filter_map(|speed| speed.find_latest()));
+        let find_round_limits = |round: Round| {
+            let measurements = speeds.iter().filter_map(move |speed| speed.find_measurement(round));
+            (2 * measurements.clone().count() > speeds.len()).then(|| compute_limits(measurements))
+        };
         let candidates = observations.iter().filter_map(|node| {
             let known_resource = self.find_node(&node.name).and_then(|known| known.slow_resource);
             let (count, limit_percent) = match known_resource {
                 Some(_) => (RECOVERY_MEASUREMENT_COUNT, 66),
                 None => (1, 100),
             };
+            let comparisons = (node.speed.latest.iter().take(count)).filter_map(|&(round, own)| {
+                Some((own, find_round_limits(round).or(known_resource.and(Some(latest_limits)))?))
+            });
+            let comparisons = Vec::from_iter(comparisons);
             let compute_percent = |resource: Resource| {
-                let slowest = node.speed.list_durations(resource).take(count).max();
-                slowest.unwrap_or_default().as_micros() * 100 / limits[resource].as_micros()
+                let percents = comparisons.iter().map(|(own, limits)| {
+                    own[resource].as_micros() * 100 / limits[resource].as_micros()
+                });
+                percents.max().unwrap_or_default()
             };
             let resource =
                 Resource::ALL.into_iter().max_by_key(|&resource| compute_percent(resource))?;
@@ -179,9 +223,9 @@ impl Roster {
             .map(|(_, observed)| observed);
         // Differences far below the acceptable duration do not affect an epoch.
         let find_duration = |node: &NodeObservation, resource: Resource| {
-            let median = find_median(node.speed.list_durations(resource))?;
+            let median = find_median(node.speed.between_epochs.iter().map(|own| own[resource]))?;
             Some(median.max(resource.get_acceptable_duration() / 4))
-                .filter(|_| node.speed.0.len() > HISTORY_LENGTH / 2)
+                .filter(|_| node.speed.between_epochs.len() > HISTORY_LENGTH / 2)
         };
         let medians = [Resource::LinkRate, Resource::Cpu].map(|resource| {
             (resource, find_median(usable.clone().filter_map(|node| find_duration(node, resource))))
@@ -210,6 +254,21 @@ impl Roster {
             self.weights.pop_first();
         }
     }
+}
+
+/// Returns the duration of each probe above which a node is slow compared with `measurements`.
+fn compute_limits(measurements: impl Iterator<Item = Measurement> + Clone) -> Measurement {
+    let medians = Measurement(Resource::ALL.map(|resource| {
+        find_median(measurements.clone().map(|measurement| measurement[resource]))
+            .unwrap_or_default()
+    }));
+    // Where most nodes wait for a core, those waits scatter the link and disk probes too.
+    let contention = medians[Resource::Cpu].div_duration_f64(UNCONTENDED_CPU_DURATION).max(1.0);
+    Measurement(Resource::ALL.map(|resource| {
+        let factor = if resource == Resource::Cpu { 1.0 } else { contention };
+        (medians[resource].saturating_mul(DEMOTION_RATIO))
+            .max(resource.get_acceptable_duration().saturating_mul(factor.round() as u32))
+    }))
 }
 
 /// Returns the lower of two middle values, so that one of two nodes can count as slow.

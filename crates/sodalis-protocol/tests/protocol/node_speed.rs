@@ -1,9 +1,10 @@
 //! Demotion and weights.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use sodalis_protocol::epoch::{
-    Measurement, NodeObservation, Resource, Roster, RosterNode, SpeedHistory,
+    Measurement, NodeObservation, Resource, Roster, RosterNode, Round, RoundKind, SpeedHistory,
 };
 use sodalis_protocol::testing::{TestConsortium, create_roster};
 use sodalis_protocol::{Epoch, Name};
@@ -57,14 +58,26 @@ impl Leader {
 
     /// Each of `slowdowns` is a node's index, a resource and the factor of its duration.
     fn run_epoch(&mut self, slowdowns: &[(usize, Resource, f64)]) {
-        for (index, node) in self.observations.iter_mut().enumerate() {
+        self.closed_epoch = self.closed_epoch + 1;
+        self.run_round(RoundKind::WithCpuLoad, 0..self.observations.len(), slowdowns);
+    }
+
+    fn run_round(
+        &mut self,
+        kind: RoundKind,
+        indexes: Range<usize>,
+        slowdowns: &[(usize, Resource, f64)],
+    ) {
+        let unix_millis = self.test.consortium.get_close_millis(self.closed_epoch);
+        for index in indexes {
             let mut measurement = Measurement(NORMAL_MILLIS.map(Duration::from_millis));
             for &(_, resource, factor) in slowdowns.iter().filter(|slowdown| slowdown.0 == index) {
                 measurement[resource] = measurement[resource].mul_f64(factor);
             }
-            node.speed.add_measurement(measurement);
+            self.observations[index]
+                .speed
+                .add_measurement(Round { kind, unix_millis }, measurement);
         }
-        self.closed_epoch = self.closed_epoch + 1;
         self.update_roster();
     }
 
@@ -109,6 +122,37 @@ fn only_the_slowest_third_is_demoted_and_nobody_if_all_are_slow() {
         (5, Resource::Cpu, 40.0),
     ]);
     assert_eq!(leader.list_demoted_indexes(), [1, 5]);
+}
+
+#[test]
+fn load_that_all_nodes_share_demotes_none_in_any_order_of_the_reports() {
+    for resource in Resource::ALL {
+        let mut leader = Leader::new(8);
+        for index in 0..8 {
+            leader.run_round(RoundKind::DuringEpoch, index..index + 1, &[(index, resource, 50.0)]);
+            assert_eq!(leader.list_demoted_indexes(), [0; 0], "{resource}, index={index}");
+        }
+    }
+}
+
+#[test]
+fn slow_node_is_demoted_once_a_majority_has_reported_its_round() {
+    let mut leader = Leader::new(3);
+    leader.run_round(RoundKind::DuringEpoch, 0..1, &[(0, Resource::Cpu, 10.0)]);
+    assert_eq!(leader.list_demoted_indexes(), [0; 0]);
+    leader.run_round(RoundKind::DuringEpoch, 1..2, &[]);
+    assert_eq!(leader.list_demoted_indexes(), [0]);
+}
+
+#[test]
+fn contended_cores_raise_the_limit_of_a_link() {
+    for (link_factor, expected) in [(8.0, vec![]), (20.0, vec![1])] {
+        let mut leader = Leader::new(3);
+        let mut slowdowns = Vec::from_iter((0..3).map(|index| (index, Resource::Cpu, 4.0)));
+        slowdowns.push((1, Resource::LinkRate, link_factor));
+        leader.run_epoch(&slowdowns);
+        assert_eq!(leader.list_demoted_indexes(), expected);
+    }
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use sodalis_host::SchedulerTimes;
 use tokio::time::{Instant, sleep_until};
 
 use super::Machine;
@@ -62,7 +61,6 @@ pub(super) struct Queues {
     link_rates: [f64; 2],
     control_thread: Instant,
     cores: Vec<Instant>,
-    pub scheduler_times: SchedulerTimes,
 }
 
 impl Default for Queues {
@@ -72,7 +70,6 @@ impl Default for Queues {
             link_rates: [0.0; 2],
             control_thread: Instant::now(),
             cores: Vec::new(),
-            scheduler_times: SchedulerTimes::default(),
         }
     }
 }
@@ -124,9 +121,7 @@ impl Machine {
     pub(super) async fn use_cpu(&self, cpu_time: Duration, is_control: bool) {
         let competitor_count = self.conditions.borrow().cpu_competitor_count;
         let mut end_time = {
-            let Queues { control_thread, cores, scheduler_times, .. } = &mut *self.queues.lock();
-            scheduler_times.running += cpu_time;
-            scheduler_times.waiting += (cpu_time + TIME_SLICE / 2) * competitor_count;
+            let Queues { control_thread, cores, .. } = &mut *self.queues.lock();
             cores.resize(self.world.get_capacity().core_count.max(1), Instant::now());
             let core = cores.iter_mut().min().expect("a machine has a core");
             append_work(

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::{pending, poll};
 use parking_lot::Mutex;
-use sodalis_host::{Disk, Host, Job, SchedulerTimes, Task};
+use sodalis_host::{CPU_MEASUREMENT_TIMEOUT_FACTOR, Disk, Host, Job, Task};
 use sodalis_net::limits::{Quota, ServerLimits};
 use sodalis_net::paths::PathSelector;
 use sodalis_net::{Caller, Client, Router};
@@ -200,8 +200,12 @@ impl Host for Process {
         self.machine.world.draw_number(0..=u64::MAX)
     }
 
-    fn get_scheduler_times(&self) -> SchedulerTimes {
-        self.machine.queues.lock().scheduler_times
+    fn measure_cpu_slowdown(&self, cpu_time: Duration) -> Task<f64> {
+        let slowdown = self.machine.conditions.borrow().cpu_competitor_count + 1;
+        Box::pin(async move {
+            tokio::time::sleep(cpu_time * slowdown.min(CPU_MEASUREMENT_TIMEOUT_FACTOR)).await;
+            slowdown.into()
+        })
     }
 
     fn get_compute_runtime(&self) -> Handle {
