@@ -52,6 +52,11 @@ pub trait Links: Send + Sync + 'static {
     /// Starts to connect, unless there is a connection.
     fn prepare_route(&self, route: &Route, lane: Lane);
 
+    /// Returns whether the peer has just accepted the TCP connection for which a probe waits.
+    fn is_in_handshake(&self, _route: &Route) -> bool {
+        false
+    }
+
     /// Returns a random number that is not secret.
     fn draw_random(&self) -> u64;
 }

@@ -182,7 +182,7 @@ impl Path {
             // A queue causes one run of stalled probes, and loss several.
             let run_count = (stall_bits & !(stall_bits >> 1)).count_ones();
             if run_count > 1 || stall_bits == u8::MAX {
-                let is_due = self.state.lock().comparisons.try_start();
+                let is_due = !self.is_peer_busy() && self.state.lock().comparisons.try_start();
                 return if is_due { self.compare_with_tunnel().await } else { None };
             }
             sleep(MIN_RETRY_DELAY).await;
@@ -206,7 +206,7 @@ impl Path {
             }
         };
         let search = async {
-            let is_due = self.state.lock().outage_searches.try_start();
+            let is_due = !self.is_peer_busy() && self.state.lock().outage_searches.try_start();
             let tunnel =
                 if is_due { self.open_tunnel(None, OUTAGE_PROBE_COUNT).await } else { None }?;
             // The peer may just have started or resumed.
@@ -250,7 +250,14 @@ impl Path {
             }
             let request =
                 Request::encode_rpc(&ProbeTarget(peer.clone()), Vec::new(), TUNNEL_SEARCH_TIMEOUT);
-            self.links.send_on_route(&Route::create_direct(&forwarder), request).await.ok()?;
+            let forwarder_route = Route::create_direct(&forwarder);
+            let probe_target = || self.links.send_on_route(&forwarder_route, request.clone());
+            let start_time = Instant::now();
+            probe_target().await.ok()?;
+            // A tunnel costs four handshakes, which would worsen an overload of any of its nodes.
+            if fast_probe_count > 0 && start_time.elapsed() > STALLED_PROBE_DURATION {
+                timeout(STALLED_PROBE_DURATION, probe_target()).await.ok()?.ok()?;
+            }
             let route = Route { peer: peer.clone(), forwarder: Some(forwarder) };
             self.links.prepare_route(&route, Lane::Bulk);
             self.links.probe_route(&route).await.ok()?;
@@ -331,6 +338,11 @@ impl Path {
             }
             sleep(MIN_RETRY_DELAY).await;
         }
+    }
+
+    /// The path to a peer that accepts connections works, and a tunnel's handshake would wait too.
+    fn is_peer_busy(&self) -> bool {
+        self.links.is_in_handshake(&self.direct)
     }
 
     async fn measure_route(&self, route: &Route) -> Option<Duration> {

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::frame::{FrameKind, RequestSubject, Window};
 use super::writer::{Outgoing, SendQueue};
+use crate::timeouts::HANDSHAKE_TIMEOUT;
 use crate::{CallError, Message, Request};
 
 /// Applies until the server has sent its own.
@@ -38,6 +39,8 @@ struct State {
     window: Window,
     in_flight: Window,
     socket_address: Option<SocketAddr>,
+    /// When the first TCP connection since the last completed handshake was accepted.
+    handshake_start_time: Option<Instant>,
     last_use_time: Instant,
     last_frame_time: Option<Instant>,
     is_frame_due: bool,
@@ -75,6 +78,7 @@ impl CallTable {
             window: INITIAL_WINDOW,
             in_flight: Window::default(),
             socket_address: None,
+            handshake_start_time: None,
             last_use_time: Instant::now(),
             last_frame_time: None,
             is_frame_due: false,
@@ -178,7 +182,16 @@ impl CallTable {
     }
 
     pub fn record_connection(&self, socket_address: SocketAddr) {
-        self.state.lock().socket_address = Some(socket_address);
+        let mut state = self.state.lock();
+        (state.socket_address, state.handshake_start_time) = (Some(socket_address), None);
+    }
+
+    pub fn record_handshake_start(&self) {
+        self.state.lock().handshake_start_time.get_or_insert_with(Instant::now);
+    }
+
+    pub fn is_in_handshake(&self) -> bool {
+        self.state.lock().handshake_start_time.is_some_and(|it| it.elapsed() < HANDSHAKE_TIMEOUT)
     }
 
     pub fn get_socket_address(&self) -> Option<SocketAddr> {

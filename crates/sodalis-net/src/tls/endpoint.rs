@@ -22,8 +22,8 @@ use super::threads::IoThreads;
 use super::verifier::{PROTOCOL_NAME, create_configs};
 use super::writer::{Outgoing, Pacer};
 use super::{Credentials, TrustStore};
+use crate::Caller;
 use crate::paths::Route;
-use crate::{Caller, Peer};
 
 /// Holds a whole batch of the writer, which then takes one system call.
 pub const TLS_WRITE_BUFFER_LENGTH: usize = 256 * 1024;
@@ -82,9 +82,17 @@ impl Endpoint {
         Some(&self.pacers.as_ref()?[*group])
     }
 
+    #[cfg(test)]
     pub async fn connect_on_route(&self, route: &Route, lane: Lane) -> io::Result<Connection> {
-        let socket =
-            self.open_socket(route.forwarder.as_ref().unwrap_or(&route.peer), lane).await?;
+        self.run_handshakes(self.open_socket(route, lane).await?, route, lane).await
+    }
+
+    pub async fn run_handshakes(
+        &self,
+        socket: Socket,
+        route: &Route,
+        lane: Lane,
+    ) -> io::Result<Connection> {
         let address = socket.get_stream().peer_addr()?;
         let mut carrier: Box<dyn Stream> = Box::new(socket);
         if let Some(forwarder) = &route.forwarder {
@@ -94,7 +102,8 @@ impl Endpoint {
         self.start_session(carrier, address, &route.peer.party, Purpose::Calls(lane)).await
     }
 
-    async fn open_socket(&self, peer: &Peer, lane: Lane) -> io::Result<Socket> {
+    pub async fn open_socket(&self, route: &Route, lane: Lane) -> io::Result<Socket> {
+        let peer = route.forwarder.as_ref().unwrap_or(&route.peer);
         let mut addresses = self.resolver.resolve_peer(peer).await?;
         addresses.retain(|address| self.trust.is_allowed_address(&peer.party, address.ip()));
         if addresses.is_empty() {

@@ -88,10 +88,16 @@ impl LinkTask {
 
     async fn run_connection(&self) -> io::Result<()> {
         let endpoint = &self.endpoint;
+        let open_socket = Box::pin(endpoint.open_socket(&self.route, self.lane));
+        let socket = timeout(CONNECT_TIMEOUT, open_socket).await??;
+        self.calls.record_handshake_start();
         // Boxed, because the handshake's state is several times that of an idle connection.
-        let connect = Box::pin(endpoint.connect_on_route(&self.route, self.lane));
+        let connect = Box::pin(endpoint.run_handshakes(socket, &self.route, self.lane));
+        // A busy server would have to repeat the work of a handshake that is abandoned.
+        let is_direct = self.route.forwarder.is_none();
+        let handshake_timeout = if is_direct { HANDSHAKE_TIMEOUT } else { CONNECT_TIMEOUT };
         let Connection { stream, remote, certificate, socket_address } =
-            timeout(CONNECT_TIMEOUT, connect).await??;
+            timeout(handshake_timeout, connect).await??;
         self.calls.record_connection(socket_address);
         let (reader, writer) = tokio::io::split(stream);
         let pacer = endpoint.find_pacer(&remote.party).filter(|_| self.lane == Lane::Bulk);

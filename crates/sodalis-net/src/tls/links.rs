@@ -80,6 +80,10 @@ impl Links for TlsLinks {
         self.get_link(route, lane);
     }
 
+    fn is_in_handshake(&self, route: &Route) -> bool {
+        self.find_link(route, Lane::Control).is_some_and(|calls| calls.is_in_handshake())
+    }
+
     fn draw_random(&self) -> u64 {
         rand::random()
     }
