@@ -89,6 +89,8 @@ pub struct Gateway {
     open_records: Mutex<BTreeMap<Epoch, Option<SubmissionRecord>>>,
     alarms: Mutex<BTreeMap<Epoch, Alarm>>,
     abstentions: Mutex<BTreeMap<Epoch, AbstentionCause>>,
+    /// Since the last timely upload, or the last result that was published without this member.
+    missed_late_slot_count: Mutex<u8>,
     /// Of the last submission.
     has_out_of_scope_sources: Mutex<bool>,
     result_health: Mutex<ResultHealth>,
@@ -128,6 +130,7 @@ impl Gateway {
             open_records: Mutex::new(open_epochs.into_iter().map(|epoch| (epoch, None)).collect()),
             alarms: Mutex::new(alarms.into_iter().map(|a| (a.entry.epoch, a)).collect()),
             abstentions: Mutex::default(),
+            missed_late_slot_count: Mutex::default(),
             has_out_of_scope_sources: Mutex::default(),
             result_health: Mutex::default(),
             outbox_error: Mutex::default(),

@@ -9,6 +9,7 @@ use futures::future::Shared;
 use futures::{FutureExt, StreamExt};
 use sodalis_collector::intake::ClosedEpoch;
 use sodalis_protocol::Epoch;
+use sodalis_protocol::ledger::{Outcome, Status};
 use sodalis_sketch::Parallelism;
 use sodalis_submitter::{
     BuiltSubmission, PartSink, ScheduledUpload, SubmissionBuilder, UploadAction, UploadPart,
@@ -66,9 +67,20 @@ impl Gateway {
         let configuration = builder.consortium.get_configuration(epoch);
         let offset = Duration::from_millis(self.settings.get_offset_millis(&configuration.timing));
         let schedule =
-            UploadSchedule::new(configuration, offset, self.settings.upload_mbit_per_second);
+            UploadSchedule::new(configuration, offset, self.settings.upload_mbit_per_second)
+                .defer_late_slot(*self.missed_late_slot_count.lock(), &configuration.timing);
         let upload = ScheduledUpload::new(schedule, builder.create_filler());
         PreparedUpload { builder: Arc::new(builder), upload }
+    }
+
+    /// A deferred late slot only helps while the results are withheld for lack of this member.
+    /// Every group sees its abstentions and the results, so the slot's time reveals nothing more.
+    pub(super) fn reset_late_slot_if_absent(&self, outcome: &Outcome) {
+        if outcome.get_status() == Status::Published
+            && outcome.get_manifest().is_some_and(|it| !it.contributors.contains_key(&self.member))
+        {
+            *self.missed_late_slot_count.lock() = 0;
+        }
     }
 
     /// Delivers the submission for `epoch`, which has just closed, or abstains.
@@ -143,6 +155,9 @@ impl Gateway {
                         sender.send_shard(shard_index, shard);
                         if let Some(built) = completion {
                             sender.send_header(built.submission.header.clone());
+                            if !is_late {
+                                *self.missed_late_slot_count.lock() = 0;
+                            }
                             return Some((built, receipts));
                         }
                     }
@@ -155,6 +170,8 @@ impl Gateway {
                 }
             }
         }
+        let mut missed_count = self.missed_late_slot_count.lock();
+        *missed_count = missed_count.saturating_add(1);
         None
     }
 

@@ -4,6 +4,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use sodalis_protocol::Configuration;
+use sodalis_protocol::config::Timing;
 use sodalis_sketch::{Layout, get_component_size};
 
 /// The time from the first slot to the last, unless the rate needs more or the deadline allows
@@ -54,6 +55,18 @@ impl UploadSchedule {
             deadline.checked_sub(end + transfer_time).map(|slack| end + slack / LATE_SLOT_DIVISOR);
         Self { slots, late_slot }
     }
+
+    /// Doubles the late slot's time for each of `abstention_count` abstentions, as long as it stays
+    /// in the first half of both the epoch and the longest time for which a seal waits.
+    pub fn defer_late_slot(mut self, abstention_count: u8, timing: &Timing) -> Self {
+        let limit =
+            Duration::from_millis(timing.max_seal_deadline_ms.min(timing.get_epoch_millis())) / 2;
+        for _ in 0..abstention_count {
+            self.late_slot =
+                self.late_slot.map(|slot| if slot * 2 <= limit { slot * 2 } else { slot });
+        }
+        self
+    }
 }
 
 /// Returns the size of the shares for a group that gets the explicit component.
@@ -70,6 +83,18 @@ mod tests {
     use sodalis_protocol::testing::TestConsortium;
 
     use super::*;
+
+    #[test]
+    fn abstentions_double_the_late_slot_twice_and_move_no_other_slot() {
+        let keys = TestConsortium::new(5);
+        let configuration = keys.consortium.get_latest();
+        let schedule = UploadSchedule::new(configuration, Duration::from_millis(150), None);
+        for (abstention_count, factor) in [(0, 1), (1, 2), (2, 4), (u8::MAX, 4)] {
+            let late_slot = Some(schedule.late_slot.unwrap() * factor);
+            let deferred = schedule.clone().defer_late_slot(abstention_count, &Timing::default());
+            assert_eq!(deferred, UploadSchedule { late_slot, ..schedule.clone() });
+        }
+    }
 
     #[test]
     fn slots_follow_the_offset_and_the_rate_and_meet_the_deadline() {
