@@ -4,9 +4,11 @@
 
 mod agent;
 mod check;
+mod faults;
 mod report;
 mod usage;
 
 pub use agent::{Measurement, measure_host};
 pub use check::check_result;
+pub use faults::FaultArguments;
 pub use report::Report;

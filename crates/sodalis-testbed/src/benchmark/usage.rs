@@ -64,7 +64,7 @@ impl Usage {
 }
 
 /// Adds the values of the lines `name value` and `name{labels} value`.
-fn sum_values(text: &str, name: &str) -> f64 {
+pub(super) fn sum_values(text: &str, name: &str) -> f64 {
     let parse_line = |line: &str| {
         let rest = line.strip_prefix(name).filter(|rest| rest.starts_with(['{', ' ', '\t']))?;
         rest.rsplit('}').next()?.split_whitespace().next()?.parse::<f64>().ok()

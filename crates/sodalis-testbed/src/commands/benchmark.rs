@@ -1,13 +1,14 @@
 //! `sodalis benchmark`: close-to-result latency and cost, with every answer checked.
 
 use std::path::PathBuf;
+use std::thread::JoinHandle;
 use std::{fs, thread};
 
 use anyhow::{Context, ensure};
 use sodalis_host::get_unix_millis;
 use sodalis_protocol::Name;
 
-use crate::benchmark::{Measurement, Report, measure_host};
+use crate::benchmark::{FaultArguments, Measurement, Report, measure_host};
 use crate::local_cluster::{
     ClusterArguments, ClusterDirectory, ProcessList, ShutdownSignal, Supervisor, TrafficArguments,
 };
@@ -37,6 +38,8 @@ struct RunArguments {
     epochs: u64,
     #[command(flatten)]
     traffic: TrafficArguments,
+    #[command(flatten)]
+    faults: FaultArguments,
 }
 
 #[derive(clap::Subcommand)]
@@ -75,18 +78,20 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             )?;
             supervisor.wait_until_healthy(&shutdown)?;
             let cluster = ClusterDirectory::open_path(supervisor.get_cluster().get_path())?;
-            let task = thread::spawn(move || measure_cluster(&cluster, None, None, &arguments.run));
-            let measurement = supervisor.join_task(task, &shutdown)?;
+            let join_task = |task| supervisor.join_task(task, &shutdown);
+            let measurement = measure_cluster(&cluster, None, None, &arguments.run, join_task)?;
             drop(supervisor);
             print_report(vec![measurement])
         }
         Some(Step::Measure { dir, host, start_time, output, run }) => {
             ensure!(host.is_none() || start_time.is_some(), "--host requires --start-time");
+            let shutdown = ShutdownSignal::register_handlers()?;
             let measurement = measure_cluster(
                 &ClusterDirectory::open_path(&dir)?,
                 host.as_ref(),
                 start_time,
                 &run,
+                |task| shutdown.join_task(task, || Ok(())),
             )?;
             fs::write(&output, serde_json::to_vec(&measurement)?)
                 .with_context(|| format!("cannot write {}", output.display()))
@@ -104,6 +109,7 @@ fn measure_cluster(
     host: Option<&Name>,
     start_time: Option<u32>,
     run: &RunArguments,
+    join_task: impl FnOnce(JoinHandle<anyhow::Result<Measurement>>) -> anyhow::Result<Measurement>,
 ) -> anyhow::Result<Measurement> {
     let specification = cluster.get_specification();
     let timing = specification.settings.timing;
@@ -126,13 +132,13 @@ fn measure_cluster(
         "timing {} epochs from epoch {first_epoch}, which takes {duration_seconds} s",
         run.epochs
     );
-    measure_host(
-        &cluster.list_processes(host)?,
-        &ProcessList::read_file(cluster)?,
-        &traffic,
-        run.epochs,
-        specification.retention.unwrap_or_default().get_duration(),
-    )
+    let (processes, running) = (cluster.list_processes(host)?, ProcessList::read_file(cluster)?);
+    let (epoch_count, retention) =
+        (run.epochs, specification.retention.unwrap_or_default().get_duration());
+    let measure = move || measure_host(&processes, &running, &traffic, epoch_count, retention);
+    let epochs = first_epoch.0..first_epoch.0 + epoch_count;
+    run.faults
+        .inject_during(cluster, epochs, run.traffic.seed, || join_task(thread::spawn(measure)))
 }
 
 fn print_report(measurements: Vec<Measurement>) -> anyhow::Result<()> {

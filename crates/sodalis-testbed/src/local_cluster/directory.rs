@@ -112,6 +112,10 @@ impl ClusterDirectory {
         Ok(processes)
     }
 
+    pub fn has_process(&self, name: &Name) -> bool {
+        self.topology.processes.iter().any(|process| process.name == *name)
+    }
+
     /// Keeps other clusters from choosing the ports of this one, until `self` is dropped.
     pub(super) fn reserve_ports(&mut self) -> anyhow::Result<()> {
         let Topology { specification, processes, .. } = &self.topology;

@@ -16,6 +16,6 @@ mod traffic;
 pub use arguments::{ClusterArguments, ClusterSpecification, Settings};
 pub use directory::ClusterDirectory;
 pub use http::{ResultStream, create_http_agent, fetch_text};
-pub use supervisor::{ProcessList, ShutdownSignal, Supervisor, bind_to_supervisor};
+pub use supervisor::{ProcessList, RunningProcess, ShutdownSignal, Supervisor, bind_to_supervisor};
 pub use topology::{Hosts, Process, Role};
 pub use traffic::{TrafficArguments, send_feed};

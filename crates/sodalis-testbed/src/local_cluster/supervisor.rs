@@ -16,6 +16,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 use sodalis_generator::AddressPlan;
+use sodalis_host::{get_unix_millis, ignore_not_found};
 use sodalis_net::bind_listener;
 use sodalis_protocol::{GroupId, Name, Party};
 
@@ -29,6 +30,8 @@ const WORKER_THREADS_VARIABLE: &str = "TOKIO_WORKER_THREADS";
 /// The cores of a reference machine.
 const MIN_WORKER_THREADS: usize = 4;
 const PROCESS_LIST_FILE: &str = "cluster.json";
+/// In a process's directory. Holds the Unix milliseconds at which the supervisor restarts it.
+const RESTART_FILE: &str = "restart-time";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const HEALTH_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const HEALTH_WARNING_INTERVAL: Duration = Duration::from_secs(15);
@@ -60,6 +63,23 @@ impl ShutdownSignal {
     fn is_received(&self) -> bool {
         self.0.load(Ordering::Relaxed)
     }
+
+    /// Returns the result of `task`. Fails at once if `check_state` does, or a signal arrives.
+    pub fn join_task<T>(
+        &self,
+        task: JoinHandle<anyhow::Result<T>>,
+        mut check_state: impl FnMut() -> anyhow::Result<()>,
+    ) -> anyhow::Result<T> {
+        loop {
+            let is_finished = task.is_finished();
+            ensure!(!self.is_received(), "interrupted by a signal");
+            check_state()?;
+            if is_finished {
+                return task.join().map_err(|_| anyhow!("a thread panicked"))?;
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
 }
 
 /// The contents of `cluster.json`.
@@ -77,13 +97,30 @@ pub struct RunningProcess {
     data_dir: PathBuf,
     pub http_addr: SocketAddr,
     #[serde(skip_serializing_if = "Option::is_none")]
-    group: Option<GroupId>,
+    pub group: Option<GroupId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     flow_addr: Option<SocketAddr>,
     #[serde(skip_serializing_if = "Option::is_none")]
     address_space: Option<Vec<IpNet>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     unused_space: Option<Vec<IpNet>>,
+}
+
+impl RunningProcess {
+    /// Makes the supervisor ignore an exit of this process, and restart it at `unix_millis`.
+    pub fn request_restart(
+        &self,
+        cluster: &ClusterDirectory,
+        unix_millis: u64,
+    ) -> anyhow::Result<()> {
+        let path = self.get_restart_path(cluster);
+        fs::write(&path, unix_millis.to_string())
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn get_restart_path(&self, cluster: &ClusterDirectory) -> PathBuf {
+        cluster.get_process_directory(self.role, &self.name).join(RESTART_FILE)
+    }
 }
 
 impl ProcessList {
@@ -94,9 +131,10 @@ impl ProcessList {
     }
 }
 
-/// Owns running processes, and stops them when it is dropped. It restarts none.
+/// Owns running processes, and stops them when it is dropped. It restarts one only on request.
 pub struct Supervisor {
     children: Vec<(Child, RunningProcess)>,
+    processes: Vec<Process>,
     cluster: ClusterDirectory,
     _lock: File,
     temporary_directory: Option<TemporaryDirectory>,
@@ -134,12 +172,16 @@ impl Supervisor {
         })?;
         cluster.reserve_ports()?;
         check_http_addresses(&processes)?;
-        let mut supervisor =
-            Self { children: Vec::new(), cluster, _lock: lock, temporary_directory: None };
+        let mut supervisor = Self {
+            children: Vec::new(),
+            processes,
+            cluster,
+            _lock: lock,
+            temporary_directory: None,
+        };
         supervisor.remove_process_list();
-        let worker_threads = choose_worker_threads(processes.len());
-        for process in &processes {
-            let child = supervisor.spawn_process(process, &worker_threads);
+        for process in &supervisor.processes {
+            let child = supervisor.spawn_process(process);
             supervisor.children.push(
                 child.with_context(|| format!("cannot start {} {}", process.role, process.name))?,
             );
@@ -167,6 +209,11 @@ impl Supervisor {
                 thread::sleep(POLL_INTERVAL);
             }
         }
+        self.write_process_list()
+    }
+
+    fn write_process_list(&self) -> anyhow::Result<()> {
+        let processes = self.children.iter().map(|(_, process)| process.clone()).collect();
         // Readers wait for the file to exist, so it must appear complete.
         let path = self.cluster.get_path().join(PROCESS_LIST_FILE);
         let temporary_path = path.with_extension("tmp");
@@ -178,13 +225,28 @@ impl Supervisor {
     /// Fails, once for each process, with the end of the log of a process that has exited.
     fn check_processes(&mut self) -> anyhow::Result<()> {
         for index in 0..self.children.len() {
-            if let Some(status) = self.children[index].0.try_wait()? {
+            if let Ok(text) =
+                fs::read_to_string(self.children[index].1.get_restart_path(&self.cluster))
+            {
+                if text.parse().is_ok_and(|unix_millis: u64| unix_millis <= get_unix_millis()) {
+                    self.restart_process(index)?;
+                }
+            } else if let Some(status) = self.children[index].0.try_wait()? {
                 let (_, RunningProcess { role, name, .. }) = self.children.remove(index);
                 let log_tail = read_log_tail(&self.cluster.get_process_directory(role, &name));
                 bail!("{role} {name} ended with {status}; the end of its log:\n{log_tail}");
             }
         }
         Ok(())
+    }
+
+    fn restart_process(&mut self, index: usize) -> anyhow::Result<()> {
+        let (child, running) = &mut self.children[index];
+        child.kill().and_then(|()| child.wait())?;
+        let is_same = |it: &&Process| (it.role, &it.name) == (running.role, &running.name);
+        let process = self.processes.iter().find(is_same).expect("each child has a process");
+        self.children[index] = self.spawn_process(process)?;
+        self.write_process_list()
     }
 
     /// Logs each process that exits, until a signal arrives.
@@ -203,22 +265,10 @@ impl Supervisor {
         task: JoinHandle<anyhow::Result<T>>,
         shutdown: &ShutdownSignal,
     ) -> anyhow::Result<T> {
-        loop {
-            let is_finished = task.is_finished();
-            ensure!(!shutdown.is_received(), "interrupted by a signal");
-            self.check_processes()?;
-            if is_finished {
-                return task.join().map_err(|_| anyhow!("a thread panicked"))?;
-            }
-            thread::sleep(POLL_INTERVAL);
-        }
+        shutdown.join_task(task, || self.check_processes())
     }
 
-    fn spawn_process(
-        &self,
-        process: &Process,
-        worker_threads: &str,
-    ) -> anyhow::Result<(Child, RunningProcess)> {
+    fn spawn_process(&self, process: &Process) -> anyhow::Result<(Child, RunningProcess)> {
         let directory = self.cluster.get_process_directory(process.role, &process.name);
         let command = vec![
             std::env::current_exe()?,
@@ -226,12 +276,13 @@ impl Supervisor {
             "--config".into(),
             directory.join("config.toml"),
         ];
+        ignore_not_found(fs::remove_file(directory.join(RESTART_FILE)))?;
         let data_dir = directory.join("data");
         let log = File::options().create(true).append(true).open(directory.join("log"))?;
         let child = Command::new(&command[0])
             .args(&command[1..])
             .env(SUPERVISOR_PID_VARIABLE, std::process::id().to_string())
-            .env(WORKER_THREADS_VARIABLE, worker_threads)
+            .env(WORKER_THREADS_VARIABLE, choose_worker_threads(self.processes.len()))
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)
