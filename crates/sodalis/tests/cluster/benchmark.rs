@@ -6,16 +6,16 @@ use tempfile::TempDir;
 
 use crate::support::{EXACT_RESULT_SETTINGS, acquire_cluster_permit, create_command};
 
-/// Runs one epoch under the consortium `settings`. Returns success, the figures and stderr.
-fn run_benchmark(settings: &str) -> (bool, BTreeMap<String, f64>, String) {
+/// Runs with `options` under the consortium `settings`. Returns success, the figures and stderr.
+fn run_benchmark(options: &str, settings: &str) -> (bool, BTreeMap<String, f64>, String) {
     let _permit = acquire_cluster_permit();
     let directory = TempDir::new().unwrap();
     let settings = format!("{EXACT_RESULT_SETTINGS}\n{settings}");
     std::fs::write(directory.path().join("settings.toml"), settings).unwrap();
-    let output = create_command(
-        "benchmark --members 5 --nodes-per-group 3 --collectors-per-member 2 --epochs 1 --epoch-seconds 3 \
-         --scenario light --seed 5 --records-per-second 1000 --settings settings.toml",
-    )
+    let output = create_command(&format!(
+        "benchmark --members 5 --nodes-per-group 3 --collectors-per-member 2 --epoch-seconds 3 \
+         --scenario light --seed 5 --records-per-second 1000 --settings settings.toml {options}",
+    ))
     .current_dir(&directory)
     .output()
     .unwrap();
@@ -27,7 +27,7 @@ fn run_benchmark(settings: &str) -> (bool, BTreeMap<String, f64>, String) {
 
 #[test]
 fn benchmark_reports_its_figures() {
-    let (is_success, figures, stderr) = run_benchmark("");
+    let (is_success, figures, stderr) = run_benchmark("--epochs 1", "");
     assert!(is_success, "{stderr}");
     assert_eq!((figures["epochs_published"], figures["epochs_wrong"]), (1.0, 0.0));
     assert_eq!(figures["members_included_percent"], 100.0);
@@ -44,8 +44,25 @@ fn benchmark_reports_its_figures() {
 }
 
 #[test]
+fn results_stay_right_while_leaders_are_killed_and_paused() {
+    // Group a's second fault would take its majority, unless its first leader has been restarted.
+    let (is_success, figures, stderr) =
+        run_benchmark("--epochs 4 --leader-faults kill,pause,pause", "");
+    assert!(is_success && stderr.contains("Kill") && stderr.contains("Pause"), "{stderr}");
+    assert_eq!(figures["epochs_published"], 4.0);
+}
+
+#[test]
+fn results_stay_right_with_a_starved_node_in_each_group() {
+    let (is_success, figures, stderr) = run_benchmark("--epochs 2 --starve a1,b2,c3", "");
+    assert!(is_success, "{stderr}");
+    assert_eq!(figures["members_included_percent"], 100.0);
+}
+
+#[test]
 fn benchmark_fails_on_a_wrong_answer() {
-    let (is_success, figures, stderr) = run_benchmark("[detection]\nscan_min_probes = 7");
+    let (is_success, figures, stderr) =
+        run_benchmark("--epochs 1", "[detection]\nscan_min_probes = 7");
     assert!(!is_success && stderr.contains("differences from the ground truth"), "{stderr}");
     assert_eq!(figures["epochs_wrong"], 1.0);
 }
