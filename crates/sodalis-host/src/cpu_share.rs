@@ -36,3 +36,48 @@ pub async fn measure_slowdown(runtime: Handle, cpu_time: Duration) -> f64 {
 fn read_process_cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative")
 }
+
+/// The machine's clock ticks since its boot.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CpuTicks {
+    busy: u64,
+    /// In which the hypervisor did not run a runnable core.
+    stolen: u64,
+}
+
+impl CpuTicks {
+    /// Returns zeros without `/proc`.
+    pub(crate) fn read_from_kernel() -> Self {
+        Self::parse_statistics(&std::fs::read_to_string("/proc/stat").unwrap_or_default())
+    }
+
+    fn parse_statistics(text: &str) -> Self {
+        let fields = text.split_whitespace().skip(1).map_while(|field| field.parse::<u64>().ok());
+        match Vec::from_iter(fields)[..] {
+            [user, nice, system, _idle, _iowait, irq, softirq, stolen, ..] => {
+                Self { busy: user + nice + system + irq + softirq, stolen }
+            }
+            _ => Self::default(),
+        }
+    }
+
+    /// Returns the factor by which the hypervisor has lengthened the work since `earlier`.
+    pub fn compute_steal_factor(self, earlier: Self) -> f64 {
+        let busy_count = self.busy.saturating_sub(earlier.busy).max(1);
+        1.0 + self.stolen.saturating_sub(earlier.stolen) as f64 / busy_count as f64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn steal_factor_relates_stolen_to_busy_ticks() {
+        let [earlier, later] =
+            ["cpu  1 1 1 50 9 0 1 7 0 0\ncpu0 1", "cpu  41 11 31 950 99 0 21 57 0 0\n"]
+                .map(CpuTicks::parse_statistics);
+        assert_eq!(later.compute_steal_factor(earlier), 1.5);
+        assert_eq!(CpuTicks::parse_statistics("").compute_steal_factor(earlier), 1.0);
+    }
+}

@@ -23,7 +23,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 pub use config_file::{parse_file, parse_private_file, read_toml_file, resolve_paths};
-pub use cpu_share::CPU_MEASUREMENT_TIMEOUT_FACTOR;
+pub use cpu_share::{CPU_MEASUREMENT_TIMEOUT_FACTOR, CpuTicks};
 pub use disk::{Disk, SystemDisk, create_directory_durably, ignore_not_found, write_durably};
 pub use duration::parse_duration;
 pub use idle_thread::run_at_idle_priority;
@@ -67,6 +67,10 @@ pub trait Host: Send + Sync + 'static {
     /// time obtained: 1 on idle cores, and 10 with a tenth of them.
     fn measure_cpu_slowdown(&self, _cpu_time: Duration) -> Task<f64> {
         Box::pin(async { 1.0 })
+    }
+
+    fn read_cpu_ticks(&self) -> CpuTicks {
+        CpuTicks::default()
     }
 
     /// Starts work that blocks on the disk outside the asynchronous runtime.

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::{Disk, Host, Job, SystemDisk, Task, cpu_share};
+use crate::{CpuTicks, Disk, Host, Job, SystemDisk, Task, cpu_share};
 
 static COMPUTE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let runtime = Builder::new_multi_thread().thread_name("compute").enable_time().build();
@@ -67,6 +67,10 @@ impl Host for SystemHost {
 
     fn measure_cpu_slowdown(&self, cpu_time: Duration) -> Task<f64> {
         Box::pin(cpu_share::measure_slowdown(self.get_compute_runtime(), cpu_time))
+    }
+
+    fn read_cpu_ticks(&self) -> CpuTicks {
+        CpuTicks::read_from_kernel()
     }
 
     fn spawn_blocking(&self, job: Job) {

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use sodalis_host::CpuTicks;
 use sodalis_net::timeouts::{MEASUREMENT_TIMEOUT, PROBE_TIMEOUT, TOLERATED_STALL};
 use sodalis_net::{CallError, Caller, Peer};
 use sodalis_protocol::Digest;
@@ -28,6 +29,8 @@ const MIN_HASH_DURATION: Duration = Duration::from_millis(1);
 const SHORT_CPU_LOAD: Duration = Duration::from_millis(15);
 /// A slowdown above this under `SHORT_CPU_LOAD` is measured again, under at least twice that load.
 const SUSPICIOUS_SLOWDOWN: f64 = 2.0;
+/// A hypervisor's steal time then lowers a node's weight, but does not demote it.
+const MAX_STEAL_FACTOR: f64 = 2.5;
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A node with longer stalls counts as dead most of the time.
 const MAX_STALL: Duration = Duration::from_secs(2);
@@ -59,11 +62,17 @@ pub struct Meter<'a> {
     context: &'a NodeContext,
     /// How long the latest sleeps of `STALL_CHECK_INTERVAL` took.
     sleep_durations: Mutex<[Duration; 5]>,
+    /// At the last timed job.
+    cpu_ticks: Mutex<CpuTicks>,
 }
 
 impl<'a> Meter<'a> {
     pub fn new(context: &'a NodeContext) -> Self {
-        Self { context, sleep_durations: Mutex::default() }
+        Self {
+            context,
+            sleep_durations: Mutex::default(),
+            cpu_ticks: context.host.read_cpu_ticks().into(),
+        }
     }
 
     pub async fn record_stalls(&self) {
@@ -168,8 +177,11 @@ impl<'a> Meter<'a> {
         let measure_job = async || {
             let jobs = async { self.run_hash_job().await.min(self.run_hash_job().await) };
             let duration = timeout(MEASUREMENT_TIMEOUT, jobs).await.unwrap_or_default();
+            let ticks = self.context.host.read_cpu_ticks();
+            let steal_factor =
+                ticks.compute_steal_factor(std::mem::replace(&mut self.cpu_ticks.lock(), ticks));
             // A longer time is a preemption, and says nothing about the core.
-            duration.min(2 * MIN_HASH_DURATION)
+            duration.min(2 * MIN_HASH_DURATION).mul_f64(steal_factor.min(MAX_STEAL_FACTOR))
         };
         match kind {
             RoundKind::Routine => Some(measure_job().await),

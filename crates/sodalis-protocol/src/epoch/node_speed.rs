@@ -216,15 +216,16 @@ impl Roster {
         candidates.into_iter().map(|(_, demotion)| demotion).collect()
     }
 
-    /// A shard's time is taken to be half transfer and half computation.
+    /// A shard's time follows the slower of its transfer and its computation, which overlap.
     fn compute_weights(&self, observations: &[NodeObservation]) -> NodeWeights {
         let usable = (self.nodes.iter().zip(observations))
             .filter(|(node, _)| node.is_usable())
             .map(|(_, observed)| observed);
-        // Differences far below the acceptable duration do not affect an epoch.
+        // Healthy links scatter up to three quarters of the acceptable duration.
         let find_duration = |node: &NodeObservation, resource: Resource| {
             let median = find_median(node.speed.between_epochs.iter().map(|own| own[resource]))?;
-            Some(median.max(resource.get_acceptable_duration() / 4))
+            let quarter_count = if resource == Resource::LinkRate { 3 } else { 1 };
+            Some(median.max(resource.get_acceptable_duration() * quarter_count / 4))
                 .filter(|_| node.speed.between_epochs.len() > HISTORY_LENGTH / 2)
         };
         let medians = [Resource::LinkRate, Resource::Cpu].map(|resource| {
@@ -235,7 +236,7 @@ impl Roster {
                 let durations = find_duration(node, resource).zip(median);
                 durations.map_or(1.0, |(own, median)| own.div_duration_f64(median))
             });
-            let weight = 2.0 * MEDIAN_WEIGHT / (transfer + computation);
+            let weight = MEDIAN_WEIGHT / transfer.max(computation);
             let known = self.weights.values().next_back().and_then(|known| known.get(&node.name));
             let known = known.map_or(MEDIAN_WEIGHT as u8, |known| known.get());
             let weight = weight.clamp(MIN_WEIGHT, MAX_WEIGHT).round() as u8;
