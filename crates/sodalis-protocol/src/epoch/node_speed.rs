@@ -17,6 +17,8 @@ use crate::{Consortium, Epoch, Name};
 
 /// A node is demoted once a probe takes this many times the median of its round.
 const DEMOTION_RATIO: u32 = 3;
+/// Replaces it for the CPU, whose probes slow each other where nodes share their cores.
+const CPU_DEMOTION_PERCENT: u32 = 250;
 /// A demoted node returns after this many measurements below two thirds of the limit.
 const RECOVERY_MEASUREMENT_COUNT: usize = 3;
 /// The longest CPU probe on cores that the node has to itself.
@@ -179,10 +181,12 @@ impl Roster {
     fn choose_demotions(&self, observations: &[NodeObservation]) -> BTreeMap<Name, Resource> {
         let live = observations.iter().filter(|node| node.is_live != Some(false));
         let speeds = Vec::from_iter(live.map(|node| &node.speed));
-        let latest_limits = compute_limits(speeds.iter().filter_map(|speed| speed.find_latest()));
+        let latest_limits =
+            compute_limits(speeds.iter().filter_map(|speed| speed.find_latest()), 0);
         let find_round_limits = |round: Round| {
             let measurements = speeds.iter().filter_map(move |speed| speed.find_measurement(round));
-            (2 * measurements.clone().count() > speeds.len()).then(|| compute_limits(measurements))
+            (2 * measurements.clone().count() > speeds.len())
+                .then(|| compute_limits(measurements, speeds.len()))
         };
         let candidates = observations.iter().filter_map(|node| {
             let known_resource = self.find_node(&node.name).and_then(|known| known.slow_resource);
@@ -258,17 +262,25 @@ impl Roster {
 }
 
 /// Returns the duration of each probe above which a node is slow compared with `measurements`.
-fn compute_limits(measurements: impl Iterator<Item = Measurement> + Clone) -> Measurement {
-    let medians = Measurement(Resource::ALL.map(|resource| {
-        find_median(measurements.clone().map(|measurement| measurement[resource]))
-            .unwrap_or_default()
-    }));
+fn compute_limits(
+    measurements: impl Iterator<Item = Measurement> + Clone,
+    node_count: usize,
+) -> Measurement {
+    let list_durations = |resource: Resource| measurements.clone().map(move |own| own[resource]);
+    // The nodes that got the most CPU time report first, so the others count as the slowest.
+    let mut cpu_durations = Vec::from_iter(list_durations(Resource::Cpu));
+    let slowest = list_durations(Resource::Cpu).max().unwrap_or_default();
+    cpu_durations.resize(node_count.max(cpu_durations.len()), slowest);
+    let cpu_median = find_median(cpu_durations.into_iter()).unwrap_or_default();
     // Where most nodes wait for a core, those waits scatter the link and disk probes too.
-    let contention = medians[Resource::Cpu].div_duration_f64(UNCONTENDED_CPU_DURATION).max(1.0);
+    let contention = cpu_median.div_duration_f64(UNCONTENDED_CPU_DURATION).max(1.0) as u32;
     Measurement(Resource::ALL.map(|resource| {
-        let factor = if resource == Resource::Cpu { 1.0 } else { contention };
-        (medians[resource].saturating_mul(DEMOTION_RATIO))
-            .max(resource.get_acceptable_duration().saturating_mul(factor.round() as u32))
+        let acceptable = resource.get_acceptable_duration();
+        if resource == Resource::Cpu {
+            return acceptable.max(cpu_median.saturating_mul(CPU_DEMOTION_PERCENT) / 100);
+        }
+        let median = find_median(list_durations(resource)).unwrap_or_default();
+        median.saturating_mul(DEMOTION_RATIO).max(acceptable.saturating_mul(contention))
     }))
 }
 

@@ -138,10 +138,20 @@ fn load_that_all_nodes_share_demotes_none_in_any_order_of_the_reports() {
 #[test]
 fn slow_node_is_demoted_once_a_majority_has_reported_its_round() {
     let mut leader = Leader::new(3);
-    leader.run_round(RoundKind::DuringEpoch, 0..1, &[(0, Resource::Cpu, 10.0)]);
+    leader.run_round(RoundKind::DuringEpoch, 0..1, &[(0, Resource::LinkRate, 10.0)]);
     assert_eq!(leader.list_demoted_indexes(), [0; 0]);
     leader.run_round(RoundKind::DuringEpoch, 1..2, &[]);
     assert_eq!(leader.list_demoted_indexes(), [0]);
+}
+
+#[test]
+fn one_node_with_a_free_core_demotes_none_of_the_others() {
+    let mut leader = Leader::new(3);
+    let slowdowns = [1, 2].map(|index| (index, Resource::Cpu, 5.0));
+    for indexes in [0..2, 2..3] {
+        leader.run_round(RoundKind::DuringEpoch, indexes, &slowdowns);
+        assert_eq!(leader.list_demoted_indexes(), [0; 0]);
+    }
 }
 
 #[test]
