@@ -30,8 +30,13 @@ use crate::context::{NodeContext, create_peer};
 pub struct Probe {
     /// How long the node delays its response, unless it stops being caught up or measures its speed.
     delay: Duration,
-    /// The generation of the committed roster, if the sender is the leader.
-    roster_generation: Option<u64>,
+    leader_view: Option<LeaderView>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct LeaderView {
+    roster_generation: u64,
+    was_epoch_slow: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,6 +72,8 @@ pub struct Probes {
     pub observation_change: Notify,
     /// Whether the epoch in progress has taken longer than usual, until a probe times out early.
     pub is_epoch_late: AtomicBool,
+    /// Of the last epoch. The leader's value replaces it, so that all nodes run the same round.
+    pub was_epoch_slow: AtomicBool,
     /// The generation of a roster that this node has had at least `PROBE_INTERVAL` to apply.
     pub min_roster_generation: AtomicU64,
     pub own_speed: watch::Sender<SpeedHistory>,
@@ -167,8 +174,11 @@ pub async fn answer_probe(
 
 async fn create_response(
     context: &NodeContext,
-    Probe { delay, roster_generation }: Probe,
+    Probe { delay, leader_view }: Probe,
 ) -> ProbeResponse {
+    if let Some(view) = leader_view {
+        context.probes.was_epoch_slow.store(view.was_epoch_slow, Ordering::Relaxed);
+    }
     if !delay.is_zero() {
         let mut statuses = context.replica.watch_status();
         let mut speeds = context.probes.own_speed.subscribe();
@@ -176,8 +186,8 @@ async fn create_response(
             biased;
             _ = statuses.wait_for(|status| !status.is_caught_up) => {}
             _ = speeds.changed() => {}
-            () = sleep(delay) => if let Some(generation) = roster_generation {
-                context.probes.min_roster_generation.store(generation, Ordering::Relaxed);
+            () = sleep(delay) => if let Some(view) = leader_view {
+                context.probes.min_roster_generation.store(view.roster_generation, Ordering::Relaxed);
             },
         }
     }
@@ -251,12 +261,15 @@ async fn probe_node(
     let (mut delay, mut timeout) = (Duration::ZERO, first_timeout);
     loop {
         let is_leader = context.replica.get_status().is_leader;
-        let roster_generation = is_leader.then(|| context.get_own_roster().generation);
+        let leader_view = is_leader.then(|| LeaderView {
+            roster_generation: context.get_own_roster().generation,
+            was_epoch_slow: context.probes.was_epoch_slow.load(Ordering::Relaxed),
+        });
         let response = if node.name == context.name {
-            Some(create_response(context, Probe { delay, roster_generation }).await)
+            Some(create_response(context, Probe { delay, leader_view }).await)
         } else {
             let send_probe = async |delay| {
-                let probe = Probe { delay, roster_generation };
+                let probe = Probe { delay, leader_view };
                 tokio::select! {
                     biased;
                     response = context.client.call_rpc(&peer, &probe, delay + timeout) => response,

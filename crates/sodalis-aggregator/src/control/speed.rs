@@ -32,8 +32,6 @@ const SUSPICIOUS_SLOWDOWN: f64 = 2.0;
 /// A hypervisor's steal time then lowers a node's weight, but does not demote it.
 const MAX_STEAL_FACTOR: f64 = 2.5;
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// A node with longer stalls counts as dead most of the time.
-const MAX_STALL: Duration = Duration::from_secs(2);
 const DISK_PROBE_PATH: &str = "disk-probe";
 
 static PAYLOAD: [u8; 512 << 10] = [0; _];
@@ -112,7 +110,7 @@ impl<'a> Meter<'a> {
         let mut durations = *self.sleep_durations.lock();
         durations.sort_unstable();
         let [.., stall, _] = durations;
-        (stall > STALL_CHECK_INTERVAL * 3 / 2).then_some(stall.min(MAX_STALL))
+        (stall > STALL_CHECK_INTERVAL * 3 / 2).then_some(stall)
     }
 
     /// Replaces a bad result by the better of two more, so that no stall or slow peer counts.
@@ -172,7 +170,7 @@ impl<'a> Meter<'a> {
     }
 
     /// Returns `MIN_HASH_DURATION` times the slowdown under load, or the time of a fixed job if that
-    /// is longer. A demoted node's lone result would not be comparable, so it has none.
+    /// is longer, or a long repeated stall. A demoted node's lone result would not be comparable, so it has none.
     async fn measure_cpu(&self, kind: RoundKind) -> Option<Duration> {
         let measure_job = async || {
             let jobs = async { self.run_hash_job().await.min(self.run_hash_job().await) };
@@ -183,7 +181,9 @@ impl<'a> Meter<'a> {
             // A longer time is a preemption, and says nothing about the core.
             duration.min(2 * MIN_HASH_DURATION).mul_f64(steal_factor.min(MAX_STEAL_FACTOR))
         };
+        let stall = self.find_repeated_stall();
         match kind {
+            _ if stall > Some(STALL_CHECK_INTERVAL + TOLERATED_STALL) => stall,
             RoundKind::Routine => Some(measure_job().await),
             RoundKind::WithCpuLoad => Some(measure_job().await.max(self.measure_cpu_share().await)),
             RoundKind::DuringEpoch => Some(self.measure_cpu_share().await),

@@ -54,7 +54,7 @@ async fn measure_each_epoch(context: &NodeContext, meter: &Meter<'_>, timing: Ti
         let close_time = Instant::now() + Duration::from_millis(close_millis - now_millis);
         if epoch.0.is_multiple_of(epochs_per_round) {
             sleep_until(close_time - lead).await;
-            let kind = choose_round_kind(context, epoch_durations.front().copied());
+            let kind = choose_round_kind(context);
             let round = Round { kind, unix_millis: now_millis.max(close_millis - lead_millis) };
             run_round(context, meter, round).await;
         }
@@ -78,6 +78,8 @@ async fn measure_each_epoch(context: &NodeContext, meter: &Meter<'_>, timing: Ti
             _ = futures::future::join(late_rounds, std::future::pending::<()>()) => {}
         }
         context.probes.is_epoch_late.store(false, Ordering::Relaxed);
+        let was_epoch_slow = close_time.elapsed() > SLOW_EPOCH_DURATION;
+        context.probes.was_epoch_slow.store(was_epoch_slow, Ordering::Relaxed);
         epoch_durations.push_front(close_time.elapsed());
         epoch_durations.truncate(RECENT_EPOCH_COUNT);
     }
@@ -90,11 +92,11 @@ fn compute_late_offset(epoch_durations: &VecDeque<Duration>) -> Option<Duration>
     Some(MIN_LATE_OFFSET.max(sorted[sorted.len().checked_sub(1)? / 2] * 5 / 4))
 }
 
-fn choose_round_kind(context: &NodeContext, last_epoch_duration: Option<Duration>) -> RoundKind {
+fn choose_round_kind(context: &NodeContext) -> RoundKind {
     let has_demotion = context.get_own_roster().nodes.iter().any(|it| it.slow_resource.is_some());
     if context.compute_time_until_close().is_zero() {
         RoundKind::DuringEpoch
-    } else if has_demotion || last_epoch_duration > Some(SLOW_EPOCH_DURATION) {
+    } else if has_demotion || context.probes.was_epoch_slow.load(Ordering::Relaxed) {
         RoundKind::WithCpuLoad
     } else {
         RoundKind::Routine
