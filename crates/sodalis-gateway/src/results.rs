@@ -103,7 +103,7 @@ impl Gateway {
             self.metrics.missing_bodies.set(self.ledger.count_missing_bodies() as i64);
             let entry = cursor.wait_for_next().await;
             self.metrics.count_result(entry.outcome.get_status());
-            self.reset_late_slot_if_absent(&entry.outcome);
+            self.adapt_late_slot(&entry);
             if let Err(error) = self.load_summary(&entry).await {
                 tracing::warn!("{error}");
             }

@@ -9,7 +9,7 @@ use futures::future::Shared;
 use futures::{FutureExt, StreamExt};
 use sodalis_collector::intake::ClosedEpoch;
 use sodalis_protocol::Epoch;
-use sodalis_protocol::ledger::{Outcome, Status};
+use sodalis_protocol::ledger::{Entry, Manifest, Status};
 use sodalis_sketch::Parallelism;
 use sodalis_submitter::{
     BuiltSubmission, PartSink, ScheduledUpload, SubmissionBuilder, UploadAction, UploadPart,
@@ -73,13 +73,17 @@ impl Gateway {
         PreparedUpload { builder: Arc::new(builder), upload }
     }
 
-    /// A deferred late slot only helps while the results are withheld for lack of this member.
-    /// Every group sees its abstentions and the results, so the slot's time reveals nothing more.
-    pub(super) fn reset_late_slot_if_absent(&self, outcome: &Outcome) {
-        if outcome.get_status() == Status::Published
-            && outcome.get_manifest().is_some_and(|it| !it.contributors.contains_key(&self.member))
-        {
-            *self.missed_late_slot_count.lock() = 0;
+    /// Defers the late slot only while no result is published without this member. Every group sees
+    /// the abstentions and the results, so the slot's time reveals nothing more.
+    pub(super) fn adapt_late_slot(&self, entry: &Entry) {
+        let is_absent = |manifest: &Manifest| !manifest.contributors.contains_key(&self.member);
+        let cause = self.abstentions.lock().get(&entry.epoch).copied();
+        let mut missed_count = self.missed_late_slot_count.lock();
+        if entry.outcome.get_status() != Status::Published {
+            let has_missed = matches!(cause, Some(AbstentionCause::NotReady));
+            *missed_count = missed_count.saturating_add(has_missed.into());
+        } else if entry.outcome.get_manifest().is_some_and(|manifest| is_absent(manifest)) {
+            *missed_count = 0;
         }
     }
 
@@ -170,8 +174,6 @@ impl Gateway {
                 }
             }
         }
-        let mut missed_count = self.missed_late_slot_count.lock();
-        *missed_count = missed_count.saturating_add(1);
         None
     }
 

@@ -88,6 +88,25 @@ fn slow_report_leaves_in_a_fixed_slot_of_its_own_epoch_or_never() {
 }
 
 #[test]
+fn late_slot_doubles_after_each_withheld_epoch_until_an_upload_is_on_time() {
+    run_simulation(0, async |world| {
+        let delays = [3000, 3000, 3000, 0, 500].map(Duration::from_millis);
+        let delays = (0..).map(|index| FIRST_EPOCH + index).zip(delays);
+        let fixture =
+            Fixture::start_servers(&world, |f| f.state.lock().report_delays.extend(delays));
+        for (index, expected) in [(0, 1166..1190), (1, 2332..2360)] {
+            fixture.sleep_until(FIRST_EPOCH + index, 3000).await;
+            fixture.assert_abstained_at(FIRST_EPOCH + index, expected);
+            fixture.finalize_epoch(None).await;
+        }
+        for (index, expected) in [(2, 4664..4700), (3, ON_TIME_MILLIS), (4, LATE_SLOT_MILLIS)] {
+            fixture.sleep_until(FIRST_EPOCH + index, 9000).await;
+            fixture.assert_uploaded_at(FIRST_EPOCH + index, expected);
+        }
+    });
+}
+
+#[test]
 fn filler_has_the_times_and_sizes_of_real_shards_and_is_in_no_submission() {
     run_simulation(0, async |world| {
         let delays = [(FIRST_EPOCH + 1, Duration::from_millis(170))];
