@@ -45,7 +45,7 @@ expiry, and the allowlist could not remove them. It is now treated like routes.
 
 One run in a Debian 12 guest (systemd 252, BIRD 2.0.12) under software emulation on a loaded machine, so
 the times are upper bounds. Nine nodes, five gateways and a collector were set up from the blocks of
-`docs/deployment.md`, with a small layout. One process of each role ran under the unit. Restarts were
+`docs/operating/deployment.md`, with a small layout. One process of each role ran under the unit. Restarts were
 disabled for the first three rows.
 
 | Action on the gateway | Blackhole and FlowSpec route gone after |

@@ -77,7 +77,7 @@ interval of one round trip, so the estimate is clamped to that interval.
 
 ## Measuring on a busy machine
 
-`docs/collector.md` has the figures, taken before the kernel timestamps were added. In those runs the
+`docs/reference/collector.md` has the figures, taken before the kernel timestamps were added. In those runs the
 listener thread waited in the run queue for 0.6 to 1.4 times as long as it ran (`schedstat`), and it
 needs half a core at 5M records a second. Three earlier single IPFIX flood runs, without two other
 benchmarks beside them, lost 6.2%, 0% and 0%. The benchmark needs repeating on idle cores.

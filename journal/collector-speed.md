@@ -120,7 +120,7 @@ scattered stores.
 
 ## Release 0.1.0 against nfcapd and 0.2.0
 
-[The manual](../docs/collector.md#speed) has the method. Debian's nfcapd decodes and writes uncompressed files to memory.
+[The manual](../docs/reference/collector.md#speed) has the method. Debian's nfcapd decodes and writes uncompressed files to memory.
 
 The collector accepts datagrams that the kernel has coalesced (`UDP_GRO`). *Single* rows have none.
 *Coalesced* rows, from `--segmentation-offload`, have up to 44 in each read. A network card's receive

@@ -2,7 +2,7 @@
 
 The simulation shares code and assumptions with the product. `sodalis-checker` was written from the
 requirements, the design notes, `docs/` and the binary's answers, without reading the implementation.
-[docs/checker.md](../docs/checker.md) says what it checks.
+[docs/internals/checker.md](../docs/internals/checker.md) says what it checks.
 
 ## Design
 
@@ -21,7 +21,7 @@ requirements, the design notes, `docs/` and the binary's answers, without readin
 ## Planted bugs
 
 At first only mutations of a recorded history tested the checker. Six patches now plant the bugs in
-the product; [docs/checker.md](../docs/checker.md#planted-bugs) lists them. Their author had read the
+the product; [docs/internals/checker.md](../docs/internals/checker.md#planted-bugs) lists them. Their author had read the
 implementation, and also wrote the three new rounds and the `lost_shares` check. Those use only
 documented settings, metrics and answers.
 
@@ -99,7 +99,7 @@ median was 3.0 s, and the maximum 10.6 s.
 
 Both applied `deploy/60-sodalis.conf`. Run 5 ended after 10 minutes, before its power losses,
 partitions, slow disks and replacements, because a newer commit replaced the one under test. Run 6 is
-the last complete check, and took 20 minutes; [the manual](../docs/fault-tolerance.md#on-separate-machines)
+the last complete check, and took 20 minutes; [the manual](../docs/concepts/fault-tolerance.md#on-separate-machines)
 has its recovery times. Two later code changes were in no run: `82e486b`, which changes how nodes poll
 for configuration versions, and the help text in `c40dca0`.
 

@@ -109,7 +109,7 @@ of them meet the target. The ranges overlap widely, so the size of that gain is 
 ## Commands and HTTP API
 
 `scripts/measure-interfaces.sh` ran three times at each size on `bc2f7ed`, with no other version
-between the runs. [The manual](../docs/interface-speed.md) has the method and all medians. In CPU
+between the runs. [The manual](../docs/reference/interface-speed.md) has the method and all medians. In CPU
 milliseconds, by the number of sources:
 
 | | 100 | 10,000 | 100,000 | 1,000,000 |
@@ -129,7 +129,7 @@ was not examined.
 
 Before (`dccd53c`) and after (`17a7982`) the [parallel close](close-time.md), at 5M records a second,
 as ranges over three runs each of IPFIX and v9. These two ran on separate machines, not alternately.
-[The manual](../docs/collector.md#speed) has the method.
+[The manual](../docs/reference/collector.md#speed) has the method.
 
 | | Before | After |
 | --- | --- | --- |

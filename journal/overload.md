@@ -20,7 +20,7 @@ The first guess was concurrent evaluations alone. They were one cause of five.
 | Cause | Evidence | Fix |
 | --- | --- | --- |
 | Gateways repeated slow uploads, and sent later epochs beside them | 12 members: up to 113 uploads an epoch for 36, and no accepted submission in the 13 epochs examined | One submission at a time for each group; a delayed upload asks first |
-| Every open epoch was evaluated at once | 6 members: the shards of three epochs took 13 to 33 s at the median | [Admission](../docs/fault-tolerance.md#overload) |
+| Every open epoch was evaluated at once | 6 members: the shards of three epochs took 13 to 33 s at the median | [Admission](../docs/concepts/fault-tolerance.md#overload) |
 | Slow evaluation calls were repeated through relays every 300 ms | 2,006 relayed calls for 978 direct ones | The delay doubles while hedges lose; a waiting hello is refused after 100 ms |
 | Every epoch that was open for 5 s got a third copy | 684 look-ups beside 816 stores | None under overload |
 | A leader that lost its majority for a moment forgot the other groups' clocks, and planned nothing until it had polled them | From reading | It keeps them |

@@ -57,7 +57,7 @@ removed the check and saw its test fail.
 2. **A version shown to chosen gateways.** The last signer could keep the signed version from the
    other groups and serve it to some gateways. They pinned it, and the honest groups refused their
    submissions from then on. A gateway now needs two groups to serve a version. The same group can
-   still hand the file to a member's administrator, so `docs/deployment.md` tells members to install
+   still hand the file to a member's administrator, so `docs/operating/deployment.md` tells members to install
    it only after two operators have. No code enforces that.
 3. **A copied authority.** Duplicates were compared as PEM text. A party that sorts earlier could
    list another's authority with different line breaks, and the owner was then authenticated as the
@@ -139,12 +139,12 @@ creates a second submission for an epoch.
 - A group decides whether a submission counts that only one honest group accepted.
 - A group knows each gateway's address and can flood it, through responses with attachments of up
   to 256 MB or outside the protocol. That excludes a chosen member from an epoch, and
-  `docs/privacy.md` measures what an absence reveals.
+  `docs/concepts/privacy.md` measures what an absence reveals.
 - A group can learn a result and then fail the epoch. By withholding its signature, it can also keep
   the honest groups from deleting that epoch's shares.
 - The timing of a gateway's polls shows its load to every group. I did not measure how much.
 - A member's own vote and spoofed probes to a second member make two votes. The result then shows
-  whether *any one* other member reported that prefix. `docs/privacy.md` lists the two techniques
+  whether *any one* other member reported that prefix. `docs/concepts/privacy.md` lists the two techniques
   separately; their combination is not measured.
 - The density sample derives from the manifest, so a member that is also a group can try many salts
   to pass the check somewhat above its limit. It still has one vote a cell.
@@ -164,7 +164,7 @@ open a cell below the threshold, to alter a result, or to cause two outcomes.
 ### Finding 10
 
 The work at the close is not bounded by anything near the offset. It has five parts, and the
-benchmark's wall time in `docs/detection.md` covers only the fourth. The measurements are from two
+benchmark's wall time in `docs/concepts/detection.md` covers only the fourth. The measurements are from two
 idle Zen 3 cores:
 
 | Part | Bound or measurement |
@@ -200,7 +200,7 @@ parts, and that no hardware is known to suffice.
 13. **A flood chooses the contributors (a limit).** The same follows from any overload of one honest
     group until its seal deadline, and a group's limits of 10 GiB and 500,000 frames a second do not
     prevent one. No acknowledged submission is lost, but the design's "cannot choose the
-    contributors" holds only while both honest groups are available. `docs/privacy.md` now says so.
+    contributors" holds only while both honest groups are available. `docs/concepts/privacy.md` now says so.
 
     Later narrowed, from reading and without an attack run. Rates did not bound a node's work: one
     bulletin can cost 1,536 signature checks, again after each new roster generation, and every follower
@@ -338,7 +338,7 @@ Those of the first two reviews, and:
 A fourth language model, which wrote none of the code, documents or fixes, read every code change from
 `499e89f` to **`bc2f7ed`** outside the checker. It also read the engine's circuits, scheduler, session,
 prover, verifier and transcript, most of the descent, the gateway's scheduler, the ledger's follower, the
-seal rule, and the detection rules in `docs/detection.md`. It did not read the field arithmetic, the
+seal rule, and the detection rules in `docs/concepts/detection.md`. It did not read the field arithmetic, the
 sumcheck's folding, Raft, flow decoding, or the configuration and handover code. It relies on the earlier
 reviews for authorization and share storage, and ran no attack against a cluster.
 
@@ -392,7 +392,7 @@ has many sources. I did not measure those.
 
 No check in the protocol can remove this, because the result is correct. A higher `min_reporters` only
 makes the prober scan more members. Only a flood rule that ignores other sources would, and it would report
-busy clients. At `bc2f7ed`, `docs/privacy.md` says that a member learns neither another's destinations nor,
+busy clients. At `bc2f7ed`, `docs/concepts/privacy.md` says that a member learns neither another's destinations nor,
 without delayed votes, that it is under attack. Both statements are wrong for a member that sends probes.
 
 **Measured later on a cluster**, by a model that had not read the implementation: 5 members, default settings,

@@ -3,7 +3,7 @@
 ## Problem
 
 One member at 15 Mbit/s made every epoch take 4 s. One restarted gateway of 8, or five members that could
-not reach one group, made it take over 10 s. The rules are in [fault tolerance](../docs/fault-tolerance.md#late-members).
+not reach one group, made it take over 10 s. The rules are in [fault tolerance](../docs/concepts/fault-tolerance.md#late-members).
 
 ## Decisions
 

@@ -1,6 +1,6 @@
 # Verifying the AND gates
 
-The problem: a malicious group can flip gates and open cells below the threshold, so every gate needs a proof. The IPv4 root has 572M gates at 40 members, with a target of 0.35 CPU-seconds per party. The starting design's prototype took 0.54. Groups are 10 ms apart, and a descent opens up to 7 times. `docs/verification.md` has the protocol as built.
+The problem: a malicious group can flip gates and open cells below the threshold, so every gate needs a proof. The IPv4 root has 572M gates at 40 members, with a target of 0.35 CPU-seconds per party. The starting design's prototype took 0.54. Groups are 10 ms apart, and a descent opens up to 7 times. `docs/internals/verification.md` has the protocol as built.
 
 ## Rounds
 

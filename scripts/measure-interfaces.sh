@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures decode, replay, verify and each endpoint of the HTTP API, on epochs that each release
-# SOURCE_COUNT sources. See docs/interface-speed.md. Needs Linux, GNU time and curl.
+# SOURCE_COUNT sources. See docs/reference/interface-speed.md. Needs Linux, GNU time and curl.
 #
 # Usage: scripts/measure-interfaces.sh BINARY SOURCE_COUNT [EPOCH_COUNT]
 set -euo pipefail

@@ -1,5 +1,5 @@
 //! The blocklist that follows from the ledger and the member's policy, and its output formats.
-//! `docs/blocklist.md` states its rules.
+//! `docs/operating/blocklist.md` states its rules.
 
 mod allowlist;
 mod evidence;

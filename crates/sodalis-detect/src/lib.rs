@@ -3,7 +3,7 @@
 //! Each collector runs a [`Counter`], which reduces flow records to [`Counts`] of probes and of
 //! flood vectors. The member's [`Detector`] merges the counts of all collectors, keeps the trailing
 //! scan window, and closes each epoch into a [`sodalis_sketch::Report`] and the member's private
-//! [`Evidence`]. `docs/detection.md` specifies the rules.
+//! [`Evidence`]. `docs/concepts/detection.md` specifies the rules.
 
 mod address;
 mod baselines;

@@ -1,5 +1,5 @@
 //! What a gateway remembers for its member's operators: the event log, the history of each
-//! address, and the member's own reports. `docs/events.md` describes them.
+//! address, and the member's own reports. `docs/reference/events.md` describes them.
 //!
 //! Every function blocks on the disk.
 

@@ -233,8 +233,8 @@ fn collector_serves_its_metrics_on_loopback_only() {
 #[test]
 fn documented_configurations_are_valid() {
     let manual = concat!(
-        include_str!("../../../../docs/collector.md"),
-        include_str!("../../../../docs/routers.md")
+        include_str!("../../../../docs/reference/collector.md"),
+        include_str!("../../../../docs/operating/routers.md")
     );
     let blocks: Vec<_> = manual.split("```toml\n").skip(1).collect();
     assert_eq!(blocks.len(), 2);

@@ -1,6 +1,6 @@
 //! Measures recall, false listings and the time from an attack's onset to its release.
 //!
-//! `cargo run --release -p sodalis-detect --example sensitivity docs/detection.svg`
+//! `cargo run --release -p sodalis-detect --example sensitivity docs/images/detection.svg`
 
 mod plot;
 mod simulation;

@@ -145,7 +145,8 @@ fn compute_deviation(values: &[u64]) -> f64 {
     (squares.sum::<f64>() / values.len() as f64).sqrt()
 }
 
-/// This measures a limit that `docs/privacy.md` states. All members have 100 sources in the shard,
+/// This measures a limit that `docs/concepts/privacy.md` states.
+/// All members have 100 sources in the shard,
 /// so the deviation among them is the error of the prober's estimate.
 #[test]
 fn decoys_hide_the_row_count_from_light_and_from_heavy_probes() {
@@ -203,7 +204,7 @@ fn decoys_also_hide_the_count_from_probes_that_exhaust_the_ipv6_votes() {
     assert!(deviation > target.get_family().spare_row_count as f64 / 6.0, "deviation={deviation}");
 }
 
-/// This measures a limit that `docs/privacy.md` states.
+/// This measures a limit that `docs/concepts/privacy.md` states.
 #[test]
 fn decoys_do_not_hide_a_change_of_the_row_count() {
     let [before, after] = [(0, 100), (1, 300)].map(|(epoch, source_count)| {

@@ -1,4 +1,5 @@
-//! The figures of `docs/interface-speed.md` that need a long or large ledger. They assert nothing.
+//! The figures of `docs/reference/interface-speed.md` that need a long or large ledger.
+//! They assert nothing.
 
 use std::time::Instant;
 

@@ -15,8 +15,8 @@ use crate::common::TIMEOUT;
 use crate::support::{create_command, send_signal, wait_until};
 
 const GUIDE: &str = concat!(
-    include_str!("../../../../../docs/deployment.md"),
-    include_str!("../../../../../docs/join.md")
+    include_str!("../../../../../docs/operating/deployment.md"),
+    include_str!("../../../../../docs/operating/join.md")
 );
 /// What differs on one machine, and in a test that cannot wait for two days.
 const SUBSTITUTIONS: [(&str, &str); 4] = [
