@@ -109,7 +109,7 @@ of them meet the target. The ranges overlap widely, so the size of that gain is 
 ## Commands and HTTP API
 
 `scripts/measure-interfaces.sh` ran three times at each size on `bc2f7ed`, with no other version
-between the runs. [The manual](../docs/reference/interface-speed.md) has the method and all medians. In CPU
+between the runs. [The manual](../docs/reference/interface-speed.md) has the method, and [another entry](interface-speed.md#release-010) all medians. In CPU
 milliseconds, by the number of sources:
 
 | | 100 | 10,000 | 100,000 | 1,000,000 |
