@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_consensus::{Replica, StateMachine};
 use sodalis_host::Host;
 use sodalis_ledger::Ledger;
+use sodalis_net::timeouts::compute_load_allowance;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::{GroupState, MAX_NODE_COUNT, Record, Roster, version1};
@@ -71,6 +72,10 @@ pub struct NodeContext {
 impl NodeContext {
     pub fn get_consortium(&self) -> Arc<Consortium> {
         self.consortium.borrow().clone()
+    }
+
+    pub fn compute_load_allowance(&self) -> Duration {
+        compute_load_allowance(self.get_consortium().get_latest().members.len())
     }
 
     pub fn get_keyring(&self) -> Keyring {

@@ -15,7 +15,12 @@ use crate::{Node, NodeConfig, NodeParameters};
 /// Each receives about 2 GB a second.
 const MAX_BULK_THREAD_COUNT: usize = 4;
 
-pub async fn run_node(config: NodeConfig) -> anyhow::Result<()> {
+/// A node of a group of eight needs about this much for an epoch.
+const HEAP_MIB_PER_MEMBER: usize = 2;
+const MAX_PREFAULTED_HEAP_MIB: usize = 1024;
+
+/// Calls `prefault_heap` once, with the MiB that the first epoch is expected to need.
+pub async fn run_node(config: NodeConfig, prefault_heap: fn(usize)) -> anyhow::Result<()> {
     let party = Party::Group(config.group);
     let participant = Participant::open_for_party(
         &party,
@@ -25,6 +30,8 @@ pub async fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         None,
     )?;
     raise_descriptor_limit()?;
+    let member_count = participant.watch_consortium().borrow().get_latest().members.len();
+    prefault_heap((member_count * HEAP_MIB_PER_MEMBER).min(MAX_PREFAULTED_HEAP_MIB));
     participant
         .transport
         .start_bulk_threads(get_compute_thread_count().div_ceil(2).min(MAX_BULK_THREAD_COUNT))?;

@@ -270,6 +270,7 @@ async fn probe_node(
         } else {
             let send_probe = async |delay| {
                 let probe = Probe { delay, leader_view };
+                let delay = delay + context.compute_load_allowance();
                 tokio::select! {
                     biased;
                     response = context.client.call_rpc(&peer, &probe, delay + timeout) => response,

@@ -38,7 +38,8 @@ pub async fn wait_until_stalled(context: &NodeContext, shares: &EpochShares) {
     while context.get_consortium().get_latest().timing.clock == ClockKind::System {
         let state = context.replica.get_state();
         let open = state.get_open_epochs().get(&shares.epoch);
-        let delay = open.and_then(|open| open.manifest.as_ref()).map_or(STALLED_SEAL_DELAY, |it| {
+        let seal_delay = STALLED_SEAL_DELAY + context.compute_load_allowance();
+        let delay = open.and_then(|open| open.manifest.as_ref()).map_or(seal_delay, |it| {
             STALLED_EVALUATION_DELAY
                 + STALLED_EVALUATION_DELAY_PER_MEMBER * it.contributors.len() as u32
         });

@@ -35,5 +35,5 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         builder.worker_threads(thread_count);
     }
     let runtime = builder.thread_keep_alive(DISK_THREAD_KEEP_ALIVE).enable_all().build()?;
-    runtime.block_on(run_node(config))
+    runtime.block_on(run_node(config, crate::allocator::prefault_heap))
 }
