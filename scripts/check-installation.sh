@@ -32,6 +32,7 @@ for archive in packaging/package/*.crate; do
     test -s "packages/$name/LICENSE"
     [[ $name == sodalis ]] || echo "$name.path = \"$directory/packages/$name\"" >>patches.toml
 done
-cargo install --path packages/sodalis --config "$directory/patches.toml" --root from-packages
+cargo install --path packages/sodalis --locked --config "$directory/patches.toml" \
+    --root from-packages
 run_demo from-packages
 echo "both installations ran the demo"
