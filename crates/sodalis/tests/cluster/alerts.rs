@@ -89,6 +89,8 @@ fn rules_and_panels_name_real_metrics_and_each_outage_raises_its_alert() {
     }
     prometheus.wait_for_series("absent(ALERTS{severity='critical'})");
 
+    // `SodalisProcessDown` covers a job of any name only after one successful scrape.
+    prometheus.wait_for_series(&format!("sum(up) == {}", TARGETS.len()));
     cluster.kill_process("m03");
     prometheus.wait_for_alert("ProcessDown", "m03");
     prometheus.wait_for_alert("EpochsWithheld", "m01");
