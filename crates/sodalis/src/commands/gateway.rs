@@ -5,9 +5,6 @@ use std::path::PathBuf;
 use sodalis_gateway::blocklist::withdraw_entries;
 use sodalis_gateway::{GatewayConfig, create_gateway_runtime, run_gateway};
 
-/// The heap of a gateway with the default layout and light traffic.
-const HEAP_MIB: usize = 128;
-
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The gateway's configuration file
@@ -25,6 +22,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.withdraw {
         return runtime.block_on(withdraw_entries(&config));
     }
-    crate::allocator::prefault_heap(HEAP_MIB);
+    crate::allocator::prefault_heap(config.prefault_mib.into());
     runtime.block_on(run_gateway(config))
 }
