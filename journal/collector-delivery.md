@@ -66,8 +66,8 @@ interval of one round trip, so the estimate is clamped to that interval.
 ## The socket
 
 - `SO_RXQ_OVFL` reports drops in a control message, but `recvmmsg` in nix 0.32 does not reset the
-  control length between calls. Drops are read from `/proc/net/udp` instead, off the listener thread,
-  which also counts drops after the last received datagram.
+  control length between calls. `SO_MEMINFO` also counts drops after the last received datagram. It
+  replaced `/proc/net/udp`, whose reads took about 8% of two cores that ran 40 gateways.
 - The thread pauses after draining the socket, to read larger batches. A fixed 500 µs could overflow
   the default 208 KiB buffer, so the pause now follows the buffer's size, up to 2 ms.
 - The first version took the epoch from the time of reading. After a pause, the socket's backlog then

@@ -69,17 +69,17 @@ impl Collector {
             decoder.restore_templates(template_file.load_templates());
 
             let (snapshots, receiver) = watch::channel(Snapshot::default());
-            let inode = socket.get_inode()?;
             supervisors.spawn(supervise_listener(
                 receiver,
                 health,
-                inode,
+                socket.create_drop_counter(),
                 template_file,
                 host.clone(),
                 sink.clone(),
             ));
             let forwarder = Forwarder::new(settings.forward.clone());
-            let read_drop_count = move || socket::read_drop_count(inode);
+            let drop_counter = socket.create_drop_counter();
+            let read_drop_count = move || drop_counter.read_count();
             let counter = EpochCounter::new(socket.address, sink.clone(), read_drop_count);
             let listener = Listener::new(decoder, forwarder, counter, snapshots);
             let thread = std::thread::Builder::new().name("listener".into());
@@ -98,7 +98,7 @@ impl Collector {
 async fn supervise_listener(
     mut snapshots: watch::Receiver<Snapshot>,
     mut health: ListenerHealth,
-    socket_inode: u64,
+    drop_counter: socket::DropCounter,
     mut template_file: TemplateFile,
     host: Arc<dyn Host>,
     sink: Arc<dyn CountSink>,
@@ -114,8 +114,7 @@ async fn supervise_listener(
         health.exporters = snapshot.exporters;
         health.rejections = snapshot.rejections;
         health.forward_failures = snapshot.forward_failures;
-        health.kernel_drops =
-            host.run_blocking(move || socket::read_drop_count(socket_inode)).await;
+        health.kernel_drops = drop_counter.read_count();
         template_file.save_templates(snapshot.templates).await;
     }
 }

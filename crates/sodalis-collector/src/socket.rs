@@ -4,6 +4,7 @@ use std::io::{self, IoSliceMut};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::slice::Chunks;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use nix::errno::Errno;
@@ -25,7 +26,7 @@ const SLOT_LENGTH: usize = 65_536 + 1536;
 pub(super) const RECEIVE_TIMEOUT: Duration = Duration::from_millis(25);
 
 pub(super) struct FlowSocket {
-    socket: Socket,
+    socket: Arc<Socket>,
     pub address: SocketAddr,
     /// What the kernel granted.
     pub receive_buffer_bytes: usize,
@@ -86,12 +87,12 @@ impl FlowSocket {
             address: socket.local_addr()?.as_socket().unwrap_or(address),
             // Linux reports twice the size, the other half being for its own bookkeeping.
             receive_buffer_bytes: socket.recv_buffer_size()? / 2,
-            socket,
+            socket: socket.into(),
         })
     }
 
-    pub fn get_inode(&self) -> io::Result<u64> {
-        Ok(nix::sys::stat::fstat(&self.socket)?.st_ino)
+    pub fn create_drop_counter(&self) -> DropCounter {
+        DropCounter(self.socket.clone())
     }
 
     /// Reads what is queued, and returns whether that drained the socket. With `may_block`, it first
@@ -144,14 +145,21 @@ fn read_metadata(message: RecvMsg<SockaddrStorage>) -> Metadata {
     }
 }
 
-/// Returns how many messages the kernel dropped at the socket, or `None` without `/proc`.
-pub(super) fn read_drop_count(inode: u64) -> Option<u64> {
-    const INODE_COLUMN: usize = 9;
-    let inode = inode.to_string();
-    ["/proc/net/udp", "/proc/net/udp6"].into_iter().find_map(|path| {
-        let table = std::fs::read_to_string(path).ok()?;
-        let mut rows = table.lines().map(str::split_whitespace);
-        let row = rows.find(|row| row.clone().nth(INODE_COLUMN) == Some(&inode))?;
-        row.last()?.parse().ok()
-    })
+/// Reads how many messages the kernel has dropped at one socket.
+pub(super) struct DropCounter(Arc<Socket>);
+
+impl DropCounter {
+    /// Returns `None` before Linux 4.12.
+    #[expect(unsafe_code, reason = "neither nix nor socket2 wraps SO_MEMINFO")]
+    pub fn read_count(&self) -> Option<u64> {
+        use nix::libc::{SK_MEMINFO_DROPS, SO_MEMINFO, SOL_SOCKET, getsockopt, socklen_t};
+
+        let mut values = [0_u32; SK_MEMINFO_DROPS as usize + 1];
+        let (descriptor, mut length) = (self.0.as_raw_fd(), size_of_val(&values) as socklen_t);
+        // SAFETY: The kernel writes at most `length` bytes, which is the size of `values`.
+        let result = unsafe {
+            getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, values.as_mut_ptr().cast(), &mut length)
+        };
+        (result == 0).then(|| values[SK_MEMINFO_DROPS as usize].into())
+    }
 }
