@@ -134,3 +134,19 @@ gateways. It still called a partition `overload`, and shed epochs after the load
 
 The cost: an evaluation that stalls for over 17.5 s fails the next epoch too, which a second slot used to
 save. Shed epochs' uploads are no longer spared. The one-core runs above were not repeated.
+
+## 40 members on two cores
+
+`sodalis benchmark --members 40` on two cores of a loaded machine **publishes no epoch**. No result is wrong: the
+epochs are withheld or fail. The 49 processes use 16 to 18 of an epoch's 20 CPU-seconds even with little traffic,
+partly because every gateway misses its slots, so that filler doubles the uploads.
+
+| Cause | Change | Seen |
+| --- | --- | --- |
+| Slow handshakes started tunnel searches: 4,000 tunnels timed out in 26 s | No search during a handshake, and a fast probe through the forwarder first | 1,300 in a minute |
+| Every sketch missed the late slot | It doubles after an unpublished epoch | 39 gateways uploaded at 2.3 s, but the groups then lost their majorities |
+| Drop counts came from `/proc/net/udp` | `SO_MEMINFO` | An idle cluster uses about 0.3 cores instead of 0.4 |
+
+Further late slots in one epoch would help sooner, but reveal more than three outcomes. Neither the default time
+slice in the gateways nor `upload_offset_ms = 2000` ended the saturation. With the gateways at nice 10, no direct
+connection timed out, but most sketches were still late.

@@ -60,3 +60,40 @@ to 30 ms, but its contended peers' took 6 to 13 ms. Its second epoch took over 5
 the later ones about 1 s. The cause of that stall was not found. Multiplying the job's time by the waits of
 all threads demoted healthy nodes, so the larger of the two counts now, for compute threads only. Two healthy
 nodes were still demoted briefly in a minute.
+
+## Rounds, and the share of the cores
+
+Five to eight members on two or three cores of a machine with a load average of 50 to 300, one run each.
+
+- **Unequal things were compared.** The wait ratio covered the whole previous epoch, so it showed which node had
+  happened to work while others did. A probe in a late epoch was compared with the peers' idle ones, which also
+  demoted nodes whose links 1,000 simulated members saturated. Now all nodes measure at once and always report,
+  and a demotion needs a majority of that round.
+- **The kernel counts no wait for a stopped process.** The probe now keeps the compute threads runnable, and
+  divides the elapsed time by the process's CPU time. It costs 15 ms a thread, or 45 ms after a bad start, so it
+  runs only during a late epoch, after a slow one, or while a node is demoted.
+- **Nice 5 turns 9 busy loops into a 28th of a core**, so a demoted node's 150 probe jobs would occupy its compute
+  threads for seconds. That is the likely cause of the stalls, but it was not traced. Those jobs are gone.
+
+| Fault | Before: epochs 1, 2, 3, s | After |
+| --- | --- | --- |
+| 9 busy loops, follower | 1.1, 7.5, 0.8 | 1.1, 0.9, 0.9, without a demotion |
+| 9 busy loops, leader | | 1.9, 0.7, 0.6 |
+| Runs 10 ms of 100, one leader | 1.8, 1.6, 3.2 | |
+| The same, all three leaders | | 1.9, 0.7, 0.6 on three cores |
+| Runs 50 ms of 500, follower before and leader after | 1.5, 1.3, 1.3 | 0.9, 1.8, 0.7 |
+| Runs 100 ms of 1,000, a follower of each group | | 1.7, 0.6, 0.6 |
+| Runs 2 ms of 200, all three leaders | | 1.7, 0.9, 0.6 |
+
+Three wrong guesses, each from a run on two cores:
+
+- **Two of three reports suffice.** The node that got a free core reports first, and a healthy one was demoted.
+  Missing reports now count as the slowest.
+- **A tenth of the CPU is ten times the median.** It was 2.7 times, because the healthy probes slow each other and
+  then end. The third epoch took 1.4 s. The CPU's ratio is now 2.5.
+- **Each node can tell whether an epoch was slow.** The starved one saw it end later, and measured alone. The leader
+  now decides.
+
+On the reference machines, nodes with steal time of half their busy time or more finished 300 ms late, while their
+job took only 1.4 ms against 1.2. The job's time is now scaled by steal, the slower resource sets the weight, and
+link times under 26 ms count as equal. That gain was not measured by itself.
