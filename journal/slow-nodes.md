@@ -84,6 +84,11 @@ Five to eight members on two or three cores of a machine with a load average of 
 | Runs 50 ms of 500, follower before and leader after | 1.5, 1.3, 1.3 | 0.9, 1.8, 0.7 |
 | Runs 100 ms of 1,000, a follower of each group | | 1.7, 0.6, 0.6 |
 | Runs 2 ms of 200, all three leaders | | 1.7, 0.9, 0.6 |
+| Runs 50 ms of 500, all three leaders | | 1.1, 1.3, 1.0 |
+| Runs 3 ms of 100, a node of each group, on contended cores | | 1.7, 1.6, **1.8**, then 0.6 |
+
+An earlier run of the last case **failed an epoch**, and one with leader faults had epochs of 3.7 and 15 s. Their logs
+were not kept. A run between them logged fsyncs that stalled on all nodes, and the repetitions showed neither.
 
 Three wrong guesses, each from a run on two cores:
 

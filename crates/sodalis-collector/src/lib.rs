@@ -74,7 +74,6 @@ impl Collector {
                 health,
                 socket.create_drop_counter(),
                 template_file,
-                host.clone(),
                 sink.clone(),
             ));
             let forwarder = Forwarder::new(settings.forward.clone());
@@ -100,7 +99,6 @@ async fn supervise_listener(
     mut health: ListenerHealth,
     drop_counter: socket::DropCounter,
     mut template_file: TemplateFile,
-    host: Arc<dyn Host>,
     sink: Arc<dyn CountSink>,
 ) {
     let mut warnings = health::WarningLog::default();

@@ -9,7 +9,7 @@ use futures::future::Shared;
 use futures::{FutureExt, StreamExt};
 use sodalis_collector::intake::ClosedEpoch;
 use sodalis_protocol::Epoch;
-use sodalis_protocol::ledger::{Entry, Manifest, Status};
+use sodalis_protocol::ledger::{Entry, Status};
 use sodalis_sketch::Parallelism;
 use sodalis_submitter::{
     BuiltSubmission, PartSink, ScheduledUpload, SubmissionBuilder, UploadAction, UploadPart,
@@ -76,13 +76,13 @@ impl Gateway {
     /// Defers the late slot only while no result is published without this member. Every group sees
     /// the abstentions and the results, so the slot's time reveals nothing more.
     pub(super) fn adapt_late_slot(&self, entry: &Entry) {
-        let is_absent = |manifest: &Manifest| !manifest.contributors.contains_key(&self.member);
+        let manifest = entry.outcome.get_manifest();
         let cause = self.abstentions.lock().get(&entry.epoch).copied();
         let mut missed_count = self.missed_late_slot_count.lock();
         if entry.outcome.get_status() != Status::Published {
             let has_missed = matches!(cause, Some(AbstentionCause::NotReady));
             *missed_count = missed_count.saturating_add(has_missed.into());
-        } else if entry.outcome.get_manifest().is_some_and(|manifest| is_absent(manifest)) {
+        } else if manifest.is_some_and(|it| !it.contributors.contains_key(&self.member)) {
             *missed_count = 0;
         }
     }
