@@ -147,6 +147,8 @@ partly because every gateway misses its slots, so that filler doubles the upload
 | Every sketch missed the late slot | It doubles after an unpublished epoch | 39 gateways uploaded at 2.3 s, but the groups then lost their majorities |
 | Drop counts came from `/proc/net/udp` | `SO_MEMINFO` | An idle cluster uses about 0.3 cores instead of 0.4 |
 
+With these, 20 members on two cores published 4 of 4 epochs exactly, with 17 to 20 contributors, in 4.0 to 5.5 s.
+
 Further late slots in one epoch would help sooner, but reveal more than three outcomes. Neither the default time
 slice in the gateways nor `upload_offset_ms = 2000` ended the saturation. With the gateways at nice 10, no direct
 connection timed out, but most sketches were still late.

@@ -79,6 +79,7 @@ Five to eight members on two or three cores of a machine with a load average of 
 | --- | --- | --- |
 | 9 busy loops, follower | 1.1, 7.5, 0.8 | 1.1, 0.9, 0.9, without a demotion |
 | 9 busy loops, leader | | 1.9, 0.7, 0.6 |
+| 9 busy loops, a follower of each group on that one core | | 2.6, 0.8, 0.9 |
 | Runs 10 ms of 100, one leader | 1.8, 1.6, 3.2 | |
 | The same, all three leaders | | 1.9, 0.7, 0.6 on three cores |
 | Runs 50 ms of 500, follower before and leader after | 1.5, 1.3, 1.3 | 0.9, 1.8, 0.7 |
