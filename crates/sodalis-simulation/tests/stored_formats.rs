@@ -25,8 +25,9 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
-/// The time from the open epoch's close to the copy of the disks.
-const COPY_OFFSET_MILLIS: u64 = 1_000;
+/// The time from the open epoch's close to the copy of the disks. Nodes write shares only
+/// `STALLED_SEAL_DELAY` after the last upload.
+const COPY_OFFSET_MILLIS: u64 = 1_800;
 /// Enough epochs for each group to take a Raft snapshot and purge its log.
 const HISTORY_DURATION: Duration = Duration::from_secs(1_200);
 const COMPRESSION_LEVEL: i32 = 19;
