@@ -22,7 +22,7 @@ pub enum Command {
     /// Run an aggregator node
     Aggregator(aggregator::Arguments),
     /// Measure a cluster under synthetic traffic, and check every answer
-    Benchmark(benchmark::Arguments),
+    Benchmark(Box<benchmark::Arguments>),
     /// Create and run a test cluster
     Cluster(cluster::Arguments),
     /// Run a local consortium with synthetic traffic, and print its results
@@ -69,7 +69,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Collector(arguments) => collector::run_command(arguments),
         Command::Decode(arguments) => decode::run_command(arguments),
         Command::Aggregator(arguments) => aggregator::run_command(arguments),
-        Command::Benchmark(arguments) => benchmark::run_command(arguments),
+        Command::Benchmark(arguments) => benchmark::run_command(*arguments),
         Command::Cluster(arguments) => cluster::run_command(arguments),
         Command::Demo(arguments) => demo::run_command(arguments),
         Command::Allowlist(arguments) => allowlist::run_command(arguments),
