@@ -21,7 +21,7 @@ requirements, the design notes, `docs/` and the binary's answers, without readin
 ## Planted bugs
 
 At first only mutations of a recorded history tested the checker. Six patches now plant the bugs in
-the product; [docs/internals/checker.md](../docs/internals/checker.md#planted-bugs) lists them. Their author had read the
+the product; [the checker's documentation](../crates/sodalis-checker/README.md#planted-bugs) lists them. Their author had read the
 implementation, and also wrote the three new rounds and the `lost_shares` check. Those use only
 documented settings, metrics and answers.
 
@@ -99,7 +99,7 @@ median was 3.0 s, and the maximum 10.6 s.
 
 Both applied `deploy/60-sodalis.conf`. Run 5 ended after 10 minutes, before its power losses,
 partitions, slow disks and replacements, because a newer commit replaced the one under test. Run 6 is
-the last complete check, and took 20 minutes; [the manual](../docs/concepts/fault-tolerance.md#on-separate-machines)
+the last complete check, and took 20 minutes; [a later section](#recovery-times-of-release-010)
 has its recovery times. Two later code changes were in no run: `82e486b`, which changes how nodes poll
 for configuration versions, and the help text in `c40dca0`.
 
@@ -188,6 +188,53 @@ Each had 40 members, 4 cycles and 30,000 bulk sources.
 The seed fixes the faults but not their exact timing, so the third run may not have met the same race; the unit
 test does. All four of its failures have the reason `timeout`. On both commits, all six planted bugs were caught,
 their controls passed, and so did the 73 promises and 10,000 simulation seeds.
+
+## Recovery times of release 0.1.0
+
+### On separate machines
+
+The [checker](../crates/sodalis-checker/README.md#several-machines) recorded one run of 364 faults and 117 epochs, on `a4dde56`;
+**no later code has run on separate machines**. It used 13
+two-core virtual machines for the nodes and 8 four-core ones for 40 gateways, with a 20 ms round trip
+between the groups and 300,000 records a second for each member. Most rounds hit one node of every group
+and some gateways at once.
+
+No result was wrong or missing, and every acknowledged submission was counted once. **The checker reports
+three violations**: receipts that were missing from one gateway after an old disk and a power loss. The logs
+suggest that the fault injector had [restored them without a sync](#the-three-missing-records).
+The rule for old disks was [replaced](#the-replaced-rule) twice after the run.
+
+| From the repair until `/healthz` succeeds | Node: p50 | Maximum | Gateway: p50 | Maximum |
+| --- | --- | --- | --- | --- |
+| Kill | 0.7 s | 1.9 s | 0.2 s | 0.4 s |
+| Kill of the leader | 0.5 s | 1.6 s | | |
+| Pause | 10 ms | 0.8 s | 3 ms | 7 ms |
+| Old, empty or corrupt disk | 0.8 s | 1.3 s | 0.2 s | 0.3 s |
+| Full disk | 1 ms | 3 ms | 6 ms | 13 ms |
+| Power loss | 0.9 s | 1.5 s | 0.8 s | 2.4 s |
+| Replacement by a new machine | 1.2 s | 1.3 s | | |
+| Two-way partition | 0.4 s | 0.7 s | | |
+| One-way partition | 0.3 s | 0.7 s | | |
+
+While every group had a majority, no epoch failed and no healthy member was left out. From the close to
+the result took 3.1 s at p50 and 11.4 s at p99. The three epochs that took over 8 s each waited for
+five gateways, which had lost power or were cut off from one group. After six outages of one or all
+groups, the next published result came 3.4 s after the repair at p50, and at most 8.7 s after it.
+
+### On emulated machines
+
+The last check, of `3dc8e81`, ran on [emulated machines](../crates/sodalis-checker/README.md#emulated-machines) that shared 20 cores, without
+added delay or slow disks. It had no violation.
+
+```sh
+sodalis-checker run --namespaces --dir /tmp/check --seed 109 --cycles 4 \
+    --records-per-second 300000 --bulk-sources 30000 -- --members 40
+```
+
+It injected 580 faults in 84 overlapping sets; 212 were part of four power losses of everything. Of 116 epochs,
+4 failed, all in group outages. Outside those, all 3,549 submissions of healthy members were included, and a
+result took 3.1 s at p50 and 8.8 s at p99. A node was healthy at most 2.3 s after its repair, and the next
+published result followed the repair of a group outage within 9.4 s.
 
 ## Findings
 

@@ -64,3 +64,11 @@ runnable threads on 32 cores, gave 2.5M to 4.3M and was discarded.
   13,000. Processes now share the cores, and at most 4 test clusters run at once.
 - **Tests without timing assertions.** Hand-written records lie between marker sources that exactly
   three members report. An epoch that lacks a marker was disturbed by load, and is repeated.
+
+## Speed of the finished generator
+
+One generator sends 37M to 52M IPFIX or NetFlow records per CPU-second over loopback, or 14M sFlow
+samples, without pacing and to a full socket, in three runs on an idle AMD EPYC (Zen 3) virtual machine.
+The ground truth of one `typical` epoch takes 0.4 CPU-seconds at 40 members and 3 at 400; in `outbreak`,
+8 and 31, in one run on a loaded one. The figures come from
+`cargo run --release -p sodalis-generator --example generator_speed`.
