@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
-use nix::unistd::{Pid, syncfs};
+use nix::unistd::Pid;
 use rand::Rng;
 
 use super::machine::{Machine, run_command};
@@ -274,7 +274,10 @@ impl ManagedProcess {
             return machine.sync_disk();
         }
         let Some(recorder) = self.sync_recorder.as_ref().filter(|_| data_directory.exists()) else {
-            return Ok(syncfs(File::open(&self.directory)?)?);
+            if data_directory.exists() {
+                sync_tree(data_directory)?;
+            }
+            return Ok(File::open(&self.directory)?.sync_all()?);
         };
         visit_files(data_directory, &|path| match kind {
             FaultKind::PowerLoss => recorder.restore_contents(path),
@@ -288,6 +291,14 @@ fn replace_directory(source: &Path, destination: &Path) -> Result<()> {
         fs::remove_dir_all(destination)?;
     }
     run_command(Command::new("cp").arg("-a").args([source, destination]))
+}
+
+/// Syncs `path` and all below it. A sync of the whole file system would stall other processes.
+fn sync_tree(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| sync_tree(&entry?.path()))?;
+    }
+    File::open(path)?.sync_all()
 }
 
 /// Calls `visit` for each file below `directory`.
