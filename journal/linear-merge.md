@@ -75,3 +75,18 @@ padded votes are still 0.09 s faster there; the crossing in time was not measure
 - **Two tests were missing.** Of 13 deliberate faults, such as a constant multiplier, a reused pad or
   an early coin, equal keys for both branches passed every test. Nothing tested the slots'
   permutation either. Both have a test now.
+
+## Modelled latency
+
+[The manual](../docs/internals/sketch.md#cost) has the command and the machine.
+
+| Scenario | MB sent before and after the manifest | CPU-seconds | Rounds, IPv4 and IPv6 | Modelled seconds, IPv4 and IPv6 |
+| --- | --- | --- | --- | --- |
+| `typical 40` | 105, 17 | 0.5 to 0.6 | 12, 20 | 0.15, 0.30 |
+| `typical 120` | 37, 166 | 1.7 to 1.8 | 42, 22 | 0.62, 0.46 |
+| `typical 400` | 65, 191 | 3.2 to 4.4 | 37, 35 | 0.64, 0.79 |
+| `typical 1000` | 170, 211 | 8.4 to 8.9 | 33, 35 | 0.54, 1.53 |
+| `outbreak 40` | 105, 302 | 3.5 | 46, 20 | 1.01, 0.31 |
+| `outbreak 400` | 65, 2,273 | 54 | 106, 33 | 5.01, 0.91 |
+
+The modelled time is that of the slowest shard after the manifest, with its measured computation on one core. A round takes 10.5 ms. A group has 8 nodes of 0.7 Gbit/s, or 16 above 400 members. A node's IPv4 shards share its link equally. The IPv6 shard has a link to itself, so it is slower where it competes with them.
