@@ -44,3 +44,13 @@ The full layout costs 4 CPU-seconds an epoch at 40 members, so sweeps multiply t
   their links.
 - Loss of 1% to 4% stays below the demotion threshold, and keeps epochs at 2 to 3.5 s. That overstates it,
   because real TCP repairs most such losses without a timeout.
+
+## Preparation that was charged as root gates
+
+In 12 of 9,996 `mixed` seeds, a group sent 400 to 560% of a healthy epoch's bytes. Wrong guess: repeated attempts
+or messages. The error was the model's. It multiplied every gate byte after the close by 351, to stand for the default
+layout. The gates that [prepare the levels](prepared-levels.md) do not grow with the root, and a group that restarts
+shortly before the close still sends them after it.
+
+The model now recognizes them by the engine's announcements, and not by the time. With that change alone, and the same
+limit, the ten `majority-loss` seeds fell from 243–538% to 25–90%. The two `bad-links` seeds no longer failed before it.

@@ -66,6 +66,7 @@ struct WorldState {
     /// By the indices of the source and the destination.
     links: watch::Sender<BTreeMap<(usize, usize), LinkState>>,
     traffic: Mutex<TrafficLog>,
+    announcements: Mutex<message_size::AnnouncementLog>,
     observer: Mutex<Option<Observer>>,
     trace: Mutex<DefaultHasher>,
     report: Mutex<RunReport>,
@@ -102,6 +103,7 @@ pub fn run_simulation(seed: u64, scenario: impl AsyncFnOnce(World)) -> RunReport
             capacity: OnceLock::new(),
             links: watch::Sender::default(),
             traffic: Mutex::default(),
+            announcements: Mutex::default(),
             observer: Mutex::default(),
             trace: Mutex::default(),
             report: Mutex::new(RunReport { seed, ..RunReport::default() }),

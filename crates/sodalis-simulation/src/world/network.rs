@@ -245,7 +245,7 @@ impl Connection {
         let handler = async {
             let (quota, byte_count) = (
                 process.get_quota(&client.identity.party),
-                compute_message_size(&server.world, method, &request).0,
+                compute_message_size(&server.world, [client, server], method, &request).0,
             );
             quota.throttle_frame(byte_count).await;
             let _reservation = quota.reserve_request(byte_count)?;
@@ -288,7 +288,8 @@ impl Connection {
         let (hops, exclusive_use) = &self.directions[direction_index];
         let (sender, recipient) = (&hops.0[0], &hops.0[hops.0.len() - 1]);
         let (world, capacity) = (&sender.world, sender.world.get_capacity());
-        let (byte_count, gate_bytes) = compute_message_size(world, method, message);
+        let (byte_count, gate_bytes) =
+            compute_message_size(world, [sender, recipient], method, message);
         let compute_cpu_time = |count, nanos| Duration::from_nanos((count as f64 * nanos) as u64);
         let cpu_time =
             capacity.message_cpu_time + compute_cpu_time(byte_count, capacity.cpu_nanos_per_byte);
