@@ -152,3 +152,9 @@ With these, 20 members on two cores published 4 of 4 epochs exactly, with 17 to 
 Further late slots in one epoch would help sooner, but reveal more than three outcomes. Neither the default time
 slice in the gateways nor `upload_offset_ms = 2000` ended the saturation. With the gateways at nice 10, no direct
 connection timed out, but most sketches were still late.
+
+## Early gates of a third epoch
+
+With epochs of 2 s and 4 s for each shard, 2 of 9,996 `mixed` seeds published none of 13 epochs in a row. Beside the two
+admitted epochs, a third ran its early gates, and was then shed, so the admitted ones missed their vote deadline.
+An epoch without a manifest now gets sessions only beside one older epoch, not two, and both seeds pass.

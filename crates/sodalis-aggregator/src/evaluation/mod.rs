@@ -35,8 +35,8 @@ use crate::stages::StageMetrics;
 use crate::store::ShareStore;
 
 /// An epoch without a manifest gets sessions only while fewer older epochs have them, so early gates
-/// take little from an overloaded group.
-const MAX_EARLY_EPOCH_COUNT: usize = 3;
+/// take nothing from two admitted epochs of an overloaded group.
+const MAX_EARLY_EPOCH_COUNT: usize = 2;
 
 struct Evaluation {
     context: Arc<NodeContext>,
