@@ -58,6 +58,8 @@ struct ShardUpload {
     state: ShardState,
     evaluator: Option<RosterNode>,
     transmission_count: u32,
+    /// Whether the last call to the current node ended with [`CallError::Connection`].
+    is_disconnected: bool,
     backoff: Backoff,
 }
 
@@ -92,6 +94,7 @@ impl GroupUpload {
             state: ShardState::NotBuilt,
             evaluator: None,
             transmission_count: 0,
+            is_disconnected: false,
             backoff: backoff.clone(),
         };
         Self {
@@ -140,13 +143,17 @@ impl GroupUpload {
     /// `result` names the node that has the shard.
     pub fn handle_shard_result(&mut self, shard: usize, result: Result<Name, CallError>) {
         let upload = &mut self.shards[shard];
-        // A connection that fails has normally carried no bytes, and `backoff` limits the rest.
-        upload.transmission_count += u32::from(!matches!(result, Err(CallError::Connection(_))));
+        // Of consecutive connection errors, the first may have carried the shard. The others normally
+        // fail to connect, and `backoff` limits the rest.
+        let is_disconnected = matches!(result, Err(CallError::Connection(_)));
+        upload.transmission_count += u32::from(!(is_disconnected && upload.is_disconnected));
+        upload.is_disconnected = is_disconnected;
         match result {
             Ok(node) => upload.state = ShardState::Delivered { node, poll_index: self.poll_index },
             Err(error) if error.is_retryable() => {
                 upload.state = ShardState::Unsent;
-                let delay = upload.backoff.draw_delay() * (1 << (2 * upload.transmission_count));
+                let exponent = upload.transmission_count - u32::from(is_disconnected);
+                let delay = upload.backoff.draw_delay() * (1 << (2 * exponent));
                 self.route_shard(shard, delay.min(MAX_POLL_RESPONSE_TIMEOUT));
             }
             Err(_) => upload.state = ShardState::Refused,
@@ -203,9 +210,11 @@ impl GroupUpload {
             ShardState::NotBuilt | ShardState::Refused => false,
             ShardState::Unsent => true,
             ShardState::Delivered { node, .. } => *node != evaluator.name,
-            ShardState::InFlight { node } => {
-                upload.transmission_count += u32::from(*node != evaluator.name);
-                *node != evaluator.name
+            ShardState::InFlight { node } if *node == evaluator.name => false,
+            ShardState::InFlight { .. } => {
+                let is_counted = std::mem::take(&mut upload.is_disconnected);
+                upload.transmission_count += u32::from(!is_counted);
+                true
             }
         };
         if is_due && upload.transmission_count < MAX_TRANSMISSION_COUNT {
@@ -308,6 +317,21 @@ mod tests {
             sent_shards.extend(report_missing(&mut upload, 1));
         }
         assert_eq!(sent_shards.len(), upload.shards.len() * MAX_TRANSMISSION_COUNT as usize);
+    }
+
+    #[test]
+    fn consecutive_connection_errors_count_as_one_transmission() {
+        let mut upload = start_upload();
+        for _ in 0..100 {
+            upload.actions.clear();
+            upload.handle_shard_result(0, Err(CallError::Connection("reset".to_owned())));
+        }
+        let mut retry_count = 0;
+        while upload.poll_action().is_some() {
+            upload.handle_shard_result(0, Err(CallError::Timeout(1)));
+            retry_count += 1;
+        }
+        assert_eq!(retry_count, MAX_TRANSMISSION_COUNT - 1);
     }
 
     #[test]
