@@ -30,3 +30,13 @@ Both were taken up in [call-layer.md](call-layer.md).
 - Connections idle for most of an epoch, so `net.ipv4.tcp_slow_start_after_idle` may add round
   trips on a wide-area link. Loopback cannot show this.
 - Cancelling a partly sent request. An abandoned upload is still sent to its end.
+
+## A second forwarder in each group
+
+In 1 of 9,996 `mixed` seeds, a healthy member found no tunnel before the seal to its evaluators in two groups, each of which had half
+of its links blocked. From reading: all three forwarders are then cut off too in one search of eight, which times out after 1.9 s.
+
+| Option | Outcome |
+| --- | --- |
+| Ask a second node of a group whenever the first is silent for 200 ms | A faulty member made 246 such calls in an epoch, and exceeded its bound. |
+| The same, only in the first search of an outage | Chosen. It adds at most three calls, and on paper one search in 57 fails. |

@@ -48,18 +48,21 @@ impl Directory {
         };
     }
 
-    /// Returns one forwarder of each group that has one besides `target`. It skips those that this
-    /// process cannot reach, so an isolated or overloaded process asks nobody.
-    pub fn select_forwarders(&mut self, target: &Peer, random: u64) -> Vec<Peer> {
+    /// Returns a forwarder of each group that has one besides `target`, and a second one if any. It
+    /// skips those that this process cannot reach, so an isolated or overloaded process asks nobody.
+    pub fn select_forwarders(&mut self, target: &Peer, random: u64) -> Vec<(Peer, Option<Peer>)> {
         self.failure_times.retain(|_, time| time.elapsed() < MAX_TUNNEL_SEARCH_INTERVAL);
         let select = |(group, nodes): (GroupId, &BTreeMap<String, bool>)| {
-            let mut usable = (nodes.iter())
+            let usable = (nodes.iter())
                 .filter(|(address, is_forwarder)| **is_forwarder && **address != target.address)
                 .filter(|(address, _)| {
                     !self.failure_times.contains_key(&create_peer(group, address))
                 });
-            let index = (random as usize).checked_rem(usable.clone().count())?;
-            usable.nth(index).map(|(address, _)| create_peer(group, address))
+            let usable_count = usable.clone().count();
+            let index = (random as usize).checked_rem(usable_count)?;
+            let rotated = usable.cycle().skip(index).take(usable_count);
+            let mut peers = rotated.map(|(address, _)| create_peer(group, address));
+            Some((peers.next()?, peers.next()))
         };
         self.nodes.iter_by_group().filter_map(select).collect()
     }

@@ -55,6 +55,8 @@ struct PathState {
 struct SearchSchedule {
     backoff: Backoff,
     next_time: Instant,
+    /// The searches since the last reset.
+    search_count: u64,
 }
 
 impl SearchSchedule {
@@ -62,6 +64,7 @@ impl SearchSchedule {
         let is_due = self.next_time <= Instant::now();
         if is_due {
             self.next_time = Instant::now() + self.backoff.draw_delay();
+            self.search_count += 1;
         }
         is_due
     }
@@ -69,6 +72,7 @@ impl SearchSchedule {
     fn reset_delay(&mut self) {
         self.backoff.reset_delay();
         self.next_time = Instant::now();
+        self.search_count = 0;
     }
 }
 
@@ -86,6 +90,7 @@ impl Path {
         let create_schedule = |min_delay, max_delay| SearchSchedule {
             backoff: Backoff::new(min_delay, max_delay, links.draw_random()),
             next_time: Instant::now(),
+            search_count: 0,
         };
         let state = Mutex::new(PathState {
             last_use_time: Instant::now(),
@@ -244,10 +249,7 @@ impl Path {
     /// group. `suspect` starts late, so that a faulty group cannot keep a path by answering first.
     async fn open_tunnel(&self, suspect: Option<&Party>, fast_probe_count: usize) -> Option<Route> {
         let peer = &self.direct.peer;
-        let open_through = async |forwarder: Peer| {
-            if Some(&forwarder.party) == suspect {
-                sleep(PATH_SILENCE_TIMEOUT).await;
-            }
+        let check_forwarder = async |forwarder: Peer| {
             let request =
                 Request::encode_rpc(&ProbeTarget(peer.clone()), Vec::new(), TUNNEL_SEARCH_TIMEOUT);
             let forwarder_route = Route::create_direct(&forwarder);
@@ -258,6 +260,25 @@ impl Path {
             if fast_probe_count > 0 && start_time.elapsed() > STALLED_PROBE_DURATION {
                 timeout(STALLED_PROBE_DURATION, probe_target()).await.ok()?.ok()?;
             }
+            Some(forwarder)
+        };
+        // Later searches have no second forwarders, or a dead peer would cost twice the calls.
+        let is_first_search = self.state.lock().outage_searches.search_count == 1
+            && fast_probe_count == OUTAGE_PROBE_COUNT;
+        let open_through = async |(first, second): (Peer, Option<Peer>)| {
+            if Some(&first.party) == suspect {
+                sleep(PATH_SILENCE_TIMEOUT).await;
+            }
+            // A forwarder whose own path to `peer` is blocked is silent until the search times out.
+            let check_second = async {
+                sleep(CALL_OVERDUE_DELAY).await;
+                check_forwarder(second.filter(|_| is_first_search)?).await
+            };
+            let forwarder = tokio::select! {
+                biased;
+                forwarder = check_forwarder(first) => forwarder?,
+                Some(forwarder) = check_second => forwarder,
+            };
             let route = Route { peer: peer.clone(), forwarder: Some(forwarder) };
             self.links.prepare_route(&route, Lane::Bulk);
             self.links.probe_route(&route).await.ok()?;
