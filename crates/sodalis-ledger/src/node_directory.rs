@@ -22,4 +22,5 @@ pub fn register_group_nodes(
             is_forwarder: is_live && own_address != Some(address),
         });
     client.set_group_nodes(group, nodes);
+    client.set_member_count(consortium.get_latest().members.len());
 }

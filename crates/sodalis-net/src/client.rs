@@ -71,6 +71,13 @@ impl Client {
         }
     }
 
+    /// Delays the probes of a large consortium, whose gateways would all probe a busy node at once.
+    pub fn set_member_count(&self, member_count: usize) {
+        if let Some(paths) = self.transport.find_path_selector() {
+            paths.set_member_count(member_count);
+        }
+    }
+
     /// Returns the paths from this process that are tunnelled, slow or down.
     pub fn list_degraded_paths(&self) -> Vec<DegradedPath> {
         self.transport.find_path_selector().map_or(Vec::new(), PathSelector::list_degraded_paths)

@@ -149,8 +149,8 @@ pub const PREDECESSOR_PROBE_TIMEOUT: Duration = from_millis(60);
 pub const MEASUREMENT_TIMEOUT: Duration = from_millis(300);
 assert_increasing!(PREDECESSOR_PROBE_TIMEOUT, TOLERATED_STALL, MEASUREMENT_TIMEOUT, PROBE_TIMEOUT);
 assert_increasing!(PROBE_INTERVAL, IDLE_PROBE_INTERVAL, LEARNER_PROBE_INTERVAL);
-/// Returns what is added to the timeouts of probes, and to [`STALLED_SEAL_DELAY`]. A node's stalls
-/// and the cost of moving or copying its shards both grow with the number of members.
+/// Returns what is added to the timeouts of probes, [`CALL_OVERDUE_DELAY`] and [`STALLED_SEAL_DELAY`].
+/// A node's stalls and the cost of reacting to them both grow with the number of members.
 pub const fn compute_load_allowance(member_count: usize) -> Duration {
     let millis = member_count.saturating_sub(100) as u64 * 2;
     from_millis(if millis < 1_600 { millis } else { 1_600 })

@@ -10,9 +10,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Route;
 use super::monitor::Path;
-use crate::timeouts::{
-    CALL_OVERDUE_DELAY, DIRECT_ATTEMPT_DELAY, TUNNEL_STALL_TIMEOUT, compute_transfer_allowance,
-};
+use crate::timeouts::{DIRECT_ATTEMPT_DELAY, TUNNEL_STALL_TIMEOUT, compute_transfer_allowance};
 use crate::{CallError, Message, Request};
 
 /// Bounds the copies of one request, whatever the forwarders do.
@@ -27,7 +25,7 @@ impl Path {
         let mut tunnels = self.tunnel.subscribe();
         let first_tunnel = tunnels.borrow_and_update().clone();
         let (mut direct, mut tunnelled, overdue_delay) = match first_tunnel {
-            None => (send_directly(), Fuse::terminated(), CALL_OVERDUE_DELAY),
+            None => (send_directly(), Fuse::terminated(), self.get_overdue_delay()),
             Some(route) => {
                 let allowance = compute_transfer_allowance(request.message.count_bytes());
                 (Fuse::terminated(), send_in_tunnel(route), DIRECT_ATTEMPT_DELAY + allowance)

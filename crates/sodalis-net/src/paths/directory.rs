@@ -23,6 +23,8 @@ pub struct Directory {
     nodes: PerGroup<BTreeMap<String, bool>>,
     /// The peers whose last direct probe failed, with its time.
     failure_times: BTreeMap<Peer, Instant>,
+    /// The gateways that call the nodes at the same time.
+    pub member_count: usize,
 }
 
 impl Directory {

@@ -135,6 +135,10 @@ impl PathSelector {
         }
     }
 
+    pub fn set_member_count(&self, member_count: usize) {
+        self.directory.lock().member_count = member_count;
+    }
+
     pub fn list_degraded_paths(&self) -> Vec<DegradedPath> {
         self.paths.lock().values().filter_map(|path| path.report_degradation()).collect()
     }

@@ -105,6 +105,10 @@ impl Path {
         Arc::new(Self { links, direct, tunnel, directory, state, tunnel_suspicion })
     }
 
+    pub fn get_overdue_delay(&self) -> Duration {
+        CALL_OVERDUE_DELAY + compute_load_allowance(self.directory.lock().member_count)
+    }
+
     pub fn record_use(&self, now: Instant) {
         self.state.lock().last_use_time = now;
     }
