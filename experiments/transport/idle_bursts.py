@@ -4,7 +4,17 @@ Usage, as root: unshare -n python3 idle_bursts.py MTU SLOW_START_AFTER_IDLE BURS
 The link is a TUN device in that new network namespace, which reflects each packet after 10 ms.
 """
 
-import collections, fcntl, itertools, os, select, socket, struct, subprocess, sys, threading, time
+import collections
+import fcntl
+import itertools
+import os
+import select
+import socket
+import struct
+import subprocess
+import sys
+import threading
+import time
 
 mtu, slow_start_after_idle, burst_count = map(int, sys.argv[1:])
 TUNSETIFF, IFF_TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
@@ -17,7 +27,7 @@ subprocess.run(
 )
 parent_id = os.getpid()
 if os.fork() == 0:
-    packets = collections.deque()
+    packets: collections.deque[tuple[float, bytes]] = collections.deque()
     while os.getppid() == parent_id:
         timeout = max(0, packets[0][0] - time.monotonic()) if packets else 1
         if select.select([device], [], [], timeout)[0]:
