@@ -158,3 +158,4 @@ connection timed out, but most sketches were still late.
 With epochs of 2 s and 4 s for each shard, 2 of 9,996 `mixed` seeds published none of 13 epochs in a row. Beside the two
 admitted epochs, a third ran its early gates, and was then shed, so the admitted ones missed their vote deadline.
 An epoch without a manifest now gets sessions only beside one older epoch, not two, and both seeds pass.
+Of the 16 `overload` seeds below 400 with 3.8 to 4 s for each shard, 4 failed before and none after; they publish 380 epochs, against 258.
