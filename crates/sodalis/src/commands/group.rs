@@ -6,6 +6,10 @@ use sodalis_protocol::{Name, Party};
 
 use crate::administration::connection::{CALL_TIMEOUT, Connection, ConnectionArguments};
 
+/// A change is idempotent. One that demotes the leader causes an election, which can exceed the
+/// node's proposal timeout although the change commits.
+const RETRY_COUNT: usize = 3;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -54,5 +58,12 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             return Ok(());
         }
     };
-    Ok(connection.client.call_rpc(&peer, &request, CALL_TIMEOUT).await?)
+    let send_request = || connection.client.call_rpc(&peer, &request, CALL_TIMEOUT);
+    for _ in 0..RETRY_COUNT {
+        match send_request().await {
+            Err(error) if error.is_retryable() => eprintln!("warning: {error}; retrying"),
+            result => return Ok(result?),
+        }
+    }
+    Ok(send_request().await?)
 }
