@@ -118,7 +118,11 @@ fn gateway_continues_the_history_of_every_release_that_has_one() {
         let gateway = TestGateway::start_in(Arc::new(directory), "");
         wait_for_value(&gateway, json!([3, 2, 0]));
         assert_eq!(gateway.fetch_text("/v1/events"), gateway.read_file("events.jsonl"));
-        assert_eq!(format!("{}\n", fetch_history(&gateway)), gateway.read_file("history.json"));
+        let expected: Value = gateway.read_file("history.json").parse().unwrap();
+        let history = wait_until("the history has the ledger's newest epochs", || {
+            Some(fetch_history(&gateway)).filter(|found| found["searched"] == expected["searched"])
+        });
+        assert_eq!(history, expected);
         // This gateway is in a dry run, so it deletes the bans that the stored one has sent.
         let changes = gateway.fetch_json("/v1/decisions/stream");
         assert_eq!(changes["deleted"].as_array().map(Vec::len), Some(3), "{changes}");
