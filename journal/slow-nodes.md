@@ -103,3 +103,10 @@ Three wrong guesses, each from a run on two cores:
 On the reference machines, nodes with steal time of half their busy time or more finished 300 ms late, while their
 job took only 1.4 ms against 1.2. The job's time is now scaled by steal, the slower resource sets the weight, and
 link times under 26 ms count as equal. That gain was not measured by itself.
+
+## Open: a leader with 20% loss
+
+The latency test runs one seed for each fault, and this case passed or failed with unrelated changes. Over
+48 seeds on three nodes, its first epoch takes 2.2 to 8.5 s, with a median of 2.9 s. 17 exceed the 3 s
+target, and 3 exceed 7 s. No epoch fails or leaves out a member. In the three slowest runs, the lossy leader
+first marks a healthy follower down, and a healthy follower is later demoted as slow.
