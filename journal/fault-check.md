@@ -543,3 +543,70 @@ What remains:
 - An fsync commits ext4's whole journal, so a missing sync of a directory is unlikely to show.
 - A `blackout` hits unsynced data only by chance, so `6477af4` adds a `power-loss` round to the default cycle.
 - No process restarts while its clock is wrong or its disk is full.
+
+## Release 0.2.0: exact results
+
+The old checker made every vote of a faulty or late gateway optional, and so accepted stale and incomplete results.
+Now a full contributor's votes are required whatever its faults, and no vote may move. The sender no longer asks
+the product's metrics whether records arrived. The author of these changes wrote the rules from the manual, read
+the implementation for the planted bugs and the findings, and also wrote the fixes below.
+
+| Need | Chosen | Not chosen |
+| --- | --- | --- |
+| See one stale vote | A marker that one member sees an epoch before two others | Markers of one epoch, which need three stale members |
+| Hit the second after a close on 55 machines | Each machine runs its part of one seeded plan | A central injector, whose steps slipped by up to 13 s |
+| Partitions without nftables | A route to `lo` | A `blackhole` route, which fails `connect` at once |
+
+### Gateways and collectors, on one machine
+
+`run --rounds members`, 9 members with two collectors each, default settings, up to four clusters on 9 cores of a
+machine with a load average of up to 196. About half of the runs had emulated machines.
+
+| Code | Seeds | Epochs | Faults | Wrong results | Other violations |
+| --- | --- | ---: | ---: | ---: | ---: |
+| `ee3b9d5` | 1 to 3 | 105 | 136 | 0 | 0 |
+| `cf697aa` | 4 to 6 | 468 | 690 | 0 | 10, all in seed 6 |
+| `02a3c5f` | 9 to 11 | 270 | 390 | 0 | 0 |
+
+Nine of the ten came from the injector: its `syncfs` on the shared disk stalled all nodes for up to a minute. It
+now syncs only the damaged directory. The tenth was a healthy gateway that missed both slots near the peak load.
+Seed 3 ran without one node, which a `SIGHUP` from the shell had ended.
+
+### Separate machines
+
+3 groups of 5 nodes and 20 gateways with 2 cores each, and 20 collectors with one. Seed 205 had 5 voters in
+a group, and the others 3. Seeds 201 and 203 were short rehearsals that mistakes in the set-up spoiled.
+
+| Seed | Code | Faults | Epochs | Wrong results | Healthy members left out of published epochs |
+| --- | --- | ---: | ---: | ---: | --- |
+| 202 | `ee3b9d5` | 328 | 45 | **1** | 11 of 593 |
+| 204 | The first fix, and 128 MiB prefaulted | 381 | 49 | 0 | 13 of 579 |
+| 205 | The same, without the early purge | 474 | 65 | 0 | 9 of 802 |
+| 206 | `02a3c5f`, `prefault_mib = 768` | 602 | 75 | 0 | 0 of 915 |
+
+**A gateway forgot its collector.** It lost its disk while the collector was down, and was a full contributor in
+the next epoch: 98 prefixes were missing. `expected_collectors` now survives the disk, and a gateway with
+`collector_listen` that knows no separate collector is partial. A member with several collectors must list them,
+or one that is down can still be forgotten.
+
+**New gateways missed both slots**, mostly in their first epochs with traffic. Such a close used 1.5 s of system
+time. These machines took 4 to 7 ms for each MiB that was written for the first time, against 0.5 ms afterwards.
+
+- Wrong guess: prefaulting 128 MiB would suffice. It changed nothing, partly because mimalloc had scheduled a
+  purge before its delay was raised, and returned the pages once.
+- Wrong guess: the heap would be as small as under light traffic. Here a gateway had 550 to 710 MB, for ACK records
+  from 100,000 sources. Why it needs so much was not investigated.
+- With 768 MiB, late slots fell from 13% to 4% of the healthy submissions, and the peak rose to 1 GB. The default
+  stays 128 MiB, so **the clean run did not have default settings**.
+
+**Unacknowledged shares** failed one epoch of seed 206, and 2 of 42 in a run on emulated machines with 121 faults,
+whose rounds hit gateways and all groups in the same second. Each failure came 10 to 12 s after the close.
+
+**The three missing records did not return** with synced restores. In seeds 205 and 206, gateways ended with 57
+restored receipts of the run's epochs, then lost power twice, and served them all.
+
+All seven planted bugs were caught in two passes, the second on `ae05894`, and all 14 controls passed. A paused
+gateway now abstains, so `stragglers` gets its late upload from `allow_late_upload` instead.
+
+Not checked: code after `02a3c5f`, more than 20 members, full disks on separate machines, and growth of memory,
+descriptors or disk over a long run.
