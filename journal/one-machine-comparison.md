@@ -72,3 +72,29 @@ second for two epochs. No record was lost.
 The ranges of the rates overlap, so no gain is established, and **every run misses the target of 12M**.
 The loss in a flood that a [shared machine](collector-speed.md) had shown did not appear. The close is four
 to seven times shorter, and typical traffic takes 1.8 times the memory.
+
+## An outbreak, overloaded
+
+```sh
+sodalis benchmark --members 40 --epochs 3 --seed SEED --scenario outbreak
+```
+
+The guess that one machine could sustain this was wrong. Nearly every sketch was late in both versions, and
+the host was contended. The runs therefore show behavior under overload, not an outbreak's latency.
+
+| Seeds 610 to 612 | 0.1.0 (`420df64`) | `b22812c` |
+| --- | --- | --- |
+| Wrong epochs, of 3 | **3, 3, 3** | 0, 0, 0 |
+| Late sketches | 160, 158, 157 | 152, 159, 158 |
+| Close to result, p50, ms | 3726, 3700, 3858 | 5443, 6199, 4741 |
+| Close to result, p99, ms | 4890, 5210, 4364 | 5987, 6859, 5532 |
+| Aggregator CPU-seconds per group and epoch | 6.98, 6.31, 6.56 | 14.95, 15.84, 14.66 |
+| Gateway CPU-seconds per epoch | 3.61, 3.20, 3.26 | 4.72, 4.27, 4.20 |
+| Largest gateway's peak, MB | 788, 803, 863 | 1271, 1277, 1315 |
+| Upload per member and epoch, MB | 6.98 in each | 13.96, 14.08, 14.14 |
+| vCPU wait for the host, s | 51, 84, 47 | 67, 232, 66 |
+
+Both versions included all members and dropped no record. 0.2.0 published all 1.1M sources correctly in
+every epoch, but **later, with p99 above 5 s, and at 2.3 times the aggregators' CPU time**. The work is not
+equal: 0.1.0's first result was empty in two runs and had 0.8M sources in the third, and each of its other
+results had 7,012 to 8,236 differences from the ground truth.
