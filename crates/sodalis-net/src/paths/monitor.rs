@@ -377,7 +377,9 @@ impl Path {
     }
 
     fn record_measurement(&self, round_trip: Option<Duration>) {
-        self.directory.lock().record_probe(&self.direct.peer, round_trip.is_some());
+        // No tunnel through a slower node could pass its probes.
+        let is_answered = round_trip.is_some_and(|round_trip| round_trip <= PATH_SILENCE_TIMEOUT);
+        self.directory.lock().record_probe(&self.direct.peer, is_answered);
         self.state.lock().measurement = Some((Instant::now(), round_trip));
     }
 }
