@@ -17,7 +17,8 @@ and what went wrong in them. [Earlier runs](latency.md) were of 0.1.0.
 
 The unreachable member, the partitions and the cut-off leaders had their TCP packets dropped by nftables. A
 member that is always late was not run, apart from the simulation. Files were being copied to the machines during
-parts of runs 531, 532 and 533, which may have lengthened their tails.
+parts of runs 531, 532 and 533, which may have lengthened their tails. The first attempts at seed 541 for 0.2.0 and
+0.1.0 started too late on some machines and measured nothing, so those two ran last.
 
 ## A wrong result that only the long run showed
 

@@ -39,7 +39,8 @@ The window runs from 0.3 s after the close to the final entry, about 0.9 s. Copy
 case by construction. It was not run under the fault mix, so that side of the comparison is reasoned.
 
 In the simulation, 4 of 1,092 epochs failed this way in the scenario that combines node and gateway faults,
-and none in 900 seeds of the standard mix. The failure is signed and visible, no acknowledged submission is
+and none in 900 seeds of the standard mix. The checker's overlapping faults caused 1 in 75 epochs on separate
+machines, and 2 in 42 on emulated ones. The failure is signed and visible, no acknowledged submission is
 lost, and the next epoch's scan window still holds the scanners. That was judged cheaper than 0.1 to 0.4 s
 in every epoch.
 
