@@ -14,11 +14,21 @@ and what went wrong in them. [Earlier runs](latency.md) were of 0.1.0.
 | Typical traffic | `ad06619` with `7802fdb` | 535 | 100 |
 | Alternating with 0.1.0, the baseline and the prototype | `ad06619` with `7802fdb` | 541 to 543 | 6 each |
 | 400 members on 32 nodes; 1,000 members | `02a3c5f` with `7fc6d89` | 536, 537 | 4, 5 |
+| Soak test, 58 leader faults | `7f0e919` | 551 | 297 |
 
 The unreachable member, the partitions and the cut-off leaders had their TCP packets dropped by nftables. A
 member that is always late was not run, apart from the simulation. Files were being copied to the machines during
 parts of runs 531, 532 and 533, which may have lengthened their tails. The first attempts at seed 541 for 0.2.0 and
 0.1.0 started too late on some machines and measured nothing, so those two ran last.
+
+The soak test was to have 300 epochs. The fault script's cleanup killed the voters that it had restarted 4 s too
+early, so the last three had no result.
+
+## Simulated seeds
+
+Of 9,996 new `mixed` seeds, 16 failed. After those fixes, 3 of 10,032 further ones exceeded the call bound in
+tunnel searches. In the one that was traced, a gateway with 644 ms of delay kept asking forwarders that answered too slowly to
+carry a tunnel. Such forwarders are now skipped, and the three seeds pass. The sweep was not repeated after that.
 
 ## A wrong result that only the long run showed
 
