@@ -108,6 +108,8 @@ pub struct Entry {
     #[serde(default)]
     pub partial_contributors: Vec<String>,
     #[serde(default)]
+    pub window_gap_contributors: Vec<String>,
+    #[serde(default)]
     pub submission_ids: Vec<String>,
     pub sources: Vec<Source>,
     #[serde(default)]
@@ -126,6 +128,11 @@ pub struct Entry {
 impl Entry {
     pub fn is_full_contributor(&self, member: &String) -> bool {
         self.contributors.contains(member) && !self.partial_contributors.contains(member)
+    }
+
+    /// Whether the result claims that `member` lacks no record of its whole scan window.
+    pub fn is_unmarked_contributor(&self, member: &String) -> bool {
+        self.is_full_contributor(member) && !self.window_gap_contributors.contains(member)
     }
 
     pub fn has_lost_shares(&self) -> bool {

@@ -293,8 +293,32 @@ fn check_excuses_lost_votes_only_of_partial_contributors() {
     mutation.get_entry().sources.pop();
     mutation.assert_violation(Promise::Contributors, "omitted");
     mutation.get_entry().partial_contributors = members;
+    mutation.get_entry().window_gap_contributors.clear();
     assert!(!mutation.has_violation(Promise::Contributors));
     mutation.assert_violation(Promise::Withholding, "0 full contributors");
+}
+
+#[test]
+fn check_excuses_probes_of_an_earlier_epoch_only_with_a_window_gap() {
+    let mut mutation = Mutation::new();
+    let members = mutation.get_workload().members.clone();
+    let (epoch, workload) = (mutation.epoch, mutation.get_workload().clone());
+    for member in &members {
+        mutation.add_fault(FaultKind::Kill, member, -3000);
+    }
+    mutation.epoch = epoch - 1;
+    mutation.get_entry().partial_contributors = members.clone();
+    mutation.epoch = epoch;
+    let mut sightings = workload.list_sightings(epoch).into_iter();
+    let slow_scan = Behavior::Scan { probe_count: 2, previous_probe_count: 3 };
+    let address = sightings.find(|sighting| sighting.behavior == slow_scan).unwrap().address;
+    mutation.get_entry().sources.retain(|source| !source.prefix.contains(&address));
+    mutation.get_entry().window_gap_contributors = members;
+    assert!(!mutation.has_violation(Promise::Contributors));
+
+    mutation.get_entry().window_gap_contributors.clear();
+    mutation.assert_violation(Promise::Contributors, "omitted");
+    mutation.assert_violation(Promise::Contributors, "but has no window gap");
 }
 
 #[test]

@@ -59,14 +59,16 @@ export class EpochPanel {
 }
 
 /** @param {SourcePage} page */
-function createContributors({ status, contributors, partial_contributors, absent_members }) {
+function createContributors({ status, contributors, partial_contributors, window_gap_contributors, absent_members }) {
   if (status === "failed") {
     return createNote("Unknown: a failed epoch has no contributor list.");
   }
+  const marked = new Set([...partial_contributors, ...window_gap_contributors]);
   return createExpandableList([
     ...absent_members.map((name) => createTag(`${name} absent`, "bad")),
     ...partial_contributors.map((name) => createTag(`${name} partial`, "warning")),
-    ...contributors.filter((name) => !partial_contributors.includes(name)).map((name) => createTag(name, "good")),
+    ...window_gap_contributors.map((name) => createTag(`${name} window gap`, "warning")),
+    ...contributors.filter((name) => !marked.has(name)).map((name) => createTag(name, "good")),
   ], MAX_MEMBER_COUNT);
 }
 

@@ -37,7 +37,10 @@ function createEpochFigures(status) {
   }
   const age = `closed ${formatCount(computeAgeSeconds(status, newest))} s ago`;
   const latency = newest.latency_ms === null ? "unknown" : formatSeconds(newest.latency_ms);
-  const partialCount = newest.partial_contributors.length;
+  const gaps = [
+    { count: newest.partial_contributors.length, label: "partial" },
+    { count: newest.window_gap_contributors.length, label: "with a window gap" },
+  ].filter(({ count }) => count > 0).map(({ count, label }) => `${count} of them ${label}`);
   const contributors = `${newest.contributors.length} of ${status.members.length}`;
   const hosts = `${formatCount(newest.host_count)} hosts${newest.truncated ? ", detail truncated" : ""}`;
   return [
@@ -45,7 +48,7 @@ function createEpochFigures(status) {
     createFigure("Latency", latency, "close to verified result"),
     newest.status === "failed"
       ? createFigure("Contributors", "unknown")
-      : createFigure("Contributors", contributors, partialCount > 0 ? `${partialCount} of them partial` : "members"),
+      : createFigure("Contributors", contributors, gaps.join(", ") || "members"),
     newest.status === "published"
       ? createFigure("Sources", formatCount(newest.source_count), hosts)
       : createFigure("Sources", "unknown"),

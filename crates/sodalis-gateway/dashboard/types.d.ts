@@ -21,6 +21,7 @@ export interface EpochSummary {
   reason?: string;
   contributors: string[];
   partial_contributors: string[];
+  window_gap_contributors: string[];
   latency_ms: number | null;
 }
 

@@ -7,6 +7,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
+use sodalis_protocol::Gap;
 use sodalis_protocol::GroupId;
 use sodalis_protocol::ledger::Status;
 use sodalis_sketch::Overflow;
@@ -133,7 +134,8 @@ impl Metrics {
 
     pub fn record_losses(&self, record: &SubmissionRecord, overflow: &Overflow) {
         let mut causes = record.losses.iter().map(|loss| loss.cause);
-        self.partial_submissions.inc_by(causes.clone().any(|c| !c.depends_on_traffic()).into());
+        self.partial_submissions
+            .inc_by(causes.clone().any(|c| c.get_gap() == Some(Gap::Epoch)).into());
         self.incomplete_submissions.inc_by(causes.any(|c| c.depends_on_traffic()).into());
         self.dropped_votes.inc_by(overflow.dropped_vote_count as u64);
         self.dropped_rows.inc_by(overflow.dropped_row_count as u64);

@@ -35,6 +35,8 @@ pub struct EpochSummary {
     pub contributors: Vec<Name>,
     #[serde(default)]
     pub partial_contributors: Vec<Name>,
+    #[serde(default)]
+    pub window_gap_contributors: Vec<Name>,
     pub hash: Digest,
     /// From the close until this process had verified the result, if it was running at the close.
     pub latency_ms: Option<u64>,
@@ -154,6 +156,7 @@ impl Gateway {
             reason,
             contributors,
             partial_contributors,
+            window_gap_contributors,
             hash,
             ..
         } = EpochResult::new(entry, Findings::default(), &self.get_consortium());
@@ -165,6 +168,7 @@ impl Gateway {
             reason,
             contributors,
             partial_contributors,
+            window_gap_contributors,
             hash,
             latency_ms,
         }

@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures::future::Shared;
 use futures::{FutureExt, StreamExt};
 use sodalis_collector::intake::ClosedEpoch;
-use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{Entry, Status};
+use sodalis_protocol::{Epoch, Loss, LossCause};
 use sodalis_sketch::Parallelism;
 use sodalis_submitter::{
     BuiltSubmission, PartSink, ScheduledUpload, SubmissionBuilder, UploadAction, UploadPart,
@@ -110,7 +110,8 @@ impl Gateway {
         // The header has yet to leave, and neither freeing nor logging may delay it.
         self.host.get_compute_runtime().spawn(async move {
             drop(prepared);
-            for loss in losses {
+            // The fault behind a window gap was logged in its own epoch.
+            for loss in losses.iter().filter(|loss| loss.cause != LossCause::WindowGap) {
                 let is_partial = !loss.cause.depends_on_traffic();
                 tracing::warn!(
                     epoch = epoch.0,
@@ -177,6 +178,14 @@ impl Gateway {
         None
     }
 
+    /// A step of the clock moves records to other epochs, or follows a suspension of the machine.
+    fn find_clock_loss(&self, builder: &SubmissionBuilder) -> Option<Loss> {
+        let SubmissionBuilder { consortium, epoch, .. } = builder;
+        let [_, step_millis] = self.clock.get_last_step()?;
+        let first_epoch = consortium.get_configuration(*epoch).get_first_input_epoch(*epoch);
+        (consortium.get_epoch_at(step_millis) >= first_epoch).then(|| LossCause::WindowGap.into())
+    }
+
     fn start_build(
         self: &Arc<Self>,
         builder: Arc<SubmissionBuilder>,
@@ -187,8 +196,10 @@ impl Gateway {
         let sink = BuildSink { gateway: self.clone(), close_time, parts: sender };
         let (host, keyring) = (self.host.clone(), self.keyring.borrow().clone());
         let parallelism = Parallelism::new(host.get_job_thread_count());
+        let clock_loss = self.find_clock_loss(&builder);
         let task = tokio::spawn(async move {
-            let Ok(ClosedEpoch { report, losses }) = closed_epoch.await else { return };
+            let Ok(ClosedEpoch { report, mut losses }) = closed_epoch.await else { return };
+            losses.extend(clock_loss);
             let epoch = builder.epoch.0;
             let build = move || builder.build_parts(&report, losses, &keyring, parallelism, &sink);
             if let Err(error) = host.run_compute(build).await {

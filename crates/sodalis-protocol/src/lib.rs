@@ -17,7 +17,7 @@ mod trust;
 
 pub use config::{Configuration, Consortium, DetectionSettings, DetectionSettingsError};
 pub use ids::{Digest, Epoch, GroupId, Name, NameError, Party, PerGroup, is_network_address};
-pub use loss::{Loss, LossCause};
+pub use loss::{Gap, Gaps, Loss, LossCause, count_partial_members};
 pub use signing::{
     KeyError, Keyring, PublicKey, Signature, SignatureError, Signed, SigningKey, Statement,
 };

@@ -1,10 +1,38 @@
-//! Why a submission lacks records or votes. The causes stay with the member.
+//! Why a submission lacks records or votes. The causes stay with the member, and only the
+//! [`Gap`] that a fault leaves is public.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Name;
+use crate::{Configuration, Epoch, Name};
+
+/// The records that a member knows it lacks after a fault. A greater value includes the lesser.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Gap {
+    /// Records of an earlier epoch, on which a vote of this one can depend.
+    Window,
+    /// Records of this epoch. The member is partial, and does not count towards `min_contributors`.
+    Epoch,
+}
+
+/// The members whose header has a [`Gap`].
+pub type Gaps = BTreeMap<Name, Gap>;
+
+pub fn count_partial_members(gaps: &Gaps) -> usize {
+    gaps.values().filter(|gap| **gap == Gap::Epoch).count()
+}
+
+impl Configuration {
+    /// Returns the first epoch on whose records a vote of `epoch` can depend: the start of the scan
+    /// window of the oldest vote that `vote_lifetime_seconds` repeats.
+    pub fn get_first_input_epoch(&self, epoch: Epoch) -> Epoch {
+        let durations = [self.detection.scan_window_seconds, self.detection.vote_lifetime_seconds];
+        let count_epochs = |seconds| u64::from(seconds).div_ceil(self.timing.epoch_seconds);
+        Epoch((epoch.0 + 1).saturating_sub(durations.into_iter().map(count_epochs).sum()))
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Loss {
@@ -36,11 +64,20 @@ pub enum LossCause {
     MemoryLimit,
     #[error("the votes exceeded the sketch's capacity")]
     SketchCapacity,
+    #[error("a fault in an earlier epoch may have removed records from the scan window")]
+    WindowGap,
 }
 
 impl LossCause {
-    /// Returns `true` for a loss that adds a secret vote for `incomplete_reports`, and `false` for
-    /// one that sets the public `is_partial` of the header.
+    /// Returns what the header shows of this loss.
+    pub fn get_gap(self) -> Option<Gap> {
+        match self {
+            Self::WindowGap => Some(Gap::Window),
+            _ => (!self.depends_on_traffic()).then_some(Gap::Epoch),
+        }
+    }
+
+    /// Returns whether the loss adds a secret vote for `incomplete_reports` instead of a [`Gap`].
     pub fn depends_on_traffic(self) -> bool {
         matches!(
             self,

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use sodalis_sketch::ShardDescriptor;
 
-use crate::{Consortium, Digest, Epoch, GroupId, Name, Party, SignatureError, Signed, Statement};
+use crate::{
+    Consortium, Digest, Epoch, Gap, GroupId, Name, Party, SignatureError, Signed, Statement,
+};
 
 /// A gateway sends each shard on schedule, and a fresh one if it falls behind.
 pub const MAX_UPLOADS_PER_EPOCH: usize = 2;
@@ -15,9 +17,9 @@ pub struct SubmissionHeader {
     pub epoch: Epoch,
     pub member: Name,
     pub configuration_hash: Digest,
-    /// The member knows that it lacks records of the epoch, because its gateway started during it or
-    /// a collector was down. A loss that depends on traffic never sets it.
-    pub is_partial: bool,
+    /// Set if the gateway started or a collector was down. A loss that depends on traffic never
+    /// sets it.
+    pub gap: Option<Gap>,
     /// Each shard's `ShardDescriptor::compute_id`, which covers its table seed and commitments.
     pub shard_ids: Vec<Digest>,
 }

@@ -1,6 +1,6 @@
 //! A consortium with all its private keys, for tests of this crate and of those above it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use sodalis_sketch::LayoutParameters;
@@ -79,7 +79,7 @@ impl TestConsortium {
             contributors: members
                 .map(|name| (name.clone(), Digest::hash_value("test id", &(epoch, name))))
                 .collect(),
-            partial_contributors: BTreeSet::new(),
+            gaps: [].into(),
         })
     }
 

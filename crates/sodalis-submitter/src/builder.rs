@@ -113,11 +113,10 @@ impl SubmissionBuilder {
         shards.push((last_index, shard.clone()));
         shards.sort_by_key(|(shard_index, _)| *shard_index);
 
-        let is_partial = losses.iter().any(|loss| !loss.cause.depends_on_traffic());
+        let gap = losses.iter().filter_map(|loss| loss.cause.get_gap()).max();
         let shards = shards.into_iter().map(|(_, shard)| shard).collect();
         let Self { consortium, member, epoch, .. } = self;
-        let submission =
-            Submission::from_shards(consortium, keyring, member, *epoch, shards, is_partial)?;
+        let submission = Submission::from_shards(consortium, keyring, member, *epoch, shards, gap)?;
         let overflow = sketch.sum_overflow();
         losses.extend((overflow != Overflow::default()).then(|| LossCause::SketchCapacity.into()));
         let record = SubmissionRecord { losses, ..SubmissionRecord::new(&submission) };

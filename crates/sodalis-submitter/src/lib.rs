@@ -14,7 +14,7 @@ use sodalis_protocol::submission::{
     SubmissionHeader, compute_shard_ids, compute_share_context, find_explicit_component,
 };
 use sodalis_protocol::{
-    Consortium, Digest, Epoch, Keyring, Name, SignatureError, Signed, Statement,
+    Consortium, Digest, Epoch, Gap, Keyring, Name, SignatureError, Signed, Statement,
 };
 use sodalis_sketch::{
     COMPONENT_COUNT, ShardDescriptor, ShardPosition, Sketch, SplitShard, get_component_size,
@@ -56,7 +56,7 @@ impl Submission {
         let explicit_component = find_explicit_component(consortium, epoch, member).unwrap_or(0);
         let context = compute_share_context(consortium, epoch, member);
         let shards = split_sketch(sketch, explicit_component, &context);
-        Self::from_shards(consortium, keyring, member, epoch, shards, false)
+        Self::from_shards(consortium, keyring, member, epoch, shards, None)
     }
 
     /// Signs the header of `shards`, which are in the order of their indexes.
@@ -66,14 +66,14 @@ impl Submission {
         member: &Name,
         epoch: Epoch,
         shards: Vec<SplitShard>,
-        is_partial: bool,
+        gap: Option<Gap>,
     ) -> Result<Self, SignatureError> {
         let descriptors = Vec::from_iter(shards.iter().map(|shard| shard.descriptor));
         let header = SubmissionHeader {
             epoch,
             member: member.clone(),
             configuration_hash: consortium.get_configuration_hash(epoch),
-            is_partial,
+            gap,
             shard_ids: compute_shard_ids(consortium, epoch, member, &descriptors),
         };
         Ok(Self {

@@ -77,11 +77,11 @@ impl AcceptanceTask {
 
     async fn accept_submission(&self, mut timer: StageTimer) {
         let context = &self.context;
-        let SubmissionHeader { epoch, ref member, is_partial, .. } = *self.header;
+        let SubmissionHeader { epoch, ref member, gap, .. } = *self.header;
         let generation = self.check_evaluators(false).await;
         timer.finish_stage("check");
         let submission_id = self.submission_id;
-        let record = Record::Accept { epoch, member: member.clone(), submission_id, is_partial };
+        let record = Record::Accept { epoch, member: member.clone(), submission_id, gap };
         let mut backoff = context.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         // After the seal, a timely `Accept` makes the group wait for the member in the next epoch.
         let is_timely = context.is_before_seal_deadline(epoch);

@@ -9,6 +9,7 @@ mod sources;
 mod submissions;
 mod summary;
 mod unacknowledged;
+mod window_gaps;
 
 use std::fmt;
 
@@ -22,7 +23,7 @@ pub enum Promise {
     /// P1: an acknowledged submission is counted once, or its epoch fails.
     Durability,
     /// P2: a result lists exactly its contributors, holds every vote of the full ones, and
-    /// marks only faulty ones as partial.
+    /// marks exactly the faulty ones as partial or as having a window gap.
     Contributors,
     /// P3: whatever is released had 3 reporters in that epoch.
     Threshold,
@@ -98,6 +99,7 @@ pub fn check_history(events: &[Event]) -> Result<Report> {
     ledger::check_order(&run, &mut report);
     submissions::check_submissions(&run, &mut report);
     submissions::check_contributors(&run, &mut report);
+    window_gaps::check_window_gaps(&run, &mut report);
     sources::check_sources(&run, &mut report);
     availability::check_tolerance(&run, &mut report);
     availability::check_latency(&run, &mut report);

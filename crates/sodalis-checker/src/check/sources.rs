@@ -46,7 +46,10 @@ fn compute_votes(run: &Run, entry: &Entry) -> HashMap<IpNet, Votes> {
     let certain = select_members(&|member| {
         entry.is_full_contributor(member) && run.is_input_complete(member, epoch)
     });
-    let certain_before = select_members(&|member| run.is_window_complete(member, epoch - 1));
+    let certain_before = select_members(&|member| {
+        run.is_window_complete(member, epoch - 1)
+            || entry.is_unmarked_contributor(member) && run.is_input_complete(member, epoch - 1)
+    });
     let mut votes: HashMap<IpNet, Votes> = HashMap::new();
     for sighting in run.workload.list_sightings(epoch) {
         let member_bit = possible & 1 << sighting.member_index;

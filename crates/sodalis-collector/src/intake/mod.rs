@@ -107,6 +107,9 @@ struct Shared {
     has_batches: Notify,
     /// The epoch after the one that was closed last.
     open_epoch: Mutex<Epoch>,
+    /// The last closed epoch of which a fault has removed records. No file holds it, because the
+    /// epoch of a start is such an epoch.
+    last_fault_epoch: Mutex<Epoch>,
     /// The open epochs of which the full `queue` has discarded counts.
     queue_losses: Mutex<BTreeSet<Epoch>>,
     embedded_watermarks: Mutex<ListenerWatermarks>,
@@ -165,6 +168,7 @@ impl Intake {
             has_batches: Notify::new(),
             start_time: Instant::now(),
             open_epoch: Mutex::new(epoch),
+            last_fault_epoch: Mutex::default(),
             queue_losses: Mutex::default(),
             embedded_watermarks: Mutex::default(),
             merger: Arc::new(merger.into()),
@@ -202,7 +206,7 @@ impl Intake {
         let (mut merger, job_shared) = (shared.merger.clone().lock_owned().await, shared.clone());
         let close = move || job_shared.close_detector(&mut merger, epoch);
         let output = shared.host.run_compute(close).await;
-        *shared.open_epoch.lock() = epoch + 1;
+        let first_unreported = std::mem::replace(&mut *shared.open_epoch.lock(), epoch + 1);
         let usable_epochs = shared.get_usable_epochs();
         shared.discarded_batches.inc_by(shared.queue.lock().retain_epochs(usable_epochs));
         shared.has_batches.notify_one();
@@ -215,6 +219,7 @@ impl Intake {
             (LossCause::MemoryLimit, report.activity.is_incomplete),
         ];
         losses.extend(causes.iter().filter(|cause| cause.1).map(|cause| Loss::from(cause.0)));
+        shared.track_faults(first_unreported, epoch, &mut losses);
         report.activity.is_incomplete = losses.iter().any(|loss| loss.cause.depends_on_traffic());
         let report = Arc::new(report);
         shared.reports.send_replace(Some((epoch, report.clone())));
@@ -365,6 +370,28 @@ impl Shared {
             // The sender lives as long as `self`.
             let _ = table.changed().await;
         }
+    }
+
+    /// Records the faults from `first_unreported` to `epoch`, which has `losses`. If there is none in
+    /// `epoch`, it adds a window gap for one that can still affect its votes.
+    fn track_faults(&self, first_unreported: Epoch, epoch: Epoch, losses: &mut BTreeSet<Loss>) {
+        let has_fault =
+            |losses: &BTreeSet<Loss>| losses.iter().any(|loss| loss.cause.get_gap().is_some());
+        let mut last_fault_epoch = self.last_fault_epoch.lock();
+        if has_fault(losses) {
+            *last_fault_epoch = epoch;
+            return;
+        }
+        let first_epoch =
+            self.consortium.borrow().get_configuration(epoch).get_first_input_epoch(epoch);
+        let table = self.collectors.borrow();
+        let skipped_epochs = (first_unreported.max(first_epoch).0..epoch.0).map(Epoch);
+        let skipped_fault_epoch = skipped_epochs
+            .rev()
+            .find(|&skipped| table.list_losses(skipped).as_ref().is_none_or(has_fault));
+        *last_fault_epoch =
+            self.get_start_epoch().max(skipped_fault_epoch.unwrap_or(*last_fault_epoch));
+        losses.extend((*last_fault_epoch >= first_epoch).then(|| LossCause::WindowGap.into()));
     }
 
     async fn measure_silence(self: Arc<Self>) -> Infallible {

@@ -7,6 +7,7 @@ use sodalis_collector::{CountSink, Uplink};
 use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
 use sodalis_protocol::LossCause::{self, *};
 use sodalis_protocol::Name;
+use sodalis_protocol::testing::TestConsortium;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::support::*;
@@ -28,7 +29,7 @@ async fn each_epoch_that_a_collector_did_not_wholly_count_has_a_loss() {
     assert_eq!(run_epoch(&gateway, 0, &[]).await, [GatewayStarted, NoCollector]);
     let (uplink, task) = gateway.connect_uplink().await;
     assert_eq!(run_epoch(&gateway, 1, &[&uplink]).await, [CollectorStarted]);
-    assert_eq!(run_epoch(&gateway, 2, &[&uplink]).await, []);
+    assert_eq!(run_epoch(&gateway, 2, &[&uplink]).await, [WindowGap]);
 
     drop(task);
     assert_eq!(run_epoch(&gateway, 3, &[]).await, [CollectorUnreachable]);
@@ -39,7 +40,41 @@ async fn each_epoch_that_a_collector_did_not_wholly_count_has_a_loss() {
 
     let (uplink, _task) = gateway.connect_uplink().await;
     assert_eq!(run_epoch(&gateway, 24, &[&uplink]).await, [CollectorStarted]);
-    assert_eq!(run_epoch(&gateway, 25, &[&uplink]).await, []);
+    assert_eq!(run_epoch(&gateway, 25, &[&uplink]).await, [WindowGap]);
+}
+
+/// Closes the epochs from `first_index`, and returns the index of the first without a loss.
+async fn find_complete_epoch(gateway: &TestGateway, first_index: u64, uplink: &Uplink) -> u64 {
+    for index in first_index..first_index + 20 {
+        match run_epoch(gateway, index, &[uplink]).await[..] {
+            [] => return index,
+            ref causes => assert_eq!(causes, [WindowGap], "index={index}"),
+        }
+    }
+    panic!("the window gap does not end");
+}
+
+#[tokio::test(start_paused = true)]
+async fn fault_is_a_window_gap_for_the_scan_window_and_the_vote_lifetime() {
+    let gateway = TestGateway::start_gateway();
+    let (uplink, _task) = gateway.connect_uplink().await;
+    run_epoch(&gateway, 0, &[&uplink]).await;
+    assert_eq!(find_complete_epoch(&gateway, 1, &uplink).await, WINDOW_EPOCHS);
+
+    // The gateway skips the close of the epoch that has the fault.
+    for (index, cause, gap_epoch_count) in
+        [(10, CollectorSuspended, WINDOW_EPOCHS), (20, SocketFull, 1)]
+    {
+        uplink.record_loss(FIRST_EPOCH + index, cause);
+        let skipped_count = FIRST_EPOCH.0 + index + 1 - gateway.get_epoch().0;
+        sleep(skipped_count as u32 * EPOCH_DURATION).await;
+        let complete_index = find_complete_epoch(&gateway, index + 1, &uplink).await;
+        assert_eq!(complete_index, index + gap_epoch_count, "{cause}");
+    }
+
+    let mut configuration = TestConsortium::new(5).consortium.get_latest().clone();
+    configuration.detection.vote_lifetime_seconds = 25;
+    assert_eq!(configuration.get_first_input_epoch(FIRST_EPOCH + 62), FIRST_EPOCH);
 }
 
 #[tokio::test(start_paused = true)]
@@ -60,8 +95,8 @@ async fn full_socket_is_a_loss_of_its_own_epoch_only() {
     let (uplink, _task) = gateway.connect_uplink().await;
     run_epoch(&gateway, 0, &[&uplink]).await;
     uplink.record_loss(FIRST_EPOCH + 1, SocketFull);
-    assert_eq!(run_epoch(&gateway, 1, &[&uplink]).await, [SocketFull]);
-    assert_eq!(run_epoch(&gateway, 2, &[&uplink]).await, []);
+    assert_eq!(run_epoch(&gateway, 1, &[&uplink]).await, [SocketFull, WindowGap]);
+    assert_eq!(run_epoch(&gateway, 2, &[&uplink]).await, [WindowGap]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -24,6 +24,7 @@ pub const LISTENER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST)
 pub const UNUSED_ADDRESS: &str = "10.0.200.1";
 /// Long enough that the real time that a test takes never ends an epoch.
 pub const EPOCH_SECONDS: u64 = 600;
+pub const WINDOW_EPOCHS: u64 = 6;
 
 pub async fn wait_until(condition: &str, mut is_met: impl FnMut() -> bool) {
     let poll = async {
@@ -143,6 +144,10 @@ impl TestGateway {
         self.intake = start_intake(&self.host, &self.link, &self.epoch);
     }
 
+    pub fn get_epoch(&self) -> Epoch {
+        Epoch(self.epoch.load(Ordering::SeqCst))
+    }
+
     pub fn set_epoch(&self, epoch: Epoch) {
         self.epoch.store(epoch.0, Ordering::SeqCst);
     }
@@ -183,7 +188,7 @@ fn start_intake(host: &Arc<dyn Host>, link: &Link, epoch: &Arc<AtomicU64>) -> In
         configuration.timing.epoch_seconds = EPOCH_SECONDS;
         // The tests count repeated records exactly.
         configuration.detection = sodalis_protocol::DetectionSettings::create_plain();
-        configuration.detection.scan_window_seconds = 3600;
+        configuration.detection.scan_window_seconds = (WINDOW_EPOCHS * EPOCH_SECONDS) as u32;
     });
     // The clock stands in the middle of the epoch.
     let epoch = epoch.clone();

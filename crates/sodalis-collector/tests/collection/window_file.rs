@@ -67,7 +67,6 @@ async fn late_close_is_saved_without_waiting_for_the_next_epoch() {
     }
 }
 
-/// Readers derive the gaps of a window from the partial and absent members of its epochs.
 #[tokio::test]
 async fn window_that_lost_a_closed_epoch_is_first_used_in_a_partial_one() {
     let mut gateway = TestGateway::start_gateway();

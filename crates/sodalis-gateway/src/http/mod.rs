@@ -19,7 +19,6 @@ mod sources;
 mod status;
 mod streaming;
 mod submissions;
-mod window_gaps;
 
 use std::sync::Arc;
 
@@ -83,7 +82,6 @@ pub async fn serve_api(
         .route("/v1/epochs/{epoch}", get(epochs::get_epoch))
         .route("/v1/epochs/{epoch}/sources", get(sources::search_sources))
         .route("/v1/epochs/{epoch}/sources.csv", get(sources::export_sources))
-        .route("/v1/epochs/{epoch}/window-gaps", get(window_gaps::get_window_gaps))
         .route("/v1/stream", get(epochs::stream_epochs))
         .route("/v1/events", get(events::list_events))
         .route("/v1/events/stream", get(events::stream_events))

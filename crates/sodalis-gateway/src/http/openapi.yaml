@@ -88,25 +88,6 @@ paths:
       responses:
         "200": { description: One row a source., content: { text/csv: { schema: { type: string } } } }
         default: { $ref: "#/components/responses/error" }
-  /v1/epochs/{epoch}/window-gaps:
-    get:
-      operationId: getWindowGaps
-      summary: The contributors whose scan window may lack records after a fault
-      parameters:
-        - $ref: "#/components/parameters/epoch"
-      responses:
-        "200":
-          description: "`last_gaps` maps each such member to the last epoch of the window in which no entry shows it as a full contributor."
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [epoch, first_epoch, last_gaps]
-                properties:
-                  epoch: { type: integer }
-                  first_epoch: { type: integer }
-                  last_gaps: { type: object, additionalProperties: { type: integer } }
-        default: { $ref: "#/components/responses/error" }
   /v1/events:
     get:
       operationId: listEvents
@@ -548,6 +529,9 @@ components:
         partial_contributors:
           $ref: "#/components/schemas/Strings"
           description: The contributors that lacked records because of a start or an outage.
+        window_gap_contributors:
+          $ref: "#/components/schemas/Strings"
+          description: The others that may lack votes, because such a fault is still in their scan window.
         hash: { type: string }
     Summary:
       allOf:
@@ -616,7 +600,7 @@ components:
             properties:
               cause:
                 enum: [gateway_started, no_collector, collector_started, collector_unreachable,
-                  collector_suspended, socket_full, queue_full, memory_limit, sketch_capacity]
+                  collector_suspended, socket_full, queue_full, memory_limit, sketch_capacity, window_gap]
               collector: { type: [string, "null"] }
     BlocklistSummary:
       type: object

@@ -1,6 +1,6 @@
 //! Decides which records a group's leader proposes next.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::{
@@ -10,7 +10,7 @@ use crate::ledger::{
     AbortReason, ChainHead, Contributors, Entry, Manifest, Outcome, compute_entry_hash,
     find_failure_votes,
 };
-use crate::{Consortium, Epoch, GroupId, quorum};
+use crate::{Consortium, Epoch, Gaps, GroupId, quorum};
 
 /// A leader's view at one instant.
 pub struct Planner<'a> {
@@ -156,29 +156,28 @@ impl Planner<'_> {
         }
     }
 
-    /// Takes the submissions on whose id and `is_partial` at least two seals agree, so that no single
-    /// group can drop an acknowledged member, add one, or change its flag.
+    /// Takes the submissions on whose id and `gap` at least two seals agree, so that no single
+    /// group can drop an acknowledged member, add one, or change its gap.
     pub(super) fn build_manifest(&self, epoch: Epoch, own: &EpochState) -> Option<Arc<Manifest>> {
         let [first, second] = self.group.get_others().map(|group| {
-            self.store.find_seal(epoch, group).map(|seal| (&seal.accepted, &seal.partial))
+            self.store.find_seal(epoch, group).map(|seal| (&seal.accepted, &seal.gaps))
         });
-        let seals = [(&own.accepted, &own.partial), first?, second?];
+        let seals = [(&own.accepted, &own.gaps), first?, second?];
         let mut submissions = Vec::new();
-        for (accepted, partial) in seals {
-            submissions
-                .extend(accepted.iter().map(|(name, id)| (name, id, partial.contains(name))));
+        for (accepted, gaps) in seals {
+            submissions.extend(accepted.iter().map(|(name, id)| (name, id, gaps.get(name))));
         }
         submissions.sort();
-        let (mut contributors, mut partial_contributors) = (Contributors::new(), BTreeSet::new());
+        let (mut contributors, mut gaps) = (Contributors::new(), Gaps::new());
         for equal in
             submissions.chunk_by(PartialEq::eq).filter(|equal| equal.len() >= quorum::INCLUSION)
         {
-            let (member, id, is_partial) = equal[0];
+            let (member, id, gap) = equal[0];
             contributors.insert(member.clone(), *id);
-            partial_contributors.extend(is_partial.then(|| member.clone()));
+            gaps.extend(gap.map(|gap| (member.clone(), *gap)));
         }
         let configuration_hash = self.consortium.get_configuration_hash(epoch);
-        Some(Arc::new(Manifest { epoch, configuration_hash, contributors, partial_contributors }))
+        Some(Arc::new(Manifest { epoch, configuration_hash, contributors, gaps }))
     }
 
     /// Any abort or disagreement justifies a failed entry, and three equal commits a result.

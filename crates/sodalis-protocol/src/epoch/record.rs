@@ -6,14 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use super::{AbbreviatedRecord, Roster};
 use crate::ledger::{AbortReason, Entry, Manifest, Outcome, Vote, compute_entry_hash};
-use crate::{Digest, Epoch, GroupId, Name, Signed};
+use crate::{Digest, Epoch, Gap, GroupId, Name, Signed};
 
 /// An entry of a group's Raft log. A record that breaks its rule has no effect.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Record {
     /// The group has the shares. A member's first id wins. After the seal, it only makes the group
     /// wait for `member` in the next epoch, so propose it then only within `seal_deadline_ms`.
-    Accept { epoch: Epoch, member: Name, submission_id: Digest, is_partial: bool },
+    Accept { epoch: Epoch, member: Name, submission_id: Digest, gap: Option<Gap> },
     /// The group waits for `member` although it missed the previous epoch.
     Announce { epoch: Epoch, member: Name },
     /// Freezes the accepted set.

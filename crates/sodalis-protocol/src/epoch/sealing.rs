@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{EpochState, GroupState, Planner, Record};
 use crate::rpc::{Access, Rpc};
-use crate::{Epoch, Name, Party, Signed, Statement};
+use crate::{Epoch, Name, Party, Signed, Statement, count_partial_members};
 
 /// A member that missed this many seals without a timely upload between them is a straggler.
 const STRAGGLER_MISS_COUNT: usize = 2;
@@ -128,8 +128,8 @@ impl Planner<'_> {
                 && !open.participation.abstained.contains(name)
                 && self.state.is_expected(epoch, name)
         });
-        let has_enough_contributors =
-            open.accepted.len() - open.partial.len() >= configuration.min_contributors;
+        let has_enough_contributors = open.accepted.len() - count_partial_members(&open.gaps)
+            >= configuration.min_contributors;
         let tolerated_count = match has_enough_contributors {
             true => get_tolerated_count(configuration.members.len()),
             false => 0,

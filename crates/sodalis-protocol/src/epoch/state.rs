@@ -1,6 +1,6 @@
 //! The state that a group replicates, and the write-once rules that change it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{LocalVote, Participation, Record, Roster, UnsignedEntry};
 use crate::ledger::{ChainHead, Contributors, Entry, Manifest, Outcome};
 use crate::submission::Verdict;
-use crate::{Digest, Epoch, GroupId, Name, PerGroup};
+use crate::{Digest, Epoch, Gap, Gaps, GroupId, Name, PerGroup};
 
 /// How many epochs past the ledger head a group keeps state for. It bounds memory while the
 /// ledger is blocked, and is the batch size in which the epochs of an outage are failed.
@@ -19,8 +19,8 @@ pub const EPOCH_WINDOW: u64 = 256;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EpochState {
     pub accepted: Contributors,
-    /// The members in `accepted` whose header has `is_partial`.
-    pub partial: BTreeSet<Name>,
+    /// Of the members in `accepted`.
+    pub gaps: Gaps,
     pub participation: Participation,
     /// Set by `Seal`, and also by `Vote` and `Finalize`.
     pub is_sealed: bool,
@@ -82,8 +82,8 @@ impl GroupState {
     /// Applies a committed record. Depends on nothing but the state and the record.
     pub fn apply_record(&mut self, record: Record) {
         match record {
-            Record::Accept { epoch, member, submission_id, is_partial } => {
-                self.accept_submission(epoch, member, submission_id, is_partial);
+            Record::Accept { epoch, member, submission_id, gap } => {
+                self.accept_submission(epoch, member, submission_id, gap);
             }
             Record::Announce { epoch, member } => self.update_epoch(epoch, |state| {
                 state.participation.announced.insert(member);
@@ -147,7 +147,7 @@ impl GroupState {
         }
     }
 
-    fn accept_submission(&mut self, epoch: Epoch, member: Name, id: Digest, is_partial: bool) {
+    fn accept_submission(&mut self, epoch: Epoch, member: Name, id: Digest, gap: Option<Gap>) {
         if self.find_accepted(epoch).is_some_and(|accepted| accepted.contains_key(&member)) {
             return;
         }
@@ -157,7 +157,7 @@ impl GroupState {
             });
         }
         self.update_epoch(epoch, |state| {
-            state.partial.extend(is_partial.then(|| member.clone()));
+            state.gaps.extend(gap.map(|gap| (member.clone(), gap)));
             state.accepted.insert(member, id);
         });
     }

@@ -1,6 +1,6 @@
 //! What one group tells the others: signed statements about its committed state.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -9,7 +9,7 @@ use super::{EPOCH_WINDOW, EpochState, GroupState, LocalVote, Roster};
 use crate::config::MAX_MEMBER_COUNT;
 use crate::ledger::{Contributors, Decision, Entry, EntryApproval, Vote};
 use crate::rpc::{Access, Rpc};
-use crate::{Consortium, Epoch, GroupId, Keyring, Name, Party, SignatureError, Signed, Statement};
+use crate::{Consortium, Epoch, Gaps, GroupId, Keyring, Party, SignatureError, Signed, Statement};
 
 /// The submissions that a group accepted for an epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -17,8 +17,8 @@ pub struct Seal {
     pub epoch: Epoch,
     pub group: GroupId,
     pub accepted: Contributors,
-    /// The members in `accepted` whose header has `is_partial`.
-    pub partial: BTreeSet<Name>,
+    /// Of the members in `accepted`.
+    pub gaps: Gaps,
 }
 
 impl Statement for Seal {
@@ -108,7 +108,7 @@ impl EpochStatements {
             || self
                 .seal
                 .as_ref()
-                .is_some_and(|seal| seal.accepted.len().max(seal.partial.len()) > MAX_MEMBER_COUNT)
+                .is_some_and(|seal| seal.accepted.len().max(seal.gaps.len()) > MAX_MEMBER_COUNT)
             || self.relayed_votes.len() > GroupId::ALL.len()
             || self.relayed_votes.iter().any(|vote| vote.epoch != epoch)
         {
@@ -174,7 +174,7 @@ impl StatementSigner {
             epoch,
             group,
             accepted: state.accepted.clone(),
-            partial: state.partial.clone(),
+            gaps: state.gaps.clone(),
         });
         let decision = match state.vote {
             Some(LocalVote::Abort(reason)) => Some(Decision::Abort(reason)),

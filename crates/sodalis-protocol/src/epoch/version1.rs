@@ -11,7 +11,7 @@ use super::{
 };
 use crate::ledger::{BasicManifest, ChainHead, Contributors, Entry};
 use crate::rpc::{DecodeError, decode_value};
-use crate::{Digest, Epoch, GroupId, Name, PerGroup};
+use crate::{Digest, Epoch, Gaps, GroupId, Name, PerGroup};
 
 #[derive(Deserialize)]
 enum StoredRecord {
@@ -57,7 +57,7 @@ struct StoredState {
 pub fn decode_records(bytes: &[u8]) -> Result<Vec<Record>, DecodeError> {
     let convert_record = |record| match record {
         StoredRecord::Accept { epoch, member, submission_id } => {
-            Record::Accept { epoch, member, submission_id, is_partial: false }
+            Record::Accept { epoch, member, submission_id, gap: None }
         }
         StoredRecord::Announce { epoch, member } => Record::Announce { epoch, member },
         StoredRecord::Seal { epoch } => Record::Seal { epoch },
@@ -81,16 +81,9 @@ pub fn decode_state(bytes: &[u8]) -> Result<GroupState, DecodeError> {
     let open_epochs = open_epochs.into_iter().map(|(epoch, stored)| {
         let StoredEpoch { accepted, announced, is_sealed, manifest, vote, unsigned_entry } = stored;
         let participation = Participation { announced, ..Participation::default() };
-        let (manifest, partial) = (manifest.map(Into::into), BTreeSet::new());
-        let state = EpochState {
-            accepted,
-            partial,
-            participation,
-            is_sealed,
-            manifest,
-            vote,
-            unsigned_entry,
-        };
+        let (manifest, gaps) = (manifest.map(Into::into), Gaps::new());
+        let state =
+            EpochState { accepted, gaps, participation, is_sealed, manifest, vote, unsigned_entry };
         (epoch, Arc::new(state))
     });
     let final_epochs = final_epochs.into_iter().map(|(epoch, (entry, accepted))| {

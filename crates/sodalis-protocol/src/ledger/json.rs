@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_sketch::{Activity, Findings, InvalidShard, Source};
 
 use super::{AbortReason, Entry, Manifest, Outcome, Status, Vote, compute_body_hash};
-use crate::{Consortium, Digest, Epoch, GroupId, Name, Signature, Signed};
+use crate::{Consortium, Digest, Epoch, Gap, Gaps, GroupId, Name, Signature, Signed};
 
 /// One epoch's result. Every field is covered by the signatures or follows from one that is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +25,10 @@ pub struct EpochResult {
     /// towards `min_contributors`.
     #[serde(default)]
     pub partial_contributors: Vec<Name>,
+    /// The other `contributors` that may lack votes, because they had such a fault in an earlier
+    /// epoch of the scan window or the vote lifetime.
+    #[serde(default)]
+    pub window_gap_contributors: Vec<Name>,
     pub sources: Vec<Source>,
     pub intermediate_prefixes: Vec<IpNet>,
     pub activity: Activity,
@@ -64,7 +68,8 @@ impl EpochResult {
             let member = contributors.get(invalid.contributor_index)?.clone();
             Some(InvalidShardName { member, shard: invalid.shard })
         });
-        let partial = entry.outcome.get_manifest().map(|manifest| &manifest.partial_contributors);
+        let manifest = entry.outcome.get_manifest();
+        let list_members = |gap| manifest.map_or(Vec::new(), |it| it.list_members_with_gap(gap));
         Self {
             epoch: entry.epoch,
             start: get_start_time(entry.epoch, consortium),
@@ -72,7 +77,8 @@ impl EpochResult {
             reason: entry.get_failure_reason(),
             invalid_shards: invalid_shards.collect(),
             contributors,
-            partial_contributors: partial.into_iter().flatten().cloned().collect(),
+            partial_contributors: list_members(Gap::Epoch),
+            window_gap_contributors: list_members(Gap::Window),
             sources: findings.sources,
             intermediate_prefixes: findings.intermediate_prefixes,
             activity: findings.activity,
@@ -102,15 +108,20 @@ impl EpochResult {
         {
             return Err("contributors must be sorted, distinct, and match submission_ids".into());
         }
-        if !self.partial_contributors.is_sorted_by(|first, second| first < second)
-            || self
-                .partial_contributors
-                .iter()
-                .any(|name| self.contributors.binary_search(name).is_err())
-        {
-            return Err(
-                "partial_contributors must be sorted, distinct, and among contributors".into()
-            );
+        let mut gaps = Gaps::new();
+        for (field, members, gap) in [
+            ("partial_contributors", &self.partial_contributors, Gap::Epoch),
+            ("window_gap_contributors", &self.window_gap_contributors, Gap::Window),
+        ] {
+            let add_gap = |name: &Name| {
+                self.contributors.binary_search(name).is_ok()
+                    && gaps.insert(name.clone(), gap).is_none()
+            };
+            if !members.is_sorted() || !members.iter().all(add_gap) {
+                return Err(format!(
+                    "{field} must be sorted, among contributors, and repeat no name of either list"
+                ));
+            }
         }
         let invalid_shards =
             self.invalid_shards.iter().map(|InvalidShardName { member, shard }| {
@@ -133,7 +144,7 @@ impl EpochResult {
             epoch: self.epoch,
             configuration_hash: consortium.get_configuration_hash(self.epoch),
             contributors: self.contributors.into_iter().zip(self.submission_ids).collect(),
-            partial_contributors: self.partial_contributors.into_iter().collect(),
+            gaps,
         });
         let outcome = match self.status {
             Status::Published => Outcome::Published {

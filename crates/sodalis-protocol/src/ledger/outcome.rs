@@ -1,13 +1,13 @@
 //! What an epoch ends in.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{Consortium, Digest, Epoch, Name, quorum};
+use crate::{Consortium, Digest, Epoch, Gap, Gaps, Name, count_partial_members, quorum};
 
 /// Submission ids by member. A member's position in this order is its contributor index.
 pub type Contributors = BTreeMap<Name, Digest>;
@@ -19,15 +19,20 @@ pub struct Manifest {
     pub epoch: Epoch,
     pub configuration_hash: Digest,
     pub contributors: Contributors,
-    /// The contributors whose header has `is_partial`.
-    pub partial_contributors: BTreeSet<Name>,
+    /// Of the `contributors`.
+    pub gaps: Gaps,
 }
 
 impl Manifest {
     /// Returns whether the epoch has `min_contributors` full contributors, or else is withheld.
     pub fn is_evaluated(&self, consortium: &Consortium) -> bool {
-        self.contributors.len().saturating_sub(self.partial_contributors.len())
+        self.contributors.len().saturating_sub(count_partial_members(&self.gaps))
             >= consortium.get_configuration(self.epoch).min_contributors
+    }
+
+    /// Returns the contributors whose header has exactly `gap`, in order.
+    pub fn list_members_with_gap(&self, gap: Gap) -> Vec<Name> {
+        self.gaps.iter().filter(|entry| *entry.1 == gap).map(|entry| entry.0.clone()).collect()
     }
 
     pub fn compute_hash(&self) -> Digest {
@@ -76,18 +81,18 @@ pub enum Outcome {
     Failed,
 }
 
-/// The stored and hashed form of an [`Outcome`]. Without partial contributors it is that of release
+/// The stored and hashed form of an [`Outcome`]. Without gaps it is that of release
 /// 0.1.0, so its entries need no conversion and keep their signatures.
 #[derive(Serialize, Deserialize)]
 enum EncodedOutcome<'a> {
     Published { manifest: BasicManifest<'a>, body_hash: Digest },
     Withheld { manifest: BasicManifest<'a> },
     Failed,
-    PublishedWithPartial { manifest: Arc<Manifest>, body_hash: Digest },
-    WithheldWithPartial { manifest: Arc<Manifest> },
+    PublishedWithGaps { manifest: Arc<Manifest>, body_hash: Digest },
+    WithheldWithGaps { manifest: Arc<Manifest> },
 }
 
-/// A [`Manifest`] without partial contributors.
+/// A [`Manifest`] without gaps.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct BasicManifest<'a> {
     epoch: Epoch,
@@ -97,8 +102,8 @@ pub(crate) struct BasicManifest<'a> {
 
 impl From<BasicManifest<'_>> for Arc<Manifest> {
     fn from(BasicManifest { epoch, configuration_hash, contributors }: BasicManifest<'_>) -> Self {
-        let (contributors, partial_contributors) = (contributors.into_owned(), BTreeSet::new());
-        Self::new(Manifest { epoch, configuration_hash, contributors, partial_contributors })
+        let (contributors, gaps) = (contributors.into_owned(), Gaps::new());
+        Self::new(Manifest { epoch, configuration_hash, contributors, gaps })
     }
 }
 
@@ -111,8 +116,8 @@ impl From<EncodedOutcome<'_>> for Outcome {
             }
             Withheld { manifest } => Self::Withheld { manifest: manifest.into() },
             Failed => Self::Failed,
-            PublishedWithPartial { manifest, body_hash } => Self::Published { manifest, body_hash },
-            WithheldWithPartial { manifest } => Self::Withheld { manifest },
+            PublishedWithGaps { manifest, body_hash } => Self::Published { manifest, body_hash },
+            WithheldWithGaps { manifest } => Self::Withheld { manifest },
         }
     }
 }
@@ -126,11 +131,11 @@ impl Serialize for Outcome {
         let Manifest { epoch, configuration_hash, ref contributors, .. } = **full;
         let manifest =
             BasicManifest { epoch, configuration_hash, contributors: Cow::Borrowed(contributors) };
-        let encoded = match (full.partial_contributors.is_empty(), self.get_body_hash()) {
+        let encoded = match (full.gaps.is_empty(), self.get_body_hash()) {
             (true, Some(body_hash)) => Published { manifest, body_hash },
             (true, None) => Withheld { manifest },
-            (false, Some(body_hash)) => PublishedWithPartial { manifest: full.clone(), body_hash },
-            (false, None) => WithheldWithPartial { manifest: full.clone() },
+            (false, Some(body_hash)) => PublishedWithGaps { manifest: full.clone(), body_hash },
+            (false, None) => WithheldWithGaps { manifest: full.clone() },
         };
         encoded.serialize(output)
     }

@@ -49,12 +49,7 @@ impl Group {
 
     pub fn accept_members(&mut self, epoch: Epoch, member_indexes: Range<usize>) {
         for member in member_indexes.map(TestConsortium::get_member_name) {
-            self.state.apply_record(Record::Accept {
-                epoch,
-                member,
-                submission_id: ID,
-                is_partial: false,
-            });
+            self.state.apply_record(Record::Accept { epoch, member, submission_id: ID, gap: None });
         }
     }
 

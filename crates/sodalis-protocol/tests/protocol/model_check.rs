@@ -16,7 +16,7 @@ use sodalis_protocol::ledger::{
     AbortReason, Contributors, Decision, EntryApproval, Manifest, Outcome, Vote,
 };
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Party, Signature, Signed};
+use sodalis_protocol::{Consortium, Digest, Epoch, Gap, GroupId, Party, Signature, Signed};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
@@ -24,7 +24,7 @@ const FAULTY_GROUP: GroupId = GroupId::C;
 /// These members reach every honest group, so one more decides between withheld and published.
 const RELIABLE_MEMBER_COUNT: usize = 4;
 
-/// The id of a header with `is_partial`.
+/// The id of a header with `Gap::Epoch`.
 const PARTIAL_ID: Digest = Digest([2; 32]);
 
 /// A member index and a submission id. Two ids model a member that equivocates.
@@ -81,7 +81,12 @@ fn convert_submission((member_index, id): Submission) -> (sodalis_protocol::Name
 
 fn create_accept(epoch: Epoch, submission: Submission) -> Record {
     let (member, submission_id) = convert_submission(submission);
-    Record::Accept { epoch, member, submission_id, is_partial: submission_id == PARTIAL_ID }
+    Record::Accept {
+        epoch,
+        member,
+        submission_id,
+        gap: (submission_id == PARTIAL_ID).then_some(Gap::Epoch),
+    }
 }
 
 impl Scenario {
@@ -115,8 +120,8 @@ impl Scenario {
             // The flags are all true or all inverted.
             [false, true].map(|is_inverted| {
                 let flagged = accepted.iter().filter(|(_, id)| (**id == PARTIAL_ID) != is_inverted);
-                let partial = flagged.map(|(member, _)| member.clone()).collect();
-                let seal = Seal { epoch, group, accepted: accepted.clone(), partial };
+                let gaps = flagged.map(|(member, _)| (member.clone(), Gap::Epoch)).collect();
+                let seal = Seal { epoch, group, accepted: accepted.clone(), gaps };
                 EpochStatements { seal: Some(forge_signature(seal)), ..Default::default() }
             })
         });
@@ -315,7 +320,7 @@ impl Model for Scenario {
                     epoch,
                     configuration_hash: self.consortium.get_configuration_hash(epoch),
                     contributors: state.find_accepted(epoch).unwrap().clone(),
-                    partial_contributors: BTreeSet::new(),
+                    gaps: [].into(),
                 };
                 evaluated.insert((epoch, manifest.compute_hash()));
                 state.apply_record(Record::Manifest(Arc::new(manifest)));
@@ -433,7 +438,7 @@ impl Model for Scenario {
                     manifests.all(|manifest| {
                         let flagged =
                             manifest.contributors.iter().filter(|(_, id)| **id == PARTIAL_ID);
-                        flagged.map(|(member, _)| member).eq(&manifest.partial_contributors)
+                        flagged.map(|(member, _)| member).eq(manifest.gaps.keys())
                     })
                 },
             ),

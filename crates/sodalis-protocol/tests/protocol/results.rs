@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde_json::{Value, json};
+use sodalis_protocol::Gap;
 use sodalis_protocol::ledger::{EpochResult, Manifest, Outcome, compute_body_hash};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_sketch::{Findings, InvalidShard};
@@ -58,8 +59,8 @@ fn list_mutations(value: &Value) -> Vec<Value> {
                     fields[key] = new;
                     fields
                 });
-                // Results of release 0.1.0 lack this field.
-                let is_optional = key == "partial_contributors" && *field == json!([]);
+                // Results of release 0.1.0 lack these fields.
+                let is_optional = key.ends_with("_contributors") && *field == json!([]);
                 changed.chain((!is_optional).then_some(without_field)).map(Value::Object)
             })
             .collect(),
@@ -70,8 +71,9 @@ fn list_mutations(value: &Value) -> Vec<Value> {
 fn result_of_each_status_verifies_and_every_mutation_is_rejected() {
     let test = TestConsortium::new(5);
     let manifest = test.create_manifest(TestConsortium::FIRST_EPOCH);
-    let partial_contributors = [1, 2].map(TestConsortium::get_member_name).into();
-    let partial = Arc::new(Manifest { partial_contributors, ..(*manifest).clone() });
+    let gaps = [(1, Gap::Epoch), (2, Gap::Epoch), (3, Gap::Window)];
+    let gaps = gaps.map(|(index, gap)| (TestConsortium::get_member_name(index), gap)).into();
+    let partial = Arc::new(Manifest { gaps, ..(*manifest).clone() });
     let body_hash = compute_body_hash(&create_findings().encode_bytes());
     for (outcome, findings) in [
         (Outcome::Published { manifest: manifest.clone(), body_hash }, create_findings()),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use sodalis_protocol::epoch::{LocalVote, Record};
 use sodalis_protocol::ledger::AbortReason;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, GroupId};
+use sodalis_protocol::{Epoch, Gap, GroupId};
 
 use crate::group::{FIRST, Group, ID, SECOND, exchange_statement_sets};
 
@@ -139,7 +139,7 @@ fn straggler_is_awaited_if_the_epoch_would_lack_full_contributors() {
                 epoch,
                 member,
                 submission_id: ID,
-                is_partial: true,
+                gap: Some(Gap::Epoch),
             });
         }
         assert_eq!(seal_epoch(&mut group, FIRST + 2, 0..full_count), expected);
@@ -202,7 +202,7 @@ fn faulty_seal_neither_sets_nor_clears_a_partial_flag() {
     for (group, (partial_indexes, accepted_indexes)) in groups.iter_mut().zip(seals) {
         for member in partial_indexes.into_iter().map(get_name) {
             let record =
-                Record::Accept { epoch: FIRST, member, submission_id: ID, is_partial: true };
+                Record::Accept { epoch: FIRST, member, submission_id: ID, gap: Some(Gap::Epoch) };
             group.state.apply_record(record);
         }
         seal_epoch(group, FIRST, accepted_indexes);
@@ -212,6 +212,6 @@ fn faulty_seal_neither_sets_nor_clears_a_partial_flag() {
     for group in &groups[..2] {
         let manifest = group.state.get_open_epochs()[&FIRST].manifest.clone().unwrap();
         assert_eq!(manifest.contributors.len(), MEMBER_COUNT);
-        assert_eq!(manifest.partial_contributors, [0, 19].map(get_name).into());
+        assert_eq!(manifest.gaps, [0, 19].map(|index| (get_name(index), Gap::Epoch)).into());
     }
 }

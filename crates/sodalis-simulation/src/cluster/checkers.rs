@@ -7,7 +7,7 @@ use std::time::Duration;
 use sodalis_protocol::ledger::{ChainHead, Status};
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Epoch, GroupId};
+use sodalis_protocol::{Consortium, Epoch, Gap, GroupId};
 
 use super::RESULT_TIMEOUT;
 use super::history::{Delivery, History};
@@ -115,7 +115,7 @@ fn check_released_sources(history: &History, _: &Consortium) -> Result<(), Strin
         let false_hosts = Vec::from_iter(released.difference(&permitted));
         ensure!(false_hosts.is_empty(), "epoch {epoch}: {false_hosts:?} are wrongly released");
         let full_contributors =
-            contributors.filter(|member| !manifest.partial_contributors.contains(member));
+            contributors.filter(|member| manifest.gaps.get(member) != Some(&Gap::Epoch));
         let required = list_expected_hosts(full_contributors, epoch);
         let missing_hosts = Vec::from_iter(required.difference(&released));
         ensure!(missing_hosts.is_empty(), "epoch {epoch}: {missing_hosts:?} are missing");
@@ -134,7 +134,7 @@ fn check_withholding(history: &History, _: &Consortium) -> Result<(), String> {
         let (epoch, status, count) = (
             entry.epoch,
             entry.outcome.get_status(),
-            manifest.contributors.len() - manifest.partial_contributors.len(),
+            manifest.contributors.len() - manifest.list_members_with_gap(Gap::Epoch).len(),
         );
         ensure!(
             (count < 5) == (status == Status::Withheld),
@@ -248,7 +248,7 @@ pub fn check_completeness(history: &History, epochs: Range<Epoch>) -> Result<(),
             // Every gateway starts during the first epoch.
             let may_be_partial = is_disrupted || epoch == TestConsortium::FIRST_EPOCH;
             ensure!(
-                may_be_partial || !manifest.partial_contributors.contains(member),
+                may_be_partial || manifest.gaps.get(member) != Some(&Gap::Epoch),
                 "epoch {epoch} marks {member} as partial"
             );
         }

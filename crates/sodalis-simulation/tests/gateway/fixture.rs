@@ -22,7 +22,7 @@ use sodalis_protocol::member_api::{
 };
 use sodalis_protocol::submission::{Receipt, Verdict, compute_share_context};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Digest, Epoch, GroupId, Loss, Name, Party};
+use sodalis_protocol::{Digest, Epoch, Gap, GroupId, Loss, Name, Party};
 use sodalis_simulation::world::{Machine, Process, World};
 use sodalis_sketch::{Attributes, Report};
 use sodalis_submitter::SubmissionRecord;
@@ -43,7 +43,7 @@ pub struct Upload {
     /// The arrival, in milliseconds after the close.
     pub offset_millis: i64,
     pub submission_id: Digest,
-    pub is_partial: bool,
+    pub gap: Option<Gap>,
     pub components: Vec<Bytes>,
     pub descriptors: Vec<sodalis_sketch::ShardDescriptor>,
 }
@@ -378,7 +378,7 @@ impl Fixture {
             node,
             offset_millis,
             submission_id,
-            is_partial: header.is_partial,
+            gap: header.gap,
             components: shards.iter().flat_map(|shard| shard.blobs.clone()).collect(),
             descriptors: shards.iter().map(|shard| shard.request.descriptor).collect(),
         });

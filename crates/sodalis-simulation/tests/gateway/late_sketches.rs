@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sodalis_mpc::merge_plaintext;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Epoch, GroupId, LossCause};
+use sodalis_protocol::{Consortium, Epoch, Gap, GroupId, LossCause};
 use sodalis_simulation::world::run_simulation;
 use sodalis_sketch::{Sketch, open_component};
 
@@ -146,19 +146,20 @@ fn gateway_abstains_on_time_while_no_compute_job_runs() {
 }
 
 #[test]
-fn only_a_loss_that_is_independent_of_traffic_makes_the_header_partial() {
+fn only_a_loss_that_is_independent_of_traffic_shows_in_the_header() {
     run_simulation(0, async |world| {
         let fixture = Fixture::start_servers(&world, |_| {});
         let cases = [
-            (LossCause::GatewayStarted, true),
-            (LossCause::CollectorUnreachable, true),
-            (LossCause::SocketFull, false),
-            (LossCause::MemoryLimit, false),
+            (LossCause::GatewayStarted, Some(Gap::Epoch)),
+            (LossCause::CollectorUnreachable, Some(Gap::Epoch)),
+            (LossCause::WindowGap, Some(Gap::Window)),
+            (LossCause::SocketFull, None),
+            (LossCause::MemoryLimit, None),
         ];
         for (epoch, (cause, expected)) in (0..).map(|index| FIRST_EPOCH + index).zip(cases) {
             fixture.state.lock().losses = [cause.into()].into();
             fixture.sleep_until(epoch, 1000).await;
-            assert_eq!(fixture.list_uploads(epoch)[0].is_partial, expected, "{cause}");
+            assert_eq!(fixture.list_uploads(epoch)[0].gap, expected, "{cause}");
             assert_eq!(fixture.get_record(epoch).await.losses, [cause.into()].into());
         }
     });

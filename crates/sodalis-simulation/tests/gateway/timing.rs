@@ -32,6 +32,8 @@ fn wrong_clock_of_the_gateway_or_of_one_group_moves_no_upload() {
                     _ => fixture.assert_uploaded_at(FIRST_EPOCH, ON_TIME_MILLIS),
                 }
                 fixture.assert_uploaded_at(FIRST_EPOCH + 1, ON_TIME_MILLIS);
+                let expected_gap = (names == ["m01"]).then_some(sodalis_protocol::Gap::Window);
+                assert_eq!(fixture.list_uploads(FIRST_EPOCH + 1)[0].gap, expected_gap);
             });
         }
     }

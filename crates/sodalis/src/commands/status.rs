@@ -11,7 +11,7 @@ use sodalis_net::{Client, Peer};
 use sodalis_protocol::epoch::GetTimeline;
 use sodalis_protocol::ledger::{Entry, Status};
 use sodalis_protocol::member_api::GroupStatus;
-use sodalis_protocol::{Consortium, Epoch, GroupId, Name, Party};
+use sodalis_protocol::{Consortium, Epoch, Gap, GroupId, Name, Party};
 
 use crate::administration::connection::{CALL_TIMEOUT, Connection, ConnectionArguments};
 use crate::administration::version_status::print_versions;
@@ -136,9 +136,14 @@ fn print_entry(entry: &Entry, consortium: &Consortium) -> anyhow::Result<()> {
             ", {contributor_count} of {member_count} members (late: {})",
             join_names(late_members)
         );
-        if !manifest.partial_contributors.is_empty() {
-            let names = join_names(manifest.partial_contributors.iter());
-            print!("\n  partial, because a collector was down or the gateway restarted: {names}");
+        for (gap, description) in [
+            (Gap::Epoch, "partial, because a collector was down or the gateway restarted"),
+            (Gap::Window, "gap in the scan window, after an earlier start or outage"),
+        ] {
+            let members = manifest.list_members_with_gap(gap);
+            if !members.is_empty() {
+                print!("\n  {description}: {}", join_names(members.iter()));
+            }
         }
     }
     println!();

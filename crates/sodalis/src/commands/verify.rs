@@ -30,10 +30,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let path = arguments.file.display();
     let file = File::open(&arguments.file).with_context(|| format!("cannot open {path}"))?;
     let first_epoch = arguments.first_epoch.map_or(consortium.get_genesis().next_epoch, Epoch);
-    let mut head = None;
+    let (mut head, mut partial_count, mut window_gap_count) = (None, 0, 0);
     for (index, result) in ResultReader::new(file).enumerate() {
-        let verified =
-            result.and_then(|result| verify_result(result, head, first_epoch, &consortium));
+        let verified = result.and_then(|result| {
+            partial_count += usize::from(!result.partial_contributors.is_empty());
+            window_gap_count += usize::from(!result.window_gap_contributors.is_empty());
+            verify_result(result, head, first_epoch, &consortium)
+        });
         head = Some(verified.with_context(|| format!("{path}: result {}", index + 1))?);
     }
     let head = head.with_context(|| format!("{path} contains no result"))?;
@@ -46,6 +49,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         "verified {result_count} results: epochs {first_epoch} to {last_epoch}, last hash {}",
         head.hash
     );
+    if partial_count + window_gap_count > 0 {
+        println!(
+            "votes may be missing after faults: {partial_count} results have \
+             partial_contributors, and {window_gap_count} have window_gap_contributors"
+        );
+    }
     if arguments.last_epoch.is_none() {
         let close_millis = consortium.get_close_millis(Epoch(last_epoch));
         let close_time = Timestamp::from_millisecond(close_millis.try_into()?)?;

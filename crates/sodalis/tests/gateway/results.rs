@@ -35,15 +35,14 @@ fn served_results_form_the_signed_chain() {
 }
 
 #[test]
-fn window_gaps_follow_from_the_earlier_entries() {
+fn every_view_of_a_result_names_its_window_gaps() {
     let gateway = TestGateway::start_gateway("");
-    let complete_epoch = gateway.publish_sources(Vec::new());
-    let failed_epoch = gateway.fail_epoch();
-    gateway.publish_sources(Vec::new());
-    let gaps = gateway.fetch_json(&format!("/v1/epochs/{complete_epoch}/window-gaps"));
-    assert_eq!(gaps["last_gaps"], serde_json::json!({}));
-    let gaps = gateway.fetch_json("/v1/epochs/latest/window-gaps");
-    assert_eq!(gaps["last_gaps"]["m01"], failed_epoch.0);
+    gateway.withhold_epoch();
+    for path in ["latest", "latest?summary=true", "latest/sources"] {
+        let result = gateway.fetch_json(&format!("/v1/epochs/{path}"));
+        assert_eq!(result["partial_contributors"], serde_json::json!(["m02"]), "{path}");
+        assert_eq!(result["window_gap_contributors"], serde_json::json!(["m03"]), "{path}");
+    }
 }
 
 #[test]
@@ -104,7 +103,7 @@ fn token_guards_every_documented_path_except_health() {
         gateway.send_request("/openapi.yaml", &[]).into_body().read_to_string().unwrap();
     let paths = description.lines().filter_map(|line| line.strip_prefix("  /")?.strip_suffix(':'));
     let paths: Vec<_> = paths.map(|path| format!("/{}", path.replace(['{', '}'], ""))).collect();
-    assert_eq!(paths.len(), 23);
+    assert_eq!(paths.len(), 22);
     for path in &paths {
         let expected = if path == "/healthz" { 200 } else { 401 };
         for headers in [&[][..], &[("Authorization", "Bearer token-for-tests-012345678")]] {

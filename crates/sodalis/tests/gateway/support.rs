@@ -23,7 +23,7 @@ use sodalis_protocol::ledger::{ChainHead, Outcome};
 use sodalis_protocol::member_api::{GetGroupStatus, GroupStatus};
 use sodalis_protocol::rpc::{Rpc, encode_value};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, GroupId, Party};
+use sodalis_protocol::{Epoch, Gap, GroupId, Party};
 use sodalis_sketch::{Attributes, Findings, Kind, Measure, Report, Service, Source, Vector};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -195,9 +195,9 @@ impl TestGateway {
         let mut manifest =
             self.keys.create_manifest(self.gateway.get_ledger().get_head().next_epoch);
         Arc::make_mut(&mut manifest).contributors.pop_first();
-        Arc::make_mut(&mut manifest)
-            .partial_contributors
-            .insert(TestConsortium::get_member_name(1));
+        let gaps = [(1, Gap::Epoch), (2, Gap::Window)];
+        Arc::make_mut(&mut manifest).gaps =
+            gaps.map(|(index, gap)| (TestConsortium::get_member_name(index), gap)).into();
         self.wait_for_blocklist(
             self.append_outcome(Outcome::Withheld { manifest }),
             "stale",

@@ -59,12 +59,8 @@ fn create_entry(
 
 fn create_empty_outcome(cluster: &TestCluster, epoch: Epoch) -> Outcome {
     let configuration_hash = cluster.consortium.get_configuration_hash(epoch);
-    let manifest = Manifest {
-        epoch,
-        configuration_hash,
-        contributors: Contributors::new(),
-        partial_contributors: [].into(),
-    };
+    let manifest =
+        Manifest { epoch, configuration_hash, contributors: Contributors::new(), gaps: [].into() };
     Outcome::Withheld { manifest: Arc::new(manifest) }
 }
 
@@ -206,7 +202,7 @@ fn a_statement_without_a_valid_signature_is_refused() {
     let (epoch, signer) = (stepped.epoch, &group.signer);
     let vote = Vote { epoch, group: C, decision: Decision::Abort(AbortReason::Timeout) };
     let signature = signer.sign_statement(vote).signature;
-    let seal = Seal { epoch, group: C, accepted: Contributors::new(), partial: [].into() };
+    let seal = Seal { epoch, group: C, accepted: Contributors::new(), gaps: [].into() };
     let approval = EntryApproval { epoch, group: C, entry_hash: Digest::default() };
     let other_vote = Vote { decision: Decision::Commit(Digest::default()), ..vote };
     let mut forgeries: [EpochStatements; 5] = Default::default();
