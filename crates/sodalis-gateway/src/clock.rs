@@ -1,13 +1,12 @@
 //! Consortium time: the monotonic clock plus the median of the three groups' offsets from it.
 //!
-//! The median lies between the two honest groups' times whatever the third reports. The wall clock
-//! is read once, and stands in for groups that have not answered yet.
+//! The median lies between the two honest groups' times whatever the third reports. If those differ,
+//! the third could move it back and forth. So the wall clock limits a move away from it while one
+//! group confirms it. It also stands in for groups that have not answered yet.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use jiff::Timestamp;
-use parking_lot::Mutex;
 use sodalis_protocol::{GroupId, PerGroup};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -18,14 +17,25 @@ const DRIFT_DIVISOR: u32 = 2000;
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(60);
 /// After a larger step, the arrival times of records no longer tell their epoch.
 const MAX_CORRECTION_MILLIS: u64 = 1000;
+/// How far the time may move from a confirmed wall clock. Twice this is still a correction.
+const WALL_TOLERANCE_MILLIS: u64 = 400;
+/// A group that is silent for longer confirms nothing. It exceeds the interval of the polls.
+const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(12);
 
 #[derive(Clone)]
 pub struct ConsortiumClock {
     origin: Instant,
     /// The wall clock at `origin`.
     wall_origin_millis: u64,
-    samples: watch::Sender<PerGroup<Option<Sample>>>,
-    last_step: Arc<Mutex<Option<[u64; 2]>>>,
+    state: watch::Sender<ClockState>,
+}
+
+#[derive(Default)]
+struct ClockState {
+    /// Consortium time at `ConsortiumClock::origin`.
+    origin_millis: u64,
+    samples: PerGroup<Option<Sample>>,
+    last_step: Option<[u64; 2]>,
 }
 
 #[derive(Clone, Copy)]
@@ -34,17 +44,23 @@ struct Sample {
     origin_millis: u64,
     received_at: Instant,
     round_trip: Duration,
+    /// The time of the group's last response, which need not have replaced this sample.
+    confirmed_at: Instant,
+}
+
+impl ClockState {
+    fn confirms_origin(&self, origin_millis: u64) -> bool {
+        self.samples.iter_by_group().filter_map(|(_, sample)| *sample).any(|sample| {
+            sample.confirmed_at.elapsed() < CONFIRMATION_LIFETIME
+                && sample.origin_millis.abs_diff(origin_millis) <= WALL_TOLERANCE_MILLIS
+        })
+    }
 }
 
 impl ConsortiumClock {
     pub fn new(wall_millis: u64) -> Self {
-        let samples = watch::Sender::default();
-        Self {
-            origin: Instant::now(),
-            wall_origin_millis: wall_millis,
-            samples,
-            last_step: Arc::default(),
-        }
+        let state = ClockState { origin_millis: wall_millis, ..ClockState::default() };
+        Self { origin: Instant::now(), wall_origin_millis: wall_millis, state: watch::Sender::new(state) }
     }
 
     /// Returns consortium time. It steps when a sample moves the median.
@@ -54,9 +70,18 @@ impl ConsortiumClock {
 
     /// Returns the consortium time at which this clock was created.
     pub fn get_origin_millis(&self) -> u64 {
-        let samples = *self.samples.borrow();
+        self.state.borrow().origin_millis
+    }
+
+    /// Returns the median of the groups' times, whatever the wall clock confirms.
+    pub fn get_median_millis(&self) -> u64 {
+        let origin_millis = self.compute_median_origin(&self.state.borrow());
+        origin_millis.saturating_add(self.origin.elapsed().as_millis() as u64)
+    }
+
+    fn compute_median_origin(&self, state: &ClockState) -> u64 {
         let mut origins = GroupId::ALL.map(|group| {
-            samples[group].map_or(self.wall_origin_millis, |sample| sample.origin_millis)
+            state.samples[group].map_or(self.wall_origin_millis, |sample| sample.origin_millis)
         });
         origins.sort_unstable();
         origins[1]
@@ -70,59 +95,70 @@ impl ConsortiumClock {
 
     /// Returns the times before and after the last step of over `MAX_CORRECTION_MILLIS`.
     pub fn get_last_step(&self) -> Option<[u64; 2]> {
-        *self.last_step.lock()
+        self.state.borrow().last_step
     }
 
     /// Returns whether two groups have reported their time, so that they outvote the wall clock.
     pub fn is_synchronized(&self) -> bool {
-        self.samples.borrow().iter_by_group().filter(|(_, sample)| sample.is_some()).count() >= 2
+        let samples = self.state.borrow().samples;
+        samples.iter_by_group().filter(|(_, sample)| sample.is_some()).count() >= 2
     }
 
     pub async fn wait_until_synchronized(&self) {
-        let mut samples = self.samples.subscribe();
+        let mut states = self.state.subscribe();
         while !self.is_synchronized() {
             // The sender lives as long as `self`.
-            let _ = samples.changed().await;
+            let _ = states.changed().await;
         }
     }
 
     /// Records that `group` has just answered a request from `sent_at` with `unix_millis`.
-    pub fn add_sample(&self, group: GroupId, unix_millis: u64, sent_at: Instant) {
+    /// `wall_millis` is the present time of the wall clock.
+    pub fn add_sample(&self, group: GroupId, unix_millis: u64, sent_at: Instant, wall_millis: u64) {
         let (received_at, round_trip) = (Instant::now(), sent_at.elapsed());
         let midpoint_millis = (sent_at + round_trip / 2 - self.origin).as_millis() as u64;
         let origin_millis = unix_millis.saturating_sub(midpoint_millis);
-        // The lock keeps a task that the step wakes from missing it.
-        let (mut last_step, previous_millis) = (self.last_step.lock(), self.get_origin_millis());
-        self.samples.send_if_modified(|samples| {
-            let is_better = samples[group].is_none_or(|old| {
-                round_trip <= old.round_trip + old.received_at.elapsed() / DRIFT_DIVISOR
-                    || old.received_at.elapsed() > MAX_SAMPLE_AGE
+        let uptime_millis = self.origin.elapsed().as_millis() as u64;
+        let wall_origin_millis = wall_millis.saturating_sub(uptime_millis);
+        self.state.send_if_modified(|state| {
+            let (is_first, previous_millis) = (state.samples[group].is_none(), state.origin_millis);
+            let kept = state.samples[group].filter(|old| {
+                round_trip > old.round_trip + old.received_at.elapsed() / DRIFT_DIVISOR
+                    && old.received_at.elapsed() <= MAX_SAMPLE_AGE
                     // The old sample is wrong if the error bounds of the two do not overlap.
-                    || u128::from(origin_millis.abs_diff(old.origin_millis))
-                        > (round_trip + old.round_trip).as_millis()
+                    && u128::from(origin_millis.abs_diff(old.origin_millis))
+                        <= (round_trip + old.round_trip).as_millis()
             });
-            if is_better {
-                samples[group] = Some(Sample { origin_millis, received_at, round_trip });
+            let new = Sample { origin_millis, received_at, round_trip, confirmed_at: received_at };
+            state.samples[group] = Some(Sample { confirmed_at: received_at, ..kept.unwrap_or(new) });
+
+            state.origin_millis = self.compute_median_origin(state);
+            // A wall clock that was outvoted causes no later step, even if a faulty group guesses it.
+            let is_followed = previous_millis.abs_diff(wall_origin_millis) <= MAX_CORRECTION_MILLIS;
+            if (is_first || is_followed) && state.confirms_origin(wall_origin_millis) {
+                state.origin_millis = state.origin_millis.clamp(
+                    wall_origin_millis.saturating_sub(WALL_TOLERANCE_MILLIS),
+                    wall_origin_millis.saturating_add(WALL_TOLERANCE_MILLIS),
+                );
             }
-            is_better
+            let origins = [previous_millis, state.origin_millis];
+            if origins[0].abs_diff(origins[1]) > MAX_CORRECTION_MILLIS {
+                state.last_step = Some(origins.map(|millis| millis.saturating_add(uptime_millis)));
+            }
+            is_first || origins[0] != origins[1]
         });
-        let origins = [previous_millis, self.get_origin_millis()];
-        if origins[0].abs_diff(origins[1]) > MAX_CORRECTION_MILLIS {
-            let uptime_millis = self.origin.elapsed().as_millis() as u64;
-            *last_step = Some(origins.map(|millis| millis.saturating_add(uptime_millis)));
-        }
     }
 
     /// Waits until `is_done` holds for the current time, or the time reaches `unix_millis`.
     pub async fn sleep_until_or(&self, unix_millis: u64, is_done: impl Fn(u64) -> bool) {
-        let mut samples = self.samples.subscribe();
+        let mut states = self.state.subscribe();
         loop {
             let now_millis = self.get_unix_millis();
             if now_millis >= unix_millis || is_done(now_millis) {
                 return;
             }
             let remaining = Duration::from_millis(unix_millis - now_millis);
-            let _ = timeout(remaining, samples.changed()).await;
+            let _ = timeout(remaining, states.changed()).await;
         }
     }
 
@@ -147,9 +183,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn two_groups_outvote_a_wrong_wall_clock() {
         let clock = ConsortiumClock::new(NOW_MILLIS + HOUR_MILLIS);
-        clock.add_sample(GroupId::A, NOW_MILLIS, Instant::now());
+        clock.add_sample(GroupId::A, NOW_MILLIS, Instant::now(), NOW_MILLIS + HOUR_MILLIS);
         assert!(!clock.is_synchronized());
-        clock.add_sample(GroupId::B, NOW_MILLIS, Instant::now());
+        clock.add_sample(GroupId::B, NOW_MILLIS, Instant::now(), NOW_MILLIS + HOUR_MILLIS);
         assert!(clock.is_synchronized());
         tokio::time::advance(Duration::from_secs(5)).await;
         assert_eq!(clock.get_unix_millis(), NOW_MILLIS + 5000);
@@ -169,22 +205,47 @@ mod tests {
     async fn one_lying_group_does_not_move_the_time() {
         for false_millis in [0, NOW_MILLIS - HOUR_MILLIS, NOW_MILLIS + HOUR_MILLIS, u64::MAX] {
             let clock = ConsortiumClock::new(NOW_MILLIS);
-            clock.add_sample(GroupId::C, false_millis, Instant::now());
+            clock.add_sample(GroupId::C, false_millis, Instant::now(), NOW_MILLIS);
             assert_eq!(clock.get_unix_millis(), NOW_MILLIS);
             for group in [GroupId::A, GroupId::B] {
-                clock.add_sample(group, NOW_MILLIS, Instant::now());
+                clock.add_sample(group, NOW_MILLIS, Instant::now(), NOW_MILLIS);
                 assert_eq!(clock.get_unix_millis(), NOW_MILLIS, "false_millis={false_millis}");
             }
         }
     }
 
     #[tokio::test(start_paused = true)]
+    async fn lying_group_cannot_return_the_time_to_an_outvoted_wall_clock() {
+        let wall_millis = NOW_MILLIS - 5000;
+        let clock = ConsortiumClock::new(wall_millis);
+        for group in GroupId::ALL {
+            clock.add_sample(group, NOW_MILLIS, Instant::now(), wall_millis);
+        }
+        clock.add_sample(GroupId::C, wall_millis, Instant::now(), wall_millis);
+        assert_eq!(clock.get_unix_millis(), NOW_MILLIS);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_group_does_not_keep_a_suspended_host_on_its_old_time() {
+        let clock = ConsortiumClock::new(NOW_MILLIS);
+        for group in GroupId::ALL {
+            clock.add_sample(group, NOW_MILLIS, Instant::now(), NOW_MILLIS);
+        }
+        tokio::time::advance(CONFIRMATION_LIFETIME).await;
+        let wall_millis = clock.get_unix_millis();
+        for group in [GroupId::A, GroupId::B] {
+            clock.add_sample(group, wall_millis + HOUR_MILLIS, Instant::now(), wall_millis);
+        }
+        assert_eq!(clock.get_unix_millis(), wall_millis + HOUR_MILLIS);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn delayed_response_does_not_replace_a_recent_sample() {
         let clock = ConsortiumClock::new(0);
         let sent_at = Instant::now();
-        GroupId::ALL.iter().for_each(|&group| clock.add_sample(group, NOW_MILLIS, sent_at));
+        GroupId::ALL.iter().for_each(|&group| clock.add_sample(group, NOW_MILLIS, sent_at, 0));
         tokio::time::advance(Duration::from_secs(30)).await;
-        GroupId::ALL.iter().for_each(|&group| clock.add_sample(group, NOW_MILLIS, sent_at));
+        GroupId::ALL.iter().for_each(|&group| clock.add_sample(group, NOW_MILLIS, sent_at, 0));
         assert_eq!(clock.get_unix_millis(), NOW_MILLIS + 30_000);
     }
 }

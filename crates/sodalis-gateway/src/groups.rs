@@ -110,9 +110,10 @@ impl Gateway {
         if !status.roster.is_well_formed() {
             return Err(CallError::from_invalid_request("the roster is malformed"));
         }
-        self.clock.add_sample(group, status.unix_millis, sent_at);
+        let wall_millis = self.host.get_unix_millis();
+        self.clock.add_sample(group, status.unix_millis, sent_at, wall_millis);
         self.first_reported_heads.lock()[group].get_or_insert(status.head.next_epoch);
-        let skew_millis = self.host.get_unix_millis() as f64 - self.clock.get_unix_millis() as f64;
+        let skew_millis = wall_millis as f64 - self.clock.get_median_millis() as f64;
         self.metrics.clock_skew_seconds.set(skew_millis / 1000.0);
         sodalis_ledger::register_group_nodes(
             &self.client,

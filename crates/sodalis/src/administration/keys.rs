@@ -1,4 +1,4 @@
-//! A party's key directory: its signing keys, certificate authorities and public file.
+//! A party's key directory: its signing keys, authorities, public file and signed fingerprints.
 //!
 //! Rotation adds `signing-N.key` or `authority-N.key` with the next `N`, and never replaces a key.
 
@@ -8,10 +8,10 @@ use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_host::{IfExists, write_private_file};
-use sodalis_host::{parse_private_file, read_toml_file};
+use sodalis_host::{parse_file, parse_private_file, read_toml_file};
 use sodalis_net::certificates::{create_authority, issue_certificate};
 use sodalis_net::tls::Credentials;
-use sodalis_protocol::{Name, Party, PublicKey, SigningKey};
+use sodalis_protocol::{Configuration, Digest, Name, Party, PublicKey, SigningKey};
 use zeroize::Zeroizing;
 
 const PUBLIC_FILE_FORMAT: u32 = 1;
@@ -114,6 +114,30 @@ impl KeyDirectory {
             let destination = output_directory.join(format!("signing-{number}.key"));
             write_private_file(&destination, &read_secret(&path)?, IfExists::Replace)
         })
+    }
+
+    /// Records that the party signs `proposal`. Fails if it has signed another one with that version
+    /// number, unless that is `abandoned`: the group that signs last could complete both.
+    pub fn record_signed_proposal(
+        &self,
+        proposal: &Configuration,
+        abandoned: Option<Digest>,
+    ) -> anyhow::Result<()> {
+        let (version, fingerprint) = (proposal.version, proposal.compute_hash());
+        let path = self.0.join(format!("signed-v1/{}-{version}", proposal.consortium_id));
+        let mut if_exists = IfExists::Fail;
+        if path.exists() {
+            let signed: Digest = parse_file(&path, |text| text.trim().parse())?;
+            ensure!(
+                signed == fingerprint || Some(signed) == abandoned,
+                "this group has signed another version {version}, and two signatures can fork the \
+                 history; assemble that one and cancel it with version {}, or, if another operator \
+                 refuses it for good, add `--abandon {signed}`",
+                version + 1
+            );
+            if_exists = IfExists::Replace;
+        }
+        write_private_file(&path, &format!("{fingerprint}\n"), if_exists)
     }
 
     fn add_key(&self, kind: &str, contents: &str) -> anyhow::Result<()> {

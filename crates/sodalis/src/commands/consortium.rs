@@ -44,6 +44,10 @@ enum Action {
         /// The directory of this party's private keys
         #[arg(long, value_name = "DIR", default_value = "keys")]
         keys: PathBuf,
+        /// Sign although this group has signed this other proposal with the same version number.
+        /// Whoever can get all three signatures of that one can then fork the history
+        #[arg(long, value_name = "HASH")]
+        abandon: Option<Digest>,
         /// The signature file to write
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
@@ -115,10 +119,11 @@ pub fn run_command(Arguments { consortium: path, action }: Arguments) -> anyhow:
         Action::Compare { proposal } => {
             print_differences(&read_proposal(&proposal, history)?, history)
         }
-        Action::Sign { proposal, keys, output } => {
+        Action::Sign { proposal, keys, abandon, output } => {
             let proposal = read_proposal(&proposal, history)?;
             print_differences(&proposal, history)?;
-            let file = sign_proposal(&proposal, find_base(history, &proposal), keys)?;
+            let file = sign_proposal(&proposal, find_base(history, &proposal), keys.clone())?;
+            KeyDirectory(keys).record_signed_proposal(&proposal, abandon)?;
             write_private_file(&output, &toml::to_string(&file)?, IfExists::Replace)
         }
         Action::Assemble { proposal, signatures, output } => {

@@ -1,4 +1,4 @@
-//! A member's commands that need no running process.
+//! Commands that need no running process.
 
 use std::fs;
 
@@ -35,6 +35,28 @@ fn party_sees_the_fingerprints_that_operators_compare() {
             assert!(comparison.contains(value), "{value} is not in {comparison}");
         }
     }
+}
+
+#[test]
+fn operator_signs_only_one_proposal_for_a_version_unless_it_abandons_the_first() {
+    let (mut guide, comparison) = set_up_member();
+    guide.run_block("a", INSTALL, &[("FINGERPRINT", comparison.split_whitespace().last().unwrap())]);
+    let run_command =
+        |arguments: &str| guide.try_script("a", &format!("sodalis consortium {arguments}"), &[]);
+    let [first, second] = ["2h", "3h"].map(|start_in| {
+        let output = run_command(&format!("propose --start-in {start_in} --output {start_in}"));
+        output.unwrap().split_whitespace().last().unwrap().to_owned()
+    });
+    for _ in 0..2 {
+        run_command("sign 2h --output first").unwrap();
+    }
+    for option in [String::new(), format!("--abandon {second}")] {
+        let error = run_command(&format!("sign 3h --output second {option}")).unwrap_err();
+        assert!(error.contains("signed another version 2") && error.contains(&first), "{error}");
+        assert!(!guide.get_path("a/second").exists());
+    }
+    run_command(&format!("sign 3h --output second --abandon {first}")).unwrap();
+    assert!(run_command("sign 2h --output first").unwrap_err().contains(&second));
 }
 
 #[test]
