@@ -58,6 +58,11 @@ impl Timeouts {
         self.election * (1_025 + (random % 76) as u32) / 1_000
     }
 
+    /// Returns how long a voter waits for the successor that its leader has named.
+    pub(crate) fn draw_handover_timeout(&self, random: u64) -> Duration {
+        self.election * (100 + (random % 151) as u32) / 1_000
+    }
+
     /// Returns how long a learner may lack a committed entry that is not urgent.
     pub(crate) fn get_learner_entry_interval(&self) -> Duration {
         self.proposal / 10

@@ -17,6 +17,7 @@ mod replica;
 mod service;
 mod status;
 mod storage;
+mod succession;
 mod types;
 
 use serde::Serialize;

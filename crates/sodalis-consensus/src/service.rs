@@ -78,6 +78,8 @@ async fn transfer_leader<S: StateMachine>(
     request: TransferLeaderRequest<RaftTypes>,
 ) -> Result<TransferLeaderResponse<RaftTypes>, CallError> {
     let instance = node.get_instance()?;
+    let (follower, handover) = (instance.clone(), request.clone());
+    tokio::spawn(async move { follower.follow_handover(&node, handover).await });
     // The target of a transfer votes for itself, with at least this log.
     instance.check_candidate_log(request.last_log_id())?;
     instance.raft.handle_transfer_leader(request).await.map_err(CallError::from_unavailability)

@@ -60,7 +60,11 @@ impl ClockState {
 impl ConsortiumClock {
     pub fn new(wall_millis: u64) -> Self {
         let state = ClockState { origin_millis: wall_millis, ..ClockState::default() };
-        Self { origin: Instant::now(), wall_origin_millis: wall_millis, state: watch::Sender::new(state) }
+        Self {
+            origin: Instant::now(),
+            wall_origin_millis: wall_millis,
+            state: watch::Sender::new(state),
+        }
     }
 
     /// Returns consortium time. It steps when a sample moves the median.
@@ -130,7 +134,8 @@ impl ConsortiumClock {
                         <= (round_trip + old.round_trip).as_millis()
             });
             let new = Sample { origin_millis, received_at, round_trip, confirmed_at: received_at };
-            state.samples[group] = Some(Sample { confirmed_at: received_at, ..kept.unwrap_or(new) });
+            state.samples[group] =
+                Some(Sample { confirmed_at: received_at, ..kept.unwrap_or(new) });
 
             state.origin_millis = self.compute_median_origin(state);
             // A wall clock that was outvoted causes no later step, even if a faulty group guesses it.

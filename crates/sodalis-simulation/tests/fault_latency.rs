@@ -1,6 +1,7 @@
 //! What a slow node, a lost leader or a late member costs, in virtual time on machines with the
 //! reference cluster's capacity.
 
+use std::iter::repeat_n;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,6 +53,10 @@ fn slow_node_delays_only_the_first_epoch_and_recovers() {
         ("slow disk", Conditions { disk_delay: from_millis(500), ..healthy() }),
     ];
     let cases = slowdowns.iter().flat_map(|slowdown| [(slowdown, false), (slowdown, true)]);
+    // Only loss makes the latency depend on the seed.
+    let cases = cases.flat_map(|case @ ((_, conditions), is_leader)| {
+        repeat_n(case, if is_leader && conditions.loss_probability > 0.0 { 8 } else { 1 })
+    });
     Vec::from_iter(cases.zip(0..)).into_par_iter().for_each(
         |(((name, conditions), is_leader), seed)| {
             check_cluster(seed, async |cluster| {

@@ -119,6 +119,28 @@ fn healthy_path_is_neither_probed_nor_reported() {
 }
 
 #[test]
+fn path_is_reported_as_slow_for_its_delay_but_not_for_one_stall_of_its_peer() {
+    for pause_millis in [330, 600, 1_500] {
+        run_as_member(async |network| {
+            let pause =
+                Fault::Pause.inject_into(&network.nodes.a[0], Duration::from_millis(pause_millis));
+            tokio::join!(biased; pause, network.upload_payload());
+            sleep(Duration::from_secs(2)).await;
+            assert_eq!(network.client.list_degraded_paths(), [], "pause_millis={pause_millis}");
+        });
+    }
+    run_as_member(async |network| {
+        let delay = Fault::Slow(Slowness::Delay, 50.0);
+        let upload_together = async {
+            futures::future::join_all([(); 16].map(|()| network.upload_payload())).await;
+            sleep(Duration::from_secs(1)).await;
+        };
+        run_during(delay.inject_into(&network.nodes.a[0], WHOLE_RUN), upload_together).await;
+        assert_eq!(network.client.list_degraded_paths().pop().unwrap().get_state(), "slow");
+    });
+}
+
+#[test]
 fn pending_call_moves_to_a_tunnel_which_ends_with_the_partition() {
     run_as_member(async |network| {
         let partition = LinkFault::Partition.inject_between(

@@ -10,7 +10,7 @@ use sodalis_protocol::epoch::{
 };
 use sodalis_protocol::{Epoch, Name};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::clock_limit::ClockLimit;
 use super::ledger_sync::adopt_stored_entries;
@@ -38,6 +38,7 @@ pub async fn lead_group(
             tokio::select! {
                 biased;
                 _ = status.wait_for(|status| !status.is_leader) => {}
+                () = hand_over_if_slow(&context) => {}
                 () = send_statement_sets(&context, statement_set.subscribe()) => {}
                 () = adopt_stored_entries(&context) => {}
                 () = propose_records(&context, &store, &statement_set, &clock_limit, &last_timeline) => {}
@@ -47,12 +48,26 @@ pub async fn lead_group(
     tokio::join!(biased; leaderships, clock_limit.poll_other_groups(&context));
 }
 
-/// Returns whether `roster` demotes this node, and another voter has been asked to take over.
-/// `roster` need not be committed, which takes long on a slow link.
-async fn hand_over_if_slow(context: &NodeContext, roster: &Roster) -> bool {
-    let is_eligible = |name: &Name| roster.find_node(name).is_some_and(RosterNode::is_usable);
-    roster.find_node(&context.name).is_some_and(|own| own.slow_resource.is_some())
-        && context.replica.transfer_leadership(is_eligible).await
+/// Asks another voter to take over whenever the observations demote this node. It waits for no
+/// commit, which takes long on a slow link.
+async fn hand_over_if_slow(context: &NodeContext) {
+    let mut observation_changes = context.probes.observation_changes.subscribe();
+    loop {
+        let (committed, consortium) = (context.get_own_roster(), context.get_consortium());
+        let observations = context.probes.list_observations(&context.replica.get_status());
+        let planned = (context.get_group_millis().ok())
+            .and_then(|millis| committed.plan_successor(&observations, &consortium, millis));
+        let roster = planned.as_ref().unwrap_or(&committed);
+        let is_eligible = |name: &Name| roster.find_node(name).is_some_and(RosterNode::is_usable);
+        if roster.find_node(&context.name).is_some_and(|own| own.slow_resource.is_some())
+            && context.replica.transfer_leadership(is_eligible).await
+        {
+            tracing::warn!("this node is slow; transferring the leadership");
+            sleep(2 * TICK).await;
+        } else {
+            let _ = timeout(IDLE_TICK, observation_changes.changed()).await;
+        }
+    }
 }
 
 async fn propose_records(
@@ -69,7 +84,7 @@ async fn propose_records(
     let mut last_error = None;
     let mut recorder = TimelineRecorder::default();
     last_timeline.send_replace(None);
-    let mut next_handover_time = elected_at;
+    let mut observation_changes = context.probes.observation_changes.subscribe();
     let mut queue = EvaluationQueue::new();
     loop {
         let state = states.borrow_and_update().clone();
@@ -103,16 +118,6 @@ async fn propose_records(
             roster
                 .iter()
                 .for_each(|roster| log_node_changes(state.get_roster(context.group), roster));
-            if Instant::now() >= next_handover_time
-                && hand_over_if_slow(
-                    context,
-                    roster.as_ref().unwrap_or(state.get_roster(context.group)),
-                )
-                .await
-            {
-                tracing::warn!("this node is slow; transferring the leadership");
-                next_handover_time = Instant::now() + IDLE_TICK;
-            }
             records.extend(roster.map(|roster| Record::SetRoster { group: context.group, roster }));
             records.extend(plan_compaction(context, &state, &status));
             let planner = Planner {
@@ -145,7 +150,7 @@ async fn propose_records(
             biased;
             Ok(()) = states.changed() => {}
             Ok(()) = store_changes.changed() => {}
-            () = context.probes.observation_change.notified() => {}
+            Ok(()) = observation_changes.changed() => {}
             () = sleep(context.compute_time_until_close().clamp(TICK, IDLE_TICK)) => {}
         }
     }

@@ -9,22 +9,25 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select_ok};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_consensus::{GroupNode, ReplicaStatus};
 use sodalis_net::timeouts::{
-    IDLE_PROBE_INTERVAL, LATE_PROBE_TIMEOUT, LEARNER_PROBE_INTERVAL, PREDECESSOR_PROBE_TIMEOUT,
-    PROBE_INTERVAL, PROBE_TIMEOUT,
+    IDLE_PROBE_INTERVAL, LATE_PROBE_TIMEOUT, LEARNER_PROBE_INTERVAL, MIN_HEDGE_DELAY,
+    PREDECESSOR_PROBE_TIMEOUT, PROBE_INTERVAL, PROBE_TIMEOUT,
 };
-use sodalis_net::{CallError, Caller};
+use sodalis_net::{CallError, Caller, Peer};
 use sodalis_protocol::epoch::{Measurement, NodeObservation, Round, SpeedHistory};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, Name};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::context::{NodeContext, create_peer};
+
+/// With 20% loss each way, a probe and this many more are all late once in 200 times.
+const HEDGED_PROBE_COUNT: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub struct Probe {
@@ -69,7 +72,7 @@ struct Observation {
 pub struct Probes {
     observations: Mutex<BTreeMap<Name, Observation>>,
     /// Signals a change of any node's liveness or speed.
-    pub observation_change: Notify,
+    pub observation_changes: watch::Sender<()>,
     /// Whether the epoch in progress has taken longer than usual, until a probe times out early.
     pub is_epoch_late: AtomicBool,
     /// Of the last epoch. The leader's value replaces it, so that all nodes run the same round.
@@ -139,7 +142,7 @@ impl Probes {
         if observation.is_live.replace(is_live) != Some(is_live)
             || response.as_ref().is_some_and(|response| Some(&response.speed) != last_speed)
         {
-            self.observation_change.notify_one();
+            self.observation_changes.send_replace(());
         }
         if let Some(response) = response {
             observation.last_response = Some((response, Instant::now()));
@@ -268,12 +271,16 @@ async fn probe_node(
         let response = if node.name == context.name {
             Some(create_response(context, Probe { delay, leader_view }).await)
         } else {
+            // A lost packet on the leader's own link must not take a healthy node's shards away.
+            let is_hedged = is_leader && context.probes.find_liveness(&node.name) == Some(true);
             let send_probe = async |delay| {
                 let probe = Probe { delay, leader_view };
                 let delay = delay + context.compute_load_allowance();
                 tokio::select! {
                     biased;
                     response = context.client.call_rpc(&peer, &probe, delay + timeout) => response,
+                    response = repeat_overdue_probe(context, &peer, delay + MIN_HEDGE_DELAY),
+                        if is_hedged => Ok(response),
                     () = context.probes.wait_for_early_timeout(delay), if is_leader => {
                         Err(CallError::from_unavailability("the probe is late"))
                     }
@@ -293,5 +300,22 @@ async fn probe_node(
             delay = Duration::ZERO;
             sleep(PROBE_INTERVAL).await;
         }
+    }
+}
+
+/// Returns the first response to a few probes, the first of which is sent after `delay`.
+pub(super) async fn repeat_overdue_probe(
+    context: &NodeContext,
+    peer: &Peer,
+    delay: Duration,
+) -> ProbeResponse {
+    let send_probe = async |index| {
+        sleep(delay + MIN_HEDGE_DELAY * index).await;
+        let probe = Probe { delay: Duration::ZERO, leader_view: None };
+        context.client.call_rpc(peer, &probe, PROBE_TIMEOUT).await
+    };
+    match select_ok((0..HEDGED_PROBE_COUNT).map(|index| Box::pin(send_probe(index)))).await {
+        Ok((response, _)) => response,
+        Err(_) => std::future::pending().await,
     }
 }

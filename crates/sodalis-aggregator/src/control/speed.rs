@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_host::CpuTicks;
@@ -16,6 +17,7 @@ use sodalis_protocol::epoch::{Measurement, Resource, RoundKind};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::probes::repeat_overdue_probe;
 use crate::context::{NodeContext, create_peer};
 
 /// Divides the link and disk durations that are measured during an epoch, whose own load lengthens them.
@@ -120,7 +122,10 @@ impl<'a> Meter<'a> {
         let own_index = roster.nodes.iter().position(|node| node.name == context.name);
         let mut nodes = Vec::from_iter(&roster.nodes);
         nodes.rotate_left(own_index?);
-        nodes.retain(|node| node.name != context.name && node.is_usable());
+        nodes.retain(|node| node.name != context.name);
+        // With a single peer, its slow link would count as this node's.
+        nodes.sort_by_key(|node| !node.is_usable());
+        nodes.truncate(nodes.iter().filter(|node| node.is_usable()).count().max(2));
         let mut links = (nodes.iter().cycle())
             .map(|node| self.measure_link(create_peer(context.group, &node.address), is_loaded));
         if let Ok(Some(result)) = timeout(TOLERATED_STALL, links.next()?).await
@@ -128,14 +133,18 @@ impl<'a> Meter<'a> {
         {
             return Some(result);
         }
-        let results = join_all(Vec::from_iter(links.take(nodes.len().min(2)))).await;
-        let rank_result = |result: &Measurement| {
-            (
-                !result.is_acceptable(),
-                result[Resource::LinkDelay] * ROUND_TRIP_COUNT + result[Resource::LinkRate],
-            )
+        let mut repetitions = FuturesUnordered::from_iter(links.take(nodes.len().min(2)));
+        let mut results = Vec::new();
+        while let Some(result) = repetitions.next().await {
+            if result.is_some_and(|result| result.is_acceptable()) {
+                return result;
+            }
+            results.extend(result);
+        }
+        let compute_total_duration = |result: &Measurement| {
+            result[Resource::LinkDelay] * ROUND_TRIP_COUNT + result[Resource::LinkRate]
         };
-        results.into_iter().flatten().min_by_key(rank_result)
+        results.into_iter().min_by_key(compute_total_duration)
     }
 
     /// Returns `None` if `peer` does not answer within `PROBE_TIMEOUT`, or a connection fails.
@@ -144,18 +153,26 @@ impl<'a> Meter<'a> {
             self.context.client.call_with_attachments(&peer, &Echo, attachments, PROBE_TIMEOUT)
         };
         let (mut result, start_time) = (Measurement::default(), Instant::now());
-        call_echo(Vec::new()).await.ok()?;
+        // A late epoch waits no longer once the link is known to be slow, but not cut off.
+        let limit = 2 * LOAD_ALLOWANCE * Resource::LinkRate.get_acceptable_duration();
+        let is_conclusive = || is_loaded && start_time.elapsed() >= limit;
+        tokio::select! {
+            biased;
+            response = call_echo(Vec::new()) => drop(response.ok()?),
+            _ = repeat_overdue_probe(self.context, &peer, limit), if is_loaded => {}
+        }
         let first_round_trip = start_time.elapsed();
+        if is_conclusive() {
+            result[Resource::LinkDelay] = first_round_trip;
+            return Some(result);
+        }
         let transfer = call_echo(vec![Bytes::from_static(&PAYLOAD)]);
         // In a late epoch, it ends as soon as its duration suffices for a demotion.
         let transfer_timeout =
             if is_loaded { MEASUREMENT_TIMEOUT * 3 / 5 } else { MEASUREMENT_TIMEOUT };
         timeout(transfer_timeout, transfer).await.ok().transpose().ok()?;
         result[Resource::LinkRate] = start_time.elapsed().saturating_sub(2 * first_round_trip);
-        // A late epoch must not wait for the round trips if the link is already known to be slow.
-        let is_conclusive = is_loaded
-            && start_time.elapsed()
-                > 2 * LOAD_ALLOWANCE * Resource::LinkRate.get_acceptable_duration();
+        let is_conclusive = is_conclusive();
         let (start_time, mut count) = (Instant::now(), 1);
         while count < ROUND_TRIP_COUNT
             && !is_conclusive

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use sodalis_net::timeouts::TOLERATED_STALL;
 use sodalis_protocol::config::{ClockKind, Timing};
-use sodalis_protocol::epoch::{Round, RoundKind};
+use sodalis_protocol::epoch::{Measurement, Round, RoundKind};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::speed::Meter;
@@ -22,6 +22,8 @@ const DEMOTED_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(1_500);
 const MIN_LATE_OFFSET: Duration = Duration::from_millis(900);
 /// After a faster epoch, no node is short of CPU time, so the next round does not load the cores.
 const SLOW_EPOCH_DURATION: Duration = Duration::from_millis(1_200);
+/// Where such epochs are usual, only one round in this many loads the cores.
+const CPU_LOAD_INTERVAL_ROUNDS: u64 = 6;
 const RECENT_EPOCH_COUNT: usize = 3;
 
 pub async fn measure_periodically(context: Arc<NodeContext>) {
@@ -78,7 +80,10 @@ async fn measure_each_epoch(context: &NodeContext, meter: &Meter<'_>, timing: Ti
             _ = futures::future::join(late_rounds, std::future::pending::<()>()) => {}
         }
         context.probes.is_epoch_late.store(false, Ordering::Relaxed);
-        let was_epoch_slow = close_time.elapsed() > SLOW_EPOCH_DURATION;
+        let usual_duration = compute_late_offset(&epoch_durations)
+            .filter(|_| !(epoch.0 + 1).is_multiple_of(CPU_LOAD_INTERVAL_ROUNDS * epochs_per_round));
+        let was_epoch_slow =
+            close_time.elapsed() > SLOW_EPOCH_DURATION.max(usual_duration.unwrap_or_default());
         context.probes.was_epoch_slow.store(was_epoch_slow, Ordering::Relaxed);
         epoch_durations.push_front(close_time.elapsed());
         epoch_durations.truncate(RECENT_EPOCH_COUNT);
@@ -119,7 +124,7 @@ async fn run_round(context: &NodeContext, meter: &Meter<'_>, round: Round) {
     let mut measurement = meter.measure_resources(round.kind).await;
     // A lossy link can pass by chance, but then one of the probes has stalled.
     if round.kind == RoundKind::DuringEpoch
-        && measurement.is_none_or(|first| first.is_acceptable())
+        && measurement.is_none_or(|first| Measurement(first.0.map(|it| it * 2 / 3)).is_acceptable())
         && start_time.elapsed() > TOLERATED_STALL
     {
         // Another node's demotion may be waiting for this result.

@@ -212,7 +212,11 @@ impl Roster {
                 .or(Some(resource).filter(is_slow))?;
             // The demoted nodes keep their rank, so that two slow nodes do not alternate.
             let rank = compute_percent(resource) * if known_resource.is_some() { 2 } else { 1 };
-            Some(((node.is_live == Some(false), Reverse(rank)), (node.name.clone(), cause)))
+            // An epoch's load distorts a result, so such a one releases no demoted node.
+            let is_provisional = known_resource.is_none()
+                && node.speed.latest.first()?.0.kind == RoundKind::DuringEpoch;
+            let rank = (is_provisional, node.is_live == Some(false), Reverse(rank));
+            Some((rank, (node.name.clone(), cause)))
         });
         let mut candidates: Vec<_> = candidates.collect();
         candidates.sort_by_key(|(rank, _)| *rank);

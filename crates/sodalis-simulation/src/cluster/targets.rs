@@ -33,6 +33,9 @@ pub enum Condition {
     DelayedNode,
     /// One node loses 20% of its packets.
     LossyNode,
+    /// The same for a leader, from 100 ms before a close.
+    LossyLeader,
+    LossyFollower,
     /// One node has a tenth of its CPU.
     StarvedNode,
     /// In every epoch, at a random moment between the close and the result.
@@ -58,9 +61,12 @@ impl Condition {
             Self::ColdStart if member_count <= 400 => [3_000; 2],
             Self::ColdStart => [5_000; 2],
             Self::LateMember | Self::UnreachableMember => [4_500, 1_200],
-            Self::SlowNode | Self::DelayedNode | Self::LossyNode | Self::StarvedNode => {
-                [3_000, 1_300]
-            }
+            Self::SlowNode
+            | Self::DelayedNode
+            | Self::LossyNode
+            | Self::LossyLeader
+            | Self::LossyFollower
+            | Self::StarvedNode => [3_000, 1_300],
             Self::RestartedGateway
             | Self::KilledLeader
             | Self::PausedLeader
@@ -88,6 +94,7 @@ impl Condition {
         let start_offset_ms = match self {
             Self::KilledLeader | Self::PausedLeader | Self::IsolatedLeader => -1,
             Self::SilentMemberAndKilledLeader | Self::RestartedGateway => -1,
+            Self::LossyLeader | Self::LossyFollower => -100,
             _ => world.draw_number(world.draw_item(&[-4_000..0, 0..600])),
         };
         cluster.sleep_until_offset(start_offset_ms).await;
@@ -105,6 +112,10 @@ impl Condition {
             // Half of it in each direction.
             Self::DelayedNode => slow_down_node(Slowness::Delay, 50.0).await,
             Self::LossyNode => slow_down_node(Slowness::Loss, 20.0).await,
+            Self::LossyLeader | Self::LossyFollower => {
+                let node = select_voter(cluster, GroupId::A, self == Self::LossyLeader);
+                Fault::Slow(Slowness::Loss, 20.0).inject_into(node, WHOLE_RUN).await
+            }
             Self::StarvedNode => slow_down_node(Slowness::Cpu, 10.0).await,
             Self::KilledLeader => disrupt_leaders(cluster, Fault::Kill).await,
             Self::PausedLeader => disrupt_leaders(cluster, Fault::Pause).await,
@@ -142,15 +153,16 @@ async fn disrupt_leaders(cluster: &Cluster, fault: Fault) {
     }
 }
 
+fn select_voter(cluster: &Cluster, group: GroupId, is_leader: bool) -> &Arc<Machine> {
+    let leader = cluster.find_leader(group).unwrap_or_else(|| cluster.draw_node(group));
+    let mut nodes = cluster.nodes[group].iter();
+    nodes.find(|node| Arc::ptr_eq(node, &leader) == is_leader).expect("a group has three nodes")
+}
+
 /// Slows down one node of each group for the rest of the run: its leader, or else another voter.
 pub async fn slow_down_groups(cluster: &Cluster, fault: Fault, is_leader: bool) {
     cluster.sleep_until_offset(cluster.world.draw_number(-4_000..600)).await;
-    let select_node = |group| {
-        let leader = cluster.find_leader(group).unwrap_or_else(|| cluster.draw_node(group));
-        let mut nodes = cluster.nodes[group].iter();
-        nodes.find(|node| Arc::ptr_eq(node, &leader) == is_leader).expect("a group has three nodes")
-    };
-    let nodes: [&Arc<Machine>; 3] = GroupId::ALL.map(select_node);
+    let nodes = GroupId::ALL.map(|group| select_voter(cluster, group, is_leader));
     join_all(nodes.map(|node| fault.inject_into(node, WHOLE_RUN))).await;
 }
 

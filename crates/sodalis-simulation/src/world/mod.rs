@@ -6,6 +6,7 @@ mod file;
 mod machine;
 mod message_size;
 mod network;
+mod task_spans;
 mod transmission;
 
 use std::collections::BTreeMap;
@@ -88,7 +89,7 @@ pub struct RunReport {
 
 /// Runs `scenario` in virtual time.
 pub fn run_simulation(seed: u64, scenario: impl AsyncFnOnce(World)) -> RunReport {
-    let runtime = Builder::new_current_thread()
+    let runtime = task_spans::inherit_spans(&mut Builder::new_current_thread())
         .enable_time()
         .start_paused(true)
         .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))

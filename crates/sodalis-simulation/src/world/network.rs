@@ -256,7 +256,7 @@ impl Connection {
             cancellation.cancelled().await;
             wait_for_outcome(hops.wait_for_arrival(Instant::now())).await;
         };
-        let span = tracing::error_span!("process", name = %server.identity.name);
+        let span = tracing::error_span!(parent: None, "process", name = %server.identity.name);
         let response = tokio::select! {
             biased;
             () = process.exited.cancelled() => None,

@@ -365,7 +365,12 @@ async fn start_tasks(
 
 fn set_clock(gateway: &Gateway, unix_millis: u64) {
     for group in GroupId::ALL {
-        gateway.get_clock().add_sample(group, unix_millis, tokio::time::Instant::now(), unix_millis);
+        gateway.get_clock().add_sample(
+            group,
+            unix_millis,
+            tokio::time::Instant::now(),
+            unix_millis,
+        );
     }
 }
 

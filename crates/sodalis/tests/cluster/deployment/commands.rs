@@ -40,7 +40,11 @@ fn party_sees_the_fingerprints_that_operators_compare() {
 #[test]
 fn operator_signs_only_one_proposal_for_a_version_unless_it_abandons_the_first() {
     let (mut guide, comparison) = set_up_member();
-    guide.run_block("a", INSTALL, &[("FINGERPRINT", comparison.split_whitespace().last().unwrap())]);
+    guide.run_block(
+        "a",
+        INSTALL,
+        &[("FINGERPRINT", comparison.split_whitespace().last().unwrap())],
+    );
     let run_command =
         |arguments: &str| guide.try_script("a", &format!("sodalis consortium {arguments}"), &[]);
     let [first, second] = ["2h", "3h"].map(|start_in| {
