@@ -27,6 +27,8 @@ const OUTAGE_PROBE_COUNT: usize = 4;
 /// Limits a series of probes. A tunnel also ends after this many fast direct probes in a row, which
 /// a path with 20% loss achieves once in 1,000 series.
 const SERIES_PROBE_COUNT: usize = 32;
+/// A path with a longer mean round trip is reported as slow.
+const SLOW_ROUND_TRIP: Duration = STALLED_PROBE_DURATION.checked_div(2).unwrap();
 
 /// The paths to one peer.
 pub struct Path {
@@ -134,7 +136,7 @@ impl Path {
         let forwarder = self.tunnel.borrow().clone().and_then(|route| route.forwarder);
         let (time, round_trip) = self.state.lock().measurement?;
         let is_slow = time.elapsed() < PATH_REPORT_LIFETIME
-            && round_trip.is_none_or(|round_trip| round_trip > STALLED_PROBE_DURATION / 2);
+            && round_trip.is_none_or(|round_trip| round_trip > SLOW_ROUND_TRIP);
         (is_slow || forwarder.is_some()).then(|| DegradedPath {
             peer: self.direct.peer.clone(),
             forwarder,
@@ -173,6 +175,7 @@ impl Path {
     /// Probes until eight probes in a row are fast, or the first is. Returns a much better tunnel.
     async fn check_direct_path(&self) -> Option<Route> {
         let (mut stall_bits, mut total_duration) = (0_u8, Duration::ZERO);
+        let mut longest_round_trip = Duration::ZERO;
         for probe_count in 1..=SERIES_PROBE_COUNT {
             let round_trip = match self.probe_or_find_tunnel().await {
                 Ok(round_trip) => round_trip,
@@ -182,9 +185,16 @@ impl Path {
                 }
             };
             total_duration += round_trip;
-            self.record_measurement(Some(total_duration / probe_count as u32));
+            longest_round_trip = longest_round_trip.max(round_trip);
+            self.record_reachability(Some(total_duration / probe_count as u32));
+            // The peer's start, or one stall of either process, does not make the path slow.
+            let mean = (total_duration - longest_round_trip).checked_div(probe_count as u32 - 1);
+            let mean = mean.or((round_trip <= SLOW_ROUND_TRIP).then_some(round_trip));
+            if mean.is_some() {
+                self.state.lock().measurement = Some((Instant::now(), mean));
+            }
             stall_bits = stall_bits << 1 | u8::from(round_trip > STALLED_PROBE_DURATION);
-            if stall_bits == 0 {
+            if stall_bits == 0 && mean.is_some() {
                 self.state.lock().outage_searches.reset_delay();
                 return None;
             }
@@ -377,9 +387,13 @@ impl Path {
     }
 
     fn record_measurement(&self, round_trip: Option<Duration>) {
+        self.record_reachability(round_trip);
+        self.state.lock().measurement = Some((Instant::now(), round_trip));
+    }
+
+    fn record_reachability(&self, round_trip: Option<Duration>) {
         // No tunnel through a slower node could pass its probes.
         let is_answered = round_trip.is_some_and(|round_trip| round_trip <= PATH_SILENCE_TIMEOUT);
         self.directory.lock().record_probe(&self.direct.peer, is_answered);
-        self.state.lock().measurement = Some((Instant::now(), round_trip));
     }
 }
