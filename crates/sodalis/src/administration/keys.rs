@@ -2,6 +2,7 @@
 //!
 //! Rotation adds `signing-N.key` or `authority-N.key` with the next `N`, and never replaces a key.
 
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -127,7 +128,8 @@ impl KeyDirectory {
         let path = self.0.join(format!("signed-v1/{}-{version}", proposal.consortium_id));
         let mut if_exists = IfExists::Fail;
         if path.exists() {
-            let signed: Digest = parse_file(&path, |text| text.trim().parse())?;
+            let signed: Digest =
+                parse_file(&path, |text| text.trim().parse().map_err(io::Error::other))?;
             ensure!(
                 signed == fingerprint || Some(signed) == abandoned,
                 "this group has signed another version {version}, and two signatures can fork the \
