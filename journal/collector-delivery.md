@@ -15,7 +15,7 @@ votes without a mark.
 | Is a collector slow or dead? | A timeout on its watermark: load would then set the public partial flag | A heartbeat outside the queue of counts. A backlog makes the sketch late, and 1 s of silence makes it partial |
 | How is silence measured? | By the clock: after its own pause, a gateway would find every collector dead | In steps of 100 ms that the gateway has run |
 | When is a dead collector forgotten? | After an hour: its loss is then unmarked | When an administrator removes it. The names are on disk |
-| A retry across a gateway's restart | Discard it: it can hold counts of an epoch that the new process reports in full | Accept it unless its epoch closed before the start. The saved window holds only closed epochs |
+| A retry across a gateway's restart | Discard it: it can hold counts of an epoch that the new process reports in full | Accept its counts of the epochs after the start, which the [saved window](window-gaps.md#losing-less) cannot hold |
 | A socket that overflows during a suspension | Only `incomplete_reports`: a fault would remove a vote unmarked | Partial, if the thread stood still for 1 s. That shows one bit about the traffic in the pause |
 
 - Two races moved records although they had kernel timestamps. An empty read confirmed the time after the

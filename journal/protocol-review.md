@@ -7,24 +7,10 @@
 | Finding | Change | Test |
 | --- | --- | --- |
 | **Two valid entries for one epoch.** A replaced group that was still running took its own handover for its inheritance, and signed an abort vote under its original key, even after signing the result. One faulty group could show that vote as the evidence on which a successor signs a failure. The test reproduces the vote. | Only a successor's key signs for inherited epochs | `replaced_group_that_still_runs_never_votes_against_the_result_that_it_signed` |
-| A scan window lacks records for ten minutes after a fault, but only one epoch was marked | `window-gaps`, below | `fault_is_listed_for_as_long_as_its_epoch_is_in_the_window` |
+| A scan window lacks records for ten minutes after a fault, but only one epoch was marked | A signed [window gap](window-gaps.md) | `fault_is_a_window_gap_for_the_scan_window_and_the_vote_lifetime` |
 | The window was saved 1 s after the nominal close, so a close that took longer stayed unsaved for an epoch | The save follows the report | `late_close_is_saved_without_waiting_for_the_next_epoch` |
 | A full table gave a member's row count | [Decoys](row-decoys.md) | `decoys_hide_the_row_count_from_light_and_from_heavy_probes` |
 | The group that signs last could withhold a version, and later serve it to a node with an empty or old disk. No stored entry contradicted it, and the node could not verify the real ledger afterwards | A started version from one other group needs a current ledger | `one_group_cannot_give_a_withheld_version_to_a_node_whose_ledger_is_behind` |
-
-### Window gaps
-
-Every restart loses the open epoch's probes, even after SIGTERM. A crash within 1 s of a report also loses that epoch's, and a lost file all of them.
-
-| Option | Outcome |
-| --- | --- |
-| Write the window before the header | Its size, and so the header's time, follows the traffic. It saves neither the open epoch nor a lost file. |
-| Log probes as they arrive | Disk writes that a sender controls, and still no help after a lost disk or a collector's crash |
-| `is_partial` for a whole window | A restart of most gateways would withhold ten minutes of epochs |
-| A second signed flag | It changes the header, seal, manifest and entry, to state what the ledger already implies |
-| Derive the mark from the ledger | Chosen |
-
-A fault that removes records makes its member partial or absent in their epoch or a later one. So a contributor that was full in every epoch of the window lacks none, except for losses that depend on traffic. The mark is conservative: a late member and a failed epoch count too. The votes are still lost, and a reader of a single result does not see the mark.
 
 ## Checked, with one faulty group
 
@@ -49,7 +35,6 @@ With these fixes, I found no way for one group to set a flag, obtain a third com
 3. If the two honest groups' clocks differ by over 1 s, the third can move a chosen gateway's median between them. That gateway abstains with `clock_stepped`.
 4. The limit of 4 transmissions ignores connection errors. A group that reads a shard and resets the connection gets it again after at most 640 ms, within its own pacer, until the epoch ends.
 5. A forwarder charges a tunnel's responses to the target. A faulty caller can use up that target's tunnel rate at one forwarder, which matters only to parties that need a tunnel.
-6. A collector whose queue overflows after a failed call reports `collector_unreachable`, which is public. Load could cause both.
 
 Votes that depend on other traffic, as read at `0ea2d90` and passed to the detector's author:
 

@@ -207,6 +207,12 @@ impl EpochCounter {
         }
     }
 
+    pub fn flush_counts(&mut self) {
+        if let Some(pending) = &mut self.pending {
+            pending.flush_counts(&*self.sink);
+        }
+    }
+
     /// Lowers `max_age` to `age`, and returns its epoch if the pending counts have another.
     fn limit_age(&mut self, age: Duration) -> Option<Epoch> {
         let pending = self.pending.as_ref()?;

@@ -3,6 +3,7 @@
 //! Each listener has its own thread, decoder and counter. Counts go to a [`CountSink`]: the
 //! gateway's [`Intake`](crate::intake::Intake) in the same process, or an [`Uplink`] to it.
 
+mod collector_list;
 mod config;
 mod epoch_counter;
 mod forwarder;
@@ -20,6 +21,7 @@ mod uplink;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::thread::JoinHandle;
 
 use anyhow::Context;
 use sodalis_flow::{Decoder, ExporterPolicy};
@@ -45,7 +47,8 @@ use self::template_file::TemplateFile;
 pub struct Collector {
     addresses: Vec<SocketAddr>,
     /// A listener thread exits when the task that receives its snapshots ends.
-    _supervisors: JoinSet<()>,
+    supervisors: JoinSet<()>,
+    threads: Vec<JoinHandle<()>>,
 }
 
 impl Collector {
@@ -56,7 +59,7 @@ impl Collector {
         sink: Arc<dyn CountSink>,
     ) -> anyhow::Result<Self> {
         settings.validate_fields()?;
-        let mut addresses = Vec::new();
+        let (mut addresses, mut threads) = (Vec::new(), Vec::new());
         let mut supervisors = JoinSet::new();
         for &address in &settings.listen {
             let socket = FlowSocket::bind_address(address, settings.get_receive_buffer_bytes())
@@ -82,9 +85,17 @@ impl Collector {
             let counter = EpochCounter::new(socket.address, sink.clone(), read_drop_count);
             let listener = Listener::new(decoder, forwarder, counter, snapshots);
             let thread = std::thread::Builder::new().name("listener".into());
-            thread.spawn(move || listener.receive_datagrams(socket))?;
+            threads.push(thread.spawn(move || listener.receive_datagrams(socket))?);
         }
-        Ok(Self { addresses, _supervisors: supervisors })
+        Ok(Self { addresses, supervisors, threads })
+    }
+
+    /// Returns once the listeners have passed their last counts to the sink.
+    pub async fn stop_listeners(self) {
+        drop(self.supervisors);
+        let join_threads = move || self.threads.into_iter().for_each(|thread| _ = thread.join());
+        // The panic hook has already reported a panic.
+        let _ = tokio::task::spawn_blocking(join_threads).await;
     }
 
     /// Returns the bound addresses, in the order of `listen`.

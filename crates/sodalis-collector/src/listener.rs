@@ -92,6 +92,7 @@ impl Listener {
                 std::thread::sleep(delay.min(self.counter.get_time_to_close()));
             }
         }
+        self.counter.flush_counts();
     }
 
     fn update_address_space(&mut self) {

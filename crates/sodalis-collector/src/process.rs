@@ -27,7 +27,7 @@ pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
 
     let http_listener = bind_listener("http_listen", config.http_listen).await?;
     let host = SystemHost::open_directory(&config.data_directory)?;
-    let uplink = Uplink::new(&*host);
+    let uplink = Uplink::new(host.clone());
     let collector = Collector::start_listeners(&config.collector, host, uplink.clone())?;
 
     let mut registry = Registry::default();

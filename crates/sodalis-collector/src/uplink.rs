@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::{Assignment, CollectorHealth, CountSink, ListenerHealth, TrafficTotals};
+use crate::collector_list::CollectorList;
 use crate::intake::{BatchQueue, GatewayState, Heartbeat, PushCounts};
 use crate::progress::{ListenerWatermarks, Progress};
 
@@ -59,6 +60,10 @@ struct State {
     health: CollectorHealth,
     /// Why the last call did not succeed.
     failure: Option<String>,
+    /// When the gateway last answered a heartbeat.
+    heartbeat_time: Instant,
+    /// The last epoch that was counted while heartbeats had been unanswered for `COLLECTOR_TIMEOUT`.
+    last_outage_epoch: Option<Epoch>,
 }
 
 /// Queues counts, and delivers each batch to each gateway process at most once.
@@ -66,10 +71,11 @@ pub struct Uplink {
     state: Mutex<State>,
     has_output: Notify,
     instance: u64,
+    host: Arc<dyn Host>,
 }
 
 impl Uplink {
-    pub fn new(host: &dyn Host) -> Arc<Self> {
+    pub fn new(host: Arc<dyn Host>) -> Arc<Self> {
         let state = State {
             queue: BatchQueue::new(MAX_QUEUE_BYTES),
             watermarks: ListenerWatermarks::default(),
@@ -78,9 +84,11 @@ impl Uplink {
             traffic: TrafficTotals::default(),
             health: CollectorHealth::default(),
             failure: Some("the gateway has not answered yet".into()),
+            heartbeat_time: Instant::now(),
+            last_outage_epoch: None,
         };
         let instance = host.generate_public_random();
-        Arc::new(Self { state: Mutex::new(state), has_output: Notify::new(), instance })
+        Arc::new(Self { state: Mutex::new(state), has_output: Notify::new(), instance, host })
     }
 
     pub fn get_health(&self) -> CollectorHealth {
@@ -97,18 +105,28 @@ impl Uplink {
             loop {
                 // `send_batches` reports an unreachable gateway.
                 let heartbeat = Heartbeat { instance: self.instance };
-                let _ = client.call_rpc(gateway, &heartbeat, COLLECTOR_TIMEOUT).await;
+                if client.call_rpc(gateway, &heartbeat, COLLECTOR_TIMEOUT).await.is_ok() {
+                    self.state.lock().heartbeat_time = Instant::now();
+                }
                 sleep(COLLECTOR_HEARTBEAT_INTERVAL).await;
             }
         };
+        let collectors = CollectorList::load_file(self.host.clone()).await;
         tokio::select! {
+            biased;
+            never = collectors.save_changes() => never,
             never = send_heartbeats => never,
-            never = self.send_batches(client, gateway) => never,
+            never = self.send_batches(client, gateway, &collectors) => never,
         }
     }
 
     /// Sends one request at a time, and repeats it until it is answered.
-    async fn send_batches(&self, client: &Client, gateway: &Peer) -> Infallible {
+    async fn send_batches(
+        &self,
+        client: &Client,
+        gateway: &Peer,
+        collectors: &CollectorList,
+    ) -> Infallible {
         let mut request = PushCounts { instance: self.instance, ..PushCounts::default() };
         let mut next_health_time = Instant::now();
         loop {
@@ -120,8 +138,9 @@ impl Uplink {
                 next_health_time = Instant::now() + HEALTH_INTERVAL;
                 self.get_health()
             });
+            request.expected_collectors = collectors.get_names();
             request.gateway_incarnation = loop {
-                match self.call_gateway(client, gateway, &request).await {
+                match self.call_gateway(client, gateway, &request, collectors).await {
                     Ok(incarnation) => break Some(incarnation),
                     Err(error) => self.record_failure(gateway, &error),
                 }
@@ -161,13 +180,20 @@ impl Uplink {
         client: &Client,
         gateway: &Peer,
         request: &PushCounts,
+        collectors: &CollectorList,
     ) -> Result<u64, CallError> {
         let sent_at = Instant::now();
-        let GatewayState { incarnation, unix_millis, first_usable_epoch, assignment } =
-            client.call_rpc(gateway, request, COUNT_DELIVERY_TIMEOUT).await?;
+        let GatewayState {
+            incarnation,
+            unix_millis,
+            first_usable_epoch,
+            assignment,
+            expected_collectors,
+        } = client.call_rpc(gateway, request, COUNT_DELIVERY_TIMEOUT).await?;
         if assignment.as_ref().is_some_and(|assignment| assignment.timing.epoch_seconds == 0) {
             return Err(CallError::from_invalid_request("epoch_seconds is 0"));
         }
+        collectors.set_names(expected_collectors);
         let mut state = self.state.lock();
         state.health.discarded_batches +=
             state.queue.retain_epochs(first_usable_epoch..=Epoch(u64::MAX));
@@ -196,12 +222,17 @@ impl CountSink for Uplink {
     }
 
     fn push_counts(&self, epoch: Epoch, counts: Counts) {
-        let State { queue, progress, health, failure, .. } = &mut *self.state.lock();
-        let cause = match failure {
-            Some(_) => LossCause::CollectorUnreachable,
-            None => LossCause::QueueFull,
-        };
+        let State { queue, progress, health, heartbeat_time, last_outage_epoch, .. } =
+            &mut *self.state.lock();
+        // Load can fail a `PushCounts` and fill the queue, but heartbeats never wait behind it.
+        if heartbeat_time.elapsed() >= COLLECTOR_TIMEOUT {
+            *last_outage_epoch = Some(epoch);
+        }
         for discarded_epoch in queue.push_batch(epoch, counts) {
+            let cause = match Some(discarded_epoch) <= *last_outage_epoch {
+                true => LossCause::CollectorUnreachable,
+                false => LossCause::QueueFull,
+            };
             progress.record_loss(discarded_epoch, cause);
             health.discarded_batches += 1;
         }

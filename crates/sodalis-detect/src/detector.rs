@@ -136,6 +136,13 @@ impl Detector {
         self.ipv6.finish_close(&self.rules);
     }
 
+    /// Adds the open epoch's probes so far to the window, and nothing to the baselines. A detector
+    /// that restores this window can close `epoch` again.
+    pub fn interrupt_epoch(&mut self, epoch: Epoch) {
+        self.has_records = false;
+        self.close_epoch(epoch);
+    }
+
     /// Closes the open epoch as `epoch`, and opens the next. Epochs may be skipped. If `epoch`
     /// precedes an earlier call's, the state from after it is discarded.
     pub fn close_epoch(&mut self, epoch: Epoch) -> EpochReport {

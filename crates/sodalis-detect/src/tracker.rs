@@ -293,8 +293,10 @@ impl<F: AddressFamily> Tracker<F> {
         (self.surged, self.spoofed) =
             (surges.list_keys().collect(), surges.list_spoofed_keys().collect());
 
-        let skipped_count =
-            self.last_epoch.replace(epoch).map_or(0, |last| epoch.0.wrapping_sub(last.0 + 1));
+        let skipped_count = self
+            .last_epoch
+            .replace(epoch)
+            .map_or(0, |last| epoch.0.wrapping_sub(last.0).saturating_sub(1));
         self.used_space.close_epoch(
             skipped_count.try_into().unwrap_or(u32::MAX),
             &self.spoofed,

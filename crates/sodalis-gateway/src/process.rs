@@ -86,7 +86,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         Frontend::open_for_gateway(gateway.clone(), intake.clone(), &config, prefixed_registry)
             .await?;
     intake.register_metrics(&mut registry);
-    let _collector = match config.collector.clone() {
+    let collector = match config.collector.clone() {
         Some(settings) => Some(start_embedded_collector(settings, host, intake.clone()).await?),
         None => None,
     };
@@ -117,7 +117,10 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         never = frontend.clone().run_tasks() => match never {},
         never = notify_watchdog(&frontend.blocklist) => match never {},
     }
-    intake.save_window().await;
+    if let Some(collector) = collector {
+        collector.stop_listeners().await;
+    }
+    intake.save_final_window().await;
     Ok(())
 }
 

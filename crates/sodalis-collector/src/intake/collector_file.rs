@@ -18,6 +18,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(10);
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct SavedCollectors {
     collectors: BTreeSet<Name>,
+    #[serde(default)]
+    removed_collectors: BTreeSet<Name>,
     /// Whether any process of this gateway has received a flow record.
     pub has_records: bool,
 }
@@ -25,13 +27,14 @@ pub(super) struct SavedCollectors {
 impl SavedCollectors {
     fn apply_table(&self, table: &CollectorTable) -> Self {
         let has_records = self.has_records || table.has_records;
-        Self { collectors: table.list_remote_names(), has_records }
+        let removed_collectors = table.removed_names.clone();
+        Self { collectors: table.list_remote_names(), removed_collectors, has_records }
     }
 }
 
 impl Intake {
-    /// Expects the separate collectors `names`, and at least one. Unlike the file, the
-    /// configuration survives the loss of the data directory.
+    /// Expects the separate collectors `names`, and at least one. Unlike the file and
+    /// the collectors' copies, the configuration survives the loss of all data directories.
     pub fn require_collectors(&self, names: BTreeSet<Name>) {
         self.shared.collectors.send_modify(|table| {
             table.has_listener = true;
@@ -46,11 +49,13 @@ impl Intake {
         match host.run_blocking(read).await {
             Ok(saved) => {
                 let saved = saved.unwrap_or_default();
-                let names = saved.collectors.clone();
-                self.shared.collectors.send_modify(|table| table.expect_collectors(names));
+                self.shared.collectors.send_modify(|table| {
+                    table.expect_collectors(saved.collectors.clone());
+                    table.removed_names.clone_from(&saved.removed_collectors);
+                });
                 *self.shared.saved_collectors.lock() = saved;
             }
-            Err(error) => tracing::error!(%error, "only collectors that connect will be expected"),
+            Err(error) => tracing::error!(%error, "only the collectors' copies of the list remain"),
         }
     }
 

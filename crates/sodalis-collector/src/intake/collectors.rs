@@ -89,6 +89,8 @@ pub(super) struct CollectorTable {
     embedded: Option<Collector>,
     /// A collector stays until an administrator removes it.
     remote: BTreeMap<Name, Collector>,
+    /// The collectors that an administrator has removed, and that have not connected since.
+    pub removed_names: BTreeSet<Name>,
     /// Whether any collector has reported a decoded record to this process.
     pub has_records: bool,
     /// Whether the gateway listens for separate collectors, so that an empty `remote` lacks one.
@@ -103,6 +105,11 @@ impl CollectorTable {
         }
     }
 
+    /// Expects the `names` of a collector's copy of the list, which may precede a removal.
+    pub fn restore_from_collector(&mut self, names: BTreeSet<Name>) {
+        self.expect_collectors(&names - &self.removed_names);
+    }
+
     pub fn list_remote_names(&self) -> BTreeSet<Name> {
         self.remote.keys().cloned().collect()
     }
@@ -113,11 +120,13 @@ impl CollectorTable {
             return Err(RemovalError::Running(name.clone()));
         }
         self.remote.remove(name);
+        self.removed_names.insert(name.clone());
         Ok(())
     }
 
     /// Records a message from the process `instance` of the collector `name`.
     pub fn record_message(&mut self, name: &Name, instance: u64) -> &mut Instance {
+        self.removed_names.remove(name);
         let collector = self.remote.entry(name.clone()).or_default();
         let was_unreachable = std::mem::take(&mut collector.silence) >= COLLECTOR_TIMEOUT;
         if was_unreachable || !collector.instances.contains_key(&instance) {

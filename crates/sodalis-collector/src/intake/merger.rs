@@ -65,6 +65,14 @@ impl Merger {
         self.detector.prepare_close(self.open_epoch);
     }
 
+    /// Ends the open epoch without a report, unless it follows `current_epoch`.
+    pub fn interrupt_epoch(&mut self, current_epoch: Epoch) {
+        if self.open_epoch <= current_epoch {
+            self.detector.interrupt_epoch(self.open_epoch);
+            self.open_epoch = self.open_epoch + 1;
+        }
+    }
+
     pub fn save_window(&mut self) -> SavedWindow {
         self.detector.save_window()
     }

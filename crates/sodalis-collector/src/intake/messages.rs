@@ -1,17 +1,18 @@
 //! The procedures between a collector process and its gateway.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use sodalis_detect::Counts;
-use sodalis_protocol::Epoch;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
+use sodalis_protocol::{Epoch, Name};
 
 use crate::progress::Progress;
 use crate::{Assignment, CollectorHealth, TrafficTotals};
 
-/// Delivers counts. The gateway ignores a `sequence_number` that it has seen, and counts of epochs
-/// that closed before it started, so neither a retry nor a restart counts them twice.
+/// Delivers counts. The gateway ignores a `sequence_number` that it has seen, and counts that its
+/// restored window may hold, so neither a retry nor a restart counts them twice.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct PushCounts {
     /// Drawn at the collector's start.
@@ -28,6 +29,8 @@ pub(crate) struct PushCounts {
     /// Measured since the previous request.
     pub traffic: TrafficTotals,
     pub health: Option<CollectorHealth>,
+    /// From the previous response, also of an earlier process of the collector.
+    pub expected_collectors: BTreeSet<Name>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,6 +43,8 @@ pub(crate) struct GatewayState {
     pub first_usable_epoch: Epoch,
     /// Present if the request named another incarnation or assignment version.
     pub assignment: Option<Arc<Assignment>>,
+    /// Each collector keeps a copy, from which a gateway with a lost disk restores the list.
+    pub expected_collectors: BTreeSet<Name>,
 }
 
 impl Rpc for PushCounts {

@@ -215,7 +215,10 @@ impl Intake {
         let EpochReport { mut report, evidence } = output.unwrap_or_default();
         let causes = [
             (LossCause::GatewayStarted, has_started),
-            (LossCause::QueueFull, shared.queue_losses.lock().remove(&epoch)),
+            (
+                LossCause::QueueFull,
+                shared.queue_losses.lock().extract_if(..=epoch, |_| true).last() == Some(epoch),
+            ),
             (LossCause::MemoryLimit, report.activity.is_incomplete),
         ];
         losses.extend(causes.iter().filter(|cause| cause.1).map(|cause| Loss::from(cause.0)));
@@ -409,9 +412,16 @@ impl Shared {
     }
 
     fn handle_push(&self, caller: Caller, request: PushCounts) -> GatewayState {
-        let PushCounts { instance, sequence_number, batches, progress, health, .. } = request;
+        let PushCounts { instance, sequence_number, mut batches, progress, health, .. } = request;
+        let is_current = request.gateway_incarnation == Some(self.incarnation);
+        if !is_current {
+            // An earlier process may have saved these counts, and stopped before its response.
+            let start_epoch = self.get_start_epoch();
+            batches.retain(|(epoch, _)| *epoch > start_epoch);
+        }
         // The lock keeps a later request from advancing the watermark before these counts are queued.
         self.collectors.send_modify(|table| {
+            table.restore_from_collector(request.expected_collectors);
             let instance = table.record_message(&caller.name, instance);
             if sequence_number > instance.sequence_number {
                 (instance.sequence_number, instance.progress) = (sequence_number, progress);
@@ -422,7 +432,7 @@ impl Shared {
                 }
             }
         });
-        let is_current = request.gateway_incarnation == Some(self.incarnation);
+        let expected_collectors = self.collectors.borrow().list_remote_names();
         let assignment = self.assignment.lock().clone();
         let is_known = is_current && request.assignment_version == assignment.version;
         GatewayState {
@@ -430,6 +440,7 @@ impl Shared {
             unix_millis: (self.clock)(),
             first_usable_epoch: *self.get_usable_epochs().start(),
             assignment: (!is_known).then_some(assignment),
+            expected_collectors,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Keeps the scan window across a restart.
 //!
-//! The file holds only closed epochs, and a process accepts no counts of the epochs that closed
-//! before its start. So a file of any age can lack probes, but never repeats one.
+//! A process accepts no counts of the epochs that closed before its start, and of its first epoch
+//! none that an earlier process may have received. So a file of any age never repeats a probe.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::Context;
 use sodalis_detect::SavedWindow;
 use sodalis_host::{ignore_not_found, write_durably};
-use sodalis_protocol::Digest;
 use sodalis_protocol::rpc::{decode_value, encode_value};
+use sodalis_protocol::{Digest, Epoch};
 
 use super::Intake;
 
@@ -18,7 +18,7 @@ const PATH: &str = "scan-window-v1";
 /// The file is a hash with this context, and then the encoded window.
 const HASH_CONTEXT: &str = "sodalis scan window v1";
 /// The time from a report to the save, by which the upload has normally ended. A crash before it
-/// loses the closed epoch's probes from the window, and makes the next epoch partial.
+/// loses the closed epoch's probes from the window.
 const MAX_SAVE_DELAY_MILLIS: u64 = 1000;
 
 impl Intake {
@@ -45,6 +45,19 @@ impl Intake {
             tokio::time::sleep(Duration::from_millis(delay_millis)).await;
             self.save_window().await;
         }
+    }
+
+    /// Saves the window together with the open epoch's probes. No close may follow.
+    pub async fn save_final_window(&self) {
+        let (shared, epoch) = (&self.shared, self.shared.get_current_epoch());
+        let mut merger = shared.merger.clone().lock_owned().await;
+        let batches = shared.queue.lock().take_batches(Epoch(0)..=epoch, usize::MAX);
+        let interrupt = move || {
+            merger.add_batches(batches);
+            merger.interrupt_epoch(epoch);
+        };
+        shared.host.run_compute(interrupt).await;
+        self.save_window().await;
     }
 
     /// Logs a failure, which costs only the probes since the previous save.

@@ -137,19 +137,35 @@ async fn retried_request_counts_once() {
 }
 
 #[tokio::test]
-async fn restarted_gateway_counts_a_retry_unless_its_epoch_closed_before_the_start() {
-    for (start_epoch, expected_count) in [(FIRST_EPOCH, 10), (FIRST_EPOCH + 1, 7)] {
+async fn retry_counts_once_in_the_window_of_a_restarted_gateway() {
+    for start_epoch in [FIRST_EPOCH, FIRST_EPOCH + 1] {
         let mut gateway = TestGateway::start_gateway();
         let (uplink, _task) = gateway.connect_uplink().await;
         deliver_without_response(&gateway, &uplink).await;
+        gateway.intake.save_final_window().await;
         gateway.set_epoch(start_epoch);
         gateway.restart_gateway();
-        uplink.push_counts(start_epoch, count_probes(SCANNER, 7));
+        gateway.intake.restore_window().await;
+        uplink.push_counts(start_epoch, count_probes(SCANNER, 1));
         uplink.advance_watermark(LISTENER, start_epoch + 1);
         *gateway.link.loses_responses.lock() = false;
         wait_for_delivery(&gateway, &uplink).await;
-        assert_eq!(gateway.close_epoch(start_epoch).await, expect_reported(expected_count));
+        assert_eq!(gateway.close_epoch(start_epoch).await, (1, vec![]));
+        assert_eq!(gateway.intake.count_window_probes(SCANNER.parse().unwrap()).await, 4);
     }
+}
+
+#[tokio::test]
+async fn restarted_gateway_counts_a_retry_of_a_later_epoch() {
+    let mut gateway = TestGateway::start_gateway();
+    let (uplink, _task) = gateway.connect_uplink().await;
+    deliver_without_response(&gateway, &uplink).await;
+    gateway.set_epoch(Epoch(FIRST_EPOCH.0 - 1));
+    gateway.restart_gateway();
+    uplink.advance_watermark(LISTENER, FIRST_EPOCH + 1);
+    *gateway.link.loses_responses.lock() = false;
+    wait_for_delivery(&gateway, &uplink).await;
+    assert_eq!(gateway.close_epoch(FIRST_EPOCH).await, (3, vec![]));
 }
 
 #[tokio::test]

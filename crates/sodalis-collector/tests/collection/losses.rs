@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use sodalis_collector::intake::RemovalError;
 use sodalis_collector::{CountSink, Uplink};
+use sodalis_detect::Counts;
 use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
 use sodalis_protocol::LossCause::{self, *};
 use sodalis_protocol::Name;
@@ -133,4 +134,52 @@ async fn configured_collector_is_missed_before_it_has_connected() {
     let (uplink, _task) = gateway.connect_uplink().await;
     run_epoch(&gateway, 0, &[&uplink]).await;
     assert_eq!(run_epoch(&gateway, 1, &[&uplink]).await, [CollectorUnreachable]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn gateway_with_empty_disk_learns_of_a_stopped_collector_from_another() {
+    let mut gateway = TestGateway::start_gateway();
+    let absent: Name = "absent".parse().unwrap();
+    gateway.intake.require_collectors([absent.clone()].into());
+    let (_, task) = gateway.connect_uplink().await;
+    sleep(COLLECTOR_TIMEOUT).await;
+    drop(task);
+
+    // The gateway restores no file, and the other collector has restarted too.
+    gateway.restart_gateway();
+    let (uplink, task) = gateway.connect_uplink().await;
+    run_epoch(&gateway, 0, &[&uplink]).await;
+    assert_eq!(run_epoch(&gateway, 1, &[&uplink]).await, [CollectorUnreachable]);
+
+    // A copy from before a removal does not undo it.
+    drop(task);
+    gateway.intake.remove_collector(&absent).unwrap();
+    gateway.intake.save_collectors().await.unwrap();
+    gateway.restart_gateway();
+    gateway.intake.restore_collectors().await;
+    let (uplink, _task) = gateway.connect_uplink().await;
+    run_epoch(&gateway, 2, &[&uplink]).await;
+    assert_eq!(run_epoch(&gateway, 3, &[&uplink]).await, [WindowGap]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_queue_names_the_member_only_after_an_outage() {
+    /// Each batch is charged at least 1 KiB, and the queue holds 256 MiB.
+    const BATCH_COUNT: usize = 256 << 10;
+    for (is_outage, expected) in [(false, QueueFull), (true, CollectorUnreachable)] {
+        let gateway = TestGateway::start_gateway();
+        let (uplink, _task) = gateway.connect_uplink().await;
+        run_epoch(&gateway, 0, &[&uplink]).await;
+        let link = &gateway.link;
+        (*link.is_congested.lock(), *link.loses_responses.lock()) = (true, is_outage);
+        sleep(5 * COLLECTOR_TIMEOUT).await;
+        assert!(uplink.check_connection().is_err());
+        for _ in 0..=BATCH_COUNT {
+            uplink.push_counts(FIRST_EPOCH + 1, Counts::default());
+        }
+        (*link.is_congested.lock(), *link.loses_responses.lock()) = (false, false);
+        let mut causes = run_epoch(&gateway, 1, &[&uplink]).await;
+        causes.retain(|cause| *cause != WindowGap);
+        assert_eq!(causes, [expected]);
+    }
 }

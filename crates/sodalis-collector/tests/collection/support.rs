@@ -77,6 +77,8 @@ pub struct Link {
     /// While set, requests are delivered and their responses are lost.
     pub loses_responses: Mutex<bool>,
     pub lost_response_count: AtomicU64,
+    /// While set, requests with counts time out, and heartbeats are answered.
+    pub is_congested: Mutex<bool>,
 }
 
 #[async_trait::async_trait]
@@ -86,6 +88,9 @@ impl Transport for Link {
         _: &Peer,
         Request { method, message: request, .. }: Request,
     ) -> Result<Message, CallError> {
+        if *self.is_congested.lock() && method.contains("push_counts") {
+            return Err(CallError::Timeout(0));
+        }
         let router = self.router.lock().clone().unwrap();
         let caller = Caller { party: get_party(), name: "edge".parse().unwrap() };
         let response = router.handle_request(caller, method, request).await;
@@ -173,7 +178,7 @@ impl TestGateway {
 
     /// Returns a connected uplink, and its task.
     pub async fn connect_uplink(&self) -> (Arc<Uplink>, AbortOnDropHandle<()>) {
-        let uplink = Uplink::new(&*self.host);
+        let uplink = Uplink::new(self.host.clone());
         let (client, sender) = (Client::new(self.link.clone()), uplink.clone());
         let gateway = Peer { party: get_party(), address: "gateway.invalid:1".into() };
         let task =

@@ -31,6 +31,25 @@ async fn saved_window_keeps_closed_epochs_and_repeats_no_probe() {
 }
 
 #[tokio::test]
+async fn clean_stop_keeps_the_probes_of_the_open_epoch() {
+    for start_epoch in [FIRST_EPOCH + 1, FIRST_EPOCH + 2] {
+        let mut gateway = TestGateway::start_gateway();
+        gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 1));
+        gateway.close_epoch(FIRST_EPOCH).await;
+        for epoch in [FIRST_EPOCH + 1, start_epoch] {
+            gateway.intake.push_counts(gateway.get_epoch(), count_probes(SCANNER, 1));
+            gateway.intake.save_final_window().await;
+            gateway.set_epoch(epoch);
+            gateway.restart_gateway();
+            gateway.intake.restore_window().await;
+        }
+        gateway.intake.push_counts(start_epoch, count_probes(SCANNER, 2));
+        assert_eq!(gateway.close_epoch(start_epoch).await, (2, vec!["11.0.0.0/24".into()]));
+        assert_eq!(gateway.intake.count_window_probes(SCANNER.parse().unwrap()).await, 5);
+    }
+}
+
+#[tokio::test]
 async fn saved_window_is_used_only_if_it_is_intact_and_recent() {
     type Damage = fn(&mut Vec<u8>);
     let cases: [(Damage, i64, u32); 5] = [

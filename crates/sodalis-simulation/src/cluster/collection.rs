@@ -23,7 +23,7 @@ const ARRIVAL_OFFSETS_MS: [u64; 2] = [3_000, 9_700];
 const POLL_INTERVAL_MS: u64 = 100;
 
 pub async fn run_collector(process: Arc<Process>, member: Name) {
-    let (uplink, client) = (Uplink::new(&*process), process.create_client());
+    let (uplink, client) = (Uplink::new(process.clone()), process.create_client());
     let gateway =
         Peer { address: World::get_address(&member), party: Party::Member(member.clone()) };
     process.set_ready(true);

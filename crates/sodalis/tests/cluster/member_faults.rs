@@ -6,8 +6,11 @@ use nix::sys::signal::Signal;
 use sodalis_host::get_unix_millis;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::Status;
+use sodalis_sketch::LayoutParameters;
 
-use crate::support::{TestCluster, create_probes, format_all, list_prefixes, send_signal};
+use crate::support::{
+    TestCluster, create_probes, format_all, list_prefixes, send_signal, wait_until,
+};
 
 /// The default slots and deadlines. Without a vote lifetime, each source votes in one epoch only.
 const SETTINGS: &str = "
@@ -128,4 +131,27 @@ fn member_faults_neither_move_a_vote_nor_remove_one_unmarked() {
 #[ignore = "takes 17 minutes"]
 fn member_faults_leave_500_epochs_exact() {
     check_fault_cycles(36);
+}
+
+#[test]
+fn terminated_gateway_keeps_the_probes_of_its_open_epoch_and_is_marked() {
+    let layout = LayoutParameters::new_minimal();
+    let mut cluster = TestCluster::start_with_settings(SETTINGS, &layout, "--members 6");
+    let epoch = cluster.get_current_epoch() + 1;
+    sleep_until(cluster.consortium.get_start_millis(epoch) + 100);
+    cluster.send_records("m01", &create_probes(0, "11.0.0.7", 3));
+    wait_until("m01 has decoded the records", || {
+        let metrics = cluster.fetch_text("m01", "/metrics")?;
+        let mut lines = metrics.lines();
+        lines
+            .find(|it| it.starts_with("sodalis_collector_records_total") && it.ends_with(" 3"))
+            .map(drop)
+    });
+    cluster.stop_process("m01", Signal::SIGTERM);
+    cluster.restart_process("m01");
+
+    let result = cluster.wait_for_contributors(6);
+    assert!(format_all(&result.window_gap_contributors).contains(&"m01".into()), "{result:?}");
+    let explanation = cluster.fetch_text("m01", "/v1/explain/11.0.0.7").unwrap();
+    assert!(explanation.contains("\"window_probe_count\":3"), "{explanation}");
 }

@@ -117,8 +117,13 @@ impl TestCluster {
 
     /// Sends SIGKILL to the process `name`, and waits until it has ended.
     pub fn kill_process(&mut self, name: &str) {
+        self.stop_process(name, Signal::SIGKILL);
+    }
+
+    /// Sends `signal` to the process `name`, and waits until it has ended.
+    pub fn stop_process(&mut self, name: &str, signal: Signal) {
         let pid = self.get_process(name).pid;
-        send_signal(pid, Signal::SIGKILL);
+        send_signal(pid, signal);
         if let Some(mut child) = self.restarted_children.remove(name) {
             child.wait().unwrap();
         }
