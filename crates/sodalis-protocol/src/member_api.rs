@@ -90,6 +90,8 @@ pub enum SubmitResponse {
         missing_shards: BTreeSet<usize>,
         /// Set if it is newer than the caller's.
         roster: Option<Arc<Roster>>,
+        /// Whether the submission's `Accept` is committed. A long poll ends when that happens.
+        is_accepted: bool,
     },
 }
 

@@ -69,7 +69,7 @@ impl Ingest {
         } else if millis_since_close > vote_deadline_ms {
             "is past its vote deadline"
         } else if state.are_shares_obsolete(epoch) && !self.context.is_before_seal_deadline(epoch) {
-            "is decided"
+            return Err(CallError::Invalid(format!("epoch {epoch} is decided")));
         } else {
             return Ok(());
         };

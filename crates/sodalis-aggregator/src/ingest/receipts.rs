@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sodalis_net::timeouts::CATCH_UP_TIMEOUT;
+use sodalis_net::timeouts::{CATCH_UP_TIMEOUT, MIN_POLL_DURATION};
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::member_api::{Submit, SubmitResponse};
@@ -41,8 +41,13 @@ impl Ingest {
         let progress = self.start_acceptance(&state, &header, id)?;
 
         let (mut states, mut phases) = (context.replica.watch_state(), progress.phase.subscribe());
-        let mut expiry =
-            std::pin::pin!(sleep(Duration::from_millis(wait_millis).min(CATCH_UP_TIMEOUT)));
+        let wait_duration = Duration::from_millis(wait_millis).min(CATCH_UP_TIMEOUT);
+        let mut expiry = std::pin::pin!(sleep(wait_duration));
+        let is_accepted = |state: &GroupState| {
+            state.find_verdict(header.epoch, &header.member, id) == Some(Verdict::Accepted)
+        };
+        // A short poll reports the `Accept` soon enough at its expiry.
+        let ends_at_accept = wait_duration > MIN_POLL_DURATION && !is_accepted(&state);
         loop {
             let (state, phase) = (states.borrow_and_update().clone(), *phases.borrow_and_update());
             if let Some(answer) = self.find_answer(&state, &header, id, phase) {
@@ -50,9 +55,10 @@ impl Ingest {
             }
             let roster = state.get_roster(context.group);
             let roster = (roster.generation > roster_generation).then(|| roster.clone());
-            if roster.is_some() || expiry.is_elapsed() {
+            let is_accepted = is_accepted(&state);
+            if roster.is_some() || expiry.is_elapsed() || ends_at_accept && is_accepted {
                 let missing_shards = std::mem::take(&mut *progress.missing_shards.lock());
-                return Ok(SubmitResponse::Pending { missing_shards, roster });
+                return Ok(SubmitResponse::Pending { missing_shards, roster, is_accepted });
             }
             tokio::select! {
                 biased;

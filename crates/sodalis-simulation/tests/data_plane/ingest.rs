@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use sodalis_aggregator::peer_api::ForwardShard;
@@ -12,6 +13,7 @@ use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::{MAX_UPLOADS_PER_EPOCH, SubmissionHeader, Verdict};
 use sodalis_protocol::{Digest, Epoch, Signed};
 use sodalis_submitter::Submission;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, EPOCH, assert_error_contains, run_cluster_test};
 
@@ -124,5 +126,32 @@ fn verdicts_are_permanent() {
         cluster.wait_for_entry().await;
         cluster.submit_all(&submissions[..5], &GroupId::ALL).await;
         assert_eq!(cluster.start_upload(&submissions[5], &[A]).await.unwrap(), [Verdict::Late]);
+    });
+}
+
+#[test]
+fn long_poll_ends_at_the_accept_once() {
+    run_cluster_test(0, 3, async |cluster| {
+        let submission = cluster.create_submission(0, EPOCH);
+        let _upload = cluster.start_upload(&submission, &[A]);
+        for expected_millis in [0..200, 1100..1200] {
+            let start_time = Instant::now();
+            let response = submit_header(&cluster, "m01", &submission.header).await.unwrap();
+            let millis = start_time.elapsed().as_millis();
+            let is_accepted = matches!(response, SubmitResponse::Pending { is_accepted: true, .. });
+            assert!(is_accepted && expected_millis.contains(&millis), "{millis} ms: {response:?}");
+        }
+    });
+}
+
+#[test]
+fn shard_of_a_decided_epoch_is_refused_for_good() {
+    run_cluster_test(0, 3, async |cluster| {
+        let submissions = cluster.create_submissions();
+        cluster.submit_all(&submissions, &GroupId::ALL).await;
+        sleep(Duration::from_secs(3)).await;
+        let blobs = &submissions[0].components[0][..2];
+        let error = upload_blobs(&cluster, "m01", "a1", &submissions[0], blobs).await.unwrap_err();
+        assert!(!error.is_retryable() && error.to_string().contains("is decided"), "{error}");
     });
 }

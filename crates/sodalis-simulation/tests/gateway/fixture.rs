@@ -358,7 +358,7 @@ impl Fixture {
         let roster = self.create_roster(group);
         if roster.generation > roster_generation {
             let roster = Some(roster.into());
-            return Ok(SubmitResponse::Pending { missing_shards: [].into(), roster });
+            return Ok(SubmitResponse::Pending { missing_shards: [].into(), roster, is_accepted: false });
         }
         let (consortium, node) = (&self.keys.consortium, machine.identity.name.clone());
         let (epoch, submission_id) = (header.epoch, header.validate_header(consortium).unwrap());
@@ -394,7 +394,7 @@ impl Fixture {
             Behavior::Redirect => {
                 let roster = Some(self.create_false_roster(group, roster_generation + 1).into());
                 let missing_shards = (0..shards.len()).collect();
-                return Ok(SubmitResponse::Pending { missing_shards, roster });
+                return Ok(SubmitResponse::Pending { missing_shards, roster, is_accepted: false });
             }
             Behavior::Stall | Behavior::HoldShards => std::future::pending().await,
         };

@@ -9,6 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use sodalis_net::timeouts::{
     MAX_RETRY_DELAY, MIN_POLL_DURATION, MIN_RETRY_DELAY, POLL_DURATION_PER_MEMBER, UPLOAD_TIMEOUT,
+    compute_load_allowance,
 };
 use sodalis_net::{CallError, Peer, RateLimiter};
 use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShard};
@@ -45,6 +46,8 @@ pub struct UploadDriver {
     shards: BTreeMap<usize, Arc<SplitShard>>,
     header: Option<Arc<Signed<SubmissionHeader>>>,
     poll_limiter: RateLimiter,
+    /// Whether the group has reported that its `Accept` is committed.
+    is_accepted: bool,
     failure_count: u32,
 }
 
@@ -61,6 +64,7 @@ impl UploadDriver {
             shards: BTreeMap::new(),
             header: None,
             poll_limiter: RateLimiter::new(MAX_POLLS_PER_SECOND, MAX_POLLS_PER_SECOND),
+            is_accepted: false,
             failure_count: 0,
         }
     }
@@ -116,10 +120,15 @@ impl UploadDriver {
         }
     }
 
-    /// A larger consortium is polled less often, so a group's poll rate is bounded.
-    fn get_poll_duration(&self) -> Duration {
+    /// Returns how long a node may hold a poll, and when the poll times out.
+    ///
+    /// A larger consortium is polled less often, so a group's poll rate is bounded. A timeout moves
+    /// the header to a node that repeats its checks, which is urgent only before the `Accept`.
+    fn compute_poll_times(&self, response_timeout: Duration) -> (Duration, Duration) {
         let member_count = self.uploader.consortium.get_configuration(self.epoch).members.len();
-        MIN_POLL_DURATION.max(POLL_DURATION_PER_MEMBER * member_count as u32)
+        let wait_duration = MIN_POLL_DURATION.max(POLL_DURATION_PER_MEMBER * member_count as u32);
+        let allowance = compute_load_allowance(member_count) * u32::from(self.is_accepted);
+        (wait_duration, wait_duration + response_timeout + allowance)
     }
 
     fn start_call(&self, action: &Action) -> BoxFuture<'static, CallResult> {
@@ -146,14 +155,11 @@ impl UploadDriver {
             }
             Action::SendHeader { response_timeout, .. } => {
                 let header = self.header.clone().expect("a poll follows the header");
-                let poll_duration = self.get_poll_duration();
-                let wait_millis = poll_duration.as_millis() as u64;
+                let (wait_duration, timeout) = self.compute_poll_times(response_timeout);
+                let wait_millis = wait_duration.as_millis() as u64;
                 let request = Submit { header, roster_generation, wait_millis };
-                async move {
-                    let call = client.call_rpc(&peer, &request, poll_duration + response_timeout);
-                    CallResult::Header(call.await)
-                }
-                .boxed()
+                async move { CallResult::Header(client.call_rpc(&peer, &request, timeout).await) }
+                    .boxed()
             }
         };
         if delay.is_zero() { call } else { sleep(*delay).then(|()| call).boxed() }
@@ -167,7 +173,8 @@ impl UploadDriver {
         match result.and_then(|response| self.check_response(response)) {
             Ok(SubmitResponse::Receipt(receipt)) => Some(Some(receipt)),
             Ok(SubmitResponse::Expired) => Some(None),
-            Ok(SubmitResponse::Pending { missing_shards, roster }) => {
+            Ok(SubmitResponse::Pending { missing_shards, roster, is_accepted }) => {
+                self.is_accepted |= is_accepted;
                 let now = Instant::now();
                 let delay = self.poll_limiter.charge_amount(1.0, now).unwrap_or(now) - now;
                 roster.into_iter().for_each(|new| self.uploader.set_roster(self.group, new));
@@ -211,9 +218,11 @@ impl UploadDriver {
     }
 
     fn log_failure(&mut self, error: &CallError) {
-        self.failure_count += 1;
+        // A refusal, which may repeat for every shard, is logged at once and only once.
+        let min_count = if error.is_retryable() { 0 } else { FAILURE_COUNT_FOR_WARNING };
+        self.failure_count = (self.failure_count + 1).max(min_count);
         let (epoch, group) = (self.epoch.0, self.group);
-        if self.failure_count == FAILURE_COUNT_FOR_WARNING || !error.is_retryable() {
+        if self.failure_count == FAILURE_COUNT_FOR_WARNING {
             tracing::warn!(epoch, %group, %error, "an upload is failing");
         } else {
             tracing::debug!(epoch, %group, %error, "a call of an upload failed");
