@@ -34,6 +34,8 @@ pub trait ReportSource: Send + Sync + 'static {
 pub struct SubmissionSettings {
     /// Raises the consortium's `upload_offset_ms`, for a host that needs longer for its sketch.
     pub upload_offset_ms: Option<u64>,
+    /// The link rate of the groups' nodes, for which a large consortium staggers its uploads.
+    pub node_mbit_per_second: Option<NonZeroU32>,
     /// Accepts an offset or a rate with which every upload misses the seal. Off by default, because
     /// the member then never contributes. For fault tests.
     pub allow_late_upload: bool,

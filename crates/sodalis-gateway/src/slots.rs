@@ -12,8 +12,8 @@ use sodalis_protocol::ledger::{Entry, Status};
 use sodalis_protocol::{Epoch, Loss, LossCause};
 use sodalis_sketch::Parallelism;
 use sodalis_submitter::{
-    BuiltSubmission, PartSink, ScheduledUpload, SubmissionBuilder, UploadAction, UploadPart,
-    UploadSchedule,
+    BuiltSubmission, DEFAULT_NODE_MBIT_PER_SECOND, PartSink, ScheduledUpload, SubmissionBuilder,
+    UploadAction, UploadPart, UploadSchedule,
 };
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -66,8 +66,10 @@ impl Gateway {
         let builder = SubmissionBuilder::new(self.get_consortium(), self.member.clone(), epoch);
         let configuration = builder.consortium.get_configuration(epoch);
         let offset = Duration::from_millis(self.settings.get_offset_millis(&configuration.timing));
+        let node_rate = self.settings.node_mbit_per_second.unwrap_or(DEFAULT_NODE_MBIT_PER_SECOND);
         let schedule =
             UploadSchedule::new(configuration, offset, self.settings.upload_mbit_per_second)
+                .stagger_slots(configuration, &self.member, node_rate)
                 .defer_late_slot(*self.missed_late_slot_count.lock(), &configuration.timing);
         let upload = ScheduledUpload::new(schedule, builder.create_filler());
         PreparedUpload { builder: Arc::new(builder), upload }

@@ -23,7 +23,7 @@ use sodalis_sketch::{
 
 pub use builder::{BuiltSubmission, PartSink, SubmissionBuilder, UploadPart};
 pub use record::{Inclusion, SubmissionRecord, SubmissionState, Violation};
-pub use schedule::{UploadSchedule, count_upload_bytes};
+pub use schedule::{DEFAULT_NODE_MBIT_PER_SECOND, UploadSchedule, count_upload_bytes};
 pub use scheduled_upload::{ScheduledUpload, UploadAction};
 pub use upload::{UploadSender, Uploader, list_configured_peers};
 

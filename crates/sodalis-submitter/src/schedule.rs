@@ -3,9 +3,9 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use sodalis_protocol::Configuration;
 use sodalis_protocol::config::Timing;
-use sodalis_sketch::{Layout, get_component_size};
+use sodalis_protocol::{Configuration, Name};
+use sodalis_sketch::{COMPONENT_COUNT, Layout, get_component_size};
 
 /// The time from the first slot to the last, unless the rate needs more or the deadline allows
 /// less. The first shard waits for the whole report, and the others follow within about this time.
@@ -14,6 +14,10 @@ const SLOT_SPAN: Duration = Duration::from_millis(100);
 const LATE_SLOT_DIVISOR: u32 = 3;
 /// The slots take at most this fraction of the time from the first one to the seal deadline.
 const MAX_SPAN_DIVISOR: u32 = 4;
+/// Staggering takes at most this part of the time from the late slot to the seal deadline.
+const MAX_STAGGER_PERCENT: u32 = 65;
+/// The link rate that the sizing guide asks of a large consortium's nodes.
+pub const DEFAULT_NODE_MBIT_PER_SECOND: NonZeroU32 = NonZeroU32::new(2_000).unwrap();
 
 /// Times after an epoch's close.
 #[derive(Clone, Debug, PartialEq)]
@@ -33,14 +37,10 @@ impl UploadSchedule {
         mbit_per_second: Option<NonZeroU32>,
     ) -> Self {
         let layout = configuration.create_layout(configuration.first_epoch);
-        let compute_transfer_time = |byte_count: u64| {
-            Duration::from_micros(
-                mbit_per_second.map_or(0, |r| 8 * byte_count / u64::from(r.get())),
-            )
-        };
         let deadline = Duration::from_millis(configuration.timing.seal_deadline_ms);
         let total_byte_count = count_upload_bytes(&layout);
-        let transfer_time = compute_transfer_time(total_byte_count);
+        let transfer_time = mbit_per_second.map(|it| compute_transfer_time(total_byte_count, it));
+        let transfer_time = transfer_time.unwrap_or_default();
         let max_span = deadline.saturating_sub(first_slot) / MAX_SPAN_DIVISOR;
         let span = SLOT_SPAN.min(max_span).max(transfer_time);
         let mut sent_byte_count = 0;
@@ -56,6 +56,35 @@ impl UploadSchedule {
         Self { slots, late_slot }
     }
 
+    /// Delays all slots by `member`'s position in the configuration, so that the largest shard
+    /// reaches its evaluator at about `node_mbit_per_second`. The delay is zero in a small consortium.
+    ///
+    /// Hundreds of simultaneous transfers would overflow the buffer of that node's link, and some
+    /// would wait for several retransmission timeouts; see `journal/large-uploads.md`.
+    pub fn stagger_slots(
+        mut self,
+        configuration: &Configuration,
+        member: &Name,
+        node_mbit_per_second: NonZeroU32,
+    ) -> Self {
+        let Configuration { members, timing, first_epoch, .. } = configuration;
+        let layout = configuration.create_layout(*first_epoch);
+        let shard_sizes = (0..layout.get_shard_count()).map(|it| count_shard_bytes(&layout, it));
+        // A group holds two of the three components, of which only one is explicit.
+        let byte_count =
+            shard_sizes.max().unwrap_or(0) * members.len() as u64 * 2 / COMPONENT_COUNT as u64;
+        let end = self.late_slot.max(self.slots.last().copied()).unwrap_or_default();
+        let slack = Duration::from_millis(timing.seal_deadline_ms).saturating_sub(end);
+        let window = compute_transfer_time(byte_count, node_mbit_per_second);
+        let window = window.saturating_sub(SLOT_SPAN).min(slack * MAX_STAGGER_PERCENT / 100);
+        let member_index = members.range(..member.clone()).count();
+        let delay_millis = window.as_millis() as usize * member_index / members.len().max(1);
+        for slot in self.slots.iter_mut().chain(&mut self.late_slot) {
+            *slot += Duration::from_millis(delay_millis as u64);
+        }
+        self
+    }
+
     /// Doubles the late slot's time for each of `abstention_count` abstentions, as long as it stays
     /// in the first half of both the epoch and the longest time for which a seal waits.
     pub fn defer_late_slot(mut self, abstention_count: u8, timing: &Timing) -> Self {
@@ -67,6 +96,10 @@ impl UploadSchedule {
         }
         self
     }
+}
+
+fn compute_transfer_time(byte_count: u64, mbit_per_second: NonZeroU32) -> Duration {
+    Duration::from_micros(8 * byte_count / u64::from(mbit_per_second.get()))
 }
 
 /// Returns the size of the shares for a group that gets the explicit component.
@@ -93,6 +126,33 @@ mod tests {
             let late_slot = Some(schedule.late_slot.unwrap() * factor);
             let deferred = schedule.clone().defer_late_slot(abstention_count, &Timing::default());
             assert_eq!(deferred, UploadSchedule { late_slot, ..schedule.clone() });
+        }
+    }
+
+    #[test]
+    fn members_of_a_large_consortium_take_turns_before_the_deadline() {
+        for (member_count, node_rate, expected_millis) in [
+            (40, 2_000, 0..=0),
+            (400, 2_000, 400..=430),
+            (400, 25_000, 0..=0),
+            (400, 100, 1_150..=1_250),
+        ] {
+            let keys =
+                TestConsortium::with_changes(member_count, |c| c.layout = Default::default());
+            let (configuration, rate) = (keys.consortium.get_latest(), NonZeroU32::new(360));
+            let schedule = UploadSchedule::new(configuration, Duration::from_millis(150), rate);
+            let compute_delay = |member| {
+                let node_rate = NonZeroU32::new(node_rate).unwrap();
+                let staggered = schedule.clone().stagger_slots(configuration, member, node_rate);
+                let delay = staggered.slots[0] - schedule.slots[0];
+                assert_eq!(staggered.late_slot, Some(schedule.late_slot.unwrap() + delay));
+                assert!(staggered.late_slot < Some(Duration::from_millis(2_400)), "{staggered:?}");
+                delay.as_millis()
+            };
+            let delays = Vec::from_iter(configuration.members.keys().map(compute_delay));
+            let (middle, last) = (delays[member_count / 2], delays[member_count - 1]);
+            assert!(delays[0] == 0 && delays.is_sorted() && expected_millis.contains(&last));
+            assert!(middle.abs_diff(last / 2) <= 2, "{delays:?}");
         }
     }
 

@@ -358,7 +358,11 @@ impl Fixture {
         let roster = self.create_roster(group);
         if roster.generation > roster_generation {
             let roster = Some(roster.into());
-            return Ok(SubmitResponse::Pending { missing_shards: [].into(), roster, is_accepted: false });
+            return Ok(SubmitResponse::Pending {
+                missing_shards: [].into(),
+                roster,
+                is_accepted: false,
+            });
         }
         let (consortium, node) = (&self.keys.consortium, machine.identity.name.clone());
         let (epoch, submission_id) = (header.epoch, header.validate_header(consortium).unwrap());

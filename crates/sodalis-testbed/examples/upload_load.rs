@@ -1,0 +1,131 @@
+//! Uploads empty sketches in the role of many gateways, so that one machine can load the aggregators
+//! of a large consortium. The submissions are built long before their close, and leave in their slots.
+//!
+//! The cluster comes from `sodalis cluster init`, and only its aggregators run.
+
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clap::Parser;
+use futures::StreamExt;
+use futures::future::join_all;
+use rayon::prelude::*;
+use sodalis_host::{get_unix_millis, parse_file};
+use sodalis_ledger::read_keyring;
+use sodalis_net::tls::TlsTransport;
+use sodalis_net::{Client, Peer, raise_descriptor_limit};
+use sodalis_protocol::member_api::GetGroupStatus;
+use sodalis_protocol::{Consortium, Epoch, GroupId, Party};
+use sodalis_sketch::{Report, build_sketch};
+use sodalis_submitter::{DEFAULT_NODE_MBIT_PER_SECOND, Submission, UploadSchedule, Uploader};
+use tokio::time::sleep;
+
+const FIRST_SLOT: Duration = Duration::from_millis(150);
+const MBIT_PER_SECOND: Option<NonZeroU32> = NonZeroU32::new(360);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Parser)]
+struct Arguments {
+    /// The cluster's directory.
+    directory: PathBuf,
+    /// The first epoch to submit.
+    #[arg(long)]
+    first_epoch: u64,
+    #[arg(long, default_value_t = 3)]
+    epochs: u64,
+    /// The number of groups that get uploads. With fewer than two, no circuit runs.
+    #[arg(long, default_value_t = 3)]
+    groups: usize,
+    /// The number of processes that share the members, and so their file descriptors.
+    #[arg(long, default_value_t = 1)]
+    processes: usize,
+    #[arg(long, default_value_t = 0)]
+    process_index: usize,
+    /// As in a gateway's `[submission]` table.
+    #[arg(long, default_value_t = DEFAULT_NODE_MBIT_PER_SECOND)]
+    node_mbit_per_second: NonZeroU32,
+}
+
+async fn sleep_until_millis(unix_millis: u64) {
+    sleep(Duration::from_millis(unix_millis.saturating_sub(get_unix_millis()))).await;
+}
+
+/// Returns the number of receipts.
+async fn run_upload(
+    uploader: &Uploader,
+    submission: Submission,
+    groups: &[GroupId],
+    node_rate: NonZeroU32,
+) -> usize {
+    let (consortium, epoch) = (&uploader.consortium, submission.header.epoch);
+    let configuration = consortium.get_configuration(epoch);
+    for &group in groups {
+        let address = configuration.groups[group].endpoints[0].clone();
+        let peer = Peer { party: Party::Group(group), address };
+        match uploader.client.call_rpc(&peer, &GetGroupStatus, STATUS_TIMEOUT).await {
+            Ok(status) => uploader.set_roster(group, status.roster.into()),
+            Err(error) => eprintln!("cannot get the roster of group {group}: {error}"),
+        }
+    }
+    let schedule = UploadSchedule::new(configuration, FIRST_SLOT, MBIT_PER_SECOND);
+    let slots = schedule.stagger_slots(configuration, &submission.header.member, node_rate).slots;
+    let close_millis = consortium.get_close_millis(epoch);
+    let (mut sender, receipts) = uploader.start_upload_to_groups(epoch, groups);
+    let send_parts = async {
+        let order = configuration.create_layout(epoch).list_upload_order();
+        for (slot, shard) in slots.into_iter().zip(order) {
+            sleep_until_millis(close_millis + slot.as_millis() as u64).await;
+            sender.send_shard(shard, submission.get_shard(shard));
+        }
+        sender.send_header(submission.header.clone());
+    };
+    let end_millis = close_millis + configuration.timing.get_epoch_millis() / 2;
+    let receipts = receipts.take_until(sleep_until_millis(end_millis));
+    tokio::join!(send_parts, receipts.count()).1
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> anyhow::Result<()> {
+    let Arguments {
+        directory,
+        first_epoch,
+        epochs,
+        groups,
+        process_index,
+        processes,
+        node_mbit_per_second,
+    } = Arguments::parse();
+    raise_descriptor_limit()?;
+    let consortium: Arc<Consortium> =
+        Arc::new(parse_file(&directory.join("consortium.toml"), str::parse)?);
+    let (_sender, consortiums) = tokio::sync::watch::channel(consortium.clone());
+    let names = consortium.get_latest().members.keys().skip(process_index).step_by(processes);
+    let mut gateways = Vec::new();
+    for name in names {
+        let keys = directory.join("gateways").join(name.as_str()).join("keys");
+        let transport = TlsTransport::open_with_keys(&keys, consortiums.clone(), MBIT_PER_SECOND)?;
+        let uploader = Uploader::new(Client::new(transport), consortium.clone());
+        gateways.push((name.clone(), read_keyring(&keys)?, uploader));
+    }
+    for epoch in (first_epoch..first_epoch + epochs).map(Epoch) {
+        let layout = consortium.get_configuration(epoch).create_layout(epoch);
+        let (sketch, _) = build_sketch(&layout, &Report::default());
+        let submissions = gateways.par_iter().map(|(name, keyring, _)| {
+            Submission::from_sketch(&consortium, keyring, name, epoch, &sketch)
+        });
+        let submissions = submissions.collect::<Result<Vec<_>, _>>()?;
+        let uploads = gateways.iter().zip(submissions).map(|((.., uploader), submission)| {
+            let uploader = uploader.clone();
+            tokio::spawn(async move {
+                run_upload(&uploader, submission, &GroupId::ALL[..groups], node_mbit_per_second)
+                    .await
+            })
+        });
+        let receipt_count: usize = join_all(uploads).await.into_iter().flatten().sum();
+        let millis = get_unix_millis() - consortium.get_close_millis(epoch);
+        println!("epoch {epoch}: {receipt_count} receipts, {millis} ms after the close");
+    }
+    Ok(())
+}
