@@ -150,6 +150,15 @@ impl NodeContext {
         Ok(Duration::from_millis(self.get_group_millis()?.saturating_sub(close_millis)))
     }
 
+    /// Sleeps until the wall clock is a multiple of `interval`. Work that waits for the same instant
+    /// shares its wake-ups and writes, on this node and at its peers.
+    pub async fn sleep_until_multiple(&self, interval: Duration) {
+        let interval_millis = interval.as_millis() as u64;
+        if let Some(phase_millis) = self.host.get_unix_millis().checked_rem(interval_millis) {
+            tokio::time::sleep(Duration::from_millis(interval_millis - phase_millis)).await;
+        }
+    }
+
     /// Returns whether an upload for `epoch` that completes now is on time.
     pub fn is_before_seal_deadline(&self, epoch: Epoch) -> bool {
         let deadline_ms = self.get_consortium().get_configuration(epoch).timing.seal_deadline_ms;

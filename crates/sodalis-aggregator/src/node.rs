@@ -71,7 +71,7 @@ impl Node {
         start_control_plane(&context, router, registry, &mut tasks);
         let stages = StageMetrics::register_metrics(registry);
         let store = start_store(&context, router, registry, &mut tasks).await?;
-        start_ingest(&context, &store, &stages, router);
+        start_ingest(&context, &store, &stages, router, &mut tasks);
         start_evaluation(&context, store, stages, router, registry, &mut tasks);
         Ok(Self { context, _tasks: tasks })
     }

@@ -231,7 +231,7 @@ fn publish_leadership<S: StateMachine>(node: &Node<S>, metrics: &RaftMetrics<Raf
     });
 }
 
-fn list_members(membership: &Membership) -> Vec<GroupNode> {
+fn list_members(membership: &Membership) -> Arc<[GroupNode]> {
     let voters: Vec<_> = membership.voter_ids().collect();
     let create_node = |(node_id, address): (&NodeId, &String)| GroupNode {
         name: node_id.0.clone(),

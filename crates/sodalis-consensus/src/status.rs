@@ -1,5 +1,7 @@
 //! What a replica knows about its group.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use sodalis_base::Name;
 
@@ -15,7 +17,7 @@ pub struct ReplicaStatus {
     /// The Raft term, which grows with every leader change.
     pub term: u64,
     /// The voters and learners, live or not, sorted by name.
-    pub members: Vec<GroupNode>,
+    pub members: Arc<[GroupNode]>,
 }
 
 impl ReplicaStatus {

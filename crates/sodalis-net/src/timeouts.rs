@@ -200,6 +200,11 @@ pub const MIN_POLL_RESPONSE_TIMEOUT: Duration = from_millis(200);
 pub const MAX_POLL_RESPONSE_TIMEOUT: Duration = from_millis(4_000);
 /// How long a handler waits for its node to get the shard, manifest or attempt that a call names.
 pub const CATCH_UP_TIMEOUT: Duration = from_millis(2_000);
+/// Returns the interval at which a node starts the checks of the headers that it has received since
+/// the last one. They then share a write to each evaluator. It is zero in a small consortium.
+pub const fn compute_check_interval(member_count: usize) -> Duration {
+    from_millis(compute_load_allowance(member_count).as_millis() as u64 / 40)
+}
 /// Responses to circuit messages leave at multiples of this interval.
 pub const ACKNOWLEDGEMENT_INTERVAL: Duration = from_millis(50);
 /// For a hello or a circuit message, after which it is sent again.

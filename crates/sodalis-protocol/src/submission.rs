@@ -89,7 +89,12 @@ pub fn find_explicit_component(
     member: &Name,
 ) -> Option<usize> {
     let members = &consortium.get_configuration(epoch).members;
-    members.keys().position(|name| name == member).map(|index| index % 3)
+    members.keys().position(|name| name == member).map(compute_explicit_component)
+}
+
+/// The same for the member with `member_index` in its configuration.
+pub fn compute_explicit_component(member_index: usize) -> usize {
+    member_index % 3
 }
 
 /// A group's permanent decision about one submission.

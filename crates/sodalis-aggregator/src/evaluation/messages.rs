@@ -4,7 +4,6 @@
 //! per-party limits bound what a group can make this node hold.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,7 +11,7 @@ use sodalis_net::timeouts::{ACKNOWLEDGEMENT_INTERVAL, CATCH_UP_TIMEOUT};
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::rpc::{Access, Rpc};
 use sodalis_protocol::{Digest, Epoch, GroupId, Name, Party};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Evaluation;
 use super::rendezvous::Nonce;
@@ -107,9 +106,7 @@ impl Evaluation {
         })
         .await?;
         // Many responses then share one write and one wake-up. The circuit does not wait for them.
-        let interval_millis = ACKNOWLEDGEMENT_INTERVAL.as_millis() as u64;
-        let phase_millis = self.context.host.get_unix_millis() % interval_millis;
-        sleep(Duration::from_millis(interval_millis - phase_millis)).await;
+        self.context.sleep_until_multiple(ACKNOWLEDGEMENT_INTERVAL).await;
         Ok(())
     }
 

@@ -9,14 +9,16 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use sodalis_net::timeouts::{CHECK_TIMEOUT, MAX_RETRY_DELAY, MIN_RETRY_DELAY};
+use sodalis_net::timeouts::{
+    CHECK_TIMEOUT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, compute_check_interval,
+};
 use sodalis_protocol::Digest;
 use sodalis_protocol::epoch::{GroupState, Placement, Record, Roster};
 use sodalis_protocol::submission::{SubmissionHeader, Verdict};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::CheckShards;
+use super::{CheckShards, Milestones};
 use crate::context::{NodeContext, create_peer};
 use crate::stages::StageTimer;
 use crate::store::{EpochShares, wait_until_stalled};
@@ -47,6 +49,7 @@ pub struct Acceptance {
 
 pub struct AcceptanceTask {
     pub context: Arc<NodeContext>,
+    pub milestones: Milestones,
     pub shares: Arc<EpochShares>,
     pub header: Arc<SubmissionHeader>,
     pub submission_id: Digest,
@@ -69,7 +72,7 @@ impl AcceptanceTask {
 
     async fn wait_until_obsolete(&self) {
         let (context, epoch) = (&self.context, self.header.epoch);
-        context.wait_for_state(|state| state.are_shares_obsolete(epoch).then_some(())).await;
+        self.milestones.wait_until(|state| state.are_shares_obsolete(epoch)).await;
         while context.is_before_seal_deadline(epoch) {
             tokio::time::sleep(MAX_RETRY_DELAY).await;
         }
@@ -78,6 +81,8 @@ impl AcceptanceTask {
     async fn accept_submission(&self, mut timer: StageTimer) {
         let context = &self.context;
         let SubmissionHeader { epoch, ref member, gap, .. } = *self.header;
+        let member_count = context.get_consortium().get_configuration(epoch).members.len();
+        context.sleep_until_multiple(compute_check_interval(member_count)).await;
         let generation = self.check_evaluators(false).await;
         timer.finish_stage("check");
         let submission_id = self.submission_id;
@@ -109,7 +114,7 @@ impl AcceptanceTask {
         };
         tokio::select! {
             biased;
-            () = context.wait_for_state(|state| (!is_needed(state)).then_some(())) => {}
+            () = self.milestones.wait_until(|state| !is_needed(state)) => {}
             () = replicate => {}
         }
     }
@@ -125,7 +130,7 @@ impl AcceptanceTask {
     async fn wait_for_roster_change(&self, generation: u64) {
         let has_changed =
             |state: &GroupState| state.get_roster(self.context.group).generation != generation;
-        self.context.wait_for_state(|state| has_changed(state).then_some(())).await;
+        self.milestones.wait_until(has_changed).await;
     }
 
     /// Waits until all evaluators of one roster have confirmed their shards. Returns its generation.

@@ -5,6 +5,7 @@
 //! ([`receipts`]).
 
 mod acceptance;
+mod milestones;
 mod receipts;
 mod shards;
 
@@ -16,8 +17,10 @@ use parking_lot::Mutex;
 use sodalis_net::{CallError, Router};
 use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::{Epoch, Name};
+use tokio::task::JoinSet;
 
 use acceptance::Acceptance;
+use milestones::Milestones;
 pub use shards::{CheckShards, ForwardShard};
 
 use crate::context::NodeContext;
@@ -28,21 +31,24 @@ struct Ingest {
     context: Arc<NodeContext>,
     store: Arc<ShareStore>,
     stages: StageMetrics,
+    milestones: Milestones,
     /// The submissions whose header this node has received.
     acceptances: Mutex<BTreeMap<Epoch, BTreeMap<Name, Vec<Acceptance>>>>,
 }
 
-/// Adds the procedures for uploads.
+/// Adds the procedures for uploads, and starts their task.
 pub fn start_ingest(
     context: &Arc<NodeContext>,
     store: &Arc<ShareStore>,
     stages: &StageMetrics,
     router: &mut Router,
+    tasks: &mut JoinSet<()>,
 ) {
     let ingest = Arc::new(Ingest {
         context: context.clone(),
         store: store.clone(),
         stages: stages.clone(),
+        milestones: Milestones::start_task(context, tasks),
         acceptances: Mutex::default(),
     });
     router.add_route_with_attachments(&ingest, |ingest, caller, request, blobs| {

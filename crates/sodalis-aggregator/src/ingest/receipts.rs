@@ -40,7 +40,8 @@ impl Ingest {
         context.check_freshness()?;
         let progress = self.start_acceptance(&state, &header, id)?;
 
-        let (mut states, mut phases) = (context.replica.watch_state(), progress.phase.subscribe());
+        let (mut milestones, mut phases) =
+            (self.milestones.watch_changes(), progress.phase.subscribe());
         let wait_duration = Duration::from_millis(wait_millis).min(CATCH_UP_TIMEOUT);
         let mut expiry = std::pin::pin!(sleep(wait_duration));
         let is_accepted = |state: &GroupState| {
@@ -49,7 +50,7 @@ impl Ingest {
         // A short poll reports the `Accept` soon enough at its expiry.
         let ends_at_accept = wait_duration > MIN_POLL_DURATION && !is_accepted(&state);
         loop {
-            let (state, phase) = (states.borrow_and_update().clone(), *phases.borrow_and_update());
+            let (phase, state) = (*phases.borrow_and_update(), context.replica.get_state());
             if let Some(answer) = self.find_answer(&state, &header, id, phase) {
                 return self.create_response(&header, id, answer);
             }
@@ -63,7 +64,7 @@ impl Ingest {
             tokio::select! {
                 biased;
                 () = &mut expiry => {}
-                Ok(()) = states.changed() => {}
+                Ok(()) = milestones.changed() => {}
                 Ok(()) = phases.changed() => {}
             }
         }
@@ -99,6 +100,7 @@ impl Ingest {
         let progress = Arc::<Progress>::default();
         let task = AcceptanceTask {
             context: context.clone(),
+            milestones: self.milestones.clone(),
             shares: self.store.get_epoch_shares(epoch),
             header: Arc::new(header.statement.clone()),
             submission_id: id,

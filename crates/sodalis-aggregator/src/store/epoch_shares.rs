@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sodalis_protocol::submission::{MAX_UPLOADS_PER_EPOCH, SubmissionHeader};
+use sodalis_protocol::submission::{
+    MAX_UPLOADS_PER_EPOCH, SubmissionHeader, compute_explicit_component,
+};
 use sodalis_protocol::{Consortium, Digest, Epoch, Name};
 use sodalis_sketch::Layout;
 use tokio::sync::watch;
@@ -29,6 +31,7 @@ pub struct EpochShares {
 
 #[derive(Default)]
 struct MemberShares {
+    explicit_component: usize,
     /// By submission id.
     headers: BTreeMap<Digest, Arc<SubmissionHeader>>,
     /// By shard index.
@@ -63,14 +66,25 @@ impl EpochShares {
     pub fn new(consortium: &Consortium, epoch: Epoch) -> Self {
         let configuration = consortium.get_configuration(epoch);
         let (layout, names) = (configuration.create_layout(epoch), configuration.members.keys());
+        let create_member = |(member_index, name): (usize, &Name)| {
+            let explicit_component = compute_explicit_component(member_index);
+            (
+                name.clone(),
+                watch::Sender::new(MemberShares { explicit_component, ..Default::default() }),
+            )
+        };
         Self {
             epoch,
             configuration_hash: consortium.get_configuration_hash(epoch),
-            members: names.map(|name| (name.clone(), watch::Sender::default())).collect(),
+            members: names.enumerate().map(create_member).collect(),
             arrivals: (0..layout.get_shard_count()).map(|_| watch::Sender::default()).collect(),
             last_arrival_time: Mutex::new(Instant::now()),
             layout,
         }
+    }
+
+    pub fn find_explicit_component(&self, member: &Name) -> Option<usize> {
+        Some(self.members.get(member)?.borrow().explicit_component)
     }
 
     /// Keeps `shard`, which was checked against this layout. Returns it, or an equal earlier one.

@@ -114,7 +114,7 @@ impl ShareStore {
                 "the shard names configuration {received}, but epoch {epoch} uses {expected}"
             )));
         }
-        let shard = (metadata.check_blobs(&consortium, &shares.layout, self.context.group, blobs))
+        let shard = (metadata.check_blobs(&consortium, &shares, self.context.group, blobs))
             .map_err(CallError::from_invalid_request)?;
         shares.insert_shard(shard, origin).map_err(CallError::from_invalid_request)
     }
@@ -145,7 +145,10 @@ impl ShareStore {
                 state.are_shares_obsolete(*epoch) && !context.is_before_seal_deadline(*epoch)
             };
             let obsolete: Vec<_> = self.epochs.lock().extract_if(.., is_obsolete).collect();
-            drop(obsolete);
+            if !obsolete.is_empty() {
+                // Zeroizing takes up to 50 ms, for which the result's delivery must not wait.
+                context.host.run_compute(move || drop(obsolete)).await;
+            }
             let count: usize = self.epochs.lock().values().map(|it| it.count_submissions()).sum();
             self.stored_submissions.set(count as i64);
             let head_change = context

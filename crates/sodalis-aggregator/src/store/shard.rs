@@ -5,12 +5,12 @@ use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sodalis_protocol::submission::{
-    SubmissionHeader, compute_share_context, find_explicit_component,
-};
+use sodalis_protocol::submission::{SubmissionHeader, compute_share_context};
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Name};
-use sodalis_sketch::{Layout, ShardDescriptor, ShardInput, ShardPosition, ShareError};
+use sodalis_sketch::{ShardDescriptor, ShardInput, ShardPosition, ShareError};
 use tokio::sync::OnceCell;
+
+use super::EpochShares;
 
 /// The public half of a member's shard. Its blobs travel beside it, as attachments.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,16 +57,18 @@ impl ShardMetadata {
     pub fn check_blobs(
         self,
         consortium: &Consortium,
-        layout: &Layout,
+        epoch_shares: &EpochShares,
         group: GroupId,
         blobs: Vec<Bytes>,
     ) -> Result<Arc<CheckedShard>, ShardError> {
         let Self { epoch, ref member, shard, .. } = self;
         let shares = blobs.try_into().map_err(|all: Vec<_>| ShardError::BlobCount(all.len()))?;
-        let explicit_component = find_explicit_component(consortium, epoch, member)
+        let explicit_component = epoch_shares
+            .find_explicit_component(member)
             .ok_or_else(|| ShardError::UnknownMember { member: member.clone(), epoch })?;
         let context = compute_share_context(consortium, epoch, member);
-        let position = ShardPosition { layout, context, shard, explicit_component };
+        let position =
+            ShardPosition { layout: &epoch_shares.layout, context, shard, explicit_component };
         let input = self.descriptor.check_shares(&position, group.get_index(), shares)?;
         let (is_synced, replication) = Default::default();
         Ok(Arc::new(CheckedShard { metadata: self, input, is_synced, replication }))
