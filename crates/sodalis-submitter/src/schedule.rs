@@ -56,11 +56,12 @@ impl UploadSchedule {
         Self { slots, late_slot }
     }
 
-    /// Delays all slots by `member`'s position in the configuration, so that the largest shard
+    /// Delays the upload by `member`'s position in the configuration, so that the largest shard
     /// reaches its evaluator at about `node_mbit_per_second`. The delay is zero in a small consortium.
     ///
     /// Hundreds of simultaneous transfers would overflow the buffer of that node's link, and some
     /// would wait for several retransmission timeouts; see `journal/large-uploads.md`.
+    /// The shards that are due by the delayed start leave together, in few writes to each node.
     pub fn stagger_slots(
         mut self,
         configuration: &Configuration,
@@ -79,9 +80,11 @@ impl UploadSchedule {
         let window = window.saturating_sub(SLOT_SPAN).min(slack * MAX_STAGGER_PERCENT / 100);
         let member_index = members.range(..member.clone()).count();
         let delay_millis = window.as_millis() as usize * member_index / members.len().max(1);
-        for slot in self.slots.iter_mut().chain(&mut self.late_slot) {
-            *slot += Duration::from_millis(delay_millis as u64);
-        }
+        let delay = Duration::from_millis(delay_millis as u64);
+        let start = self.slots[0] + delay;
+        let (header_slot, other_slots) = self.slots.split_last_mut().expect("a layout has shards");
+        other_slots.iter_mut().for_each(|slot| *slot = start.max(*slot));
+        self.late_slot.iter_mut().chain([header_slot]).for_each(|slot| *slot += delay);
         self
     }
 
@@ -145,6 +148,11 @@ mod tests {
                 let node_rate = NonZeroU32::new(node_rate).unwrap();
                 let staggered = schedule.clone().stagger_slots(configuration, member, node_rate);
                 let delay = staggered.slots[0] - schedule.slots[0];
+                assert_eq!(
+                    staggered.slots.last(),
+                    Some(&(*schedule.slots.last().unwrap() + delay))
+                );
+                assert!(staggered.slots.iter().zip(&schedule.slots).all(|(new, old)| new >= old));
                 assert_eq!(staggered.late_slot, Some(schedule.late_slot.unwrap() + delay));
                 assert!(staggered.late_slot < Some(Duration::from_millis(2_400)), "{staggered:?}");
                 delay.as_millis()

@@ -49,7 +49,9 @@ struct Arguments {
 }
 
 async fn sleep_until_millis(unix_millis: u64) {
-    sleep(Duration::from_millis(unix_millis.saturating_sub(get_unix_millis()))).await;
+    if let Some(millis @ 1..) = unix_millis.checked_sub(get_unix_millis()) {
+        sleep(Duration::from_millis(millis)).await;
+    }
 }
 
 /// Returns the number of receipts.

@@ -77,6 +77,7 @@ impl UploadDriver {
     ) -> Option<Signed<Receipt>> {
         let mut calls = FuturesUnordered::new();
         let mut shard_calls = BTreeMap::<usize, AbortHandle>::new();
+        let mut new_inputs = Vec::new();
         loop {
             while let Some(action) = self.state.poll_action() {
                 let (call, handle) = abortable(self.start_call(&action));
@@ -99,24 +100,29 @@ impl UploadDriver {
                     }
                     Err(_aborted) => {}
                 },
-                Some(input) = inputs.recv() => self.handle_input(input),
+                1.. = inputs.recv_many(&mut new_inputs, usize::MAX) => self.handle_inputs(&mut new_inputs),
                 else => return None,
             }
         }
     }
 
-    fn handle_input(&mut self, input: Input) {
+    fn handle_inputs(&mut self, inputs: &mut Vec<Input>) {
         self.state.handle_roster(self.uploader.rosters.lock()[self.group].clone());
-        match input {
-            Input::Shard(index, shard) => {
-                self.shards.insert(index, shard);
-                self.state.handle_built_shard(index);
+        let (mut built_shards, mut new_header) = (Vec::new(), None);
+        for input in inputs.drain(..) {
+            match input {
+                Input::Shard(index, shard) => {
+                    self.shards.insert(index, shard);
+                    built_shards.push(index);
+                }
+                Input::Header(header) => new_header = Some(header),
             }
-            Input::Header(header) => {
-                let members = &self.uploader.consortium.get_configuration(self.epoch).members;
-                self.state.handle_header(members.range(..header.member.clone()).count());
-                self.header = Some(header);
-            }
+        }
+        self.state.handle_built_shards(&built_shards);
+        if let Some(header) = new_header {
+            let members = &self.uploader.consortium.get_configuration(self.epoch).members;
+            self.state.handle_header(members.range(..header.member.clone()).count());
+            self.header = Some(header);
         }
     }
 

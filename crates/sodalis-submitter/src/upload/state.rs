@@ -135,7 +135,17 @@ impl GroupUpload {
         }
     }
 
-    pub fn handle_built_shard(&mut self, shard: usize) {
+    /// Sends each evaluator's `shards` consecutively, so that they share writes and wake-ups.
+    pub fn handle_built_shards(&mut self, shards: &[usize]) {
+        let get_name = |shard: usize| self.shards[shard].evaluator.as_ref().map(|node| &node.name);
+        let mut ordered = shards.to_vec();
+        ordered.sort_by_cached_key(|&shard| {
+            shards.iter().position(|&other| get_name(other) == get_name(shard))
+        });
+        ordered.into_iter().for_each(|shard| self.send_shard(shard));
+    }
+
+    fn send_shard(&mut self, shard: usize) {
         self.shards[shard].state = ShardState::Unsent;
         self.route_shard(shard, Duration::ZERO);
     }
@@ -178,7 +188,7 @@ impl GroupUpload {
             if let ShardState::Delivered { poll_index, .. } = self.shards[shard].state
                 && poll_index < self.poll_index
             {
-                self.handle_built_shard(shard);
+                self.send_shard(shard);
             }
         }
         if self.poll_index.is_multiple_of(MAX_POLLS_PER_NODE) {
@@ -260,7 +270,7 @@ mod tests {
         let endpoints = vec!["endpoint.invalid:1".to_owned()];
         let mut upload = GroupUpload::new(GroupId::A, epoch, layout.into(), endpoints, backoff);
         upload.handle_roster(create_roster(3, &[]).into());
-        (0..upload.shards.len()).for_each(|shard| upload.handle_built_shard(shard));
+        upload.handle_built_shards(&Vec::from_iter(0..upload.shards.len()));
         upload.handle_header(0);
         upload
     }
