@@ -35,6 +35,11 @@ impl RateLimiter {
         self.find_resume_time(now)
     }
 
+    /// Returns the amount that the rate has yet to restore at `now`.
+    pub fn get_outstanding_amount(&self, now: Instant) -> f64 {
+        (self.due_time - now).as_secs_f64() * self.amount_per_second
+    }
+
     /// Returns when the limit will be met again, if it is exceeded at `now`.
     pub fn find_resume_time(&self, now: Instant) -> Option<Instant> {
         (self.due_time > now + self.burst_duration).then(|| self.due_time - self.burst_duration)

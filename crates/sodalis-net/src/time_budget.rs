@@ -25,6 +25,9 @@ pub struct TimeBudget {
     limiter: Mutex<RateLimiter>,
     /// Whether to charge CPU time instead of elapsed time, for two system calls a poll.
     is_cpu_time: bool,
+    /// While less is outstanding, a poll is charged its elapsed time instead, up to this much. That
+    /// spares a party with little work the system calls, and cannot exhaust its budget.
+    estimation_seconds: f64,
 }
 
 impl Default for TimeBudget {
@@ -37,13 +40,17 @@ impl Default for TimeBudget {
 
 impl TimeBudget {
     fn new(thread_share: f64, burst_seconds: f64, is_cpu_time: bool) -> Self {
-        Self { limiter: Mutex::new(RateLimiter::new(thread_share, burst_seconds)), is_cpu_time }
+        let limiter = Mutex::new(RateLimiter::new(thread_share, burst_seconds));
+        Self { limiter, is_cpu_time, estimation_seconds: 0.0 }
     }
 
     /// Returns a budget on threads that run no Raft. They compete with the compute threads, so
     /// elapsed time would charge a party for this node's own circuits.
     pub(crate) fn create_for_bulk(thread_share: f64) -> Self {
-        Self::new(thread_share, thread_share, true)
+        Self {
+            estimation_seconds: thread_share / 8.0,
+            ..Self::new(thread_share, thread_share, true)
+        }
     }
 
     /// Returns a group's budget on a gateway: 50 ms at once, far below the upload offset, and then
@@ -57,10 +64,16 @@ impl TimeBudget {
     }
 
     fn run_and_charge<T>(&self, step: impl FnOnce() -> T) -> T {
-        let (start, cpu_start) = (Instant::now(), self.is_cpu_time.then(get_thread_cpu_time));
+        let start = Instant::now();
+        let is_estimated =
+            self.limiter.lock().get_outstanding_amount(start) < self.estimation_seconds;
+        let cpu_start = (self.is_cpu_time && !is_estimated).then(get_thread_cpu_time);
         let output = step();
         let duration = match cpu_start {
             Some(cpu_start) => get_thread_cpu_time().saturating_sub(cpu_start),
+            None if is_estimated => {
+                start.elapsed().min(Duration::from_secs_f64(self.estimation_seconds))
+            }
             None => start.elapsed().min(MAX_CHARGE),
         };
         self.limiter.lock().charge_amount(duration.as_secs_f64(), start);
@@ -123,6 +136,22 @@ mod tests {
         };
         run_within_budget(Some(&budget), work).await;
         assert!(start.elapsed() >= Duration::from_millis(200), "{:?}", start.elapsed());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bulk_budget_limits_cpu_time_and_not_waits_for_a_core() {
+        let budget = TimeBudget::create_for_bulk(0.05);
+        assert_eq!(measure_handlers(Some(&budget), 2).await, 10.0);
+        let (start, cpu_start) = (Instant::now(), get_thread_cpu_time());
+        let work = async {
+            for step_count in 1..=10 {
+                while get_thread_cpu_time() - cpu_start < Duration::from_millis(10) * step_count {}
+                advance(Duration::from_millis(10)).now_or_never();
+                yield_now().await;
+            }
+        };
+        run_within_budget(Some(&budget), work).await;
+        assert!(start.elapsed() >= Duration::from_millis(900), "{:?}", start.elapsed());
     }
 
     #[tokio::test(start_paused = true)]
