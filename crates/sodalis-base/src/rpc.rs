@@ -10,6 +10,18 @@ pub enum Lane {
     Bulk,
     /// For calls that the server holds open for seconds, during which its silence is no failure.
     LongPoll,
+    /// The same for small messages, which share the thread and the priority of `Control`.
+    ControlPoll,
+}
+
+impl Lane {
+    pub fn is_control(self) -> bool {
+        matches!(self, Self::Control | Self::ControlPoll)
+    }
+
+    pub fn is_long_poll(self) -> bool {
+        matches!(self, Self::LongPoll | Self::ControlPoll)
+    }
 }
 
 /// Who may call a procedure. The server checks it before it decodes the request.

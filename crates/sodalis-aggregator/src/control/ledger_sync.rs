@@ -111,7 +111,10 @@ fn register_nodes(context: &NodeContext) {
 fn connect_to_own_group(context: &NodeContext) {
     let peers = context.list_live_peers(context.group);
     let others = peers.iter().filter(|peer| peer.address != context.address);
-    others.for_each(|peer| context.client.prepare_connection(peer, Lane::Bulk));
+    for peer in others {
+        context.client.prepare_connection(peer, Lane::Bulk);
+        context.client.prepare_connection(peer, Lane::Control);
+    }
 }
 
 fn list_other_nodes(context: &NodeContext) -> Vec<Peer> {

@@ -54,7 +54,7 @@ pub struct ProbeResponse {
 impl Rpc for Probe {
     const METHOD: &'static str = "group.probe.v1";
     const ACCESS: Access = Access::OwnParty;
-    const LANE: Lane = Lane::LongPoll;
+    const LANE: Lane = Lane::ControlPoll;
     type Response = ProbeResponse;
 }
 

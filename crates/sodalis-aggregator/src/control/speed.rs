@@ -49,6 +49,16 @@ impl Rpc for Echo {
     type Response = ();
 }
 
+/// An [`Echo`] on the control lane, whose round trip wakes two threads instead of four.
+#[derive(Serialize, Deserialize)]
+struct ControlEcho;
+
+impl Rpc for ControlEcho {
+    const METHOD: &'static str = Echo::METHOD;
+    const ACCESS: Access = Echo::ACCESS;
+    type Response = ();
+}
+
 pub async fn answer_echo(
     _: Arc<NodeContext>,
     _: Caller,
@@ -152,6 +162,7 @@ impl<'a> Meter<'a> {
         let call_echo = |attachments| {
             self.context.client.call_with_attachments(&peer, &Echo, attachments, PROBE_TIMEOUT)
         };
+        let call_control_echo = || self.context.client.call_rpc(&peer, &ControlEcho, PROBE_TIMEOUT);
         let (mut result, start_time) = (Measurement::default(), Instant::now());
         // A late epoch waits no longer once the link is known to be slow, but not cut off.
         let limit = 2 * LOAD_ALLOWANCE * Resource::LinkRate.get_acceptable_duration();
@@ -177,7 +188,7 @@ impl<'a> Meter<'a> {
         while count < ROUND_TRIP_COUNT
             && !is_conclusive
             && let Ok(response) =
-                timeout_at(start_time + MEASUREMENT_TIMEOUT, call_echo(Vec::new())).await
+                timeout_at(start_time + MEASUREMENT_TIMEOUT, call_control_echo()).await
         {
             response.ok()?;
             count += 1;

@@ -41,7 +41,7 @@ impl Path {
                 biased;
                 result = &mut direct => result,
                 result = &mut tunnelled => result,
-                () = &mut overdue, if request.lane != Lane::LongPoll || !has_tried_direct => {
+                () = &mut overdue, if !request.lane.is_long_poll() || !has_tried_direct => {
                     match std::mem::replace(&mut has_tried_direct, true) {
                         true => _probing = Some(self.request_probes()),
                         false => direct = send_directly(),

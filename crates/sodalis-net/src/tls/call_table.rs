@@ -97,7 +97,7 @@ impl CallTable {
             state.waiting_requests.insert(call_id, message);
             self.admit_requests(state);
             // The server may hold a long poll. Its caller cancels one that is overdue.
-            if self.lane != Lane::LongPoll {
+            if !self.lane.is_long_poll() {
                 self.expect_frame(state);
             }
         })
@@ -239,7 +239,7 @@ impl CallTable {
     pub fn record_frame(&self) {
         let mut state = self.state.lock();
         state.last_frame_time = Some(Instant::now());
-        state.is_frame_due = self.lane != Lane::LongPoll && !state.calls.is_empty();
+        state.is_frame_due = !self.lane.is_long_poll() && !state.calls.is_empty();
     }
 
     pub fn has_frame_since(&self, time: Instant) -> bool {

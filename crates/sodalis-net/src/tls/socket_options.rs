@@ -25,7 +25,7 @@ sockopt_impl!(ReceiveLowWaterMark, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT,
 pub fn set_options(socket: &TcpStream, lane: Lane, pacer: Option<&Pacer>) -> io::Result<()> {
     // Keeps unsent data in the send queue, where it can be overtaken or cancelled.
     SockRef::from(socket).set_tcp_notsent_lowat(TLS_WRITE_BUFFER_LENGTH as u32)?;
-    if lane == Lane::Control {
+    if lane.is_control() {
         return SockRef::from(socket).set_priority(CONTROL_PRIORITY);
     }
     keep_congestion_window(socket);

@@ -22,7 +22,7 @@ pub enum Workload {
 
 impl From<Lane> for Workload {
     fn from(lane: Lane) -> Self {
-        if lane == Lane::Control { Self::Control } else { Self::Bulk }
+        if lane.is_control() { Self::Control } else { Self::Bulk }
     }
 }
 

@@ -188,7 +188,7 @@ impl Connection {
             biased;
             () = self.failure.cancelled() => None,
             outcome = wait_for_outcome(work) => outcome,
-            () = self.detect_silence(), if self.lane != Lane::LongPoll => None,
+            () = self.detect_silence(), if !self.lane.is_long_poll() => None,
         };
         outcome.ok_or_else(|| {
             self.failure.cancel();
@@ -299,7 +299,7 @@ impl Connection {
                     .use_cpu(compute_cpu_time(gate_bytes, capacity.cpu_nanos_per_gate_byte), false)
                     .await;
             }
-            sender.use_cpu(cpu_time, self.lane == Lane::Control).await;
+            sender.use_cpu(cpu_time, self.lane.is_control()).await;
             world.count_traffic(sender, method, usize::from(direction_index == 0), 0);
             let on_sent = |chunk_bytes| {
                 world.count_traffic(sender, method, 0, chunk_bytes);
@@ -312,7 +312,7 @@ impl Connection {
         };
         let departure_time = cancellation.run_until_cancelled(departure).await;
         hops.wait_for_arrival(departure_time.ok_or(Failure::Silence)?).await?;
-        recipient.use_cpu(cpu_time, self.lane == Lane::Control).await;
+        recipient.use_cpu(cpu_time, self.lane.is_control()).await;
         Ok(())
     }
 }
