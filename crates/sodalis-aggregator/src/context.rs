@@ -19,6 +19,7 @@ use sodalis_sketch::Layout;
 use tokio::sync::watch;
 
 use crate::control::Probes;
+use crate::ticks::TickClock;
 use crate::waiting::receive_value;
 
 /// [`GroupState`] as a Raft state machine.
@@ -67,6 +68,7 @@ pub struct NodeContext {
     pub replica: Replica<ReplicatedState>,
     pub ledger: Ledger,
     pub probes: Probes,
+    pub ticks: TickClock,
 }
 
 impl NodeContext {
@@ -148,15 +150,6 @@ impl NodeContext {
     pub fn compute_time_since_close(&self, epoch: Epoch) -> Result<Duration, CallError> {
         let close_millis = self.get_consortium().get_close_millis(epoch);
         Ok(Duration::from_millis(self.get_group_millis()?.saturating_sub(close_millis)))
-    }
-
-    /// Sleeps until the wall clock is a multiple of `interval`. Work that waits for the same instant
-    /// shares its wake-ups and writes, on this node and at its peers.
-    pub async fn sleep_until_multiple(&self, interval: Duration) {
-        let interval_millis = interval.as_millis() as u64;
-        if let Some(phase_millis) = self.host.get_unix_millis().checked_rem(interval_millis) {
-            tokio::time::sleep(Duration::from_millis(interval_millis - phase_millis)).await;
-        }
     }
 
     /// Returns whether an upload for `epoch` that completes now is on time.

@@ -13,6 +13,7 @@ mod result;
 mod server;
 mod stages;
 mod store;
+mod ticks;
 mod waiting;
 
 pub use config::NodeConfig;

@@ -19,6 +19,7 @@ use crate::evaluation::start_evaluation;
 use crate::ingest::start_ingest;
 use crate::stages::StageMetrics;
 use crate::store::start_store;
+use crate::ticks::TickClock;
 
 pub struct NodeParameters {
     pub host: Arc<dyn Host>,
@@ -58,6 +59,7 @@ impl Node {
             group,
             name,
             address,
+            ticks: TickClock::new(host.get_unix_millis()),
             host,
             client,
             keyring,

@@ -206,7 +206,11 @@ pub const fn compute_check_interval(member_count: usize) -> Duration {
     from_millis(compute_load_allowance(member_count).as_millis() as u64 / 40)
 }
 /// Responses to circuit messages leave at multiples of this interval.
-pub const ACKNOWLEDGEMENT_INTERVAL: Duration = from_millis(50);
+pub const ACKNOWLEDGEMENT_INTERVAL: Duration = from_millis(100);
+assert_increasing!(
+    ACKNOWLEDGEMENT_INTERVAL.saturating_mul(3),
+    CALL_OVERDUE_DELAY.saturating_mul(2)
+);
 /// For a hello or a circuit message, after which it is sent again.
 pub const COUNTERPART_TIMEOUT: Duration = from_millis(4_000);
 /// For a request for shares, which normally has 8 MiB in its response at most.

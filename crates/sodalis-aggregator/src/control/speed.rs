@@ -15,7 +15,7 @@ use sodalis_net::{CallError, Caller, Peer};
 use sodalis_protocol::Digest;
 use sodalis_protocol::epoch::{Measurement, Resource, RoundKind};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::probes::repeat_overdue_probe;
 use crate::context::{NodeContext, create_peer};
@@ -88,7 +88,7 @@ impl<'a> Meter<'a> {
     pub async fn record_stalls(&self) {
         loop {
             let start_time = Instant::now();
-            sleep(STALL_CHECK_INTERVAL).await;
+            self.context.ticks.wait_for_tick(STALL_CHECK_INTERVAL).await;
             let mut durations = self.sleep_durations.lock();
             durations.rotate_right(1);
             durations[0] = start_time.elapsed();

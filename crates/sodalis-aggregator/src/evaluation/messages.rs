@@ -106,7 +106,7 @@ impl Evaluation {
         })
         .await?;
         // Many responses then share one write and one wake-up. The circuit does not wait for them.
-        self.context.sleep_until_multiple(ACKNOWLEDGEMENT_INTERVAL).await;
+        self.context.ticks.wait_for_tick(ACKNOWLEDGEMENT_INTERVAL).await;
         Ok(())
     }
 

@@ -22,7 +22,6 @@ use sodalis_protocol::epoch::{GroupState, Placement};
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, PerGroup};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use messages::{DeliverMessages, Hello, ShardId};
@@ -119,7 +118,7 @@ impl Evaluation {
                 biased;
                 Ok(()) = states.changed() => {}
                 Ok(()) = consortiums.changed() => {}
-                () = sleep(lead_time / 4) => {}
+                () = self.context.ticks.wait_for_tick(lead_time / 4) => {}
             }
         }
     }

@@ -82,7 +82,7 @@ impl AcceptanceTask {
         let context = &self.context;
         let SubmissionHeader { epoch, ref member, gap, .. } = *self.header;
         let member_count = context.get_consortium().get_configuration(epoch).members.len();
-        context.sleep_until_multiple(compute_check_interval(member_count)).await;
+        context.ticks.wait_for_tick(compute_check_interval(member_count)).await;
         let generation = self.check_evaluators(false).await;
         timer.finish_stage("check");
         let submission_id = self.submission_id;

@@ -25,7 +25,6 @@ use sodalis_net::{CallError, Router};
 use sodalis_protocol::{Epoch, Statement};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
 
 pub use copies::{StoreCopy, wait_until_stalled};
 pub use epoch_shares::{EpochShares, Origin, SubmittedShard};
@@ -153,7 +152,11 @@ impl ShareStore {
             self.stored_submissions.set(count as i64);
             let head_change = context
                 .wait_for_state(|later| (later.get_head() != state.get_head()).then_some(()));
-            let _ = timeout(SHARE_DELETION_INTERVAL, head_change).await;
+            tokio::select! {
+                biased;
+                () = head_change => {}
+                () = context.ticks.wait_for_tick(SHARE_DELETION_INTERVAL) => {}
+            }
         }
     }
 }
