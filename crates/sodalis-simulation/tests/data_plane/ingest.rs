@@ -134,13 +134,15 @@ fn long_poll_ends_at_the_accept_once() {
     run_cluster_test(0, 3, async |cluster| {
         let submission = cluster.create_submission(0, EPOCH);
         let _upload = cluster.start_upload(&submission, &[A]);
-        for expected_millis in [0..200, 1100..1200] {
-            let start_time = Instant::now();
-            let response = submit_header(&cluster, "m01", &submission.header).await.unwrap();
-            let millis = start_time.elapsed().as_millis();
-            let is_accepted = matches!(response, SubmitResponse::Pending { is_accepted: true, .. });
-            assert!(is_accepted && expected_millis.contains(&millis), "{millis} ms: {response:?}");
-        }
+        let start_time = Instant::now();
+        let response = submit_header(&cluster, "m01", &submission.header).await.unwrap();
+        assert!(
+            matches!(response, SubmitResponse::Pending { is_accepted: true, .. }),
+            "{response:?}"
+        );
+        assert!(start_time.elapsed() < Duration::from_millis(200), "{:?}", start_time.elapsed());
+        let response = submit_header(&cluster, "m01", &submission.header).await.unwrap();
+        assert!(matches!(response, SubmitResponse::Receipt(_)), "{response:?}");
     });
 }
 
