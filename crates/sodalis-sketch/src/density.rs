@@ -137,7 +137,7 @@ impl DensityCheck {
         let halving_count = (self.root_word_count / self.sample_word_count).ilog2() as usize;
         let mut choices = vec![0u64; halving_count * self.sample_word_count];
         let (key, salt) = sample_seed.split_at(16);
-        Keystream::new(key, salt).xor_into(0, bytemuck::cast_slice_mut(&mut choices));
+        Keystream::new(key, salt).write_bytes(0, bytemuck::cast_slice_mut(&mut choices));
         let mut rows = &mut *root;
         for choices in choices.chunks(self.sample_word_count) {
             let (low_rows, high_rows) = rows.split_at_mut(rows.len() / 2);

@@ -1,10 +1,17 @@
-//! Fork-join parallelism for the work between an epoch's close and its upload.
+//! Fork-join parallelism for the work between an epoch's close and its result.
 
+use std::cell::Cell;
 use std::sync::Mutex;
-use std::thread;
+
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// The rows or votes that justify one more thread: a few milliseconds of work.
 const MIN_ELEMENTS_PER_THREAD: usize = 1 << 16;
+
+thread_local! {
+    /// Each caller has its own helper threads, so they have its niceness and wait for no other caller.
+    static HELPERS: Cell<Option<ThreadPool>> = const { Cell::new(None) };
+}
 
 /// The most threads that a computation may use, the caller's included. Results do not depend on it.
 #[derive(Clone, Copy, Debug)]
@@ -46,17 +53,23 @@ impl Parallelism {
         let run_tasks = || -> Vec<_> {
             std::iter::from_fn(take_task).map(|(index, task)| (index, compute(task))).collect()
         };
-        let mut outputs = thread::scope(|scope| {
-            // If a thread cannot be started, the others run its tasks.
-            let workers: Vec<_> = (1..thread_count)
-                .flat_map(|_| thread::Builder::new().spawn_scoped(scope, run_tasks))
-                .collect();
-            let mut outputs = run_tasks();
-            for worker in workers {
-                outputs.extend(worker.join().expect("a task panicked"));
-            }
-            outputs
-        });
+        let helper_count = thread_count - 1;
+        let helpers = (HELPERS.take().filter(|pool| pool.current_num_threads() >= helper_count))
+            .or_else(|| ThreadPoolBuilder::new().num_threads(helper_count).build().ok());
+        let mut outputs = Vec::from_iter((0..thread_count).map(|_| Vec::new()));
+        let (own_outputs, helper_outputs) = outputs.split_at_mut(1);
+        match &helpers {
+            Some(helpers) => helpers.in_place_scope(|scope| {
+                for outputs in helper_outputs {
+                    scope.spawn(|_| *outputs = run_tasks());
+                }
+                own_outputs[0] = run_tasks();
+            }),
+            // No thread could be started.
+            None => own_outputs[0] = run_tasks(),
+        }
+        HELPERS.set(helpers);
+        let mut outputs = Vec::from_iter(outputs.into_iter().flatten());
         outputs.sort_unstable_by_key(|&(index, _)| index);
         outputs.into_iter().map(|(_, output)| output).collect()
     }

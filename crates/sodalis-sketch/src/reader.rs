@@ -29,10 +29,7 @@ impl<'a> ShardReader<'a> {
     pub fn read_bytes(&self, offset: usize, output: &mut [u8]) {
         match &self.0 {
             Contents::Explicit(bytes) => output.copy_from_slice(&bytes[offset..][..output.len()]),
-            Contents::Seed(keystream) => {
-                output.fill(0);
-                keystream.xor_into(offset, output);
-            }
+            Contents::Seed(keystream) => keystream.write_bytes(offset, output),
         }
     }
 

@@ -3,11 +3,9 @@
 //! A key's value is the XOR of the slots that its equation selects. Reading is linear in the table,
 //! so it works on additive shares. A key that was not inserted reads as an arbitrary value.
 
-use std::ops::{BitAnd, BitXorAssign, Not, Shl};
+use std::ops::BitXorAssign;
 
-use bytemuck::Pod;
-
-use crate::hash::{mix_bits, reduce_range};
+use crate::hash::mix_bits;
 
 /// The number of consecutive slots that an equation spans.
 pub(crate) const RIBBON_WIDTH: usize = 128;
@@ -17,93 +15,25 @@ pub(crate) const RIBBON_WIDTH: usize = 128;
 #[derive(Clone, Copy)]
 pub(crate) struct Equation {
     pub start: usize,
-    coefficients: u128,
+    pub coefficients: u128,
 }
 
 impl Equation {
     /// `key` must be a uniform hash.
     #[inline]
     pub fn new(key: u64, slot_count: usize) -> Self {
-        let bits = u128::from(mix_bits(!key)) << 64 | u128::from(mix_bits(key) | 1);
-        Self {
-            start: reduce_range(key, slot_count - RIBBON_WIDTH + 1),
-            coefficients: bits ^ u128::from(!get_parity(bits)) << 1,
-        }
+        let [start, low, high] = Self::derive_words(key, slot_count);
+        Self { start: start as usize, coefficients: u128::from(high) << 64 | u128::from(low) }
     }
 
-    /// Returns this equation for a table of one-bit slots.
+    /// Returns the start, and the low and high half of the coefficients. A loop over keys can be
+    /// vectorized, since no operation is wider than 64 bits. `slot_count` must be below 2^32.
     #[inline(always)]
-    pub fn align_to_words(self) -> BitEquation {
-        let shift = self.start % 64;
-        let (low_bits, high_bits) = (self.coefficients << shift, self.coefficients >> 64 << shift);
-        let masks = [low_bits as u64, (low_bits >> 64) as u64, (high_bits >> 64) as u64];
-        BitEquation { first_word: self.start / 64, masks }
-    }
-
-    /// Reads from a table of slots of 32 bytes.
-    #[inline(always)]
-    pub fn read_wide_value(self, table: &[u8]) -> [u8; 32] {
-        let mut sum = [0; 32];
-        visit_selected(
-            &table.as_chunks::<32>().0[self.start..],
-            self.coefficients,
-            #[inline(always)]
-            |slot| sum.iter_mut().zip(slot).for_each(|(sum, byte)| *sum ^= byte),
-        );
-        sum
-    }
-}
-
-/// An unsigned integer that is one slot of a table.
-pub(crate) trait Slot:
-    Pod
-    + Eq
-    + From<u8>
-    + BitAnd<Output = Self>
-    + BitXorAssign
-    + Not<Output = Self>
-    + Shl<usize, Output = Self>
-{
-}
-
-impl Slot for u8 {}
-impl Slot for u16 {}
-impl Slot for u64 {}
-
-/// For each slot of a window, the bit of its coefficient within a word of type `T`.
-pub(crate) struct SlotSelector<T>([T; RIBBON_WIDTH]);
-
-impl<T: Slot> SlotSelector<T> {
-    #[inline(always)]
-    pub fn new() -> Self {
-        Self(std::array::from_fn(|slot| T::from(1) << (slot % (8 * size_of::<T>()))))
-    }
-
-    /// Reads `equation` from two tables. Flat loops over contiguous arrays compile to vector code;
-    /// nested loops or a table of masks compile to gathers or to scalar code.
-    #[inline(always)]
-    pub fn read_values(&self, equation: Equation, tables: [&[u8]; 2]) -> [T; 2] {
-        let (size, zero) = (size_of::<T>(), T::zeroed());
-        let mut words = [zero; RIBBON_WIDTH];
-        let coefficients = equation.coefficients.to_le_bytes();
-        for (words, bytes) in words.chunks_exact_mut(8 * size).zip(coefficients.chunks_exact(size))
-        {
-            words.fill(bytemuck::pod_read_unaligned(bytes));
-        }
-        for (word, &bit) in words.iter_mut().zip(&self.0) {
-            *word = if *word & bit == bit { !zero } else { zero };
-        }
-        // Otherwise the loads become conditional, which AVX2 cannot vectorize for narrow slots.
-        let masks = std::hint::black_box(&words);
-        let windows = tables.map(|table| &table[equation.start * size..][..RIBBON_WIDTH * size]);
-        let mut sums = [zero; 2];
-        for slot in 0..RIBBON_WIDTH {
-            for (sum, window) in sums.iter_mut().zip(windows) {
-                let value: T = bytemuck::pod_read_unaligned(&window[slot * size..][..size]);
-                *sum ^= value & masks[slot];
-            }
-        }
-        sums
+    pub fn derive_words(key: u64, slot_count: usize) -> [u64; 3] {
+        let start_count = u64::from((slot_count - RIBBON_WIDTH + 1) as u32);
+        let start = ((key >> 32) * start_count + (((key & 0xffff_ffff) * start_count) >> 32)) >> 32;
+        let (low, high) = (mix_bits(key) | 1, mix_bits(!key));
+        [start, low ^ u64::from(!(low ^ high).count_ones() & 1) << 1, high]
     }
 }
 
@@ -113,22 +43,6 @@ pub(crate) fn get_fingerprint(key: u64) -> u8 {
     key as u8
 }
 
-/// Selects bits of three consecutive words.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct BitEquation {
-    first_word: usize,
-    masks: [u64; 3],
-}
-
-impl BitEquation {
-    /// `table` has `slot_count / 64 + 1` words.
-    #[inline(always)]
-    pub fn read_bit(&self, table: &[u64]) -> bool {
-        let (window, [first, second, third]) = (&table[self.first_word..][..3], self.masks);
-        (window[0] & first ^ window[1] & second ^ window[2] & third).count_ones() % 2 == 1
-    }
-}
-
 #[inline]
 fn get_parity(bits: u128) -> bool {
     (bits as u64 ^ (bits >> 64) as u64).count_ones() % 2 == 1
@@ -136,7 +50,7 @@ fn get_parity(bits: u128) -> bool {
 
 /// Calls `visit` with each element of `window` that `coefficients` selects.
 #[inline(always)]
-fn visit_selected<T>(window: &[T], coefficients: u128, mut visit: impl FnMut(&T)) {
+pub(crate) fn visit_selected<T>(window: &[T], coefficients: u128, mut visit: impl FnMut(&T)) {
     let (halves, _) = window[..RIBBON_WIDTH].as_chunks::<64>();
     for (half, mut bits) in halves.iter().zip([coefficients as u64, (coefficients >> 64) as u64]) {
         while bits != 0 {
@@ -233,11 +147,12 @@ mod tests {
         keys.retain(|&key| solver.insert_equation(key, key.into()));
         assert!((240..=256).contains(&keys.len()), "inserted {}", keys.len());
 
-        let table: Vec<_> = solver.solve_words().iter().map(|&slot| slot as u64).collect();
-        let tables = [bytemuck::cast_slice(&table); 2];
-        let read_values =
-            |key| SlotSelector::<u64>::new().read_values(Equation::new(key, 256), tables);
-        assert!(keys.iter().all(|&key| read_values(key) == [key; 2]));
+        let table = solver.solve_words();
+        for key in keys {
+            let (Equation { start, coefficients }, mut value) = (Equation::new(key, 256), 0);
+            visit_selected(&table[start..], coefficients, |slot| value ^= slot);
+            assert_eq!(value, key.into());
+        }
     }
 
     #[test]
@@ -248,9 +163,14 @@ mod tests {
         zero_keys.iter().for_each(|&key| _ = solver.insert_equation(key, false));
         let inserted: Vec<_> =
             one_keys.iter().filter(|&&key| solver.insert_equation(key, true)).collect();
-        let mut table = [0; 5];
-        solver.solve_bits(bytemuck::cast_slice_mut(&mut table[..4]));
-        let read_bit = |key| Equation::new(key, 256).align_to_words().read_bit(&table);
+        let mut table = [0; 32];
+        solver.solve_bits(&mut table);
+        let slots = Vec::from_iter((0..256).map(|slot| table[slot / 8] >> (slot % 8) & 1 == 1));
+        let read_bit = |key| {
+            let (Equation { start, coefficients }, mut bit) = (Equation::new(key, 256), false);
+            visit_selected(&slots[start..], coefficients, |slot| bit ^= slot);
+            bit
+        };
         assert!(zero_keys.iter().all(|&key| !read_bit(key)));
         assert!(!inserted.is_empty());
         assert!(inserted.iter().all(|&&key| read_bit(key)));

@@ -65,7 +65,7 @@ pub fn split_shard(shard: &Shard, explicit_component: usize, context: &[u8; 32])
     explicit_blob[HEADER_SIZE..witness_start].copy_from_slice(&shard.bytes);
     let [first_seed_blob, second_seed_blob] = [HEADER_SIZE + SEED_SIZE; 2].map(|size| {
         let seed_blob = create_blob(SEED_FORMAT, size, size);
-        create_keystream(&seed_blob).xor_into(0, &mut explicit_blob[HEADER_SIZE..]);
+        create_keystream(&seed_blob).xor_into(&mut explicit_blob[HEADER_SIZE..]);
         seed_blob
     });
     let mut blobs = [explicit_blob, first_seed_blob, second_seed_blob];
