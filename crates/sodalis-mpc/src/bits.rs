@@ -2,6 +2,8 @@
 
 use zeroize::Zeroizing;
 
+use crate::Kernel;
+
 #[inline]
 pub(crate) fn get_bit(bytes: &[u8], index: usize) -> u64 {
     u64::from(bytes[index / 8] >> (index % 8) & 1)
@@ -16,11 +18,21 @@ pub(crate) fn list_set_bits(words: &[u64]) -> impl Iterator<Item = usize> {
     })
 }
 
-/// Writes bit `indices[i]` of `source` to bit `i` of `output`.
+/// Writes bit `indices[i]` of `source` to bit `i` of `output`. `source` has whole words.
 pub(crate) fn gather_bits(source: &[u8], indices: &[usize], output: &mut [u64]) {
-    for (word, indices) in output.iter_mut().zip(indices.chunks(64)) {
-        *word = indices.iter().rev().fold(0, |bits, &index| bits << 1 | get_bit(source, index));
-    }
+    let words = source.as_chunks().0;
+    Kernel::detect_fastest().run_with_features(
+        #[inline(always)]
+        || {
+            for (word, indices) in output.iter_mut().zip(indices.chunks(64)) {
+                let mut shifted_words = [0; 64];
+                for (shifted, &index) in shifted_words.iter_mut().zip(indices) {
+                    *shifted = u64::from_le_bytes(words[index / 64]) >> (index % 64);
+                }
+                *word = (0..64).fold(0, |bits, index| bits | (shifted_words[index] & 1) << index);
+            }
+        },
+    );
 }
 
 /// Writes the words from `first_word` on of the vector that has each bit of `source`
@@ -31,14 +43,35 @@ pub(crate) fn repeat_bits(
     first_word: usize,
     output: &mut [u64],
 ) {
-    let source = bytemuck::cast_slice(source);
-    let run_length = repeat_count.min(64);
-    let run = u64::MAX >> (64 - run_length);
+    match repeat_count {
+        1 => output.copy_from_slice(&source[first_word..][..output.len()]),
+        2 => spread_bits::<2>(source, first_word, output),
+        4 => spread_bits::<4>(source, first_word, output),
+        8 => spread_bits::<8>(source, first_word, output),
+        16 => spread_bits::<16>(source, first_word, output),
+        32 => spread_bits::<32>(source, first_word, output),
+        _ => {
+            for (word, word_index) in output.iter_mut().zip(first_word..) {
+                let bit_index = (word_index * 64) >> repeat_count.ilog2();
+                *word = get_bit(bytemuck::cast_slice(source), bit_index).wrapping_neg();
+            }
+        }
+    }
+}
+
+/// [`repeat_bits`] for runs of `RUN_LENGTH` bits within a word.
+fn spread_bits<const RUN_LENGTH: usize>(source: &[u64], first_word: usize, output: &mut [u64]) {
+    let bit_count = 64 / RUN_LENGTH;
     for (word, word_index) in output.iter_mut().zip(first_word..) {
-        let first_bit = (word_index * 64) >> repeat_count.ilog2();
-        let runs = (0..64 >> run_length.ilog2())
-            .map(|index| (get_bit(source, first_bit + index) * run) << (index * run_length));
-        *word = runs.fold(0, |bits, run| bits | run);
+        let mut bits = source[word_index / RUN_LENGTH] >> (word_index % RUN_LENGTH * bit_count);
+        bits &= u64::MAX >> (64 - bit_count);
+        // Each step splits every group of adjacent bits, and moves its upper half to that half's run.
+        for step in (0..bit_count.ilog2()).rev() {
+            let (width, stride) = (1 << step, RUN_LENGTH << step);
+            let mask = u64::MAX / ((1 << stride) - 1) * ((1 << width) - 1);
+            bits = (bits | bits << (stride - width)) & mask;
+        }
+        *word = bits.wrapping_mul((1 << RUN_LENGTH) - 1);
     }
 }
 
@@ -78,6 +111,25 @@ fn swap_quadrants<const SIZE: usize>(block: &mut [u64; 64]) {
             let difference = (*upper >> SIZE ^ *lower) & mask;
             *upper ^= difference << SIZE;
             *lower ^= difference;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_vector_has_each_bit_in_a_run() {
+        let source = [0x9e37_79b9_7f4a_7c15_u64, 0xbf58_476d_1ce4_e5b9];
+        for repeat_count in (0..=8).map(|exponent| 1 << exponent) {
+            let mut output = vec![0; 2 * repeat_count - 1];
+            repeat_bits(&source, repeat_count, 1, &mut output);
+            for index in 0..64 * output.len() {
+                let expected = get_bit(bytemuck::cast_slice(&source), (64 + index) / repeat_count);
+                let actual = get_bit(bytemuck::cast_slice(&output), index);
+                assert_eq!(actual, expected, "repeat_count={repeat_count} index={index}");
+            }
         }
     }
 }

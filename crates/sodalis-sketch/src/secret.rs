@@ -22,6 +22,18 @@ impl<T: Pod> SecretBuffer<T> {
         let lines = vec![CacheLine::zeroed(); line_count].into();
         Self { lines, length, element_type: PhantomData }
     }
+
+    /// Takes the memory of `elements`, which saves the pass that zeroes a new buffer.
+    ///
+    /// # Panics
+    ///
+    /// If `T` is not aligned to 64 bytes, or `elements` has spare capacity.
+    pub fn from_aligned(elements: Vec<T>) -> Self {
+        let length = elements.len();
+        assert_eq!(elements.capacity(), length, "a reallocation would leave a copy of the secrets");
+        let lines = bytemuck::cast_slice_box(elements.into_boxed_slice());
+        Self { lines, length, element_type: PhantomData }
+    }
 }
 
 impl<T: Pod> Deref for SecretBuffer<T> {

@@ -1,7 +1,7 @@
 //! One level of the descent: from released prefixes to their released children.
 //!
 //! With prepared cells it takes three rounds: the masks' AND gates, the padded votes with the
-//! reports, and the opening. Presence bits add one.
+//! reports, and the opening.
 
 use sodalis_sketch::{FamilyLayout, RowField};
 

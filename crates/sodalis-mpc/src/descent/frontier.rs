@@ -21,10 +21,9 @@ pub(super) struct Frontier {
     pub level: Level,
     /// In ascending order.
     pub nodes: Vec<Node>,
-    /// For each member, its vote for each node.
+    /// For each member, its vote for each node. Where a vote does not imply a row,
+    /// [`Self::apply_presence`] must precede any use of the rows.
     pub votes: Vec<SecretBits>,
-    /// For each member, its presence bit for each node. Empty if a vote implies a row.
-    pub presence: Vec<SecretBits>,
 }
 
 /// Returns the bits at `positions` of each member's vector.
@@ -45,7 +44,7 @@ pub(super) fn select_words(vectors: &[SecretBits], positions: &[usize]) -> Vec<S
 
 impl Frontier {
     pub fn new(level: Level, nodes: Vec<Node>, votes: Vec<SecretBits>) -> Self {
-        Self { level, nodes, votes, presence: Vec::new() }
+        Self { level, nodes, votes }
     }
 
     /// Returns the source of the node at `position`, which must have one.
@@ -55,63 +54,54 @@ impl Frontier {
 
     /// Returns the frontier of the nodes at `positions`.
     pub fn select_nodes(&self, positions: &[usize]) -> Self {
+        if positions.iter().copied().eq(0..self.nodes.len()) {
+            return self.copy_nodes();
+        }
         Self {
             level: self.level,
             nodes: positions.iter().map(|&position| self.nodes[position]).collect(),
             votes: select_bits(&self.votes, positions),
-            presence: select_bits(&self.presence, positions),
         }
     }
 
-    /// Returns for each member whether it stored the row of a cell's node, which has `cells_per_node`
-    /// cells. A row that was not stored reads as arbitrary bits.
-    pub fn add_masks<'a>(
-        &'a self,
-        builder: &mut PlanBuilder<'a>,
-        cells_per_node: usize,
-    ) -> Vec<Wire> {
-        let add_mask = |(member, votes)| {
-            let mut add_input = |bits| builder.add_input(Input::Repeated(bits, cells_per_node));
-            let vote = add_input(votes);
-            let is_present = self.presence.get(member).map_or(Wire::ONE, add_input);
-            builder.circuit.and_wires(vote, is_present)
-        };
-        self.votes.iter().enumerate().map(add_mask).collect()
-    }
-
-    /// Returns each member's vote for a cell: its bit in `rows`, if it stored that row.
+    /// Returns each member's vote for a cell: its bit in `rows`, if it stored that row. A row that was
+    /// not stored reads as arbitrary bits.
     pub fn add_masked_votes<'a>(
         &'a self,
         builder: &mut PlanBuilder<'a>,
         rows: &'a [SecretBits],
         row_bit_count: usize,
     ) -> Vec<Wire> {
-        let masks = self.add_masks(builder, row_bit_count);
-        let add_vote = |(row, mask)| {
+        let add_vote = |(row, votes)| {
+            let mask = builder.add_input(Input::Repeated(votes, row_bit_count));
             let bit = builder.add_input(Input::Column(row, 0));
             builder.circuit.and_wires(bit, mask)
         };
-        rows.iter().zip(masks).map(add_vote).collect()
+        rows.iter().zip(&self.votes).map(add_vote).collect()
     }
 
-    /// Replaces the votes with their AND with the presence bits, through [`evaluate_unverified`].
-    pub async fn apply_presence(&mut self, backend: &mut impl Backend) -> Result<(), MpcError> {
-        if self.presence.is_empty() {
-            return Ok(());
-        }
+    pub fn add_votes<'a>(&'a self, builder: &mut PlanBuilder<'a>) -> Vec<Wire> {
+        self.votes.iter().map(|bits| builder.add_input(Input::Column(bits, 0))).collect()
+    }
+
+    /// Returns the same nodes, with each vote ANDed with its bit in `presence` by [`evaluate_unverified`].
+    pub async fn apply_presence(
+        &self,
+        backend: &mut impl Backend,
+        presence: Vec<SecretBits>,
+    ) -> Result<Self, MpcError> {
         let mut builder = PlanBuilder::new(self.nodes.len(), Goal::FewestBits);
-        let masks = self.add_masks(&mut builder, 1);
+        let masks = self.add_masked_votes(&mut builder, &presence, 1);
         let masks = evaluate_unverified(backend, builder.build_plan(&masks)).await?;
-        (self.votes, self.presence) = (masks, Vec::new());
-        Ok(())
+        Ok(Self::new(self.level, self.nodes.clone(), masks))
     }
 
     /// Returns the session, if the backend is one and the rows are to be merged linearly.
-    pub fn choose_linear_merge<'a>(
+    pub fn choose_linear_merge<'a, B: Backend>(
         &self,
-        backend: &'a mut impl Backend,
+        backend: &'a mut B,
         threshold: usize,
-    ) -> Option<&'a mut Session<impl Channel>> {
+    ) -> Option<&'a mut Session<impl Channel + use<'a, B>>> {
         backend.as_session().filter(|_| are_rows_linear(self.votes.len(), threshold))
     }
 
@@ -123,10 +113,8 @@ impl Frontier {
         row_bit_count: usize,
         threshold: usize,
     ) -> Result<SecretBits, MpcError> {
-        let mut stored = self.copy_nodes();
-        stored.apply_presence(session).await?;
         let rows =
-            MaskedRows { masks: &stored.votes, rows, row_count: self.nodes.len(), row_bit_count };
+            MaskedRows { masks: &self.votes, rows, row_count: self.nodes.len(), row_bit_count };
         session.check_rows(rows, threshold).await
     }
 
@@ -134,8 +122,6 @@ impl Frontier {
         let copy_bits = |bits: &SecretBits| {
             bits.map_components(self.nodes.len(), |words, copy| copy.copy_from_slice(words))
         };
-        let [votes, presence] =
-            [&self.votes, &self.presence].map(|vectors| vectors.iter().map(copy_bits).collect());
-        Self { level: self.level, nodes: self.nodes.clone(), votes, presence }
+        Self::new(self.level, self.nodes.clone(), self.votes.iter().map(copy_bits).collect())
     }
 }

@@ -8,7 +8,9 @@ use sodalis_sketch::{
 
 use super::frontier::{Frontier, Node, select_words};
 use super::root::OpenedRoot;
-use super::sources::{ALL_BITS, AttributeVotes, OpenedSource, ROW_COUNT_BITS, SourceQuery};
+use super::sources::{
+    ALL_BITS, AttributeVotes, BandVotes, OpenedSource, ROW_COUNT_BITS, SourceQuery, open_answers,
+};
 use super::{Descent, Member};
 use crate::{Backend, Kernel, MpcError, SecretBits};
 
@@ -51,7 +53,6 @@ impl<B: Backend> Descent<'_, B> {
                 attributes: Attributes::default(),
             });
         }
-        frontier.presence = self.read_field(layout, &frontier, RowField::Presence);
         let (frontier, query) = self.narrow_sources(layout, frontier, &mut sources).await?;
         let frontier =
             self.open_attributes_and_hosts(layout, frontier, query, &mut sources).await?;
@@ -73,46 +74,41 @@ impl<B: Backend> Descent<'_, B> {
     async fn narrow_sources(
         &mut self,
         layout: &FamilyLayout,
-        mut frontier: Frontier,
+        voted: Frontier,
         sources: &mut [OpenedSource],
     ) -> Result<(Frontier, SourceQuery), MpcError> {
         let (min_reporters, max_node_count) = (self.min_reporters, layout.max_expanded_prefixes);
-        let mut bands = list_upper_bands(self.contributor_count, min_reporters).collect();
-        let mut create_query = |frontier: &_, rows: &[_], bits| {
-            SourceQuery::new(AttributeVotes::new(frontier, rows, bits), std::mem::take(&mut bands))
-        };
+        let presence = self.read_field(layout, &voted, RowField::Presence);
+        let mut frontier = voted.apply_presence(self.backend, presence).await?;
+        let bands = list_upper_bands(self.contributor_count, min_reporters).collect();
+        let mut bands = Some(BandVotes { frontier: voted, bands });
         if frontier.nodes.len() > layout.row_capacity.min(max_node_count) {
             // No member has a row for every node. If fewer than `min_reporters` have one, which the
             // lowest packet level shows, every other attribute and child would open as zero.
-            create_query(&frontier, &[], ROW_COUNT_BITS)
-                .open_answers(self.backend, min_reporters, sources)
-                .await?;
+            let votes = [AttributeVotes::new(&frontier, &[], ROW_COUNT_BITS)];
+            open_answers(self.backend, &votes, None, min_reporters, sources).await?;
             let has_rows =
                 |&position: &usize| get_packet_level(sources, frontier.nodes[position]) > 0;
             frontier =
                 frontier.select_nodes(&Vec::from_iter((0..frontier.nodes.len()).filter(has_rows)));
-            frontier.apply_presence(self.backend).await?;
         }
         let mut rows = self.read_field(layout, &frontier, RowField::Attributes);
-        if frontier.nodes.len() << layout.child_bits <= max_node_count {
-            // The next level cannot be truncated, so it does not need the packet levels.
-            let query = create_query(&frontier, &rows, ALL_BITS);
-            return Ok((frontier, query));
-        }
-        let mut bits = 0..Attributes::KIND_BITS.end;
+        let mut bits = ALL_BITS;
         if frontier.nodes.len() > max_node_count {
-            bits.start = Measure::Packets.get_bits().end;
-            create_query(&frontier, &rows, 0..bits.start)
-                .open_answers(self.backend, min_reporters, sources)
-                .await?;
+            let packet_bits = ROW_COUNT_BITS.end..Measure::Packets.get_bits().end;
+            bits = packet_bits.end..Attributes::KIND_BITS.end;
+            let votes = [AttributeVotes::new(&frontier, &rows, packet_bits)];
+            open_answers(self.backend, &votes, None, min_reporters, sources).await?;
             let positions = self.select_heaviest(layout, &frontier, sources);
             (frontier, rows) = (frontier.select_nodes(&positions), select_words(&rows, &positions));
+        } else if frontier.nodes.len() << layout.child_bits > max_node_count {
+            // The next level may be truncated, which needs the packet levels.
+            bits = 0..0;
+            let votes = [AttributeVotes::new(&frontier, &rows, 0..Attributes::KIND_BITS.end)];
+            open_answers(self.backend, &votes, bands.take(), min_reporters, sources).await?;
         }
-        create_query(&frontier, &rows, bits)
-            .open_answers(self.backend, min_reporters, sources)
-            .await?;
-        let attributes = AttributeVotes::list_details(&frontier, &rows, sources);
-        Ok((frontier, SourceQuery { attributes, bands: Vec::new() }))
+        let query = SourceQuery { frontier: frontier.copy_nodes(), rows, bits, bands };
+        Ok((frontier, query))
     }
 
     /// Records the answers to `query` in `sources`, and returns the released hosts. In a session, both
@@ -125,11 +121,8 @@ impl<B: Backend> Descent<'_, B> {
         sources: &mut [OpenedSource],
     ) -> Result<Frontier, MpcError> {
         let Self { shard, min_reporters, manifest_hash, contributor_count, .. } = *self;
-        if frontier.nodes.is_empty() {
-            return Ok(frontier);
-        }
         let Some(session) = self.backend.as_session() else {
-            query.open_answers(self.backend, min_reporters, sources).await?;
+            query.open_remaining(self.backend, min_reporters, sources).await?;
             return self.open_hosts(layout, frontier, sources).await;
         };
         let (members, findings) =
@@ -148,10 +141,11 @@ impl<B: Backend> Descent<'_, B> {
             };
             Ok((descent.open_hosts(layout, frontier, &known_sources).await?, descent.findings))
         };
-        let open_answers = |mut branch| async move {
-            query.open_answers(&mut branch, min_reporters, sources).await
+        let open_attributes = |mut branch| async move {
+            query.open_remaining(&mut branch, min_reporters, sources).await
         };
-        let ((hosts, findings), ()) = session.finish_in_branches(open_hosts, open_answers).await?;
+        let ((hosts, findings), ()) =
+            session.finish_in_branches(open_hosts, open_attributes).await?;
         self.findings = findings;
         Ok(hosts)
     }

@@ -32,7 +32,6 @@ impl Input<'_> {
                 output
                     .copy_from_slice(&bits.get_component(component_index)[start..][..output.len()]);
             }
-            Self::Repeated(bits, 1) => Self::Column(bits, 0).read_words(cell_count, range, output),
             Self::Repeated(bits, repeat_count) => {
                 repeat_bits(bits.get_component(component_index), repeat_count, first_word, output);
             }

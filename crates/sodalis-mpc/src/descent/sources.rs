@@ -6,7 +6,7 @@ use sodalis_sketch::{Attributes, Flag, Kind, Measure, Prefix, Source};
 
 use super::frontier::Frontier;
 use super::method::choose_goal;
-use super::plan::{Input, Plan, PlanBuilder, evaluate_plans};
+use super::plan::{Plan, PlanBuilder, evaluate_plans};
 use super::releases::CheckColumns;
 use crate::bits::list_set_bits;
 use crate::circuit::CellMove;
@@ -37,8 +37,8 @@ fn create_mask(bits: Range<usize>) -> u64 {
 /// The votes for some attribute bits of some sources.
 pub(super) struct AttributeVotes {
     frontier: Frontier,
-    /// Whole measures, apart from [`ROW_COUNT_BITS`]. Only [`ALL_BITS`] may include details of a kind
-    /// that has not been released.
+    /// It ends with a whole measure, unless it is [`ROW_COUNT_BITS`]. Only [`ALL_BITS`] may include
+    /// details of a kind that has not been released.
     bits: Range<usize>,
     /// The length of `bits`, rounded up to a power of two.
     cells_per_node: usize,
@@ -49,11 +49,16 @@ pub(super) struct AttributeVotes {
 impl AttributeVotes {
     /// `rows` has each member's word of attributes for each node. [`ROW_COUNT_BITS`] needs none.
     pub fn new(frontier: &Frontier, rows: &[SecretBits], bits: Range<usize>) -> Self {
-        Self::from_positions(frontier.copy_nodes(), 0..frontier.nodes.len(), rows, bits)
+        Self::from_positions(
+            frontier.copy_nodes(),
+            &Vec::from_iter(0..frontier.nodes.len()),
+            rows,
+            bits,
+        )
     }
 
     /// Returns the votes for the services and vectors of the kinds that `sources` have.
-    pub fn list_details(
+    fn list_details(
         frontier: &Frontier,
         rows: &[SecretBits],
         sources: &[OpenedSource],
@@ -70,12 +75,7 @@ impl AttributeVotes {
             for bits in [start..middle, middle..end] {
                 if !bits.is_empty() && !positions.is_empty() {
                     let selected = frontier.select_nodes(&positions);
-                    details.push(Self::from_positions(
-                        selected,
-                        positions.iter().copied(),
-                        rows,
-                        bits,
-                    ));
+                    details.push(Self::from_positions(selected, &positions, rows, bits));
                 }
             }
         }
@@ -85,16 +85,18 @@ impl AttributeVotes {
     /// `positions` has the index in `rows` of each node of `frontier`.
     fn from_positions(
         frontier: Frontier,
-        positions: impl Iterator<Item = usize> + Clone,
+        positions: &[usize],
         rows: &[SecretBits],
         bits: Range<usize>,
     ) -> Self {
         let (cells_per_node, mask) = (bits.len().next_power_of_two(), create_mask(bits.clone()));
         let pack_rows = |words: &[u64], cells: &mut [u64]| {
-            for (position, first_cell) in positions.clone().zip((0..).step_by(cells_per_node)) {
+            for (cells, positions) in cells.iter_mut().zip(positions.chunks(64 / cells_per_node)) {
                 // A stored row is itself the vote for bit 0. Three set components add up to 1.
-                let row = ((words[position] | 1) & mask) >> bits.start;
-                cells[first_cell / 64] |= row << (first_cell % 64);
+                *cells = positions.iter().rev().fold(0, |cells: u64, &position| {
+                    cells.rotate_left(cells_per_node as u32)
+                        | ((words[position] | 1) & mask) >> bits.start
+                });
             }
         };
         let cell_count = frontier.nodes.len() * cells_per_node;
@@ -115,7 +117,7 @@ impl AttributeVotes {
             checks.add_nonzero_test(&mut builder)
         } else {
             let votes = match self.bits {
-                ROW_COUNT_BITS => self.frontier.add_masks(&mut builder, 1),
+                ROW_COUNT_BITS => self.frontier.add_votes(&mut builder),
                 _ => self.frontier.add_masked_votes(&mut builder, &self.rows, self.cells_per_node),
             };
             builder.circuit.compare_count(&votes, min_reporters)
@@ -160,68 +162,120 @@ impl AttributeVotes {
     }
 }
 
-/// What to open in the same rounds.
-pub(super) struct SourceQuery {
-    pub attributes: Vec<AttributeVotes>,
-    /// For the sources of the first of `attributes`.
+/// The votes of all sources, and the counts with which they are compared.
+pub(super) struct BandVotes {
+    pub frontier: Frontier,
     pub bands: Vec<usize>,
 }
 
+/// What is opened while the hosts are.
+pub(super) struct SourceQuery {
+    pub frontier: Frontier,
+    /// Each member's word of attributes for each node.
+    pub rows: Vec<SecretBits>,
+    /// Unless this is [`ALL_BITS`], the details of the released kinds follow in a second step.
+    pub bits: Range<usize>,
+    pub bands: Option<BandVotes>,
+}
+
 impl SourceQuery {
-    pub fn new(attributes: AttributeVotes, bands: Vec<usize>) -> Self {
-        Self { attributes: vec![attributes], bands }
+    /// This may end a session.
+    pub async fn open_remaining(
+        mut self,
+        backend: &mut impl Backend,
+        min_reporters: usize,
+        sources: &mut [OpenedSource],
+    ) -> Result<(), MpcError> {
+        if self.bands.is_some()
+            && let Some(session) = self.frontier.choose_linear_merge(backend, min_reporters)
+        {
+            // In a shared evaluation, the bands' adders would wait for the attributes' word gates.
+            let (bands, mut banded) = (self.bands.take(), sources.to_vec());
+            let attributed = &mut *sources;
+            let open_attributes = |mut branch| async move {
+                self.open_steps(&mut branch, min_reporters, attributed).await
+            };
+            let open_bands = |mut branch| async move {
+                open_answers(&mut branch, &[], bands, min_reporters, &mut banded)
+                    .await
+                    .map(|()| banded)
+            };
+            let ((), banded) = session.finish_in_branches(open_attributes, open_bands).await?;
+            sources.iter_mut().zip(banded).for_each(|(source, banded)| source.band = banded.band);
+            return Ok(());
+        }
+        self.open_steps(backend, min_reporters, sources).await
     }
 
-    /// Evaluates and opens the query, and records the answers in `sources`.
-    pub async fn open_answers(
+    async fn open_steps(
         self,
         backend: &mut impl Backend,
         min_reporters: usize,
         sources: &mut [OpenedSource],
     ) -> Result<(), MpcError> {
-        let Some(AttributeVotes { frontier, bits, .. }) = self.attributes.first() else {
-            return Ok(());
-        };
-        let mut checks = Vec::new();
-        if *bits != ROW_COUNT_BITS
-            && let Some(session) = frontier.choose_linear_merge(backend, min_reporters)
-        {
-            for AttributeVotes { frontier, cells_per_node, rows, .. } in &self.attributes {
-                let words =
-                    frontier.merge_rows(session, rows, *cells_per_node, min_reporters).await?;
-                checks.push(CheckColumns::new(&words));
-            }
-        }
-        let mut plans = vec![plan_bands(frontier, &self.bands)];
-        for (index, votes) in self.attributes.iter().enumerate() {
-            plans.push(votes.plan_attributes(checks.get(index), min_reporters));
-        }
-        let outputs = evaluate_plans(backend, &plans).await?;
-        let opened = backend.open(&Vec::from_iter(outputs.iter().flatten())).await?;
-
-        for (&band, bits) in self.bands.iter().zip(&opened) {
-            list_set_bits(bits)
-                .for_each(|position| sources[frontier.locate_source(position)].band = band);
-        }
-        for (votes, cells) in self.attributes.iter().zip(&opened[self.bands.len()..]) {
-            for cell in list_set_bits(cells) {
-                let bit = votes.bits.start + cell % votes.cells_per_node;
-                let source = votes.frontier.locate_source(cell / votes.cells_per_node);
-                sources[source].attributes |= Attributes::from_bits(1 << bit);
-            }
+        let Self { frontier, rows, bits, bands } = self;
+        let has_votes = !bits.is_empty() && !frontier.nodes.is_empty();
+        let votes = has_votes.then(|| AttributeVotes::new(&frontier, &rows, bits.clone()));
+        open_answers(backend, votes.as_slice(), bands, min_reporters, sources).await?;
+        if bits != ALL_BITS {
+            let details = AttributeVotes::list_details(&frontier, &rows, sources);
+            drop((votes, rows));
+            open_answers(backend, &details, None, min_reporters, sources).await?;
         }
         Ok(())
     }
 }
 
+/// Evaluates and opens `attributes` and `bands` in the same rounds, and records them in `sources`.
+pub(super) async fn open_answers(
+    backend: &mut impl Backend,
+    attributes: &[AttributeVotes],
+    bands: Option<BandVotes>,
+    min_reporters: usize,
+    sources: &mut [OpenedSource],
+) -> Result<(), MpcError> {
+    let mut checks = Vec::new();
+    for AttributeVotes { frontier, bits, cells_per_node, rows } in attributes {
+        if *bits != ROW_COUNT_BITS
+            && let Some(session) = frontier.choose_linear_merge(backend, min_reporters)
+        {
+            let words = frontier.merge_rows(session, rows, *cells_per_node, min_reporters).await?;
+            checks.push(CheckColumns::new(&words));
+        }
+    }
+    let mut plans = Vec::from_iter(bands.as_ref().map(plan_bands));
+    for (index, votes) in attributes.iter().enumerate() {
+        plans.push(votes.plan_attributes(checks.get(index), min_reporters));
+    }
+    if plans.is_empty() {
+        return Ok(());
+    }
+    let outputs = evaluate_plans(backend, &plans).await?;
+    let mut opened = backend.open(&Vec::from_iter(outputs.iter().flatten())).await?.into_iter();
+
+    if let Some(BandVotes { frontier, bands }) = &bands {
+        for (&band, bits) in bands.iter().zip(&mut opened) {
+            list_set_bits(&bits)
+                .for_each(|position| sources[frontier.locate_source(position)].band = band);
+        }
+    }
+    for (votes, cells) in attributes.iter().zip(opened) {
+        for cell in list_set_bits(&cells) {
+            let bit = votes.bits.start + (cell & (votes.cells_per_node - 1));
+            let source = votes.frontier.locate_source(cell >> votes.cells_per_node.ilog2());
+            sources[source].attributes |= Attributes::from_bits(1 << bit);
+        }
+    }
+    Ok(())
+}
+
 /// The outputs tell whether a node's votes reach each of `bands`.
-fn plan_bands<'a>(frontier: &'a Frontier, bands: &[usize]) -> Plan<'a> {
+fn plan_bands(BandVotes { frontier, bands }: &BandVotes) -> Plan<'_> {
     let node_count = frontier.nodes.len();
     // The goals that save rounds count the votes separately for each band, with two gates each.
     let goal = choose_goal(2 * bands.len() * node_count * frontier.votes.len());
     let mut builder = PlanBuilder::new(node_count, goal);
-    let votes: Vec<Wire> =
-        frontier.votes.iter().map(|bits| builder.add_input(Input::Column(bits, 0))).collect();
+    let votes = frontier.add_votes(&mut builder);
     let outputs = builder.circuit.compare_counts(&votes, bands);
     builder.build_plan(&outputs)
 }

@@ -135,9 +135,17 @@ pub(super) fn expand_tensor<I: InstructionSet>(isa: I, factors: &[[Element; 2]])
         || {
             let mut products = vec![Element::ONE; 1 << factors.len()];
             for (bit, &[if_clear, if_set]) in factors.iter().enumerate() {
+                // The callers' factors are mostly `[1, r]` or `[1 + r, r]`, whatever `r` is.
+                let (is_power, is_fold) =
+                    (if_clear == Element::ONE, if_clear + if_set == Element::ONE);
                 for index in 0..1 << bit {
-                    products[(1 << bit) + index] = multiply_elements(isa, products[index], if_set);
-                    products[index] = multiply_elements(isa, products[index], if_clear);
+                    let product = multiply_elements(isa, products[index], if_set);
+                    products[(1 << bit) + index] = product;
+                    if is_fold {
+                        products[index] = products[index] + product;
+                    } else if !is_power {
+                        products[index] = multiply_elements(isa, products[index], if_clear);
+                    }
                 }
             }
             products

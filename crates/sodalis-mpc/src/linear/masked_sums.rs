@@ -5,11 +5,13 @@
 //! gate yields bit `b` for 64 cells. Only those sums are sent, and no member's own product.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use super::gates::{Step, Term, WordLayer};
+use super::field::WordRow;
+use super::gates::{Outputs, Step, Term, WordLayer};
 use super::power_sums::Locators;
 use super::shares::SharedWords;
-use crate::bits::{get_bit, list_set_bits, transpose_square};
+use crate::bits::{repeat_bits, transpose_square};
 use crate::{Kernel, SecretBits};
 
 /// The cells are the bits of the rows.
@@ -29,17 +31,14 @@ impl MaskedRows<'_> {
     pub fn sum_powers<'a, T>(
         &self,
         kernel: Kernel,
-        locators: &Locators,
+        locators: &Arc<Locators>,
         words: Range<usize>,
         continuation: impl FnOnce(SharedWords) -> Step<'a, T> + Send + 'a,
     ) -> Step<'a, T> {
-        let create_term = |member| Term {
-            pairs: self.list_pairs(member, words.clone()),
-            output_indices: list_set_bits(&locators.list_powers(member)).collect(),
-        };
-        let terms = (0..self.rows.len()).map(create_term).collect();
-        let power_count = locators.count_powers();
-        let layer = WordLayer { terms, output_count: 64 * power_count, block_length: 1 };
+        let (terms, power_count) =
+            (self.list_terms(kernel, words.clone()), locators.count_powers());
+        let outputs = Outputs::LocatorBits { locators: locators.clone(), lane_count: words.len() };
+        let layer = WordLayer { terms, outputs };
         layer.continue_with(move |sum_bits| {
             continuation(SharedWords::from_fn(
                 power_count * words.len(),
@@ -59,23 +58,38 @@ impl MaskedRows<'_> {
         })
     }
 
-    /// Returns a pair for each row within a word. The row is moved to the lowest bits, and its
-    /// mask to the row's position, so that their product is the masked row in that position.
-    fn list_pairs(&self, member: usize, words: Range<usize>) -> Vec<[SharedWords; 2]> {
+    /// A member's term has a pair for each row within a word. The row is moved to the lowest bits, and
+    /// its mask to the row's position, so that their product is the masked row in that position.
+    fn list_terms(&self, kernel: Kernel, words: Range<usize>) -> Vec<Term> {
         let row_mask = u64::MAX >> 64_usize.saturating_sub(self.row_bit_count);
-        let create_pair = |shift| {
-            let pair = SharedWords::from_fn(2, |component_index, factors| {
-                let masks = bytemuck::cast_slice(self.masks[member].get_component(component_index));
-                let rows = &self.rows[member].get_component(component_index)[words.clone()];
-                for (lane, word) in rows.iter().enumerate() {
-                    let row_index =
-                        (64 * (words.start + lane) + shift) >> self.row_bit_count.ilog2();
-                    factors[0].0[lane] = get_bit(masks, row_index) << shift;
-                    factors[1].0[lane] = word >> shift & row_mask;
-                }
-            });
-            pair.split_parts()
-        };
-        (0..64).step_by(self.row_bit_count).map(create_pair).collect()
+        let shifts = (0..64).step_by(self.row_bit_count);
+        let part_count = self.rows.len() * shifts.len() * 2;
+        let factors = SharedWords::from_fn(part_count, |component_index, factors| {
+            let members = self.masks.iter().zip(self.rows);
+            for ((masks, rows), pairs) in members.zip(factors.chunks_mut(2 * shifts.len())) {
+                let [mut mask_words, mut row_words] = [WordRow::ZERO.0; 2];
+                let masks = masks.get_component(component_index);
+                repeat_bits(masks, self.row_bit_count, words.start, &mut mask_words[..words.len()]);
+                row_words[..words.len()]
+                    .copy_from_slice(&rows.get_component(component_index)[words.clone()]);
+                kernel.run_with_features(
+                    #[inline(always)]
+                    || {
+                        for ([masks, rows], shift) in
+                            pairs.as_chunks_mut().0.iter_mut().zip(shifts.clone())
+                        {
+                            for lane in 0..mask_words.len() {
+                                masks.0[lane] = mask_words[lane] & 1 << shift;
+                                rows.0[lane] = row_words[lane] >> shift & row_mask;
+                            }
+                        }
+                    },
+                );
+            }
+        });
+        let select_pair =
+            |index: usize| [0, 1].map(|side| factors.select_part(2 * index + side, part_count));
+        let mut pairs = (0..part_count / 2).map(select_pair);
+        self.rows.iter().map(|_| pairs.by_ref().take(shifts.len()).collect()).collect()
     }
 }

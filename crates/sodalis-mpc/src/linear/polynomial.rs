@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::field::WordRow;
-use super::gates::{Step, Term, WordLayer};
+use super::gates::{Outputs, Step, WordLayer};
 use super::shares::SharedWords;
 use crate::Kernel;
 use crate::keys::Key;
@@ -97,25 +97,27 @@ impl ThresholdPolynomial {
             1 => words.clone(),
             _ => words.scale_rows(kernel, &self.cell_weights),
         };
-        let mut layer = WordLayer { terms: Vec::new(), output_count: sets.len(), block_length };
+        let create_linear_term = |words: &SharedWords, is_squared| match block_length {
+            1 if is_squared => words.square_words(kernel),
+            1 => words.clone(),
+            _ => words.sum_blocks(kernel, is_squared, &self.cell_weights, block_length),
+        };
+        let mut layer = WordLayer { terms: Vec::new(), outputs: Outputs::Blocks(block_length) };
         let mut linear_terms = Vec::new();
-        for (output_index, &set) in sets.iter().enumerate() {
+        for &set in sets {
             let mut pairs = Vec::new();
             for [left, right] in list_products(set) {
-                if right == 0 {
-                    linear_terms.push((set, weigh_cells(&values[&left])));
-                } else if right == left {
-                    linear_terms.push((set, weigh_cells(&values[&left].square_words(kernel))));
+                if right == 0 || right == left {
+                    linear_terms.push((set, create_linear_term(&values[&left], right == left)));
                 } else {
                     pairs.push([weigh_cells(&values[&left]), values[&right].clone()]);
                 }
             }
-            layer.terms.push(Term { pairs, output_indices: vec![output_index] });
+            layer.terms.push(pairs);
         }
-        if block_length > 1 {
-            for (_, words) in &mut linear_terms {
-                *words = words.sum_blocks(kernel, block_length);
-            }
+        if is_last {
+            // They are zeroized while they are in the cache.
+            values.clear();
         }
         layer.continue_with(move |outputs| {
             for (output_index, &set) in sets.iter().enumerate() {

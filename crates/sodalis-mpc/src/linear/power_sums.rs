@@ -58,58 +58,78 @@ impl Locators {
     }
 
     /// Returns the powers of the locator of `member`.
-    pub fn list_powers(&self, member: usize) -> Vec<u64> {
-        self.powers.iter().map(|powers| powers[member]).collect()
+    pub fn list_powers(&self, member: usize) -> impl Iterator<Item = u64> {
+        self.powers.iter().map(move |powers| powers[member])
     }
 
-    /// Writes the sums of the cells of `word_count` words. `sums` has an equal part for each power,
-    /// of at least `word_count` rows. `read_votes` receives a member and a slice for its words.
-    pub fn sum_powers(
-        &self,
-        word_count: usize,
-        read_votes: impl Fn(usize, &mut [u64]),
-        sums: &mut [WordRow],
-    ) {
-        let tile_count = word_count.div_ceil(TILE_WORD_COUNT);
-        let group_count = self.count_members().div_ceil(8);
-        let mut votes = SecretBuffer::<Tile>::new_zeroed(8 * tile_count);
-        let mut tiles = SecretBuffer::<[Tile; 8]>::new_zeroed(tile_count * group_count);
-        let (votes, tiles) = (&mut *votes, &mut *tiles);
-        for group in 0..group_count {
+    pub fn create_adder(&self, word_count: usize) -> PowerAdder<'_> {
+        // An odd stride spreads the members' tiles over all cache sets.
+        let stride = word_count.div_ceil(TILE_WORD_COUNT) | 1;
+        let tiles = SecretBuffer::new_zeroed(stride * self.count_members().next_multiple_of(8));
+        PowerAdder { locators: self, word_count, stride, tiles }
+    }
+}
+
+/// The buffers for the sums of the cells of `word_count` words.
+pub(crate) struct PowerAdder<'a> {
+    locators: &'a Locators,
+    word_count: usize,
+    /// The number of `tiles` of each member.
+    stride: usize,
+    tiles: SecretBuffer<Tile>,
+}
+
+impl PowerAdder<'_> {
+    /// `sums` has an equal part for each power, of at least `word_count` rows. `read_votes` receives
+    /// a member and a slice for its words.
+    pub fn sum_powers(&mut self, read_votes: impl Fn(usize, &mut [u64]), sums: &mut [WordRow]) {
+        let Self { locators, word_count, stride, .. } = *self;
+        let tiles = &mut *self.tiles;
+        for (group, tiles) in tiles.chunks_exact_mut(8 * stride).enumerate() {
             // The votes of members past the last are stale, and have the locator zero.
-            let members = 8 * group..self.count_members();
-            for (member, votes) in members.zip(votes.chunks_exact_mut(tile_count)) {
+            let members = 8 * group..locators.count_members();
+            for (member, votes) in members.zip(tiles.chunks_exact_mut(stride)) {
                 read_votes(member, &mut votes.as_flattened_mut()[..word_count]);
             }
-            self.kernel.run_with_features(
+            locators.kernel.run_with_features(
                 #[inline(always)]
-                || {
-                    for tile in 0..tile_count {
-                        let mut vectors = [[0; TILE_WORD_COUNT]; 8];
-                        for member in 0..8 {
-                            vectors[member] = votes[member * tile_count + tile];
-                        }
-                        transpose_bits(&mut vectors);
-                        tiles[tile * group_count + group] = vectors;
-                    }
-                },
+                || transpose_members(tiles.as_flattened_mut()),
             );
         }
-        let row_count = sums.len() / self.count_powers();
-        let matrix_length = self.matrices.len() / self.count_powers();
-        for (tile, groups) in tiles.chunks_exact(group_count).enumerate() {
+        let row_count = sums.len() / locators.count_powers();
+        let matrix_length = locators.matrices.len() / locators.count_powers();
+        for tile in 0..word_count.div_ceil(TILE_WORD_COUNT) {
             let rows = TILE_WORD_COUNT * tile..word_count.min(TILE_WORD_COUNT * (tile + 1));
             for (matrices, sums) in
-                self.matrices.chunks(matrix_length).zip(sums.chunks_mut(row_count))
+                locators.matrices.chunks(matrix_length).zip(sums.chunks_mut(row_count))
             {
-                let sums = &mut sums[rows.clone()];
-                dispatch!(self.kernel, |isa| sum_tiles(
+                let (tiles, sums) = (&tiles[tile..], &mut sums[rows.clone()]);
+                dispatch!(locators.kernel, |isa| sum_tiles(
                     isa,
-                    groups,
+                    tiles,
+                    stride,
                     bytemuck::cast_slice(matrices),
                     sums
                 ));
             }
+        }
+    }
+}
+
+/// Applies [`transpose_bits`] to the eight equal parts of `words`.
+#[inline(always)]
+fn transpose_members(words: &mut [u64]) {
+    let length = words.len() / 8;
+    let mut parts = words.chunks_exact_mut(length);
+    let parts: [_; 8] = std::array::from_fn(|_| parts.next().expect("there are eight parts"));
+    for index in 0..length {
+        let mut vectors = [[0]; 8];
+        for member in 0..8 {
+            vectors[member] = [parts[member][index]];
+        }
+        transpose_bits(&mut vectors);
+        for member in 0..8 {
+            [parts[member][index]] = vectors[member];
         }
     }
 }
@@ -124,10 +144,12 @@ fn build_matrices<I: InstructionSet>(isa: I, powers: &[Vec<u64>]) -> SecretBuffe
     bytes
 }
 
-/// Writes the sums of one power for the first `64 * sums.len()` cells of the transposed tiles.
+/// Writes the sums of one power for the first `64 * sums.len()` cells of every `stride`-th
+/// of the transposed `tiles`.
 fn sum_tiles<I: InstructionSet>(
     isa: I,
-    groups: &[[Tile; 8]],
+    tiles: &[Tile],
+    stride: usize,
     matrices: &[[I::Matrix; 8]],
     sums: &mut [WordRow],
 ) {
@@ -135,7 +157,7 @@ fn sum_tiles<I: InstructionSet>(
         #[inline(always)]
         || {
             let part_count = size_of::<Tile>() / size_of::<I::Bytes>();
-            let vectors: &[I::Bytes] = bytemuck::cast_slice(groups);
+            let vectors: &[I::Bytes] = bytemuck::cast_slice(tiles);
             let cell_pairs: &mut [[u64; 2]] = bytemuck::cast_slice_mut(sums);
             for pass in 0..4 * part_count {
                 let (tile_pair, part) = (pass / part_count, pass % part_count);
@@ -143,10 +165,10 @@ fn sum_tiles<I: InstructionSet>(
                 let mut sum_bytes = [I::Bytes::zeroed(); 16];
                 for first_byte in (0..8).step_by(I::ACCUMULATOR_COUNT / 2) {
                     let mut accumulators = [[I::Bytes::zeroed(); 2]; 8];
-                    for (group, matrices) in vectors.chunks_exact(8 * part_count).zip(matrices) {
-                        let even = isa.prepare_operand(group[2 * tile_pair * part_count + part]);
-                        let odd =
-                            isa.prepare_operand(group[(2 * tile_pair + 1) * part_count + part]);
+                    for (group, matrices) in matrices.iter().enumerate() {
+                        let index = (8 * group + 2 * tile_pair) * stride * part_count + part;
+                        let even = isa.prepare_operand(vectors[index]);
+                        let odd = isa.prepare_operand(vectors[index + stride * part_count]);
                         for byte in 0..I::ACCUMULATOR_COUNT / 2 {
                             let (matrix, sums) = (&matrices[first_byte + byte], accumulators[byte]);
                             accumulators[byte] = [

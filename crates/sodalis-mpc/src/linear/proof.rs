@@ -12,7 +12,7 @@ use super::extension::{
     sum_weighted_words,
 };
 use super::field::{ROW_LENGTH, WordRow, multiply_rows};
-use super::gates::WordLayer;
+use super::gates::{Outputs, WordLayer};
 use crate::kernel::{InstructionSet, Kernel, dispatch};
 use crate::proof::{Element, EquationShare};
 
@@ -43,25 +43,37 @@ struct ProductWeights {
 impl ProductWeights {
     fn new<I: InstructionSet>(isa: I, layer: &WordLayer, gamma: Element) -> Self {
         let row_count = layer.count_factor_rows();
-        let bit_count = LANE_BIT_COUNT + count_index_bits(layer.output_count * row_count);
-        let shift = count_index_bits(layer.block_length);
+        let bit_count = LANE_BIT_COUNT + count_index_bits(layer.count_outputs() * row_count);
+        let shift = count_index_bits(layer.get_block_length());
         let mut lane_factors = list_power_factors(isa, gamma, shift, bit_count);
         let output_weights = expand_tensor(isa, &lane_factors.split_off(LANE_BIT_COUNT));
         let mut rows = Vec::with_capacity(layer.count_product_rows());
-        for term in &layer.terms {
-            let start = rows.len();
-            rows.extend((0..row_count).map(|row| {
-                let outputs = term.output_indices.iter();
-                outputs.fold(Element::ZERO, |sum, output| {
-                    sum + output_weights[output * row_count + row]
-                })
-            }));
-            for _ in 1..term.pairs.len() {
-                rows.extend_from_within(start..start + row_count);
-            }
+        for (index, term) in layer.terms.iter().enumerate() {
+            let member_weight;
+            let weights = match &layer.outputs {
+                Outputs::Blocks(_) => &output_weights[index * row_count..][..row_count],
+                Outputs::LocatorBits { locators, .. } => {
+                    let powers = locators.list_powers(index).zip(output_weights.as_chunks().0);
+                    member_weight = [powers.fold(Element::ZERO, |sum, (power, weights)| {
+                        sum + sum_selected(weights, power)
+                    })];
+                    &member_weight
+                }
+            };
+            term.iter().for_each(|_| rows.extend_from_slice(weights));
         }
         Self { rows, lane_factors }
     }
+}
+
+/// Returns the sum of the `weights` at the set bits of the public word `selection`.
+fn sum_selected(weights: &[Element; 64], mut selection: u64) -> Element {
+    let mut sum = Element::ZERO;
+    while selection != 0 {
+        sum = sum + weights[selection.trailing_zeros() as usize];
+        selection &= selection - 1;
+    }
+    sum
 }
 
 /// Passes each message to `send_message`, which returns its challenge. `masks` hide the last
@@ -97,7 +109,8 @@ fn load_vectors<I: InstructionSet>(
 ) -> SecretBuffer<RowPair> {
     let lanes = expand_tensor(isa, &weights.lane_factors);
     let lanes = [0, 1].map(|power| WordRow(std::array::from_fn(|lane| lanes[lane].0[power])));
-    let list_factors = |side| layer.list_factor_rows(side, 0).zip(layer.list_factor_rows(side, 1));
+    let list_factors =
+        |side| layer.list_factor_rows(side, 0).into_iter().zip(layer.list_factor_rows(side, 1));
     let products = list_factors(0).zip(list_factors(1)).zip(&weights.rows);
     let mut rows = SecretBuffer::<RowPair>::new_zeroed(weights.rows.len());
     isa.run(
@@ -201,7 +214,7 @@ fn evaluate_proof<I: InstructionSet>(isa: I, input: &VerifierInput) -> EquationS
     lane_folds.reverse();
     let mut rows = expand_tensor(isa, &folds);
     let fold_factors = |side, rows: &[Element], lane_folds: &[[Element; 2]]| {
-        let factors = layer.list_factor_rows(side, component_index);
+        let factors = layer.list_factor_rows(side, component_index).into_iter();
         sum_weighted_words(isa, factors, rows.iter().copied(), &expand_tensor(isa, lane_folds))
     };
     let v = fold_factors(1, &rows, &lane_folds);

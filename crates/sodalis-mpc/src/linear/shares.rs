@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use sodalis_sketch::SecretBuffer;
 
-use super::field::{WordRow, multiply_rows};
+use super::field::{ROW_LENGTH, WordRow, multiply_rows};
 use crate::kernel::{FieldInstructions, Kernel, dispatch};
 use crate::keys::MaskGenerator;
 
@@ -92,33 +92,42 @@ impl SharedWords {
         ))
     }
 
-    /// Returns the sum of each `block_length` consecutive words.
-    pub fn sum_blocks(&self, kernel: Kernel, block_length: usize) -> Self {
+    /// Returns the sum of each `block_length` consecutive words, after it has squared them if
+    /// `is_squared`, and multiplied each row by the public `factors`.
+    pub fn sum_blocks(
+        &self,
+        kernel: Kernel,
+        is_squared: bool,
+        factors: &WordRow,
+        block_length: usize,
+    ) -> Self {
         Self::from_fn(self.count_rows() / block_length, |component_index, sums| {
-            kernel.run_with_features(
+            dispatch!(kernel, |isa| isa.run(
                 #[inline(always)]
                 || {
                     for (row_index, row) in self.get_component(component_index).iter().enumerate() {
-                        add_block_sums(sums, row_index, row, block_length);
+                        let row = if is_squared { &multiply_rows(isa, row, row) } else { row };
+                        add_block_sums(
+                            sums,
+                            row_index,
+                            &multiply_rows(isa, row, factors),
+                            block_length,
+                        );
                     }
-                },
-            );
+                }
+            ));
         })
     }
 
     #[inline(always)]
     fn combine_rows(&self, other: &Self, combine: impl Fn(&WordRow, &WordRow) -> WordRow) -> Self {
-        Self::from_fn(
-            self.count_rows(),
-            #[inline(always)]
-            |component_index, results| {
-                let (left, right) =
-                    (self.get_component(component_index), other.get_component(component_index));
-                for (index, result) in results.iter_mut().enumerate() {
-                    *result = combine(&left[index], &right[index]);
-                }
-            },
-        )
+        let mut components = [(); 2].map(|()| Vec::with_capacity(self.count_rows()));
+        for (index, results) in components.iter_mut().enumerate() {
+            for (left, right) in self.get_component(index).iter().zip(other.get_component(index)) {
+                results.push(combine(left, right));
+            }
+        }
+        Self::from_components(components.map(SecretBuffer::from_aligned))
     }
 }
 
@@ -147,9 +156,18 @@ pub(super) fn add_block_sums(
         sums[row_index] ^= row;
         return;
     }
-    let blocks = row.0.chunks_exact(block_length);
-    let sums = &mut bytemuck::cast_slice_mut::<_, u64>(sums)[row_index * blocks.len()..];
-    for (sum, block) in sums.iter_mut().zip(blocks) {
-        *sum = block.iter().fold(*sum, |sum, word| sum ^ word);
+    let sums =
+        &mut bytemuck::cast_slice_mut::<_, u64>(sums)[row_index * (ROW_LENGTH / block_length)..];
+    // A root's blocks. With a constant length, the loop is unrolled into vector instructions.
+    if block_length == 32 {
+        return add_blocks(sums, row, 32);
+    }
+    add_blocks(sums, row, block_length);
+}
+
+#[inline(always)]
+fn add_blocks(sums: &mut [u64], row: &WordRow, block_length: usize) {
+    for (index, block) in row.0.chunks_exact(block_length).enumerate() {
+        sums[index] ^= block.iter().fold(0, |sum, word| sum ^ word);
     }
 }

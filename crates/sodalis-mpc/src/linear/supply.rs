@@ -41,13 +41,10 @@ impl PreparedChunk {
             .generate_words(2 * chunk_index, slots.map_or(sum_row_count, Locators::count_members));
         let r = random.generate_words(2 * chunk_index + 1, Self::WORD_COUNT);
         let sums = slots.map_or(pads.clone(), |slots| {
+            let mut adder = slots.create_adder(Self::WORD_COUNT);
             SharedWords::from_fn(sum_row_count, |component, sums| {
                 let pads = pads.get_component(component);
-                slots.sum_powers(
-                    Self::WORD_COUNT,
-                    |slot, words| words.copy_from_slice(&pads[slot].0),
-                    sums,
-                );
+                adder.sum_powers(|slot, words| words.copy_from_slice(&pads[slot].0), sums);
             })
         });
         // `l3` is `λ_3`, and `r_l3` is `r λ_3`. `for_s3` is the coefficient of `s_3`.
@@ -260,7 +257,7 @@ impl VotePads {
         let read_votes = |slot: usize, words: &mut [u64]| {
             words.copy_from_slice(padded_votes[self.slot_owners[slot]]);
         };
-        self.slots.sum_powers(word_count, read_votes, &mut sums);
+        self.slots.create_adder(word_count).sum_powers(read_votes, &mut sums);
         self.cells.compute_checks(|position, power| &sums[power * word_count + position])
     }
 }

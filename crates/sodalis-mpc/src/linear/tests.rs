@@ -54,7 +54,7 @@ fn every_kernel_sums_the_powers_of_the_voters() {
             let locators = Locators::derive_from_coin(kernel, &coin, member_count, 3);
             let mut expected = vec![WordRow::ZERO; 3 * word_count];
             for (member, words) in votes.iter().enumerate() {
-                let locator = locators.list_powers(member)[0];
+                let locator = locators.list_powers(member).next().unwrap();
                 for (exponent, sums) in [1, 3, 5].into_iter().zip(expected.chunks_mut(word_count)) {
                     let power =
                         (0..exponent).fold(1, |power, _| multiply_reference(power, locator));
@@ -67,7 +67,7 @@ fn every_kernel_sums_the_powers_of_the_voters() {
             let read_votes = |member: usize, words: &mut [u64]| {
                 words.copy_from_slice(&votes[member][..word_count])
             };
-            locators.sum_powers(word_count, read_votes, &mut sums);
+            locators.create_adder(word_count).sum_powers(read_votes, &mut sums);
             assert!(sums == expected, "{kernel}, member_count={member_count}");
         }
     }

@@ -1,6 +1,7 @@
 //! The operations of a session that use word gates: checks, prepared cells and their coins.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use zeroize::Zeroizing;
 
@@ -14,8 +15,8 @@ use crate::linear::{
 use crate::message::decode_values;
 use crate::{Channel, InputRange, MpcError, SecretBits};
 
-/// A chunk's prover then works on 512 KiB, and reads 1 KiB of each member's votes.
-const CHUNK_WORD_COUNT: usize = 128;
+/// A chunk's prover then works on 1 MiB, and reads 2 KiB of each member's votes.
+const CHUNK_WORD_COUNT: usize = 256;
 
 /// The chunks whose padded sums share a message of 1.5 MiB.
 const OPENING_CHUNK_COUNT: usize = 16;
@@ -70,12 +71,14 @@ impl<C: Channel> Session<C> {
         let start_chunk = |chunk: usize| {
             let (first_word, word_count) = (chunks[chunk].start, chunks[chunk].len());
             let row_count = word_count.next_multiple_of(block_length);
+            let mut adder = locators.create_adder(word_count);
             let sums = SharedWords::from_fn(threshold * row_count, |component_index, sums| {
                 let read_member = |input_index, words: &mut [u64]| {
                     read_votes(InputRange { input_index, component_index, first_word }, words);
                 };
-                locators.sum_powers(word_count, read_member, sums);
+                adder.sum_powers(read_member, sums);
             });
+            drop(adder);
             polynomial.compute_checks(&sums, random.generate_words(chunk, row_count / block_length))
         };
         let checks = self.evaluate_word_gates(chunks.len(), start_chunk).await?;
@@ -129,13 +132,13 @@ impl<C: Channel> Session<C> {
         member_count: usize,
         threshold: usize,
         block_length: usize,
-    ) -> Result<(Locators, ThresholdPolynomial), MpcError> {
+    ) -> Result<(Arc<Locators>, ThresholdPolynomial), MpcError> {
         self.begin_operation()?;
         let toss = self.start_toss().await?;
         self.finish_toss(toss).await?;
         let coin = self.coin.as_ref().expect("the coin has been tossed");
         Ok((
-            Locators::derive_from_coin(self.kernel, coin, member_count, threshold),
+            Arc::new(Locators::derive_from_coin(self.kernel, coin, member_count, threshold)),
             ThresholdPolynomial::new(self.kernel, coin, threshold, block_length),
         ))
     }
