@@ -122,6 +122,7 @@ fn transpose_members(words: &mut [u64]) {
     let length = words.len() / 8;
     let mut parts = words.chunks_exact_mut(length);
     let parts: [_; 8] = std::array::from_fn(|_| parts.next().expect("there are eight parts"));
+    #[expect(clippy::needless_range_loop, reason = "it indexes each of the parts")]
     for index in 0..length {
         let mut vectors = [[0]; 8];
         for member in 0..8 {
