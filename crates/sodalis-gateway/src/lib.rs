@@ -9,6 +9,7 @@ mod abstention;
 pub mod blocklist;
 mod clock;
 mod config;
+mod count_baselines;
 mod deadline;
 mod delivery;
 mod frontend;
@@ -35,6 +36,7 @@ use sodalis_host::Host;
 use sodalis_ledger::Ledger;
 use sodalis_net::{Client, Peer};
 use sodalis_protocol::{Consortium, Epoch, GroupId, Keyring, Name, PerGroup};
+use sodalis_sketch::CountBaselines;
 use sodalis_submitter::{SubmissionRecord, Uploader, list_configured_peers};
 use tokio::sync::watch;
 
@@ -91,6 +93,7 @@ pub struct Gateway {
     abstentions: Mutex<BTreeMap<Epoch, AbstentionCause>>,
     /// Since the last timely upload, or the last result that was published without this member.
     missed_late_slot_count: Mutex<u8>,
+    count_baselines: Mutex<Arc<CountBaselines>>,
     /// Of the last submission.
     has_out_of_scope_sources: Mutex<bool>,
     result_health: Mutex<ResultHealth>,
@@ -131,6 +134,7 @@ impl Gateway {
             alarms: Mutex::new(alarms.into_iter().map(|a| (a.entry.epoch, a)).collect()),
             abstentions: Mutex::default(),
             missed_late_slot_count: Mutex::default(),
+            count_baselines: Mutex::default(),
             has_out_of_scope_sources: Mutex::default(),
             result_health: Mutex::default(),
             outbox_error: Mutex::default(),

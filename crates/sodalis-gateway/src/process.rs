@@ -68,6 +68,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         retention: config.retention.get_duration(),
     };
     let gateway = Gateway::open_with_parameters(parameters, prefixed_registry).await?;
+    gateway.restore_count_baselines().await;
     let token = ApiTokens::load_or_create(&config, &*host.get_disk())?;
     let clock = gateway.get_clock().clone();
     let parameters = IntakeParameters {
@@ -114,6 +115,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         never = gateway.monitor_health(&intake) => match never {},
         never = intake.save_collectors_continuously() => match never {},
         never = intake.save_window_periodically() => match never {},
+        never = gateway.save_count_baselines_periodically() => match never {},
         never = frontend.clone().run_tasks() => match never {},
         never = notify_watchdog(&frontend.blocklist) => match never {},
     }

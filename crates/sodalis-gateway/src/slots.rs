@@ -203,7 +203,10 @@ impl Gateway {
             let Ok(ClosedEpoch { report, mut losses }) = closed_epoch.await else { return };
             losses.extend(clock_loss);
             let epoch = builder.epoch.0;
-            let build = move || builder.build_parts(&report, losses, &keyring, parallelism, &sink);
+            let build = move || {
+                let baselines = &sink.gateway.count_baselines;
+                builder.build_parts(&report, losses, &keyring, baselines, parallelism, &sink)
+            };
             if let Err(error) = host.run_compute(build).await {
                 tracing::error!(epoch, %error, "cannot sign the submission");
             }

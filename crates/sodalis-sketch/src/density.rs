@@ -26,21 +26,37 @@ pub struct DensityCheck {
     witness_offset: usize,
 }
 
+fn count_sample_words(root_word_count: usize) -> usize {
+    let mut sample_word_count = root_word_count;
+    while root_word_count > MAX_UNSAMPLED_WORD_COUNT
+        && sample_word_count.is_multiple_of(2)
+        && sample_word_count >= 2 * MIN_SAMPLE_WORD_COUNT
+    {
+        sample_word_count /= 2;
+    }
+    sample_word_count
+}
+
 impl DensityCheck {
     /// A member with `vote_capacity` votes fails with a probability below 10^-13.
     pub(crate) fn new(cell_count: usize, vote_capacity: usize, witness_offset: usize) -> Self {
         let root_word_count = cell_count / 64;
-        let mut sample_word_count = root_word_count;
-        while root_word_count > MAX_UNSAMPLED_WORD_COUNT
-            && sample_word_count.is_multiple_of(2)
-            && sample_word_count >= 2 * MIN_SAMPLE_WORD_COUNT
-        {
-            sample_word_count /= 2;
-        }
+        let sample_word_count = count_sample_words(root_word_count);
         let mean = vote_capacity.div_ceil(root_word_count / sample_word_count);
         // 7.5 standard deviations, and an allowance for the skew at a small mean.
-        let margin = if sample_word_count < root_word_count { (56 * mean).isqrt() + 16 } else { 1 };
+        let margin = if sample_word_count < root_word_count {
+            (56 * mean).isqrt() + 16
+        } else {
+            Self::count_spare_votes(cell_count, vote_capacity) + 1
+        };
         Self { root_word_count, sample_word_count, limit: mean + margin, witness_offset }
+    }
+
+    /// Returns the votes beyond `vote_capacity` of which a member uses a secret part. In a sampled
+    /// root they come out of the margin: with all of them, a member fails with less than 10^-6.
+    pub(crate) fn count_spare_votes(cell_count: usize, vote_capacity: usize) -> usize {
+        let is_sampled = count_sample_words(cell_count / 64) < cell_count / 64;
+        vote_capacity / if is_sampled { 16 } else { 7 } / 32 * 32
     }
 
     /// Returns the number of words in each vector of [`Self::write_equations`].
@@ -184,10 +200,12 @@ mod tests {
                 let check = create_check(cell_count, vote_capacity);
                 let mut cells = Vec::from_iter(0..cell_count);
                 cells.sort_by_key(|&cell| mix_bits((cell + vote_capacity) as u64));
-                for count in [0, vote_capacity, vote_capacity + 1, 4 * vote_capacity, cell_count] {
+                let max_count =
+                    vote_capacity + DensityCheck::count_spare_votes(cell_count, vote_capacity);
+                for count in [0, max_count, max_count + 1, 4 * vote_capacity, cell_count] {
                     let shard = create_shard(&check, 0, cells[..count].iter().copied());
                     let context = format!("{count} of {cell_count}, capacity {vote_capacity}");
-                    assert_eq!(is_valid(&check, 0, &shard), count <= vote_capacity, "{context}");
+                    assert_eq!(is_valid(&check, 0, &shard), count <= max_count, "{context}");
                 }
             }
         }
@@ -242,6 +260,9 @@ mod tests {
                     sum_binomial(&check, density, check.limit..usize::MAX) < 1e-13,
                     "{check:?}"
                 );
+                let spare_count = DensityCheck::count_spare_votes(cell_count, vote_capacity);
+                let density = (vote_capacity + spare_count) as f64 / cell_count as f64;
+                assert!(sum_binomial(&check, density, check.limit..usize::MAX) < 1e-6, "{check:?}");
                 assert!(sum_binomial(&check, 0.125, 0..check.limit).log2() < -90.0, "{check:?}");
             }
         }

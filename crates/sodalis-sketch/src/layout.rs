@@ -15,8 +15,7 @@ use crate::{DensityCheck, Family, LayoutParameters, Level, Port, Prefix, Protoco
 const CELLS_PER_VOTE: usize = 13;
 /// A member's IPv6 /48 votes, as a multiple of its IPv6 rows.
 const IPV6_SOURCES_PER_ROW: usize = 8;
-/// Each level has this fraction of its table's capacity as spare rows, in whole blocks.
-const SPARE_ROW_DIVISOR: usize = 16;
+/// Spare rows come in whole blocks, so a small table has none.
 const SPARE_ROWS_PER_BLOCK: usize = 32;
 
 /// The layout of one epoch's sketches. Sizes depend on the parameters only.
@@ -24,6 +23,7 @@ const SPARE_ROWS_PER_BLOCK: usize = 32;
 pub struct Layout {
     pub(crate) families: [FamilyLayout; 2],
     pub(crate) activity: ActivityLayout,
+    pub(crate) epoch: u64,
     digest: [u8; 32],
 }
 
@@ -35,7 +35,7 @@ pub enum ShardLayout<'a> {
 }
 
 impl Layout {
-    /// Derives every hash seed from `layout_key` and `epoch`.
+    /// Derives every hash seed from `layout_key`, and those of the prefixes also from `epoch`.
     ///
     /// # Panics
     ///
@@ -55,6 +55,7 @@ impl Layout {
         let encoding =
             postcard::to_allocvec(&(parameters, epoch)).expect("the fields are plain data");
         Self {
+            epoch,
             digest: blake3::keyed_hash(layout_key, &encoding).into(),
             families: [Family::Ipv4, Family::Ipv6].map(create_family),
             activity: ActivityLayout { port_count: usize::from(parameters.max_probed_port) + 1 },
@@ -145,9 +146,9 @@ pub(crate) struct Plane {
 }
 
 impl Plane {
-    /// Adds `capacity / spare_divisor` spare slots, and at least `RIBBON_WIDTH`.
-    fn new(offset: usize, capacity: usize, spare_divisor: usize, slot_bits: usize) -> Self {
-        let slot_count = capacity + (capacity / spare_divisor).max(RIBBON_WIDTH);
+    /// Has `free_slot_count` slots beyond `key_count`, and at least `RIBBON_WIDTH`.
+    fn new(offset: usize, key_count: usize, free_slot_count: usize, slot_bits: usize) -> Self {
+        let slot_count = key_count + free_slot_count.max(RIBBON_WIDTH);
         Self { offset, slot_count: slot_count.next_multiple_of(32), slot_bits }
     }
 
@@ -168,6 +169,7 @@ pub struct FamilyLayout {
     /// Further rows for each level, of which a member uses a secret part.
     pub(crate) spare_row_count: usize,
     pub root_vote_capacity: usize,
+    pub(crate) spare_root_vote_count: usize,
     pub(crate) source_vote_capacity: usize,
     pub max_expanded_prefixes: usize,
     /// The number of address bits between two levels.
@@ -192,7 +194,8 @@ impl FamilyLayout {
             Family::Ipv6 => (max_vote_count.min(row_capacity), row_capacity * IPV6_SOURCES_PER_ROW),
         };
         // Presence slots are one bit each, so spare slots are cheap and shorten every insertion.
-        let presence = Plane::new(cell_count / 8, source_vote_capacity, 4, 1);
+        let presence =
+            Plane::new(cell_count / 8, source_vote_capacity, source_vote_capacity / 4, 1);
         let children = (RowField::Children, 1 << child_bits);
         let (attributes, fingerprint) =
             ((RowField::Attributes, 64), (RowField::FingerprintError, 8));
@@ -200,13 +203,22 @@ impl FamilyLayout {
             Family::Ipv4 => &[&[children, attributes], &[children, fingerprint]],
             Family::Ipv6 => &[&[children, attributes, fingerprint]],
         };
-        let spare_row_count =
-            row_capacity / SPARE_ROW_DIVISOR / SPARE_ROWS_PER_BLOCK * SPARE_ROWS_PER_BLOCK;
+        // As many as the upload's limit of 7.5 MB allows. More shards have more witnesses to send.
+        let add_slots = |share: usize| (row_capacity * share / 32).saturating_sub(RIBBON_WIDTH);
+        let spare_row_count = match (family, shard_count) {
+            (Family::Ipv4, ..=16) => add_slots(11),
+            (Family::Ipv4, 32) => add_slots(9),
+            (Family::Ipv4, _) => add_slots(7),
+            (Family::Ipv6, _) => row_capacity / 16,
+        } / SPARE_ROWS_PER_BLOCK
+            * SPARE_ROWS_PER_BLOCK;
         let levels_per_table = (family.get_levels().len() - 1) / table_fields.len();
         let max_row_count = row_capacity + levels_per_table * spare_row_count;
+        // A member never uses all spare rows, and those of an IPv4 table are more than it needs free.
+        let free_slot_count = if family == Family::Ipv4 { 0 } else { max_row_count / 16 };
         let mut shard_size = presence.get_range().end;
         let mut append_plane = |&(field, slot_bits): &(RowField, usize)| {
-            let plane = Plane::new(shard_size, max_row_count, 16, slot_bits);
+            let plane = Plane::new(shard_size, max_row_count, free_slot_count, slot_bits);
             shard_size = plane.get_range().end;
             (field, plane)
         };
@@ -221,13 +233,15 @@ impl FamilyLayout {
             row_capacity,
             spare_row_count,
             root_vote_capacity,
+            spare_root_vote_count: DensityCheck::count_spare_votes(cell_count, root_vote_capacity),
             source_vote_capacity,
             max_expanded_prefixes: parameters.max_expanded_prefixes / shard_count,
             child_bits,
             presence,
             tables,
             root_ranges: parameters.list_root_ranges(family),
-            shard_hasher: create_hasher("shard".into()),
+            // If a source changed its shard, a prober could average out the other sources' rows.
+            shard_hasher: Hasher::new(key, 0, "shard"),
             level_hashers: (0..Level::ALL.len())
                 .map(|level| create_hasher(format!("level {level}")))
                 .collect(),
@@ -270,7 +284,7 @@ impl FamilyLayout {
         panic!("cell {cell} is not below cell_count = {}", self.cell_count)
     }
 
-    /// Returns a hash that all members share. It breaks ties, and a table seed turns it into a key.
+    /// Returns a hash that all members share. A table seed turns it into a key.
     #[inline]
     pub fn hash_prefix(&self, prefix: Prefix) -> u64 {
         self.level_hashers[prefix.level as usize].hash_value(prefix.index)
@@ -302,6 +316,10 @@ impl ActivityLayout {
 
     pub fn get_vote_capacity(&self) -> usize {
         self.get_cell_count() / CELLS_PER_VOTE
+    }
+
+    pub(crate) fn count_spare_votes(&self) -> usize {
+        DensityCheck::count_spare_votes(self.get_cell_count(), self.get_vote_capacity())
     }
 
     pub fn get_summary_range(&self) -> Range<usize> {

@@ -27,7 +27,9 @@ mod sketch;
 
 pub use activity::{Activity, ActivityVotes, Flood, Port, Protocol, SummaryWords};
 pub use attributes::{Attributes, Kind, Measure, Service, Vector};
-pub use build::{Overflow, SketchBuilder, build_sketch, build_sketch_in_parallel};
+pub use build::{
+    CountBaselines, Overflow, SecretLimits, SketchBuilder, build_sketch, build_sketch_in_parallel,
+};
 pub use density::DensityCheck;
 pub use descriptor::{Commitment, ShardDescriptor, ShardInput, ShardPosition};
 pub use findings::{

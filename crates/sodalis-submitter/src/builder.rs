@@ -3,19 +3,20 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use sodalis_protocol::submission::{compute_share_context, find_explicit_component};
 use sodalis_protocol::{
     Consortium, Epoch, Keyring, Loss, LossCause, Name, Party, SignatureError, SigningKey,
 };
 use sodalis_sketch::{
-    Layout, Level, Overflow, Parallelism, Report, SketchBuilder, SplitShard, create_filler_shard,
-    split_shard,
+    CountBaselines, Layout, Level, Overflow, Parallelism, Report, SecretLimits, SketchBuilder,
+    SplitShard, create_filler_shard, split_shard,
 };
 
 use crate::{Submission, SubmissionRecord};
 
-/// The decoys derive from the member's signing key, so they survive the loss of its data directory.
-const DECOY_KEY_CONTEXT: &str = "sodalis row decoys v1";
+/// The secret limits derive from the member's signing key, so a restart draws no new sample of them.
+const LIMIT_KEY_CONTEXT: &str = "sodalis secret limits v1";
 
 /// What one slot sends.
 pub struct UploadPart {
@@ -80,20 +81,22 @@ impl SubmissionBuilder {
         key.ok_or(SignatureError::MissingKey { signer, epoch })
     }
 
-    /// Builds a submission of `report`, with new table seeds and shares in each call.
+    /// Builds a submission of `report`, with new table seeds and shares in each call. Then
+    /// updates `baselines`.
     pub fn build_parts(
         &self,
         report: &Report,
         mut losses: BTreeSet<Loss>,
         keyring: &Keyring,
+        baselines: &Mutex<Arc<CountBaselines>>,
         parallelism: Parallelism,
         sink: &impl PartSink,
     ) -> Result<(), SignatureError> {
         let vote_count = Level::ALL.iter().map(|&level| report.count_votes(level)).sum();
         let parallelism = parallelism.limit_to_elements(vote_count);
-        let decoy_key = self.find_signing_key(keyring)?.derive_secret(DECOY_KEY_CONTEXT);
-        let sketch =
-            SketchBuilder::new(&self.layout, &[report], parallelism).with_decoys(&decoy_key);
+        let limit_key = self.find_signing_key(keyring)?.derive_secret(LIMIT_KEY_CONTEXT);
+        let secrets = SecretLimits::new(&self.layout, &limit_key, baselines.lock().clone());
+        let sketch = SketchBuilder::new(&self.layout, &[report], Some(secrets), parallelism);
         let build_shard =
             |index| split_shard(&sketch.build_shard(index), self.explicit_component, &self.context);
         let mut order = self.layout.list_upload_order();
@@ -124,6 +127,8 @@ impl SubmissionBuilder {
         let built = BuiltSubmission { submission, record, overflow, has_out_of_scope_sources };
         let completion = Some(Box::new(built));
         sink.add_part(order.len(), UploadPart { shard_index: last_index, shard, completion });
+        let next_baselines = Arc::new(sketch.compute_next_baselines());
+        *baselines.lock() = next_baselines;
         Ok(())
     }
 }

@@ -33,7 +33,7 @@ fn reports_and_sketches_do_not_depend_on_the_thread_count() {
 
         let layout = Layout::new(&LayoutParameters::default(), &[7; 32], epoch_index);
         let (expected_sketch, expected_overflow) = build_sketch(&layout, &expected.report);
-        let builder = SketchBuilder::new(&layout, &[&actual.report], parallelism);
+        let builder = SketchBuilder::new(&layout, &[&actual.report], None, parallelism);
         let seeds = expected_sketch.shards.iter().map(|shard| shard.table_seed).enumerate();
         let shards = seeds.map(|(shard, seed)| builder.build_shard_with_seed(shard, seed));
         let sketch = Sketch { shards: shards.collect() };

@@ -1,23 +1,33 @@
 //! Builds the shards of a [`Report`], one at a time.
 
+mod baseline;
 mod candidates;
-mod decoys;
+mod limit;
 mod partition;
 mod prefixes;
+mod rank;
 mod tables;
 #[cfg(test)]
 mod tests;
 
-use std::cmp::Reverse;
 use std::sync::OnceLock;
 
-use crate::layout::ActivityLayout;
+use crate::hash::{Hasher, mix_bits};
+use crate::layout::{ActivityLayout, FamilyLayout};
 use crate::sketch::generate_table_seed;
 use crate::{
-    ActivityVotes, Layout, Level, Parallelism, Report, Shard, ShardLayout, Sketch, TableSeed,
+    ActivityVotes, Attributes, Layout, Level, Parallelism, Port, Prefix, Report, Shard,
+    ShardLayout, Sketch, TableSeed, Vote,
 };
-use decoys::Decoys;
+pub use baseline::CountBaselines;
+use candidates::{Candidate, Ranking};
+pub use limit::SecretLimits;
+use limit::{Limit, Resource};
 use partition::{Partition, partition_family};
+use rank::{Histogram, Rank};
+
+/// One epoch counts towards a baseline as if it differed by at most this fraction of the spare capacity.
+const MAX_DEVIATION_DIVISOR: usize = 8;
 
 /// What a report lost to the sketch's limits. These counts must stay within the member.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,11 +50,59 @@ pub fn build_sketch_in_parallel(
     reports: &[&Report],
     parallelism: Parallelism,
 ) -> (Sketch, Overflow) {
-    let builder = SketchBuilder::new(layout, reports, parallelism);
+    let builder = SketchBuilder::new(layout, reports, None, parallelism);
     let activity_shard = layout.get_shard_count() - 1;
     let mut shards = parallelism.map_tasks(0..activity_shard, |shard| builder.build_shard(shard));
     shards.push(builder.build_shard(activity_shard));
     (Sketch { shards }, builder.sum_overflow())
+}
+
+/// What building one shard has counted.
+#[derive(Clone, Default)]
+struct ShardCounts {
+    overflow: Overflow,
+    histograms: Vec<(Level, Histogram)>,
+}
+
+/// What the shards of one family share.
+#[derive(Clone, Copy)]
+struct FamilyContext<'a> {
+    layout: &'a FamilyLayout,
+    /// The index in the sketch of the family's first shard.
+    first_shard: usize,
+    secrets: Option<&'a SecretLimits>,
+    tie_hasher: Option<Hasher>,
+}
+
+impl<'a> FamilyContext<'a> {
+    fn new(
+        layout: &'a FamilyLayout,
+        first_shard: usize,
+        secrets: Option<&'a SecretLimits>,
+    ) -> Self {
+        Self {
+            layout,
+            first_shard,
+            secrets,
+            tie_hasher: secrets.map(SecretLimits::create_tie_hasher),
+        }
+    }
+
+    #[inline]
+    fn create_candidate(&self, level: Level, vote: Vote, cell: usize) -> Candidate {
+        let hash = self.layout.hash_prefix(Prefix { level, index: vote.index });
+        let rank = Rank::new(vote.weight, self.tie_hasher.map_or(hash, |it| it.hash_value(hash)));
+        Candidate { hash, attributes: vote.attributes, rank, cell: cell as u32 }
+    }
+
+    fn get_limit(&self, shard_index: usize, level: Level, resource: Resource) -> Limit<'a> {
+        let spare_count = match resource {
+            Resource::Votes if level.get_parent().is_none() => self.layout.spare_root_vote_count,
+            _ => self.layout.spare_row_count,
+        };
+        let shard = self.first_shard + shard_index;
+        Limit { secrets: self.secrets, shard, level, resource, spare_count }
+    }
 }
 
 /// A report, partitioned by shard. Several threads can build its shards at once.
@@ -53,20 +111,32 @@ pub struct SketchBuilder {
     /// One for each shard of prefixes.
     partitions: Vec<Partition>,
     /// For each partition, set when its shard is built.
-    overflows: Vec<OnceLock<Overflow>>,
+    shard_counts: Vec<OnceLock<ShardCounts>>,
     activity: ActivityVotes,
+    ports: Ranking,
     out_of_scope_count: usize,
-    decoys: Option<Decoys>,
+    secrets: Option<SecretLimits>,
 }
 
 impl SketchBuilder {
     /// Partitions the union of `reports`, in which a prefix that several vote for has one vote.
-    pub fn new(layout: &Layout, reports: &[&Report], parallelism: Parallelism) -> Self {
-        let partition_votes = |family| partition_family(family, reports, parallelism);
+    ///
+    /// Without `secrets`, only the stated capacities are used, and a prober that fills one can count
+    /// the other votes.
+    pub fn new(
+        layout: &Layout,
+        reports: &[&Report],
+        secrets: Option<SecretLimits>,
+        parallelism: Parallelism,
+    ) -> Self {
+        let mut partitions = Vec::new();
+        for family in &layout.families {
+            let context = FamilyContext::new(family, partitions.len(), secrets.as_ref());
+            partitions.extend(partition_family(context, reports, parallelism));
+        }
         let mut activity = ActivityVotes::default();
         reports.iter().for_each(|report| activity.add_votes(&report.activity));
-        let partitions: Vec<_> = layout.families.iter().flat_map(partition_votes).collect();
-        let overflows = vec![OnceLock::new(); partitions.len()];
+        let ports = rank_ports(&layout.activity, partitions.len(), &activity, secrets.as_ref());
         let root_vote_count: usize = reports
             .iter()
             .map(|report| {
@@ -75,22 +145,15 @@ impl SketchBuilder {
             .sum();
         let in_scope_count: usize =
             partitions.iter().map(|partition| partition.root.input_count).sum();
-        let out_of_scope_count = root_vote_count - in_scope_count;
         Self {
             layout: layout.clone(),
+            shard_counts: vec![OnceLock::new(); partitions.len()],
             partitions,
-            overflows,
             activity,
-            out_of_scope_count,
-            decoys: None,
+            ports,
+            out_of_scope_count: root_vote_count - in_scope_count,
+            secrets,
         }
-    }
-
-    /// Uses a secret part of the spare rows. `member_key` must be secret, and the same in every
-    /// epoch. Without this call, a prober that fills a table can count the other rows.
-    #[must_use]
-    pub fn with_decoys(self, member_key: &[u8; 32]) -> Self {
-        Self { decoys: Some(Decoys::new(member_key, &self.layout)), ..self }
     }
 
     /// Returns the number of /24s whose sources get no vote because they are outside `ipv4_scope`
@@ -115,15 +178,22 @@ impl SketchBuilder {
         let mut shard = Shard::new(&self.layout, index, table_seed);
         match self.layout.get_shard_layout(index) {
             ShardLayout::Prefixes(family, shard_index) => {
-                let (partition, decoys) = (&self.partitions[index], self.decoys.as_ref());
-                let overflow =
-                    prefixes::write_shard(family, shard_index, partition, decoys, &mut shard);
-                _ = self.overflows[index].set(overflow);
+                let context =
+                    FamilyContext::new(family, index - shard_index, self.secrets.as_ref());
+                let counts = prefixes::write_shard(
+                    context,
+                    shard_index,
+                    &self.partitions[index],
+                    &mut shard,
+                );
+                _ = self.shard_counts[index].set(counts);
             }
             ShardLayout::Activity(layout) => {
                 let mut votes = self.activity.clone();
                 votes.is_incomplete |= self.sum_overflow() != Overflow::default();
-                set_port_votes(layout, &votes, &mut shard.bytes);
+                for port in &self.ports.candidates {
+                    set_bit(&mut shard.bytes, port.cell as usize);
+                }
                 let summary = votes.encode_summary().map(u64::to_le_bytes);
                 shard.bytes[layout.get_summary_range()].copy_from_slice(summary.as_flattened());
             }
@@ -133,16 +203,44 @@ impl SketchBuilder {
 
     /// Returns the losses of the whole sketch. Panics unless every shard of prefixes has been built.
     pub fn sum_overflow(&self) -> Overflow {
-        let layout = &self.layout.activity;
-        let mut cells = vec![0; layout.get_cell_count() / 8];
-        let dropped_vote_count = set_port_votes(layout, &self.activity, &mut cells);
-        let mut sum = Overflow { dropped_vote_count, dropped_row_count: 0 };
-        for overflow in &self.overflows {
-            let overflow = overflow.get().expect("a shard of prefixes is not built yet");
+        let mut sum =
+            Overflow { dropped_vote_count: self.ports.dropped_vote_count, dropped_row_count: 0 };
+        for counts in &self.shard_counts {
+            let overflow = counts.get().expect("a shard of prefixes is not built yet").overflow;
             sum.dropped_vote_count += overflow.dropped_vote_count;
             sum.dropped_row_count += overflow.dropped_row_count;
         }
         sum
+    }
+
+    /// Returns the baselines for the next epoch. They learn from each shard that was built, unless it
+    /// overflowed, or the report is empty as in an outage.
+    pub fn compute_next_baselines(&self) -> CountBaselines {
+        let Some(secrets) = &self.secrets else { return CountBaselines::default() };
+        let mut baselines = CountBaselines::clone(&secrets.baselines);
+        if self.partitions.iter().all(|partition| partition.root.input_count == 0) {
+            return baselines;
+        }
+        for (index, levels) in baselines.shards.iter_mut().enumerate() {
+            match self.layout.get_shard_layout(index) {
+                ShardLayout::Prefixes(family, _) => {
+                    let counts = self.shard_counts[index].get();
+                    let counts = counts.filter(|counts| counts.overflow == Overflow::default());
+                    for (level, histogram) in counts.iter().flat_map(|counts| &counts.histograms) {
+                        levels[*level as usize]
+                            .add_epoch(histogram, family.spare_row_count / MAX_DEVIATION_DIVISOR);
+                    }
+                }
+                ShardLayout::Activity(activity) if self.ports.dropped_vote_count == 0 => {
+                    levels[0].add_epoch(
+                        &self.ports.histogram,
+                        activity.count_spare_votes() / MAX_DEVIATION_DIVISOR,
+                    );
+                }
+                ShardLayout::Activity(_) => {}
+            }
+        }
+        baselines
     }
 }
 
@@ -152,19 +250,26 @@ fn set_bit(bytes: &mut [u8], index: usize) -> bool {
     std::mem::replace(byte, *byte | mask) & mask == 0
 }
 
-/// Sets the cells of the heaviest ports, and returns the number of votes that did not fit.
-fn set_port_votes(layout: &ActivityLayout, votes: &ActivityVotes, cells: &mut [u8]) -> usize {
-    let mut ports: Vec<(Reverse<u64>, usize)> = (votes.probed_ports.iter())
-        .filter_map(|&(port, weight)| Some((Reverse(weight), layout.locate_port(port)?)))
-        .collect();
-    ports.sort_unstable();
-    let (mut remaining_capacity, mut dropped_vote_count) = (layout.get_vote_capacity(), 0);
-    for (_, cell) in ports {
-        if remaining_capacity == 0 {
-            dropped_vote_count += 1;
-        } else if set_bit(cells, cell) {
-            remaining_capacity -= 1;
-        }
-    }
-    dropped_vote_count
+fn rank_ports(
+    layout: &ActivityLayout,
+    shard: usize,
+    votes: &ActivityVotes,
+    secrets: Option<&SecretLimits>,
+) -> Ranking {
+    let tie_hasher = secrets.map(SecretLimits::create_tie_hasher);
+    let create_candidate = |&(port, weight): &(Port, u64)| {
+        let cell = layout.locate_port(port)? as u64;
+        let hash = tie_hasher.map_or(mix_bits(cell), |hasher| hasher.hash_value(cell));
+        let rank = Rank::new(weight.try_into().unwrap_or(u32::MAX), hash);
+        Some(Candidate { hash, attributes: Attributes::default(), rank, cell: cell as u32 })
+    };
+    let candidates = votes.probed_ports.iter().filter_map(create_candidate).collect();
+    let (level, spare_count) = (Level::ALL[0], layout.count_spare_votes());
+    let limit = Limit { secrets, shard, level, resource: Resource::Ports, spare_count };
+    Ranking::new(
+        candidates,
+        layout.get_cell_count(),
+        (limit, layout.get_vote_capacity()),
+        Rank::MAX,
+    )
 }

@@ -1,91 +1,51 @@
 //! Selects one shard's votes and rows, level by level from the root.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::candidates::{Candidate, Ranking, select_heaviest};
-use super::decoys::Decoys;
+use super::limit::{Limit, Resource};
 use super::partition::Partition;
-use super::set_bit;
+use super::rank::Rank;
 use super::tables::{Row, write_presence_table, write_row_table};
+use super::{FamilyContext, ShardCounts, set_bit};
 use crate::hash::Hasher;
 use crate::layout::FamilyLayout;
 use crate::ribbon::Solver;
-use crate::{Level, Overflow, Prefix, Report, Shard, Vote};
+use crate::{Level, Prefix, Report, Shard, Vote};
 
 /// Writes the shard at `shard_index` of the family.
 pub(super) fn write_shard(
-    layout: &FamilyLayout,
+    context: FamilyContext,
     shard_index: usize,
-    Partition { root, lower_votes }: &Partition,
-    decoys: Option<&Decoys>,
+    Partition { root, max_row_count, lower_votes }: &Partition,
     shard: &mut Shard,
-) -> Overflow {
-    let mut builder = ShardBuilder::new(layout, shard_index, decoys, shard);
-    builder.add_level(layout.get_root_level(), root, lower_votes);
+) -> ShardCounts {
+    let layout = context.layout;
+    let mut builder = ShardBuilder::new(context, shard_index, lower_votes, shard);
+    builder.add_level(layout.get_root_level(), root, *max_row_count);
     let mut first_parent_row = 0;
     for &level in &layout.family.get_levels()[1..] {
-        let indices = builder.rows[first_parent_row..].iter().map(|row| row.prefix.index);
-        let parent_rows: HashMap<u64, usize> = indices.zip(first_parent_row..).collect();
+        let mut candidates = builder.list_candidates(level, first_parent_row);
         first_parent_row = builder.rows.len();
-        let create_candidate = |vote: Vote| {
-            let row = parent_rows.get(&(vote.index >> layout.child_bits))?;
-            let child = vote.index as usize % (1 << layout.child_bits);
-            Some(Candidate::new(layout, level, vote, row << layout.child_bits | child))
-        };
-        let candidates: Vec<_> =
-            lower_votes.get_votes(level).filter_map(create_candidate).collect();
         if level.is_host() {
             builder.set_votes(level, &candidates);
         } else {
+            builder.apply_parent_cut(&mut candidates);
             let cell_count = builder.rows.len() << layout.child_bits;
-            let ranking = Ranking::new(
-                layout,
-                candidates,
-                cell_count,
-                layout.source_vote_capacity,
-                |excess| builder.count_spare_rows(level, excess),
-            );
-            builder.add_level(level, &ranking, lower_votes);
+            let limit = (builder.get_limit(level, Resource::Votes), layout.source_vote_capacity);
+            let ranking = Ranking::new(candidates, cell_count, limit, builder.max_rank);
+            builder.add_level(level, &ranking, ranking.candidates.len());
         }
     }
     builder.write_tables()
 }
 
-/// The rows that a level leaves to the lower levels of the same table. Without it, scattered IPv6
-/// sources could fill the table with /24 and /32 rows, and not even the heaviest would be reported.
-#[derive(Clone, Copy)]
-struct RowReserve {
-    lower_vote_count: usize,
-    lower_share: usize,
-    own_share: usize,
-}
-
-impl RowReserve {
-    fn new(layout: &FamilyLayout, level: Level, votes: &Report) -> Self {
-        // A missing row above a /48 costs the source; one at or below it costs only detail.
-        let get_share = |level| if level < Level::V6Slash48 { 3 } else { 1 };
-        let lower_levels = layout.family.get_levels().iter().copied().filter(|&lower| {
-            lower > level
-                && !lower.is_host()
-                && layout.get_table_index(lower) == layout.get_table_index(level)
-        });
-        Self {
-            lower_vote_count: lower_levels.clone().map(|lower| votes.count_votes(lower)).sum(),
-            lower_share: lower_levels.map(get_share).sum(),
-            own_share: get_share(level),
-        }
-    }
-
-    fn count_rows(self, capacity: usize) -> usize {
-        self.lower_vote_count.min(capacity * self.lower_share / (self.lower_share + self.own_share))
-    }
-}
-
 struct ShardBuilder<'a> {
+    context: FamilyContext<'a>,
     layout: &'a FamilyLayout,
     /// The index among the shards of the family.
     index: usize,
-    decoys: Option<&'a Decoys>,
+    lower_votes: &'a Report,
     bytes: &'a mut [u8],
     /// Maps a prefix's hash to its key in this shard's tables.
     key_hasher: Hasher,
@@ -95,62 +55,149 @@ struct ShardBuilder<'a> {
     placements: Vec<(usize, Solver<bool>)>,
     /// The keys of sources that have a vote and no row.
     absent_keys: Vec<u64>,
-    overflow: Overflow,
+    /// The lowest cut of the levels so far.
+    max_rank: Rank,
+    counts: ShardCounts,
 }
 
 impl<'a> ShardBuilder<'a> {
     fn new(
-        layout: &'a FamilyLayout,
+        context: FamilyContext<'a>,
         index: usize,
-        decoys: Option<&'a Decoys>,
+        lower_votes: &'a Report,
         shard: &'a mut Shard,
     ) -> Self {
+        let layout = context.layout;
         let slot_counts = layout.tables.iter().map(|table| table[0].1.slot_count);
         let placements =
             slot_counts.map(|slot_count| (layout.row_capacity, Solver::new(slot_count))).collect();
-        let (rows, absent_keys, overflow) = Default::default();
+        let (rows, absent_keys, counts) = Default::default();
         let (key_hasher, bytes) = (Hasher::from_seed(&shard.table_seed), &mut *shard.bytes);
-        Self { layout, index, decoys, bytes, key_hasher, rows, placements, absent_keys, overflow }
+        let max_rank = Rank::MAX;
+        Self {
+            context,
+            layout,
+            index,
+            lower_votes,
+            bytes,
+            key_hasher,
+            rows,
+            placements,
+            absent_keys,
+            max_rank,
+            counts,
+        }
     }
 
-    fn add_level(&mut self, level: Level, ranking: &Ranking, lower_votes: &Report) {
-        let (heaviest, lighter) = ranking.split_at_row_capacity();
+    fn get_limit(&self, level: Level, resource: Resource) -> Limit<'a> {
+        self.context.get_limit(self.index, level, resource)
+    }
+
+    /// Returns the votes of `level` whose parents are among the rows from `first_parent_row` on.
+    fn list_candidates(&self, level: Level, first_parent_row: usize) -> Vec<Candidate> {
+        let indices = self.rows[first_parent_row..].iter().map(|row| row.prefix.index);
+        let parent_rows: HashMap<u64, usize> = indices.zip(first_parent_row..).collect();
+        let child_bits = self.layout.child_bits;
+        let create_candidate = |vote: Vote| {
+            let row = *parent_rows.get(&(vote.index >> child_bits))?;
+            let cell = row << child_bits | vote.index as usize % (1 << child_bits);
+            Some(self.context.create_candidate(level, vote, cell))
+        };
+        self.lower_votes.get_votes(level).filter_map(create_candidate).collect()
+    }
+
+    /// Leaves exactly the candidates up to the parents' cut, which is the part of the baseline that
+    /// applies. Otherwise a prober could evict the member's parents, and measure the children's baseline.
+    fn apply_parent_cut(&mut self, candidates: &mut Vec<Candidate>) {
+        let count = candidates.len();
+        candidates.retain_mut(|candidate| {
+            let parent_rank = self.rows[candidate.cell as usize >> self.layout.child_bits].rank;
+            let is_lighter = candidate.rank.get_class() > parent_rank.get_class();
+            if !is_lighter {
+                candidate.rank = parent_rank;
+            }
+            !is_lighter || candidate.rank <= self.max_rank
+        });
+        self.counts.overflow.dropped_vote_count += count - candidates.len();
+    }
+
+    /// Only the first `max_row_count` candidates, which must be the heaviest, can get a row.
+    fn add_level(&mut self, level: Level, ranking: &Ranking, max_row_count: usize) {
+        let (heaviest, lighter) = ranking.candidates.split_at(max_row_count);
         let mut heaviest = heaviest.to_vec();
-        let reserve = RowReserve::new(self.layout, level, lower_votes);
-        let row_count = self.add_rows(level, &mut heaviest, reserve);
+        let kept_count = self.allocate_rows(level, ranking);
+        select_heaviest(&mut heaviest, &ranking.histogram.keep_heaviest(max_row_count), kept_count);
+        let row_count = self.add_rows(level, &mut heaviest[..kept_count]);
         let (stored, unstored) = heaviest.split_at(row_count);
         self.set_votes(level, stored);
-        self.overflow.dropped_vote_count += ranking.dropped_vote_count;
+        self.counts.histograms.push((level, ranking.histogram.clone()));
+        self.counts.overflow.dropped_vote_count += ranking.dropped_vote_count;
         for candidates in [unstored, lighter] {
             if level.is_source() {
                 self.set_votes(level, candidates);
                 let hashes = candidates.iter().map(|candidate| candidate.hash);
                 self.absent_keys.extend(hashes.map(|hash| self.key_hasher.hash_value(hash)));
-                self.overflow.dropped_row_count += candidates.len();
+                self.counts.overflow.dropped_row_count += candidates.len();
             } else {
-                self.overflow.dropped_vote_count += candidates.len();
+                self.counts.overflow.dropped_vote_count += candidates.len();
             }
         }
     }
 
+    /// Returns how many of the candidates get a row, and takes them from the table's capacity.
+    fn allocate_rows(&mut self, level: Level, ranking: &Ranking) -> usize {
+        let table_index = self.layout.get_table_index(level);
+        let is_lower = |&lower: &Level| {
+            lower > level && !lower.is_host() && self.layout.get_table_index(lower) == table_index
+        };
+        let lower_levels =
+            Vec::from_iter(self.layout.family.get_levels().iter().copied().filter(is_lower));
+        let (limit, count) = (self.get_limit(level, Resource::Rows), ranking.candidates.len());
+        let table_capacity = self.placements[table_index].0;
+        let capacity = table_capacity - self.count_reserved_rows(level, &lower_levels, count);
+        let cut = limit.find_cut(&ranking.histogram, capacity, ranking.max_rank);
+        if !lower_levels.is_empty() {
+            self.placements[table_index].0 -=
+                limit.count_regular(count, ranking.max_rank).min(capacity);
+        }
+        self.max_rank = cut.max_rank;
+        cut.kept_count
+    }
+
+    /// Returns the rows that `level`, with `count` candidates, leaves to the `lower_levels` of its
+    /// table. Without them, scattered IPv6 sources could fill the table with /24 and /32 rows, and
+    /// not even the heaviest would be reported.
+    fn count_reserved_rows(&self, level: Level, lower_levels: &[Level], count: usize) -> usize {
+        // A missing row above a /48 costs the source; one at or below it costs only detail.
+        let get_share = |&level: &Level| if level < Level::V6Slash48 { 3 } else { 1 };
+        let lower_share: usize = lower_levels.iter().map(get_share).sum();
+        let capacity = self.placements[self.layout.get_table_index(level)].0;
+        let max_count = capacity * lower_share / (lower_share + get_share(&level));
+        if count + max_count <= capacity {
+            return max_count;
+        }
+        let count_regular_rows = |&lower: &Level| {
+            let mut indices = HashSet::default();
+            for vote in self.lower_votes.get_votes(lower) {
+                if indices.insert(vote.index)
+                    && indices.len() >= max_count + self.layout.spare_row_count
+                {
+                    break;
+                }
+            }
+            self.get_limit(lower, Resource::Rows).count_regular(indices.len(), Rank::MAX)
+        };
+        lower_levels.iter().map(count_regular_rows).sum::<usize>().min(max_count)
+    }
+
     /// Adds rows, heaviest first. Moves the candidates that got one to the front, and returns
     /// their number.
-    fn add_rows(
-        &mut self,
-        level: Level,
-        candidates: &mut [Candidate],
-        reserve: RowReserve,
-    ) -> usize {
-        let table_index = self.layout.get_table_index(level);
-        let capacity = self.placements[table_index].0;
-        let regular_count = candidates.len().min(capacity - reserve.count_rows(capacity));
-        let ranked_count = select_heaviest(candidates, regular_count + self.layout.spare_row_count);
-        candidates[..ranked_count].sort_unstable_by_key(Candidate::get_rank);
-        let spare_count = self.count_spare_rows(level, &candidates[regular_count..ranked_count]);
-        let (capacity, solver) = &mut self.placements[table_index];
+    fn add_rows(&mut self, level: Level, candidates: &mut [Candidate]) -> usize {
+        candidates.sort_unstable_by_key(Candidate::get_sort_key);
+        let solver = &mut self.placements[self.layout.get_table_index(level)].1;
         let mut row_count = 0;
-        for index in 0..regular_count + spare_count {
-            let Candidate { hash, attributes, cell, .. } = candidates[index];
+        for index in 0..candidates.len() {
+            let Candidate { hash, attributes, cell, rank } = candidates[index];
             let key = self.key_hasher.hash_value(hash);
             if solver.insert_equation(key, false) {
                 let (cell, child_bits) = (cell as usize, self.layout.child_bits);
@@ -160,17 +207,12 @@ impl<'a> ShardBuilder<'a> {
                         self.rows[cell >> child_bits].prefix.get_child(cell % (1 << child_bits))
                     }
                 };
-                self.rows.push(Row { prefix, key, children: [0; _], attributes });
+                self.rows.push(Row { prefix, key, children: [0; _], attributes, rank });
                 candidates.swap(row_count, index);
                 row_count += 1;
             }
         }
-        *capacity -= row_count.min(regular_count);
         row_count
-    }
-
-    fn count_spare_rows(&self, level: Level, excess: &[Candidate]) -> usize {
-        self.decoys.map_or(0, |it| it.count_spare_rows(self.layout, self.index, level, excess))
     }
 
     fn set_votes(&mut self, level: Level, candidates: &[Candidate]) {
@@ -185,15 +227,15 @@ impl<'a> ShardBuilder<'a> {
         }
     }
 
-    fn write_tables(mut self) -> Overflow {
+    fn write_tables(mut self) -> ShardCounts {
         let layout = self.layout;
         for (table_index, table) in layout.tables.iter().enumerate() {
             let is_in_table = |row: &&Row| layout.get_table_index(row.prefix.level) == table_index;
             let rows: Vec<&Row> = self.rows.iter().filter(is_in_table).collect();
             write_row_table(table, &rows, self.bytes);
         }
-        self.overflow.dropped_row_count +=
+        self.counts.overflow.dropped_row_count +=
             write_presence_table(layout, self.absent_keys, &self.rows, self.bytes);
-        self.overflow
+        self.counts
     }
 }

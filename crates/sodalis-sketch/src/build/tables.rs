@@ -1,5 +1,6 @@
 //! Solves a shard's retrieval tables.
 
+use super::rank::Rank;
 use crate::layout::{FamilyLayout, Plane, RowField};
 use crate::ribbon::{Solver, get_fingerprint};
 use crate::{Attributes, Prefix};
@@ -15,6 +16,7 @@ pub(super) struct Row {
     pub key: u64,
     pub children: [u8; MAX_CHILDREN_SIZE],
     pub attributes: Attributes,
+    pub rank: Rank,
 }
 
 impl Row {

@@ -50,7 +50,7 @@ fn sources_outside_the_scope_are_counted() {
     }
     for (json, expected) in [("{}", 2), (r#"{"ipv6_scope": "2000::/3"}"#, 0)] {
         let builder =
-            SketchBuilder::new(&create_layout(json, 5), &[&report], Parallelism::SEQUENTIAL);
+            SketchBuilder::new(&create_layout(json, 5), &[&report], None, Parallelism::SEQUENTIAL);
         assert_eq!(builder.count_out_of_scope_sources(), expected, "{json}");
     }
 }
@@ -91,7 +91,7 @@ fn hash_sketch(layout_key: u8, epoch: u64, table_seed: u8) -> String {
     );
     report.activity.probed_ports.push(("udp/53".parse().unwrap(), 1));
     report.activity.probed_port_count = 1;
-    let builder = SketchBuilder::new(&layout, &[&report], Parallelism::SEQUENTIAL);
+    let builder = SketchBuilder::new(&layout, &[&report], None, Parallelism::SEQUENTIAL);
     let build_shard = |shard| builder.build_shard_with_seed(shard, [table_seed; 16]);
     let sketch = Sketch { shards: (0..layout.get_shard_count()).map(build_shard).collect() };
     let shards: Vec<_> =
@@ -102,7 +102,7 @@ fn hash_sketch(layout_key: u8, epoch: u64, table_seed: u8) -> String {
 /// Members and aggregators must agree on every bit. A change needs new component format bytes.
 #[test]
 fn sketch_bytes_are_fixed_by_key_epoch_and_table_seed() {
-    assert_eq!(hash_sketch(1, 1, 1), "f7c97a72cff7c8cf");
+    assert_eq!(hash_sketch(1, 1, 1), "493bfb6a0450d496");
     assert_ne!(hash_sketch(1, 1, 2), hash_sketch(1, 1, 1));
     assert_ne!(hash_sketch(2, 1, 1), hash_sketch(1, 1, 1));
     assert_ne!(hash_sketch(1, 2, 1), hash_sketch(1, 1, 1));

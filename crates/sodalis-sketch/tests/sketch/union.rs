@@ -32,7 +32,7 @@ fn sketch_of_two_reports_has_the_votes_and_highest_levels_of_both() {
 
     let layout = Layout::new(&LayoutParameters::new_minimal(), &[7; 32], 1);
     let expected = build_sketch(&layout, &union).0;
-    let builder = SketchBuilder::new(&layout, &[&first, &second], Parallelism::SEQUENTIAL);
+    let builder = SketchBuilder::new(&layout, &[&first, &second], None, Parallelism::SEQUENTIAL);
     let seeds = expected.shards.iter().map(|shard| shard.table_seed).enumerate();
     let actual = Sketch {
         shards: seeds.map(|(shard, seed)| builder.build_shard_with_seed(shard, seed)).collect(),

@@ -1,0 +1,10 @@
+//! What a prober learns from which of its own prefixes a member keeps.
+//!
+//! The ignored tests print the figures of `docs/concepts/privacy.md`:
+//! `cargo test --release -p sodalis-sketch measure -- --ignored --nocapture`.
+
+mod capacities;
+mod counts;
+mod long_runs;
+mod member;
+mod table_seeds;
