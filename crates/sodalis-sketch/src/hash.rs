@@ -31,9 +31,3 @@ pub(crate) fn mix_bits(value: u64) -> u64 {
     let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ value >> 31
 }
-
-/// Maps a uniform `hash` to `0..range`.
-#[inline]
-pub(crate) fn reduce_range(hash: u64, range: usize) -> usize {
-    ((u128::from(hash) * range as u128) >> 64) as usize
-}

@@ -100,7 +100,7 @@ impl<'a> ShardBuilder<'a> {
         let child_bits = self.layout.child_bits;
         let create_candidate = |vote: Vote| {
             let row = *parent_rows.get(&(vote.index >> child_bits))?;
-            let cell = row << child_bits | vote.index as usize % (1 << child_bits);
+            let cell = (row << child_bits) + vote.index as usize % (1 << child_bits);
             Some(self.context.create_candidate(level, vote, cell))
         };
         self.lower_votes.get_votes(level).filter_map(create_candidate).collect()

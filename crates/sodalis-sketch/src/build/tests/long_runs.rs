@@ -31,6 +31,7 @@ struct Table {
     baselines: Arc<CountBaselines>,
     sources: Histogram,
     epoch: u64,
+    probe_weight: u64,
 }
 
 impl Table {
@@ -39,13 +40,22 @@ impl Table {
         let spare_count = get_family(&create_layout(0), shard).spare_row_count;
         let baselines =
             Arc::new(CountBaselines { shards: vec![Default::default(); PORT_SHARD + 1] });
-        Self { key, shard, level, spare_count, baselines, sources, epoch: 1 << 27 }
+        Self {
+            key,
+            shard,
+            level,
+            spare_count,
+            baselines,
+            sources,
+            epoch: 1 << 27,
+            probe_weight: LIGHT_WEIGHT,
+        }
     }
 
-    /// Runs epochs in which a prober adds `probe_count` light sources, and stays within the capacity.
+    /// Runs epochs in which a prober adds `probe_count` heavy sources, and stays within the capacity.
     fn learn_baseline(mut self, epoch_count: u64, probe_count: u32) -> Self {
         let mut histogram = self.sources.clone();
-        histogram.0[get_class(LIGHT_WEIGHT + RECORD_WEIGHT)] += probe_count;
+        histogram.0[get_class(HEAVY_WEIGHT)] += probe_count;
         let baseline =
             &mut Arc::make_mut(&mut self.baselines).shards[self.shard][self.level as usize];
         let max_deviation = self.spare_count / crate::build::MAX_DEVIATION_DIVISOR;
@@ -54,7 +64,7 @@ impl Table {
         self
     }
 
-    /// Returns the rows of light probes in the next epoch, beside `sources`.
+    /// Returns the rows of the probes in the next epoch, beside `sources`.
     fn take_reading(&mut self, sources: &Histogram) -> f64 {
         self.epoch += 1;
         let (epoch, baselines) = (self.epoch, &self.baselines);
@@ -68,9 +78,10 @@ impl Table {
             spare_count,
         };
         let mut histogram = sources.clone();
-        histogram.0[get_class(LIGHT_WEIGHT)] += FILLING_COUNT;
+        let class = get_class(self.probe_weight);
+        histogram.0[class] += FILLING_COUNT;
         limit.find_cut(&histogram, CAPACITY, Rank::MAX).kept_count as f64
-            - sources.sum_counts() as f64
+            - f64::from(sources.0[..class].iter().sum::<u32>())
     }
 
     fn average_readings(&mut self, epoch_count: u64) -> f64 {
@@ -170,15 +181,12 @@ fn measure_long_probers() {
                 .map(|is_new| test_chosen_source(true, shard, is_new, member_count, epoch_count));
             println!("shard {shard}, {epoch_count} epochs: steady and new source {accuracies:?}");
         }
-        let errors =
-            [1, 6, 60, 360, 2160].map(|epoch_count| estimate_change(shard, 100, epoch_count));
-        println!(
-            "shard {shard}: error of a change after 1, 6, 60, 360 and 2,160 epochs {errors:.1?}"
-        );
+        let errors = [1, 60, 2160].map(|epoch_count| estimate_change(shard, 100, epoch_count));
+        println!("shard {shard}: error of a change after 1, 60 and 2,160 epochs {errors:.1?}");
         let print_errors =
             |name: &str, max_count: u64, take_reading: &(dyn Fn(Table, u64) -> f64 + Sync)| {
-                let (guessing_error, error) = compute_errors(&run_members(200, |number| {
-                    let count = 1 + number * max_count / 200;
+                let (guessing_error, error) = compute_errors(&run_members(100, |number| {
+                    let count = 1 + number * max_count / 100;
                     (
                         count as f64,
                         take_reading(
@@ -193,15 +201,16 @@ fn measure_long_probers() {
             table.learn_baseline(8640, 0).average_readings(8640)
         });
         print_errors("no baseline", max_count, &|mut table, _| table.average_readings(360));
-        for day_count in [1, 30, 90, 180, 360] {
+        for day_count in [30, 90, 180] {
             print_errors(
                 &format!("{day_count} days of raising the baseline"),
                 max_count,
                 &|table, _| {
-                    table
-                        .learn_baseline(1 << 19, 0)
-                        .learn_baseline(8640 * day_count, 2000)
-                        .average_readings(360)
+                    let mut table =
+                        table.learn_baseline(1 << 19, 0).learn_baseline(8640 * day_count, 3000);
+                    let light_reading = table.average_readings(60);
+                    table.probe_weight = HEAVY_WEIGHT / 2;
+                    table.average_readings(60) - light_reading
                 },
             );
         }
