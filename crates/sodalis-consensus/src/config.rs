@@ -58,9 +58,9 @@ impl Timeouts {
         self.election * (1_025 + (random % 76) as u32) / 1_000
     }
 
-    /// Returns how long a voter waits for the successor that its leader has named.
-    pub(crate) fn draw_handover_timeout(&self, random: u64) -> Duration {
-        self.election * (100 + (random % 151) as u32) / 1_000
+    /// Returns how long the follower at `index` waits for another to succeed a leader that is gone.
+    pub(crate) fn compute_succession_delay(&self, index: usize) -> Duration {
+        self.election * (index as u32 + 1) / 10
     }
 
     /// Returns how long a learner may lack a committed entry that is not urgent.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use openraft::vote::RaftLeaderId;
 use parking_lot::Mutex;
 use sodalis_base::Name;
 use sodalis_base::rpc::encode_value;
@@ -119,6 +120,16 @@ impl<S: StateMachine> Replica<S> {
         let Ok(instance) = self.node.get_instance() else { return false };
         let timeout = self.node.config.timeouts.election;
         instance.raft.is_leader() && instance.transfer_leadership(timeout, is_eligible).await
+    }
+
+    /// Reports that `name` refuses connections. If it leads, and a majority of the voters reports
+    /// that, they replace it without an election timeout.
+    pub async fn report_crash(&self, name: &Name) {
+        let Ok(instance) = self.node.get_instance() else { return };
+        let vote = instance.get_vote();
+        if vote.leader_id.node_id().0 == *name {
+            instance.replace_leader(&self.node, &vote).await;
+        }
     }
 
     /// Transfers the leadership, if this node has it, and stops the replica.

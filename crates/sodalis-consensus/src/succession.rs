@@ -1,7 +1,7 @@
-//! What the other voters do when their leader hands over.
+//! Replaces a leader that has handed over or crashed, without the wait for an election timeout.
 //!
-//! A leader mostly does so because its links are bad. Raft's transfer then fails if the request or
-//! the last entries do not reach the successor, and the group waits for an election timeout.
+//! A leader mostly hands over because its links are bad. Raft's transfer then fails if the request or
+//! the last entries do not reach the successor.
 
 use futures::future::join_all;
 use openraft::async_runtime::watch::WatchReceiver;
@@ -9,40 +9,54 @@ use openraft::raft::TransferLeaderRequest;
 use openraft::vote::RaftLeaderId;
 use tokio::time::sleep;
 
-use crate::StateMachine;
 use crate::instance::RaftInstance;
 use crate::node::Node;
-use crate::types::{NodeId, RaftTypes};
+use crate::types::{NodeId, RaftTypes, Vote};
+use crate::{GroupNode, StateMachine};
+
+/// Returns a request that ends the lease of `vote` at its recipient, and names no successor.
+fn create_lease_revocation(vote: &Vote) -> TransferLeaderRequest<RaftTypes> {
+    TransferLeaderRequest::new(vote.clone(), vote.leader_id.node_id().clone(), None)
+}
+
+fn list_followers<S: StateMachine>(node: &Node<S>, vote: &Vote) -> Vec<GroupNode> {
+    let is_follower = |it: &&GroupNode| it.is_voter && it.name != vote.leader_id.node_id().0;
+    node.status.borrow().members.iter().filter(is_follower).cloned().collect()
+}
 
 impl<S: StateMachine> RaftInstance<S> {
-    /// Ends the leader's lease at every voter, and starts a pre-vote unless the successor of
-    /// `request` is elected first. A request that names the leader itself is such a voter's relay.
+    pub fn get_vote(&self) -> Vote {
+        self.raft.metrics().borrow_watched().vote.clone()
+    }
+
+    /// Relays the leader's `request` to the other voters, and campaigns if its successor does not.
     pub async fn follow_handover(&self, node: &Node<S>, request: TransferLeaderRequest<RaftTypes>) {
-        let (vote, status) = (request.from_leader(), node.status.borrow().clone());
-        let has_same_vote = || self.raft.metrics().borrow_watched().vote == *vote;
-        if !status.is_caught_up || !status.is_voter(&node.config.name) || !has_same_vote() {
+        let (vote, timeout) = (request.from_leader(), node.config.timeouts.election);
+        let is_relay = request.to_node_id() == vote.leader_id.node_id();
+        let mut recipients = list_followers(node, vote);
+        recipients.retain(|other| !is_relay && other.name != node.config.name);
+        let relays = recipients.into_iter().map(async |other| {
+            let client = node.network.create_client(&NodeId(other.name), &other.address);
+            client.call_node(create_lease_revocation(vote), timeout).await
+        });
+        tokio::join!(biased; self.replace_leader(node, vote), join_all(relays));
+    }
+
+    /// Ends the lease of `vote` at this voter, and starts a pre-vote in its turn. That succeeds only
+    /// if a majority has ended the lease, so one voter's error deposes no leader.
+    pub async fn replace_leader(&self, node: &Node<S>, vote: &Vote) {
+        let followers = list_followers(node, vote);
+        let Some(index) = followers.iter().position(|it| it.name == node.config.name) else {
+            return;
+        };
+        if !node.status.borrow().is_caught_up || !vote.committed {
             return;
         }
-        let leader = vote.leader_id.node_id();
-        let relay = TransferLeaderRequest::new(vote.clone(), leader.clone(), None);
         // These calls fail only if Raft has stopped, which `monitor_raft` reports.
-        let _ = self.raft.handle_transfer_leader(relay.clone()).await;
-        let timeouts = node.config.timeouts;
-        let recipients = status.members.iter().filter(|other| {
-            other.is_voter
-                && ![&node.config.name, &leader.0].contains(&&other.name)
-                && request.to_node_id() != leader
-        });
-        let relays = recipients.map(async |other| {
-            let client = node.network.create_client(&NodeId(other.name.clone()), &other.address);
-            client.call_node(relay.clone(), timeouts.election).await
-        });
-        let election = async {
-            sleep(timeouts.draw_handover_timeout(node.host.generate_public_random())).await;
-            if has_same_vote() {
-                let _ = self.raft.trigger().elect(true).await;
-            }
-        };
-        tokio::join!(join_all(relays), election);
+        let _ = self.raft.handle_transfer_leader(create_lease_revocation(vote)).await;
+        sleep(node.config.timeouts.compute_succession_delay(index)).await;
+        if self.get_vote() == *vote {
+            let _ = self.raft.trigger().elect(true).await;
+        }
     }
 }

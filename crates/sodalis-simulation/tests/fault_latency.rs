@@ -97,7 +97,7 @@ fn loss_of_a_leader_at_any_instant_costs_about_a_second() {
             };
             let label = format!("{fault:?} of the leader at {offset_millis} ms");
             let ([latency], ()) = tokio::join!(measure_latencies(cluster, &label), injection);
-            check_limit(latency, 2_000);
+            check_limit(latency, if fault == Fault::Kill { 1_600 } else { 2_000 });
         });
     });
 }
@@ -117,7 +117,7 @@ fn member_that_is_always_late_delays_only_two_epochs() {
 
 #[test]
 fn leader_that_is_killed_while_a_member_is_awaited_extends_no_seal() {
-    [500, 2_950, 3_200].into_par_iter().for_each(|offset_millis| {
+    [500, 2_950, 3_200, 3_300].into_par_iter().for_each(|offset_millis| {
         check_cluster(0, async |cluster| {
             let (gateway, epoch) = (&cluster.gateways[0], cluster.get_current_epoch());
             gateway
@@ -131,7 +131,7 @@ fn leader_that_is_killed_while_a_member_is_awaited_extends_no_seal() {
             };
             let label = format!("late member, and the leader killed at {offset_millis} ms");
             let ([latency], ()) = tokio::join!(measure_latencies(cluster, &label), injection);
-            check_limit(latency, 4_500);
+            check_limit(latency, 4_200);
         });
     });
 }

@@ -64,6 +64,23 @@ fn proposal_survives_the_loss_of_the_leader_within_half_a_second() {
 }
 
 #[test]
+fn crash_reports_replace_the_leader_only_if_a_majority_makes_them() {
+    check_group(3, 0, async |group, leader| {
+        let [first, second] = [1, 2].map(|it| group.get_replica((leader + it) % 3).unwrap());
+        let (name, term) = (&group.machines[leader].identity.name, first.get_status().term);
+        first.report_crash(name).await;
+        sleep(ONE_SECOND * 3).await;
+        assert_eq!(group.get_replica(leader).unwrap().get_status().term, term);
+
+        group.machines[leader].kill_process();
+        let proposal = measure_proposal(group, (leader + 1) % 3);
+        let (duration, ..) =
+            tokio::join!(proposal, first.report_crash(name), second.report_crash(name));
+        assert!(duration < ONE_SECOND / 8, "{duration:?}");
+    });
+}
+
+#[test]
 fn isolated_leader_resigns_and_cannot_commit() {
     check_group(3, 0, async |group, leader| {
         let isolation = Fault::Isolation.inject_into(&group.machines[leader], ONE_SECOND * 10);

@@ -286,11 +286,15 @@ async fn probe_node(
                     }
                 }
             };
-            match send_probe(delay).await {
+            let response = match send_probe(delay).await {
                 // One reset on a lossy link must not move shards. A crashed node refuses at once.
-                Err(CallError::Connection(_)) => send_probe(Duration::ZERO).await.ok(),
-                response => response.ok(),
+                Err(CallError::Connection(_)) => send_probe(Duration::ZERO).await,
+                response => response,
+            };
+            if matches!(response, Err(CallError::Connection(_))) {
+                context.replica.report_crash(&node.name).await;
             }
+            response.ok()
         };
         timeout = PROBE_TIMEOUT;
         context.probes.record_response(&node.name, response);
