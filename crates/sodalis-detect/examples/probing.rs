@@ -12,7 +12,9 @@ use prober::{Errors, Prober, Signal};
 
 fn main() {
     let ([quiet_epoch_count, probe_count, trial_count], consortium) = traffic::parse_arguments();
-    for signal in [Signal::Listing, Signal::Flood, Signal::SpoofedFlood] {
+    for signal in
+        [Signal::Listing, Signal::ListingBesideHeavySender, Signal::Flood, Signal::SpoofedFlood]
+    {
         let prober =
             Prober { signal, quiet_epoch_count, probe_count, trial_count: trial_count as u64 };
         let Errors { probing, guessing } = prober.measure_errors(&consortium);

@@ -1,76 +1,298 @@
-//! Prints what `vote_lifetime_seconds` gains, and what it shows about an absent member.
+//! Prints what `vote_lifetime_seconds` gains, and what it shows about an absent member, with each
+//! countermeasure of `journal/vote-lifetime.md`.
 //!
-//! `cargo run --release -p sodalis-detect --example vote_lifetime KEPT_PERCENT [SETTING]...`
+//! `cargo run --release -p sodalis-detect --example vote_lifetime SEED SEQUENTIAL_PERCENT CHURN_PERCENT ABSENCES`
 //!
-//! A reader attributes to the absent member each source that is released just before and after its
-//! absence, but not during it. As a countermeasure, a member sends only `KEPT_PERCENT` of the votes
-//! that have no record in their epoch, at random.
+//! It models the votes of 40 members. The reader sees a source's count band in each epoch, and knows
+//! its period. It is trained on other sources under the same policy.
 
 #[path = "../tests/detection/traffic.rs"]
 mod traffic;
 
-use std::net::Ipv4Addr;
+use std::collections::HashMap;
 
 use rand::{Rng, SeedableRng};
-use sodalis_sketch::Level;
-use traffic::*;
+use rayon::prelude::*;
+use traffic::{EPOCH_SECONDS, SeededRng};
 
-const MEMBER_COUNT: u32 = 40;
-const SOURCE_COUNT: usize = 4000;
-const EPOCH_COUNT: usize = 180;
-const FIRST_MEASURED_EPOCH: usize = 120;
-const FIRST_SOURCE: usize = 32 << 16;
-const SOURCE_STRIDE: usize = 512;
+const MEMBER_COUNT: usize = 40;
+/// The product of the sources and the epochs. Each takes 8 bytes.
+const CELL_COUNT: usize = 120_000_000;
+const WINDOW_EPOCHS: usize = 60;
+const FIRST_ABSENT_EPOCH: usize = 200;
+const ABSENCE_INTERVAL_EPOCHS: usize = 67;
+/// The reader compares an absence with the epochs up to this far from it.
+const REFERENCE_EPOCHS: usize = 120;
+const MIN_PRECISION: f64 = 0.9;
+
+/// Which of its unexpired earlier votes a member repeats.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Policy {
+    All,
+    /// Each by a secret draw in each epoch: `vote_repeat_percent`.
+    Half,
+    Quarter,
+    /// Like `Half`, but none for 600 s after a result that lacks a member.
+    Suspended,
+    /// All, in one epoch of each half lifetime, which is public and depends on the source.
+    Scheduled,
+    /// Only those since the source's last release, and since the member's last absence.
+    UntilReleased,
+}
+
+struct Source {
+    seed: u64,
+    /// The epochs after which a sequential scanner returns, or 1 for another.
+    period: usize,
+    /// For each epoch, a bit for each member at which the source meets the scan rule.
+    reporters: Vec<u64>,
+    /// The union of `reporters`.
+    members: u64,
+}
+
+impl Source {
+    /// A scanner reaches 5% to 25% of the members. A sequential one spends 30 s on each, every 10 to
+    /// 60 minutes. Another leaves 10 to 10,000 records in a window at the largest member.
+    fn generate_source(
+        seed: u64,
+        epoch_count: usize,
+        sequential_percent: u32,
+        churn_percent: u32,
+    ) -> Self {
+        let rng = &mut SeededRng::seed_from_u64(seed);
+        let (rate, reach) = (10f64.powf(rng.random_range(1.0..4.0)), rng.random_range(0.05..0.25));
+        let period =
+            if rng.random_ratio(sequential_percent, 100) { rng.random_range(60..360) } else { 1 };
+        // With churn, it is active for 5 to 60 minutes and then pauses for as long.
+        let (has_churn, run_epochs) =
+            (rng.random_ratio(churn_percent, 100), rng.random_range(30..360));
+        let phase = rng.random_range(0..100_000);
+        let members = Vec::from_iter((0..MEMBER_COUNT).filter(|_| rng.random_bool(reach)));
+        let mut reporters = vec![0; epoch_count];
+        for (rank, &member) in members.iter().enumerate() {
+            let mean = rate * (member as f64 + 1.0).powf(-0.8) / WINDOW_EPOCHS as f64;
+            let limit = (-if period > 1 { 8.0 } else { mean.min(8.0) }).exp();
+            let (mut counts, mut window_count) = ([0; WINDOW_EPOCHS], 0);
+            for (epoch, reporters) in reporters.iter_mut().enumerate() {
+                let is_active = match period {
+                    1 => !has_churn || (epoch + phase) / run_epochs % 2 == 0,
+                    _ => (epoch + phase) % period / 3 == rank,
+                };
+                let (mut count, mut product) = (0, f64::from(is_active) * rng.random::<f64>());
+                while product > limit {
+                    (count, product) = (count + 1, product * rng.random::<f64>());
+                }
+                window_count +=
+                    count - std::mem::replace(&mut counts[epoch % WINDOW_EPOCHS], count);
+                *reporters |= u64::from(count > 0 && window_count >= 5) << member;
+            }
+        }
+        Self { seed, period, members: reporters.iter().fold(0, |a, b| a | b), reporters }
+    }
+}
+
+/// What the reader saw of a source: its usual band, the drop in the absences, and the drop at their
+/// edges or the kind of source.
+type View = [i8; 3];
+
+/// One policy, applied to one source.
+struct Voting<'a> {
+    source: &'a Source,
+    policy: Policy,
+    lifetime_epochs: usize,
+    /// For each epoch, the members with an unexpired earlier vote.
+    lasting: Vec<u64>,
+}
+
+impl<'a> Voting<'a> {
+    fn new(source: &'a Source, (lifetime_epochs, policy): (usize, Policy)) -> Self {
+        let list_earlier =
+            |epoch: usize| &source.reporters[epoch.saturating_sub(lifetime_epochs)..epoch];
+        let lasting = (0..source.reporters.len())
+            .map(|epoch| list_earlier(epoch).iter().fold(0, |a, b| a | b));
+        Self { source, policy, lifetime_epochs, lasting: lasting.collect() }
+    }
+
+    /// Returns whether votes are repeated in each epoch of `is_absent`. The reader knows that.
+    fn list_repeating_epochs(&self, is_absent: &[bool]) -> Vec<bool> {
+        let is_repeating = |epoch: usize| match self.policy {
+            Policy::Suspended => {
+                !is_absent[epoch.saturating_sub(WINDOW_EPOCHS)..epoch].contains(&true)
+            }
+            Policy::Scheduled => {
+                (epoch + self.source.seed as usize).is_multiple_of(self.lifetime_epochs / 2)
+            }
+            _ => true,
+        };
+        (0..is_absent.len()).map(is_repeating).collect()
+    }
+
+    /// Returns the source's count band in each epoch, or 0, if `absent_members` miss the absences.
+    fn list_bands(
+        &self,
+        is_absent: &[bool],
+        is_repeating: &[bool],
+        absent_members: u64,
+    ) -> Vec<u8> {
+        let (mut rng, mut unreleased) = (SeededRng::seed_from_u64(!self.source.seed), 0);
+        let get_band = |epoch: usize| {
+            let (present, current) =
+                (!(absent_members * u64::from(is_absent[epoch])), self.source.reporters[epoch]);
+            let repeated = match self.policy {
+                _ if !is_repeating[epoch] => 0,
+                Policy::All | Policy::Scheduled => u64::MAX,
+                Policy::Half | Policy::Suspended => rng.random(),
+                Policy::Quarter => rng.random::<u64>() & rng.random::<u64>(),
+                Policy::UntilReleased => unreleased,
+            };
+            let count = ((current | self.lasting[epoch] & repeated) & present).count_ones();
+            unreleased = if count >= 3 { 0 } else { (unreleased | current) & present };
+            u8::from(count >= 3) + u8::from(count >= 5) + u8::from(count >= 10)
+        };
+        (0..is_absent.len()).map(get_band).collect()
+    }
+
+    /// Returns the view for each member's absences, and whether that member reports the source.
+    fn list_views(&self, length: usize, count: usize) -> Vec<(View, bool)> {
+        let period = self.source.period;
+        let starts = (0..count).map(|index| FIRST_ABSENT_EPOCH + ABSENCE_INTERVAL_EPOCHS * index);
+        let absences = Vec::from_iter(starts.clone().flat_map(|start| start..start + length));
+        let end = if period > 1 {
+            self.source.reporters.len()
+        } else {
+            absences[absences.len() - 1] + REFERENCE_EPOCHS
+        };
+        let mut is_absent = vec![false; end];
+        absences.iter().for_each(|&epoch| is_absent[epoch] = true);
+        let is_repeating = self.list_repeating_epochs(&is_absent);
+        // An epoch is compared with those of the same phase in the period and in the policy.
+        let get_phase = |epoch: usize| 2 * (epoch % period) + usize::from(is_repeating[epoch]);
+        let references =
+            (FIRST_ABSENT_EPOCH - REFERENCE_EPOCHS..end).filter(|&epoch| !is_absent[epoch]);
+        let references = Vec::from_iter(references.map(|epoch| (epoch, get_phase(epoch))));
+        let quantize =
+            |value: f64, scale: f64| (scale * value.abs().sqrt()).round().copysign(value) as i8;
+        let get_view = |absent_members| {
+            let bands = self.list_bands(&is_absent, &is_repeating, absent_members);
+            let get_band = |epoch: usize| f64::from(bands[epoch]);
+            let mut totals = vec![[0, 0]; 2 * period];
+            for &(epoch, phase) in &references {
+                totals[phase] = [totals[phase][0] + u32::from(bands[epoch]), totals[phase][1] + 1];
+            }
+            let (mut usual, mut drop, mut weight) = (0.0, 0.0, 1e-9);
+            for &epoch in &absences {
+                let [sum, count] = totals[get_phase(epoch)];
+                let mean = f64::from(sum) / f64::from(count.max(1));
+                // An epoch in which the source is rarely released says little.
+                let epoch_weight = mean.min(1.0);
+                usual += epoch_weight * mean;
+                drop += epoch_weight * (mean - get_band(epoch));
+                weight += epoch_weight;
+            }
+            let steps = starts.clone().map(|start| {
+                get_band(start - 1) - get_band(start) + get_band(start + length)
+                    - get_band(start + length - 1)
+            });
+            let detail = match period {
+                1 => quantize(steps.sum::<f64>() / count as f64, 2.0),
+                _ => 64 + weight.ln_1p() as i8,
+            };
+            [quantize(usual / weight, 6.0), quantize(drop / weight, 5.0), detail]
+        };
+        let unaffected = get_view(0);
+        let masks = (0..MEMBER_COUNT).map(|member| self.source.members & 1 << member);
+        masks
+            .map(|mask| if mask == 0 { (unaffected, false) } else { (get_view(mask), true) })
+            .collect()
+    }
+
+    /// Returns whether the source is released within an hour without absences.
+    fn is_released(&self) -> bool {
+        let is_absent = [false; 420];
+        self.list_bands(&is_absent, &self.list_repeating_epochs(&is_absent), 0)
+            .iter()
+            .any(|&band| band > 0)
+    }
+}
+
+/// Returns the percentage of the absent member's sources that the reader names with
+/// [`MIN_PRECISION`]. It ranks the views on one half of `views`, and is tested on the other.
+fn measure_reader(views: &[&Vec<(View, bool)>]) -> f64 {
+    let (training, test) = views.split_at(views.len() / 2);
+    let [training, test] = [training, test].map(|views| {
+        let mut counts = HashMap::<View, [f64; 2]>::new();
+        for &(view, is_reported) in views.iter().copied().flatten() {
+            counts.entry(view).or_default()[usize::from(is_reported)] += 1.0;
+        }
+        counts
+    });
+    // One unseen source that is not the member's counts against each view, for each member.
+    let get_score = |[wrong, right]: [f64; 2]| right / (wrong + right + MEMBER_COUNT as f64);
+    let mut ranking =
+        Vec::from_iter(training.into_iter().map(|(view, counts)| (get_score(counts), view)));
+    ranking.sort_by(|a, b| b.partial_cmp(a).unwrap());
+    let (mut wrong, mut right, mut named) = (0.0, 0.0, 0.0);
+    for counts in ranking.iter().filter_map(|(_, view)| test.get(view)) {
+        (wrong, right) = (wrong + counts[0], right + counts[1]);
+        named = if right >= MIN_PRECISION * (wrong + right) { right } else { named };
+    }
+    100.0 * named / test.values().map(|counts| counts[1]).sum::<f64>()
+}
 
 fn main() {
-    let ([kept_percent], consortium) = parse_arguments();
-    let mut rng = SeededRng::seed_from_u64(1);
-    // Each scanner leaves 10 to 10,000 records in a window, at a random 5% to 25% of the members.
-    let scanners =
-        Vec::from_iter((0..SOURCE_COUNT).map(|_| {
-            (10f64.powf(rng.random_range(1.0..4.0)) / 60.0, rng.random_range(0.05..0.25))
-        }));
-    let mut reporters = vec![[0u64; EPOCH_COUNT]; SOURCE_COUNT];
-    for member_index in 0..MEMBER_COUNT {
-        let mut member = Member::new(&consortium, &create_settings());
-        let size = f64::from(member_index + 1).powf(-0.8);
-        let rates = Vec::from_iter(
-            scanners.iter().map(|&(rate, reach)| size * rate * f64::from(rng.random_bool(reach))),
-        );
-        for epoch_index in 0..EPOCH_COUNT {
-            for (index, &rate) in rates.iter().enumerate() {
-                let host =
-                    Ipv4Addr::from_bits(((FIRST_SOURCE + index * SOURCE_STRIDE) << 8) as u32);
-                let mut time = -rng.random::<f64>().ln();
-                while time < rate.min(20.0) {
-                    member.add_records([create_probe(host.into(), rng.random())]);
-                    time -= rng.random::<f64>().ln();
-                }
-            }
-            for vote in member.run_epoch([]).report.get_votes(Level::V4Slash24) {
-                let is_sent = vote.weight > 0 || rng.random_range(0..100) < kept_percent;
-                let epochs = &mut reporters[(vote.index as usize - FIRST_SOURCE) / SOURCE_STRIDE];
-                epochs[epoch_index] |= u64::from(is_sent) << member_index;
-            }
-        }
-    }
-    let is_released = |members: u64| members.count_ones() >= 3;
-    let [mut found_count, mut vote_count, mut guess_count, mut right_count] = [0.0; 4];
-    for epochs in reporters.iter().map(|epochs| &epochs[FIRST_MEASURED_EPOCH..]) {
-        found_count += f64::from(epochs.iter().copied().any(is_released));
-        for &[before, during, after] in epochs.array_windows() {
-            for member in (0..MEMBER_COUNT).map(|index| 1 << index) {
-                let is_guess =
-                    is_released(before) && is_released(after) && !is_released(during & !member);
-                vote_count += f64::from(before & member != 0);
-                guess_count += f64::from(is_guess);
-                right_count += f64::from(is_guess && before & member != 0);
-            }
-        }
-    }
+    use Policy::*;
+    let ([seed, sequential_percent, churn_percent, absence_count], _) = traffic::parse_arguments();
+    // The length in epochs and the count of the absences in each column.
+    let absences = [(1, 1), (6, 1), (60, 1), (360, 1), (1, absence_count)];
+    let epoch_count =
+        FIRST_ABSENT_EPOCH + ABSENCE_INTERVAL_EPOCHS * absence_count.max(40) + REFERENCE_EPOCHS;
+    let source_count = CELL_COUNT / epoch_count;
+    let seeds = (seed * source_count..(seed + 1) * source_count).into_par_iter();
+    let sources: Vec<_> = seeds
+        .map(|seed| {
+            Source::generate_source(
+                seed as u64,
+                epoch_count,
+                sequential_percent as u32,
+                churn_percent as u32,
+            )
+        })
+        .collect();
+    println!("The recall of sequential scanners, and the absent member's sources that are named");
     println!(
-        "{found_count} sources released; {:.0}% of the attributions are right, and cover {:.1}% of the votes",
-        100.0 * right_count / guess_count,
-        100.0 * right_count / vote_count,
+        "{:<22}{:>7}{}",
+        "Lifetime",
+        "Recall",
+        absences
+            .map(|(length, count)| format!(
+                "{:>11}",
+                format!("{count} x {} s", length * EPOCH_SECONDS as usize)
+            ))
+            .concat()
     );
+    let policies = [All, Half, Quarter, Suspended, Scheduled, UntilReleased];
+    let rows = [6, 60]
+        .into_iter()
+        .flat_map(|lifetime_epochs| policies.map(|policy| (lifetime_epochs, policy)));
+    for row @ (lifetime_epochs, policy) in [(0, All), (1, All), (1, Half)].into_iter().chain(rows) {
+        let run_source = |source| {
+            let voting = Voting::new(source, row);
+            let is_visible = source.period > 1 && source.members.count_ones() >= 3;
+            (
+                is_visible.then(|| voting.is_released()),
+                absences.map(|(length, count)| voting.list_views(length, count)),
+            )
+        };
+        let (releases, views): (Vec<_>, Vec<_>) = sources.par_iter().map(run_source).unzip();
+        let releases = Vec::from_iter(releases.into_iter().flatten().map(f64::from));
+        let recall = 100.0 * releases.iter().sum::<f64>().abs() / releases.len().max(1) as f64;
+        let cells = (0..absences.len()).map(|index| {
+            format!(
+                "{:>10.1}%",
+                measure_reader(&Vec::from_iter(views.iter().map(|views| &views[index])))
+            )
+        });
+        let name = format!("{} s, {policy:?}", lifetime_epochs * EPOCH_SECONDS as usize);
+        println!("{name:<22}{recall:>6.0}%{}", String::from_iter(cells));
+    }
 }

@@ -1,5 +1,6 @@
 //! Address families as integer types, and sets of addresses.
 
+use std::hash::Hash;
 use std::net::IpAddr;
 
 use bytemuck::Pod;
@@ -9,7 +10,7 @@ use serde::de::DeserializeOwned;
 use sodalis_sketch::{Family, Level};
 
 pub trait Integer:
-    Pod + Send + Sync + Default + Ord + Into<u128> + Serialize + DeserializeOwned
+    Pod + Send + Sync + Default + Ord + Hash + Into<u128> + Serialize + DeserializeOwned
 {
 }
 

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::Vector;
 
+use crate::address::AddressFamily;
 use crate::destinations::{DestinationKey, Destinations, Packets};
 use crate::settings::{Rules, Structure};
 use crate::surges::Surges;
@@ -13,8 +14,8 @@ use crate::surges::Surges;
 const MIN_WARM_UP_EPOCHS: u32 = 2;
 /// The longest active timeout of an exporter for which the warm-up waits.
 const MAX_WARM_UP_MS: u32 = 120_000;
-/// In one time constant, a baseline rises by at most this part of the flood threshold, or of
-/// itself if that is more. So a flood that starts slowly still gets above it.
+/// In one time constant, a baseline rises by at most this part of its destination's flood threshold,
+/// so a flood that starts slowly still gets above it. A limit that followed the baseline would show it.
 const MAX_RISE: f64 = 1.0 / 4.0;
 /// The same while the destination is flooded. A lasting change of ordinary traffic needs a rise.
 const MAX_FLOODED_RISE: f64 = 1.0 / 64.0;
@@ -61,14 +62,12 @@ impl Baselines {
         self.last_epoch.is_none_or(|last| epoch.0.abs_diff(last.0) > max_gap)
     }
 
-    /// Moves the baselines towards the `destinations` of `epoch`, which had records. A region is a
-    /// destination prefix without its last `region_bits`.
-    pub fn add_epoch(
+    /// Moves the baselines towards the `destinations` of `epoch`, which had records.
+    pub fn add_epoch<F: AddressFamily>(
         &mut self,
         epoch: Epoch,
         destinations: &Destinations,
         surges: &Surges,
-        region_bits: u32,
         rules: &Rules,
     ) {
         if self.is_stale(epoch, rules) {
@@ -90,10 +89,8 @@ impl Baselines {
             let epoch_count = self.epoch_count.saturating_sub(self.warm_up_epochs) + 1;
             let weight = 1.0 / f64::from(epoch_count.min(rules.baseline_epochs));
             for (&key, baseline) in &mut self.packets {
-                let max_rise = match surges.is_flooded(key) {
-                    true => MAX_FLOODED_RISE * threshold,
-                    false => MAX_RISE * threshold.max(baseline.sum_all()),
-                };
+                let max_rise = rules.get_flood_min_packets::<F>(key.0) as f64
+                    * if surges.is_flooded(key) { MAX_FLOODED_RISE } else { MAX_RISE };
                 for (mean, packets) in baseline.0.iter_mut().zip(destinations.get_packets(key).0) {
                     *mean += weight * (packets - *mean).min(max_rise);
                 }
@@ -114,7 +111,7 @@ impl Baselines {
         for (&(prefix, vector), baseline) in
             self.packets.iter().filter(|(_, baseline)| baseline.sum_used() > 0.0)
         {
-            *self.region_packets.entry((prefix >> region_bits, vector)).or_default() +=
+            *self.region_packets.entry((prefix >> F::REGION_BITS, vector)).or_default() +=
                 baseline.sum_used();
         }
     }

@@ -31,7 +31,7 @@ const VECTOR_INDEX_MASK: u8 = 0x1f;
 
 /// The IP protocol of each [`Observation::protocol_code`].
 pub const CODED_PROTOCOLS: [u8; 4] = [0, TCP, UDP, ICMP];
-const TCP_CODE: u8 = 1;
+pub const TCP_CODE: u8 = 1;
 const UDP_CODE: u8 = 2;
 const ICMP_CODE: u8 = 3;
 

@@ -152,7 +152,7 @@ impl Detector {
                 + self.ipv6.close_epoch(epoch, has_records, &self.rules, &mut output);
         output.add_probe_activity();
         let Output { mut report, mut evidence, .. } = output;
-        self.lasting_votes.extend_report(&mut report, epoch, &self.rules);
+        self.lasting_votes.extend_report(&mut report, epoch, &self.ipv4.noise_key, &self.rules);
 
         let floods = &mut evidence.flooded_destinations;
         for flood in &*floods {

@@ -16,6 +16,9 @@ use crate::surges::{Surge, VectorSurges};
 use crate::table::Table;
 use crate::voter::{MIN_SCATTERED_SOURCE_COUNT, Voter};
 
+/// The most decoys that one destination adds to the light sources, or removes from them.
+const MAX_DECOY_COUNT: f64 = 4096.0;
+
 pub struct FloodRule<'a> {
     pub vector: Vector,
     pub rules: &'a Rules,
@@ -80,8 +83,8 @@ impl FloodRule<'_> {
             }
             table
         });
-        let limit_factor = self.draw_limit_factor(surges);
-        let is_noisy = self.has_noise_records(&tables, limit_factor * MIN_NOISE_RECORD_COUNT);
+        // Ordinary clients are among the noise records, so a prober could count them against a limit.
+        let is_noisy = rules.has_baselines() || self.has_noise_records(&tables);
         let tasks = tables.chunks(PARTITIONS_PER_TASK).enumerate();
         let surveys = parallelism.map_tasks(tasks, |(task_index, tables)| {
             let mut survey = Survey::default();
@@ -109,9 +112,13 @@ impl FloodRule<'_> {
         let outputs = parallelism
             .map_tasks(surveys.into_iter(), |survey| self.vote_on_survey(survey, surges));
         outputs.into_iter().for_each(|task_output| output.merge_output(task_output));
-        let is_scattered =
-            light_source_count as f64 >= limit_factor * MIN_SCATTERED_SOURCE_COUNT as f64;
-        if (is_noisy || is_scattered) && (!rules.has_baselines() || surges.has_spoofed_flood()) {
+        let is_scattered = light_source_count as f64 + self.draw_decoy_count(surges)
+            >= MIN_SCATTERED_SOURCE_COUNT as f64;
+        let is_spoofed = match rules.has_baselines() {
+            true => surges.has_spoofed_flood() && (is_scattered || zones.source_count > 0),
+            false => is_noisy || is_scattered,
+        };
+        if is_spoofed {
             output.report.activity.spoofed_floods.insert_flag(vector);
         }
         output.evidence.add_noise_floor(Some(vector), zones);
@@ -137,15 +144,16 @@ impl FloodRule<'_> {
         sources.filter(is_unusual).map(sum_estimated_packets).sum()
     }
 
-    /// Returns the secret factor on the counts from which light sources are taken to be spoofed.
-    /// Ordinary clients are among them, and a prober could count those against an exact limit.
-    fn draw_limit_factor(&self, surges: &VectorSurges) -> f64 {
-        let prefix = surges.prefixes.keys().min().filter(|_| self.rules.flood_noise_packets > 0.0);
-        prefix.map_or(1.0, |&prefix| 1.0 - self.noise_key.draw_constant(prefix, self.vector) / 2.0)
+    /// Returns the secret offset on the light sources of `surges`, which include ordinary clients.
+    /// Each destination has its own, so no choice of destinations cancels it or averages it out.
+    fn draw_decoy_count(&self, surges: &VectorSurges) -> f64 {
+        let prefixes = surges.prefixes.keys().filter(|_| self.rules.flood_noise_packets > 0.0);
+        let draw = |&prefix| 2.0 * self.noise_key.draw_constant(prefix, self.vector) - 1.0;
+        MAX_DECOY_COUNT * prefixes.map(draw).sum::<f64>()
     }
 
-    fn has_noise_records<F: AddressFamily>(&self, tables: &[Table<F>], min_count: f64) -> bool {
-        let mut remaining_count = min_count;
+    fn has_noise_records<F: AddressFamily>(&self, tables: &[Table<F>]) -> bool {
+        let mut remaining_count = MIN_NOISE_RECORD_COUNT;
         tables.iter().any(|table| {
             remaining_count -= table.count_noise_records(self.rules.get_flood_min_count());
             remaining_count <= 0.0
@@ -247,13 +255,13 @@ impl FloodRule<'_> {
                 && (surge.has_converging_flows || !survey.flow_sources.contains(&row.get_source()))
         });
         // The voter counts the light sources of `survey.rows` again, so it gets the others' number
-        // only where that decides.
-        let scattered_count =
-            Some(survey.light_source_count).filter(|&count| count >= MIN_SCATTERED_SOURCE_COUNT);
+        // only where that decides. With baselines it never does, because it includes ordinary clients.
+        let is_scattered =
+            self.rules.has_baselines() || survey.light_source_count >= MIN_SCATTERED_SOURCE_COUNT;
         let mut voter = Voter::new(
             Some(self.vector),
             self.rules.get_flood_min_count(),
-            scattered_count.unwrap_or(0),
+            if is_scattered { MIN_SCATTERED_SOURCE_COUNT } else { 0 },
         );
         let mut output = Output::default();
         Table::from_sorted_rows(survey.rows).visit_blocks(|rows, tallies| {

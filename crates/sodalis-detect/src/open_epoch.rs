@@ -7,18 +7,15 @@ use crate::counter::FamilyObservation;
 use crate::destinations::{DestinationSet, Destinations};
 use crate::long_flows::EpochShare;
 use crate::partition::{count_rows, create_partitions, get_partition};
+use crate::rotation::Rotation;
 use crate::row::Row;
 use crate::scan_rule::ScanOutcome;
-use crate::settings::{Rules, Structure};
+use crate::settings::Rules;
 use crate::shrink::{
     Loss, RuleTables, ShrinkStep, drop_all_noise, drop_scattered_rows, list_shrink_steps,
 };
 use crate::table::Table;
 use crate::window::Window;
-
-/// Records that need a baseline can be most of a feed. Beyond this part of the rows, they get one
-/// only if their destination surged in the previous epoch.
-const BASELINE_ROW_DIVISOR: usize = 8;
 
 /// What shrinking the tables depends on.
 #[derive(Clone, Copy)]
@@ -43,8 +40,7 @@ pub struct OpenEpoch<F: AddressFamily> {
     pub has_dropped_votes: bool,
     /// The outcome of the scan rule for the leading rows of `probes`.
     pub scan_outcome: Option<ScanOutcome<F>>,
-    /// The records that need a baseline, and how many of them have no row.
-    pub baseline_record_counts: [usize; 2],
+    pub rotation: Rotation,
     row_count: usize,
     max_row_count: usize,
     has_shrunk: bool,
@@ -52,7 +48,7 @@ pub struct OpenEpoch<F: AddressFamily> {
 }
 
 impl<F: AddressFamily> OpenEpoch<F> {
-    pub fn new(rules: &Rules) -> Self {
+    pub fn new(rotation: Rotation, rules: &Rules) -> Self {
         Self {
             probes: create_partitions::<F, _>(),
             floods: std::array::from_fn(|_| create_partitions::<F, _>()),
@@ -61,9 +57,9 @@ impl<F: AddressFamily> OpenEpoch<F> {
             dropped_entry_count: 0,
             has_dropped_votes: false,
             scan_outcome: None,
-            baseline_record_counts: [0; 2],
+            rotation,
             row_count: 0,
-            max_row_count: rules.get_budget_bytes(Structure::Rows) / size_of::<Row<F>>(),
+            max_row_count: rules.get_max_row_count::<F>(),
             has_shrunk: false,
             is_prepared: false,
         }
@@ -102,15 +98,11 @@ impl<F: AddressFamily> OpenEpoch<F> {
             self.row_count += 1;
         }
         if let Some(share) = flood_share.filter(|_| shared_vector.is_none()) {
-            if observation.needs_baseline() {
-                let [record_count, omitted_count] = &mut self.baseline_record_counts;
-                *record_count += 1;
-                if *record_count > self.max_row_count / BASELINE_ROW_DIVISOR
-                    && !surged.contains_row(share.vector, &share.row)
-                {
-                    *omitted_count += 1;
-                    return;
-                }
+            if observation.needs_baseline()
+                && !self.rotation.admit_record(share.row.get_source())
+                && !surged.contains_row(share.vector, &share.row)
+            {
+                return;
             }
             self.floods[share.vector.get_index()][partition].add_row(share.row);
             self.row_count += 1;

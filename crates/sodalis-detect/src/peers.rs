@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::address::AddressFamily;
+use crate::rotation::{ROTATION_EPOCHS, Rotation};
 use crate::row::{Row, sum_counts, sum_estimated_packets};
 use crate::settings::{Rules, Structure};
 use crate::sorting::take_group;
@@ -58,12 +59,13 @@ impl Peers {
         index.map(|index| self.0[index]).unwrap_or_default()
     }
 
-    /// Moves the usual counts towards those of the sorted `rows` of an epoch, times `scale`. A row
-    /// that `is_suspicious` keeps a usual count from falling, but does not raise it.
+    /// Moves the usual counts towards those of the sorted `rows` of an epoch. With a `rotation`, only
+    /// the selected sources have all their rows. A row that `is_suspicious` keeps a usual count from
+    /// falling, but does not raise it.
     pub fn add_epoch<F: AddressFamily>(
         &mut self,
         rows: &[Row<F>],
-        scale: f32,
+        rotation: Option<Rotation>,
         is_suspicious: impl Fn(&Row<F>) -> bool,
         is_warming_up: bool,
         rules: &Rules,
@@ -71,7 +73,10 @@ impl Peers {
         if is_warming_up {
             self.0.clear();
         }
-        let weight = if is_warming_up { 1.0 } else { 1.0 / rules.baseline_epochs as f32 };
+        let rotation = rotation.filter(|_| !is_warming_up);
+        let is_selected = |source| rotation.is_none_or(|rotation| rotation.is_selected(source));
+        let epoch_weight = if is_warming_up { 1.0 } else { 1.0 / rules.baseline_epochs as f32 };
+        let weight = (epoch_weight * rotation.map_or(1.0, |_| ROTATION_EPOCHS as f32)).min(1.0);
         let min_count = rules.get_flood_min_count() / PEER_DIVISOR;
         let add_ordinary_rows = |rows: &[Row<F>], regions: &mut u128| {
             let mut count = 0;
@@ -79,13 +84,15 @@ impl Peers {
                 count += u64::from(row.count);
                 *regions |= get_region_bit(row);
             }
-            scale * count as f32
+            count as f32
         };
         let mut remaining_rows = rows;
-        for Peer { source, usual_count, regions } in &mut self.0 {
+        for Peer { source, usual_count, regions } in
+            self.0.iter_mut().filter(|peer| is_selected(peer.source))
+        {
             let rows = take_group(&mut remaining_rows, *source, Row::get_source);
-            let count = add_ordinary_rows(rows, regions)
-                .max(usual_count.min(scale * sum_counts(rows) as f32));
+            let count =
+                add_ordinary_rows(rows, regions).max(usual_count.min(sum_counts(rows) as f32));
             let change = weight * (count - *usual_count);
             *usual_count += if change < 0.0 { change / DECAY_DIVISOR } else { change };
         }
@@ -95,8 +102,8 @@ impl Peers {
         for rows in rows.chunk_by(|a, b| a.get_source() == b.get_source()) {
             let source = rows[0].get_source();
             if sum_counts(rows) >= min_count
-                && scale * sum_estimated_packets(rows) as f32
-                    >= (rules.flood_min_source_packets / PEER_DIVISOR) as f32
+                && is_selected(source)
+                && sum_estimated_packets(rows) >= rules.flood_min_source_packets / PEER_DIVISOR
                 && self.0[..old_peer_count]
                     .binary_search_by_key(&source, |peer| peer.source)
                     .is_err()
@@ -106,7 +113,7 @@ impl Peers {
                 self.0.push(Peer { source, usual_count, regions });
             }
         }
-        self.0.retain(|peer| peer.usual_count >= 0.9 * weight * min_count as f32);
+        self.0.retain(|peer| peer.usual_count >= 0.9 * epoch_weight * min_count as f32);
         if self.0.len() > max_peer_count {
             self.0.select_nth_unstable_by(max_peer_count, |a, b| {
                 b.usual_count.total_cmp(&a.usual_count)

@@ -6,7 +6,7 @@ use sodalis_sketch::{FlagSet, Service, Vector};
 
 use crate::address::AddressFamily;
 use crate::classify::get_service;
-use crate::counter::{CODED_PROTOCOLS, FamilyObservation};
+use crate::counter::{CODED_PROTOCOLS, FamilyObservation, TCP_CODE};
 
 /// Counts are fixed-point numbers with this denominator, because a long flow contributes a
 /// fraction of its packets to each epoch. It divides a minute into any whole number of seconds.
@@ -55,6 +55,25 @@ impl<F: AddressFamily> Row<F> {
     #[inline(always)]
     pub fn from_probe(observation: &FamilyObservation<F>) -> Self {
         Self::new(observation, COUNT_SCALE, observation.estimate_packets())
+    }
+
+    /// Returns the row of one TCP probe.
+    pub fn from_syn(
+        host: F::Host,
+        destination: F::Address,
+        port: u16,
+        estimated_packets: u32,
+    ) -> Self {
+        let count = COUNT_SCALE as u32;
+        Self {
+            host,
+            destination,
+            count,
+            estimated_packets,
+            port,
+            flags: TCP_CODE,
+            record_weight: 1,
+        }
     }
 
     pub fn get_host(&self) -> u64 {

@@ -1,10 +1,17 @@
-//! The secret noise on the flood thresholds.
+//! The secret noise on the flood thresholds and on limits.
 
 use std::f64::consts::TAU;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
-use sodalis_sketch::Vector;
+use sodalis_sketch::{Prefix, Vector};
+
+#[derive(Clone, Copy)]
+pub enum SecretLimit {
+    UsedSpaceBytes,
+    BaselineRecords,
+}
 
 /// The key from which a member derives its noise. It has no `Debug`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,6 +35,19 @@ impl NoiseKey {
     /// Returns a value in (0, 1] that is the same in every epoch, so that it cannot be averaged out.
     pub fn draw_constant(&self, destination: u64, vector: Vector) -> f64 {
         self.draw_uniform([u64::MAX, destination, vector as u64])[0]
+    }
+
+    /// Returns a value of `range` that is the same in every epoch. Ordinary traffic counts towards
+    /// `limit`, and a prober could measure it against a known one.
+    pub fn draw_limit(&self, limit: SecretLimit, range: Range<usize>) -> usize {
+        range.start
+            + (self.draw_uniform([u64::MAX, u64::MAX, limit as u64])[0] * range.len() as f64)
+                as usize
+    }
+
+    /// Returns a value below 100, which is independent for each pair of arguments.
+    pub fn draw_percent(&self, epoch: Epoch, prefix: Prefix) -> u32 {
+        (self.draw_words([epoch.0, prefix.index, 1 << 32 | prefix.level as u64])[0] % 100) as u32
     }
 
     /// Returns uniform words, which are independent for each pair of arguments.

@@ -4,8 +4,10 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::config::deserialize_prefixes;
 use sodalis_protocol::{DetectionSettings, DetectionSettingsError};
+use sodalis_sketch::Prefix;
 
-use crate::row::COUNT_SCALE;
+use crate::address::AddressFamily;
+use crate::row::{COUNT_SCALE, Row};
 
 const MIN_MEMORY_LIMIT_MIB: u32 = 4;
 
@@ -146,6 +148,7 @@ pub(crate) struct Rules {
     /// `flood_min_source_packets_per_second`, for an epoch.
     pub flood_min_source_packets: u64,
     pub vote_lifetime_epochs: u32,
+    pub vote_repeat_percent: u32,
     pub allowlist: Vec<IpNet>,
     memory_limit_bytes: usize,
     flood_min_packets_per_second: u64,
@@ -179,6 +182,7 @@ impl Rules {
             flood_min_source_packets: (consortium.flood_min_source_packets_per_second)
                 .saturating_mul(epoch_seconds.into()),
             vote_lifetime_epochs: consortium.vote_lifetime_seconds.div_ceil(epoch_seconds),
+            vote_repeat_percent: consortium.vote_repeat_percent,
             allowlist: [&consortium.allowlist[..], &policy.allowlist].concat(),
             memory_limit_bytes: (policy.memory_limit_mib as usize) << 20,
             flood_min_packets_per_second: raise_to_minimum(
@@ -205,8 +209,9 @@ impl Rules {
             * f64::from(self.epoch_seconds)
     }
 
-    /// Returns the estimated packets in an epoch at which `destination` is flooded.
-    pub fn get_flood_min_packets(&self, destination: IpNet) -> u64 {
+    /// Returns the estimated packets in an epoch at which the /24 or /48 at `index` is flooded.
+    pub fn get_flood_min_packets<F: AddressFamily>(&self, index: u64) -> u64 {
+        let destination = Prefix { level: F::SOURCE_LEVEL, index }.to_network();
         let overlaps =
             |prefix: IpNet| prefix.contains(&destination) || destination.contains(&prefix);
         let rate = (self.overrides.iter().filter(|entry| overlaps(entry.prefix)))
@@ -215,14 +220,17 @@ impl Rules {
         rate.saturating_mul(self.epoch_seconds.into())
     }
 
+    pub fn get_max_row_count<F: AddressFamily>(&self) -> usize {
+        self.get_budget_bytes(Structure::Rows) / size_of::<Row<F>>()
+    }
+
     /// Returns the part of the memory limit for one of the structures of one address family.
     pub fn get_budget_bytes(&self, structure: Structure) -> usize {
         // The divisors leave room for two families, for copies during a merge, and for the report.
         self.memory_limit_bytes
             / match structure {
                 Structure::Rows => 6,
-                Structure::Window => 8,
-                Structure::UsedSpace => 12,
+                Structure::Window | Structure::UsedSpace => 8,
                 Structure::Destinations | Structure::LongFlows | Structure::LastingVotes => 32,
                 Structure::Peers => 64,
             }

@@ -77,10 +77,7 @@ impl Surges {
         let is_warming_up =
             rules.has_baselines() && baselines.is_warming_up(epoch, destinations, rules);
         let is_warm = rules.has_baselines() && !is_warming_up;
-        let get_nominal = |index| {
-            rules.get_flood_min_packets(Prefix { level: F::SOURCE_LEVEL, index }.to_network())
-                as f64
-        };
+        let get_nominal = |index| rules.get_flood_min_packets::<F>(index) as f64;
         let draw_threshold = |nominal: f64, (prefix, vector)| {
             let noise = rules.flood_noise_packets * key.draw_normal(epoch, prefix, vector);
             Threshold {

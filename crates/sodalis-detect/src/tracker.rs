@@ -16,6 +16,7 @@ use crate::open_epoch::{OpenEpoch, ShrinkContext};
 use crate::output::Output;
 use crate::partition::{count_rows, create_partitions, get_partition};
 use crate::peers::Peers;
+use crate::rotation::Rotation;
 use crate::row::Row;
 use crate::saved_window::SavedFamily;
 use crate::scan_rule::ScanRule;
@@ -62,9 +63,11 @@ struct ClosedEpoch<F: AddressFamily> {
 
 impl<F: AddressFamily> Tracker<F> {
     pub fn new(rules: &Rules) -> Self {
+        let noise_key = NoiseKey::generate_key();
+        let rotation = Rotation::new(rules.get_max_row_count::<F>(), &noise_key);
         Self {
             excluded_hosts: list_excluded_hosts::<F>(&rules.allowlist),
-            open_epoch: OpenEpoch::new(rules),
+            open_epoch: OpenEpoch::new(rotation, rules),
             last_epoch: None,
             closed_epoch: None,
             long_flows: Vec::new(),
@@ -76,7 +79,7 @@ impl<F: AddressFamily> Tracker<F> {
             peers: Vec::new(),
             surged: DestinationSet::default(),
             spoofed: DestinationSet::default(),
-            noise_key: NoiseKey::generate_key(),
+            noise_key,
             parallelism: Parallelism::SEQUENTIAL,
         }
     }
@@ -93,6 +96,7 @@ impl<F: AddressFamily> Tracker<F> {
         if self.open_epoch.is_quarter_full() && self.closed_epoch.is_some() {
             self.finish_close(rules);
         }
+        self.used_space.draw_limit(&self.noise_key, rules);
         let mut spoofed_key = None;
         for observation in &counts.observations {
             if rules.scan_used_space && observation.is_used_space_probe() {
@@ -121,7 +125,7 @@ impl<F: AddressFamily> Tracker<F> {
             for &Login { observation, source_port } in &counts.logins {
                 self.add_attempt(&observation, Some(source_port), rules);
             }
-            self.used_space.add_established_hosts(&counts.established_hosts);
+            self.used_space.add_established_hosts(&counts.established_hosts, rules);
         }
     }
 
@@ -181,6 +185,7 @@ impl<F: AddressFamily> Tracker<F> {
         );
         (self.last_epoch, self.last_noisy_epoch) = (saved.last_epoch, saved.last_noisy_epoch);
         (self.used_space, self.noise_key) = (saved.used_space, saved.noise_key);
+        self.used_space.rebuild_filter();
         (self.baselines, self.peers) = (saved.baselines, saved.peers);
         (self.closed_epoch, self.open_epoch.scan_outcome) = (None, None);
     }
@@ -266,7 +271,12 @@ impl<F: AddressFamily> Tracker<F> {
         self.long_flows = long_flows;
 
         let mut surges = self.find_surges(epoch, rules);
-        let mut closed = mem::replace(&mut self.open_epoch, OpenEpoch::new(rules));
+        let rotation = self.open_epoch.rotation.create_next(
+            rules.get_max_row_count::<F>(),
+            &self.noise_key,
+            surges.is_warming_up,
+        );
+        let mut closed = mem::replace(&mut self.open_epoch, OpenEpoch::new(rotation, rules));
         output.report.activity.is_incomplete |= closed.has_dropped_votes;
         output.evidence.probe_count += closed.probe_count;
 
@@ -323,13 +333,12 @@ impl<F: AddressFamily> Tracker<F> {
             Window::enforce_limit(&mut self.windows, epoch, rules);
         self.open_epoch.dropped_entry_count += dropped_count;
         self.open_epoch.has_dropped_votes |= has_dropped_scanners;
-        self.used_space.expire_hosts(&self.spoofed, rules);
+        self.used_space.expire_hosts(&self.spoofed, &self.noise_key, rules);
         if rules.has_baselines() && closed.has_records {
-            self.baselines.add_epoch(
+            self.baselines.add_epoch::<F>(
                 epoch,
                 &closed.tables.destinations,
                 &closed.surges,
-                F::REGION_BITS,
                 rules,
             );
             self.update_peers(&mut closed, rules);
@@ -342,8 +351,7 @@ impl<F: AddressFamily> Tracker<F> {
         rules: &Rules,
     ) {
         let suspicious: DestinationSet = surges.list_suspicious_keys().collect();
-        let [record_count, omitted_count] = tables.baseline_record_counts;
-        let omission_scale = (record_count + 1) as f32 / (record_count - omitted_count + 1) as f32;
+        let rotation = Some(tables.rotation).filter(Rotation::is_active);
         self.peers.resize_with(Vector::ALL.len(), Vec::new);
         for ((&vector, tables), peers) in
             Vector::ALL.iter().zip(&mut tables.floods).zip(&mut self.peers)
@@ -351,17 +359,13 @@ impl<F: AddressFamily> Tracker<F> {
             if count_rows(tables) > 0 {
                 peers.resize_with(F::PARTITION_COUNT, Peers::default);
             }
-            let scale = if carries_streams(vector) || vector == Vector::SynAck {
-                omission_scale
-            } else {
-                1.0
-            };
+            let rotation = rotation.filter(|_| carries_streams(vector) || vector == Vector::SynAck);
             for (table, peers) in tables.iter_mut().zip(peers) {
                 table.sort_rows();
                 let is_suspicious = |row: &Row<F>| suspicious.contains_row(vector, row);
                 peers.add_epoch(
                     table.get_rows(),
-                    scale,
+                    rotation,
                     is_suspicious,
                     surges.is_warming_up,
                     rules,

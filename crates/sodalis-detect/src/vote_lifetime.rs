@@ -6,6 +6,7 @@ use ipnet::IpNet;
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{Attributes, Level, Prefix, Report};
 
+use crate::secret::NoiseKey;
 use crate::settings::{Rules, Structure};
 
 /// The last epoch in which each prefix met a rule, and its attributes then.
@@ -13,9 +14,15 @@ use crate::settings::{Rules, Structure};
 pub struct LastingVotes(BTreeMap<Prefix, (Epoch, Attributes)>);
 
 impl LastingVotes {
-    /// Records the votes of the `report` of `epoch`, and adds the unexpired earlier ones to it with
-    /// the lowest priority.
-    pub fn extend_report(&mut self, report: &mut Report, epoch: Epoch, rules: &Rules) {
+    /// Records the votes of the `report` of `epoch`, and adds `vote_repeat_percent` of the unexpired
+    /// earlier ones to it with the lowest priority.
+    pub fn extend_report(
+        &mut self,
+        report: &mut Report,
+        epoch: Epoch,
+        key: &NoiseKey,
+        rules: &Rules,
+    ) {
         if rules.vote_lifetime_epochs == 0 {
             return self.0.clear();
         }
@@ -41,7 +48,21 @@ impl LastingVotes {
         }
         report.activity.is_incomplete |= self.0.len() >= max_count;
         for (&prefix, &(_, attributes)) in self.0.iter().filter(|(_, vote)| vote.0 != epoch) {
-            report.add_vote(prefix, 0, attributes);
+            // One draw decides for a source, and for the prefixes below and above it.
+            let list_ancestors = || {
+                Prefix::list_containing(prefix.to_network().addr())
+                    .take_while(|ancestor| ancestor.level <= prefix.level)
+            };
+            if let Some(source) = list_ancestors().find(|ancestor| ancestor.level.is_source())
+                && key.draw_percent(epoch, source) < rules.vote_repeat_percent
+            {
+                report.add_vote(prefix, 0, attributes);
+                for ancestor in
+                    list_ancestors().take_while(|&ancestor| prefix == source && ancestor != source)
+                {
+                    report.add_vote(ancestor, 0, Attributes::default());
+                }
+            }
         }
     }
 

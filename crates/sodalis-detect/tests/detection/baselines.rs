@@ -113,6 +113,54 @@ fn vote_lasts_for_its_lifetime() {
 }
 
 #[test]
+fn repeated_votes_are_a_secret_part_of_the_whole_sources() {
+    let consortium = DetectionSettings {
+        vote_lifetime_seconds: 600,
+        vote_repeat_percent: 25,
+        ..Default::default()
+    };
+    let scanners = ["45.0.0.1", "2a01::1"].map(parse_address);
+    let [first, second] = [1, 2].map(|seed| {
+        let mut member = Member::new(&consortium, &create_settings());
+        member.set_noise_seed(seed);
+        let probes = scanners.map(|scanner| (0..5).map(move |index| create_probe(scanner, index)));
+        assert_eq!(list_votes(&member.run_epoch(probes.into_iter().flatten()).report).len(), 3 + 6);
+        let counts =
+            Vec::from_iter((0..60).map(|_| list_votes(&member.run_epoch([]).report).len()));
+        assert!(counts.iter().all(|count| [0, 3, 6, 9].contains(count)), "{counts:?}");
+        assert!((90..180).contains(&counts.iter().sum::<usize>()), "{counts:?}");
+        counts
+    });
+    assert_ne!(first, second);
+}
+
+#[test]
+fn above_the_row_limit_a_flood_is_found_in_its_second_epoch_and_a_later_peer_is_spared() {
+    let create_ack = |source, prefix_index, packets| FlowRecord {
+        tcp_flags: Some(ACK),
+        packets: Some(packets),
+        ..create_syn(source, get_used_address(source, prefix_index, 1), 443)
+    };
+    let (clients, mut rng) = (parse_prefix("80.0.0.0/5"), SeededRng::seed_from_u64(1));
+    let crowd = Vec::from_iter(
+        (0..20_000)
+            .map(|index| create_ack(draw_address(clients, &mut rng), 2 + index as u8 % 100, 1)),
+    );
+    let mut member = Member::with_memory_limit(4);
+    let mut run_epoch =
+        |heavy: &[FlowRecord]| list_sources(&member.run_epoch([&crowd, heavy].concat()).report);
+    let peer = create_ack(parse_address(PEER), 1, 50);
+    let flood = Vec::from_iter(
+        (0..20).map(|index| create_ack([45, index, 0, 1].into(), 1, 200)).chain([peer]),
+    );
+    (0..3).for_each(|_| _ = run_epoch(&[]));
+    (0..13).for_each(|_| _ = run_epoch(&[peer]));
+    run_epoch(&flood);
+    let sources = run_epoch(&flood);
+    assert_eq!(sources, Vec::from_iter((0..20).map(|index| format!("45.{index}.0.0/24"))));
+}
+
+#[test]
 fn usual_traffic_to_one_region_excuses_no_flood_of_another() {
     let mut settings = create_settings();
     settings.address_space.push(parse_prefix("198.19.0.0/16"));

@@ -80,6 +80,21 @@ fn client_of_a_flooded_host_is_a_bystander() {
 }
 
 #[test]
+fn client_is_no_scanner_whether_its_connections_precede_its_failures_or_follow_them() {
+    let failures = Vec::from_iter(
+        (0..30).map(|index| create_syn(INNOCENT, get_used_address(INNOCENT, 1, index), 80)),
+    );
+    let connections = vec![FlowRecord { tcp_flags: Some(ACK | PSH), ..failures[0] }; 20];
+    for (batches, expected_count) in
+        [([&failures, &vec![]], 1), ([&failures, &connections], 0), ([&connections, &failures], 0)]
+    {
+        let mut member = Member::default();
+        batches.into_iter().for_each(|records| member.add_records(records.clone()));
+        assert_eq!(list_sources(&member.run_epoch([]).report).len(), expected_count);
+    }
+}
+
+#[test]
 fn sampled_media_streams_are_no_flood() {
     for (stream_count, max_client) in [(2400, 249), (24_000, 249), (2400, 0)] {
         let mut rng = SeededRng::seed_from_u64(2);

@@ -4,6 +4,7 @@ mod baselines;
 mod flood_rule;
 mod innocents;
 mod intent;
+mod limit_probers;
 mod memory_limit;
 mod parallelism;
 mod prober;

@@ -17,6 +17,8 @@ const MAX_ORDINARY_SAMPLES: f64 = 800.0;
 pub enum Signal {
     /// The vote for its one source.
     Listing,
+    /// The same, while all ordinary traffic comes from one heavy sender.
+    ListingBesideHeavySender,
     /// `activity.floods`, with scattered sources.
     Flood,
     /// `activity.spoofed_floods`, with sources among the ordinary clients.
@@ -32,45 +34,45 @@ pub struct Prober {
     pub trial_count: u64,
 }
 
-/// Root mean square errors, in packets a second.
+/// Root mean square errors, in the unit of the secret.
 #[derive(Debug)]
 pub struct Errors {
     pub probing: f64,
     pub guessing: f64,
 }
 
+/// Fits the secret to what the prober saw in half of the trials, and tests on the others.
+/// `run_trial` takes a seed, and returns the secret and the observations.
+pub fn measure_errors<const N: usize>(
+    trial_count: u64,
+    run_trial: impl Fn(u64) -> (f64, [f64; N]) + Send + Sync,
+) -> Errors {
+    let trials: Vec<_> = (0..trial_count).into_par_iter().map(run_trial).collect();
+    let split = trials.len() / 2;
+    let center = |values: Vec<f64>| {
+        let mean = values[..split].iter().sum::<f64>() / split as f64;
+        Vec::from_iter(values.iter().map(|value| value - mean))
+    };
+    let dot = |a: &[f64], b: &[f64]| a.iter().zip(b).map(|(a, b)| a * b).sum::<f64>();
+    let get_error =
+        |residuals: &[f64]| (dot(&residuals[split..], &residuals[split..]) / split as f64).sqrt();
+    let mut residuals = center(trials.iter().map(|trial| trial.0).collect());
+    let guessing = get_error(&residuals);
+    for index in (0..N).cycle().take(8 * N) {
+        let feature = center(trials.iter().map(|trial| trial.1[index]).collect());
+        let slope = dot(&feature[..split], &residuals) / dot(&feature[..split], &feature).max(1e-9);
+        residuals.iter_mut().zip(feature).for_each(|(residual, value)| *residual -= slope * value);
+    }
+    Errors { probing: get_error(&residuals), guessing }
+}
+
 impl Prober {
-    /// Fits the ordinary rate to what the prober saw in half of the trials, and tests on the others.
+    /// Returns the errors in packets a second.
     pub fn measure_errors(self, consortium: &DetectionSettings) -> Errors {
-        let trials: Vec<_> = (0..self.trial_count)
-            .into_par_iter()
-            .map(|seed| self.run_trial(consortium, seed))
-            .collect();
-        let split = trials.len() / 2;
-        let center = |values: Vec<f64>| {
-            let mean = values[..split].iter().sum::<f64>() / split as f64;
-            Vec::from_iter(values.iter().map(|value| value - mean))
-        };
-        let dot = |a: &[f64], b: &[f64]| a.iter().zip(b).map(|(a, b)| a * b).sum::<f64>();
-        let get_error = |residuals: &[f64]| {
-            PACKETS_PER_SECOND_PER_SAMPLE
-                * (dot(&residuals[split..], &residuals[split..]) / split as f64).sqrt()
-        };
-        let mut residuals = center(trials.iter().map(|trial| trial.0).collect());
-        let guessing = get_error(&residuals);
-        for index in [0, 1].repeat(8) {
-            let feature = center(trials.iter().map(|trial| trial.1[index]).collect());
-            let slope =
-                dot(&feature[..split], &residuals) / dot(&feature[..split], &feature).max(1e-9);
-            residuals
-                .iter_mut()
-                .zip(feature)
-                .for_each(|(residual, value)| *residual -= slope * value);
-        }
-        Errors { probing: get_error(&residuals), guessing }
+        measure_errors(self.trial_count, |seed| self.run_trial(consortium, seed))
     }
 
-    /// Returns the ordinary samples an epoch, and the middle and the width of the range in which
+    /// Returns the ordinary rate, and the middle and the width of the range in which
     /// the signal appears. The prober bisects, and then follows the 16% and 84% points in turn.
     fn run_trial(self, consortium: &DetectionSettings, seed: u64) -> (f64, [f64; 2]) {
         let mut rng = SeededRng::seed_from_u64(seed);
@@ -95,7 +97,8 @@ impl Prober {
             let surprise = f64::from(run_epoch(bounds[index % 2])) - [0.16, 0.84][index % 2];
             bounds[index % 2] -= middle.min(1000.0) * surprise / (index / 2 + 4) as f64;
         }
-        (ordinary, [bounds[0] + bounds[1], bounds[1] - bounds[0]])
+        let rate = PACKETS_PER_SECOND_PER_SAMPLE * ordinary;
+        (rate, [bounds[0] + bounds[1], bounds[1] - bounds[0]])
     }
 }
 
@@ -111,6 +114,7 @@ impl Signal {
         let create_record = |source| create_syn(source, get_used_address(source, 1, 1), 443);
         let (clients, heavy_samples, light_samples) = match self {
             Self::Listing => ("80.0.0.0/5", probe_samples, 0),
+            Self::ListingBesideHeavySender => ("80.0.0.0/32", probe_samples, 0),
             Self::Flood => ("80.0.0.0/5", 0, probe_samples),
             Self::SpoofedFlood => ("80.0.0.0/14", 0, probe_samples),
         };
@@ -121,7 +125,9 @@ impl Signal {
             .then(|| FlowRecord { packets: Some(heavy_samples), ..create_record(prober) });
         let report = member.run_epoch(light.chain(heavy)).report;
         match self {
-            Self::Listing => !list_sources(&report).is_empty(),
+            Self::Listing | Self::ListingBesideHeavySender => {
+                list_sources(&report).contains(&"45.0.0.0/24".into())
+            }
             Self::Flood => !report.activity.flood_rates.is_empty(),
             Self::SpoofedFlood => !report.activity.spoofed_floods.is_empty(),
         }

@@ -3,18 +3,29 @@
 use sodalis_flow::FlowRecord;
 use sodalis_protocol::DetectionSettings;
 
+use crate::limit_probers::DEFEATED_PROBERS;
 use crate::prober::{Prober, Signal};
 use crate::traffic::*;
 
 #[test]
 fn ordinary_rate_leaks_under_the_plain_rule_only() {
-    for signal in [Signal::Listing, Signal::Flood, Signal::SpoofedFlood] {
+    for signal in
+        [Signal::Listing, Signal::ListingBesideHeavySender, Signal::Flood, Signal::SpoofedFlood]
+    {
         let prober = Prober { signal, quiet_epoch_count: 0, probe_count: 10, trial_count: 60 };
         let plain = prober.measure_errors(&DetectionSettings::create_plain());
         assert!(plain.probing < 0.4 * plain.guessing, "{signal:?}: {plain:?}");
         let prober = Prober { quiet_epoch_count: 10, probe_count: 20, ..prober };
         let default = prober.measure_errors(&DetectionSettings::default());
         assert!(default.probing > 0.9 * default.guessing, "{signal:?}: {default:?}");
+    }
+}
+
+#[test]
+fn limits_show_no_ordinary_count() {
+    for prober in &DEFEATED_PROBERS {
+        let errors = prober.measure_errors(40);
+        assert!(errors.probing > 0.85 * errors.guessing, "{}: {errors:?}", prober.name);
     }
 }
 

@@ -20,6 +20,7 @@ pub type SeededRng = rand::rngs::SmallRng;
 
 pub const EPOCH_SECONDS: u32 = 10;
 pub const SYN: u8 = 0x02;
+pub const PSH: u8 = 0x08;
 pub const ACK: u8 = 0x10;
 
 pub fn parse_address(text: &str) -> IpAddr {

@@ -34,8 +34,12 @@ pub struct DetectionSettings {
     pub flood_noise_packets_per_second: u64,
     /// Estimated rate below which a sender to a flooded destination is not reported.
     pub flood_min_source_packets_per_second: u64,
-    /// How long a member keeps reporting a source after its last offending record, or 0.
+    /// How long a member keeps reporting a source after its last offending record, or 0. It finds
+    /// sources that visit members in turn, and is off because a member's absence then shows more of its
+    /// sources. Turn it on if all members accept that; see `journal/vote-lifetime.md`.
     pub vote_lifetime_seconds: u32,
+    /// The secret, random part of those reports that is sent in each epoch.
+    pub vote_repeat_percent: u32,
     /// Sources that no member reports.
     #[serde(deserialize_with = "deserialize_prefixes")]
     pub allowlist: Vec<IpNet>,
@@ -54,6 +58,7 @@ impl Default for DetectionSettings {
             flood_noise_packets_per_second: 20_000,
             flood_min_source_packets_per_second: 100,
             vote_lifetime_seconds: 0,
+            vote_repeat_percent: 100,
             allowlist: Vec::new(),
         }
     }
@@ -67,6 +72,8 @@ pub enum DetectionSettingsError {
     WindowTooLong(u32),
     #[error("scan_min_destinations is {0}, expected at most {MAX_SCAN_MIN_DESTINATIONS}")]
     TooManyDestinations(u32),
+    #[error("vote_repeat_percent is {0}, expected 1 to 100")]
+    InvalidRepeatPercent(u32),
     #[error("allowlist prefix {0} has host bits set; the enclosing prefix is {prefix}", prefix = .0.trunc())]
     HostBitsSet(IpNet),
 }
@@ -101,6 +108,9 @@ impl DetectionSettings {
         }
         if self.scan_min_destinations > MAX_SCAN_MIN_DESTINATIONS {
             return Err(DetectionSettingsError::TooManyDestinations(self.scan_min_destinations));
+        }
+        if !(1..=100).contains(&self.vote_repeat_percent) {
+            return Err(DetectionSettingsError::InvalidRepeatPercent(self.vote_repeat_percent));
         }
         match self.allowlist.iter().find(|prefix| **prefix != prefix.trunc()) {
             Some(prefix) => Err(DetectionSettingsError::HostBitsSet(*prefix)),
@@ -138,6 +148,7 @@ mod tests {
         assert_eq!(validate_toml("scan_window_seconds = 86401"), Err(WindowTooLong(86_401)));
         assert_eq!(validate_toml("allowlist = ['8.8.8.8', ' 2001:4860::/32']"), Ok(()));
         assert_eq!(validate_toml("scan_min_destinations = 257"), Err(TooManyDestinations(257)));
+        assert_eq!(validate_toml("vote_repeat_percent = 101"), Err(InvalidRepeatPercent(101)));
         let prefix = "8.8.8.8/24".parse().unwrap();
         assert_eq!(validate_toml("allowlist = ['8.8.8.8/24']"), Err(HostBitsSet(prefix)));
     }

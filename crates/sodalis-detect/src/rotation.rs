@@ -1,0 +1,52 @@
+//! Limiting the rows of the records that need a baseline, which can be most of a feed.
+//!
+//! Above the limit, each source gets rows in one epoch of [`ROTATION_EPOCHS`], which is enough to
+//! learn its usual count. Keeping the first records of each epoch instead would show a prober the
+//! time at which the limit is reached, and so the member's record rate.
+
+use crate::secret::{NoiseKey, SecretLimit};
+
+/// A prime, so that the period of no sender aligns with it.
+pub const ROTATION_EPOCHS: u64 = 13;
+
+#[derive(Clone, Copy)]
+pub struct Rotation {
+    /// The leading records of the epoch that get a row from any source.
+    limit: usize,
+    record_count: usize,
+    phase: u64,
+}
+
+impl Rotation {
+    pub fn new(max_row_count: usize, key: &NoiseKey) -> Self {
+        let limit =
+            key.draw_limit(SecretLimit::BaselineRecords, max_row_count / 8..max_row_count / 2);
+        Self { limit, record_count: 0, phase: 0 }
+    }
+
+    /// Returns the next epoch's rotation. If this epoch was above the limit, that rotates from its
+    /// first record on, unless `is_warming_up`: the first usual counts need rows from every source.
+    pub fn create_next(&self, max_row_count: usize, key: &NoiseKey, is_warming_up: bool) -> Self {
+        let Self { limit, .. } = Self::new(max_row_count, key);
+        let limit = if self.record_count > limit && !is_warming_up { 0 } else { limit };
+        Self { limit, record_count: 0, phase: (self.phase + 1) % ROTATION_EPOCHS }
+    }
+
+    /// Counts a record of `source`, and returns whether it gets a row.
+    #[inline(always)]
+    pub fn admit_record(&mut self, source: u64) -> bool {
+        self.record_count += 1;
+        !self.is_active() || self.is_selected(source)
+    }
+
+    /// Returns whether the sources that are not selected may lack rows.
+    #[inline(always)]
+    pub fn is_active(&self) -> bool {
+        self.record_count > self.limit
+    }
+
+    #[inline(always)]
+    pub fn is_selected(&self, source: u64) -> bool {
+        ((source.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * ROTATION_EPOCHS) >> 32 == self.phase
+    }
+}

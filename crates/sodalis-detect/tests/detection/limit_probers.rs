@@ -1,0 +1,243 @@
+//! Simulated probers that measure a member's ordinary traffic against a limit of its detector. The
+//! example `limit_probing` uses them too.
+
+use std::iter::once;
+use std::net::{IpAddr, Ipv4Addr};
+
+use rand::{Rng, SeedableRng};
+use sodalis_flow::FlowRecord;
+use sodalis_sketch::{Level, Report};
+
+use crate::prober::{Errors, measure_errors};
+use crate::traffic::*;
+
+/// The members that are filled have this part of the default memory, and of the traffic.
+const SCALE: u32 = 256;
+
+pub struct LimitProber {
+    /// What it measures, and how.
+    pub name: &'static str,
+    /// The secret is uniform between these.
+    secret_range: (u32, u32),
+    /// The secret's ratio to the simulated count.
+    scale: u32,
+    run_trial: fn(&mut Member, u32, &mut SeededRng) -> f64,
+}
+
+impl LimitProber {
+    const fn new(
+        name: &'static str,
+        secret_range: (u32, u32),
+        scale: u32,
+        run_trial: fn(&mut Member, u32, &mut SeededRng) -> f64,
+    ) -> Self {
+        Self { name, secret_range, scale, run_trial }
+    }
+
+    pub fn measure_errors(&self, trial_count: u64) -> Errors {
+        measure_errors(trial_count, |seed| {
+            let mut rng = SeededRng::seed_from_u64(!seed);
+            let secret = rng.random_range(self.secret_range.0..self.secret_range.1);
+            let mut settings = create_settings();
+            settings.address_space.push(parse_prefix("198.19.0.0/16"));
+            settings.detection.memory_limit_mib /= self.scale;
+            let mut member = Member::new(&Default::default(), &settings);
+            member.set_noise_seed(seed);
+            (secret.into(), [(self.run_trial)(&mut member, secret / self.scale, &mut rng)])
+        })
+    }
+}
+
+/// The probers that must do no better than guessing.
+pub const DEFEATED_PROBERS: [LimitProber; 6] = [
+    LimitProber::new(
+        "HTTPS clients in 30 s, by filling their table",
+        (0, 450_000),
+        SCALE,
+        fill_clients,
+    ),
+    LimitProber::new("Established records, by their batches", (0, 1_500_000), 1, find_batches),
+    LimitProber::new(
+        "Recurring clients, by the collisions of a filter",
+        (0, 100_000),
+        1,
+        find_collisions,
+    ),
+    LimitProber::new(
+        "Bare ACKs above the limit, by a flood's first epoch",
+        (4_500_000, 9_000_000),
+        SCALE,
+        find_omissions,
+    ),
+    LimitProber::new("A /24's sampled SYNs, by flooding two /24s", (0, 800), 1, flood_two_prefixes),
+    LimitProber::new("A /24's sampled SYNs, by a ramp", (1000, 2500), 1, raise_rate),
+];
+
+/// The probers of the limits in `docs/concepts/privacy.md`, and one that is too slow for a test.
+#[allow(dead_code, reason = "only the example measures them")]
+pub const REMAINING_PROBERS: [LimitProber; 4] = [
+    LimitProber::new("HTTPS clients in 30 s, up to 5M", (0, 5_000_000), SCALE, fill_clients),
+    LimitProber::new("Bare ACKs, by a flood's first epoch", (0, 9_000_000), SCALE, find_omissions),
+    LimitProber::new(
+        "A /24's sampled SYNs from one /14, by its noise floor",
+        (0, 800),
+        1,
+        find_floor,
+    ),
+    LimitProber::new(
+        "A /24's sampled SYNs, by 65,536 forged sources",
+        (0, 800),
+        1,
+        scatter_sources,
+    ),
+];
+
+/// Returns one host in each of the prober's /24s, which are in different /16s.
+fn get_prober(index: u32) -> IpAddr {
+    Ipv4Addr::from_bits((45 << 24) + (index << 16) + 1).into()
+}
+
+fn count_listed_probers(report: &Report) -> f64 {
+    list_sources(report).iter().filter(|source| source.starts_with("45.")).count() as f64
+}
+
+fn draw_client(rng: &mut SeededRng) -> IpAddr {
+    draw_address(parse_prefix("64.0.0.0/3"), rng)
+}
+
+/// Returns an unsampled SYN to port 443 of the used address at `index`.
+fn create_attempt(source: IpAddr, index: u8) -> FlowRecord {
+    FlowRecord {
+        sampling_interval: None,
+        ..create_syn(source, get_used_address(source, 1, index), 443)
+    }
+}
+
+fn create_scan(source: IpAddr) -> impl Iterator<Item = FlowRecord> {
+    (0..16).map(move |index| create_attempt(source, index))
+}
+
+fn create_established(source: IpAddr) -> FlowRecord {
+    FlowRecord { tcp_flags: Some(ACK | PSH), packets: Some(2), ..create_attempt(source, 0) }
+}
+
+/// Scans from a new host after every 200 forged ones. The scans are listed until the table is full.
+fn fill_clients(member: &mut Member, client_count: u32, rng: &mut SeededRng) -> f64 {
+    member.run_epoch((0..client_count).map(|_| create_attempt(draw_client(rng), 0)));
+    for index in 0..100 {
+        member.add_records(create_scan(get_prober(index)));
+        member.add_records((0..200).map(|_| create_attempt(draw_client(rng), 0)));
+    }
+    count_listed_probers(&member.run_epoch([]).report)
+}
+
+/// Each host's established records precede its scan by a twentieth of the epoch.
+fn find_batches(member: &mut Member, record_count: u32, rng: &mut SeededRng) -> f64 {
+    let records =
+        Vec::from_iter((0..record_count / 20).map(|_| create_established(draw_client(rng))));
+    member.counter.add_records(&records);
+    let counts = member.counter.take_counts();
+    for index in 0..20 {
+        member.add_records([create_established(get_prober(index)); 16]);
+        member.detector.add_counts(&counts);
+        member.add_records(create_scan(get_prober(index)));
+    }
+    count_listed_probers(&member.run_epoch([]).report)
+}
+
+/// Each host sends one SYN and established records, and scans in the next epoch.
+fn find_collisions(member: &mut Member, client_count: u32, rng: &mut SeededRng) -> f64 {
+    member.add_records((0..client_count).flat_map(|_| [create_attempt(draw_client(rng), 0); 2]));
+    let probers = Vec::from_iter((0..1000).map(|_| draw_address(parse_prefix("45.0.0.0/8"), rng)));
+    let create_contact =
+        |&host| once(create_attempt(host, 0)).chain([create_established(host); 16]);
+    member.run_epoch(probers.iter().flat_map(create_contact));
+    let report = member.run_epoch(probers.into_iter().flat_map(create_scan)).report;
+    report.count_votes(Level::V4Slash32) as f64
+}
+
+/// Starts an ACK flood whose sources send one after another.
+fn find_omissions(member: &mut Member, record_count: u32, rng: &mut SeededRng) -> f64 {
+    let create_ack = |source, prefix_index, packets| FlowRecord {
+        tcp_flags: Some(ACK),
+        packets: Some(packets),
+        ..create_syn(source, get_used_address(source, prefix_index, 1), 443)
+    };
+    let records = Vec::from_iter(
+        (0..record_count / 50).map(|index| create_ack(draw_client(rng), 2 + index as u8 % 100, 1)),
+    );
+    member.counter.add_records(&records);
+    let counts = member.counter.take_counts();
+    let reports = [false, false, false, true].map(|is_flooding| {
+        for index in 0..50 {
+            member.add_records(is_flooding.then(|| create_ack(get_prober(index), 1, 2000)));
+            member.detector.add_counts(&counts);
+        }
+        member.run_epoch([]).report
+    });
+    count_listed_probers(&reports[3])
+}
+
+/// Returns `count` sampled SYNs from random addresses of `range` to a /24 of `198.(17 + region).0.0/16`.
+fn draw_syns(range: &str, region: u8, count: u32, rng: &mut SeededRng) -> Vec<FlowRecord> {
+    let range = parse_prefix(range);
+    let sources = (0..count).map(|_| draw_address(range, rng));
+    sources.map(|source| create_syn(source, [198, 17 + region, 1, 1].into(), 443)).collect()
+}
+
+const CLIENT_RANGE: &str = "80.0.0.0/14";
+
+/// Finds the forged records in the clients' range from which a quiet /24's flood is spoofed, without
+/// and with a flood of the clients' /24.
+fn flood_two_prefixes(member: &mut Member, sample_count: u32, rng: &mut SeededRng) -> f64 {
+    (0..3).for_each(|_| _ = member.run_epoch(draw_syns(CLIENT_RANGE, 2, sample_count, rng)));
+    let flood = FlowRecord { packets: Some(2000), ..draw_syns("45.0.0.1/32", 2, 1, rng)[0] };
+    let [alone, together] = [None, Some(flood)].map(|flood| {
+        let mut limit = 3000;
+        for step in [800, 400, 200, 100, 50, 25] {
+            member.add_records(draw_syns(CLIENT_RANGE, 2, sample_count, rng));
+            member.add_records(draw_syns(CLIENT_RANGE, 1, limit, rng));
+            member.add_records(draw_syns("96.0.0.0/6", 1, 5000, rng));
+            let is_spoofed = !member.run_epoch(flood).report.activity.spoofed_floods.is_empty();
+            limit = if is_spoofed { limit - step } else { limit + step };
+        }
+        f64::from(limit)
+    });
+    alone - together
+}
+
+/// Finds the scattered sources from which a flood of the clients' /24 is spoofed.
+fn scatter_sources(member: &mut Member, sample_count: u32, rng: &mut SeededRng) -> f64 {
+    (0..3).for_each(|_| _ = member.run_epoch(draw_syns("64.0.0.0/3", 2, sample_count, rng)));
+    let bisect = |limit, step| {
+        let records = draw_syns("64.0.0.0/3", 2, sample_count + limit, rng);
+        let is_spoofed = !member.run_epoch(records).report.activity.spoofed_floods.is_empty();
+        if is_spoofed { limit - step } else { limit + step }
+    };
+    [3200, 1600, 800, 400, 200, 100].into_iter().fold(66_000, bisect).into()
+}
+
+/// Floods the /24 from the clients' range, in which some /24s get 10 to 25 further records.
+fn find_floor(member: &mut Member, sample_count: u32, rng: &mut SeededRng) -> f64 {
+    (0..3).for_each(|_| _ = member.run_epoch(draw_syns(CLIENT_RANGE, 2, sample_count, rng)));
+    let mut run_epoch = || {
+        member.add_records(draw_syns(CLIENT_RANGE, 2, sample_count + 5000, rng));
+        for index in 0..64 {
+            let range = format!("80.{}.{}.0/24", index / 16, index % 16 * 16);
+            member.add_records(draw_syns(&range, 2, 10 + index % 16, rng));
+        }
+        list_sources(&member.run_epoch([]).report).len() as f64
+    };
+    (0..10).map(|_| run_epoch()).sum()
+}
+
+/// Follows the rate at which the /24 is flooded for 20 minutes, and so the rise of its baseline.
+fn raise_rate(member: &mut Member, sample_count: u32, rng: &mut SeededRng) -> f64 {
+    let mut run_epoch = |added_count: u32| {
+        let records = draw_syns("64.0.0.0/3", 1, (sample_count + added_count) / 9, rng);
+        let records = records.into_iter().map(|record| FlowRecord { packets: Some(9), ..record });
+        !member.run_epoch(records).report.activity.flood_rates.is_empty()
+    };
+    (0..35).for_each(|_| _ = run_epoch(0));
+    (0..120).fold(600, |count, _| if run_epoch(count) { count - 150 } else { count + 40 }).into()
+}
