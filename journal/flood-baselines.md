@@ -42,7 +42,8 @@ threshold clear of three standard deviations with a margin.
 ## Wrong guesses
 
 - **Noise would hide the rate for good.** It hides the mean. The width of the transition still shows the
-  variance, and 1,000 probes cut the error to 15,700.
+  variance, and 1,000 probes cut the error to 15,700. That explanation was wrong too: the cause was
+  [the limit on a baseline's rise](detector-limits.md).
 - **Bare ACKs would be cheap.** A feed of 90% clients' ACKs went from 20 to 98 ns a record. Sampling single
   segments down to 1:32 and a bitmap in front of the host table gave 24 against 11, on a quieter machine.
   Thinning by load was set aside, because a prober could measure the load.

@@ -36,7 +36,8 @@ With these fixes, I found no way for one group to set a flag, obtain a third com
 4. The limit of 4 transmissions ignores connection errors. A group that reads a shard and resets the connection gets it again after at most 640 ms, within its own pacer, until the epoch ends.
 5. A forwarder charges a tunnel's responses to the target. A faulty caller can use up that target's tunnel rate at one forwarder, which matters only to parties that need a tunnel.
 
-Votes that depend on other traffic, as read at `0ea2d90` and passed to the detector's author:
+Votes that depend on other traffic, as read at `0ea2d90` and passed to the detector's author.
+[detector-limits.md](detector-limits.md) has what became of them:
 
 | Place | What a prober learns |
 | --- | --- |

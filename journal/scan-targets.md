@@ -51,3 +51,16 @@ Sending a random half was expected to fail, and it defeats this reader while kee
 is not in the product. It was tried against one simple reader and one absence, and it makes every result
 random. The default stays 0, because any lifetime releases a source in an epoch in which fewer than three
 members saw it. The cost is every source that visits members in turn.
+[Better readers](vote-lifetime.md) later defeated the random half.
+
+## Monitors of five or more dead addresses
+
+A monitor's first round is the same records as a scan of those addresses, so any test must wait for more.
+
+| Test | Outcome |
+| --- | --- |
+| 9 targets, or 16 | Scans of all ports fall to 86% and 78% recall, and with 16 brute force falls to 87%. A larger monitor is still listed. |
+| A vote needs a target that is new in the window | Lists the first round anyway, and loses a scanner that repeats a small monitored sample. `typical` has such scanners. Not built. |
+| Spare a host that also completes connections | A monitor that only pings stays listed, and any scanner can complete a few connections. Not built. |
+
+So the rule stays, and such monitors need the allowlist.
