@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use sodalis_sketch::{
-    Attributes, Layout, LayoutParameters, Parallelism, Report, SecretLimits, SketchBuilder, split_shard,
+    Attributes, Layout, LayoutParameters, Parallelism, Report, SecretLimits, SketchBuilder,
+    split_shard,
 };
 
 #[global_allocator]
@@ -24,7 +25,11 @@ fn create_report(source_count: u64) -> Report {
         let random = u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]);
         let address = (index * stride + random % stride) << 8 | random >> 56;
         let weight = 60 * (9 + (random >> 48) % 4);
-        report.add_host(Ipv4Addr::from_bits(address as u32).into(), weight, Attributes::from_bits(random));
+        report.add_host(
+            Ipv4Addr::from_bits(address as u32).into(),
+            weight,
+            Attributes::from_bits(random),
+        );
     }
     report
 }

@@ -257,17 +257,35 @@ impl FamilyLayout {
     /// Each aligned run of `shard_count` prefixes has one cell in every shard, at a keyed rotation.
     #[inline]
     pub(crate) fn locate_root(&self, root_index: u64) -> Option<(usize, usize)> {
+        let offset = self.find_root_offset(root_index)?;
+        let cell = offset >> self.shard_count.trailing_zeros();
+        let shard_index = offset.wrapping_add(self.shard_hasher.hash_value(cell)) as usize;
+        Some((shard_index & (self.shard_count - 1), cell as usize))
+    }
+
+    /// Returns the cell of the /24 `root_index`, which must be in scope.
+    #[inline]
+    pub(crate) fn get_root_cell(&self, root_index: u64) -> usize {
+        let offset = self.find_root_offset(root_index).expect("root_index is in scope");
+        (offset >> self.shard_count.trailing_zeros()) as usize
+    }
+
+    /// Returns the position of `root_index` among the /24s in scope.
+    #[inline]
+    fn find_root_offset(&self, root_index: u64) -> Option<u64> {
         let mut offset = 0;
         for range in &self.root_ranges {
             if range.contains(&root_index) {
-                offset += root_index - range.start;
-                let cell = offset >> self.shard_count.trailing_zeros();
-                let shard_index = offset.wrapping_add(self.shard_hasher.hash_value(cell)) as usize;
-                return Some((shard_index & (self.shard_count - 1), cell as usize));
+                return Some(offset + root_index - range.start);
             }
             offset += range.end - range.start;
         }
         None
+    }
+
+    /// Returns the indices from the first /24 in scope to the last.
+    pub(crate) fn get_root_span(&self) -> Range<u64> {
+        self.root_ranges[0].start..self.root_ranges[self.root_ranges.len() - 1].end
     }
 
     /// Returns the [`Prefix::index`] of a root cell.

@@ -23,7 +23,7 @@ pub struct Vote {
 #[derive(Clone, Default)]
 pub(crate) struct Chunk {
     pub indices: Vec<u64>,
-    weights: Vec<u32>,
+    pub weights: Vec<u32>,
     /// Empty unless the level is a source level.
     attributes: Vec<Attributes>,
 }

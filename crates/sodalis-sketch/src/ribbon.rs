@@ -3,12 +3,16 @@
 //! A key's value is the XOR of the slots that its equation selects. Reading is linear in the table,
 //! so it works on additive shares. A key that was not inserted reads as an arbitrary value.
 
+use std::hint::select_unpredictable;
 use std::ops::BitXorAssign;
 
 use crate::hash::mix_bits;
 
 /// The number of consecutive slots that an equation spans.
 pub(crate) const RIBBON_WIDTH: usize = 128;
+
+/// The new equations of one step of [`Solver::from_zero_keys`], which stay in the first cache level.
+const BATCH_LENGTH: usize = 256;
 
 /// Selects slot `start + i` for every set bit `i` of `coefficients`. Bit 0 is always set,
 /// and so is an odd number of bits, which makes every key read as 1 from a table of ones.
@@ -93,31 +97,78 @@ impl<V: Copy + Default + BitXorAssign> Solver<V> {
 }
 
 impl Solver<bool> {
+    /// Returns the system in which each of `keys` has the value 0.
+    ///
+    /// The number of steps of an insertion is unpredictable. So a batch of equations takes one step
+    /// each, without a branch, and those that found no free slot continue with the next batch.
+    pub fn from_zero_keys(slot_count: usize, keys: &[u64]) -> Self {
+        let mut solver = Self::new(slot_count);
+        let (mut batches, mut pending) = (keys.chunks(BATCH_LENGTH), Vec::new());
+        loop {
+            let batch = batches.next().unwrap_or_default();
+            pending.extend(batch.iter().map(|&key| Equation::new(key, slot_count)));
+            if pending.is_empty() {
+                return solver;
+            }
+            for Equation { start, coefficients } in &mut pending {
+                let pivot = &mut solver.pivots[*start];
+                // A pivot's bit 0 is set. A free slot takes the equation, which then cancels.
+                *pivot = select_unpredictable(*pivot & 1 == 1, *pivot, *coefficients);
+                *coefficients ^= *pivot;
+            }
+            let mut pending_count = 0;
+            for index in 0..pending.len() {
+                let Equation { start, coefficients } = pending[index];
+                let shift = coefficients.trailing_zeros() % 128;
+                pending[pending_count] =
+                    Equation { start: start + shift as usize, coefficients: coefficients >> shift };
+                pending_count += usize::from(coefficients != 0);
+            }
+            pending.truncate(pending_count);
+        }
+    }
+
     /// Writes a table of one-bit slots.
     pub fn solve_bits(self, table: &mut [u8]) {
-        let mut window = 0;
+        let mut window: u128 = 0;
         let equations = self.pivots.as_chunks::<8>().0.iter().zip(self.values.as_chunks::<8>().0);
         for (byte, (pivots, values)) in table.iter_mut().zip(equations).rev() {
-            for (&pivot, &value) in pivots.iter().zip(values).rev() {
-                window <<= 1;
-                window |= u128::from(get_parity(window & pivot) ^ value);
+            // Only the terms within the byte wait for the previous slot.
+            let mut bits = 0;
+            for offset in (0..8).rev() {
+                let later_sum =
+                    get_parity(window & pivots[offset] >> (8 - offset)) ^ values[offset];
+                let terms = bits & (pivots[offset] as u8) << offset;
+                bits |= ((terms.count_ones() as u8 ^ u8::from(later_sum)) & 1) << offset;
             }
-            *byte = window as u8;
+            (*byte, window) = (bits, window << 8 | u128::from(bits));
         }
     }
 }
 
 impl Solver<u128> {
-    /// Returns the slots.
+    /// Returns the slots. Each group of 4 solved slots has a table of its 16 sums, so an equation
+    /// takes 33 reads, and no branch.
     pub fn solve_words(self) -> Vec<u128> {
-        let mut slots = self.values;
-        slots.resize(self.pivots.len() + RIBBON_WIDTH, 0);
-        for (index, &pivot) in self.pivots.iter().enumerate().rev() {
-            let mut solution = 0;
-            visit_selected(&slots[index..], pivot, |slot| solution ^= slot);
-            slots[index] = solution;
+        const GROUP_COUNT: usize = 64;
+        let (mut slots, mut sums) = (self.values, [[0; 16]; GROUP_COUNT]);
+        for (index, (slot, &pivot)) in slots.iter_mut().zip(&self.pivots).enumerate().rev() {
+            let (group, offset) = (index / 4, index % 4);
+            if pivot != 0 {
+                let mut sum =
+                    *slot ^ sums[group % GROUP_COUNT][((pivot as usize ^ 1) << offset) % 16];
+                for (distance, byte) in (1..).step_by(2).zip((pivot >> (4 - offset)).to_le_bytes())
+                {
+                    sum ^= sums[(group + distance) % GROUP_COUNT][usize::from(byte % 16)]
+                        ^ sums[(group + distance + 1) % GROUP_COUNT][usize::from(byte / 16)];
+                }
+                *slot = sum;
+            }
+            let group_sums = &mut sums[group % GROUP_COUNT];
+            for later_slots in (0..16).step_by(2 << offset) {
+                group_sums[later_slots | 1 << offset] = group_sums[later_slots] ^ *slot;
+            }
         }
-        slots.truncate(self.pivots.len());
         slots
     }
 }
@@ -159,8 +210,7 @@ mod tests {
     fn keys_inserted_first_with_zero_never_read_as_one() {
         let keys = list_keys(2, 600);
         let (zero_keys, one_keys) = keys.split_at(230);
-        let mut solver = Solver::new(256);
-        zero_keys.iter().for_each(|&key| _ = solver.insert_equation(key, false));
+        let mut solver = Solver::from_zero_keys(256, zero_keys);
         let inserted: Vec<_> =
             one_keys.iter().filter(|&&key| solver.insert_equation(key, true)).collect();
         let mut table = [0; 32];

@@ -32,11 +32,10 @@ impl Candidate {
 
 /// The distinct candidates that fit the vote capacity.
 pub(super) struct Ranking {
+    /// For a root, only those that can get a row.
     pub candidates: Vec<Candidate>,
     pub histogram: Histogram,
     pub max_rank: Rank,
-    /// The number of votes that were ranked, repeated ones included.
-    pub input_count: usize,
     pub dropped_vote_count: usize,
 }
 
@@ -48,7 +47,6 @@ impl Ranking {
         (limit, vote_capacity): (Limit, usize),
         max_rank: Rank,
     ) -> Self {
-        let input_count = candidates.len();
         merge_duplicates(&mut candidates, cell_count);
         let histogram = Histogram::from_ranks(candidates.iter().map(|candidate| candidate.rank));
         let Cut { kept_count, max_rank } = limit.find_cut(&histogram, vote_capacity, max_rank);
@@ -56,18 +54,21 @@ impl Ranking {
         select_heaviest(&mut candidates, &histogram, kept_count);
         candidates.truncate(kept_count);
         let histogram = histogram.keep_heaviest(kept_count);
-        Self { candidates, histogram, max_rank, input_count, dropped_vote_count }
+        Self { candidates, histogram, max_rank, dropped_vote_count }
     }
 }
 
 /// Merges the candidates that have the same cell.
-fn merge_duplicates(candidates: &mut Vec<Candidate>, cell_count: usize) {
+pub(super) fn merge_duplicates(candidates: &mut Vec<Candidate>, cell_count: usize) {
     let mut seen_cells = vec![0; cell_count.div_ceil(8)];
     let is_repeated =
         |candidate: &mut Candidate| !set_bit(&mut seen_cells, candidate.cell as usize);
     let mut duplicates = HashMap::default();
     for duplicate in candidates.extract_if(.., is_repeated) {
         duplicates.entry(duplicate.cell).or_insert(duplicate).merge_duplicate(duplicate);
+    }
+    if duplicates.is_empty() {
+        return;
     }
     for candidate in candidates {
         if let Some(&duplicate) = duplicates.get(&candidate.cell) {

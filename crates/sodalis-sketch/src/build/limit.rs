@@ -72,11 +72,11 @@ struct SpareCounts {
 impl SecretLimits {
     /// `member_key` must be secret, and the same in every epoch.
     pub fn new(layout: &Layout, member_key: &[u8; 32], baselines: Arc<CountBaselines>) -> Self {
-        let has_same_shards = baselines.shards.len() == layout.get_shard_count();
-        let baselines = if has_same_shards {
+        let shard_counts = layout.families.each_ref().map(|family| family.shard_count);
+        let baselines = if baselines.has_shard_counts(shard_counts) {
             baselines
         } else {
-            Arc::new(CountBaselines { shards: vec![Default::default(); layout.get_shard_count()] })
+            Arc::new(baselines.redistribute_shards(shard_counts))
         };
         Self::from_parts(member_key, layout.epoch, baselines)
     }

@@ -89,9 +89,16 @@ impl<'a> FamilyContext<'a> {
     }
 
     #[inline]
+    fn hash_tie(&self, prefix: Prefix) -> u64 {
+        self.tie_hasher
+            .map_or_else(|| self.layout.hash_prefix(prefix), |it| it.hash_value(prefix.index))
+    }
+
+    #[inline]
     fn create_candidate(&self, level: Level, vote: Vote, cell: usize) -> Candidate {
-        let hash = self.layout.hash_prefix(Prefix { level, index: vote.index });
-        let rank = Rank::new(vote.weight, self.tie_hasher.map_or(hash, |it| it.hash_value(hash)));
+        let prefix = Prefix { level, index: vote.index };
+        let (hash, rank) =
+            (self.layout.hash_prefix(prefix), Rank::new(vote.weight, self.hash_tie(prefix)));
         Candidate { hash, attributes: vote.attributes, rank, cell: cell as u32 }
     }
 
@@ -143,8 +150,7 @@ impl SketchBuilder {
                 report.count_votes(Level::V4Slash24) + report.count_votes(Level::V6Slash24)
             })
             .sum();
-        let in_scope_count: usize =
-            partitions.iter().map(|partition| partition.root.input_count).sum();
+        let in_scope_count: usize = partitions.iter().map(|partition| partition.input_count).sum();
         Self {
             layout: layout.clone(),
             shard_counts: vec![OnceLock::new(); partitions.len()],
@@ -218,7 +224,7 @@ impl SketchBuilder {
     pub fn compute_next_baselines(&self) -> CountBaselines {
         let Some(secrets) = &self.secrets else { return CountBaselines::default() };
         let mut baselines = CountBaselines::clone(&secrets.baselines);
-        if self.partitions.iter().all(|partition| partition.root.input_count == 0) {
+        if self.partitions.iter().all(|partition| partition.input_count == 0) {
             return baselines;
         }
         for (index, levels) in baselines.shards.iter_mut().enumerate() {

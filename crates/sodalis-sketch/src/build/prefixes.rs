@@ -2,7 +2,7 @@
 
 use foldhash::{HashMap, HashSet};
 
-use super::candidates::{Candidate, Ranking, select_heaviest};
+use super::candidates::{Candidate, Ranking, merge_duplicates, select_heaviest};
 use super::limit::{Limit, Resource};
 use super::partition::Partition;
 use super::rank::Rank;
@@ -17,12 +17,12 @@ use crate::{Level, Prefix, Report, Shard, Vote};
 pub(super) fn write_shard(
     context: FamilyContext,
     shard_index: usize,
-    Partition { root, max_row_count, lower_votes }: &Partition,
+    partition: &Partition,
     shard: &mut Shard,
 ) -> ShardCounts {
     let layout = context.layout;
-    let mut builder = ShardBuilder::new(context, shard_index, lower_votes, shard);
-    builder.add_level(layout.get_root_level(), root, *max_row_count);
+    let mut builder = ShardBuilder::new(context, shard_index, &partition.row_votes, shard);
+    builder.add_roots(partition);
     let mut first_parent_row = 0;
     for &level in &layout.family.get_levels()[1..] {
         let mut candidates = builder.list_candidates(level, first_parent_row);
@@ -34,7 +34,7 @@ pub(super) fn write_shard(
             let cell_count = builder.rows.len() << layout.child_bits;
             let limit = (builder.get_limit(level, Resource::Votes), layout.source_vote_capacity);
             let ranking = Ranking::new(candidates, cell_count, limit, builder.max_rank);
-            builder.add_level(level, &ranking, ranking.candidates.len());
+            builder.add_level(level, ranking);
         }
     }
     builder.write_tables()
@@ -45,7 +45,7 @@ struct ShardBuilder<'a> {
     layout: &'a FamilyLayout,
     /// The index among the shards of the family.
     index: usize,
-    lower_votes: &'a Report,
+    votes: &'a Report,
     bytes: &'a mut [u8],
     /// Maps a prefix's hash to its key in this shard's tables.
     key_hasher: Hasher,
@@ -64,7 +64,7 @@ impl<'a> ShardBuilder<'a> {
     fn new(
         context: FamilyContext<'a>,
         index: usize,
-        lower_votes: &'a Report,
+        votes: &'a Report,
         shard: &'a mut Shard,
     ) -> Self {
         let layout = context.layout;
@@ -78,7 +78,7 @@ impl<'a> ShardBuilder<'a> {
             context,
             layout,
             index,
-            lower_votes,
+            votes,
             bytes,
             key_hasher,
             rows,
@@ -103,7 +103,7 @@ impl<'a> ShardBuilder<'a> {
             let cell = (row << child_bits) + vote.index as usize % (1 << child_bits);
             Some(self.context.create_candidate(level, vote, cell))
         };
-        self.lower_votes.get_votes(level).filter_map(create_candidate).collect()
+        self.votes.get_votes(level).filter_map(create_candidate).collect()
     }
 
     /// Leaves exactly the candidates up to the parents' cut, which is the part of the baseline that
@@ -121,26 +121,51 @@ impl<'a> ShardBuilder<'a> {
         self.counts.overflow.dropped_vote_count += count - candidates.len();
     }
 
-    /// Only the first `max_row_count` candidates, which must be the heaviest, can get a row.
-    fn add_level(&mut self, level: Level, ranking: &Ranking, max_row_count: usize) {
-        let (heaviest, lighter) = ranking.candidates.split_at(max_row_count);
-        let mut heaviest = heaviest.to_vec();
-        let kept_count = self.allocate_rows(level, ranking);
-        select_heaviest(&mut heaviest, &ranking.histogram.keep_heaviest(max_row_count), kept_count);
-        let row_count = self.add_rows(level, &mut heaviest[..kept_count]);
-        let (stored, unstored) = heaviest.split_at(row_count);
-        self.set_votes(level, stored);
-        self.counts.histograms.push((level, ranking.histogram.clone()));
-        self.counts.overflow.dropped_vote_count += ranking.dropped_vote_count;
-        for candidates in [unstored, lighter] {
-            if level.is_source() {
-                self.set_votes(level, candidates);
-                let hashes = candidates.iter().map(|candidate| candidate.hash);
-                self.absent_keys.extend(hashes.map(|hash| self.key_hasher.hash_value(hash)));
-                self.counts.overflow.dropped_row_count += candidates.len();
-            } else {
-                self.counts.overflow.dropped_vote_count += candidates.len();
-            }
+    fn add_roots(&mut self, partition: &Partition) {
+        let (layout, level) = (self.layout, self.layout.get_root_level());
+        let create_candidate = |vote: Vote| {
+            self.context.create_candidate(level, vote, layout.get_root_cell(vote.index))
+        };
+        let mut candidates = self.votes.get_votes(level).map(create_candidate).collect();
+        merge_duplicates(&mut candidates, layout.cell_count);
+        let Partition { max_rank, dropped_vote_count, .. } = *partition;
+        let histogram = partition.root_histogram.clone();
+        self.add_level(level, Ranking { candidates, histogram, max_rank, dropped_vote_count });
+
+        let indices = partition.get_roots_without_row().iter().map(|root| root.get_index());
+        if level.is_source() {
+            indices.clone().for_each(|index| _ = set_bit(self.bytes, layout.get_root_cell(index)));
+        }
+        self.add_absent_rows(
+            level,
+            indices.map(|index| layout.hash_prefix(Prefix { level, index })),
+        );
+    }
+
+    fn add_level(&mut self, level: Level, ranking: Ranking) {
+        let kept_count = self.allocate_rows(level, &ranking);
+        let Ranking { mut candidates, histogram, dropped_vote_count, .. } = ranking;
+        let candidate_histogram = histogram.keep_heaviest(candidates.len());
+        select_heaviest(&mut candidates, &candidate_histogram, kept_count);
+        let row_count = self.add_rows(level, &mut candidates[..kept_count]);
+        self.set_votes(
+            level,
+            if level.is_source() { &candidates } else { &candidates[..row_count] },
+        );
+        self.add_absent_rows(level, candidates[row_count..].iter().map(|candidate| candidate.hash));
+        self.counts.histograms.push((level, histogram));
+        self.counts.overflow.dropped_vote_count += dropped_vote_count;
+    }
+
+    /// Without its row a source keeps its vote, and any other prefix loses it.
+    fn add_absent_rows(&mut self, level: Level, hashes: impl ExactSizeIterator<Item = u64>) {
+        if level.is_source() {
+            self.counts.overflow.dropped_row_count += hashes.len();
+            self.absent_keys.reserve(hashes.len());
+            // With `extend` the compiler emulates 64-bit products in SSE2, which is slower.
+            hashes.for_each(|hash| self.absent_keys.push(self.key_hasher.hash_value(hash)));
+        } else {
+            self.counts.overflow.dropped_vote_count += hashes.len();
         }
     }
 
@@ -152,7 +177,8 @@ impl<'a> ShardBuilder<'a> {
         };
         let lower_levels =
             Vec::from_iter(self.layout.family.get_levels().iter().copied().filter(is_lower));
-        let (limit, count) = (self.get_limit(level, Resource::Rows), ranking.candidates.len());
+        let (limit, count) =
+            (self.get_limit(level, Resource::Rows), ranking.histogram.sum_counts());
         let table_capacity = self.placements[table_index].0;
         let capacity = table_capacity - self.count_reserved_rows(level, &lower_levels, count);
         let cut = limit.find_cut(&ranking.histogram, capacity, ranking.max_rank);
@@ -178,7 +204,7 @@ impl<'a> ShardBuilder<'a> {
         }
         let count_regular_rows = |&lower: &Level| {
             let mut indices = HashSet::default();
-            for vote in self.lower_votes.get_votes(lower) {
+            for vote in self.votes.get_votes(lower) {
                 if indices.insert(vote.index)
                     && indices.len() >= max_count + self.layout.spare_row_count
                 {

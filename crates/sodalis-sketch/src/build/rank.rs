@@ -46,6 +46,15 @@ impl Histogram {
         Self(counts)
     }
 
+    /// `count_up_to` returns the number of candidates in a class and all heavier ones.
+    pub fn from_cumulative_counts(count_up_to: impl Fn(usize) -> usize) -> Self {
+        let mut sum = 0;
+        Self(std::array::from_fn(|class| {
+            let heavier_count = std::mem::replace(&mut sum, count_up_to(class));
+            (sum - heavier_count) as u32
+        }))
+    }
+
     pub fn sum_counts(&self) -> usize {
         self.0.iter().map(|&count| count as usize).sum()
     }

@@ -80,10 +80,9 @@ pub(super) fn write_presence_table(
     }
     // Equations with value 0 cannot contradict each other. With those first, a failed insertion
     // can hide a row, but never makes an absent row read as present.
-    let mut solver = Solver::new(layout.presence.slot_count);
-    // The solution does not depend on their order, and ascending slots stay in the cache.
-    radsort::sort_by_key(&mut absent_keys, |key| (key >> 56) as u8);
-    absent_keys.iter().for_each(|&key| _ = solver.insert_equation(key, false));
+    // The solution does not depend on their order, and neighbouring slots stay in the cache.
+    radsort::sort_by_key(&mut absent_keys, |key| (key >> 60) as u8);
+    let mut solver = Solver::from_zero_keys(layout.presence.slot_count, &absent_keys);
     let sources = rows.iter().filter(|row| row.prefix.level.is_source());
     let failure_count = sources.filter(|row| !solver.insert_equation(row.key, true)).count();
     solver.solve_bits(table);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::member::*;
 use crate::build::baseline::Baseline;
-use crate::build::rank::{Histogram, Rank};
+use crate::build::rank::{CLASS_COUNT, Histogram, Rank};
 use crate::{Attributes, CountBaselines, Overflow, Parallelism, Report, SketchBuilder};
 
 /// Returns a member whose baselines are absent, or far above the spare capacity.
@@ -15,7 +15,8 @@ fn create_member(number: u64, shard: usize) -> Member {
         let ranks = (0..50_000).map(|index| Rank::new(get_ordinary_weight(index) as u32, 0));
         baseline.add_epoch(&Histogram::from_ranks(ranks), 50_000);
         let levels = std::array::from_fn(|_| baseline.clone());
-        member.baselines = Arc::new(CountBaselines { shards: vec![levels; PORT_SHARD + 1] });
+        member.baselines =
+            Arc::new(CountBaselines { shards: vec![levels; PORT_SHARD + 1], ipv4_shard_count: 16 });
     }
     member
 }
@@ -89,4 +90,18 @@ fn root_votes_stay_between_the_stated_capacity_and_the_density_limit() {
         let count: u32 = shard.bytes[..90_000 / 8].iter().map(|byte| byte.count_ones()).sum();
         assert!((70_577..=70_577 + 4384).contains(&count), "count={count}");
     }
+}
+
+#[test]
+fn baselines_survive_a_change_of_the_shard_count() {
+    let member = Member::new(Some(create_key(0)), IPV4_SHARD, 320).learn_baselines();
+    let parameters = crate::LayoutParameters::default().adapt_to_members(400);
+    let layout = crate::Layout::new(&parameters, &[1; 32], 0);
+    let secrets = crate::SecretLimits::new(&layout, &create_key(0), member.baselines);
+    let counts = secrets
+        .baselines
+        .shards
+        .iter()
+        .map(|levels| levels[0].get_cumulative_count(CLASS_COUNT - 1));
+    assert_eq!(Vec::from_iter(counts), [&[10.0; 32][..], &[0.0; 2]].concat());
 }

@@ -38,8 +38,7 @@ impl Table {
     fn new(key: Option<[u8; 32]>, shard: usize, sources: Histogram) -> Self {
         let level = if shard == IPV6_SHARD { Level::V6Slash48 } else { Level::V4Slash24 };
         let spare_count = get_family(&create_layout(0), shard).spare_row_count;
-        let baselines =
-            Arc::new(CountBaselines { shards: vec![Default::default(); PORT_SHARD + 1] });
+        let baselines = Arc::new(CountBaselines::default().redistribute_shards([16, 1]));
         Self {
             key,
             shard,
@@ -201,16 +200,26 @@ fn measure_long_probers() {
             table.learn_baseline(8640, 0).average_readings(8640)
         });
         print_errors("no baseline", max_count, &|mut table, _| table.average_readings(360));
-        for day_count in [30, 90, 180] {
+        for (age_days, day_count) in [(1, 1), (1, 10), (60, 30), (60, 90), (60, 180)] {
+            let name = format!("{day_count} days of raising a baseline of {age_days} days");
+            print_errors(&name, max_count, &|table, _| {
+                let mut table =
+                    table.learn_baseline(8640 * age_days, 0).learn_baseline(8640 * day_count, 3000);
+                let light_reading = table.average_readings(60);
+                table.probe_weight = HEAVY_WEIGHT / 2;
+                table.average_readings(60) - light_reading
+            });
+        }
+        for pair_count in [1, 10] {
             print_errors(
-                &format!("{day_count} days of raising the baseline"),
+                &format!("{pair_count} pairs with and without overlap"),
                 max_count,
                 &|table, _| {
-                    let mut table =
-                        table.learn_baseline(1 << 19, 0).learn_baseline(8640 * day_count, 3000);
-                    let light_reading = table.average_readings(60);
-                    table.probe_weight = HEAVY_WEIGHT / 2;
-                    table.average_readings(60) - light_reading
+                    let mut table = table.learn_baseline(100, 0);
+                    // The member's sources that the prober also forges take no rows of their own.
+                    let mut take_pair =
+                        || table.take_reading(&count_sources(0)) - table.average_readings(1);
+                    (0..pair_count).map(|_| take_pair()).sum()
                 },
             );
         }
