@@ -116,8 +116,10 @@ fn measure_epoch(
     metering::evaluate_epoch(&layout, &parameters, &shares, count_link_users);
     let (findings, costs) =
         metering::evaluate_epoch(&layout, &parameters, &shares, count_link_users);
-    let (findings, merge_time) = measure_time(|| Findings::merge_shards(findings));
-    assert!(findings == expected, "the merges differ");
+    let (shards, encode_time) = measure_time(|| Vec::from_iter(findings.iter().map(Findings::encode_bytes)));
+    let (bytes, merge_time) = measure_time(|| Findings::merge_encoded(&shards, Parallelism::SEQUENTIAL));
+    let bytes = bytes?;
+    assert!(bytes == expected.encode_bytes(), "the merges differ");
     let (ipv4_costs, other_costs) = costs.split_at(ipv4_shard_count);
     let (ipv6_costs, activity_costs) = other_costs.split_at(ipv6_shard_count);
     for (name, costs) in
@@ -126,12 +128,11 @@ fn measure_epoch(
         print_costs(name, costs);
     }
 
-    let (bytes, encode_time) = measure_time(|| findings.encode_bytes());
     let (decoded, decode_time) = measure_time(|| Findings::decode_bytes(&bytes));
     let sources = decoded?.sources;
     println!(
-        "findings: {} sources, {} with hosts, {} B, merge {merge_time:.1?}, \
-         encode {encode_time:.1?}, decode {decode_time:.1?}",
+        "findings: {} sources, {} with hosts, {} B, encode {encode_time:.1?}, \
+         merge {merge_time:.1?}, decode {decode_time:.1?}",
         sources.len(),
         sources.iter().filter(|source| !source.hosts.is_empty()).count(),
         bytes.len(),
