@@ -20,6 +20,7 @@ use sodalis_net::timeouts::SESSION_LEAD_TIME;
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::{GroupState, Placement};
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, PerGroup};
+use sodalis_sketch::{Layout, Parallelism};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
@@ -123,6 +124,15 @@ impl Evaluation {
         }
     }
 
+    /// Returns the threads of `shard_id`. Threads beyond the cores would only add wake-ups.
+    fn choose_parallelism(&self, shard_id: ShardId, layout: &Layout) -> Parallelism {
+        let (host, sessions) = (&self.context.host, self.sessions.borrow());
+        let shards = sessions.keys().filter(|it| it.epoch == shard_id.epoch).map(|it| it.shard);
+        let core_count = host.get_compute_runtime().metrics().num_workers();
+        let thread_count = count_shard_threads(layout, shard_id.shard, shards, core_count);
+        Parallelism::new(thread_count.min(host.get_job_thread_count()))
+    }
+
     /// Returns the epochs with a manifest to evaluate, and those that are about to get one.
     fn list_active_epochs(
         &self,
@@ -192,5 +202,36 @@ impl Evaluation {
             }
         }
         sessions
+    }
+}
+
+/// Divides `core_count` among `shard` and the other `node_shards` by their sizes, and rounds up.
+fn count_shard_threads(
+    layout: &Layout,
+    shard: usize,
+    node_shards: impl Iterator<Item = usize>,
+    core_count: usize,
+) -> usize {
+    // A session of another configuration may have a shard that `layout` lacks.
+    let others = node_shards.filter(|&other| other != shard && other < layout.get_shard_count());
+    let size = layout.get_shard_size(shard);
+    (core_count * size)
+        .div_ceil(size + others.map(|other| layout.get_shard_size(other)).sum::<usize>())
+}
+
+#[cfg(test)]
+mod tests {
+    use sodalis_sketch::LayoutParameters;
+
+    use super::*;
+
+    #[test]
+    fn shards_divide_the_cores_by_their_sizes() {
+        let layout = Layout::new(&LayoutParameters::default().adapt_to_members(400), &[0; 32], 0);
+        let (ipv4_shard, ipv6_shard) = (0, 32);
+        assert_eq!(count_shard_threads(&layout, ipv4_shard, 0..5, 4), 1);
+        assert_eq!(count_shard_threads(&layout, ipv4_shard, 0..2, 4), 2);
+        assert_eq!(count_shard_threads(&layout, ipv4_shard, 0..0, 4), 4);
+        assert_eq!(count_shard_threads(&layout, ipv6_shard, 31..40, 4), 4);
     }
 }

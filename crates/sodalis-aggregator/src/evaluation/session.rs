@@ -192,12 +192,13 @@ impl Session {
                 continue;
             }
             evaluation.attempts.inc();
+            let parallelism = evaluation.choose_parallelism(self.shard_id, &self.shares.layout);
             let is_superseded =
                 |state: &Rendezvous| state.find_attempt().as_ref() != Some(&attempt);
             tokio::select! {
                 biased;
                 () = wait_for_value(&self.rendezvous, |state| is_superseded(state).then_some(())) => {}
-                Err(cause) = self.run_attempt(&attempt) => {
+                Err(cause) = self.run_attempt(&attempt, parallelism) => {
                     let ShardId { epoch, shard } = self.shard_id;
                     tracing::info!(%epoch, shard, cause, "an evaluation attempt was interrupted");
                     self.rendezvous.send_modify(Rendezvous::replace_own_nonce);
@@ -209,7 +210,11 @@ impl Session {
     }
 
     /// Returns an error if a new attempt is needed.
-    async fn run_attempt(self: &Arc<Self>, attempt: &Attempt) -> Result<(), String> {
+    async fn run_attempt(
+        self: &Arc<Self>,
+        attempt: &Attempt,
+        parallelism: Parallelism,
+    ) -> Result<(), String> {
         let (channel, receive_queues, mut send_queues) = create_channel();
         self.receive_queues.send_replace(Some((attempt.id, receive_queues)));
         let [to_next, to_previous] = [0, 1].map(|index| {
@@ -217,10 +222,14 @@ impl Session {
             let queue = send_queues[group].take().expect("the two groups differ");
             self.send_messages(attempt.id, group, &attempt.addresses[index], queue)
         });
-        try_join3(self.run_engine(channel), to_next, to_previous).await.map(drop)
+        try_join3(self.run_engine(channel, parallelism), to_next, to_previous).await.map(drop)
     }
 
-    async fn run_engine(self: &Arc<Self>, channel: SequencedChannel) -> Result<(), String> {
+    async fn run_engine(
+        self: &Arc<Self>,
+        channel: SequencedChannel,
+        parallelism: Parallelism,
+    ) -> Result<(), String> {
         let (ShardId { epoch, shard }, consortium) = (self.shard_id, self.context.get_consortium());
         let configuration = consortium.get_configuration(epoch);
         let parameters = EvaluationParameters {
@@ -229,7 +238,7 @@ impl Session {
             context: self.shard_id.compute_context(self.shares.configuration_hash),
             has_idle_time: (self.context.get_group_millis())
                 .is_ok_and(|now_millis| now_millis < consortium.get_close_millis(epoch)),
-            parallelism: Parallelism::new(self.context.host.get_job_thread_count()),
+            parallelism,
         };
         let (party, session) = (PartyIndex::ALL[self.context.group.get_index()], self.clone());
         // The task records its outcome itself, so a new hello cannot discard a failed check.
