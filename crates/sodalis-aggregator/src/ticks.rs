@@ -15,15 +15,19 @@ impl TickClock {
         Self { start_time: Instant::now(), start_unix_millis }
     }
 
-    /// Sleeps until this clock is a multiple of `interval`. Returns at once if that is zero.
-    pub async fn wait_for_tick(&self, interval: Duration) {
+    /// Sleeps until this clock is a multiple of `interval`. Does not sleep if that is zero.
+    /// Returns when the tick was due.
+    pub async fn wait_for_tick(&self, interval: Duration) -> Instant {
         let (elapsed_millis, interval_millis) =
             (self.start_time.elapsed().as_millis() as u64, interval.as_millis() as u64);
         let now_millis = self.start_unix_millis.wrapping_add(elapsed_millis);
-        if let Some(phase_millis) = now_millis.checked_rem(interval_millis) {
-            let tick_millis = elapsed_millis + interval_millis - phase_millis;
-            sleep_until(self.start_time + Duration::from_millis(tick_millis)).await;
-        }
+        let Some(phase_millis) = now_millis.checked_rem(interval_millis) else {
+            return Instant::now();
+        };
+        let due_time = self.start_time
+            + Duration::from_millis(elapsed_millis + interval_millis - phase_millis);
+        sleep_until(due_time).await;
+        due_time
     }
 }
 

@@ -240,7 +240,7 @@ pub const SHARE_COPY_HEDGE_DELAY: Duration = from_millis(1_000);
 /// The time for a copy of a small result body, after which a further one starts.
 pub const MIN_BODY_TRANSFER_TIME: Duration = from_millis(25);
 /// How often a node looks for shares that no epoch needs any more.
-pub const SHARE_DELETION_INTERVAL: Duration = from_millis(1_000);
+pub const SHARE_DELETION_INTERVAL: Duration = from_millis(1_200);
 assert_increasing!(MIN_POLL_DURATION, CATCH_UP_TIMEOUT, COUNTERPART_TIMEOUT, FETCH_TIMEOUT);
 assert_increasing!(SHARE_COPY_HEDGE_DELAY, COPY_TIMEOUT, CHECK_TIMEOUT, UPLOAD_TIMEOUT);
 assert_increasing!(STALLED_SEAL_DELAY, STALLED_EVALUATION_DELAY, FETCH_TIMEOUT, SHARE_LOSS_TIMEOUT);

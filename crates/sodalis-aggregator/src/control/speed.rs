@@ -34,6 +34,10 @@ const SUSPICIOUS_SLOWDOWN: f64 = 2.0;
 /// A hypervisor's steal time then lowers a node's weight, but does not demote it.
 const MAX_STEAL_FACTOR: f64 = 2.5;
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Replaces it between epochs, until a check is late. Sessions start on the same ticks by default.
+const IDLE_STALL_CHECK_INTERVAL: Duration = Duration::from_millis(600);
+/// A shorter sleep counts as no stall.
+const MIN_STALL_DURATION: Duration = Duration::from_millis(150);
 const DISK_PROBE_PATH: &str = "disk-probe";
 
 static PAYLOAD: [u8; 512 << 10] = [0; _];
@@ -70,7 +74,7 @@ pub async fn answer_echo(
 
 pub struct Meter<'a> {
     context: &'a NodeContext,
-    /// How long the latest sleeps of `STALL_CHECK_INTERVAL` took.
+    /// `STALL_CHECK_INTERVAL` plus the lateness of each of the latest checks.
     sleep_durations: Mutex<[Duration; 5]>,
     /// At the last timed job.
     cpu_ticks: Mutex<CpuTicks>,
@@ -87,11 +91,13 @@ impl<'a> Meter<'a> {
 
     pub async fn record_stalls(&self) {
         loop {
-            let start_time = Instant::now();
-            self.context.ticks.wait_for_tick(STALL_CHECK_INTERVAL).await;
+            let is_idle = self.context.compute_time_until_close() > IDLE_STALL_CHECK_INTERVAL
+                && self.sleep_durations.lock().iter().all(|it| *it <= MIN_STALL_DURATION);
+            let interval = if is_idle { IDLE_STALL_CHECK_INTERVAL } else { STALL_CHECK_INTERVAL };
+            let due_time = self.context.ticks.wait_for_tick(interval).await;
             let mut durations = self.sleep_durations.lock();
             durations.rotate_right(1);
-            durations[0] = start_time.elapsed();
+            durations[0] = STALL_CHECK_INTERVAL + due_time.elapsed();
         }
     }
 
@@ -122,7 +128,7 @@ impl<'a> Meter<'a> {
         let mut durations = *self.sleep_durations.lock();
         durations.sort_unstable();
         let [.., stall, _] = durations;
-        (stall > STALL_CHECK_INTERVAL * 3 / 2).then_some(stall)
+        (stall > MIN_STALL_DURATION).then_some(stall)
     }
 
     /// Replaces a bad result by the better of two more, so that no stall or slow peer counts.

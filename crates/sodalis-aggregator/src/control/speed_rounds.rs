@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use sodalis_net::timeouts::TOLERATED_STALL;
 use sodalis_protocol::config::{ClockKind, Timing};
-use sodalis_protocol::epoch::{Measurement, Round, RoundKind};
+use sodalis_protocol::epoch::{GroupState, Measurement, Round, RoundKind};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::speed::Meter;
@@ -110,6 +110,10 @@ fn choose_round_kind(context: &NodeContext) -> RoundKind {
 
 async fn measure_while_demoted(context: &NodeContext, meter: &Meter<'_>) {
     loop {
+        let find_demotion = |state: &GroupState| {
+            state.get_roster(context.group).find_node(&context.name)?.slow_resource
+        };
+        context.wait_for_state(find_demotion).await;
         sleep(DEMOTED_MEASUREMENT_INTERVAL).await;
         if context.find_slow_resource().is_some()
             && let Ok(unix_millis) = context.get_group_millis()

@@ -119,7 +119,7 @@ impl Evaluation {
                 biased;
                 Ok(()) = states.changed() => {}
                 Ok(()) = consortiums.changed() => {}
-                () = self.context.ticks.wait_for_tick(lead_time / 4) => {}
+                _ = self.context.ticks.wait_for_tick(lead_time / 4) => {}
             }
         }
     }

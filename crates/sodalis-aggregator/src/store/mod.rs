@@ -155,7 +155,7 @@ impl ShareStore {
             tokio::select! {
                 biased;
                 () = head_change => {}
-                () = context.ticks.wait_for_tick(SHARE_DELETION_INTERVAL) => {}
+                _ = context.ticks.wait_for_tick(SHARE_DELETION_INTERVAL) => {}
             }
         }
     }
