@@ -205,6 +205,10 @@ pub const CATCH_UP_TIMEOUT: Duration = from_millis(2_000);
 pub const fn compute_check_interval(member_count: usize) -> Duration {
     from_millis(compute_load_allowance(member_count).as_millis() as u64 / 40)
 }
+/// Returns the interval at which a session takes its new shards, which cost it several rounds.
+pub const fn compute_arrival_interval(member_count: usize) -> Duration {
+    compute_check_interval(member_count).saturating_mul(2)
+}
 /// Responses to circuit messages leave at multiples of this interval.
 pub const ACKNOWLEDGEMENT_INTERVAL: Duration = from_millis(100);
 assert_increasing!(

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,7 +13,9 @@ use futures::future::{join4, ready, try_join3};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use sodalis_mpc::{EvaluationParameters, InputEvent, MpcError, PartyIndex, evaluate_shard};
 use sodalis_net::CallError;
-use sodalis_net::timeouts::{COUNTERPART_TIMEOUT, MAX_RETRY_DELAY, MIN_RETRY_DELAY};
+use sodalis_net::timeouts::{
+    COUNTERPART_TIMEOUT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, compute_arrival_interval,
+};
 use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::ledger::AbortReason;
 use sodalis_protocol::rpc::Lane;
@@ -25,7 +28,7 @@ use super::channel::{ReceiveQueue, SequencedChannel, create_channel};
 use super::messages::{DeliverMessages, Hello, ShardId};
 use super::rendezvous::{Attempt, Rendezvous};
 use crate::context::{NodeContext, create_peer};
-use crate::store::EpochShares;
+use crate::store::{CheckedShard, EpochShares};
 use crate::waiting::wait_for_value;
 
 /// Bounds the work that another group can cause, and its chances against the verification.
@@ -118,22 +121,35 @@ impl Session {
         let is_expected = move |member: &Name| {
             previous_manifest.as_ref().is_none_or(|it| it.contributors.contains_key(member))
         };
-        let events = stream::unfold(Some((self.clone(), 0)), async |position| {
-            let (session, arrival_index) = position?;
+        let events = stream::unfold(Some((self.clone(), 0..0)), async |position| {
+            let (session, mut batch) = position?;
             let arrival = tokio::select! {
                 biased;
                 (hash, inputs) = session.inputs.wait() => {
                     let (manifest_hash, inputs) = (hash.0, inputs.clone());
                     return Some(((None, InputEvent::Manifest { manifest_hash, inputs }), None));
                 }
-                shard = session.shares.wait_for_arrival(session.shard_id.shard, arrival_index) => shard,
+                shard = session.take_arrival(&mut batch) => shard,
             };
             let event = InputEvent::Arrival(arrival.input.clone());
-            Some(((Some(arrival), event), Some((session, arrival_index + 1))))
+            Some(((Some(arrival), event), Some((session, batch))))
         });
         events.filter_map(move |(arrival, event)| {
             ready(arrival.is_none_or(|it| is_expected(&it.metadata.member)).then_some(event))
         })
+    }
+
+    /// Takes the first of the arrival indices in `batch`. If that is empty, waits for the next batch.
+    async fn take_arrival(&self, batch: &mut Range<usize>) -> Arc<CheckedShard> {
+        let ShardId { epoch, shard } = self.shard_id;
+        let arrival = self.shares.wait_for_arrival(shard, batch.start).await;
+        if batch.start == batch.end {
+            let member_count = self.context.get_consortium().get_configuration(epoch).members.len();
+            self.context.ticks.wait_for_tick(compute_arrival_interval(member_count)).await;
+            batch.end = self.shares.count_arrivals(shard);
+        }
+        batch.start += 1;
+        arrival
     }
 
     pub fn create_hello(&self) -> Hello {

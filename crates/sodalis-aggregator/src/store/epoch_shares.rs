@@ -141,6 +141,10 @@ impl EpochShares {
         wait_for_value(&self.arrivals[shard], |arrivals| arrivals.get(arrival_index).cloned()).await
     }
 
+    pub fn count_arrivals(&self, shard: usize) -> usize {
+        self.arrivals[shard].borrow().len()
+    }
+
     /// Returns when a gateway's shard last arrived.
     pub fn get_last_arrival_time(&self) -> Instant {
         *self.last_arrival_time.lock()
