@@ -16,7 +16,7 @@ use crate::paths::{Links, Route};
 use crate::timeouts::STALLED_PROBE_DURATION;
 use crate::{CallError, Message, Peer, Request};
 
-/// Three times the direct links to the largest group. It bounds the sockets that a group can make
+/// Over twice the direct links to the largest group. It bounds the sockets that a group can make
 /// this process open by listing ever new addresses.
 pub const MAX_LINKS_PER_PARTY: usize = 9 * MAX_NODE_COUNT;
 
