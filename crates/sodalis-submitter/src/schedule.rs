@@ -14,8 +14,8 @@ const SLOT_SPAN: Duration = Duration::from_millis(100);
 const LATE_SLOT_DIVISOR: u32 = 3;
 /// The slots take at most this fraction of the time from the first one to the seal deadline.
 const MAX_SPAN_DIVISOR: u32 = 4;
-/// Staggering takes at most this part of the time from the late slot to the seal deadline.
-const MAX_STAGGER_PERCENT: u32 = 65;
+/// Staggering takes at most this part of the time from the late upload's end to the seal deadline.
+const MAX_STAGGER_PERCENT: u32 = 70;
 /// The link rate that the sizing guide asks of a large consortium's nodes.
 pub const DEFAULT_NODE_MBIT_PER_SECOND: NonZeroU32 = NonZeroU32::new(2_000).unwrap();
 
@@ -74,7 +74,9 @@ impl UploadSchedule {
         // A group holds two of the three components, of which only one is explicit.
         let byte_count =
             shard_sizes.max().unwrap_or(0) * members.len() as u64 * 2 / COMPONENT_COUNT as u64;
-        let end = self.late_slot.max(self.slots.last().copied()).unwrap_or_default();
+        // A transfer in the late slot takes at most as long as the other slots together.
+        let last_slot = self.slots[self.slots.len() - 1];
+        let end = self.late_slot.map_or(last_slot, |slot| slot + last_slot - self.slots[0]);
         let slack = Duration::from_millis(timing.seal_deadline_ms).saturating_sub(end);
         let window = compute_transfer_time(byte_count, node_mbit_per_second);
         let window = window.saturating_sub(SLOT_SPAN).min(slack * MAX_STAGGER_PERCENT / 100);
@@ -162,6 +164,19 @@ mod tests {
             assert!(delays[0] == 0 && delays.is_sorted() && expected_millis.contains(&last));
             assert!(middle.abs_diff(last / 2) <= 2, "{delays:?}");
         }
+    }
+
+    #[test]
+    fn staggered_late_upload_on_a_slow_link_ends_before_the_deadline() {
+        let keys = TestConsortium::with_changes(400, |c| c.layout = Default::default());
+        let (configuration, rate) = (keys.consortium.get_latest(), NonZeroU32::new(30).unwrap());
+        let last_member = configuration.members.keys().next_back().unwrap();
+        let schedule = UploadSchedule::new(configuration, Duration::from_millis(150), Some(rate))
+            .stagger_slots(configuration, last_member, rate);
+        let byte_count =
+            count_upload_bytes(&configuration.create_layout(configuration.first_epoch));
+        let end = schedule.late_slot.unwrap() + compute_transfer_time(byte_count, rate);
+        assert!(end < Duration::from_millis(2_900), "{schedule:?}");
     }
 
     #[test]
