@@ -210,7 +210,7 @@ impl<B: Backend> Descent<'_, B> {
     ) -> Vec<SecretBits> {
         let indices: Vec<u64> = frontier.nodes.iter().map(|node| node.index).collect();
         let lookup = Lookup::new(layout, frontier.level, &indices, field);
-        self.read_members(indices.len(), || {
+        self.read_members(indices.len(), lookup.count_bits(), || {
             let mut lookup = lookup.copy_for_thread();
             move |member: &Member| {
                 let mut vector = SecretBits::new_zeroed(B::COMPONENT_COUNT, lookup.count_bits());

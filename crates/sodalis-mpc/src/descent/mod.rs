@@ -29,8 +29,10 @@ use arrivals::InputId;
 use root::RootCircuit;
 pub use streaming::{EvaluationParameters, evaluate_shard};
 
-/// About a millisecond of work, which pays for starting a thread.
-const LOOKUPS_PER_TASK: usize = 4096;
+/// About a millisecond of look-ups, which pays for waking a thread.
+const READ_BITS_PER_TASK: usize = 1 << 20;
+/// A look-up of fewer bits takes about as long as one of this many.
+const MIN_LOOKUP_BITS: usize = 16;
 
 /// Returns what [`evaluate_shard`] returns for the shares of `sketches`, merged over all shards.
 pub fn merge_plaintext(layout: &Layout, sketches: &[Sketch], min_reporters: usize) -> Findings {
@@ -115,16 +117,19 @@ impl<'a, B: Backend> Descent<'a, B> {
         Ok(self.findings)
     }
 
-    /// Reads `lookup_count` positions of each member's shard, with a reader for each thread.
+    /// Reads `bit_count` bits at `lookup_count` positions of each member's shard, with a reader for
+    /// each thread.
     fn read_members<R: FnMut(&Member) -> SecretBits>(
         &mut self,
         lookup_count: usize,
+        bit_count: usize,
         create_reader: impl Fn() -> R + Sync,
     ) -> Vec<SecretBits> {
         let session = self.backend.as_session();
         let parallelism =
             session.map_or(Parallelism::SEQUENTIAL, |session| session.get_parallelism());
-        let tasks = self.members.chunks(LOOKUPS_PER_TASK.div_ceil(lookup_count.max(1)));
+        let bit_count = bit_count.max(MIN_LOOKUP_BITS * lookup_count.max(1));
+        let tasks = self.members.chunks(READ_BITS_PER_TASK.div_ceil(bit_count));
         let read_task = |members: &[Member]| Vec::from_iter(members.iter().map(create_reader()));
         parallelism.map_tasks(tasks, read_task).into_iter().flatten().collect()
     }

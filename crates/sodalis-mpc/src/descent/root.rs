@@ -151,7 +151,7 @@ impl<B: Backend> Descent<'_, B> {
         bit_count: usize,
         gather: impl Fn(&[u8], &mut [u64]) + Sync,
     ) -> Vec<SecretBits> {
-        self.read_members(cells.len(), || {
+        self.read_members(cells.len(), bit_count, || {
             let (gather, mut scratch) = (&gather, SecretBuffer::new_zeroed(cell_count / 8));
             move |member: &Member| {
                 let mut votes = SecretBits::new_zeroed(B::COMPONENT_COUNT, bit_count);

@@ -46,8 +46,7 @@ pub async fn evaluate_shard(
     for value in [shard, min_reporters, member_count] {
         hasher.update(&(value as u64).to_le_bytes());
     }
-    let session = Session::start_on_channel(channel, party, hasher.finalize().as_bytes())?;
-    let mut session = session.with_parallelism(parallelism);
+    let mut session = Session::start_on_channel(channel, party, hasher.finalize().as_bytes())?;
 
     session.withhold_reports();
     let cell_count =
@@ -56,6 +55,8 @@ pub async fn evaluate_shard(
         let slot_count = (!are_rows_linear(member_count, min_reporters)).then_some(member_count);
         session.prepare_cells(slot_count, cell_count).await?;
     }
+    // The preparation precedes the close, so more threads would only add wake-ups to it.
+    let mut session = session.with_parallelism(parallelism);
     let is_linear = is_root_linear(layout, shard, member_count, min_reporters);
     let create_root =
         || RootCircuit::new(layout, shard, min_reporters).with_linear_merge(is_linear);

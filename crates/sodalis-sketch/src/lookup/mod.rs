@@ -1,6 +1,8 @@
 //! Reads the rows of public prefixes from a member's tables. Every read is linear over GF(2).
 
 #[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
 mod avx512;
 mod portable;
 
@@ -140,6 +142,22 @@ fn read_slots(slot_bits: usize, equations: &Equations, table: &[u8], output: &mu
     {
         return kernel.read_slots(slot_bits, equations, table, output);
     }
+    read_slots_without_avx512(slot_bits, equations, table, output);
+}
+
+#[inline(always)]
+fn read_slots_without_avx512(
+    slot_bits: usize,
+    equations: &Equations,
+    table: &[u8],
+    output: &mut [u64],
+) {
+    #[cfg(target_arch = "x86_64")]
+    if (8..=64).contains(&slot_bits)
+        && let Some(kernel) = avx2::Avx2::detect_support()
+    {
+        return kernel.read_slots(slot_bits, equations, table, output);
+    }
     portable::read_slots(slot_bits, equations, table, output);
 }
 
@@ -149,7 +167,7 @@ mod tests {
     use crate::hash::mix_bits;
 
     #[test]
-    fn both_kernels_return_the_sum_of_the_selected_slots() {
+    fn every_kernel_returns_the_sum_of_the_selected_slots() {
         const SLOT_COUNT: usize = 288;
         for (slot_bits, key_count) in
             [1, 8, 16, 64, 256].into_iter().flat_map(|bits| [(bits, 1), (bits, 509)])
@@ -166,7 +184,7 @@ mod tests {
                         (words[source / 64] >> (source % 64) & 1) << (target % 64);
                 }
             }
-            for kernel in [read_slots, portable::read_slots] {
+            for kernel in [read_slots, read_slots_without_avx512, portable::read_slots] {
                 let mut output = vec![0; expected.len()];
                 kernel(slot_bits, &equations, bytemuck::cast_slice(&words), &mut output);
                 assert_eq!(output, expected, "slot_bits={slot_bits} key_count={key_count}");

@@ -1,11 +1,7 @@
-//! The sums of a table's slots, in loops that the compiler vectorizes.
-
-use std::ops::{BitAnd, BitXorAssign, Not, Shl};
-
-use bytemuck::Pod;
+//! The sums of a table's slots, on any processor.
 
 use super::Equations;
-use crate::ribbon::{Equation, RIBBON_WIDTH, visit_selected};
+use crate::ribbon::{Equation, visit_selected};
 
 /// See [`super::read_slots`].
 #[inline(always)]
@@ -17,10 +13,10 @@ pub(super) fn read_slots(
 ) {
     match slot_bits {
         1 => read_bits(equations, bytemuck::cast_slice(table), output),
-        8 => read_integers::<u8>(equations, table, bytemuck::cast_slice_mut(output)),
-        16 => read_integers::<u16>(equations, table, bytemuck::cast_slice_mut(output)),
-        64 => read_integers::<u64>(equations, table, output),
-        256 => read_arrays(equations, table.as_chunks().0, bytemuck::cast_slice_mut(output)),
+        8 => read_arrays::<1>(equations, table, output),
+        16 => read_arrays::<2>(equations, table, output),
+        64 => read_arrays::<8>(equations, table, output),
+        256 => read_arrays::<32>(equations, table, output),
         _ => unreachable!("no plane has {slot_bits} bits a slot"),
     }
 }
@@ -48,46 +44,14 @@ fn read_bits(equations: &Equations, table: &[u64], output: &mut [u64]) {
     }
 }
 
-/// Flat loops over contiguous arrays compile to vector code; nested loops or a table of masks compile
-/// to gathers or to scalar code.
+/// A slot has `SIZE` bytes.
 #[inline(always)]
-fn read_integers<T>(equations: &Equations, table: &[u8], output: &mut [T])
-where
-    T: Pod
-        + Eq
-        + From<u8>
-        + BitAnd<Output = T>
-        + BitXorAssign
-        + Not<Output = T>
-        + Shl<usize, Output = T>,
-{
-    let (size, zero) = (size_of::<T>(), T::zeroed());
-    // For each slot of a window, the bit of its coefficient within a word of type `T`.
-    let selectors: [T; RIBBON_WIDTH] =
-        std::array::from_fn(|slot| T::from(1) << (slot % (8 * size)));
+fn read_arrays<const SIZE: usize>(equations: &Equations, table: &[u8], output: &mut [u64]) {
+    let table = table.as_chunks::<SIZE>().0;
+    let output = bytemuck::cast_slice_mut::<u64, u8>(output).as_chunks_mut().0;
     for (index, value) in output.iter_mut().enumerate().take(equations.starts.len()) {
-        let Equation { start, coefficients } = equations.get_equation(index);
-        let (mut words, bytes) = ([zero; RIBBON_WIDTH], coefficients.to_le_bytes());
-        for (words, bytes) in words.chunks_exact_mut(8 * size).zip(bytes.chunks_exact(size)) {
-            words.fill(bytemuck::pod_read_unaligned(bytes));
-        }
-        for (word, &bit) in words.iter_mut().zip(&selectors) {
-            *word = if *word & bit == bit { !zero } else { zero };
-        }
-        // Otherwise the loads become conditional, which AVX2 cannot vectorize for narrow slots.
-        let masks = std::hint::black_box(&words);
-        let (window, mut sum) = (&table[start * size..][..RIBBON_WIDTH * size], zero);
-        for slot in 0..RIBBON_WIDTH {
-            sum ^= bytemuck::pod_read_unaligned::<T>(&window[slot * size..][..size]) & masks[slot];
-        }
-        *value = sum;
-    }
-}
-
-#[inline(always)]
-fn read_arrays(equations: &Equations, table: &[[u8; 32]], output: &mut [[u8; 32]]) {
-    for (index, value) in output.iter_mut().enumerate().take(equations.starts.len()) {
-        let (Equation { start, coefficients }, mut sum) = (equations.get_equation(index), [0; 32]);
+        let (Equation { start, coefficients }, mut sum) =
+            (equations.get_equation(index), [0; SIZE]);
         visit_selected(
             &table[start..],
             coefficients,
