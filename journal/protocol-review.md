@@ -11,6 +11,19 @@
 | The window was saved 1 s after the nominal close, so a close that took longer stayed unsaved for an epoch | The save follows the report | `late_close_is_saved_without_waiting_for_the_next_epoch` |
 | A full table gave a member's row count | [Decoys](row-decoys.md) | `decoys_hide_the_row_count_from_light_and_from_heavy_probes` |
 | The group that signs last could withhold a version, and later serve it to a node with an empty or old disk. No stored entry contradicted it, and the node could not verify the real ledger afterwards | A started version from one other group needs a current ledger | `one_group_cannot_give_a_withheld_version_to_a_node_whose_ledger_is_behind` |
+| Operators who signed two proposals with one number let the last signer fork the configuration | `sign` records each fingerprint, and refuses a second. `--abandon` overrides it: an operator that refuses the first proposal cannot be told from one that withholds it. | `operator_signs_only_one_proposal_for_a_version_unless_it_abandons_the_first` |
+| With the honest groups' clocks over 1 s apart, the third could move a chosen gateway's median between them, so that it abstained or was late | [The wall clock breaks the tie](#two-honest-clocks-that-differ) | `false_times_between_two_honest_clocks_cause_neither_an_abstention_nor_a_late_upload` |
+
+### Two honest clocks that differ
+
+| Option | Outcome |
+| --- | --- |
+| Slew instead of stepping | No abstention, but the third group still makes a gateway late |
+| Keep the time while one group confirms it | A faulty group can keep a suspended or drifting host on a wrong time |
+| The wall clock as a fourth vote | A faulty group that guesses a wrong wall clock can step that gateway at will |
+| The wall clock limits a move away from it while one group confirms it, and causes a step only with a group's first sample | Chosen |
+
+It still takes two faults: a gateway whose own wall clock is wrong, and a faulty group that follows or guesses it. The skew metric compares with the median, so it shows that gateway.
 
 ## Checked, with one faulty group
 
@@ -31,10 +44,8 @@ With these fixes, I found no way for one group to set a flag, obtain a third com
 ## Open
 
 1. **Two histories can govern a started epoch, without two outcomes.** A faulty group withholds a signed version and its own signature of an entry. It gives one honest group the entry, and the other the version. Each then refuses what the other has, until a later version cancels the withheld one. A faulty group can stall the ledger anyway.
-2. Operators who sign two proposals with one number let the last signer fork the configuration.
-3. If the two honest groups' clocks differ by over 1 s, the third can move a chosen gateway's median between them. That gateway abstains with `clock_stepped`.
-4. The limit of 4 transmissions ignores connection errors. A group that reads a shard and resets the connection gets it again after at most 640 ms, within its own pacer, until the epoch ends.
-5. A forwarder charges a tunnel's responses to the target. A faulty caller can use up that target's tunnel rate at one forwarder, which matters only to parties that need a tunnel.
+2. The limit of 4 transmissions ignores connection errors. A group that reads a shard and resets the connection gets it again after at most 640 ms, within its own pacer, until the epoch ends.
+3. A forwarder charges a tunnel's responses to the target. A faulty caller can use up that target's tunnel rate at one forwarder, which matters only to parties that need a tunnel.
 
 Votes that depend on other traffic, as read at `0ea2d90` and passed to the detector's author.
 [detector-limits.md](detector-limits.md) has what became of them:

@@ -104,9 +104,38 @@ On the reference machines, nodes with steal time of half their busy time or more
 job took only 1.4 ms against 1.2. The job's time is now scaled by steal, the slower resource sets the weight, and
 link times under 26 ms count as equal. That gain was not measured by itself.
 
-## Open: a leader with 20% loss
+## A leader with 20% loss
 
-The latency test runs one seed for each fault, and this case passed or failed with unrelated changes. Over
-48 seeds on three nodes, its first epoch takes 2.2 to 8.5 s, with a median of 2.9 s. 17 exceed the 3 s
-target, and 3 exceed 7 s. No epoch fails or leaves out a member. In the three slowest runs, the lossy leader
-first marks a healthy follower down, and a healthy follower is later demoted as slow.
+The latency test passed this case by its seed. Seconds for the first epoch, on three nodes and 96 seeds; the last
+row has 192. Each row includes those above it.
+
+    sodalis-simulation measure lossy-leader --members 15 --nodes-per-group 3 --epochs 1 --count 96
+
+| Change | p50 | p90 | Worst |
+| --- | ---: | ---: | ---: |
+| None | 2.76 | 4.40 | 12.3 |
+| A node always measures against two peers, and a result from a late epoch releases no demoted node | 2.74 | 3.65 | 4.04 |
+| The leader repeats an overdue probe, and waits for no commit before it hands over | 2.50 | 3.29 | 4.26 |
+| The other voters relay the handover, and campaign if the successor does not. A stalled first round trip ends a measurement. | 2.32 | 2.62 | 3.78 |
+| The handover is repeated every 100 ms, and so is that round trip | 2.23 | 2.49 | 2.91 |
+
+A lossy follower's worst case fell from 3.20 to 2.95 s.
+
+- **The worst runs blamed healthy nodes.** The leader's losses marked one follower down. The other then measured
+  against the leader alone, and took the group's only demotion, which released the leader.
+- **Raft's transfer needs the lossy link twice**: for the request, and for the successor's last entries. If either was
+  late, the group had no leader for 0.5 to 1.3 s.
+- **The model flatters the repetitions**, because it loses each message independently. On one TCP connection they
+  wait behind the lost packet, and help only by triggering its retransmission. None of this ran on a real lossy link.
+- Not built: a round that starts at the first stalled probe. It would run at the peak of a healthy epoch's load.
+
+## A crashed leader
+
+Its followers' probes fail at once, yet they waited 430 ms for an election. Each now ends the lease when the leader
+refuses two connections in a row, and they start pre-votes 40 ms apart. With a kill in each of 48 epochs, the worst took
+1.38 s instead of 1.85 s. A silent member and a kill take up to 4.0 s instead of 4.3 s. A paused or cut-off leader gains nothing.
+
+## Slow links on loopback
+
+`sodalis status` reported the mean of a series of probes, so one wait for a starting or stalled peer made its link
+slow for 12 s. The longest probe no longer counts. The simulation reproduced it with a pause of 1.5 s.
