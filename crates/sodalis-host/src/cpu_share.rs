@@ -40,9 +40,9 @@ fn read_process_cpu_time() -> Duration {
 /// The machine's clock ticks since its boot.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CpuTicks {
-    busy: u64,
+    pub busy: u64,
     /// In which the hypervisor did not run a runnable core.
-    stolen: u64,
+    pub stolen: u64,
 }
 
 impl CpuTicks {

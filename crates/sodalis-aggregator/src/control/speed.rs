@@ -213,7 +213,8 @@ impl<'a> Meter<'a> {
             let steal_factor =
                 ticks.compute_steal_factor(std::mem::replace(&mut self.cpu_ticks.lock(), ticks));
             // A longer time is a preemption, and says nothing about the core.
-            duration.min(2 * MIN_HASH_DURATION).mul_f64(steal_factor.min(MAX_STEAL_FACTOR))
+            let duration = duration.clamp(MIN_HASH_DURATION, 2 * MIN_HASH_DURATION);
+            duration.mul_f64(steal_factor.min(MAX_STEAL_FACTOR))
         };
         let stall = self.find_repeated_stall();
         match kind {

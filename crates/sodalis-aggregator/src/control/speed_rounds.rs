@@ -124,7 +124,7 @@ async fn measure_while_demoted(context: &NodeContext, meter: &Meter<'_>) {
 }
 
 async fn run_round(context: &NodeContext, meter: &Meter<'_>, round: Round) {
-    let start_time = Instant::now();
+    let (start_time, generation) = (Instant::now(), context.get_own_roster().generation);
     let mut measurement = meter.measure_resources(round.kind).await;
     // A lossy link can pass by chance, but then one of the probes has stalled.
     if round.kind == RoundKind::DuringEpoch
@@ -133,7 +133,9 @@ async fn run_round(context: &NodeContext, meter: &Meter<'_>, round: Round) {
     {
         // Another node's demotion may be waiting for this result.
         measurement.inspect(|first| context.probes.add_measurement(round, *first));
-        measurement = meter.measure_resources(round.kind).await;
+        // A new roster sends shards again, which would slow the probes of the healthy nodes.
+        measurement = (meter.measure_resources(round.kind).await)
+            .filter(|_| context.get_own_roster().generation == generation);
     }
     if let Some(measurement) = measurement {
         context.probes.add_measurement(round, measurement);

@@ -215,7 +215,9 @@ impl Roster {
             // An epoch's load distorts a result, so such a one releases no demoted node.
             let is_provisional = known_resource.is_none()
                 && node.speed.latest.first()?.0.kind == RoundKind::DuringEpoch;
-            let rank = (is_provisional, node.is_live == Some(false), Reverse(rank));
+            // A node that has just reported is not gone, even if it then missed a probe.
+            let is_gone = !is_provisional && node.is_live == Some(false);
+            let rank = (is_provisional, is_gone, Reverse(rank));
             Some((rank, (node.name.clone(), cause)))
         });
         let mut candidates: Vec<_> = candidates.collect();
@@ -229,12 +231,16 @@ impl Roster {
         let usable = (self.nodes.iter().zip(observations))
             .filter(|(node, _)| node.is_usable())
             .map(|(_, observed)| observed);
-        // Healthy links scatter up to three quarters of the acceptable duration.
         let find_duration = |node: &NodeObservation, resource: Resource| {
-            let median = find_median(node.speed.between_epochs.iter().map(|own| own[resource]))?;
-            let quarter_count = if resource == Resource::LinkRate { 3 } else { 1 };
-            Some(median.max(resource.get_acceptable_duration() * quarter_count / 4))
-                .filter(|_| node.speed.between_epochs.len() > HISTORY_LENGTH / 2)
+            let history = &node.speed.between_epochs;
+            let median = find_median(history.iter().map(|own| own[resource]))?;
+            let minimum = match resource {
+                // Steal time is a mean over a whole epoch, so its rise counts at once.
+                Resource::Cpu => history[0][resource],
+                // Healthy links scatter up to this duration.
+                _ => resource.get_acceptable_duration() * 3 / 4,
+            };
+            Some(median.max(minimum)).filter(|_| history.len() > HISTORY_LENGTH / 2)
         };
         let medians = [Resource::LinkRate, Resource::Cpu].map(|resource| {
             (resource, find_median(usable.clone().filter_map(|node| find_duration(node, resource))))

@@ -183,6 +183,25 @@ fn node_at_half_speed_gets_fewer_shards_and_noise_changes_nothing() {
 }
 
 #[test]
+fn one_measurement_of_steal_time_lowers_a_weight() {
+    let mut leader = Leader::new(8);
+    leader.run_epoch(&[(2, Resource::Cpu, 1.3)]);
+    let weights = leader.roster.list_weights(leader.closed_epoch + 1).into_iter();
+    assert_eq!(Vec::from_iter(weights.map(|(_, weight)| weight)), [8, 8, 6, 8, 8, 8, 8, 8]);
+}
+
+#[test]
+fn result_from_a_late_epoch_releases_no_demoted_node() {
+    let mut leader = Leader::new(3);
+    leader.run_epoch(&[(0, Resource::LinkRate, 4.0)]);
+    let slowdowns = [(0, Resource::LinkRate, 4.0), (1, Resource::LinkDelay, 500.0)];
+    leader.run_round(RoundKind::DuringEpoch, 0..3, &slowdowns);
+    assert_eq!(leader.list_demoted_indexes(), [0]);
+    leader.run_epoch(&slowdowns);
+    assert_eq!(leader.list_demoted_indexes(), [1]);
+}
+
+#[test]
 fn removal_and_join_move_no_other_shard_of_a_closed_epoch() {
     let mut leader = Leader::new(8);
     let before = leader.list_evaluators(0);

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
 use crate::faults::{Fault, LinkFault, Slowness};
-use crate::world::{Machine, World};
+use crate::world::{Machine, TRAFFIC_PERIOD, World};
 
 const WHOLE_RUN: Duration = Duration::from_secs(86_400);
 /// The epochs that a cluster may take to adapt to a lasting fault.
@@ -22,6 +22,8 @@ pub const ADAPTATION_EPOCH_COUNT: usize = 2;
 pub enum Condition {
     /// No fault, from the first epoch after every process has started.
     ColdStart,
+    /// Hypervisors take CPU time from all nodes, and much from one in seven, for minutes at a time.
+    StealTime,
     /// One member's link has 15 Mbit/s, so it is always later than the seal.
     LateMember,
     UnreachableMember,
@@ -60,6 +62,7 @@ impl Condition {
             Self::ColdStart if member_count <= 40 => [1_000; 2],
             Self::ColdStart if member_count <= 400 => [3_000; 2],
             Self::ColdStart => [5_000; 2],
+            Self::StealTime => return Self::ColdStart.get_targets(member_count),
             Self::LateMember | Self::UnreachableMember => [4_500, 1_200],
             Self::SlowNode
             | Self::DelayedNode
@@ -100,6 +103,10 @@ impl Condition {
         cluster.sleep_until_offset(start_offset_ms).await;
         match self {
             Self::ColdStart => {}
+            Self::StealTime => {
+                let nodes = GroupId::ALL.iter().flat_map(|&group| &nodes[group]);
+                join_all(nodes.map(|node| vary_steal_time(node))).await;
+            }
             Self::LateMember => {
                 disrupt_gateway(Fault::Slow(Slowness::LinkRate, 15.0), WHOLE_RUN).await
             }
@@ -140,6 +147,20 @@ impl Condition {
             Self::LossyGroups => {
                 LinkFault::Loss(20.0).inject_between(&nodes.a, &nodes.b, WHOLE_RUN).await
             }
+        }
+    }
+}
+
+/// Draws a level that lasts for 10 epochs on average, and a deviation from it for each epoch.
+async fn vary_steal_time(machine: &Machine) {
+    let world = &machine.world;
+    loop {
+        let range = if world.draw_number(0..7) == 0 { 0.5..1.0 } else { 0.0..0.2 };
+        let level: f64 = world.draw_number(range);
+        for _ in 0..world.draw_number(1..20) {
+            let steal_ratio = level * world.draw_number(0.6..1.4);
+            machine.conditions.send_modify(|conditions| conditions.steal_ratio = steal_ratio);
+            sleep(TRAFFIC_PERIOD).await;
         }
     }
 }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use sodalis_host::CpuTicks;
 use tokio::time::{Instant, sleep_until};
 
-use super::Machine;
+use super::{Conditions, Machine};
 
 /// The timer rounds up to this, so a sleep ends this much early and its queue keeps the remainder.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
@@ -13,6 +14,9 @@ const BUFFER_DURATION: Duration = Duration::from_millis(25);
 const MIN_BUFFER_BYTES: f64 = 128_000.0;
 /// How long each competitor for a starved CPU runs at a time.
 const TIME_SLICE: Duration = Duration::from_millis(3);
+/// The mean wait of an idle core for its hypervisor, at a steal ratio of 1.
+const STOLEN_WAKEUP_DELAY: Duration = Duration::from_millis(1);
+const KERNEL_TICK: Duration = Duration::from_millis(10);
 
 /// The same for every machine. The default has no limit and no cost.
 #[derive(Clone, Copy, Debug, Default)]
@@ -61,6 +65,15 @@ pub(super) struct Queues {
     link_rates: [f64; 2],
     control_thread: Instant,
     cores: Vec<Instant>,
+    busy_time: Duration,
+    stolen_time: Duration,
+}
+
+impl Queues {
+    pub fn count_cpu_ticks(&self) -> CpuTicks {
+        let count_ticks = |time: Duration| time.div_duration_f64(KERNEL_TICK) as u64;
+        CpuTicks { busy: count_ticks(self.busy_time), stolen: count_ticks(self.stolen_time) }
+    }
 }
 
 impl Default for Queues {
@@ -70,6 +83,8 @@ impl Default for Queues {
             link_rates: [0.0; 2],
             control_thread: Instant::now(),
             cores: Vec::new(),
+            busy_time: Duration::ZERO,
+            stolen_time: Duration::ZERO,
         }
     }
 }
@@ -106,6 +121,8 @@ impl Machine {
         let Some(rate) = rate.or(self.world.get_capacity().link_mbit_per_second) else {
             return Instant::now();
         };
+        // The cores also move the packets.
+        let rate = rate / (1.0 + self.conditions.borrow().steal_ratio);
         let compute_duration = |byte_count: f64| Duration::from_secs_f64(byte_count * 8e-6 / rate);
         let duration = compute_duration(byte_count as f64);
         let Queues { links, link_rates, .. } = &mut *self.queues.lock();
@@ -119,15 +136,22 @@ impl Machine {
 
     /// Occupies the thread of the control lane, or else the first free core, for `cpu_time`.
     pub(super) async fn use_cpu(&self, cpu_time: Duration, is_control: bool) {
-        let competitor_count = self.conditions.borrow().cpu_competitor_count;
+        let Conditions { cpu_competitor_count: competitor_count, steal_ratio, .. } =
+            *self.conditions.borrow();
         let mut end_time = {
-            let Queues { control_thread, cores, .. } = &mut *self.queues.lock();
+            let Queues { control_thread, cores, busy_time, stolen_time, .. } =
+                &mut *self.queues.lock();
             cores.resize(self.world.get_capacity().core_count.max(1), Instant::now());
             let core = cores.iter_mut().min().expect("a machine has a core");
-            append_work(
-                if is_control { control_thread } else { core },
-                cpu_time * (competitor_count + 1),
-            )
+            let queue = if is_control { control_thread } else { core };
+            let mut duration = cpu_time * (competitor_count + 1) + cpu_time.mul_f64(steal_ratio);
+            *busy_time += cpu_time;
+            *stolen_time += cpu_time.mul_f64(steal_ratio);
+            if steal_ratio > 0.0 && *queue <= Instant::now() {
+                let factor = -self.world.draw_number(f64::EPSILON..1.0).ln();
+                duration += STOLEN_WAKEUP_DELAY.mul_f64(steal_ratio * factor);
+            }
+            append_work(queue, duration)
         };
         if competitor_count > 0 {
             end_time += (TIME_SLICE * competitor_count).mul_f64(self.world.draw_number(0.0..1.0));

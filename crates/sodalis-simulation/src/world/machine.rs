@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::{pending, poll};
 use parking_lot::Mutex;
-use sodalis_host::{CPU_MEASUREMENT_TIMEOUT_FACTOR, Disk, Host, Job, Task};
+use sodalis_host::{CPU_MEASUREMENT_TIMEOUT_FACTOR, CpuTicks, Disk, Host, Job, Task};
 use sodalis_net::limits::{Quota, ServerLimits};
 use sodalis_net::paths::PathSelector;
 use sodalis_net::{Caller, Client, Router};
@@ -53,6 +53,8 @@ pub struct Conditions {
     pub link_mbit_per_second: Option<f64>,
     /// The busy processes with which each thread shares its core. 9 leaves a tenth of the CPU.
     pub cpu_competitor_count: u32,
+    /// The time for which a hypervisor withholds a core, relative to the machine's busy time.
+    pub steal_ratio: f64,
     /// As a forwarder, the machine passes on probes, but no request of these lanes.
     pub withheld_tunnel_lanes: Vec<Lane>,
     pub clock_offset_millis: i64,
@@ -206,6 +208,10 @@ impl Host for Process {
             tokio::time::sleep(cpu_time * slowdown.min(CPU_MEASUREMENT_TIMEOUT_FACTOR)).await;
             slowdown.into()
         })
+    }
+
+    fn read_cpu_ticks(&self) -> CpuTicks {
+        self.machine.queues.lock().count_cpu_ticks()
     }
 
     fn get_compute_runtime(&self) -> Handle {
