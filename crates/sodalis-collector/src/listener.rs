@@ -18,12 +18,16 @@ use super::socket::{FlowSocket, Metadata, RECEIVE_TIMEOUT, ReceiveBuffers};
 const CLASSIFY_RECORD_COUNT: usize = 128;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_BATCHING_DELAY: Duration = Duration::from_millis(4);
+const MAX_BATCHING_DELAY: Duration = Duration::from_millis(16);
+/// Applies in the last [`FINAL_PERIOD`] of an epoch, so that little is left to read at the close.
+const FINAL_BATCHING_DELAY: Duration = Duration::from_millis(4);
+const FINAL_PERIOD: Duration = Duration::from_millis(100);
 
 /// Returns the pause after the socket is drained. Without one, the thread would be woken for every
 /// datagram, which costs more than decoding it. The buffer holds what arrives meanwhile at 1 GB/s.
-fn compute_batching_delay(receive_buffer_bytes: usize) -> Duration {
-    MAX_BATCHING_DELAY.min(Duration::from_nanos(receive_buffer_bytes as u64))
+fn compute_batching_delay(receive_buffer_bytes: usize, time_to_close: Duration) -> Duration {
+    let delay = if time_to_close > FINAL_PERIOD { MAX_BATCHING_DELAY } else { FINAL_BATCHING_DELAY };
+    delay.min(Duration::from_nanos(receive_buffer_bytes as u64)).min(time_to_close)
 }
 
 /// The state that a listener thread publishes.
@@ -88,8 +92,8 @@ impl Listener {
                 last_snapshot = Instant::now();
             }
             if is_drained && !(may_block && buffers.is_empty()) {
-                let delay = compute_batching_delay(socket.receive_buffer_bytes);
-                std::thread::sleep(delay.min(self.counter.get_time_to_close()));
+                let time_to_close = self.counter.get_time_to_close();
+                std::thread::sleep(compute_batching_delay(socket.receive_buffer_bytes, time_to_close));
             }
         }
         self.counter.flush_counts();

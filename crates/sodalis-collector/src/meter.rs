@@ -108,27 +108,30 @@ impl WatchedSources {
     }
 
     pub(super) fn measure_records(&self, records: &[FlowRecord]) -> TrafficTotals {
-        let (packets, bytes) = sum_traffic(records);
-        let mut totals = TrafficTotals { packets, bytes, ..Default::default() };
-        let is_candidate = |record: &FlowRecord| self.passes_filter(record.src_addr);
+        // The sums hide the latency of the filter, whose word is often outside the first-level cache.
+        let mut sums = [0, 0];
+        let is_candidate = |record: &FlowRecord| {
+            add_traffic(&mut sums, record);
+            self.passes_filter(record.src_addr)
+        };
+        let mut watched_sums = [0, 0];
         visit_matching_records(records, is_candidate, |record| {
             if self.search_prefixes(record.src_addr) {
-                let (watched_packets, watched_bytes) = sum_traffic(std::slice::from_ref(record));
-                totals += TrafficTotals { watched_packets, watched_bytes, ..Default::default() };
+                add_traffic(&mut watched_sums, record);
             }
         });
-        totals
+        let [[packets, bytes], [watched_packets, watched_bytes]] =
+            [sums, watched_sums].map(|sums| sums.map(|sum| sum.try_into().unwrap_or(u64::MAX)));
+        TrafficTotals { packets, bytes, watched_packets, watched_bytes }
     }
 }
 
-/// Returns the estimated packets and bytes of `records`.
-fn sum_traffic(records: &[FlowRecord]) -> (u64, u64) {
-    let (packets, bytes) = records.iter().fold((0, 0), |(packets, bytes), record| {
-        let interval = record.sampling_interval.map_or(1, |interval| u128::from(interval.get()));
-        let scale = |count: u64| u128::from(count) * interval;
-        (packets + scale(record.packets.unwrap_or(1)), bytes + scale(record.bytes.unwrap_or(0)))
-    });
-    (packets.try_into().unwrap_or(u64::MAX), bytes.try_into().unwrap_or(u64::MAX))
+/// Adds the estimated packets and bytes of `record` to `sums`.
+#[inline(always)]
+fn add_traffic(sums: &mut [u128; 2], record: &FlowRecord) {
+    let interval = u128::from(record.sampling_interval.map_or(1, u32::from));
+    sums[0] += u128::from(record.packets.unwrap_or(1)) * interval;
+    sums[1] += u128::from(record.bytes.unwrap_or(0)) * interval;
 }
 
 #[cfg(test)]

@@ -41,6 +41,11 @@ const MIN_SEGMENT_SAMPLING_INTERVAL: u32 = 32;
 /// Servers send most records, so one in this many shows that their connections succeed.
 const SERVER_RECORD_STRIDE: usize = 16;
 
+/// After this many calls, only one in [`INSPECTION_INTERVAL`] looks for servers in unused space,
+/// which only a warning needs.
+const FULLY_INSPECTED_CALL_COUNT: u64 = 1 << 13;
+const INSPECTION_INTERVAL: u64 = 31;
+
 /// One probe or flood-vector record. Its memory layout is its wire format.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
@@ -177,7 +182,7 @@ pub struct Unaligned<T>(pub T);
 /// Counts of the records that point to a fault in the member's configuration or exporters.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Anomalies {
-    /// Outbound records whose source is in unused space.
+    /// A lower bound on the outbound records whose source is in unused space.
     pub unused_source_count: u64,
     /// The source of one of those records.
     pub unused_source: Option<IpAddr>,
@@ -224,6 +229,7 @@ pub struct Counter {
     ipv4: Space<Ipv4>,
     ipv6: Space<Ipv6>,
     counts: Counts,
+    call_count: u64,
 }
 
 impl Counter {
@@ -234,18 +240,23 @@ impl Counter {
             ipv4: Space::new(address_space, unused_space),
             ipv6: Space::new(address_space, unused_space),
             counts: Counts::default(),
+            call_count: 0,
         }
     }
 
     pub fn add_records(&mut self, records: &[FlowRecord]) {
         let Counts { ipv4, ipv6, anomalies, has_records } = &mut self.counts;
         *has_records |= !records.is_empty();
-        let has_unused_source = |record: &FlowRecord| match record.src_addr {
-            IpAddr::V4(source) => self.ipv4.unused.contains_value(source.to_bits()),
-            IpAddr::V6(source) => self.ipv6.unused.contains_value(source.to_bits()),
-        };
-        let is_candidate = |record: &_| has_unused_source(record) | !is_server_data(record);
-        visit_matching_records(records, is_candidate, |record| match record.dst_addr {
+        self.call_count += 1;
+        if self.call_count < FULLY_INSPECTED_CALL_COUNT || self.call_count.is_multiple_of(INSPECTION_INTERVAL) {
+            for record in records.iter().filter(|record| is_server_data(record)) {
+                match record.dst_addr {
+                    IpAddr::V4(_) => self.ipv4.add_outbound_record(record, anomalies),
+                    IpAddr::V6(_) => self.ipv6.add_outbound_record(record, anomalies),
+                }
+            }
+        }
+        visit_matching_records(records, |record| !is_server_data(record), |record| match record.dst_addr {
             IpAddr::V4(_) => self.ipv4.add_record(record, ipv4, anomalies),
             IpAddr::V6(_) => self.ipv6.add_record(record, ipv6, anomalies),
         });
@@ -290,6 +301,17 @@ impl<F: AddressFamily> Space<F> {
         }
     }
 
+    /// Counts `record` if it leaves unused space. An inbound record with such a source is merely spoofed.
+    #[inline(always)]
+    fn add_outbound_record(&self, record: &FlowRecord, anomalies: &mut Anomalies) {
+        if F::from_ip_address(record.src_addr).is_some_and(|source| self.unused.contains_value(source))
+            && F::from_ip_address(record.dst_addr).is_some_and(|address| !self.all.contains_value(address))
+        {
+            anomalies.unused_source_count += 1;
+            anomalies.unused_source = anomalies.unused_source.max(Some(record.src_addr));
+        }
+    }
+
     #[inline(always)]
     fn add_record(
         &self,
@@ -303,12 +325,7 @@ impl<F: AddressFamily> Space<F> {
             return;
         };
         if !self.all.contains_value(destination) {
-            // An inbound record with such a source is merely spoofed.
-            if self.unused.contains_value(source) {
-                anomalies.unused_source_count += 1;
-                anomalies.unused_source = anomalies.unused_source.max(Some(record.src_addr));
-            }
-            return;
+            return self.add_outbound_record(record, anomalies);
         }
         // A shortcut for the records of an outbreak and of most spoofed floods.
         if is_syn(record) {

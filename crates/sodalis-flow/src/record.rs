@@ -149,7 +149,7 @@ impl FlowRecord {
 #[inline(always)]
 pub fn visit_matching_records(
     records: &[FlowRecord],
-    predicate: impl Fn(&FlowRecord) -> bool,
+    mut predicate: impl FnMut(&FlowRecord) -> bool,
     mut visit: impl FnMut(&FlowRecord),
 ) {
     for chunk in records.chunks(u64::BITS as usize) {
