@@ -26,7 +26,8 @@ const FINAL_PERIOD: Duration = Duration::from_millis(100);
 /// Returns the pause after the socket is drained. Without one, the thread would be woken for every
 /// datagram, which costs more than decoding it. The buffer holds what arrives meanwhile at 1 GB/s.
 fn compute_batching_delay(receive_buffer_bytes: usize, time_to_close: Duration) -> Duration {
-    let delay = if time_to_close > FINAL_PERIOD { MAX_BATCHING_DELAY } else { FINAL_BATCHING_DELAY };
+    let delay =
+        if time_to_close > FINAL_PERIOD { MAX_BATCHING_DELAY } else { FINAL_BATCHING_DELAY };
     delay.min(Duration::from_nanos(receive_buffer_bytes as u64)).min(time_to_close)
 }
 
@@ -93,7 +94,10 @@ impl Listener {
             }
             if is_drained && !(may_block && buffers.is_empty()) {
                 let time_to_close = self.counter.get_time_to_close();
-                std::thread::sleep(compute_batching_delay(socket.receive_buffer_bytes, time_to_close));
+                std::thread::sleep(compute_batching_delay(
+                    socket.receive_buffer_bytes,
+                    time_to_close,
+                ));
             }
         }
         self.counter.flush_counts();

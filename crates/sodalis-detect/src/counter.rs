@@ -248,7 +248,9 @@ impl Counter {
         let Counts { ipv4, ipv6, anomalies, has_records } = &mut self.counts;
         *has_records |= !records.is_empty();
         self.call_count += 1;
-        if self.call_count < FULLY_INSPECTED_CALL_COUNT || self.call_count.is_multiple_of(INSPECTION_INTERVAL) {
+        if self.call_count < FULLY_INSPECTED_CALL_COUNT
+            || self.call_count.is_multiple_of(INSPECTION_INTERVAL)
+        {
             for record in records.iter().filter(|record| is_server_data(record)) {
                 match record.dst_addr {
                     IpAddr::V4(_) => self.ipv4.add_outbound_record(record, anomalies),
@@ -256,10 +258,14 @@ impl Counter {
                 }
             }
         }
-        visit_matching_records(records, |record| !is_server_data(record), |record| match record.dst_addr {
-            IpAddr::V4(_) => self.ipv4.add_record(record, ipv4, anomalies),
-            IpAddr::V6(_) => self.ipv6.add_record(record, ipv6, anomalies),
-        });
+        visit_matching_records(
+            records,
+            |record| !is_server_data(record),
+            |record| match record.dst_addr {
+                IpAddr::V4(_) => self.ipv4.add_record(record, ipv4, anomalies),
+                IpAddr::V6(_) => self.ipv6.add_record(record, ipv6, anomalies),
+            },
+        );
         for record in records.iter().step_by(SERVER_RECORD_STRIDE) {
             if is_established(record) & is_server_data(record) {
                 match record.src_addr {
@@ -304,8 +310,10 @@ impl<F: AddressFamily> Space<F> {
     /// Counts `record` if it leaves unused space. An inbound record with such a source is merely spoofed.
     #[inline(always)]
     fn add_outbound_record(&self, record: &FlowRecord, anomalies: &mut Anomalies) {
-        if F::from_ip_address(record.src_addr).is_some_and(|source| self.unused.contains_value(source))
-            && F::from_ip_address(record.dst_addr).is_some_and(|address| !self.all.contains_value(address))
+        if F::from_ip_address(record.src_addr)
+            .is_some_and(|source| self.unused.contains_value(source))
+            && F::from_ip_address(record.dst_addr)
+                .is_some_and(|address| !self.all.contains_value(address))
         {
             anomalies.unused_source_count += 1;
             anomalies.unused_source = anomalies.unused_source.max(Some(record.src_addr));

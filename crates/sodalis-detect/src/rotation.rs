@@ -1,8 +1,8 @@
 //! Limiting the rows of the records that need a baseline, which can be most of a feed.
 //!
-//! Above the limit, each source gets rows in one epoch of [`ROTATION_EPOCHS`], which is enough to
-//! learn its usual count. Keeping the first records of each epoch instead would show a prober the
-//! time at which the limit is reached, and so the member's record rate.
+//! After an epoch above a secret limit, each source gets rows in one epoch of [`ROTATION_EPOCHS`],
+//! which is enough to learn its usual count. A limit within the epoch would show a prober the time at
+//! which it is reached, and so the member's record rate, whether it is secret or not.
 
 use crate::secret::{NoiseKey, SecretLimit};
 
@@ -11,24 +11,25 @@ pub const ROTATION_EPOCHS: u64 = 13;
 
 #[derive(Clone, Copy)]
 pub struct Rotation {
-    /// The leading records of the epoch that get a row from any source.
+    /// The leading records of the epoch that get a row from any source: none, or nearly all rows.
     limit: usize,
     record_count: usize,
     phase: u64,
 }
 
 impl Rotation {
-    pub fn new(max_row_count: usize, key: &NoiseKey) -> Self {
-        let limit =
-            key.draw_limit(SecretLimit::BaselineRecords, max_row_count / 8..max_row_count / 2);
-        Self { limit, record_count: 0, phase: 0 }
+    pub fn new(max_row_count: usize) -> Self {
+        // The first epoch of a heavy feed then needs no shrink.
+        Self { limit: max_row_count / 4 * 3, record_count: 0, phase: 0 }
     }
 
-    /// Returns the next epoch's rotation. If this epoch was above the limit, that rotates from its
-    /// first record on, unless `is_warming_up`: the first usual counts need rows from every source.
+    /// Returns the next epoch's rotation. It is inactive if `is_warming_up`, because the first usual
+    /// counts need rows from every source.
     pub fn create_next(&self, max_row_count: usize, key: &NoiseKey, is_warming_up: bool) -> Self {
-        let Self { limit, .. } = Self::new(max_row_count, key);
-        let limit = if self.record_count > limit && !is_warming_up { 0 } else { limit };
+        let max_count =
+            key.draw_limit(SecretLimit::BaselineRecords, max_row_count / 8..max_row_count / 2);
+        let is_active = self.record_count > max_count && !is_warming_up;
+        let limit = if is_active { 0 } else { Self::new(max_row_count).limit };
         Self { limit, record_count: 0, phase: (self.phase + 1) % ROTATION_EPOCHS }
     }
 

@@ -40,9 +40,15 @@ impl NoiseKey {
     /// Returns a value of `range` that is the same in every epoch. Ordinary traffic counts towards
     /// `limit`, and a prober could measure it against a known one.
     pub fn draw_limit(&self, limit: SecretLimit, range: Range<usize>) -> usize {
-        range.start
-            + (self.draw_uniform([u64::MAX, u64::MAX, limit as u64])[0] * range.len() as f64)
-                as usize
+        scale_to_range(self.draw_uniform([u64::MAX, u64::MAX, limit as u64])[0], range)
+    }
+
+    /// Like [`Self::draw_limit`], but two thirds of it are new at each `time`. A prober that can
+    /// reach `limit` with and without the ordinary traffic would cancel a constant.
+    pub fn draw_varying_limit(&self, limit: SecretLimit, time: u32, range: Range<usize>) -> usize {
+        let [[constant, _], [first, second]] = [u64::MAX, time.into()]
+            .map(|time| self.draw_uniform([u64::MAX, time, !(limit as u64)]));
+        scale_to_range((constant + first + second) / 3.0, range)
     }
 
     /// Returns a value below 100, which is independent for each pair of arguments.
@@ -63,4 +69,8 @@ impl NoiseKey {
         let [first, second, ..] = self.draw_words(inputs);
         [first, second].map(|word| ((word >> 11) + 1) as f64 / (1u64 << 53) as f64)
     }
+}
+
+fn scale_to_range(fraction: f64, range: Range<usize>) -> usize {
+    range.start + (fraction * range.len() as f64) as usize
 }

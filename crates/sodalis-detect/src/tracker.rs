@@ -63,11 +63,9 @@ struct ClosedEpoch<F: AddressFamily> {
 
 impl<F: AddressFamily> Tracker<F> {
     pub fn new(rules: &Rules) -> Self {
-        let noise_key = NoiseKey::generate_key();
-        let rotation = Rotation::new(rules.get_max_row_count::<F>(), &noise_key);
         Self {
             excluded_hosts: list_excluded_hosts::<F>(&rules.allowlist),
-            open_epoch: OpenEpoch::new(rotation, rules),
+            open_epoch: OpenEpoch::new(Rotation::new(rules.get_max_row_count::<F>()), rules),
             last_epoch: None,
             closed_epoch: None,
             long_flows: Vec::new(),
@@ -79,7 +77,7 @@ impl<F: AddressFamily> Tracker<F> {
             peers: Vec::new(),
             surged: DestinationSet::default(),
             spoofed: DestinationSet::default(),
-            noise_key,
+            noise_key: NoiseKey::generate_key(),
             parallelism: Parallelism::SEQUENTIAL,
         }
     }

@@ -36,7 +36,7 @@ const CLIENT_LIFETIME_SECONDS: u32 = 30;
 /// the close. A stride or a batch that followed the load would show the load to a prober.
 const EARLY_RECORD_STRIDE: u32 = 4;
 
-/// The only attempt of a host, in a fifth of the memory of a [`Candidate`].
+/// The only attempt of a host, in a quarter of the memory of a [`Candidate`].
 #[derive(Clone, Copy)]
 #[repr(C, packed(2))]
 struct FirstSyn<F: AddressFamily> {
@@ -97,7 +97,8 @@ impl<F: AddressFamily> UsedSpace<F> {
     /// difference is constant, so that measuring both limits shows no more than one.
     pub fn draw_limit(&mut self, key: &NoiseKey, rules: &Rules) {
         let budget = rules.get_budget_bytes(Structure::UsedSpace);
-        let limit = key.draw_limit(SecretLimit::UsedSpaceBytes, budget * 3 / 8..budget);
+        let limit =
+            key.draw_varying_limit(SecretLimit::UsedSpaceBytes, self.clock, budget * 3 / 8..budget);
         self.limits = [limit - budget / 8, limit];
     }
 

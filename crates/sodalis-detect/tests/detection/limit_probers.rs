@@ -49,7 +49,19 @@ impl LimitProber {
 }
 
 /// The probers that must do no better than guessing.
-pub const DEFEATED_PROBERS: [LimitProber; 6] = [
+pub const DEFEATED_PROBERS: [LimitProber; 8] = [
+    LimitProber::new(
+        "HTTPS clients in 30 s, by the room that they leave",
+        (0, 450_000),
+        SCALE,
+        count_expired_clients,
+    ),
+    LimitProber::new(
+        "Bare ACKs, by an early and a late burst",
+        (0, 1_000_000),
+        SCALE,
+        compare_bursts,
+    ),
     LimitProber::new(
         "HTTPS clients in 30 s, by filling their table",
         (0, 450_000),
@@ -131,6 +143,19 @@ fn fill_clients(member: &mut Member, client_count: u32, rng: &mut SeededRng) -> 
     count_listed_probers(&member.run_epoch([]).report)
 }
 
+/// Fills the table with hosts of port 80, and scans once the refused HTTPS clients have expired.
+fn count_expired_clients(member: &mut Member, client_count: u32, rng: &mut SeededRng) -> f64 {
+    let to_http = |record| FlowRecord { dst_port: Some(80), ..record };
+    for index in 0..8 {
+        member.run_epoch((0..if index == 4 { 20_000 } else { client_count / 3 }).map(|_| {
+            let record = create_attempt(draw_client(rng), 0);
+            if index == 4 { to_http(record) } else { record }
+        }));
+    }
+    let scans = (0..100).flat_map(|index| create_scan(get_prober(index)));
+    count_listed_probers(&member.run_epoch(scans.map(to_http)).report)
+}
+
 /// Each host's established records precede its scan by a twentieth of the epoch.
 fn find_batches(member: &mut Member, record_count: u32, rng: &mut SeededRng) -> f64 {
     let records =
@@ -156,16 +181,39 @@ fn find_collisions(member: &mut Member, client_count: u32, rng: &mut SeededRng) 
     report.count_votes(Level::V4Slash32) as f64
 }
 
-/// Starts an ACK flood whose sources send one after another.
-fn find_omissions(member: &mut Member, record_count: u32, rng: &mut SeededRng) -> f64 {
-    let create_ack = |source, prefix_index, packets| FlowRecord {
+fn create_ack(source: IpAddr, prefix_index: u8, packets: u64) -> FlowRecord {
+    FlowRecord {
         tcp_flags: Some(ACK),
         packets: Some(packets),
         ..create_syn(source, get_used_address(source, prefix_index, 1), 443)
-    };
-    let records = Vec::from_iter(
-        (0..record_count / 50).map(|index| create_ack(draw_client(rng), 2 + index as u8 % 100, 1)),
-    );
+    }
+}
+
+fn draw_acks(count: u32, rng: &mut SeededRng) -> Vec<FlowRecord> {
+    (0..count).map(|index| create_ack(draw_client(rng), 2 + index as u8 % 100, 1)).collect()
+}
+
+/// Mixes an ACK flood into a burst at the start of one epoch, and at the end of another.
+fn compare_bursts(member: &mut Member, record_count: u32, rng: &mut SeededRng) -> f64 {
+    let [early, late] = [0, 1].map(|phase| {
+        (0..4).for_each(|_| _ = member.run_epoch(draw_acks(record_count, rng)));
+        member.add_records(draw_acks(record_count * phase, rng));
+        for index in 0..100 {
+            member.add_records([create_ack(
+                get_prober(100 * phase + index),
+                200 + phase as u8,
+                2000,
+            )]);
+            member.add_records(draw_acks(180, rng));
+        }
+        count_listed_probers(&member.run_epoch(draw_acks(record_count * (1 - phase), rng)).report)
+    });
+    early - late
+}
+
+/// Starts an ACK flood whose sources send one after another.
+fn find_omissions(member: &mut Member, record_count: u32, rng: &mut SeededRng) -> f64 {
+    let records = draw_acks(record_count / 50, rng);
     member.counter.add_records(&records);
     let counts = member.counter.take_counts();
     let reports = [false, false, false, true].map(|is_flooding| {
