@@ -8,7 +8,7 @@ This is a model's review, not a cryptographer's. The reviewer wrote none of the 
 | --- | --- |
 | One group could make an honest peer accept a wrong conditional opening. | Fixed |
 | The miss bound of 2^-53 is for one cell and one attempt. The guarantee did not say so. | Documented |
-| The row count of a full IPv4 table, over many epochs, tests for one chosen source. | Documented, not fixed |
+| The row count of a full IPv4 table, over many epochs, tests for one chosen source. | [Fixed](spare-capacity.md) |
 | A member can make the groups discard their early root gates in every epoch, by uploading twice. | Not fixed. It costs only time. |
 
 ### The forged conditional opening

@@ -9,7 +9,7 @@
 | **Two valid entries for one epoch.** A replaced group that was still running took its own handover for its inheritance, and signed an abort vote under its original key, even after signing the result. One faulty group could show that vote as the evidence on which a successor signs a failure. The test reproduces the vote. | Only a successor's key signs for inherited epochs | `replaced_group_that_still_runs_never_votes_against_the_result_that_it_signed` |
 | A scan window lacks records for ten minutes after a fault, but only one epoch was marked | A signed [window gap](window-gaps.md) | `fault_is_a_window_gap_for_the_scan_window_and_the_vote_lifetime` |
 | The window was saved 1 s after the nominal close, so a close that took longer stayed unsaved for an epoch | The save follows the report | `late_close_is_saved_without_waiting_for_the_next_epoch` |
-| A full table gave a member's row count | [Decoys](row-decoys.md) | `decoys_hide_the_row_count_from_light_and_from_heavy_probes` |
+| A full table gave a member's row count | [Spare capacity](spare-capacity.md) | `probers_count_the_sources_only_without_secret_limits` |
 | The group that signs last could withhold a version, and later serve it to a node with an empty or old disk. No stored entry contradicted it, and the node could not verify the real ledger afterwards | A started version from one other group needs a current ledger | `one_group_cannot_give_a_withheld_version_to_a_node_whose_ledger_is_behind` |
 | Operators who signed two proposals with one number let the last signer fork the configuration | `sign` records each fingerprint, and refuses a second. `--abandon` overrides it: an operator that refuses the first proposal cannot be told from one that withholds it. | `operator_signs_only_one_proposal_for_a_version_unless_it_abandons_the_first` |
 | With the honest groups' clocks over 1 s apart, the third could move a chosen gateway's median between them, so that it abstained or was late | [The wall clock breaks the tie](#two-honest-clocks-that-differ) | `false_times_between_two_honest_clocks_cause_neither_an_abstention_nor_a_late_upload` |

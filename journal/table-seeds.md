@@ -32,6 +32,6 @@ Building shard by shard first copied all 3 million votes of an outbreak into par
 | Where | Finding |
 | --- | --- |
 | Presence table | The same attack works once a table is full. It uses the fresh seed too. |
-| Tie-break hash and shard rotation | They stay common, so that members keep the same prefixes. They matter only in a full table. |
-| Row capacity | A prober that fills a table counts the heavier rows: of 4,096 probing /48s, 4,087, 3,986 and 3,085 kept a row beside 0, 100 and 1,000 other sources. Since mitigated by [decoys](row-decoys.md). |
-| Vote capacities of the roots and ports | The same kind, with more probes. Not measured. |
+| Tie-break hash and shard rotation | They matter only in a full table. Ties have since become secret, and the rotation fixed. |
+| Row capacity | A prober that fills a table counts the heavier rows: of 4,096 probing /48s, 4,087, 3,986 and 3,085 kept a row beside 0, 100 and 1,000 other sources. See [spare capacity](spare-capacity.md). |
+| Vote capacities of the roots and ports | The same kind, with more probes. |

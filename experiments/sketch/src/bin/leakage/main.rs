@@ -51,5 +51,6 @@ fn main() {
     absence::report_subtraction(&epochs);
     probing::report_spoofed_listing();
     probing::report_sensor_mapping();
+    probing::report_forged_votes(last_epoch);
     report_recall(last_epoch);
 }

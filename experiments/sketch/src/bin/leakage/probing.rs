@@ -9,7 +9,7 @@ use rand_distr::{Binomial, Distribution};
 use sodalis_detect::{Counter, Detector, MemberSettings};
 use sodalis_flow::{FlowRecord, protocol};
 use sodalis_protocol::{DetectionSettings, Epoch};
-use sodalis_sketch_experiments::{VoteSet, count_reporters, list_votes};
+use sodalis_sketch_experiments::{MIN_REPORTERS, VoteSet, count_reporters, list_votes};
 
 const SAMPLING_INTERVAL: u32 = 1000;
 const MEMBER_NETWORK: u32 = 0x6440_0000;
@@ -17,6 +17,8 @@ const MEMBER_NETWORK: u32 = 0x6440_0000;
 const MEMBER_PREFIX_COUNT: u32 = 256;
 /// 45.0.0.0/24.
 const FIRST_SOURCE: u32 = 45 << 16;
+/// The addresses that a source probes in a /24: too few for the rule for used space.
+const TARGET_COUNT: u32 = 8;
 const TCP_SYN: u8 = 2;
 
 /// Returns a member's votes after `packet_count` probes for each pair of source and target /24.
@@ -39,9 +41,12 @@ fn simulate_probes(
     let mut counter = Counter::new(&settings.address_space, &settings.unused_space);
     let sampling = Binomial::new(packet_count, 1.0 / f64::from(SAMPLING_INTERVAL)).unwrap();
     for (source, target) in pairs {
-        let record = FlowRecord {
+        let create_record = |host: u64| FlowRecord {
             src_addr: Ipv4Addr::from_bits((FIRST_SOURCE + source) << 8).into(),
-            dst_addr: get_address(target).into(),
+            dst_addr: Ipv4Addr::from_bits(
+                get_address(target).to_bits() + host as u32 % TARGET_COUNT,
+            )
+            .into(),
             protocol: Some(protocol::TCP),
             src_port: Some(40_000),
             dst_port: Some(23),
@@ -50,7 +55,7 @@ fn simulate_probes(
             sampling_interval: NonZeroU32::new(SAMPLING_INTERVAL),
             ..FlowRecord::EMPTY
         };
-        counter.add_records(&vec![record; sampling.sample(rng) as usize]);
+        counter.add_records(&Vec::from_iter((0..sampling.sample(rng)).map(create_record)));
     }
     let mut detector = Detector::new(detection, &settings, 10).unwrap();
     detector.add_counts(&counter.take_counts());
@@ -114,4 +119,30 @@ pub fn report_sensor_mapping() {
         });
         println!("  {unused_count} unused, {sample_size} monitored: {counts:?}");
     }
+}
+
+/// The smallest member forges probes from 1,000 unreleased /24s to the largest, and adds its own vote
+/// where that makes two. A /24 that stays unreleased is then one that the largest member reports.
+pub fn report_forged_votes(members: &[VoteSet]) {
+    println!("\nright guesses of 1000, by forged packets for each /24");
+    let rng = &mut StdRng::seed_from_u64(3);
+    let (target, others) = (&members[0], &members[..members.len() - 1]);
+    let mut hidden = count_reporters(others);
+    hidden.retain(|_, count| *count < MIN_REPORTERS);
+    let list_prefixes = |is_reported| {
+        let prefixes = hidden.keys().copied();
+        prefixes.filter(move |prefix| target.binary_search(prefix).is_ok() == is_reported).take(500)
+    };
+    let prefixes = Vec::from_iter(list_prefixes(true).chain(list_prefixes(false)));
+    let counts = [2_000, 5_000, 10_000, 20_000].map(|packet_count| {
+        let pairs = (0..1000).map(|source| (source, 0));
+        let forged = simulate_probes(&DetectionSettings::default(), &[0], pairs, packet_count, rng);
+        let is_right = |&(source, prefix): &(u32, &u32)| {
+            let is_reported = target.binary_search(prefix).is_ok();
+            let is_released = !is_reported && forged.contains(&(FIRST_SOURCE + source));
+            is_released != is_reported
+        };
+        (packet_count, (0..).zip(&prefixes).filter(is_right).count())
+    });
+    println!("  {counts:?}");
 }
