@@ -73,7 +73,20 @@ Each of 200 members has up to 600 sources in the IPv4 shard, or up to 250 scatte
 
 With decoys, a chosen IPv4 source among 1,000 was guessed right for 33 of 40 members after 560 epochs. The longer runs below read the cut without building tables, for 100 members; for a chosen source, 1,000 and 200.
 
-LONG_TABLE
+| Prober | IPv4 | IPv6 |
+| --- | ---: | ---: |
+| A steady chosen source, right guesses after 560 and 8,640 epochs | 49%, 52% | 51%, 54% |
+| A source that starts between two such series | 52%, 51% | 53%, 49% |
+| The mean of 8,640 readings | 171 | 72 |
+| The variance of 360 and of 8,640 readings, with sources that are absent half of the time | 166, 170 | 70, 69 |
+| A change of the count, from 1, 60 and 2,160 readings before and after | 62, 28, 26 | 23, 11, 10 |
+| 1 and 10 pairs of readings, one of which also forges all the member's sources | 56, 19 | 22, 7 |
+| Overflowing the shard since the member's first epoch, 360 readings | 10 | 4 |
+| Raising a baseline of 1 day, for 1 and 10 days | 171, 76 | 69, 29 |
+| Raising one of 60 days, for 30, 90 and 180 days | 173, 121, 64 | 71, 48, 25 |
+| Members of up to 1,800 and 750 sources; guessing has 520 and 217 | 212 | 83 |
+
+The standard error of the shares is 1.6 and 3.5 points. A better prober may exist. A source that starts and stops at known times moves each reading by 1 against the fresh noise, so by calculation some 10,000 epochs of that show it.
 
 ## Wrong guesses
 
