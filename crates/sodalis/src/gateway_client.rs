@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sodalis_gateway::GatewayConfig;
 use sodalis_gateway::http::ApiToken;
+use ureq::Body;
 use ureq::http::{Method, Request, header};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
@@ -29,33 +30,43 @@ impl GatewayArguments {
         body: Option<&impl Serialize>,
     ) -> anyhow::Result<T> {
         let config = GatewayConfig::read_file(&self.config)?;
-        let address = find_local_address(config.http_listen);
-        let mut request = Request::builder().method(method).uri(format!("http://{address}{path}"));
-        if let Some(token_path) = config.find_token_path() {
-            let authorization = ApiToken::read_file(&token_path)?.format_authorization();
-            request = request.header(header::AUTHORIZATION, authorization);
-        }
-        let agent = (ureq::Agent::config_builder().proxy(None).http_status_as_error(false))
-            .timeout_global(Some(REQUEST_TIMEOUT))
-            .build()
-            .new_agent();
-        let response = match body {
-            Some(body) => {
-                let request = request.header(header::CONTENT_TYPE, "application/json");
-                agent.run(request.body(serde_json::to_vec(body)?)?)
-            }
-            None => agent.run(request.body(())?),
-        };
-        let mut response = response.with_context(|| format!("no gateway answers at {address}"))?;
-        if !response.status().is_success() {
-            let body: serde_json::Value = response.body_mut().read_json().unwrap_or_default();
-            match body["error"].as_str() {
-                Some(cause) => bail!("{cause}"),
-                None => bail!("{address} answered {}", response.status()),
-            }
-        }
-        Ok(response.body_mut().with_config().read_json()?)
+        Ok(send_request(&config, method, path, body)?.with_config().read_json()?)
     }
+}
+
+/// Returns the body of a successful response.
+pub fn send_request(
+    config: &GatewayConfig,
+    method: Method,
+    path: &str,
+    body: Option<&impl Serialize>,
+) -> anyhow::Result<Body> {
+    let address = find_local_address(config.http_listen);
+    let mut request = Request::builder().method(method).uri(format!("http://{address}{path}"));
+    if let Some(token_path) = config.find_token_path() {
+        let authorization = ApiToken::read_file(&token_path)?.format_authorization();
+        request = request.header(header::AUTHORIZATION, authorization);
+    }
+    let agent = (ureq::Agent::config_builder().proxy(None).http_status_as_error(false))
+        .timeout_global(Some(REQUEST_TIMEOUT))
+        .build()
+        .new_agent();
+    let response = match body {
+        Some(body) => {
+            let request = request.header(header::CONTENT_TYPE, "application/json");
+            agent.run(request.body(serde_json::to_vec(body)?)?)
+        }
+        None => agent.run(request.body(())?),
+    };
+    let mut response = response.with_context(|| format!("no gateway answers at {address}"))?;
+    if !response.status().is_success() {
+        let body: serde_json::Value = response.body_mut().read_json().unwrap_or_default();
+        match body["error"].as_str() {
+            Some(cause) => bail!("{cause}"),
+            None => bail!("{address} answered {}", response.status()),
+        }
+    }
+    Ok(response.into_body())
 }
 
 /// Replaces a wildcard address by loopback.

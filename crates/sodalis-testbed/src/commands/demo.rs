@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use sodalis_generator::{Format, Scenario, Traffic};
 use sodalis_host::get_unix_millis;
+use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{EpochResult, Status};
 use sodalis_sketch::Source;
 
@@ -21,6 +22,7 @@ use crate::local_cluster::{
 };
 
 const RECORDS_PER_SECOND: u64 = 2_000;
+const EXPECTED_START_MILLIS: u64 = 2_000;
 const PRINTED_SOURCE_COUNT: usize = 8;
 /// The time that the last result may take from its epoch's close.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -50,8 +52,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         File::create(path).with_context(|| format!("cannot create {}", path.display()))
     };
     let output = arguments.output.as_ref().map(create_file).transpose()?;
-    let specification = arguments.cluster.create_specification()?;
+    let mut specification = arguments.cluster.create_specification()?;
     let (member_count, timing) = (specification.members.len(), specification.settings.timing);
+    // The epoch in which a gateway starts is partial, so the ledger begins after it.
+    let genesis_epoch = timing.get_epoch_at(get_unix_millis() + EXPECTED_START_MILLIS) + 1;
+    specification.first_epoch = genesis_epoch;
     eprintln!(
         "Starting 3 aggregator groups of {} nodes, and {member_count} members.",
         specification.nodes_per_group
@@ -59,8 +64,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut supervisor = Supervisor::start_local(arguments.dir.as_deref(), specification)?;
     supervisor.wait_until_healthy(&shutdown)?;
 
-    // The epoch in which a gateway started is partial.
-    let first_epoch = timing.get_epoch_at(get_unix_millis()) + 1;
+    let first_epoch = genesis_epoch.max(timing.get_epoch_at(get_unix_millis()) + 1);
     let traffic_arguments = TrafficArguments {
         seed: arguments.seed,
         scenario: Scenario::Light,
@@ -96,13 +100,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             }
         });
     }
-    let task = thread::spawn(move || print_results(&gateway, &traffic, arguments.epochs, output));
+    let task = thread::spawn(move || {
+        print_results(&gateway, &traffic, genesis_epoch, arguments.epochs, output)
+    });
     supervisor.join_task(task, &shutdown)
 }
 
 fn print_results(
     gateway: &Process,
     traffic: &Traffic,
+    genesis_epoch: Epoch,
     epoch_count: u32,
     mut output: Option<File>,
 ) -> anyhow::Result<()> {
@@ -113,14 +120,18 @@ fn print_results(
         &agent,
         gateway.get_http_addr(),
         "/v1/stream",
-        parameters.first_epoch,
+        genesis_epoch.0,
     )?;
-    for _ in 0..epoch_count {
+    for epoch in genesis_epoch.0..parameters.first_epoch + u64::from(epoch_count) {
         let json = stream.read_result()?;
         let result: EpochResult = serde_json::from_str(&json)?;
         let latency = jiff::Timestamp::now().duration_since(result.start + epoch_length);
         if let Some(output) = &mut output {
             output.write_all(format!("{json}\n").as_bytes()).context("cannot write --output")?;
+        }
+        // After a slow start, the output needs the epochs without traffic to be a whole ledger.
+        if epoch < parameters.first_epoch {
+            continue;
         }
         let verdict = check_result(traffic, &json)?;
         ensure!(

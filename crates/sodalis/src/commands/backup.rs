@@ -9,19 +9,23 @@ use anyhow::{Context, bail};
 use futures::future::join_all;
 use serde::de::IgnoredAny;
 use sodalis_blocklist::ALLOWLIST_FILE;
+use sodalis_gateway::GatewayConfig;
 use sodalis_host::{IfExists, write_private_file};
 use sodalis_host::{SystemHost, create_directory_durably, ignore_not_found};
 use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE};
 use sodalis_net::Peer;
-use sodalis_protocol::{Epoch, GroupId};
+use sodalis_protocol::{Epoch, GroupId, Party};
 use tempfile::NamedTempFile;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
+use ureq::http::Method;
 
 use crate::administration::connection::{Connection, ConnectionArguments};
+use crate::gateway_client::send_request;
 
 /// A gateway's receipts of final epochs, and its alarms, which exist nowhere else.
 const RECORD_DIRECTORIES: [&str; 2] = ["submissions-v1", "alarms-v1"];
+const EVENT_FILE: &str = "events.jsonl";
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -38,7 +42,8 @@ pub struct Arguments {
 /// cannot contain a share.
 #[tokio::main]
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let connection = Connection::open_with_config(&arguments.connection.find_config_path()?)?;
+    let config_path = arguments.connection.find_config_path()?;
+    let connection = Connection::open_with_config(&config_path)?;
     copy_allowlist(&connection.data_directory, &arguments.output)?;
     for name in RECORD_DIRECTORIES {
         let (source, destination) =
@@ -68,6 +73,13 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         completed = wait_until_complete(&ledger, end_epoch) => completed?,
     }
     println!("{} has the results before epoch {end_epoch}", arguments.output.display());
+    if matches!(connection.transport.get_identity().party, Party::Member(_)) {
+        // The results of a stopped or remote gateway can still be saved.
+        match download_events(&config_path, &arguments.output) {
+            Ok(()) => println!("{} has the events in {EVENT_FILE}", arguments.output.display()),
+            Err(error) => println!("no events are copied: {error:#}"),
+        }
+    }
     Ok(())
 }
 
@@ -82,6 +94,18 @@ fn copy_allowlist(data_directory: &Path, output_directory: &Path) -> anyhow::Res
         }
         None => println!("no allowlist is copied, because {} does not exist", path.display()),
     }
+    Ok(())
+}
+
+/// Saves the retained events for reading. No gateway restores them, because it would then reuse
+/// the ids that it has served since.
+fn download_events(config_path: &Path, output_directory: &Path) -> anyhow::Result<()> {
+    let config = GatewayConfig::read_file(config_path)?;
+    let mut events = send_request(&config, Method::GET, "/v1/events", None::<&()>)?.into_reader();
+    let mut file = NamedTempFile::new_in(output_directory)?;
+    std::io::copy(&mut events, &mut file)?;
+    file.as_file().sync_all()?;
+    file.persist(output_directory.join(EVENT_FILE))?;
     Ok(())
 }
 

@@ -31,13 +31,30 @@ fn demo_prints_sources_and_leaves_nothing() {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     assert!(!has_leftovers(temporary.path()));
     let json = std::fs::read_to_string(working.path().join("results.jsonl")).unwrap();
-    let result: EpochResult = serde_json::from_str(&json).unwrap();
+    let result: EpochResult = serde_json::from_str(json.lines().last().unwrap()).unwrap();
     assert_eq!(result.status, Status::Published);
     let stdout = String::from_utf8(output.stdout).unwrap();
     assert!(
         result.sources.iter().any(|source| stdout.contains(&source.prefix.to_string())),
         "{stdout}"
     );
+}
+
+#[test]
+fn verify_accepts_the_output_of_the_demo_and_counts_its_window_gaps() {
+    let _permit = acquire_cluster_permit();
+    let working = TempDir::new().unwrap();
+    std::fs::write(working.path().join("settings.toml"), EXACT_RESULT_SETTINGS).unwrap();
+    let [_, verification] = [
+        "demo --epochs 1 --epoch-seconds 4 --output results.jsonl --settings settings.toml --dir demo",
+        "verify results.jsonl --consortium demo/consortium.toml",
+    ]
+    .map(|arguments| {
+        let output = create_command(arguments).current_dir(&working).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    });
+    assert!(verification.contains("and 1 have window_gap_contributors"), "{verification}");
 }
 
 #[test]

@@ -345,7 +345,14 @@ fn guide_deploys_and_changes_a_consortium_without_losing_an_epoch() {
     names.sort();
     assert_eq!(
         names,
-        ["alarms-v1", "allowlist-v1.json", "consortium.toml", "ledger", "submissions-v1"]
+        [
+            "alarms-v1",
+            "allowlist-v1.json",
+            "consortium.toml",
+            "events.jsonl",
+            "ledger",
+            "submissions-v1"
+        ]
     );
     assert!(
         deployment.guide.get_path(&format!("m1/backup/submissions-v1/{first_epoch}.json")).exists()
