@@ -56,9 +56,6 @@ pub struct GatewayConfig {
     /// Added to the nice value of the threads that merge counts and build sketches.
     #[serde(default = "get_default_compute_niceness")]
     pub compute_niceness: u8,
-    /// The heap that is written at the start, so that no close waits for the host to provide it.
-    #[serde(default = "get_default_prefault_mib")]
-    pub prefault_mib: u16,
     /// The highest sending rate to one group. Two groups get 3.5 MB each at the same time.
     #[serde(default = "get_default_upload_rate")]
     pub upload_mbit_per_second: NonZeroU32,
@@ -87,11 +84,6 @@ fn get_default_compute_niceness() -> u8 {
 }
 
 /// Half of a link of 0.7 Gbit/s.
-/// The heap of a gateway with the default layout and light traffic.
-fn get_default_prefault_mib() -> u16 {
-    128
-}
-
 fn get_default_upload_rate() -> NonZeroU32 {
     const { NonZeroU32::new(360).unwrap() }
 }

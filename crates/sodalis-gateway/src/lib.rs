@@ -15,6 +15,7 @@ mod delivery;
 mod frontend;
 mod groups;
 mod health;
+mod heap_reserve;
 pub mod http;
 mod metrics;
 mod outbox;

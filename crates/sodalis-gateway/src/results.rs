@@ -174,6 +174,20 @@ impl Gateway {
         }
     }
 
+    /// Like [`Self::load_result`], but of the findings it decodes only [`Findings::decode_sources`].
+    pub(super) async fn load_sources(
+        &self,
+        entry: &Entry,
+        includes_hostless: bool,
+    ) -> Result<Arc<EpochResult>, ResultError> {
+        let body = self.wait_for_body(entry).await?;
+        let decode = move || body.map(|body| Findings::decode_sources(&body, includes_hostless));
+        let sources = self.host.run_blocking(decode).await.transpose();
+        let sources = sources.map_err(|error| ResultError::Findings(entry.epoch, error))?;
+        let findings = Findings { sources: sources.unwrap_or_default(), ..Findings::default() };
+        Ok(Arc::new(EpochResult::new(entry, findings, &self.get_consortium())))
+    }
+
     /// Waits until the result of `entry` is complete, and decodes it.
     pub(super) async fn load_result(&self, entry: &Entry) -> Result<Arc<EpochResult>, ResultError> {
         let is_older = entry.epoch + 1 < self.ledger.get_head().next_epoch;

@@ -21,7 +21,7 @@ pub fn retain_freed_pages() {
 /// Writes and frees `size_mib` of the heap on a thread of its own.
 ///
 /// A virtual machine's host can take 6 ms for each MiB that is written for the first time. A new
-/// gateway's first sketch would then miss both slots; see `journal/fault-check.md`.
+/// node's first epoch would wait for that; see `journal/fault-check.md`.
 pub fn prefault_heap(size_mib: usize) {
     std::thread::spawn(move || drop(std::hint::black_box(vec![vec![1u8; 1 << 20]; size_mib])));
 }

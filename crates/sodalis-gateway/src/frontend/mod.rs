@@ -34,6 +34,8 @@ use crate::results::EntryCursor;
 use crate::{Gateway, GatewayConfig};
 
 const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// With more results to read, the blocklist is updated before the statistics.
+const MAX_BACKLOG_EPOCHS: u64 = 8;
 
 /// The state behind the HTTP API.
 pub struct Frontend {
@@ -108,6 +110,7 @@ impl Frontend {
         let ledger = self.gateway.get_ledger();
         let mut cursor = EntryCursor::new(ledger, self.get_window_start());
         self.blocklist.restore_first_epochs(self.read_first_epochs().await).await;
+        let mut first_unlisted_epoch = Epoch(0);
         loop {
             if cursor.get_next_epoch() >= ledger.get_head().next_epoch {
                 self.blocklist.publish_results().await;
@@ -116,9 +119,16 @@ impl Frontend {
             if entry.epoch < self.get_window_start() {
                 continue;
             }
+            let head_epoch = ledger.get_head().next_epoch;
+            let unlisted_epoch = first_unlisted_epoch.max(entry.epoch);
+            if entry.epoch + MAX_BACKLOG_EPOCHS < head_epoch && unlisted_epoch < head_epoch {
+                first_unlisted_epoch = self.replay_listings(unlisted_epoch).await;
+            }
             match self.gateway.load_result(&entry).await {
                 Ok(result) => {
-                    self.blocklist.add_result(result.clone()).await;
+                    if entry.epoch >= first_unlisted_epoch {
+                        self.blocklist.add_result(result.clone()).await;
+                    }
                     self.own_sources
                         .add_result(&result, self.blocklist.get_window_start(entry.epoch));
                     self.timeline.add_result(
@@ -130,6 +140,26 @@ impl Frontend {
                 Err(error) => tracing::warn!("the blocklist lacks an epoch: {error}"),
             }
         }
+    }
+
+    /// Publishes the blocklist of the results from `first_epoch` to the head, and returns the epoch
+    /// after them. In an outbreak, most sources have no host, and the blocklist needs none of those.
+    async fn replay_listings(&self, first_epoch: Epoch) -> Epoch {
+        let ledger = self.gateway.get_ledger();
+        let mut cursor = EntryCursor::new(ledger, first_epoch);
+        while cursor.get_next_epoch() < ledger.get_head().next_epoch {
+            let entry = cursor.wait_for_next().await;
+            if entry.epoch < self.get_window_start() {
+                continue;
+            }
+            match self.gateway.load_sources(&entry, self.blocklist.settings.include_prefixes).await
+            {
+                Ok(result) => self.blocklist.add_result(result).await,
+                Err(error) => tracing::warn!("the blocklist lacks an epoch: {error}"),
+            }
+        }
+        self.blocklist.publish_results().await;
+        cursor.get_next_epoch()
     }
 
     /// Waits for the next published result. It skips one whose findings are unavailable.

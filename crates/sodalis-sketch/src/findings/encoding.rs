@@ -97,6 +97,15 @@ impl Findings {
         Ok(findings)
     }
 
+    /// Returns the sources of valid encoded findings, without repeating the checks. It expands those
+    /// without hosts only if `includes_hostless`.
+    pub fn decode_sources(
+        bytes: &[u8],
+        includes_hostless: bool,
+    ) -> Result<Vec<Source>, FindingsError> {
+        Ok(Columns::decode_bytes(bytes)?.list_sources(includes_hostless).collect())
+    }
+
     /// Returns the source that contains `host` in valid encoded findings, without expanding the
     /// others. Its `hosts` are `host`, or none.
     pub fn find_encoded_source(bytes: &[u8], host: IpNet) -> Result<Option<Source>, FindingsError> {
@@ -124,13 +133,8 @@ impl Columns {
 
     /// Drops what does not fit together; `decode` detects that by encoding the result again.
     fn into_findings(self) -> Findings {
-        let mut hosts = self.list_networks(Level::is_host).peekable();
-        let create_source = |(prefix, &(min_members, bits)): (IpNet, &(u16, u128))| Source {
-            hosts: std::iter::from_fn(|| hosts.next_if(|host| prefix.contains(host))).collect(),
-            ..decode_source(prefix, min_members, bits)
-        };
         let mut sources = Vec::with_capacity(self.sources.len());
-        sources.extend(self.list_networks(Level::is_source).zip(&self.sources).map(create_source));
+        sources.extend(self.list_sources(true));
         let mut intermediate_prefixes: Vec<IpNet> =
             self.list_networks(|level| !level.is_source() && !level.is_host()).collect();
         intermediate_prefixes.sort();
@@ -142,6 +146,17 @@ impl Columns {
             truncated: self.truncated,
             invalid_shards: self.invalid_shards.clone(),
         }
+    }
+
+    fn list_sources(&self, includes_hostless: bool) -> impl Iterator<Item = Source> {
+        let mut all_hosts = self.list_networks(Level::is_host).peekable();
+        let rows = self.list_networks(Level::is_source).zip(&self.sources);
+        rows.filter_map(move |(prefix, &(min_members, bits))| {
+            let take_host = || all_hosts.next_if(|host| prefix.contains(host));
+            let hosts: Vec<_> = std::iter::from_fn(take_host).collect();
+            (includes_hostless || !hosts.is_empty())
+                .then(|| Source { hosts, ..decode_source(prefix, min_members, bits) })
+        })
     }
 
     fn list_networks(&self, is_included: fn(Level) -> bool) -> impl Iterator<Item = IpNet> {

@@ -22,6 +22,5 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.withdraw {
         return runtime.block_on(withdraw_entries(&config));
     }
-    crate::allocator::prefault_heap(config.prefault_mib.into());
     runtime.block_on(run_gateway(config))
 }
