@@ -21,6 +21,10 @@ It follows only from losses that make a member partial, from those of epochs tha
 a step of the clock. It lasts for the window and the vote lifetime, whether or not a probe was really lost,
 because that would depend on traffic. So every member has it for ten minutes after a consortium starts.
 
+A second review found that a collector with a lost disk skips data until the exporter repeats its template, which
+can take 30 minutes. Those epochs now have a window gap too. They are not partial, or one forged datagram an epoch
+to each member would withhold every result.
+
 ## Losing less
 
 At SIGTERM the listeners flush, and the open epoch enters the saved window but not the baselines, which a part

@@ -128,6 +128,7 @@ pub(crate) struct EpochCounter {
     /// the effect of a step of the wall clock.
     max_age: Duration,
     drops: DropMonitor,
+    missing_template_epoch: Option<Epoch>,
 }
 
 impl EpochCounter {
@@ -138,7 +139,14 @@ impl EpochCounter {
     ) -> Self {
         let (read_count, last_check) = (Box::new(read_drop_count), Instant::now());
         let drops = DropMonitor { read_count, count: 0, last_check, was_suspended: false };
-        Self { address, sink, pending: None, max_age: Duration::MAX, drops }
+        Self {
+            address,
+            sink,
+            pending: None,
+            max_age: Duration::MAX,
+            drops,
+            missing_template_epoch: None,
+        }
     }
 
     /// Returns the time after which the listener must read its socket, to confirm the close.
@@ -204,6 +212,15 @@ impl EpochCounter {
         }
         if let Some(epoch) = drain_time.and_then(|time| self.limit_age(now - time)) {
             self.switch_epoch(epoch);
+        }
+    }
+
+    /// Reports, once in an epoch, that the last arrival had data without a template.
+    pub fn report_missing_template(&mut self) {
+        if let Some(PendingCounts { epoch, .. }) = self.pending
+            && self.missing_template_epoch.replace(epoch) != Some(epoch)
+        {
+            self.sink.record_loss(epoch, LossCause::MissingTemplate);
         }
     }
 

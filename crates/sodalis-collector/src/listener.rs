@@ -125,6 +125,9 @@ impl Listener {
                 if !matches!(result, Err(DatagramError::UnlistedExporter(_))) {
                     self.forwarder.forward_datagram(source, datagram);
                 }
+                if self.decoder.take_has_skipped_data() {
+                    self.counter.report_missing_template();
+                }
                 if self.records.len() >= CLASSIFY_RECORD_COUNT {
                     self.counter.count_records(&mut self.records);
                 }

@@ -79,6 +79,7 @@ pub struct Decoder {
     expected_sequence_numbers: BoundedMap<(SocketAddr, ExportProtocol, u32), Option<u32>>,
     rejections: Rejections,
     pub(crate) last_arrival_unix_millis: u64,
+    has_skipped_data: bool,
 }
 
 impl Decoder {
@@ -92,6 +93,7 @@ impl Decoder {
             expected_sequence_numbers: BoundedMap::new(MAX_STREAMS),
             rejections: Rejections::default(),
             last_arrival_unix_millis: 0,
+            has_skipped_data: false,
         }
     }
 
@@ -120,6 +122,11 @@ impl Decoder {
         self.table.exporters.iter_entries().any(|(_, Exporter { health, .. })| {
             health.counters.sets_without_template + health.counters.records_without_interval > 0
         })
+    }
+
+    /// Returns whether a data set has lacked its template since the previous call.
+    pub fn take_has_skipped_data(&mut self) -> bool {
+        std::mem::take(&mut self.has_skipped_data)
     }
 
     /// Appends the datagram's records to `records`. After an error, which is also counted, the
@@ -152,6 +159,7 @@ impl Decoder {
         let address_space = self.address_space.as_ref();
         let is_new_exporter = exporter.is_new_at(arrival_unix_millis);
         let counters = &mut exporter.health.counters;
+        let skipped_set_count = counters.sets_without_template;
         let output =
             &mut Output { records, counters, arrival_unix_millis, is_new_exporter, address_space };
         let result = protocol.ok_or(DatagramError::UnknownProtocol).and_then(|protocol| {
@@ -169,6 +177,7 @@ impl Decoder {
 
         let health = &mut exporter.health;
         health.counters.datagrams += 1;
+        self.has_skipped_data |= health.counters.sets_without_template > skipped_set_count;
         health.last_arrival_unix_millis = arrival_unix_millis;
         let (protocol, summary) = result.inspect_err(|error| {
             health.counters.malformed_datagrams += 1;

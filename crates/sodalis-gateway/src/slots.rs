@@ -9,7 +9,7 @@ use futures::future::Shared;
 use futures::{FutureExt, StreamExt};
 use sodalis_collector::intake::ClosedEpoch;
 use sodalis_protocol::ledger::{Entry, Status};
-use sodalis_protocol::{Epoch, Loss, LossCause};
+use sodalis_protocol::{Epoch, Gap, Loss, LossCause};
 use sodalis_sketch::Parallelism;
 use sodalis_submitter::{
     BuiltSubmission, DEFAULT_NODE_MBIT_PER_SECOND, PartSink, ScheduledUpload, SubmissionBuilder,
@@ -114,7 +114,7 @@ impl Gateway {
             drop(prepared);
             // The fault behind a window gap was logged in its own epoch.
             for loss in losses.iter().filter(|loss| loss.cause != LossCause::WindowGap) {
-                let is_partial = !loss.cause.depends_on_traffic();
+                let is_partial = loss.cause.get_gap() == Some(Gap::Epoch);
                 tracing::warn!(
                     epoch = epoch.0,
                     is_partial,

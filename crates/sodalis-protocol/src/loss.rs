@@ -11,7 +11,8 @@ use crate::{Configuration, Epoch, Name};
 /// The records that a member knows it lacks after a fault. A greater value includes the lesser.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Gap {
-    /// Records of an earlier epoch, on which a vote of this one can depend.
+    /// Records of an earlier epoch, on which a vote of this one can depend, or of an exporter whose
+    /// template is missing.
     Window,
     /// Records of this epoch. The member is partial, and does not count towards `min_contributors`.
     Epoch,
@@ -66,13 +67,16 @@ pub enum LossCause {
     SketchCapacity,
     #[error("a fault in an earlier epoch may have removed records from the scan window")]
     WindowGap,
+    #[error("an exporter's data was skipped, because its template has not arrived")]
+    MissingTemplate,
 }
 
 impl LossCause {
     /// Returns what the header shows of this loss.
     pub fn get_gap(self) -> Option<Gap> {
         match self {
-            Self::WindowGap => Some(Gap::Window),
+            // A forged datagram can lack a template, and must not withhold an epoch.
+            Self::WindowGap | Self::MissingTemplate => Some(Gap::Window),
             _ => (!self.depends_on_traffic()).then_some(Gap::Epoch),
         }
     }

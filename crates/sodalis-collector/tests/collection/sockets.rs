@@ -13,7 +13,7 @@ use sodalis_collector::{
 use sodalis_detect::Counts;
 use sodalis_flow::ExporterSettings;
 use sodalis_generator::{Exporter, FlowRecord, Format, UdpSink};
-use sodalis_protocol::{Epoch, LossCause};
+use sodalis_protocol::{Epoch, Gap, LossCause};
 
 use crate::support::*;
 
@@ -90,6 +90,33 @@ async fn restarted_collector_remembers_templates() {
         start_embedded(&gateway, &CollectorSettings { listen: vec![address], ..create_settings() });
     send_probes(&mut exporter, "11.0.0.7", 4);
     wait_for_records(&gateway, 4).await;
+}
+
+#[tokio::test]
+async fn data_without_a_template_is_a_window_gap() {
+    let gateway = TestGateway::start_gateway();
+    let (collector, address) = start_embedded(&gateway, &create_settings());
+    let mut exporter = create_exporter(address, Format::Ipfix);
+    send_probes(&mut exporter, "11.0.0.7", 1);
+    wait_for_records(&gateway, 1).await;
+    assert!(!gateway.list_loss_causes(FIRST_EPOCH).await.contains(&LossCause::MissingTemplate));
+    collector.stop_listeners().await;
+
+    // This gateway has an empty disk, and the exporter does not repeat its template.
+    let gateway = TestGateway::start_gateway();
+    let settings = CollectorSettings { listen: vec![address], ..create_settings() };
+    let _collector = start_embedded(&gateway, &settings);
+    wait_until("the listener is known", || !list_listeners(&gateway).is_empty()).await;
+    gateway.close_epoch(FIRST_EPOCH).await;
+    send_probes(&mut exporter, "11.0.0.7", 1);
+    wait_until("the set is skipped", || {
+        let mut exporters = list_listeners(&gateway).into_iter().flat_map(|it| it.exporters);
+        exporters.any(|exporter| exporter.counters.sets_without_template > 0)
+    })
+    .await;
+    let causes = gateway.list_loss_causes(FIRST_EPOCH + 1).await;
+    assert!(causes.contains(&LossCause::MissingTemplate), "{causes:?}");
+    assert_eq!(LossCause::MissingTemplate.get_gap(), Some(Gap::Window));
 }
 
 #[tokio::test]

@@ -600,7 +600,8 @@ components:
             properties:
               cause:
                 enum: [gateway_started, no_collector, collector_started, collector_unreachable,
-                  collector_suspended, socket_full, queue_full, memory_limit, sketch_capacity, window_gap]
+                  collector_suspended, socket_full, queue_full, memory_limit, sketch_capacity,
+                  missing_template, window_gap]
               collector: { type: [string, "null"] }
     BlocklistSummary:
       type: object

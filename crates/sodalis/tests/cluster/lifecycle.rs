@@ -47,3 +47,26 @@ fn cluster_does_not_start_on_the_ports_of_another() {
     let expected = format!("cannot start aggregator a1: cannot bind http_listen = {http_addr}");
     assert!(!output.status.success() && message.contains(&expected), "{message}");
 }
+
+/// With an allocator that retains nothing, each renewal of the reserve shows as page faults.
+#[test]
+fn gateway_renews_its_heap_reserve() {
+    const RESERVE_PAGE_COUNT: u64 = (96 << 20) / 4096;
+    let mut cluster = TestCluster::start_processes("");
+    cluster.kill_process("m01");
+    let environment = [("MIMALLOC_PURGE_DELAY", "0"), ("MIMALLOC_ALLOW_THP", "0")];
+    cluster.restart_with_environment("m01", &environment);
+    let path = format!("/proc/{}/stat", cluster.get_process("m01").pid);
+    let count_faults = || -> u64 {
+        std::fs::read_to_string(&path).unwrap().split(' ').nth(9).unwrap().parse().unwrap()
+    };
+    let (first_epoch, initial_count) = (cluster.get_current_epoch(), count_faults());
+    wait_until("the reserve was written three times", || {
+        (count_faults() - initial_count >= 3 * RESERVE_PAGE_COUNT).then_some(())
+    });
+    let epoch_count = cluster.get_current_epoch().0 - first_epoch.0;
+    assert!(
+        epoch_count < 30,
+        "other allocations may have caused the faults of {epoch_count} epochs"
+    );
+}

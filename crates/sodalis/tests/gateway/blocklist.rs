@@ -187,6 +187,28 @@ fn entries_expire_unless_renewed_and_survive_a_restart() {
 }
 
 #[test]
+fn replay_of_a_long_backlog_gives_the_same_list_and_all_statistics() {
+    for (settings, entry_count) in [("", 12), ("blocklist.include_prefixes = true", 13)] {
+        let gateway = TestGateway::start_gateway(settings);
+        let mut sources = create_scanners(13);
+        sources[0].hosts.clear();
+        for index in 1..=12 {
+            gateway.publish_sources(vec![sources[0].clone(), sources[index].clone()]);
+        }
+        let blocklist = gateway.fetch_json("/v1/blocklist");
+        assert!(blocklist["entries"].as_array().unwrap().len() >= entry_count, "{blocklist}");
+
+        let gateway = gateway.restart_gateway(settings);
+        wait_until("the statistics are complete", || {
+            let status = gateway.fetch_json("/v1/status");
+            let counts = status["epochs"].as_array()?.iter().map(|epoch| &epoch["source_count"]);
+            (counts.filter(|count| **count == 2).count() == 12).then_some(())
+        });
+        assert_eq!(gateway.fetch_json("/v1/blocklist"), blocklist);
+    }
+}
+
+#[test]
 fn allowlist_applies_at_once_is_durable_and_expires() {
     let gateway = TestGateway::start_gateway("api_token_file = \"token\"");
     let epoch =

@@ -134,10 +134,15 @@ impl TestCluster {
 
     /// Starts the killed process `name` with its `command`, and waits until it is healthy.
     pub fn restart_process(&mut self, name: &str) {
+        self.restart_with_environment(name, &[]);
+    }
+
+    pub fn restart_with_environment(&mut self, name: &str, environment: &[(&str, &str)]) {
         let log = File::options().append(true).open(self.get_process_path(name, "log")).unwrap();
         let process = self.processes.get_mut(name).unwrap();
         let child = Command::new(&process.command[0])
             .args(&process.command[1..])
+            .envs(environment.iter().copied())
             .stderr(log)
             .spawn()
             .unwrap();
