@@ -1,0 +1,39 @@
+# A gateway's memory
+
+All figures are from a shared virtual machine, on which the first write to a MiB took 3.4 to 4.2 ms.
+
+## New pages at the close
+
+With 128 MiB written at the start, [9 of 802 submissions](fault-check.md#separate-machines) were left out. The
+window and the results use up those pages. Under the checker's traffic, the first flooded closes then touched
+75 MiB in the flood rule's `select_rows` and `visit_blocks`, and under 3 MiB for the sketch.
+
+| Option | Outcome |
+| --- | --- |
+| Write 768 MiB at the start | It worked there, but every gateway then has 1 GB, and a longer run uses up any fixed amount |
+| Buffers for the sketch that are kept | Wrong guess: the sketch is not what touches new pages |
+| Allocate, write and free a reserve twice in each epoch, in blocks of 32 MiB | The allocator returned pages to the kernel, and closes still touched up to 78 MiB |
+| The same in blocks of 1 MiB | Chosen. A renewal without new pages took 2 to 13 ms. |
+
+| Five epochs from a start, alternating | 128 MiB at the start | Reserve |
+| --- | --- | --- |
+| MiB of growth within 1 s after a close, summed | 74, 120 | 6, 10 |
+| Resident MiB at the end | 270, 320 | 385, 339 |
+
+The cost is up to the reserve's 124 MiB of resident memory. A close that needs more, such as an outbreak's first,
+still touches new pages.
+
+## What typical traffic uses
+
+The first writes of nine epochs at 3M records a second, by call stack, without a reserve or huge pages:
+
+| Part | MiB of 172 |
+| --- | ---: |
+| Attempts on used space, which 0.1.0 did not have | 51 |
+| The open epoch's other tables | 40 |
+| Sketch, shares and filler | 27 |
+| Copies for the saved window | 20 |
+| Votes and baselines | 13 |
+| Listener | 7 |
+
+A page counts for its first user only.
