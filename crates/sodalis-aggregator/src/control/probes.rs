@@ -28,6 +28,8 @@ use crate::context::{NodeContext, create_peer};
 
 /// With 20% loss each way, a probe and this many more are all late once in 200 times.
 const HEDGED_PROBE_COUNT: u32 = 3;
+/// After a failed probe, more probes would only keep a nearly dead node in the roster.
+const UNHEDGED_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
 pub struct Probe {
@@ -262,6 +264,7 @@ async fn probe_node(
 ) -> Infallible {
     let peer = create_peer(context.group, &node.address);
     let (mut delay, mut timeout) = (Duration::ZERO, first_timeout);
+    let mut failure_time = None;
     loop {
         let is_leader = context.replica.get_status().is_leader;
         let leader_view = is_leader.then(|| LeaderView {
@@ -272,7 +275,9 @@ async fn probe_node(
             Some(create_response(context, Probe { delay, leader_view }).await)
         } else {
             // A lost packet on the leader's own link must not take a healthy node's shards away.
-            let is_hedged = is_leader && context.probes.find_liveness(&node.name) == Some(true);
+            let is_hedged = is_leader
+                && context.probes.find_liveness(&node.name) == Some(true)
+                && failure_time.is_none_or(|time: Instant| time.elapsed() > UNHEDGED_DURATION);
             let send_probe = async |delay| {
                 let probe = Probe { delay, leader_view };
                 let delay = delay + context.compute_load_allowance();
@@ -297,6 +302,7 @@ async fn probe_node(
             response.ok()
         };
         timeout = PROBE_TIMEOUT;
+        failure_time = response.is_none().then(Instant::now).or(failure_time);
         context.probes.record_response(&node.name, response);
         if context.probes.find_liveness(&node.name) == Some(true) {
             delay = get_interval();
