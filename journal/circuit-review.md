@@ -23,6 +23,11 @@ The next party now also sends a commitment to `κ`, which adds 32 bytes and no r
 
 No injected error finds this, because the forgery needs the cheater's keys. The question that found it was: does one party supply both an input of a check and its expected value? In the other openings and the coins it does not. In a report it does, but only about an honest prover.
 
+A second model reviewed this fix, and found no fault. It derived that the key shares add up to `κ + ⟨ρ, c⟩`
+for each recipient, that the recipient lacks the key that yields `κ`, `τ` and `ρ`, and that either sender
+needs a collision of BLAKE3 to change the value. The commitment is a second test for a guess of `κ`,
+beside the keyed hash, so an invalid level still takes about 2^128 guesses to open.
+
 ### Row counts and one chosen source
 
 A prober that fills a table [counts the heavier rows](table-seeds.md#other-dependencies-between-prefixes) of that shard. A member knows the shard of a source X in every epoch, and the other sources move independently of X. So the count in X's shard is higher by one if the target reports X. With `N` heavier sources its variance is about `N/16`, and three standard errors take about `9·N/16` epochs: 560 for 1,000 sources. This is an estimate, and was not run. Fresh table seeds do not help, because all members must put X in the same shard.
