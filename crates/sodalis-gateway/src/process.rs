@@ -124,6 +124,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         collector.stop_listeners().await;
     }
     intake.save_final_window().await;
+    gateway.save_count_baselines().await;
     Ok(())
 }
 

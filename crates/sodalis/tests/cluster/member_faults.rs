@@ -155,3 +155,24 @@ fn terminated_gateway_keeps_the_probes_of_its_open_epoch_and_is_marked() {
     let explanation = cluster.fetch_text("m01", "/v1/explain/11.0.0.7").unwrap();
     assert!(explanation.contains("\"window_probe_count\":3"), "{explanation}");
 }
+
+#[test]
+fn gateway_keeps_its_count_baselines_across_a_restart() {
+    let layout = LayoutParameters::new_minimal();
+    let mut cluster = TestCluster::start_with_settings(SETTINGS, &layout, "--members 6");
+    let epoch = cluster.wait_for_contributors(6).epoch.max(cluster.get_current_epoch()) + 1;
+    sleep_until(cluster.consortium.get_start_millis(epoch) + 100);
+    cluster.send_records("m01", &create_probes(0, "11.0.0.7", 8));
+    cluster.wait_for_result(epoch + 1);
+    let path = cluster.get_process("m01").data_dir.join("count-baselines-v1.json");
+    cluster.stop_process("m01", Signal::SIGTERM);
+    let baselines = std::fs::read_to_string(&path).unwrap();
+    assert!(baselines.contains("\"epoch_count\":1}"), "no epoch was learned: {baselines}");
+
+    // Epochs without votes change no baseline, so the next process must save what it has loaded.
+    cluster.restart_process("m01");
+    cluster.wait_for_contributors(6);
+    std::fs::remove_file(&path).unwrap();
+    cluster.stop_process("m01", Signal::SIGTERM);
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), baselines);
+}
