@@ -118,6 +118,31 @@ Without a measurable gain: six health counts packed into one word, batches of 16
 of 1 ms. Storing the interval while initializing each record was slower, because it turned a copy into 14
 scattered stores.
 
+## Towards 12M with detection
+
+The profile of typical IPFIX, on a shared Zen 5: the kernel's receive path 43%, decoding 21%, classification 8%, the
+blocklist 8%, detection 7%, and its first touch of new pages 3%. No function has over 10%.
+
+| Change | Share of the profile, one run each |
+| --- | --- |
+| Pause 16 ms instead of 4 between batches, except in an epoch's last 100 ms | Task switches from 1.4% to under 0.7% |
+| Look for servers in unused space in one batch of 31 | Classification from 8.3% to 6.7% |
+| Sum the traffic in the blocklist filter's loop | 7.6% to 7.3%, which is within the noise |
+
+With the [smaller entries for first SYNs](detector-limits.md), in three alternating runs at a load average of 25:
+
+| | M records per CPU-second | Peak MiB |
+| --- | --- | --- |
+| Before | 12.7, 12.0, 11.7 | 161, 175, 169 |
+| After | 12.3, 12.3, 12.8 | 146, 132, 140 |
+
+The gain in speed is within the noise. At a load average of 60 the same code gave 11.4M. The feeds `ordinary` and
+`hosting` of `detection_speed` fill the used-space table. They are no faster, and its larger budget raised their
+peak from 250 to 284 MiB up to 340 to 404.
+
+The wrong guess was that the 3% in `native_write_msr` were the pauses' timers: it stayed. Not tried: decoding the usual
+fields in one pass, instead of one pass for each.
+
 ## Release 0.1.0 against nfcapd and 0.2.0
 
 [The manual](../docs/reference/collector.md#speed) has the method. Debian's nfcapd decodes and writes uncompressed files to memory.

@@ -45,7 +45,8 @@ should give an error of about 70,000. A burst of 6.7M ACKs still meets a known l
 | A noise floor includes the ordinary clients of the forged range | Forged and real light sources have the same records. Decoys would have to raise every floor, and a baseline for each pair of range and destination is unbounded. |
 | Ordinary heavy senders count in the warm-up | Without a baseline they are indistinguishable from a running flood. Ignoring them would make that flood the baseline. |
 | Being above a secret limit | Memory is finite, so recall falls somewhere. The only alternative is to give every member the worst case. For bare ACKs that means listing every such flood an epoch late, and missing those of one epoch. |
-| The limit on rows | Its half and its quarter act too, so two measurements would give a secret factor. |
+| A /24 that varies by more than the noise | The width of its transition shows the variance. Noise that covered 500,000 packets a second would exceed the threshold, so such a /24 needs an override. |
+| The limit on rows, and the 2M rows from which a flood's noise is dropped; only the first was measured | Its half and its quarter act too, so two measurements would give a secret factor. |
 
 ## Options set aside on paper
 

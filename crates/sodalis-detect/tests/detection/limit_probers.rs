@@ -87,7 +87,13 @@ pub const DEFEATED_PROBERS: [LimitProber; 8] = [
 
 /// The probers of the limits in `docs/concepts/privacy.md`, and one that is too slow for a test.
 #[allow(dead_code, reason = "only the example measures them")]
-pub const REMAINING_PROBERS: [LimitProber; 4] = [
+pub const REMAINING_PROBERS: [LimitProber; 5] = [
+    LimitProber::new(
+        "SYN records an epoch, by the limit on rows",
+        (0, 1_000_000),
+        SCALE,
+        find_shrink,
+    ),
     LimitProber::new("HTTPS clients in 30 s, up to 5M", (0, 5_000_000), SCALE, fill_clients),
     LimitProber::new("Bare ACKs, by a flood's first epoch", (0, 9_000_000), SCALE, find_omissions),
     LimitProber::new(
@@ -252,6 +258,23 @@ fn flood_two_prefixes(member: &mut Member, sample_count: u32, rng: &mut SeededRn
         f64::from(limit)
     });
     alone - together
+}
+
+/// Fills the rows between the sources of a later flood. Those before the shrink lose their records.
+fn find_shrink(member: &mut Member, record_count: u32, rng: &mut SeededRng) -> f64 {
+    let mut draw_attempts =
+        |count| Vec::from_iter((0..count).map(|_| create_attempt(draw_client(rng), 0)));
+    (0..3).for_each(|_| _ = member.run_epoch(draw_attempts(record_count)));
+    let create_flood = |index, packets| FlowRecord {
+        packets: Some(packets),
+        dst_addr: [198, 19, 1, 1].into(),
+        ..create_attempt(get_prober(index), 0)
+    };
+    member.add_records(draw_attempts(record_count + 30_000));
+    for index in 0..50 {
+        member.add_records(once(create_flood(index, 1000)).chain(draw_attempts(100)));
+    }
+    count_listed_probers(&member.run_epoch([create_flood(50, 2_000_000)]).report)
 }
 
 /// Finds the scattered sources from which a flood of the clients' /24 is spoofed.

@@ -10,7 +10,6 @@ use crate::traffic::*;
 
 /// One sample an epoch at 1 in 1,000.
 const PACKETS_PER_SECOND_PER_SAMPLE: f64 = 100.0;
-const MAX_ORDINARY_SAMPLES: f64 = 800.0;
 
 /// What the prober raises its rate for.
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +27,8 @@ pub enum Signal {
 #[derive(Clone, Copy)]
 pub struct Prober {
     pub signal: Signal,
+    /// The ordinary packets a second are uniform up to this.
+    pub max_rate: usize,
     /// The epochs that the member has run before the first probe.
     pub quiet_epoch_count: usize,
     pub probe_count: usize,
@@ -76,8 +77,10 @@ impl Prober {
     /// the signal appears. The prober bisects, and then follows the 16% and 84% points in turn.
     fn run_trial(self, consortium: &DetectionSettings, seed: u64) -> (f64, [f64; 2]) {
         let mut rng = SeededRng::seed_from_u64(seed);
-        let (ordinary, variation) =
-            (rng.random_range(0.0..MAX_ORDINARY_SAMPLES), rng.random_range(0.03..0.25));
+        let (ordinary, variation) = (
+            rng.random_range(0.0..self.max_rate as f64 / PACKETS_PER_SECOND_PER_SAMPLE),
+            rng.random_range(0.03..0.25),
+        );
         let mut member = Member::new(consortium, &create_settings());
         member.set_noise_seed(seed);
         let mut run_epoch = |probe_samples: f64| {

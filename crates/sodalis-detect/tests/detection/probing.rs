@@ -12,7 +12,13 @@ fn ordinary_rate_leaks_under_the_plain_rule_only() {
     for signal in
         [Signal::Listing, Signal::ListingBesideHeavySender, Signal::Flood, Signal::SpoofedFlood]
     {
-        let prober = Prober { signal, quiet_epoch_count: 0, probe_count: 10, trial_count: 60 };
+        let prober = Prober {
+            signal,
+            max_rate: 80_000,
+            quiet_epoch_count: 0,
+            probe_count: 10,
+            trial_count: 60,
+        };
         let plain = prober.measure_errors(&DetectionSettings::create_plain());
         assert!(plain.probing < 0.4 * plain.guessing, "{signal:?}: {plain:?}");
         let prober = Prober { quiet_epoch_count: 10, probe_count: 20, ..prober };
