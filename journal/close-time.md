@@ -114,3 +114,26 @@ Over real sockets, in three alternating runs against 0.1.0 and with the faster d
 | --- | --- | --- |
 | `typical` | 11.5, 9.7, 10.4 | 13.0, 11.3, 11.5 |
 | `spoofed-flood` | 5.9, 4.7, 4.9 | 5.8, 5.2, 5.7 |
+
+## The sketch of an outbreak
+
+On separate two-core machines an outbreak's sketch was ready 350 to 600 ms after the close, and the slots end at 250 ms. The example `build_time` of `sodalis-sketch` times the build and the sharing of 1,016,000 /24s. These are the medians of 15 epochs, in three alternating runs at a load average of 25. The new version also has the larger tables of the [spare capacity](spare-capacity.md).
+
+| ms | Old | New |
+| --- | --- | --- |
+| Two cores, first IPv4 shard | 31, 33, 32 | 24, 21, 23 |
+| Two cores, last shard | 67, 70, 69 | 65, 55, 61 |
+| One core, last shard | 136, 109, 124 | 103, 100, 98 |
+| 27,000 /24s on two cores, last shard | 9, 8, 10 | 10, 11, 11 |
+
+| Change | Outcome, from single profiles | Kept |
+| --- | --- | --- |
+| Rank the /24s as 4 bytes each, and fetch attributes only for those that can get a row, on all threads | The first IPv4 shard in 36 instead of 49 ms, on one core | Yes |
+| Insert the absent keys in batches, without a branch | Small: the loads wait for the cache | Yes |
+| Solve rows with tables of 16 sums, and presence bits a byte at a time | 27,000 /24s in 14 instead of 20 ms, on one core | Yes |
+| Scan the indices backwards for the row filter | Four times slower than forwards | No |
+| Compile for AVX2 and BMI2 | 99, 90 and 100 ms against 103, 100 and 98 | No |
+
+The wrong guess was that mispredicted branches dominate, and that removing them would halve the time. The profile is flat: no function has more than 11%.
+
+With `upload_timing` and 3M records a second, over 8 epochs, the last shard was ready after 88 ms on two cores, and at most 148. On one core it was 131, and at most 193. No slot was missed. The separate machines were not run again, and a gain of a tenth to a fifth would not bring them within the slots. That needs a later offset, or a sketch that is built during the epoch and patched at the close, which was not built.
