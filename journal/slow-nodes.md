@@ -125,6 +125,8 @@ A lossy follower's worst case fell from 3.20 to 2.95 s.
   against the leader alone, and took the group's only demotion, which released the leader.
 - **Raft's transfer needs the lossy link twice**: for the request, and for the successor's last entries. If either was
   late, the group had no leader for 0.5 to 1.3 s.
+- **Repeated probes kept a node with 70% loss in the roster**, and later epochs took 1.8 s. A node that failed a probe
+  now gets none for 30 s.
 - **The model flatters the repetitions**, because it loses each message independently. On one TCP connection they
   wait behind the lost packet, and help only by triggering its retransmission. None of this ran on a real lossy link.
 - Not built: a round that starts at the first stalled probe. It would run at the peak of a healthy epoch's load.
@@ -135,7 +137,44 @@ Its followers' probes fail at once, yet they waited 430 ms for an election. Each
 refuses two connections in a row, and they start pre-votes 40 ms apart. With a kill in each of 48 epochs, the worst took
 1.38 s instead of 1.85 s. A silent member and a kill take up to 4.0 s instead of 4.3 s. A paused or cut-off leader gains nothing.
 
+## A failed epoch at 3% CPU
+
+One severity sweep had one, whose seed was lost. 144 further seeds did not repeat it, before or after these changes.
+The slowest run nearby, 8.1 s at 1.8%, had the same cause as the lossy leader's: a healthy node measured itself during
+the repeated uploads, and took the demotion from the starved one. A repeated measurement is now discarded if the roster
+changed meanwhile. That this was also the failed epoch's cause is a guess.
+
+Left: with 8 s of disk delay on all three leaders, a gateway that polls just those three waits 8 s for its first result.
+
 ## Slow links on loopback
 
 `sodalis status` reported the mean of a series of probes, so one wait for a starting or stalled peer made its link
 slow for 12 s. The longest probe no longer counts. The simulation reproduced it with a pause of 1.5 s.
+
+## Steal time
+
+On separate machines, nodes with steal time ended their shards 300 ms late. Delayed wake-ups alone could not reproduce
+that in the simulation: at the length needed, they demoted the node, which the real ones were not. The model therefore
+slows the link too. One node in seven has a steal time of 0.5 to 1.0 of its busy time, for ten epochs on average.
+
+    sodalis-simulation measure steal-time --layout full --epochs 12 --count 6
+
+Milliseconds to the slowest gateway in 60 epochs, against 770 without steal time. The second figures are from new seeds.
+
+| Weights | p50 | p90 | Worst |
+| --- | ---: | ---: | ---: |
+| Equal | 1,044 | 1,185 | 1,312 |
+| From the median of five CPU results, where all under 1.5 ms are equal | 966, 986 | 1,115, 1,172 | 1,312, 1,319 |
+| From the latest one | 937 | 1,082 | 1,349 |
+| **The same, without that minimum** | 933, 931 | 998, 1,039 | 1,122, 1,126 |
+| The same, and every change of a weight applies | 927 | 970 | 1,168 |
+| As the chosen row, and a slow node gets no shard if the fullest node stays as full | 957 | 1,055 | 1,236 |
+| From the larger of the latest and the median; new seeds, on later code | 957 | 1,100 | 1,227 |
+
+**The gain is the model's**, whose steal time persists by construction. It was not measured on real machines.
+
+- The IPv6 shard already has a node to itself. The last shards are those of the two nodes with three IPv4 shards, 75 ms
+  after the others, so the weights mostly decide which nodes those are.
+- Six nodes have the same maximum of three shards as eight, so I expected the two slowest to be spared for free. Filling
+  six cost 60 ms without any steal time.
+- The tail is steal time that no measurement has seen yet. Only a second evaluation could hide it, which needs the uploads twice.

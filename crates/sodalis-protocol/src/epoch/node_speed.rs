@@ -23,7 +23,7 @@ const CPU_DEMOTION_PERCENT: u32 = 250;
 const RECOVERY_MEASUREMENT_COUNT: usize = 3;
 /// The longest CPU probe on cores that the node has to itself.
 const UNCONTENDED_CPU_DURATION: Duration = Duration::from_millis(2);
-/// A weight follows the median of this many measurements.
+/// A weight follows the median of this many measurements of the link, and the latest of the CPU.
 const HISTORY_LENGTH: usize = 5;
 /// Measurements that were due at most this far apart belong to one round.
 const ROUND_TOLERANCE_MILLIS: u64 = 700;
@@ -233,14 +233,14 @@ impl Roster {
             .map(|(_, observed)| observed);
         let find_duration = |node: &NodeObservation, resource: Resource| {
             let history = &node.speed.between_epochs;
-            let median = find_median(history.iter().map(|own| own[resource]))?;
-            let minimum = match resource {
-                // Steal time is a mean over a whole epoch, so its rise counts at once.
-                Resource::Cpu => history[0][resource],
-                // Healthy links scatter up to this duration.
-                _ => resource.get_acceptable_duration() * 3 / 4,
+            let duration = match resource {
+                // Its steal time is already a mean over a whole epoch.
+                Resource::Cpu => history.first()?[resource],
+                // Healthy links scatter up to three quarters of the acceptable duration.
+                _ => find_median(history.iter().map(|own| own[resource]))?
+                    .max(resource.get_acceptable_duration() * 3 / 4),
             };
-            Some(median.max(minimum)).filter(|_| history.len() > HISTORY_LENGTH / 2)
+            (history.len() > HISTORY_LENGTH / 2).then_some(duration)
         };
         let medians = [Resource::LinkRate, Resource::Cpu].map(|resource| {
             (resource, find_median(usable.clone().filter_map(|node| find_duration(node, resource))))

@@ -176,18 +176,21 @@ fn node_at_half_speed_gets_fewer_shards_and_noise_changes_nothing() {
         "{loads:?}"
     );
     let generation = leader.roster.generation;
-    [1.7, 2.9, 1.0, 1.7, 1.7, 2.4, 2.4]
-        .into_iter()
-        .for_each(|factor| leader.run_epoch(&slow_down(factor)));
+    for (cpu_factor, link_factor) in [(1.7, 1.7), (2.9, 1.0), (1.7, 2.9), (2.4, 1.7), (2.4, 2.4)] {
+        leader.run_epoch(&[(0, Resource::Cpu, cpu_factor), (0, Resource::LinkRate, link_factor)]);
+    }
     assert_eq!(leader.roster.generation, generation);
 }
 
 #[test]
-fn one_measurement_of_steal_time_lowers_a_weight() {
+fn weight_follows_the_latest_steal_time() {
     let mut leader = Leader::new(8);
-    leader.run_epoch(&[(2, Resource::Cpu, 1.3)]);
-    let weights = leader.roster.list_weights(leader.closed_epoch + 1).into_iter();
-    assert_eq!(Vec::from_iter(weights.map(|(_, weight)| weight)), [8, 8, 6, 8, 8, 8, 8, 8]);
+    for (factor, expected) in [(1.3, 6), (1.3, 6), (1.3, 6), (1.0, 8)] {
+        leader.run_epoch(&[(2, Resource::Cpu, factor)]);
+        let weights = leader.roster.list_weights(leader.closed_epoch + 1).into_iter();
+        let weights = Vec::from_iter(weights.map(|(_, weight)| weight));
+        assert_eq!(weights, [8, 8, expected, 8, 8, 8, 8, 8]);
+    }
 }
 
 #[test]
