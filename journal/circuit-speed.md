@@ -60,6 +60,7 @@ The rest is look-ups, density checks, and copying and zeroizing about 300 bytes 
 | The `aes` crate with the default codegen units | 8 GB/s, no faster than before: `array::map` is not inlined into its vector code. With one unit, 33 GB/s. |
 | Enabling AVX-512DQ and VL for all kernels | The votes' transposition was vectorized with gathers, and took 0.22 s instead of 0.03. It now loops over whole rows. |
 | Portable look-ups of one component at a time | An outbreak on the AVX2 kernel took 5.9 s instead of 4.6. With an AVX2 kernel for look-ups, 4.0 against 5.3. |
+| Applying the presence bits of a few sources before their branches | Both branches then sent the same report, whose repeated bytes failed the privacy test. Each branch now applies them. |
 | Building the word prover's rows without zeroing them first | Slower: each row was copied through the stack |
 | Twice the window of AND gates | No round less, also at 230 MB/s. An outbreak's rounds are the depth of its steps. |
 | Twice the prepared cells, for 6,400 sources | No round less: the attributes take longer than the hosts |

@@ -84,16 +84,19 @@ impl Frontier {
         self.votes.iter().map(|bits| builder.add_input(Input::Column(bits, 0))).collect()
     }
 
-    /// Returns the same nodes, with each vote ANDed with its bit in `presence` by [`evaluate_unverified`].
+    /// ANDs each vote with its bit in `presence`, through [`evaluate_unverified`], unless that is empty.
     pub async fn apply_presence(
-        &self,
+        &mut self,
         backend: &mut impl Backend,
-        presence: Vec<SecretBits>,
-    ) -> Result<Self, MpcError> {
+        presence: &[SecretBits],
+    ) -> Result<(), MpcError> {
+        if presence.is_empty() {
+            return Ok(());
+        }
         let mut builder = PlanBuilder::new(self.nodes.len(), Goal::FewestBits);
-        let masks = self.add_masked_votes(&mut builder, &presence, 1);
-        let masks = evaluate_unverified(backend, builder.build_plan(&masks)).await?;
-        Ok(Self::new(self.level, self.nodes.clone(), masks))
+        let masks = self.add_masked_votes(&mut builder, presence, 1);
+        self.votes = evaluate_unverified(backend, builder.build_plan(&masks)).await?;
+        Ok(())
     }
 
     /// Returns the session, if the backend is one and the rows are to be merged linearly.

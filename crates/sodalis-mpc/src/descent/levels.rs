@@ -53,9 +53,12 @@ impl<B: Backend> Descent<'_, B> {
                 attributes: Attributes::default(),
             });
         }
-        let (frontier, query) = self.narrow_sources(layout, frontier, &mut sources).await?;
-        let frontier =
-            self.open_attributes_and_hosts(layout, frontier, query, &mut sources).await?;
+        let mut presence = self.read_field(layout, &frontier, RowField::Presence);
+        let (frontier, query) =
+            self.narrow_sources(layout, frontier, &mut presence, &mut sources).await?;
+        let frontier = self
+            .open_attributes_and_hosts(layout, frontier, &presence, query, &mut sources)
+            .await?;
 
         let findings = &mut self.findings;
         findings.sources = sources.iter().map(OpenedSource::to_source).collect();
@@ -70,18 +73,20 @@ impl<B: Backend> Descent<'_, B> {
     /// Returns the sources whose children are read, and what remains to be opened for them.
     ///
     /// A few sources are opened in one step. Of many, the cheapest values are opened first, and select
-    /// the others.
+    /// the others; that applies and clears `presence`.
     async fn narrow_sources(
         &mut self,
         layout: &FamilyLayout,
-        voted: Frontier,
+        mut frontier: Frontier,
+        presence: &mut Vec<SecretBits>,
         sources: &mut [OpenedSource],
     ) -> Result<(Frontier, SourceQuery), MpcError> {
         let (min_reporters, max_node_count) = (self.min_reporters, layout.max_expanded_prefixes);
-        let presence = self.read_field(layout, &voted, RowField::Presence);
-        let mut frontier = voted.apply_presence(self.backend, presence).await?;
         let bands = list_upper_bands(self.contributor_count, min_reporters).collect();
-        let mut bands = Some(BandVotes { frontier: voted, bands });
+        let mut bands = Some(BandVotes { frontier: frontier.copy_nodes(), bands });
+        if frontier.nodes.len() > layout.row_capacity.min(max_node_count >> layout.child_bits) {
+            frontier.apply_presence(self.backend, &std::mem::take(presence)).await?;
+        }
         if frontier.nodes.len() > layout.row_capacity.min(max_node_count) {
             // No member has a row for every node. If fewer than `min_reporters` have one, which the
             // lowest packet level shows, every other attribute and child would open as zero.
@@ -112,17 +117,19 @@ impl<B: Backend> Descent<'_, B> {
     }
 
     /// Records the answers to `query` in `sources`, and returns the released hosts. In a session, both
-    /// take the same rounds.
+    /// take the same rounds. Each applies `presence` itself, so that they repeat no report.
     async fn open_attributes_and_hosts(
         &mut self,
         layout: &FamilyLayout,
-        frontier: Frontier,
+        mut frontier: Frontier,
+        presence: &[SecretBits],
         query: SourceQuery,
         sources: &mut [OpenedSource],
     ) -> Result<Frontier, MpcError> {
         let Self { shard, min_reporters, manifest_hash, contributor_count, .. } = *self;
         let Some(session) = self.backend.as_session() else {
-            query.open_remaining(self.backend, min_reporters, sources).await?;
+            query.open_remaining(self.backend, presence, min_reporters, sources).await?;
+            frontier.apply_presence(self.backend, presence).await?;
             return self.open_hosts(layout, frontier, sources).await;
         };
         let (members, findings) =
@@ -130,6 +137,7 @@ impl<B: Backend> Descent<'_, B> {
         let known_sources = sources.to_vec();
         let open_hosts = |mut branch| async move {
             let backend = &mut branch;
+            frontier.apply_presence(backend, presence).await?;
             let mut descent = Descent {
                 backend,
                 shard,
@@ -142,7 +150,7 @@ impl<B: Backend> Descent<'_, B> {
             Ok((descent.open_hosts(layout, frontier, &known_sources).await?, descent.findings))
         };
         let open_attributes = |mut branch| async move {
-            query.open_remaining(&mut branch, min_reporters, sources).await
+            query.open_remaining(&mut branch, presence, min_reporters, sources).await
         };
         let ((hosts, findings), ()) =
             session.finish_in_branches(open_hosts, open_attributes).await?;

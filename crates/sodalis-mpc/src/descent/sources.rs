@@ -183,6 +183,7 @@ impl SourceQuery {
     pub async fn open_remaining(
         mut self,
         backend: &mut impl Backend,
+        presence: &[SecretBits],
         min_reporters: usize,
         sources: &mut [OpenedSource],
     ) -> Result<(), MpcError> {
@@ -193,7 +194,7 @@ impl SourceQuery {
             let (bands, mut banded) = (self.bands.take(), sources.to_vec());
             let attributed = &mut *sources;
             let open_attributes = |mut branch| async move {
-                self.open_steps(&mut branch, min_reporters, attributed).await
+                self.open_steps(&mut branch, presence, min_reporters, attributed).await
             };
             let open_bands = |mut branch| async move {
                 open_answers(&mut branch, &[], bands, min_reporters, &mut banded)
@@ -204,16 +205,18 @@ impl SourceQuery {
             sources.iter_mut().zip(banded).for_each(|(source, banded)| source.band = banded.band);
             return Ok(());
         }
-        self.open_steps(backend, min_reporters, sources).await
+        self.open_steps(backend, presence, min_reporters, sources).await
     }
 
     async fn open_steps(
         self,
         backend: &mut impl Backend,
+        presence: &[SecretBits],
         min_reporters: usize,
         sources: &mut [OpenedSource],
     ) -> Result<(), MpcError> {
-        let Self { frontier, rows, bits, bands } = self;
+        let Self { mut frontier, rows, bits, bands } = self;
+        frontier.apply_presence(backend, presence).await?;
         let has_votes = !bits.is_empty() && !frontier.nodes.is_empty();
         let votes = has_votes.then(|| AttributeVotes::new(&frontier, &rows, bits.clone()));
         open_answers(backend, votes.as_slice(), bands, min_reporters, sources).await?;
