@@ -6,15 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use sodalis_net::timeouts::{
     CHECK_TIMEOUT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, compute_check_interval,
 };
-use sodalis_protocol::Digest;
 use sodalis_protocol::epoch::{GroupState, Placement, Record, Roster};
 use sodalis_protocol::submission::{SubmissionHeader, Verdict};
+use sodalis_protocol::{Configuration, Digest};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -22,6 +23,9 @@ use super::{CheckShards, Milestones};
 use crate::context::{NodeContext, create_peer};
 use crate::stages::StageTimer;
 use crate::store::{EpochShares, wait_until_stalled};
+
+/// The longer interval ends within the last quarter's turns, at the default rate of a node's link.
+const EARLY_CHECK_INTERVAL_FACTOR: u32 = 5;
 
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
 pub enum Phase {
@@ -81,8 +85,7 @@ impl AcceptanceTask {
     async fn accept_submission(&self, mut timer: StageTimer) {
         let context = &self.context;
         let SubmissionHeader { epoch, ref member, gap, .. } = *self.header;
-        let member_count = context.get_consortium().get_configuration(epoch).members.len();
-        context.ticks.wait_for_tick(compute_check_interval(member_count)).await;
+        context.ticks.wait_for_tick(self.choose_check_interval()).await;
         let generation = self.check_evaluators(false).await;
         timer.finish_stage("check");
         let submission_id = self.submission_id;
@@ -117,6 +120,20 @@ impl AcceptanceTask {
             () = self.milestones.wait_until(|state| !is_needed(state)) => {}
             () = replicate => {}
         }
+    }
+
+    /// Members upload in the order of their names, so the seal waits for the checks of the last
+    /// quarter only. A header that is late does not wait at all.
+    fn choose_check_interval(&self) -> Duration {
+        let (consortium, epoch) = (self.context.get_consortium(), self.header.epoch);
+        let Configuration { members, timing, .. } = consortium.get_configuration(epoch);
+        let limit = Duration::from_millis(timing.seal_deadline_ms) / 2;
+        if !self.context.compute_time_since_close(epoch).is_ok_and(|elapsed| elapsed < limit) {
+            return Duration::ZERO;
+        }
+        let is_early = members.range(&self.header.member..).nth(members.len() / 4).is_some();
+        compute_check_interval(members.len())
+            * if is_early { EARLY_CHECK_INTERVAL_FACTOR } else { 1 }
     }
 
     /// A node that takes over a shard needs the header, to match the shares that are sent again.
