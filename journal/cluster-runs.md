@@ -58,6 +58,8 @@ rest trickle in until the seal deadline, probably at one slow evaluator of each 
   node, which doubles the checks. A longer timeout would let a hung node hold headers past the seal.
 - Each header costs one check call for each evaluator. Batching them was not tried.
 
+The cause was [reproduced later](large-uploads.md), on one machine: an overflowing link buffer.
+
 ## More nodes
 
 With 400 members, 32 nodes end the median shard at 1.3 s, and the one IPv6 shard at 2.0 s. Four nodes reach the seal
