@@ -7,6 +7,7 @@ mod traffic;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use nix::sys::resource::{UsageWho, getrusage};
@@ -20,8 +21,7 @@ use traffic::*;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const WORKLOADS: &str =
-    "ordinary, hosting, outbreak, heavy-outbreak, spoofed, spoofed-unused, spoofed-ipv6";
+const WORKLOADS: &str = "ordinary, hosting, sampled-hosting, outbreak, heavy-outbreak, spoofed, spoofed-unused, spoofed-ipv6";
 const BATCH_RECORD_COUNT: u64 = 1000;
 const OUTBREAK_SOURCE_COUNT: u64 = 1_000_000;
 
@@ -37,15 +37,15 @@ fn create_record(workload: &str, index: u64, rng: &mut SeededRng) -> FlowRecord 
     match workload {
         // 1% probes, 3% connection attempts, 6% small UDP flows and 90% bare ACKs, which come
         // from servers or from clients.
-        "ordinary" | "hosting" => FlowRecord {
-            sampling_interval: None,
+        "ordinary" | "hosting" | "sampled-hosting" => FlowRecord {
+            sampling_interval: NonZeroU32::new(if workload == "sampled-hosting" { 32 } else { 1 }),
             ..match rng.random_range(0..100) {
                 0 => create_probe(get_scanner(rng.random_range(0..50_000)), rng.random()),
                 1..4 => create_syn(random_source, used_address, 443),
                 4..10 => create_udp(random_source, used_address, (50_000, 30_000), 1, 200),
                 _ => FlowRecord {
                     tcp_flags: Some(ACK),
-                    src_port: Some(if workload == "hosting" { 40_000 } else { 443 }),
+                    src_port: Some(if workload == "ordinary" { 443 } else { 40_000 }),
                     ..create_syn(random_source, used_address, 443)
                 },
             }
