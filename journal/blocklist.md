@@ -126,7 +126,7 @@ The firewall bouncer 0.0.25 skips an address that is in its set, so an extension
 | Delete and add once 25% to 50% of the time has passed | Chosen, only for that `User-Agent`, because the API does not fix the order of `new` and `deleted` |
 
 With two bans and polls every 200 ms, 3 of 30 samples found the set empty, so the gap is about 20 ms. It was
-not measured with a long list.
+not measured with a long list. The bouncer's source commits deletions and additions separately, so no response avoids it.
 
 Deletions were lost at a restart because the log of bans was in memory. Deriving them from the event log
 would miss a change of `enforce`, so the log has a file. A shorter `expiry_seconds` was the same kind of

@@ -39,6 +39,9 @@ After a restart in an outbreak, the blocklist took 19.6 s. I guessed that the hi
 with it, and made that wait. The next run took 21.5 s, while the shared machine was slower in general
 (`explain` 511 ms instead of 279), so no gain is shown. The list needs 60 results of 1.1M sources decoded.
 
+It needs only their 65,536 sources with hosts, so a replay now expands only those, and the statistics follow.
+In alternating development builds on loaded cores, that took 9.4, 9.9 and 7.5 s instead of 46.0, 45.1 and 40.2 s.
+
 ## Value
 
 "Before it first reached us" would need a record of every source in all flows. The gateway has only its

@@ -37,3 +37,19 @@ The first writes of nine epochs at 3M records a second, by call stack, without a
 | Listener | 7 |
 
 A page counts for its first user only.
+
+## After the window is full
+
+`sodalis benchmark --members 5 --retention 2m`, with typical traffic of 100,000 records a second and 10 s epochs,
+on four cores that other work shared. These are m01 and m03:
+
+| Run | Measure | Minute 1 | 5 | 11 | 20 | 27 | 35 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| With the reserve | Resident MiB | 346, 316 | 443, 413 | 475, 510 | 477, 510 | 478, 510 | |
+| | Disk MiB | 7, 6 | 18, 17 | 25, 24 | 25, 24 | 26, 24 | |
+| Before it | Resident MiB | 238, 206 | 395, 311 | 439, 425 | 444, 426 | 473, 429 | 474, 429 |
+
+Descriptors stayed at 52 or 53, and all 165 epochs of the run with the reserve were right and had every member.
+The scan window's file is 18 of the 25 MiB. In the earlier run, tests overloaded the cores from minute 13 to 28:
+57 of 215 epochs were not published, and m01 kept the memory of that backlog. The address history and the member's
+own reports grow for longer, up to their own limits and the retention, which these runs did not test.
