@@ -11,7 +11,7 @@ use sodalis_mpc::testing::{MemoryChannel, connect_parties, list_inputs, schedule
 use sodalis_mpc::{
     Channel, ChannelError, InputEvent, MessageKind, MpcError, PartyIndex, evaluate_shard,
 };
-use sodalis_sketch::{Findings, Sketch, SplitShard, split_sketch};
+use sodalis_sketch::{Findings, LayoutParameters, Report, Sketch, SplitShard, split_sketch};
 
 use crate::support::{Consortium, draw_reports};
 
@@ -170,4 +170,25 @@ fn no_altered_message_of_a_descent_changes_the_findings() {
     let scenario = Scenario::new(&consortium, 0, &sketches, 9);
     assert_eq!(scenario.expected.invalid_shards.len(), 2);
     scenario.assert_no_wrong_findings(rng);
+}
+
+/// With linear rows, the attributes' branch splits again. Each capacity selects other steps.
+#[test]
+#[ignore = "takes minutes"]
+fn no_altered_message_of_nested_branches_changes_the_findings() {
+    let mut reports = vec![Report::default(); 206];
+    reports.extend(draw_reports(20, 0));
+    for (ipv4_row_capacity, max_expanded_prefixes) in
+        [(256, 1 << 16), (256, 16), (4, 256), (256, 2)]
+    {
+        let parameters = LayoutParameters {
+            ipv4_row_capacity,
+            max_expanded_prefixes,
+            ..LayoutParameters::new_minimal()
+        };
+        let consortium = Consortium::new(&parameters, 3, 0);
+        let sketches = consortium.build_sketches(&reports);
+        let scenario = Scenario::new(&consortium, 0, &sketches, reports.len());
+        scenario.assert_no_wrong_findings(&mut StdRng::seed_from_u64(0));
+    }
 }
