@@ -1,6 +1,6 @@
 # Review of the circuits of 0.2.0
 
-This is a model's review, not a cryptographer's. The reviewer wrote none of the code. It read the changes since 0.1.0 in `sodalis-mpc` and `sodalis-sketch`, and their use in the aggregator's `evaluation` and `store`. The adversary is one group, with any members.
+This is a model's review, not a cryptographer's. The reviewer wrote none of the code. It read the changes since 0.1.0 in `sodalis-mpc` and `sodalis-sketch`, and their use in the aggregator's `evaluation` and `store`. The adversary is one group, with any members. [A later review](leak-review.md) covers the changes since.
 
 ## Findings
 
@@ -8,7 +8,7 @@ This is a model's review, not a cryptographer's. The reviewer wrote none of the 
 | --- | --- |
 | One group could make an honest peer accept a wrong conditional opening. | Fixed |
 | The miss bound of 2^-53 is for one cell and one attempt. The guarantee did not say so. | Documented |
-| The row count of a full IPv4 table, over many epochs, tests for one chosen source. | [Fixed](spare-capacity.md) |
+| The row count of a full IPv4 table, over many epochs, tests for one chosen source. | [Fixed](spare-capacity.md), unless the prober forges that source |
 | A member can make the groups discard their early root gates in every epoch, by uploading twice. | Not fixed. It costs only time. |
 
 ### The forged conditional opening
@@ -36,7 +36,7 @@ A prober that fills a table [counts the heavier rows](table-seeds.md#other-depen
 
 **Fields.** `X^64 + X^4 + X^3 + X + 1` passes Rabin's irreducibility test. `Y² + X·Y + 1` is irreducible over it, because `1/X²` has the trace 1. A separate script computed both.
 
-**Word gates.** The honest verifiers' shares fix each gate's error `e_j`. All that the prover chooses in them precedes `γ` in the transcript: its right key, its own inputs as a member, its earlier gates and this layer's. Chunks of one batch do not feed each other. Product `i` has the weight `γ^(i / block_length)`, which is that of its output. So the claim is wrong by `Σ e_j·γ^j`. The widest layer has 15 sets of 8,192 gates, so that polynomial has fewer than 2^17 roots. In a halving, the verifiers derive the linear coefficient from the claim, so a wrong claim gives a wrong quadratic, which is right at 2 challenges at most. The same holds for the masked product. The sum is below 2^-110 for each hash query.
+**Word gates.** The honest verifiers' shares fix each gate's error `e_j`. All that the prover chooses in them precedes `γ` in the transcript: its right key, its own inputs as a member, its earlier gates and this layer's. Chunks of one batch do not feed each other. Product `i` has the weight `γ^(i / block_length)`, which is that of its output. So the claim is wrong by `Σ e_j·γ^j`. The widest layer has 15 sets of 16,384 gates, so that polynomial has fewer than 2^18 roots. In a halving, the verifiers derive the linear coefficient from the claim, so a wrong claim gives a wrong quadratic, which is right at 2 challenges at most. The same holds for the masked product. The sum is below 2^-110 for each hash query.
 
 **No release below the threshold.** `D(E)` sums over injective maps from exponents to voters, so it is empty below `k` voters, also with equal or zero locators. A check, and a block's weighted sum, are multiples of those zeros. Any shard gives one bit a cell, and a mask is one bit, so no member contributes a locator twice. The script compared the recursion with the definition for `k` from 2 to 8, with 0 to `k + 2` voters.
 
@@ -88,5 +88,5 @@ In the first, 14,730 cases failed a check, 89 stalled or lost a channel, and 938
 - The AND proof and the wide gates of 0.1.0 were taken as specified.
 - Timing and memory side channels were not measured.
 - The tables' hash is not a pseudorandom function. No search was made for a table seed that helps a member match more fingerprints.
-- The detector's dependencies between prefixes, the share files, and the agreement on the manifest were not reviewed.
+- The share files were not reviewed. The detector and the manifest are in [protocol-review.md](protocol-review.md).
 - No error was injected between real processes.

@@ -44,20 +44,11 @@ With these fixes, I found no way for one group to set a flag, obtain a third com
 ## Open
 
 1. **Two histories can govern a started epoch, without two outcomes.** A faulty group withholds a signed version and its own signature of an entry. It gives one honest group the entry, and the other the version. Each then refuses what the other has, until a later version cancels the withheld one. A faulty group can stall the ledger anyway.
-2. The limit of 4 transmissions ignores connection errors. A group that reads a shard and resets the connection gets it again after at most 640 ms, within its own pacer, until the epoch ends.
+2. The limit of 4 transmissions counts only the first of consecutive connection errors. A group that reads a shard and resets the connection gets it again after at most 640 ms, within its own pacer, until the epoch ends.
 3. A forwarder charges a tunnel's responses to the target. A faulty caller can use up that target's tunnel rate at one forwarder, which matters only to parties that need a tunnel.
-
-Votes that depend on other traffic, as read at `0ea2d90` and passed to the detector's author.
-[detector-limits.md](detector-limits.md) has what became of them:
-
-| Place | What a prober learns |
-| --- | --- |
-| `is_in_spoofed_range` | Whether a chosen host contacted the member: it tested four fixed neighbours, ordinary clients included. They are now secret, and change with each epoch. |
-| The admission limit of `UsedSpace` | The number of sampled clients |
-| `has_repeated_ports` | A /24's ordinary UDP records: it has no baseline or noise |
-| `draw_limit_factor` | A /24's light clients: the prober chooses the prefix that keys the factor |
-| `MAX_RISE` | An ordinary rate above the threshold, from the steepest unlisted ramp |
-| `has_converging_flows` | Nothing, but flows to one destination list the single flows to every other flooded one |
+4. A gateway whose wall clock is wrong can be [moved by one faulty group](#two-honest-clocks-that-differ), and `--abandon` can still fork the configuration.
+5. A prober can estimate a member's counts. [A later review](leak-review.md) has the open cases, and [detector-limits.md](detector-limits.md) what became of the detector's limits that this one named.
+6. A gateway and every running collector that lose their disks miss a stopped collector [unmarked](window-gaps.md#a-lost-list-of-collectors), unless `expected_collectors` names it.
 
 ## Not checked
 
