@@ -1,6 +1,6 @@
 # Review of the leak fixes and the last changes of 0.2.0
 
-**This is a language model's review**, in about an hour, by a model that wrote none of the reviewed code. It is no audit. It covers the changes after `2e8d665`, up to `1b78ac5`. A finding without a figure was read, not reproduced.
+**This is a language model's review**, in about an hour, by a model that wrote none of the reviewed code. It is no audit. It covers the changes after `2e8d665`, up to `56be18c`. A finding without a figure was read, not reproduced.
 
 ## Findings
 
