@@ -175,6 +175,17 @@ fn faults_violate_no_promise() {
 }
 
 #[test]
+fn check_fails_after_fault_outside_checked_epochs() {
+    for offset_ms in [-3_600_000, 3_600_000] {
+        let mut mutation = Mutation::new();
+        mutation.add_fault(FaultKind::Kill, "a1", offset_ms);
+        let report = check_history(&mutation.events).unwrap();
+        assert!(report.to_string().contains("Kill of a1 is outside the checked epochs"));
+        assert_eq!(report.missed_windows.len(), 1);
+    }
+}
+
+#[test]
 fn check_fails_after_missed_window() {
     let mut events = HISTORY.clone();
     events.push(Event::MissedWindow { epoch: 7, cause: "a group has no leader".into() });

@@ -110,6 +110,14 @@ pub fn check_history(events: &[Event]) -> Result<Report> {
             report.missed_windows.push((*epoch, cause.clone()));
         }
     }
+    for fault in run.schedule.list_faults() {
+        let epoch = fault.start_ms / run.workload.epoch_ms;
+        if !run.epochs.contains(&epoch) {
+            let cause =
+                format!("{:?} of {} is outside the checked epochs", fault.kind, fault.process);
+            report.missed_windows.push((epoch, cause));
+        }
+    }
     if report.required_prefix_count == 0 {
         let cause = "no result had to release a prefix, so no lost vote could be detected";
         report.missed_windows.push((*run.epochs.start(), cause.into()));
