@@ -98,17 +98,20 @@ struct DropMonitor {
     read_count: Box<dyn Fn() -> Option<u64> + Send>,
     count: u64,
     last_check: Instant,
-    /// Whether the thread stood still for `COLLECTOR_TIMEOUT` since `last_check`.
-    was_suspended: bool,
+    /// When the thread resumed after standing still for `COLLECTOR_TIMEOUT`, until a check finds that
+    /// it has read the backlog. The kernel frees a buffer in quarters, so drops can start later.
+    resume_time: Option<Instant>,
 }
 
 impl DropMonitor {
-    fn report_drops(&mut self, pending: &PendingCounts, sink: &dyn CountSink) {
+    /// `max_age` is that of [`EpochCounter`].
+    fn report_drops(&mut self, pending: &PendingCounts, max_age: Duration, sink: &dyn CountSink) {
         let previous_check = std::mem::replace(&mut self.last_check, pending.clocks.instant);
-        let cause = match std::mem::take(&mut self.was_suspended) {
-            true => LossCause::CollectorSuspended,
-            false => LossCause::SocketFull,
+        let cause = match self.resume_time {
+            Some(_) => LossCause::CollectorSuspended,
+            None => LossCause::SocketFull,
         };
+        self.resume_time.take_if(|time| max_age <= pending.clocks.instant - *time);
         let Some(count) = (self.read_count)().filter(|&count| count != self.count) else { return };
         self.count = count;
         let first_epoch = pending.get_past_epoch(self.last_check - previous_check);
@@ -138,7 +141,7 @@ impl EpochCounter {
         read_drop_count: impl Fn() -> Option<u64> + Send + 'static,
     ) -> Self {
         let (read_count, last_check) = (Box::new(read_drop_count), Instant::now());
-        let drops = DropMonitor { read_count, count: 0, last_check, was_suspended: false };
+        let drops = DropMonitor { read_count, count: 0, last_check, resume_time: None };
         Self {
             address,
             sink,
@@ -171,7 +174,9 @@ impl EpochCounter {
         };
         let interval = clocks.instant - std::mem::replace(&mut pending.clocks, clocks).instant;
         self.max_age = self.max_age.saturating_add(interval);
-        self.drops.was_suspended |= interval >= COLLECTOR_TIMEOUT;
+        if interval >= COLLECTOR_TIMEOUT {
+            self.drops.resume_time = Some(clocks.instant);
+        }
         if !Arc::ptr_eq(&pending.assignment, &assignment) {
             pending.flush_counts(&*self.sink);
             *pending = PendingCounts::new(assignment, clocks, pending.epoch);
@@ -208,7 +213,7 @@ impl EpochCounter {
             pending.flush_counts(&*self.sink);
         }
         if now - self.drops.last_check >= DROP_CHECK_INTERVAL {
-            self.drops.report_drops(pending, &*self.sink);
+            self.drops.report_drops(pending, self.max_age, &*self.sink);
         }
         if let Some(epoch) = drain_time.and_then(|time| self.limit_age(now - time)) {
             self.switch_epoch(epoch);
@@ -244,7 +249,7 @@ impl EpochCounter {
     fn switch_epoch(&mut self, epoch: Epoch) {
         let Some(pending) = &mut self.pending else { return };
         pending.flush_counts(&*self.sink);
-        self.drops.report_drops(pending, &*self.sink);
+        self.drops.report_drops(pending, self.max_age, &*self.sink);
         pending.epoch = epoch;
         self.sink.advance_watermark(self.address, epoch);
     }
@@ -352,5 +357,23 @@ mod tests {
         let cause = LossCause::CollectorSuspended;
         let expected = [Event::Loss(2, cause), Event::Loss(1, cause), Event::Watermark(2)];
         assert_eq!(*sink.events.lock(), expected);
+    }
+
+    #[test]
+    fn drops_are_caused_by_a_pause_until_its_backlog_is_read() {
+        let (mut counter, sink) = resume_after_pause(Duration::from_secs(2), 0);
+        counter.finish_batch(None);
+        assert_eq!(*sink.events.lock(), []);
+
+        let (suspended, full) = (LossCause::CollectorSuspended, LossCause::SocketFull);
+        // The first batch is from the pause. Later ones are new, although the socket never drains.
+        for (drop_count, age_ms, cause) in [(1, 1900, suspended), (2, 0, suspended), (3, 0, full)] {
+            counter.drops.read_count = Box::new(move || Some(drop_count));
+            counter.drops.last_check -= DROP_CHECK_INTERVAL;
+            counter.start_batch();
+            counter.add_arrival(SystemTime::now() - Duration::from_millis(age_ms), &mut Vec::new());
+            counter.finish_batch(None);
+            assert_eq!(std::mem::take(&mut *sink.events.lock()), [Event::Loss(1, cause)]);
+        }
     }
 }
