@@ -65,10 +65,10 @@ mod tests {
         let keys = TestConsortium::with_changes(5, |c| c.layout = Default::default());
         for (settings, expected_error) in [
             ("", None),
-            ("upload_mbit_per_second = 11", None),
-            ("upload_mbit_per_second = 10", Some("is 10, expected at least 11")),
+            ("upload_mbit_per_second = 12", None),
+            ("upload_mbit_per_second = 11", Some("is 11, expected at least 12")),
             ("submission.upload_offset_ms = 2900", None),
-            ("submission.upload_offset_ms = 2950", Some("is 360, expected at least 625")),
+            ("submission.upload_offset_ms = 2950", Some("is 360, expected at least 657")),
             ("submission.upload_offset_ms = 3000", Some("less than seal_deadline_ms = 3000")),
             ("submission = { upload_offset_ms = 5000, allow_late_upload = true }", None),
         ] {

@@ -32,7 +32,7 @@ pub fn check_window_gaps(run: &Run, report: &mut Report) {
 /// Returns an earlier epoch of the window in which `member` was partial, or had a process end.
 fn find_loss_in_window(run: &Run, member: &String, epoch: u64) -> Option<u64> {
     let epoch_ms = run.workload.epoch_ms;
-    let epochs = epoch + 1 - SCAN_WINDOW_MS.div_ceil(epoch_ms)..epoch;
+    let epochs = (epoch + 1).saturating_sub(SCAN_WINDOW_MS.div_ceil(epoch_ms))..epoch;
     let partial_epochs = (run.entries.range(epochs.clone()))
         .filter(|(_, variants)| variants[0].1.partial_contributors.contains(member))
         .map(|(epoch, _)| *epoch);
