@@ -28,7 +28,15 @@ early, so the last three had no result.
 
 Of 9,996 new `mixed` seeds, 16 failed. After those fixes, 3 of 10,032 further ones exceeded the call bound in
 tunnel searches. In the one that was traced, a gateway with 644 ms of delay kept asking forwarders that answered too slowly to
-carry a tunnel. Such forwarders are now skipped, and the three seeds pass. The sweep was not repeated after that.
+carry a tunnel. Such forwarders are now skipped, and the three seeds pass.
+
+On `a47e18a`, **2 of 10,000 new seeds failed** (`mixed --seed 4000000 --count 10000`): 4006941 and 4009445. In both, a
+gateway with about 50% loss on its own link made some 235 forwarder probes in 10 s, of 33 KB in all. That took its calls
+to 411% and 419% of a healthy epoch's bound. No seed broke a promise.
+
+This is not fixed. The likely cause, from reading: searches back off for each path, one lucky probe resets that, and a
+lucky tunnel's replacement has no backoff. A budget for the whole process would bound them, but a faulty group could
+spend it and so deny a needed tunnel.
 
 ## A wrong result that only the long run showed
 

@@ -98,3 +98,43 @@ Both versions included all members and dropped no record. 0.2.0 published all 1.
 every epoch, but **later, with p99 above 5 s, and at 2.3 times the aggregators' CPU time**. The work is not
 equal: 0.1.0's first result was empty in two runs and had 0.8M sources in the third, and each of its other
 results had 7,012 to 8,236 differences from the ground truth.
+
+## The circuits, wake-ups and heap reserve together
+
+These runs time everything from `2e8d665` to `a47e18a`, on one machine with the commands above. The outbreak had
+8 members and 2 epochs, which the machine sustains. Every epoch was right and had all members, and no sketch was late.
+
+| Seeds 701 to 703 | `2e8d665` | `a47e18a` | Medians |
+| --- | --- | --- | --- |
+| Typical, p50, ms | 567, 571, 561 | 570, 552, 538 | Ranges overlap |
+| Typical, p99, ms | 676, 646, 577 | 616, 591, 562 | Ranges overlap |
+| Typical, aggregator CPU-seconds | 3.73, 3.45, 3.33 | 3.19, 3.08, 3.01 | -11% |
+| Typical, gateway CPU-seconds | 0.66, 0.65, 0.61 | 0.61, 0.57, 0.55 | Ranges touch |
+| Typical, largest gateway's peak, MB | 256, 262, 257 | 363, 363, 363 | **+41%** |
+| Outbreak, p99, ms | 623, 585, 587 | 481, 493, 467 | -18% |
+| Outbreak, aggregator CPU-seconds | 2.94, 2.89, 2.93 | 1.78, 1.88, 1.70 | -39% |
+| Outbreak, gateway CPU-seconds | 2.72, 2.87, 2.87 | 2.37, 2.50, 2.21 | -17% |
+
+The added memory is about the size of the [reserve](gateway-memory.md). Runs on loaded cores had suggested that
+fewer wake-ups delay the vote by 36 ms; these do not show that.
+
+## The final code against 0.1.0
+
+Each run was the cluster's command, and then the collector's. The vCPUs waited for the host for 61 to 135 s in
+0.1.0's runs, and 8 to 40 s in the others, so the ratio of the latencies flatters 0.2.0. Every epoch was right and
+had all members, and no record was lost.
+
+| Seeds 711 to 713 | 0.1.0 (`420df64`) | `bece722` |
+| --- | --- | --- |
+| Close to result, p50, ms | 1405, 1680, 1467 | 616, 664, 634 |
+| Close to result, p99, ms | 1552, 1918, 1584 | 638, 728, 688 |
+| Aggregator CPU-seconds per group and epoch | 2.99, 3.09, 2.92 | **3.23, 3.19, 3.20** |
+| Gateway CPU-seconds per epoch | 0.65, 0.66, 0.63 | 0.62, 0.59, 0.60 |
+| Largest gateway's peak, MB | 182, 184, 193 | **397, 363, 363** |
+| Collector, typical, M records per CPU-second | 9.9, 9.6, 9.9 | 9.6, 9.3, 10.2 |
+| The same, peak MiB | 94, 96, 102 | 131, 133, 123 |
+| Collector, spoofed flood, M records per CPU-second | 5.2, 5.1, 5.2 | 5.2, 5.4, 5.4 |
+| The same, peak MiB | 390, 424, 422 | 519, 489, 489 |
+
+The collector's ranges overlap again, and both versions are slower than on the earlier machine. On a third, shared
+machine, this code gave 12.3 to 12.8M. So 12M depends on the machine, and no gain over 0.1.0 is established.
