@@ -610,3 +610,62 @@ gateway now abstains, so `stragglers` gets its late upload from `allow_late_uplo
 
 Not checked: code after `02a3c5f`, more than 20 members, full disks on separate machines, and growth of memory,
 descriptors or disk over a long run.
+
+## Release 0.2.0: the final check
+
+A model that wrote none of the product read the checker's changes for [window gaps](window-gaps.md). No rule became
+weaker: the set of required votes only grew. The rule against a needless mark applies only 20 minutes after the start,
+a fault of the member and any node's clock jump, so only seed 304 reached it. There the marks ended 60 epochs after the start.
+A fault outside the checked epochs used to count although it tested nothing, and now fails the check.
+
+All runs had default settings and two collectors for each member.
+
+| Code | Seed | Rounds | Members | Epochs | Faults | Violations |
+| --- | --- | --- | ---: | ---: | ---: | --- |
+| `7eebef9` | 301 | `members` | 9 | 35 | 60 | 0 |
+| `7eebef9` | 302 | The default, on emulated machines | 9 | 35 | 126 | 0 |
+| `7eebef9` | 304 | `leaders,nodes` | 6 | 140 | 390 | 0 |
+| `7eebef9` | 305 | `members,all-machines,members`, on emulated machines | 12 | 63 | 125 | 0 |
+| `bece722` | 310 | Separate machines | 16 | 81 | 592 | **2**, in one epoch |
+| `49812d2` | 311 | `members` | 9 | 53 | 72 | 0 |
+| `49812d2` | 312 | The default, on emulated machines | 9 | 33 | 126 | 0 |
+
+Seed 303 was a rehearsal with 5 members and no separate collectors. Its processes started within its first epoch, so it reported all five as
+partial without a fault. On `bece722`, all seven planted bugs were caught, and their controls passed.
+
+### Seed 310
+
+[The manual](../docs/concepts/fault-tolerance.md#on-separate-machines) has the machines. Nodes had 175 faults, gateways 235 and
+collectors 182. The seeded plan ran for 600 s. Then came 80 power losses, 56 of them in those of one site and of
+everything, and 24 slow faults of 12 s: 10 Mbit/s, 100 ms of delay, 20% loss and 20 IOPS. The slow faults were recorded
+as healthy at their repair, which excuses the least.
+
+- 388,253 prefixes had to be released and were, 1,021,877 had to stay secret and did, and 75,672 were uncertain.
+- Of 697 healthy submissions outside outages, 691 were included. The other 6 were in the epoch that lost
+  unacknowledged shares: a gateway's disk was corrupted 414 ms after the close, and each group lost a node within 1.4 s.
+- **With the [heap reserve](gateway-memory.md), no healthy member missed both slots**, against 9 of 802 before. About 12% still needed the late
+  slot, against 13% with 128 MiB and 4% with 768 MiB, on other machines. Gateways ended with 520 to 550 MiB.
+- `sodalis verify` accepted the ledger of every gateway.
+
+Not checked there: the fix below, 5 voters, non-voters, full disks, and replaced machines.
+
+### Drops after a pause
+
+Two collectors were paused for 23.8 and 23.9 s, which all but filled their sockets. They then reported 161 and 887
+dropped datagrams as `socket_full`, which names nobody. Their members were full contributors, and the result lacked 14
+prefixes and had a band that was too low. With those two marked as partial, the history has no violation.
+
+Linux frees a UDP socket's buffer in quarters, so a nearly full socket starts to drop only after its reader has
+resumed. The first check found no drop, and forgot the pause. A longer or a shorter pause hides the bug.
+
+| Option | Outcome |
+| --- | --- |
+| Blame the pause until the socket is drained | A flood that never lets it drain would keep the member partial |
+| Blame it until the datagrams from before the resumption are read | Chosen |
+
+Five collectors at 600,000 records a second were resumed when their sockets were 99.85% full, without a drop so far. All
+five members were unmarked before the fix, and partial after it.
+
+One case remains, from reading the code: a pause that begins between a batch's reading of the clocks and its reading
+of the drop count, twice a second, has its drops counted as `socket_full` of the earlier epoch. Drops during the backlog still mark the
+later one.
