@@ -71,6 +71,13 @@ impl SearchSchedule {
         is_due
     }
 
+    /// Resets the delay if no search was needed for `MAX_TUNNEL_SEARCH_INTERVAL` after it had ended.
+    fn reset_delay_if_unused(&mut self) {
+        if self.next_time + MAX_TUNNEL_SEARCH_INTERVAL <= Instant::now() {
+            self.reset_delay();
+        }
+    }
+
     fn reset_delay(&mut self) {
         self.backoff.reset_delay();
         self.next_time = Instant::now();
@@ -195,7 +202,10 @@ impl Path {
             }
             stall_bits = stall_bits << 1 | u8::from(round_trip > STALLED_PROBE_DURATION);
             if stall_bits == 0 && mean.is_some() {
-                self.state.lock().outage_searches.reset_delay();
+                // A path with 50% loss often passes one probe, so that is no evidence of a recovery.
+                if probe_count >= u8::BITS as usize {
+                    self.state.lock().outage_searches.reset_delay();
+                }
                 return None;
             }
             // A queue causes one run of stalled probes, and loss several.
@@ -225,6 +235,7 @@ impl Path {
             }
         };
         let search = async {
+            self.state.lock().outage_searches.reset_delay_if_unused();
             let is_due = !self.is_peer_busy() && self.state.lock().outage_searches.try_start();
             let tunnel =
                 if is_due { self.open_tunnel(None, OUTAGE_PROBE_COUNT).await } else { None }?;
