@@ -34,9 +34,16 @@ On `a47e18a`, **2 of 10,000 new seeds failed** (`mixed --seed 4000000 --count 10
 gateway with about 50% loss on its own link made some 235 forwarder probes in 10 s, of 33 KB in all. That took its calls
 to 411% and 419% of a healthy epoch's bound. No seed broke a promise.
 
-This is not fixed. The likely cause, from reading: searches back off for each path, one lucky probe resets that, and a
-lucky tunnel's replacement has no backoff. A budget for the whole process would bound them, but a faulty group could
-spend it and so deny a needed tunnel.
+One lucky fast probe reset the path's search backoff. It now takes eight in a row, or 4 s without a search. A budget for
+the whole process was set aside, because a faulty group could spend it and so deny a needed tunnel. Both seeds pass, and
+1,000 `bad-links` seeds pass with and without the change: p99 7.15 and 7.08 s, and at worst 15.1 and 9.8 s.
+
+With that change, the 10,000 seeds from 5000000 on kept the traffic bounds, but **2 failed otherwise, and are not fixed**:
+
+| Seed | Failure | Known so far |
+| --- | --- | --- |
+| 5003055, `chaos` | An epoch failed as `lost_shares`, although no gateway had a fault | Group b lost a shard amid corrupt disks and power losses on three of its five nodes. Nothing supplied it within 8 s. The submission was probably m04's, which c had refused as late and which was not acknowledged. The seed passes without the change, with another course of events. |
+| 5008158, `bad-links` | An epoch failed as `overload` | Each group had one partly cut-off or lossy node, and a result took 18 s. It also fails without the change. |
 
 ## A wrong result that only the long run showed
 
