@@ -146,3 +146,12 @@ The complete list is the root zone's glue, of which no copy was at hand. The bui
 model from its knowledge of the registries' networks, and only a few of its addresses were compared with
 public configuration files. It should be regenerated from the root zone. `root_zone_file` gives a member
 the exact set.
+
+## Outputs while the list is stale and empty
+
+| Output | While the list is unknown |
+|---|---|
+| `/v1/blocklist` | 503, as also while a restarted gateway reads its ledger |
+| `json`, `csv` and `nftables` files | Not rewritten, because each entry states its expiry |
+| Other files | Rewritten without entries, because all have expired |
+| CrowdSec | Only the expired bans are deleted |

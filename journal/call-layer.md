@@ -75,3 +75,32 @@ Wrong guesses, all found in the simulation:
   faulty group; with a working direct path the delay is under 0.9 s.
 - An isolated gateway asked three forwarders about every node, 121 times in an epoch, which broke the bound on
   calls. A forwarder whose own path is down is no longer asked.
+
+### The resulting rules
+
+| Event | Reaction |
+| --- | --- |
+| A call fails, or waits 200 ms | The direct path is probed. |
+| A probe fails, or waits 400 ms | Of one tunnel through each group, the first with 4 fast probes is used. |
+| A forwarder is silent for 200 ms in the first search | A second node of its group is asked too. |
+| Probes keep taking over 180 ms | A tunnel with 16 fast probes in a row is used. |
+| A call waits 500 ms in a tunnel | It is also sent directly. |
+| A bulk call waits 850 ms in a tunnel | Another group's forwarder is preferred. |
+| 32 direct probes in a row are fast, or no call is made for 45 s | The tunnel ends. |
+
+For 5 s after a peer has accepted a TCP connection, an unfinished handshake counts as load, and starts no search.
+The wait before a probe grows by 2 ms for each member beyond 100, by at most 1.6 s.
+The two waits in a tunnel grow by 200 ms for each megabyte. A peer that is slow or dead on every path
+passes no tunnel's probes, and so gets no second copy; one that loses packets does in under 5% of calls.
+
+## Lanes and retries
+
+| Lane | Carries | Runs on a node in |
+| --- | --- | --- |
+| Control | Raft, statements and other small calls | The main thread |
+| Control poll | A group's liveness probes | The same |
+| Bulk | Shares, bodies, and requests with over 14 kB of attachments | One `bulk-io` thread for every two cores, at most 4 |
+| Long poll | Waits for entries and configuration versions | The same, like handshakes and tunnels |
+
+An error is retryable, a refusal, or a peer's misbehavior. `Client::call_any` retries only the first kind, with jitter and at
+most 8 retries a second for each procedure and party.

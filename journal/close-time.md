@@ -137,3 +137,24 @@ On separate two-core machines an outbreak's sketch was ready 350 to 600 ms after
 The wrong guess was that mispredicted branches dominate, and that removing them would halve the time. The profile is flat: no function has more than 11%.
 
 With `upload_timing` and 3M records a second, over 8 epochs, the last shard was ready after 88 ms on two cores, and at most 148. On one core it was 131, and at most 193. No slot was missed. The separate machines were not run again, and a gain of a tenth to a fifth would not bring them within the slots. That needs a later offset, or a sketch that is built during the epoch and patched at the close, which was not built.
+
+## The detector's cost in 0.2.0
+
+Most scan records are handled before the close; the close handles the rest on up to four threads.
+
+```sh
+MIMALLOC_PURGE_DELAY=-1 cargo run --release -p sodalis-detect --example close_time outbreak 3000000 4
+```
+
+These are CPU times at 5M records a second, on a busy shared virtual machine:
+
+| Scenario | Detection, ns a record | Close, ms |
+| --- | --- | --- |
+| `typical` | 10–16 | 3–9 |
+| `outbreak` | 29–41 | 5–14 |
+| `spoofed-flood` | 48–81 | 40–43 |
+| `spoofed-unused` | 55–79 | 70–129 |
+
+An outbreak whose hosts all probe until the close takes 70 to 180 ms. A feed in which 90% of the records
+are clients' bare ACKs takes 30 to 35 ns a record unsampled, and 70 to 90 ns and 600 MiB from an interval of 32 on. The
+example `detection_speed` measures such feeds, and `spoofed_flood` checks the noise floors.

@@ -145,7 +145,9 @@ fields in one pass, instead of one pass for each.
 
 ## Release 0.1.0 against nfcapd and 0.2.0
 
-[The manual](../docs/reference/collector.md#speed) has the method. Debian's nfcapd decodes and writes uncompressed files to memory.
+[The manual](../docs/reference/collector.md#speed) has the command. Three exporters send, and the kernel's delivery to the socket is
+charged to them. The collector's time is its listener thread's: reception, decoding, classification, and the test of every record
+against a blocklist of 10,200 entries. Debian's nfcapd decodes and writes uncompressed files to memory.
 
 The collector accepts datagrams that the kernel has coalesced (`UDP_GRO`). *Single* rows have none.
 *Coalesced* rows, from `--segmentation-offload`, have up to 44 in each read. A network card's receive

@@ -86,3 +86,11 @@ no election. All voters poll the other groups' clocks, so a new leader has sampl
 
 openraft commits the second step of a joint change in the caller's future. A caller that timed out left
 the group needing both majorities. A leader now completes any joint membership that it finds.
+
+## Learners and lost disks
+
+With 5 voters too, only two nodes store the acknowledged shares of an open epoch. If both lose their disks,
+the group fetches the shares from the other groups.
+
+A learner needs only a running leader. It writes its log at most every 5 s, so it may notice a full disk an epoch late.
+`group set-voters` refuses to leave fewer than 3 voters unless those that lose their vote are down.

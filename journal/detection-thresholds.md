@@ -49,3 +49,21 @@ Dividing a record evenly over at most six epochs would make a 30-minute flow loo
 it was. A record therefore counts at its mean rate. The surprise was a 15 s active timeout: records do
 not carry their offset in the epoch, so a steady flow fills epochs with 10, 15 and 5 s of packets, and
 a reflector at twice the threshold is listed in 64% of the epochs, against 98% at 1 s or 60 s.
+
+## The figure of scanner rates
+
+The figures come from the real detectors of 40 members, fed with simulated records for 30 minutes.
+100 scanners draw their targets uniformly from all of IPv4. 500 innocent hosts send one stray packet
+to each member's unused space every 10 minutes, and 500 victims send backscatter every minute. Delays
+end at the close of the releasing epoch; add the [time from close to result](../docs/performance.md).
+
+With an unsampled /16 at each member, recall is 95% from 560 packets a second, and the median delay is 60 s
+from 3,200. A /20 needs 5,600 and 56,000, and a /12 needs 32 and 320. Sampling multiplies these by about its
+interval. Rates were tried in steps of 10^0.25, with an exporter timeout of 1 s. No innocent host was listed.
+
+## Attributes and activity
+
+The attributes of a /24 or /48 describe its records in this epoch, under each rule that it met:
+services probed, estimated packets, distinct destinations, distinct ports and flooded destinations. A
+level is the highest over those rules. The activity votes cover the ports and addresses that reported
+scanners probed, and each vector's excess at flooded destinations, with the noise of the threshold.

@@ -76,3 +76,8 @@ Each rule was removed in turn:
 
 "A second manifest" survived at first: the planner never proposes one, so only a deposed leader's
 late record can, and the model's late record happened to equal the committed manifest.
+
+## What the seals and the hash cover
+
+Two seals must agree on a submission's id and on its `gap`, so no single group can change a contributor's mark. A failed
+entry's hash omits the reason, on which groups may differ; the reason comes from the signed votes attached to it.

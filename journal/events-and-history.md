@@ -46,3 +46,28 @@ In alternating development builds on loaded cores, that took 9.4, 9.9 and 7.5 s 
 
 "Before it first reached us" would need a record of every source in all flows. The gateway has only its
 own votes, so the figure is "before this member reported it", which is an upper bound.
+
+## Request times in 0.2.0
+
+The week has 60,480 epochs of 2,000 sources, and 607,000 hosts in all. The outbreak has 60 epochs of
+1.1M sources, and fills the blocklist's 50,000 entries. Each figure is the slowest of three requests, in
+wall milliseconds, on three cores of a shared virtual machine.
+
+| Request | Week | Outbreak |
+| --- | ---: | ---: |
+| `/v1/history/`, an address or a /16 | 5 | 1 |
+| `/v1/history/`, a /8 | 61 | 29 |
+| `/v1/explain/{address}` | 14 | 511 |
+| `/v1/events`: 290 MB and 19 MB | 2,900 | 41 |
+| `/v1/events?since=`, the last hour | 17 | |
+| `/v1/blocklist?format=csv` | 2 | 18 |
+| `/v1/blocklist?format=misp` | 7 | 66 |
+| `/v1/blocklist?format=flowspec&max_entries=500` | 1 | 3 |
+| `/v1/blocklist/entries`, `/v1/decisions?ip=` | 1 | 1 |
+| `/v1/decisions/stream?startup=true` | 6 | 88 |
+| `/v1/epochs/latest/sources.csv` | 2 | 532 |
+| From a restart to the blocklist | 208 | 21,500 |
+
+The outbreak's restart figure precedes a [faster replay](events-and-history.md#history).
+The history's file had 71 MB and 142 MB, and the event log 14 MB and 35 MB. `explain --epochs N` reads
+each result that may hold the address, so it is slower for one that was active for long.

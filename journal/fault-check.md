@@ -2,7 +2,7 @@
 
 The simulation shares code and assumptions with the product. `sodalis-checker` was written from the
 requirements, the design notes, `docs/` and the binary's answers, without reading the implementation.
-[docs/internals/checker.md](../docs/internals/checker.md) says what it checks.
+[Its README](../crates/sodalis-checker/README.md) says what it checks.
 
 ## Design
 
@@ -635,7 +635,11 @@ partial without a fault. On `bece722`, all seven planted bugs were caught, and t
 
 ### Seed 310
 
-[The manual](../docs/concepts/fault-tolerance.md#on-separate-machines) has the machines. Nodes had 175 faults, gateways 235 and
+The 41 virtual machines were 3 groups of 3 one-core nodes, 20 ms apart, and 16 two-core gateways with a one-core collector each.
+Settings were the defaults, and each member received 600,000 records a second. A result took 3.3 s at p50 and 5.1 s at p99, a
+restarted node was healthy within 1.8 s, and the epoch after the power loss of all machines was withheld.
+
+Nodes had 175 faults, gateways 235 and
 collectors 182. The seeded plan ran for 600 s. Then came 80 power losses, 56 of them in those of one site and of
 everything, and 24 slow faults of 12 s: 10 Mbit/s, 100 ms of delay, 20% loss and 20 IOPS. The slow faults were recorded
 as healthy at their repair, which excuses the least.

@@ -77,3 +77,7 @@ They found no fault in the product. Two gaps known from reading were closed: cor
 A group that sends one honest group an altered vote can make it sign `failed` while the other signs `published`. Neither entry is then valid without the faulty group's signature, so the ledger stalls until it signs or is replaced. This follows from the rules; the test's faulty group signs, so the stall itself is not exercised.
 
 The 25 tests took 105 s on two cores of a machine with a load average above 100.
+
+## Budgets against a faulty peer
+
+Each other group or member also gets at most half the time of a node's I/O threads. In turn, a gateway spends at most 50 ms of CPU time at once, and then a quarter of one core, on its connections to one group and on decoding and hashing that group's responses. So a group cannot keep it from building its sketch. It can still use about 170 ms before the upload, plus one step that cannot be suspended, such as freeing a false result body, and so make a sketch late that was near the limit.

@@ -50,3 +50,36 @@ threshold clear of three standard deviations with a margin.
 - **One usual rate for each source would do.** On 40 members, 4 of 30 epochs lacked a flooder whose /24
   also held a busy client of other destinations. Tests with six members never had such a /24. A peer now
   also records the /16s that it sends to.
+
+## Details of the rule
+
+The threshold's noise is cut at 60% either way. During a flood, a baseline rises by at most a 64th of the threshold in 300 s.
+Baselines survive a silent feed of up to 30 minutes. Packets of sources that are never reported still count towards a destination's rate.
+
+A sender of `ack_rst`, `gre`, or UDP to a few ports or addresses looks like a tunnel or a transfer. It
+counts only if 3 such senders converge. A UDP sender that repeats many ports on many addresses is a
+media relay, and never counts.
+
+A gateway without baselines learns them in its first two epochs with records, or in one more than its
+longest flow record lasts, up to 120 s. Until then the light senders' traffic, up to 500,000 packets a
+second, is the baseline, and heavy senders must reach the whole threshold. All `syn_ack`, `ack_rst` and
+`gre` traffic is ordinary then, and so is UDP unless it goes to random ports of a few addresses.
+
+A record that lasted longer than an epoch counts at its mean rate, from its own epoch on, for its
+duration or 60 s if that is shorter.
+
+Without baselines, `udp` needs at most 4 packets a port, 3 distinct ports for every 4 records (or 1,536), and 2 for every address.
+With an active timeout of 15 s, one epoch in three gets half of a flow's rate, and another one and a half times.
+
+## The prober's error
+
+The table gives a simulated prober's error, in packets a second, for a /24 whose ordinary SYN rate is 0 to 80,000 and varies by 2% to 14% between epochs. Guessing has an error of 22,000 to 23,000. Each probe is an epoch of 25,000 to 400,000 packets a second, and the target sees about half of them as floods.
+
+    cargo run --release -p sodalis-detect --example probing 80000 30 100 300
+
+| Probes | From its own listing | From `activity.floods` | From `spoofed_floods` |
+| --- | --- | --- | --- |
+| 10, with baselines and noise off | 3,000 | 2,900 | 3,000 |
+| 10, from a gateway's first epoch | 22,400 | 22,500 | 22,500 |
+| 100 | 20,800 | 22,200 | 22,300 |
+| 1,000 | 21,600 | 21,300 | 20,500 |

@@ -115,3 +115,34 @@ A model wrote `templated/element.rs` without a copy of IANA's IPFIX registry. Ev
 compared with the registry's copy in Debian's `python3-ipfix` 0.9.7. Cisco's element 40005, the NetFlow v9
 scope types, and the values of `firewallEvent`, `natEvent`, `flowEndReason` and `biflowDirection` were compared
 with the tables of several public decoders each. None differed.
+
+## Precedence and defaults
+
+Templates are keyed by exporter address, source port, version, domain and ID. Withdrawals apply only in
+`.ipfix` files. At a listener, a v9 template expires 90 minutes after its last refresh. Data without a
+template is skipped and counted. An IPFIX message with inconsistent lengths yields no records; in the other
+protocols, the records before a fault count. Vendors' elements and sFlow counter samples are ignored.
+
+| Field | Read from, in order |
+| --- | --- |
+| Sampling interval | The record; options of its sampler, template, interface, metering process, line card or domain |
+| Its encodings | Elements 309/310, 305/306, 50, 34, 396/397, 307/308, 398/399, 311, 329 to 332; selector statistics |
+| Addresses | The last pair that is not all zeros |
+| Counters | Elements 2 and 1; total, initiator, link-layer, transport, dropped or post counters |
+| TCP flags | The low 8 bits; each flag's counter |
+| ICMP type | Elements 176, 178, 32 or 139; the destination port |
+
+A record without a packet count is one packet, and one whose counters are 0 is skipped. TCP flags of 0 are
+unknown. Sampled headers are read through VLAN and bridging tags, PPP, MPLS and Ethernet pseudowires.
+
+In an exporter's first 30 minutes, a first running total without a start time counts as at most 8 packets. After an outage of over 30
+minutes a collector reloads only the intervals. After an exporter's first million records, the counts of missing fields are
+estimated from one datagram in 31.
+
+- Options serve another source port only if their own port sends no flows, because behind a relay each
+  port is another router. Of several such intervals, the lowest applies.
+- A record that names a sampler gets that sampler's interval from any domain of its exporter. If no
+  record names one, and all samplers of the domain agree, their interval applies.
+
+An egress record whose input and output interface are equal has no direction, because softflowd uses
+that field for the order of the addresses.

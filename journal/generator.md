@@ -72,3 +72,29 @@ samples, without pacing and to a full socket, in three runs on an idle AMD EPYC 
 The ground truth of one `typical` epoch takes 0.4 CPU-seconds at 40 members and 3 at 400; in `outbreak`,
 8 and 31, in one run on a loaded one. The figures come from
 `cargo run --release -p sodalis-generator --example generator_speed`.
+
+## The traffic in 0.2.0
+
+At a mean of 3M records a second, the members' rates fall from 5M to 2M. In the spoofed scenarios the rates are equal, flood sources
+send 100 samples or more, and scanners 50 probes or more.
+
+Every scenario also has traffic that must release nothing: sources one probe or packet below a
+threshold, sources that one member sees, backscatter, and CDN, QUIC and resolver traffic above the
+flood threshold by volume. Member `n` sees a share of `n^-0.8` of the Zipf sources. Members sample
+1 in 512 to 1 in 2,000 packets, and every third has an active timeout of three epochs.
+
+The records that decide a result are sent between 10% and 60% of the epoch. Ordinary records fill
+the rest of the rate. After a stall, a generator catches up at 2.5 times its rate. It omits ordinary
+records while it is a tenth of an epoch behind, and sends nothing after the close. So compare
+`records_per_second` in the output with the rate that you asked for.
+
+Results are checked after the run. In a run longer than half of `--retention` they are checked as they
+arrive, which costs CPU time on the machine and at the gateways.
+
+- `--starve a1,m03` lets these processes run for 10 ms of every 100, or `--starve-percent`, from 100 ms
+  before the first timed close.
+- `--leader-faults kill,pause` gives each epoch the next fault and the next group, at a seeded instant from
+  100 ms before the close to 900 ms after it. The leader restarts or continues 4 s later.
+
+Times around the close are for 10 s epochs, and scale with the epoch length. The CPU and byte figures omit a
+process that was killed.

@@ -104,12 +104,13 @@ and each series was pinned to one of them.
 
 On Zen 3 the selected kernel takes 21% less, and its slowest invocation beats the fastest earlier one.
 It misses the target of 0.35. On Zen 5 the median of all ten invocations went from 0.34 to 0.28, and nine
-of them meet the target. The ranges overlap widely, so the size of that gain is not established.
+of them meet the target. The ranges overlap widely, so the size of that gain is not established. The arithmetic rooflines on Zen 5 are
+0.10 CPU-seconds for `avx512`, 0.27 for `avx2-vpclmul` and 0.32 for `avx2`.
 
 ## Commands and HTTP API
 
 `scripts/measure-interfaces.sh` ran three times at each size on `bc2f7ed`, with no other version
-between the runs. [The manual](../docs/reference/interface-speed.md) has the method, and [another entry](interface-speed.md#release-010) all medians. In CPU
+between the runs. [Another entry](interface-speed.md#release-010) has the method and all medians. In CPU
 milliseconds, by the number of sources:
 
 | | 100 | 10,000 | 100,000 | 1,000,000 |

@@ -46,7 +46,9 @@ from the cache, which costs 20 ms instead of 2 at 1M sources. Sixty such epochs 
 
 ## Release 0.1.0
 
-Medians of three runs, by the number of sources. [The manual](../docs/reference/interface-speed.md) has the method.
+Medians of three runs, by the number of sources. The machine was an idle AMD EPYC (Zen 3) virtual machine.
+`scripts/measure-interfaces.sh` writes flow files in which three members each receive 5 probes from every source. It decodes
+one, replays all, verifies the result, and queries a gateway.
 
 ### Commands
 

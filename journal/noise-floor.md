@@ -49,3 +49,17 @@ All timings are from a machine at a load average of 35 to 220 on 32 vCPUs, where
 by a factor of 2 to 3. Items 3 and 4 were not timed alternately.
 
 [close-time.md](close-time.md) continues with the time of the close.
+
+## Details of the rule
+
+- Each level has its own floor, so a single host stands out inside a range in which its /24 does not.
+- The scan rule's floors apply from 4,096 noise probes, and so do a flood's without baselines. A
+  smaller cluster of light sources is taken to be real.
+- An epoch's noise does not count in the scan window, unless its host recurs more often than noise
+  would. A scanner that was reported before a flood stays reported during it.
+- Noise that is too slow for an epoch's floor raises the window's floor.
+- In a flood with baselines, or with 65,536 sources below the threshold, an IPv6 prefix shorter than /48 gets a vote only if it
+  contains a reported /48.
+
+The rows of each address family take up to a sixth of `memory_limit_mib`, and are halved at that limit. Spoofed noise is dropped
+from 2M records on. Above the secret limit on flood records, a new peer's usual rate takes up to 130 s to learn.

@@ -64,3 +64,9 @@ A monitor's first round is the same records as a scan of those addresses, so any
 | Spare a host that also completes connections | A monitor that only pings stays listed, and any scanner can complete a few connections. Not built. |
 
 So the rule stays, and such monitors need the allowlist.
+
+## Details of the rule
+
+The patterns apply to a source's first 17 distinct targets. The peer-to-peer ports are the defaults of eDonkey, BitTorrent, IPFS,
+Bitcoin and Ethereum. In the `recall` example, with active timeouts of 10 s and 60 s, every missed scanner that did not visit
+members in turn left fewer than 60 records.

@@ -178,3 +178,42 @@ Milliseconds to the slowest gateway in 60 epochs, against 770 without steal time
 - Six nodes have the same maximum of three shards as eight, so I expected the two slowest to be spared for free. Filling
   six cost 60 ms without any steal time.
 - The tail is steal time that no measurement has seen yet. Only a second evaluation could hide it, which needs the uploads twice.
+
+## The resulting rules
+
+Only the results of one round are compared, so load that all nodes share demotes none. A second round starts if an epoch
+takes a quarter longer than usual. `link_delay` is the mean of 24 round trips, which loss raises too. A demoted node returns after three good measurements.
+
+The other nodes get shards in proportion to a weight from 3 to 10, where 8 is the median speed. It
+follows the last `cpu` result and the last five of `link_rate`. New weights apply to epochs that close at least a
+quarter of an epoch later.
+
+Where most nodes wait for a core, the limits of the links and the disk rise in proportion. A node that has
+not applied its leader's roster refuses the gateways' polls.
+
+The leader notices a crashed node when its connection closes. It notices a hung or unreachable one
+within 0.8 s while an epoch is in progress, and otherwise within 2.6 s or by the next close. Each member
+beyond 100 adds 2 ms, up to 1.6 s.
+
+## First and third epoch under each fault
+
+These are virtual times from the close to the result at the last gateway, one run for each case. The
+simulation has 15 members and 3 groups of 3, which gives each node the reference
+cluster's load. It does not charge the gateways for their sketches.
+
+```sh
+cargo test -p sodalis-simulation --test fault_latency -- --nocapture
+```
+
+| Fault | First epoch, s | Third epoch, s |
+| --- | --- | --- |
+| None | 0.8 | |
+| A leader is killed, at 4 instants | 0.9 to 1.3 | |
+| A leader is paused or cut off, at 8 instants | 1.2 to 1.9 | |
+| A node at 2, 10 or 100 Mbit/s | 1.7 to 2.3 | 0.9 |
+| A node with 100 ms of delay | 2.4 | 0.9 |
+| A node with 20% loss, over 384 seeds | Up to 3.0; median 2.2 | 0.9 |
+| A node with a tenth of its CPU, or 500 ms for each disk job | 0.8 to 2.4 | 0.9 |
+| A member is always late | 3.5 | 0.85 |
+| A member is late, and a leader is killed | 3.6 to 4.0 | |
+| Five members cannot reach one group | 1.7 | 0.8 |

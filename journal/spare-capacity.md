@@ -82,7 +82,7 @@ With decoys, a chosen IPv4 source among 1,000 was guessed right for 33 of 40 mem
 | A change of the count, from 1, 60 and 2,160 readings before and after | 62, 28, 26 | 23, 11, 10 |
 | 1 and 10 pairs of readings, one of which also forges all the member's sources | 56, 19 | 22, 7 |
 | Overflowing the shard since the member's first epoch, 360 readings | 10 | 4 |
-| Raising a baseline of 1 day, for 1 and 10 days | 171, 76 | 69, 29 |
+| Raising a baseline of 1 day with 3,000 sources, for 1 and 10 days | 171, 76 | 69, 29 |
 | Raising one of 60 days, for 30, 90 and 180 days | 173, 121, 64 | 71, 48, 25 |
 | Members of up to 1,800 and 750 sources; guessing has 520 and 217 | 212 | 83 |
 

@@ -30,3 +30,18 @@ because the sketch changed too.
 
 A configuration hash that omits default values was rejected: a later default would silently change what was
 signed. Version 1 hashes the frozen fields of 0.1.0 and admits no other value; version 2 hashes everything.
+
+## The resulting rules
+
+| Case | Seal |
+| --- | --- |
+| The member has signed an abstention for the epoch | Does not wait for it |
+| The member has missed two of the group's seals without a timely upload | Does not wait for it |
+| More than two expected members, and more than a tenth of all, are missing | Waits for all, up to 10 s |
+| The same, but both other groups' seals make them contributors | At 3 s |
+| The epoch would be withheld | Waits 3 s, or up to 10 s for an expected member |
+| The previous epoch had under 5 submissions, or was aborted before its seal | Waits 3 s for every member |
+| The leader is new at the deadline | 0.3 s after its election |
+
+An upload that completes within 3 s restores the wait, even if it missed the seal, so a recovered
+member loses at most one epoch. A seal that an abort caused is not a miss.

@@ -214,3 +214,17 @@ The design writes the outbox before sending. Refusing to upload without it would
 into a missing member. The outbox exists to resend and to prevent a second submission, and the second
 purpose holds without it, because a process never submits for an epoch that closed before it started.
 So a failed write is logged, and the upload continues.
+
+## When the shards are ready in 0.2.0
+
+| Traffic, on two cores of a shared machine | First shard ready | Last shard ready |
+|---|---|---|
+| A spoofed flood of 5M records/s | 74 ms, at most 109 | 110 ms, at most 133 |
+| An outbreak of 1M /24s | 37 ms, at most 77 | 88 ms, at most 148 |
+
+These are the median and maximum of four and eight epochs, from
+`cargo run --release -p sodalis-gateway --example upload_timing`. On slower or busier cores, an outbreak
+or a flood takes the late slot.
+
+A timely upload resets a doubled late slot, and so does a result that is published without the member. A gateway's
+consortium time stays within 0.4 s of a wall clock that one group confirms, so a lying group cannot use another group's wrong clock.
