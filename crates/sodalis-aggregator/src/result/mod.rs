@@ -20,7 +20,7 @@ use sodalis_protocol::epoch::{GroupState, LocalVote, Record, RosterNode};
 use sodalis_protocol::ledger::{AbortReason, compute_body_hash};
 use sodalis_protocol::rpc::{Access, Rpc};
 use sodalis_protocol::{Digest, Epoch};
-use sodalis_sketch::{Findings, Parallelism};
+use sodalis_sketch::Findings;
 use tokio::time::timeout;
 
 use crate::context::{NodeContext, create_peer};
@@ -152,8 +152,7 @@ impl ResultCollector {
 
     async fn commit_result(self: Arc<Self>, epoch: Epoch, findings: BTreeMap<usize, Bytes>) {
         let (context, mut timer) = (&self.context, self.stages.start_timer(epoch, "result"));
-        let parallelism = Parallelism::new(context.host.get_job_thread_count());
-        let merge = move || merge_findings(findings, parallelism);
+        let merge = move || merge_findings(findings);
         let (body, body_hash) = match context.host.run_compute(merge).await {
             Ok(merged) => merged,
             Err(error) => {
@@ -207,11 +206,8 @@ impl ResultCollector {
     }
 }
 
-fn merge_findings(
-    findings: BTreeMap<usize, Bytes>,
-    parallelism: Parallelism,
-) -> anyhow::Result<(Bytes, Digest)> {
-    let body = Findings::merge_encoded(&Vec::from_iter(findings.values()), parallelism)?;
+fn merge_findings(findings: BTreeMap<usize, Bytes>) -> anyhow::Result<(Bytes, Digest)> {
+    let body = Findings::merge_encoded(&Vec::from_iter(findings.values()))?;
     let body_hash = compute_body_hash(&body);
     Ok((body.into(), body_hash))
 }

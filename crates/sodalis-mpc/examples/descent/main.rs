@@ -118,8 +118,7 @@ fn measure_epoch(
         metering::evaluate_epoch(&layout, &parameters, &shares, count_link_users);
     let (shards, encode_time) =
         measure_time(|| Vec::from_iter(findings.iter().map(Findings::encode_bytes)));
-    let (bytes, merge_time) =
-        measure_time(|| Findings::merge_encoded(&shards, Parallelism::SEQUENTIAL));
+    let (bytes, merge_time) = measure_time(|| Findings::merge_encoded(&shards));
     let bytes = bytes?;
     assert!(bytes == expected.encode_bytes(), "the merges differ");
     let (ipv4_costs, other_costs) = costs.split_at(ipv4_shard_count);

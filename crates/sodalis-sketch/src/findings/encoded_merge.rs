@@ -1,109 +1,187 @@
 //! Combines the encoded findings of an epoch's shards into its result body.
+//!
+//! It reads the shards in place, because decoded columns are ten times larger, and writing that much
+//! new memory takes longer than the merge. In postcard, a structure is its fields in order, a list
+//! its length and its elements, and an integer ends at its first byte below 0x80.
 
-use super::encoding::{Columns, VERSION};
-use super::{Findings, FindingsError};
-use crate::{Level, Parallelism};
+use serde::de::DeserializeOwned;
 
-/// The largest shard's prefixes in one task. All shards' prefixes of a task then fit a core's cache.
-const PREFIXES_PER_RANGE: usize = 1024;
+use super::encoding::VERSION;
+use super::{Findings, FindingsError, InvalidShard};
+use crate::activity::SummaryWords;
+use crate::{Level, Protocol};
 
-/// The merged prefixes of one range of indices.
-#[derive(Default)]
-struct MergedRange {
-    indices: Vec<u64>,
-    /// The encoded elements of [`Columns::sources`], at a level of sources.
-    source_bytes: Vec<u8>,
+/// The consecutive indices that are sorted at once, in a bitmap of 64 words.
+const WINDOW_LENGTH: usize = 64 * 64;
+
+/// The fields of [`Columns`](super::encoding::Columns) after `sources`.
+type Trailer = (Vec<(Protocol, u16)>, SummaryWords, bool, Vec<InvalidShard>);
+
+/// The unread part of one shard.
+struct ShardCursor<'a> {
+    /// For each level, the number of prefixes and their encoded deltas.
+    index_deltas: [(usize, &'a [u8]); Level::ALL.len()],
+    source_bytes: &'a [u8],
+    /// The shard's first unmerged prefix at the current level.
+    next_index: Option<u64>,
 }
 
 impl Findings {
     /// Returns the encoding of [`Findings::merge_shards`], without expanding the findings.
     /// `shards` are distinct, and in any order.
-    pub fn merge_encoded(
-        shards: &[impl AsRef<[u8]> + Sync],
-        parallelism: Parallelism,
-    ) -> Result<Vec<u8>, FindingsError> {
-        let byte_count = shards.iter().map(|bytes| bytes.as_ref().len()).sum();
-        let parallelism = parallelism.limit_to_elements(byte_count / 4);
-        let decoded =
-            parallelism.map_tasks(shards.iter(), |bytes| Columns::decode_bytes(bytes.as_ref()));
-        let shards = decoded.into_iter().collect::<Result<Vec<_>, _>>()?;
-
-        // In postcard, a structure is its fields in order, and a list its length and its elements.
-        let mut body = Vec::with_capacity(byte_count);
-        body.push(VERSION);
-        let (mut source_count, mut source_bytes) = (0, Vec::new());
-        for level in Level::ALL {
-            let ranges = merge_level(&shards, level, parallelism);
-            let prefix_count: usize = ranges.iter().map(|range| range.indices.len()).sum();
-            source_count += if level.is_source() { prefix_count } else { 0 };
-            append_value(&mut body, &prefix_count);
-            let mut previous_index = 0;
-            for range in ranges {
-                for index in range.indices {
-                    append_value(&mut body, &index.wrapping_sub(previous_index));
-                    previous_index = index;
-                }
-                source_bytes.push(range.source_bytes);
-            }
-        }
-        append_value(&mut body, &source_count);
-        source_bytes.iter().for_each(|bytes| body.extend_from_slice(bytes));
-
-        let mut merged = Columns::default();
+    pub fn merge_encoded(shards: &[impl AsRef<[u8]>]) -> Result<Vec<u8>, FindingsError> {
+        let (mut cursors, mut merged) = (Vec::new(), Trailer::default());
         for shard in shards {
-            merged.probed_ports.extend(shard.probed_ports);
-            let summary_words = merged.activity_summary.iter_mut().zip(shard.activity_summary);
-            summary_words.for_each(|(merged, word)| *merged |= word);
-            merged.truncated |= shard.truncated;
-            merged.invalid_shards.extend(shard.invalid_shards);
+            let (cursor, (ports, summary, truncated, invalid_shards)) =
+                split_shard(shard.as_ref())?;
+            cursors.push(cursor);
+            merged.0.extend(ports);
+            merged.1.iter_mut().zip(summary).for_each(|(merged, word)| *merged |= word);
+            merged.2 |= truncated;
+            merged.3.extend(invalid_shards);
         }
-        merged.invalid_shards.sort();
-        let Columns { probed_ports, activity_summary, truncated, invalid_shards, .. } = merged;
-        append_value(&mut body, &(probed_ports, activity_summary, truncated, invalid_shards));
-        Ok(body)
+        merged.3.sort();
+
+        let mut body = Vec::with_capacity(shards.iter().map(|bytes| bytes.as_ref().len()).sum());
+        let mut source_bytes =
+            Vec::with_capacity(cursors.iter().map(|it| it.source_bytes.len()).sum());
+        let mut source_count = 0;
+        body.push(VERSION);
+        for level in Level::ALL {
+            let prefix_count = cursors.iter().map(|it| it.index_deltas[level as usize].0).sum();
+            append_integer(&mut body, prefix_count as u64);
+            let index = merge_level(&mut cursors, level, &mut body, &mut source_bytes)?;
+            if index != prefix_count {
+                return Err(FindingsError::Unordered { field: "index_deltas", index });
+            }
+            source_count += if level.is_source() { prefix_count } else { 0 };
+        }
+        append_integer(&mut body, source_count as u64);
+        body.extend_from_slice(&source_bytes);
+        Ok(postcard::to_extend(&merged, body)?)
     }
 }
 
-fn append_value(bytes: &mut Vec<u8>, value: &impl serde::Serialize) {
-    postcard::to_io(value, bytes).expect("a Vec accepts any number of bytes");
+fn split_shard(mut bytes: &[u8]) -> Result<(ShardCursor<'_>, Trailer), FindingsError> {
+    let version = take_value(&mut bytes)?;
+    if version != VERSION {
+        return Err(FindingsError::UnknownVersion(version));
+    }
+    let mut index_deltas = [(0, &[][..]); Level::ALL.len()];
+    for column in &mut index_deltas {
+        let prefix_count = take_value(&mut bytes)?;
+        *column = (prefix_count, take_integers(&mut bytes, prefix_count)?);
+    }
+    let source_count: usize = take_value(&mut bytes)?;
+    let source_bytes = take_integers(&mut bytes, source_count.saturating_mul(2))?;
+    Ok((ShardCursor { index_deltas, source_bytes, next_index: None }, postcard::from_bytes(bytes)?))
 }
 
-/// Returns consecutive ranges that together hold all prefixes of `level`.
-fn merge_level(shards: &[Columns], level: Level, parallelism: Parallelism) -> Vec<MergedRange> {
-    let columns = Vec::from_iter(shards.iter().map(|it| Vec::from_iter(it.list_indices(level))));
-    let largest = columns.iter().max_by_key(|column| column.len()).into_iter().flatten();
-    let mut starts = vec![0];
-    starts.extend(largest.step_by(PREFIXES_PER_RANGE).skip(1));
-    let merge_range = |range_index: usize| {
-        // Each prefix's index, shard, and position in that shard.
-        let mut keys = Vec::new();
-        for (column, shard) in columns.iter().zip(0_u32..) {
-            let [start, end] = [range_index, range_index + 1].map(|index| {
-                starts.get(index).map_or(column.len(), |min| column.partition_point(|it| it < min))
-            });
-            keys.extend((start..end).map(|position| (column[position], shard, position as u32)));
-        }
-        keys.sort_by_key(|&(index, ..)| index);
-        let mut range = MergedRange::default();
-        for (index, shard, position) in keys {
-            range.indices.push(index);
-            let (deltas, sources) =
-                (&shards[shard as usize].index_deltas, &shards[shard as usize].sources);
-            if level.is_source() {
-                let earlier_levels =
-                    Level::ALL[..level as usize].iter().filter(|it| it.is_source());
-                let offset: usize = earlier_levels.map(|&it| deltas[it as usize].len()).sum();
-                let source = sources.get(offset + position as usize);
-                source.inspect(|source| append_value(&mut range.source_bytes, source));
+/// Appends the prefixes of `level` to `body` and `source_bytes`. Returns the number of distinct ones.
+fn merge_level(
+    cursors: &mut [ShardCursor<'_>],
+    level: Level,
+    body: &mut Vec<u8>,
+    source_bytes: &mut Vec<u8>,
+) -> Result<usize, FindingsError> {
+    for cursor in cursors.iter_mut() {
+        cursor.advance_index(level, 0)?;
+    }
+    let (mut previous_index, mut prefix_count) = (0, 0);
+    let (mut words, mut cursor_indices) = ([0_u64; 64], [0_u32; WINDOW_LENGTH]);
+    while let Some(start) = cursors.iter().filter_map(|cursor| cursor.next_index).min() {
+        let mut used_words = 0_u64;
+        for (cursor, cursor_index) in cursors.iter_mut().zip(0..) {
+            while let Some(index) = cursor.next_index
+                && index - start < WINDOW_LENGTH as u64
+            {
+                let offset = (index - start) as usize;
+                used_words |= 1 << (offset / 64);
+                words[offset / 64] |= 1 << (offset % 64);
+                cursor_indices[offset] = cursor_index;
+                cursor.advance_index(level, index)?;
             }
         }
-        range
-    };
-    parallelism.map_tasks(0..starts.len(), merge_range)
+        for word_index in list_set_bits(used_words) {
+            for bit_index in list_set_bits(std::mem::take(&mut words[word_index])) {
+                let offset = word_index * 64 + bit_index;
+                let index = start + offset as u64;
+                append_integer(body, index - previous_index);
+                (previous_index, prefix_count) = (index, prefix_count + 1);
+                if level.is_source() {
+                    let input = &mut cursors[cursor_indices[offset] as usize].source_bytes;
+                    match **input {
+                        // A source without detail.
+                        [band, bits, ..] if band | bits < 0x80 => {
+                            source_bytes.extend_from_slice(&[band, bits]);
+                            *input = &input[2..];
+                        }
+                        _ => source_bytes.extend_from_slice(take_integers(input, 2)?),
+                    }
+                }
+            }
+        }
+    }
+    Ok(prefix_count)
+}
+
+impl ShardCursor<'_> {
+    #[inline]
+    fn advance_index(&mut self, level: Level, index: u64) -> Result<(), postcard::Error> {
+        let deltas = &mut self.index_deltas[level as usize].1;
+        let delta = match **deltas {
+            [] => None,
+            // In an outbreak, a branch between one and two bytes would be unpredictable.
+            [low, high, ..] if low & high < 0x80 => {
+                let has_high = low >> 7;
+                *deltas = &deltas[1 + usize::from(has_high)..];
+                Some(u64::from(low & 0x7f) | u64::from(high * has_high) << 7)
+            }
+            _ => Some(take_value(deltas)?),
+        };
+        self.next_index = delta.map(|delta| index.saturating_add(delta));
+        Ok(())
+    }
+}
+
+fn list_set_bits(mut word: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let bit_index = (word != 0).then(|| word.trailing_zeros() as usize);
+        word &= word.wrapping_sub(1);
+        bit_index
+    })
+}
+
+fn take_value<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, postcard::Error> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes)?;
+    Ok(value)
+}
+
+/// Removes `count` encoded integers from the start of `bytes`, and returns them.
+fn take_integers<'a>(bytes: &mut &'a [u8], mut count: usize) -> Result<&'a [u8], postcard::Error> {
+    let mut length = 0;
+    while count > 0 {
+        // Each integer has at least one byte.
+        let run = bytes[length..].get(..count).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+        length += count;
+        count = run.iter().filter(|&&byte| byte >= 0x80).count();
+    }
+    Ok(bytes.split_off(..length).unwrap_or_default())
+}
+
+#[inline]
+fn append_integer(bytes: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        bytes.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    bytes.push(value as u8);
 }
 
 #[cfg(test)]
 mod tests {
+    use super::super::encoding::Columns;
     use super::*;
 
     /// Encodes `indices` at every level, each source with attributes of its own.
@@ -127,7 +205,25 @@ mod tests {
         let shards = (0..6).map(|shard| {
             encode_indices(indices.clone().filter(move |it| find_shard(*it) == shard))
         });
-        let merged = Findings::merge_encoded(&Vec::from_iter(shards), Parallelism::new(3));
+        let merged = Findings::merge_encoded(&Vec::from_iter(shards));
         assert!(merged.unwrap() == encode_indices(indices));
+    }
+
+    #[test]
+    fn sparse_indices_merge_up_to_the_largest() {
+        let indices = [0, 4095, 4096, 1 << 40, u64::MAX - 4096, u64::MAX - 1, u64::MAX];
+        let shards =
+            [0, 1, 2].map(|shard| encode_indices(indices.into_iter().skip(shard).step_by(3)));
+        assert_eq!(Findings::merge_encoded(&shards), Ok(encode_indices(indices.into_iter())));
+    }
+
+    #[test]
+    fn truncated_shard_and_repeated_prefix_are_errors() {
+        let shard = encode_indices([5, 70_000].into_iter());
+        assert!(
+            (0..shard.len()).all(|length| Findings::merge_encoded(&[&shard[..length]]).is_err())
+        );
+        let error = Findings::merge_encoded(&[shard, encode_indices([5].into_iter())]).unwrap_err();
+        assert!(matches!(error, FindingsError::Unordered { .. }), "{error}");
     }
 }

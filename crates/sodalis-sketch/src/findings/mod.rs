@@ -145,8 +145,8 @@ impl Findings {
     /// Combines the findings of distinct shards, in any order.
     pub fn merge_shards(shards: Vec<Self>) -> Self {
         let encoded_shards: Vec<_> = shards.iter().map(Self::encode_bytes).collect();
-        let merged = Self::merge_encoded(&encoded_shards, crate::Parallelism::SEQUENTIAL)
-            .and_then(|bytes| Self::decode_bytes(&bytes));
+        let merged =
+            Self::merge_encoded(&encoded_shards).and_then(|bytes| Self::decode_bytes(&bytes));
         merged.expect("the findings are valid, and of distinct shards")
     }
 
