@@ -670,6 +670,5 @@ resumed. The first check found no drop, and forgot the pause. A longer or a shor
 Five collectors at 600,000 records a second were resumed when their sockets were 99.85% full, without a drop so far. All
 five members were unmarked before the fix, and partial after it.
 
-One case remains, from reading the code: a pause that begins between a batch's reading of the clocks and its reading
-of the drop count, twice a second, has its drops counted as `socket_full` of the earlier epoch. Drops during the backlog still mark the
-later one.
+A pause that began between a batch's reading of the clocks and its reading of the drop count still had its drops counted
+as `socket_full`. [Unmarked losses](unmarked-losses.md) has that fix, and five more.

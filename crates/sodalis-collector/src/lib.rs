@@ -10,10 +10,12 @@ mod forwarder;
 mod health;
 pub mod intake;
 mod listener;
+mod loss_monitor;
 mod meter;
 mod metrics;
 mod process;
 mod progress;
+mod reading;
 mod sink;
 mod socket;
 mod template_file;
@@ -80,9 +82,8 @@ impl Collector {
                 sink.clone(),
             ));
             let forwarder = Forwarder::new(settings.forward.clone());
-            let drop_counter = socket.create_drop_counter();
-            let read_drop_count = move || drop_counter.read_count();
-            let counter = EpochCounter::new(socket.address, sink.clone(), read_drop_count);
+            let system = Box::new(socket.create_drop_counter());
+            let counter = EpochCounter::new(socket.address, sink.clone(), system);
             let listener = Listener::new(decoder, forwarder, counter, snapshots);
             let thread = std::thread::Builder::new().name("listener".into());
             threads.push(thread.spawn(move || listener.receive_datagrams(socket))?);

@@ -33,7 +33,7 @@ pub async fn measure_slowdown(runtime: Handle, cpu_time: Duration) -> f64 {
     start_time.elapsed().div_duration_f64(get_time_per_thread().max(Duration::from_micros(1)))
 }
 
-fn read_process_cpu_time() -> Duration {
+pub fn read_process_cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative")
 }
 

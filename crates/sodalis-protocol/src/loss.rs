@@ -55,7 +55,7 @@ pub enum LossCause {
     CollectorStarted,
     #[error("the collector was down or unreachable")]
     CollectorUnreachable,
-    #[error("the socket overflowed while the process was suspended")]
+    #[error("datagrams were lost while the process was suspended or starved of CPU time")]
     CollectorSuspended,
     #[error("the kernel dropped datagrams at a full socket")]
     SocketFull,
@@ -69,6 +69,8 @@ pub enum LossCause {
     WindowGap,
     #[error("an exporter's data was skipped, because its template has not arrived")]
     MissingTemplate,
+    #[error("a clock stepped, so records may have counted in another epoch")]
+    ClockStepped,
 }
 
 impl LossCause {

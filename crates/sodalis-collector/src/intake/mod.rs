@@ -112,6 +112,9 @@ struct Shared {
     last_fault_epoch: Mutex<Epoch>,
     /// The open epochs of which the full `queue` has discarded counts.
     queue_losses: Mutex<BTreeSet<Epoch>>,
+    /// The last epoch in which this process or a collector's link stood still for
+    /// `COLLECTOR_TIMEOUT`. The counts that were held back can overflow `queue`.
+    last_outage_epoch: Mutex<Option<Epoch>>,
     embedded_watermarks: Mutex<ListenerWatermarks>,
     merger: Arc<tokio::sync::Mutex<Merger>>,
     window_file_lock: Arc<tokio::sync::Mutex<()>>,
@@ -170,6 +173,7 @@ impl Intake {
             open_epoch: Mutex::new(epoch),
             last_fault_epoch: Mutex::default(),
             queue_losses: Mutex::default(),
+            last_outage_epoch: Mutex::default(),
             embedded_watermarks: Mutex::default(),
             merger: Arc::new(merger.into()),
             window_file_lock: Arc::default(),
@@ -215,13 +219,10 @@ impl Intake {
         let EpochReport { mut report, evidence } = output.unwrap_or_default();
         let causes = [
             (LossCause::GatewayStarted, has_started),
-            (
-                LossCause::QueueFull,
-                shared.queue_losses.lock().extract_if(..=epoch, |_| true).last() == Some(epoch),
-            ),
             (LossCause::MemoryLimit, report.activity.is_incomplete),
         ];
         losses.extend(causes.iter().filter(|cause| cause.1).map(|cause| Loss::from(cause.0)));
+        losses.extend(shared.take_queue_loss(epoch).map(Loss::from));
         shared.track_faults(first_unreported, epoch, &mut losses);
         report.activity.is_incomplete = losses.iter().any(|loss| loss.cause.depends_on_traffic());
         let report = Arc::new(report);
@@ -375,6 +376,19 @@ impl Shared {
         }
     }
 
+    /// Returns why `queue` has discarded counts of `epoch`, and records such a fault of earlier epochs.
+    fn take_queue_loss(&self, epoch: Epoch) -> Option<LossCause> {
+        let epochs: Vec<_> = self.queue_losses.lock().extract_if(..=epoch, |_| true).collect();
+        let last_outage_epoch = *self.last_outage_epoch.lock();
+        let fault_epoch = epochs.iter().copied().rfind(|&lost| Some(lost) <= last_outage_epoch);
+        let mut last_fault_epoch = self.last_fault_epoch.lock();
+        *last_fault_epoch = fault_epoch.unwrap_or_default().max(*last_fault_epoch);
+        epochs.contains(&epoch).then_some(match fault_epoch == Some(epoch) {
+            true => LossCause::CollectorUnreachable,
+            false => LossCause::QueueFull,
+        })
+    }
+
     /// Records the faults from `first_unreported` to `epoch`, which has `losses`. If there is none in
     /// `epoch`, it adds a window gap for one that can still affect its votes.
     fn track_faults(&self, first_unreported: Epoch, epoch: Epoch, losses: &mut BTreeSet<Loss>) {
@@ -392,22 +406,29 @@ impl Shared {
         let skipped_fault_epoch = skipped_epochs
             .rev()
             .find(|&skipped| table.list_losses(skipped).as_ref().is_none_or(has_fault));
-        *last_fault_epoch =
-            self.get_start_epoch().max(skipped_fault_epoch.unwrap_or(*last_fault_epoch));
+        *last_fault_epoch = (self.get_start_epoch().max(*last_fault_epoch))
+            .max(skipped_fault_epoch.unwrap_or_default());
         losses.extend((*last_fault_epoch >= first_epoch).then(|| LossCause::WindowGap.into()));
     }
 
     async fn measure_silence(self: Arc<Self>) -> Infallible {
+        let mut step_time = Instant::now();
         loop {
             tokio::time::sleep(SILENCE_STEP).await;
+            let previous_time = std::mem::replace(&mut step_time, Instant::now());
+            let mut has_outage = step_time - previous_time >= COLLECTOR_TIMEOUT;
             self.collectors.send_modify(|table| {
                 table.add_silence(SILENCE_STEP);
                 for (name, silence, _) in table.list_snapshots() {
                     let labels = [("collector", name.to_string())];
                     let is_reachable = silence < COLLECTOR_TIMEOUT;
                     self.reachability_gauges.get_or_create(&labels).set(is_reachable.into());
+                    has_outage |= !is_reachable;
                 }
             });
+            if has_outage {
+                *self.last_outage_epoch.lock() = Some(self.get_current_epoch());
+            }
         }
     }
 

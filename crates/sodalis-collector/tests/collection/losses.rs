@@ -183,3 +183,28 @@ async fn full_queue_names_the_member_only_after_an_outage() {
         assert_eq!(causes, [expected]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn full_gateway_queue_names_the_member_only_after_an_outage() {
+    /// Each batch is charged at least 1 KiB, and the queue holds 512 MiB.
+    const BATCH_COUNT: usize = 512 << 10;
+    for (has_paused, index, expected) in [
+        (false, WINDOW_EPOCHS, &[QueueFull][..]),
+        (true, WINDOW_EPOCHS, &[CollectorUnreachable]),
+        // The gateway skips the close of the epoch that has the loss.
+        (true, WINDOW_EPOCHS + 1, &[WindowGap]),
+    ] {
+        let gateway = TestGateway::start_gateway();
+        let (uplink, _task) = gateway.connect_uplink().await;
+        for index in 0..WINDOW_EPOCHS {
+            run_epoch(&gateway, index, &[&uplink]).await;
+        }
+        if has_paused {
+            tokio::time::advance(2 * COLLECTOR_TIMEOUT).await;
+        }
+        for _ in 0..=BATCH_COUNT {
+            gateway.intake.push_counts(FIRST_EPOCH + WINDOW_EPOCHS, Counts::default());
+        }
+        assert_eq!(run_epoch(&gateway, index, &[&uplink]).await, expected, "index={index}");
+    }
+}

@@ -601,7 +601,7 @@ components:
               cause:
                 enum: [gateway_started, no_collector, collector_started, collector_unreachable,
                   collector_suspended, socket_full, queue_full, memory_limit, sketch_capacity,
-                  missing_template, window_gap]
+                  missing_template, window_gap, clock_stepped]
               collector: { type: [string, "null"] }
     BlocklistSummary:
       type: object

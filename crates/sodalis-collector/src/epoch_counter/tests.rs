@@ -1,0 +1,272 @@
+//! A listener on a simulated machine, in epochs of 10 s.
+
+use parking_lot::Mutex;
+use sodalis_detect::Counts;
+use sodalis_protocol::LossCause::*;
+use sodalis_protocol::config::Timing;
+
+use self::Event::*;
+use super::*;
+use crate::ListenerHealth;
+
+#[derive(Debug, PartialEq)]
+enum Event {
+    Pushed(u64),
+    Loss(u64, LossCause),
+    Watermark(u64),
+}
+
+#[derive(Default)]
+struct State {
+    /// The monotonic clock, and the consortium's time before any step.
+    millis: u64,
+    wall_step_millis: i64,
+    consortium_step_millis: i64,
+    cpu_millis: u64,
+    drop_count: u64,
+    /// After this many further reads, the process pauses for 10 s and its socket overflows.
+    reads_until_pause: Option<usize>,
+    events: Vec<Event>,
+}
+
+struct Machine {
+    assignment: Arc<Assignment>,
+    origin: Instant,
+    state: Mutex<State>,
+}
+
+impl Machine {
+    fn read_state<T>(&self, read: impl FnOnce(&State) -> T) -> T {
+        let state = &mut *self.state.lock();
+        if state.reads_until_pause == Some(0) {
+            (state.millis, state.drop_count) = (state.millis + 10_000, state.drop_count + 7);
+        }
+        state.reads_until_pause = state.reads_until_pause.and_then(|count| count.checked_sub(1));
+        read(state)
+    }
+}
+
+fn convert_to_wall_time(millis: u64) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_millis(millis)
+}
+
+impl System for Arc<Machine> {
+    fn read_instant(&self) -> Instant {
+        self.read_state(|state| self.origin + Duration::from_millis(state.millis))
+    }
+
+    fn read_wall_time(&self) -> SystemTime {
+        self.read_state(|it| convert_to_wall_time(it.millis.strict_add_signed(it.wall_step_millis)))
+    }
+
+    fn read_cpu_time(&self) -> Duration {
+        self.read_state(|state| Duration::from_millis(state.cpu_millis))
+    }
+
+    fn read_drop_count(&self) -> Option<u64> {
+        self.read_state(|state| Some(state.drop_count))
+    }
+}
+
+impl CountSink for Machine {
+    fn get_assignment(&self) -> Option<(Arc<Assignment>, u64)> {
+        let millis = self.read_state(|it| it.millis.strict_add_signed(it.consortium_step_millis));
+        Some((self.assignment.clone(), millis))
+    }
+
+    fn push_counts(&self, epoch: Epoch, _: Counts) {
+        self.state.lock().events.push(Pushed(epoch.0));
+    }
+
+    fn record_loss(&self, epoch: Epoch, cause: LossCause) {
+        self.state.lock().events.push(Loss(epoch.0, cause));
+    }
+
+    fn advance_watermark(&self, _: SocketAddr, epoch: Epoch) {
+        self.state.lock().events.push(Watermark(epoch.0));
+    }
+
+    fn add_traffic(&self, _: TrafficTotals) {}
+
+    fn update_health(&self, _: ListenerHealth) {}
+}
+
+struct TestListener {
+    counter: EpochCounter,
+    machine: Arc<Machine>,
+}
+
+impl TestListener {
+    /// Returns a listener that has read nothing, at 15 s.
+    fn new() -> Self {
+        let space = vec!["10.0.0.0/16".parse().unwrap()];
+        let assignment = Arc::new(Assignment {
+            version: 0,
+            address_space: space.clone(),
+            unused_space: space,
+            timing: Timing::default(),
+            watched_sources: None,
+        });
+        let state = Mutex::new(State { millis: 15_000, ..State::default() });
+        let machine = Arc::new(Machine { assignment, origin: Instant::now(), state });
+        let address = ([127, 0, 0, 1], 2055).into();
+        let counter = EpochCounter::new(address, machine.clone(), Box::new(machine.clone()));
+        Self { counter, machine }
+    }
+
+    /// Returns a listener whose socket was empty at 15 s.
+    fn create_idle() -> Self {
+        let mut listener = Self::new();
+        listener.change_state(|state| state.millis -= 100);
+        for _ in 0..4 {
+            listener.change_state(|state| state.millis += 25);
+            listener.read_batch(&[], true);
+        }
+        listener.take_events();
+        listener
+    }
+
+    fn change_state(&self, change: impl FnOnce(&mut State)) {
+        change(&mut self.machine.state.lock());
+    }
+
+    /// Reads one probe for each of the timestamps `arrival_millis`.
+    fn read_batch(&mut self, arrival_millis: &[u64], is_drained: bool) {
+        let (start, mut records) = (self.machine.read_instant(), Vec::new());
+        self.counter.start_batch();
+        for &millis in arrival_millis {
+            self.counter.add_arrival(convert_to_wall_time(millis), &mut records);
+            records.push(FlowRecord {
+                src_addr: [11, 0, 0, 7].into(),
+                dst_addr: [10, 0, 0, 1].into(),
+                protocol: Some(6),
+                tcp_flags: Some(2),
+                packets: Some(1),
+                ..FlowRecord::EMPTY
+            });
+        }
+        self.counter.count_records(&mut records);
+        self.counter.finish_batch(is_drained.then_some(start));
+    }
+
+    fn take_events(&self) -> Vec<Event> {
+        std::mem::take(&mut self.machine.state.lock().events)
+    }
+
+    fn take_losses(&self) -> Vec<Event> {
+        self.take_events().into_iter().filter(|event| matches!(event, Loss(..))).collect()
+    }
+}
+
+#[test]
+fn records_that_arrived_during_a_pause_keep_their_epoch() {
+    let mut listener = TestListener::create_idle();
+    listener.change_state(|state| state.millis = 35_000);
+    let arrival_millis: Vec<_> = (17_000..35_000).step_by(500).collect();
+    listener.read_batch(&arrival_millis, true);
+    let expected = [Pushed(1), Watermark(2), Pushed(2), Watermark(3)];
+    assert_eq!(listener.take_events(), expected);
+}
+
+#[test]
+fn empty_read_before_a_pause_confirms_nothing_of_it() {
+    let mut listener = TestListener::create_idle();
+    listener.change_state(|state| state.reads_until_pause = Some(1));
+    listener.read_batch(&[], true);
+    assert!(!listener.take_events().contains(&Watermark(2)));
+}
+
+#[test]
+fn drops_of_a_pause_at_any_read_are_reported_for_its_epochs_before_they_are_confirmed() {
+    for read_count in 0..14 {
+        let mut listener = TestListener::create_idle();
+        listener.change_state(|state| state.reads_until_pause = Some(read_count));
+        (0..4).for_each(|_| listener.read_batch(&[], true));
+        let expected = [Loss(2, CollectorSuspended), Loss(1, CollectorSuspended), Watermark(2)];
+        assert_eq!(listener.take_events(), expected, "read_count={read_count}");
+    }
+}
+
+#[test]
+fn drops_are_caused_by_a_pause_until_its_backlog_is_read() {
+    let mut listener = TestListener::create_idle();
+    listener.change_state(|state| state.millis = 17_000);
+    listener.read_batch(&[15_100], false);
+    assert_eq!(listener.take_losses(), []);
+
+    // The socket never drains.
+    for (millis, arrival_millis, expected) in [
+        (17_400, &[15_900][..], &[Loss(1, CollectorSuspended)][..]),
+        (17_800, &[16_700, 17_500], &[]),
+        (18_200, &[18_100], &[]),
+        (18_600, &[18_500], &[Loss(1, SocketFull)]),
+    ] {
+        listener.change_state(|state| {
+            (state.millis, state.cpu_millis) = (millis, state.cpu_millis + 400);
+            state.drop_count += 1;
+        });
+        listener.read_batch(arrival_millis, false);
+        assert_eq!(listener.take_losses(), expected, "millis={millis}");
+    }
+}
+
+#[test]
+fn drops_name_the_member_if_the_process_had_under_half_a_core() {
+    for (cpu_percent, expected) in [(20, CollectorSuspended), (50, SocketFull), (200, SocketFull)] {
+        let mut listener = TestListener::create_idle();
+        // No single interval is long, and the backlog grows to 1 s.
+        for step in 1..=20 {
+            listener.change_state(|state| {
+                (state.millis, state.cpu_millis) = (15_000 + 100 * step, cpu_percent * step);
+                state.drop_count = step / 20;
+            });
+            listener.read_batch(&[15_000 + 50 * step], false);
+        }
+        assert_eq!(listener.take_losses(), [Loss(1, expected)], "cpu_percent={cpu_percent}");
+    }
+}
+
+#[test]
+fn traffic_that_ceases_during_a_pause_is_a_loss() {
+    let lost = [Loss(2, CollectorSuspended), Loss(1, CollectorSuspended)];
+    for (earlier_millis, expected) in [(&[15_000][..], &lost[..]), (&[], &[])] {
+        let mut listener = TestListener::create_idle();
+        listener.read_batch(earlier_millis, true);
+        // The whole machine stops, so the kernel receives nothing until it resumes.
+        listener.change_state(|state| state.millis = 22_000);
+        listener.read_batch(&[22_000], true);
+        assert_eq!(listener.take_losses(), expected);
+    }
+}
+
+#[test]
+fn backlog_from_before_the_first_reading_is_partial_in_all_its_epochs() {
+    let mut listener = TestListener::new();
+    listener.change_state(|state| (state.millis, state.drop_count) = (35_000, 7));
+    listener.read_batch(&[15_000], false);
+    assert_eq!(listener.take_losses(), [3, 2, 1].map(|epoch| Loss(epoch, CollectorStarted)));
+}
+
+#[test]
+fn step_of_the_wall_clock_is_a_loss_only_during_a_backlog_near_a_close() {
+    let lost = [Loss(2, ClockStepped), Loss(1, ClockStepped)];
+    for step_millis in [-10_000, 10_000] {
+        for (millis, expected) in [(15_020, &[][..]), (15_900, &[]), (20_500, &lost)] {
+            let mut listener = TestListener::create_idle();
+            listener.change_state(|it| (it.millis, it.wall_step_millis) = (millis, step_millis));
+            listener.read_batch(&[], true);
+            assert_eq!(listener.take_losses(), expected, "step_millis={step_millis}");
+        }
+    }
+}
+
+#[test]
+fn step_of_the_consortium_time_is_a_loss_of_every_epoch_that_it_skips() {
+    for (step_millis, epochs) in [(20_000, &[3, 2, 1][..]), (-10_000, &[0]), (900, &[])] {
+        let mut listener = TestListener::create_idle();
+        listener.change_state(|state| state.consortium_step_millis = step_millis);
+        listener.read_batch(&[], true);
+        let expected: Vec<_> = epochs.iter().map(|&epoch| Loss(epoch, ClockStepped)).collect();
+        assert_eq!(listener.take_losses(), expected, "step_millis={step_millis}");
+    }
+}
