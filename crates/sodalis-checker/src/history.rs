@@ -35,6 +35,7 @@ pub enum Event {
         last_epoch: u64,
     },
     Fault(Fault),
+    Usage(Usage),
     /// A round did not reach the state that it was to test.
     MissedWindow {
         epoch: u64,
@@ -160,6 +161,18 @@ pub struct Source {
 pub struct Activity {
     #[serde(default)]
     pub probed_ports: Vec<String>,
+}
+
+/// The resources that one process holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    pub time_ms: u64,
+    pub process: String,
+    pub pid: i32,
+    pub resident_kib: u64,
+    pub descriptor_count: u64,
+    /// For each entry of the data directory.
+    pub disk_kib: BTreeMap<String, u64>,
 }
 
 /// One fault of one process.

@@ -6,6 +6,7 @@ use anyhow::Result;
 use clap::Parser;
 use sodalis_checker::agent::{TrafficOptions, run_agent};
 use sodalis_checker::check::check_history;
+use sodalis_checker::driver::groups::create_cluster_files;
 use sodalis_checker::driver::host::{HostOptions, run_host};
 use sodalis_checker::driver::namespaces::{is_isolated, rerun_isolated};
 use sodalis_checker::driver::{RunOptions, run_faults};
@@ -16,6 +17,21 @@ use sodalis_checker::history::{Recorder, load_events};
 enum Command {
     /// Run a local cluster under load and faults, and check its history
     Run(RunOptions),
+    /// Write a cluster for `host`, with 3 voters and 2 non-voters in a, 3 voters in b, and 5 in c
+    Init {
+        /// The binary to test
+        #[arg(long, default_value = "target/release/sodalis")]
+        sodalis: PathBuf,
+        /// The directory to create, and then to copy to every machine
+        #[arg(long)]
+        dir: PathBuf,
+        /// The host lists of `sodalis cluster init`, with one host for each process
+        #[arg(long)]
+        hosts: PathBuf,
+        /// Options for `sodalis cluster init`
+        #[arg(last = true)]
+        cluster_arguments: Vec<String>,
+    },
     /// Run one machine of a cluster under load and faults. Needs root, and a machine without other work
     Host(HostOptions),
     /// Send traffic to this machine's collectors, and record the answers of its gateways
@@ -48,6 +64,10 @@ fn main() -> Result<ExitCode> {
             return Ok(ExitCode::from(u8::from(!rerun_isolated()?.success())));
         }
         Command::Run(options) => run_faults(&options)?,
+        Command::Init { sodalis, dir, hosts, cluster_arguments } => {
+            create_cluster_files(&sodalis, &hosts, &dir, &cluster_arguments)?;
+            return Ok(ExitCode::SUCCESS);
+        }
         Command::Host(options) => return run_host(&options).map(|()| ExitCode::SUCCESS),
         Command::Agent { dir, traffic, start_time, stop_file, output } => {
             let recorder = Arc::new(Recorder::open_file(&output)?);

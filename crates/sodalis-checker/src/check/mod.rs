@@ -9,6 +9,7 @@ mod sources;
 mod submissions;
 mod summary;
 mod unacknowledged;
+mod usage;
 mod window_gaps;
 
 use std::fmt;
@@ -122,6 +123,6 @@ pub fn check_history(events: &[Event]) -> Result<Report> {
         let cause = "no result had to release a prefix, so no lost vote could be detected";
         report.missed_windows.push((*run.epochs.start(), cause.into()));
     }
-    report.summary = summary::summarize_run(&run);
+    report.summary = usage::summarize_usage(events) + &summary::summarize_run(&run);
     Ok(report)
 }

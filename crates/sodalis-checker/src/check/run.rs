@@ -83,7 +83,7 @@ impl<'a> Run<'a> {
                     last_epochs.insert(member, *last_epoch);
                 }
                 Event::Start { .. } => streamed_members.clear(),
-                Event::Fault(_) | Event::MissedWindow { .. } => {}
+                Event::Fault(_) | Event::Usage(_) | Event::MissedWindow { .. } => {}
             }
         }
         for Observation { epoch, digest, .. } in run.observations.values().flatten() {

@@ -2,9 +2,12 @@
 
 use std::fs::{self, File};
 use std::net::ToSocketAddrs;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{io, thread};
 
@@ -12,15 +15,19 @@ use anyhow::{Context, Result, bail, ensure};
 use nix::sys::time::TimeSpec;
 use nix::time::ClockId;
 
+use super::disk::fill_disk;
 use super::machine::run_command;
 use super::plan::{HostFault, plan_faults};
 use super::process::{ChildGuard, ManagedProcess, wait_until};
+use super::usage::sample_usage;
 use super::verify_ledgers;
 use crate::agent::{TrafficOptions, run_agent};
 use crate::cluster::Cluster;
 use crate::history::{Event, Fault, FaultKind, Recorder};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
+/// Not a multiple of the epoch, so that the samples cover all of its phases.
+const USAGE_INTERVAL_MS: u64 = 7000;
 /// How long the process outlives the run, so that the other machines get their last result.
 const SHUTDOWN_DELAY: Duration = Duration::from_secs(60);
 const CLOCK_JUMPS_SECONDS: [i64; 4] = [3600, -3600, 7, -7];
@@ -41,17 +48,32 @@ pub struct HostOptions {
     /// The start of the traffic in Unix seconds, equal on all machines and after a restart
     #[arg(long)]
     start_time: u64,
-    /// The seeded faults end this long after the start. They change this machine's clock and routes
-    #[arg(long)]
-    fault_seconds: u64,
-    /// For `history.jsonl`, on a disk that keeps its writes in a power loss. The run ends when it holds a file `stop`
+    /// The periods of the seeded faults in seconds after the start, such as 10-600,720-1200. They
+    /// change this machine's clock and routes, and fill the disk of `--dir`
+    #[arg(long, required = true, value_delimiter = ',', value_parser = parse_period)]
+    fault_seconds: Vec<Range<u64>>,
+    /// Processes that are paused instead of ended, so that their resource usage shows any growth
+    #[arg(long, value_delimiter = ',')]
+    long_lived: Vec<String>,
+    /// For `history.jsonl`, on another disk than `--dir`, which keeps its writes in a power loss. The run ends when it holds a file `stop`
     #[arg(long)]
     output_directory: PathBuf,
+}
+
+fn parse_period(text: &str) -> Result<Range<u64>> {
+    let (start, end) = text.split_once('-').context("expected START-END")?;
+    let period = start.parse()?..end.parse()?;
+    ensure!(!period.is_empty(), "expected START below END");
+    Ok(period)
 }
 
 /// Runs until the stop file exists. A repeated run records the time since the last one as a power loss.
 pub fn run_host(options: &HostOptions) -> Result<()> {
     let HostOptions { dir: directory, traffic, output_directory, .. } = options;
+    ensure!(
+        fs::metadata(directory)?.dev() != fs::metadata(output_directory)?.dev(),
+        "--dir and --output-directory are on one file system, which a fault would fill"
+    );
     let recorder = Arc::new(Recorder::open_file(&output_directory.join("history.jsonl"))?);
     let launch_ms = recorder.get_time_ms();
     let power_loss_ms = start_heartbeat(&output_directory.join("heartbeat"), recorder.clone())?;
@@ -60,6 +82,11 @@ pub fn run_host(options: &HostOptions) -> Result<()> {
     let [process] = &cluster.processes[..] else {
         bail!("{} has {} processes, expected 1", options.host, cluster.processes.len());
     };
+    for name in &options.long_lived {
+        let mut names = cluster.assignments.iter().map(|assignment| &assignment.name);
+        ensure!(names.any(|known| known == name), "--long-lived names {name}, which is no process");
+    }
+    let is_long_lived = options.long_lived.contains(&process.name);
     let mut managed =
         ManagedProcess::new(process.clone(), process.data_dir.with_file_name(""), None, None);
     managed.save_initial_disk(&recorder)?;
@@ -75,13 +102,27 @@ pub fn run_host(options: &HostOptions) -> Result<()> {
     }
 
     let start_ms = options.start_time * 1000;
-    let period_ms = start_ms + cluster.epoch_ms..start_ms + options.fault_seconds * 1000;
-    let mut faults = plan_faults(&cluster.assignments, traffic.seed, cluster.epoch_ms, period_ms);
+    let periods_ms: Vec<_> = (options.fault_seconds.iter())
+        .map(|period| start_ms + period.start * 1000..start_ms + period.end * 1000)
+        .collect();
+    let mut faults = plan_faults(&cluster.assignments, traffic.seed, cluster.epoch_ms, &periods_ms);
     faults.retain(|fault| fault.interval_ms.start > recorder.get_time_ms());
     let stop_file = output_directory.join("stop");
+    let pid = AtomicI32::new(process.pid);
     thread::scope(|scope| {
         let mut threads = vec![
             scope.spawn(|| run_agent(directory, traffic, start_ms, &stop_file, recorder.clone())),
+            scope.spawn(|| {
+                while !stop_file.exists() {
+                    let time_ms = recorder.get_time_ms();
+                    if let Some(usage) = sample_usage(process, pid.load(Ordering::Relaxed), time_ms)
+                    {
+                        recorder.record_event(&Event::Usage(usage))?;
+                    }
+                    recorder.sleep_until(time_ms + USAGE_INTERVAL_MS);
+                }
+                Ok(())
+            }),
         ];
         for (index, fault) in faults.iter().enumerate() {
             let recorder = &*recorder;
@@ -89,13 +130,15 @@ pub fn run_host(options: &HostOptions) -> Result<()> {
                 threads.push(scope.spawn(move || cut_links(options, fault, index, recorder)));
             }
         }
-        let result =
-            faults.iter().try_for_each(|fault| apply_fault(&mut managed, fault, &recorder));
+        let result = faults.iter().try_for_each(|fault| {
+            apply_fault(&mut managed, fault, is_long_lived, &recorder)
+                .inspect_err(|error| eprintln!("the faults end here: {error:#}"))?;
+            pid.store(managed.process.pid, Ordering::Relaxed);
+            Ok(())
+        });
         let results = threads.into_iter().map(|thread| thread.join().expect("thread panicked"));
         results.fold(result, Result::and)
     })?;
-    // The agent of an aggregator's machine returns at once.
-    while !wait_until(|| stop_file.exists()) {}
     managed.ensure_running()?;
     verify_ledgers(&options.sodalis, &cluster, directory)?;
     println!("the history is complete");
@@ -131,7 +174,12 @@ fn start_supervisor(options: &HostOptions) -> Result<ChildGuard> {
 }
 
 /// Applies and records `fault`, if `managed` is its target.
-fn apply_fault(managed: &mut ManagedProcess, fault: &HostFault, recorder: &Recorder) -> Result<()> {
+fn apply_fault(
+    managed: &mut ManagedProcess,
+    fault: &HostFault,
+    is_long_lived: bool,
+    recorder: &Recorder,
+) -> Result<()> {
     let HostFault { kind, target, interval_ms, .. } = fault;
     recorder.sleep_until(interval_ms.start);
     let is_target = match (kind, &managed.process.group) {
@@ -147,6 +195,12 @@ fn apply_fault(managed: &mut ManagedProcess, fault: &HostFault, recorder: &Recor
             step_clock(seconds)?;
             recorder.sleep_until(interval_ms.end);
             step_clock(-seconds)?;
+        }
+        FaultKind::FullDisk => {
+            fill_disk(&managed.process.data_dir.with_file_name(""), interval_ms.end, recorder)?;
+        }
+        _ if is_long_lived && kind.stops_process() => {
+            return managed.inject_fault(FaultKind::Pause, interval_ms.end, recorder);
         }
         _ if !fault.cut_links.is_empty() => recorder.sleep_until(interval_ms.end),
         _ => return managed.inject_fault(*kind, interval_ms.end, recorder),

@@ -9,11 +9,10 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
-use nix::errno::Errno;
-use nix::fcntl::posix_fallocate;
 use rand::Rng;
 use rand::rngs::StdRng;
 
+use super::disk::fill_disk;
 use super::process::ChildGuard;
 use crate::history::{FaultKind, Recorder};
 
@@ -22,9 +21,7 @@ const BRIDGE_NAMESPACE: &str = "bridge";
 const LINK_RATE: &str = "700mbit";
 const SLOW_LINK_RATES: [&str; 3] = ["2mbit", "10mbit", "100mbit"];
 const GROUP_SUBNET_COUNT: u8 = 3;
-const DISK_BYTES: i64 = 1 << 30;
-/// How often a full disk is filled again, because the process deletes files.
-const REFILL_INTERVAL_MS: u64 = 20;
+const DISK_BYTES: u64 = 1 << 30;
 /// The dynamic linker expands `$LIB`.
 pub const CLOCK_LIBRARY: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
 
@@ -99,7 +96,7 @@ impl Machine {
     ) -> Result<String> {
         match kind {
             FaultKind::FullDisk => {
-                self.fill_disk(repair_ms, recorder)?;
+                fill_disk(&self.disk_directory, repair_ms, recorder)?;
                 Ok(format!("{DISK_BYTES} bytes"))
             }
             FaultKind::ClockJump => {
@@ -144,10 +141,6 @@ impl Machine {
 
     pub fn restore_link(&self) -> Result<()> {
         run_in_namespace(BRIDGE_NAMESPACE, &format!("nft delete table bridge {}", self.name))
-    }
-
-    pub fn sync_disk(&self) -> Result<()> {
-        Ok(nix::unistd::syncfs(File::open(&self.disk_directory)?)?)
     }
 
     /// Returns the nftables expressions for the packets that a network fault drops.
@@ -203,24 +196,9 @@ impl Machine {
         Ok(fs::rename(temporary_path, self.get_state_path("clock"))?)
     }
 
-    fn fill_disk(&self, repair_ms: u64, recorder: &Recorder) -> Result<()> {
-        let path = self.disk_directory.join("filler");
-        let file = File::create(&path)?;
-        while recorder.get_time_ms() < repair_ms {
-            // ext4 keeps the blocks of a partial allocation.
-            let result = posix_fallocate(&file, 0, DISK_BYTES);
-            ensure!(result == Err(Errno::ENOSPC), "{} is not full: {result:?}", path.display());
-            recorder.sleep_until(repair_ms.min(recorder.get_time_ms() + REFILL_INTERVAL_MS));
-        }
-        drop(file);
-        fs::remove_file(path)?;
-        // A later power loss must not restore the file.
-        self.sync_disk()
-    }
-
     fn format_disk(&self) -> Result<()> {
         let image_path = self.get_state_path("image");
-        File::create(&image_path)?.set_len(DISK_BYTES.cast_unsigned())?;
+        File::create(&image_path)?.set_len(DISK_BYTES)?;
         run_command(Command::new("mkfs.ext4").args(["-m0", &image_path]))
     }
 

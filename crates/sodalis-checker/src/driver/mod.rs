@@ -1,5 +1,7 @@
 //! Runs a local cluster, an agent and a seeded sequence of faults.
 
+mod disk;
+pub mod groups;
 pub mod host;
 mod machine;
 mod machine_rounds;
@@ -9,6 +11,7 @@ pub mod power_loss;
 mod process;
 mod rounds;
 pub mod sync_stall;
+mod usage;
 mod windows;
 
 use std::fs::{self, File};

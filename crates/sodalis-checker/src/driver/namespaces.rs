@@ -12,6 +12,7 @@ use serde_json::json;
 use toml::{Table, Value};
 
 use super::RunOptions;
+use super::groups::{GROUP_SIZES, create_cluster_files, load_config};
 use super::machine::{
     CLOCK_LIBRARY, Machine, create_bridge, get_address, get_namespace_path, run_command,
 };
@@ -19,9 +20,6 @@ use super::process::ManagedProcess;
 use crate::cluster::{Assignment, Process, get_member_name, load_assignments};
 
 const ISOLATION_VARIABLE: &str = "SODALIS_CHECKER_IS_ISOLATED";
-/// Each group's name, node count and voter count.
-const GROUP_SIZES: [(&str, u8, u8); 3] = [("a", 5, 3), ("b", 3, 3), ("c", 5, 5)];
-const MAX_NODE_COUNT: u8 = 5;
 /// The roles of a member's processes, and their subnets.
 const MEMBER_SUBNETS: [(&str, u8); 2] = [("gateway", 3), ("collector", 4)];
 const MAX_HOST_NUMBER: u8 = 254;
@@ -54,7 +52,9 @@ pub fn start_cluster(options: &RunOptions, directory: &Path) -> Result<Vec<Manag
         run_command(Command::new("mount").args(["-t", "tmpfs", "tmpfs", mount_point]))?;
     }
     create_bridge()?;
-    create_cluster_files(options, directory)?;
+    let hosts_path = options.dir.join("hosts.toml");
+    fs::write(&hosts_path, list_hosts().to_string())?;
+    create_cluster_files(&options.sodalis, &hosts_path, directory, &options.cluster_arguments)?;
 
     let mut random = StdRng::seed_from_u64(options.traffic.seed);
     let mut processes: Vec<ManagedProcess> = Vec::new();
@@ -75,17 +75,9 @@ pub fn start_cluster(options: &RunOptions, directory: &Path) -> Result<Vec<Manag
         processes.push(managed);
         Ok(())
     };
-    for (subnet_index, (group, node_count, voter_count)) in (0..).zip(GROUP_SIZES) {
-        let load_node_config =
-            |number| load_config(&directory.join(format!("aggregators/{group}{number}")));
-        let voters = (1..=voter_count)
-            .map(|number| {
-                Ok((format!("{group}{number}"), load_node_config(number)?["address"].clone()))
-            })
-            .collect::<Result<Table>>()?;
+    for (subnet_index, (group, node_count, _)) in (0..).zip(GROUP_SIZES) {
         for number in 1..=node_count {
-            let mut config = load_node_config(number)?;
-            config.insert("voters".into(), voters.clone().into());
+            let config = load_config(&directory.join(format!("aggregators/{group}{number}")))?;
             let address = get_address(subnet_index, number);
             start_machine("aggregator", format!("{group}{number}"), address, config)?;
         }
@@ -108,31 +100,14 @@ pub fn start_cluster(options: &RunOptions, directory: &Path) -> Result<Vec<Manag
     Ok(processes)
 }
 
-/// `cluster init` gives all groups the same size, so the extra nodes are never started.
-fn create_cluster_files(options: &RunOptions, directory: &Path) -> Result<()> {
-    let list_hosts = |subnet_index| -> Value {
+/// Returns the host lists for `cluster init`: one subnet for each.
+fn list_hosts() -> Table {
+    let list_addresses = |subnet_index| -> Value {
         let addresses = (1..=MAX_HOST_NUMBER).map(|number| get_address(subnet_index, number));
         addresses.map(|address| address.to_string()).collect::<Vec<_>>().into()
     };
     let names = GROUP_SIZES.map(|(group, ..)| group).into_iter().chain(["gateways", "collectors"]);
-    let hosts: Table = names.map(String::from).zip((0..).map(list_hosts)).collect();
-    let hosts_path = options.dir.join("hosts.toml");
-    fs::write(&hosts_path, hosts.to_string())?;
-    run_command(
-        Command::new(&options.sodalis)
-            .args(["cluster", "init", "--nodes-per-group", &MAX_NODE_COUNT.to_string()])
-            .arg("--hosts")
-            .arg(hosts_path)
-            .arg("--dir")
-            .arg(directory)
-            .args(&options.cluster_arguments),
-    )
-}
-
-fn load_config(process_directory: &Path) -> Result<Table> {
-    let path = process_directory.join("config.toml");
-    let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()));
-    Ok(text?.parse()?)
+    names.map(String::from).zip((0..).map(list_addresses)).collect()
 }
 
 /// Saves `config` with its data directory on the machine's disk, and describes the process.

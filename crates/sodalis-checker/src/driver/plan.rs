@@ -18,8 +18,8 @@ const RECOVERY_MS: u64 = 3000;
 const DEMOTION_RECOVERY_MS: u64 = 8000;
 /// How many gateways, and how many separate collectors, can have a fault at once.
 const MEMBER_SET_COUNTS: [(&str, usize); 2] = [("gateway", 4), ("collector", 3)];
-const HOST_FAULTS: [FaultKind; 3] =
-    [FaultKind::ClockJump, FaultKind::Partition, FaultKind::OneWayPartition];
+const HOST_FAULTS: [FaultKind; 4] =
+    [FaultKind::ClockJump, FaultKind::Partition, FaultKind::OneWayPartition, FaultKind::FullDisk];
 
 pub struct HostFault<'a> {
     pub kind: FaultKind,
@@ -30,16 +30,20 @@ pub struct HostFault<'a> {
     pub cut_links: Vec<(&'a str, &'a str)>,
 }
 
-/// Returns the faults within `period_ms`, in the order of their starts. No group has two at once.
-pub fn plan_faults(
-    assignments: &[Assignment],
+/// Returns the faults within `periods_ms`, in the order of their starts. No group has two at once.
+pub fn plan_faults<'a>(
+    assignments: &'a [Assignment],
     seed: u64,
     epoch_ms: u64,
-    period_ms: Range<u64>,
-) -> Vec<HostFault<'_>> {
+    periods_ms: &[Range<u64>],
+) -> Vec<HostFault<'a>> {
     let mut random = StdRng::seed_from_u64(seed);
     let mut faults = Vec::new();
-    for targets in list_target_sets(assignments) {
+    let target_sets = list_target_sets(assignments);
+    let sets_by_period = periods_ms
+        .iter()
+        .flat_map(|period_ms| target_sets.iter().map(move |targets| (period_ms, targets)));
+    for (period_ms, targets) in sets_by_period {
         let mut free_ms = period_ms.start;
         while let Some(&target) = targets.choose(&mut random) {
             let close_ms = (free_ms + MAX_LEAD_MS).next_multiple_of(epoch_ms);

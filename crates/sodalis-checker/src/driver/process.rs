@@ -12,6 +12,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use rand::Rng;
 
+use super::disk::sync_disk;
 use super::machine::{Machine, run_command};
 use super::power_loss::SyncRecorder;
 use crate::cluster::Process;
@@ -271,7 +272,7 @@ impl ManagedProcess {
         }
         // A later power loss must not undo the damage.
         if let Some(machine) = &self.machine {
-            return machine.sync_disk();
+            return sync_disk(&machine.disk_directory);
         }
         let Some(recorder) = self.sync_recorder.as_ref().filter(|_| data_directory.exists()) else {
             if data_directory.exists() {

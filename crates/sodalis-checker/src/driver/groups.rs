@@ -1,0 +1,60 @@
+//! Writes a cluster whose groups differ in their nodes and voters.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use toml::Table;
+
+use super::machine::run_command;
+
+/// Each group's name, node count and voter count.
+pub const GROUP_SIZES: [(&str, u8, u8); 3] = [("a", 5, 3), ("b", 3, 3), ("c", 5, 5)];
+const MAX_NODE_COUNT: u8 = 5;
+
+/// Runs `cluster init` with `arguments`, which gives all groups one size, and applies `GROUP_SIZES`.
+pub fn create_cluster_files(
+    sodalis: &Path,
+    hosts_path: &Path,
+    directory: &Path,
+    arguments: &[String],
+) -> Result<()> {
+    run_command(
+        Command::new(sodalis)
+            .args(["cluster", "init", "--nodes-per-group", &MAX_NODE_COUNT.to_string()])
+            .arg("--hosts")
+            .arg(hosts_path)
+            .arg("--dir")
+            .arg(directory)
+            .args(arguments),
+    )?;
+    let topology_path = directory.join("topology.json");
+    let mut topology: serde_json::Value = serde_json::from_slice(&fs::read(&topology_path)?)?;
+    let processes = topology["processes"].as_array_mut().context("topology.json has no list")?;
+    for (group, node_count, voter_count) in GROUP_SIZES {
+        let get_name = |number| format!("{group}{number}");
+        let get_directory = |number| directory.join("aggregators").join(get_name(number));
+        let voters = (1..=voter_count)
+            .map(|number| {
+                Ok((get_name(number), load_config(&get_directory(number))?["address"].clone()))
+            })
+            .collect::<Result<Table>>()?;
+        for number in 1..=node_count {
+            let mut config = load_config(&get_directory(number))?;
+            config.insert("voters".into(), voters.clone().into());
+            fs::write(get_directory(number).join("config.toml"), config.to_string())?;
+        }
+        for number in node_count + 1..=MAX_NODE_COUNT {
+            processes.retain(|process| process["name"] != get_name(number));
+            fs::remove_dir_all(get_directory(number))?;
+        }
+    }
+    Ok(fs::write(topology_path, topology.to_string())?)
+}
+
+pub fn load_config(process_directory: &Path) -> Result<Table> {
+    let path = process_directory.join("config.toml");
+    let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()));
+    Ok(text?.parse()?)
+}
