@@ -16,6 +16,7 @@ mod metrics;
 mod process;
 mod progress;
 mod reading;
+mod saved_file;
 mod sink;
 mod socket;
 mod template_file;

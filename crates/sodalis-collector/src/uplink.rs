@@ -1,5 +1,6 @@
 //! The connection of a collector process to its gateway.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -12,14 +13,15 @@ use sodalis_net::timeouts::{
     COLLECTOR_HEARTBEAT_INTERVAL, COLLECTOR_TIMEOUT, COUNT_DELIVERY_TIMEOUT,
 };
 use sodalis_net::{CallError, Client, Peer};
-use sodalis_protocol::{Epoch, LossCause};
-use tokio::sync::Notify;
+use sodalis_protocol::{Epoch, LossCause, Name};
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
 use super::{Assignment, CollectorHealth, CountSink, ListenerHealth, TrafficTotals};
 use crate::collector_list::CollectorList;
 use crate::intake::{BatchQueue, GatewayState, Heartbeat, PushCounts};
 use crate::progress::{ListenerWatermarks, Progress};
+use crate::saved_file::SavedFile;
 
 const MAX_QUEUE_BYTES: usize = 256 << 20;
 const MAX_REQUEST_BYTES: usize = 4 << 20;
@@ -111,10 +113,11 @@ impl Uplink {
                 sleep(COLLECTOR_HEARTBEAT_INTERVAL).await;
             }
         };
-        let collectors = CollectorList::load_file(self.host.clone()).await;
+        let file = SavedFile::<CollectorList>::new(self.host.clone());
+        let collectors = watch::Sender::new(file.load_content().await.collectors);
         tokio::select! {
             biased;
-            never = collectors.save_changes() => never,
+            never = file.save_changes(&collectors) => never,
             never = send_heartbeats => never,
             never = self.send_batches(client, gateway, &collectors) => never,
         }
@@ -125,7 +128,7 @@ impl Uplink {
         &self,
         client: &Client,
         gateway: &Peer,
-        collectors: &CollectorList,
+        collectors: &watch::Sender<BTreeSet<Name>>,
     ) -> Infallible {
         let mut request = PushCounts { instance: self.instance, ..PushCounts::default() };
         let mut next_health_time = Instant::now();
@@ -138,7 +141,7 @@ impl Uplink {
                 next_health_time = Instant::now() + HEALTH_INTERVAL;
                 self.get_health()
             });
-            request.expected_collectors = collectors.get_names();
+            request.expected_collectors = collectors.borrow().clone();
             request.gateway_incarnation = loop {
                 match self.call_gateway(client, gateway, &request, collectors).await {
                     Ok(incarnation) => break Some(incarnation),
@@ -180,7 +183,7 @@ impl Uplink {
         client: &Client,
         gateway: &Peer,
         request: &PushCounts,
-        collectors: &CollectorList,
+        collectors: &watch::Sender<BTreeSet<Name>>,
     ) -> Result<u64, CallError> {
         let sent_at = Instant::now();
         let GatewayState {
@@ -193,7 +196,7 @@ impl Uplink {
         if assignment.as_ref().is_some_and(|assignment| assignment.timing.epoch_seconds == 0) {
             return Err(CallError::from_invalid_request("epoch_seconds is 0"));
         }
-        collectors.set_names(expected_collectors);
+        collectors.send_replace(expected_collectors);
         let mut state = self.state.lock();
         state.health.discarded_batches +=
             state.queue.retain_epochs(first_usable_epoch..=Epoch(u64::MAX));

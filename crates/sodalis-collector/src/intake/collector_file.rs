@@ -3,17 +3,13 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sodalis_host::{read_json_file, write_json_file};
 use sodalis_protocol::Name;
 
 use super::Intake;
 use super::collectors::CollectorTable;
-
-const PATH: &str = "collectors-v1.json";
-const RETRY_DELAY: Duration = Duration::from_secs(10);
+use crate::saved_file::FileContent;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct SavedCollectors {
@@ -24,8 +20,11 @@ pub(super) struct SavedCollectors {
     pub has_records: bool,
 }
 
-impl SavedCollectors {
-    fn apply_table(&self, table: &CollectorTable) -> Self {
+impl FileContent for SavedCollectors {
+    const PATH: &'static str = "collectors-v1.json";
+    type Source = CollectorTable;
+
+    fn apply_source(&self, table: &CollectorTable) -> Self {
         let has_records = self.has_records || table.has_records;
         let removed_collectors = table.removed_names.clone();
         Self { collectors: table.list_remote_names(), removed_collectors, has_records }
@@ -44,40 +43,19 @@ impl Intake {
 
     /// Expects the collectors of an earlier process. Call it before [`Self::save_collectors`].
     pub async fn restore_collectors(&self) {
-        let (host, disk) = (&self.shared.host, self.shared.host.get_disk());
-        let read = move || read_json_file::<SavedCollectors>(&*disk, PATH, |_| true);
-        match host.run_blocking(read).await {
-            Ok(saved) => {
-                let saved = saved.unwrap_or_default();
-                self.shared.collectors.send_modify(|table| {
-                    table.expect_collectors(saved.collectors.clone());
-                    table.removed_names.clone_from(&saved.removed_collectors);
-                });
-                *self.shared.saved_collectors.lock() = saved;
-            }
-            Err(error) => tracing::error!(%error, "only the collectors' copies of the list remain"),
-        }
+        let saved = self.shared.collector_file.load_content().await;
+        self.shared.collectors.send_modify(|table| {
+            table.expect_collectors(saved.collectors);
+            table.removed_names = saved.removed_collectors;
+        });
     }
 
     /// Waits until the expected collectors differ from the file, and writes it.
     pub async fn save_collectors(&self) -> io::Result<()> {
-        let (shared, disk) = (&self.shared, self.shared.host.get_disk());
-        let (saved, mut table) =
-            (shared.saved_collectors.lock().clone(), shared.collectors.subscribe());
-        // The sender lives as long as `self`.
-        let _ = table.wait_for(|table| saved.apply_table(table) != saved).await;
-        let current = saved.apply_table(&table.borrow());
-        let write = move || write_json_file(&*disk, PATH, &current).map(|()| current);
-        *shared.saved_collectors.lock() = shared.host.run_blocking(write).await?;
-        Ok(())
+        self.shared.collector_file.save_change(&self.shared.collectors).await
     }
 
     pub async fn save_collectors_continuously(&self) -> Infallible {
-        loop {
-            if let Err(error) = self.save_collectors().await {
-                tracing::warn!(%error, "cannot save the list of collectors");
-                tokio::time::sleep(RETRY_DELAY).await;
-            }
-        }
+        self.shared.collector_file.save_changes(&self.shared.collectors).await
     }
 }

@@ -47,6 +47,7 @@ use self::collector_file::SavedCollectors;
 use self::collectors::CollectorTable;
 use self::merger::Merger;
 use crate::progress::ListenerWatermarks;
+use crate::saved_file::SavedFile;
 use crate::{Assignment, CountSink, ListenerHealth, TrafficTotals, register_health_metrics};
 
 const MAX_QUEUE_BYTES: usize = 512 << 20;
@@ -119,7 +120,7 @@ struct Shared {
     merger: Arc<tokio::sync::Mutex<Merger>>,
     window_file_lock: Arc<tokio::sync::Mutex<()>>,
     collectors: watch::Sender<CollectorTable>,
-    saved_collectors: Mutex<SavedCollectors>,
+    collector_file: SavedFile<SavedCollectors>,
     reachability_gauges: Family<[(&'static str, String); 1], Gauge>,
     reports: watch::Sender<Option<(Epoch, Arc<Report>)>>,
     evidence: Mutex<(Option<Epoch>, Arc<Evidence>)>,
@@ -160,6 +161,7 @@ impl Intake {
         };
         let shared = Arc::new(Shared {
             incarnation: host.generate_public_random(),
+            collector_file: SavedFile::new(host.clone()),
             host,
             consortium,
             clock,
@@ -178,7 +180,6 @@ impl Intake {
             merger: Arc::new(merger.into()),
             window_file_lock: Arc::default(),
             collectors: watch::Sender::default(),
-            saved_collectors: Mutex::default(),
             reachability_gauges: Family::default(),
             reports: watch::Sender::default(),
             evidence: Mutex::default(),
@@ -256,7 +257,7 @@ impl Intake {
     }
 
     pub fn get_flow_history(&self) -> FlowHistory {
-        let had_records = self.shared.saved_collectors.lock().has_records;
+        let had_records = self.shared.collector_file.get_content().has_records;
         match (self.shared.collectors.borrow().has_records, had_records) {
             (true, _) => FlowHistory::SinceStart,
             (false, true) => FlowHistory::BeforeStart,

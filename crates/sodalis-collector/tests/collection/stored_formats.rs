@@ -11,6 +11,7 @@ use crate::window_file::{SCANNER, WINDOW_FILE, count_restored_probes};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
 const COLLECTOR_FILE: &str = "collectors-v1.json";
+const COLLECTOR_COPY_FILE: &str = "gateway-collectors-v1.json";
 
 #[tokio::test]
 async fn intake_restores_the_fixture_of_every_release() {
@@ -30,6 +31,15 @@ async fn intake_restores_the_fixture_of_every_release() {
             let name = "edge".parse().unwrap();
             let removal = gateway.intake.remove_collector(&name);
             assert_eq!(removal, Err(RemovalError::Running(name)), "{release:?}");
+
+            // A gateway with an empty disk gets the list from a collector's copy.
+            let gateway = TestGateway::start_gateway();
+            let disk = gateway.host.get_disk();
+            disk.write_file(COLLECTOR_COPY_FILE, &[&read_fixture(COLLECTOR_COPY_FILE)]).unwrap();
+            let _connection = gateway.connect_uplink().await;
+            let collectors = gateway.intake.get_status().collectors;
+            let names: Vec<_> = collectors.iter().map(|it| it.name.as_str()).collect();
+            assert_eq!(names, ["absent", "edge"], "{release:?}");
         }
     }
 }
@@ -45,10 +55,13 @@ async fn write_fixture() {
     gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 3));
     gateway.close_epoch(FIRST_EPOCH).await;
     gateway.intake.save_window().await;
+    gateway.intake.require_collectors(["absent".parse().unwrap()].into());
     let _connection = gateway.connect_uplink().await;
+    let disk = gateway.host.get_disk();
+    wait_until("the copy is saved", || disk.read_file(COLLECTOR_COPY_FILE).is_ok()).await;
     gateway.intake.save_collectors().await.unwrap();
     fs::create_dir_all(&directory).unwrap();
-    for name in [WINDOW_FILE, COLLECTOR_FILE] {
-        fs::write(directory.join(name), gateway.host.get_disk().read_file(name).unwrap()).unwrap();
+    for name in [WINDOW_FILE, COLLECTOR_FILE, COLLECTOR_COPY_FILE] {
+        fs::write(directory.join(name), disk.read_file(name).unwrap()).unwrap();
     }
 }

@@ -8,3 +8,4 @@ mod node_speed;
 mod placement;
 mod results;
 mod sealing;
+mod stored_formats;

@@ -1,0 +1,56 @@
+//! Each release's ledger entries with gaps keep their signatures. See `fixtures/README.md`.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use sodalis_protocol::ledger::{Entry, Outcome};
+use sodalis_protocol::rpc::{decode_value, encode_value};
+use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{Consortium, Digest, Gap, Gaps};
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
+
+fn create_gaps(partial_count: usize) -> Gaps {
+    let get_gap = |index| if index < partial_count { Gap::Epoch } else { Gap::Window };
+    (0..6).map(|index| (TestConsortium::get_member_name(index), get_gap(index))).collect()
+}
+
+#[test]
+fn entries_with_gaps_of_every_release_that_has_them_verify() {
+    let paths = fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().path());
+    let releases: Vec<_> = paths.filter(|path| path.is_dir() && !path.ends_with("0.1.0")).collect();
+    assert!(!releases.is_empty());
+    for directory in releases.iter().map(|release| release.join("ledger")) {
+        let consortium: Consortium =
+            fs::read_to_string(directory.join("consortium.toml")).unwrap().parse().unwrap();
+        for (name, partial_count) in [("published-entry", 1), ("withheld-entry", 5)] {
+            let entry: Entry = decode_value(&fs::read(directory.join(name)).unwrap()).unwrap();
+            entry.verify_signatures(&consortium).unwrap();
+            assert_eq!(entry.outcome.get_manifest().unwrap().gaps, create_gaps(partial_count));
+        }
+    }
+}
+
+#[test]
+#[ignore = "writes this version's fixture, unless it exists"]
+fn write_fixture() {
+    let directory = Path::new(FIXTURES).join(env!("CARGO_PKG_VERSION")).join("ledger");
+    if directory.exists() {
+        return;
+    }
+    let keys = TestConsortium::new(6);
+    let create_manifest = |partial_count| {
+        let mut manifest = keys.create_manifest(TestConsortium::FIRST_EPOCH);
+        Arc::make_mut(&mut manifest).gaps = create_gaps(partial_count);
+        manifest
+    };
+    let published = Outcome::Published { manifest: create_manifest(1), body_hash: Digest([3; 32]) };
+    let withheld = Outcome::Withheld { manifest: create_manifest(5) };
+    fs::create_dir_all(&directory).unwrap();
+    fs::write(directory.join("consortium.toml"), keys.consortium.encode_file()).unwrap();
+    for (name, outcome) in [("published-entry", published), ("withheld-entry", withheld)] {
+        let entry = keys.create_entry(keys.consortium.get_genesis(), outcome);
+        fs::write(directory.join(name), encode_value(&entry)).unwrap();
+    }
+}
