@@ -227,6 +227,9 @@ pub const CHECK_TIMEOUT: Duration = from_millis(7_000);
 pub const UPLOAD_TIMEOUT: Duration = from_millis(8_000);
 /// Shares count as lost only after this long, because a restarting node or gateway may have them.
 pub const SHARE_LOSS_TIMEOUT: Duration = from_millis(8_000);
+/// A gateway that has sent a shard four times sends it again at most this often.
+pub const SHARD_RESEND_INTERVAL: Duration = from_millis(4_000);
+assert_increasing!(SHARD_RESEND_INTERVAL.saturating_add(CATCH_UP_TIMEOUT), SHARE_LOSS_TIMEOUT);
 /// An evaluator sends its findings again if the group has not voted after this long.
 pub const REPORT_TIMEOUT: Duration = from_millis(5_000);
 /// Sessions start this long before their epoch's close, or half an epoch if that is shorter.

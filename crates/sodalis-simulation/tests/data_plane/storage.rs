@@ -111,6 +111,23 @@ fn gateways_resend_a_shard_whose_three_evaluators_are_lost() {
 }
 
 #[test]
+fn gateways_resend_a_shard_that_two_groups_lose_five_times() {
+    run_cluster_test(0, 3, async |cluster| {
+        block_method(&cluster, DeliverMessages::METHOD);
+        let _uploads = cluster.start_all_uploads();
+        for _ in 0..5 {
+            sleep(Duration::from_millis(500)).await;
+            let evaluators = [A, B].map(|it| cluster.get_machine(&cluster.rank_nodes(it, 0)[0]));
+            evaluators.iter().for_each(|machine| machine.kill_process());
+            sleep(Duration::from_millis(200)).await;
+            evaluators.iter().for_each(|machine| machine.start_process());
+        }
+        cluster.set_interceptor(|_, _, _| Ok(()));
+        cluster.expect_correct_result().await;
+    });
+}
+
+#[test]
 fn other_groups_supply_a_lost_shard_whose_gateways_are_gone() {
     run_cluster_test(0, 3, async |cluster| {
         lose_evaluators(&cluster, &[B], true).await;

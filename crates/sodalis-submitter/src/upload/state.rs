@@ -8,15 +8,18 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sodalis_net::timeouts::{MAX_POLL_RESPONSE_TIMEOUT, MIN_POLL_RESPONSE_TIMEOUT};
-use sodalis_net::{Backoff, CallError, ErrorClass};
+use sodalis_net::timeouts::{
+    MAX_POLL_RESPONSE_TIMEOUT, MIN_POLL_RESPONSE_TIMEOUT, SHARD_RESEND_INTERVAL,
+};
+use sodalis_net::{Backoff, CallError, ErrorClass, RateLimiter};
 use sodalis_protocol::epoch::{Placement, Roster, RosterNode};
 use sodalis_protocol::{Epoch, GroupId, Name};
 use sodalis_sketch::Layout;
+use tokio::time::Instant;
 
-/// Bounds the bytes that a faulty group can draw from a gateway, whose link the uploads to the
-/// honest groups share. An honest group fetches the shard from the others after that.
-const MAX_TRANSMISSION_COUNT: u32 = 4;
+/// A shard is sent this often at once, and then once in each [`SHARD_RESEND_INTERVAL`]. That bounds
+/// the bytes that a faulty group can draw from a gateway, whose link the honest groups' uploads share.
+const BURST_TRANSMISSION_COUNT: u32 = 4;
 
 /// The header moves to another node after this many polls. A node that cannot apply its group's log
 /// keeps answering, but never with a newer roster or a receipt.
@@ -45,6 +48,7 @@ enum ShardState {
     Unsent,
     InFlight {
         node: Name,
+        send_time: Instant,
     },
     /// Acknowledged during the poll with this index.
     Delivered {
@@ -58,9 +62,22 @@ struct ShardUpload {
     state: ShardState,
     evaluator: Option<RosterNode>,
     transmission_count: u32,
+    transmission_limiter: RateLimiter,
     /// Whether the last call to the current node ended with [`CallError::Connection`].
     is_disconnected: bool,
     backoff: Backoff,
+}
+
+impl ShardUpload {
+    /// Counts the call in flight, unless it is cancelled during its delay.
+    fn count_transmission(&mut self) {
+        if let ShardState::InFlight { send_time, .. } = self.state
+            && send_time <= Instant::now()
+        {
+            self.transmission_count += 1;
+            self.transmission_limiter.charge_amount(1.0, send_time);
+        }
+    }
 }
 
 pub struct GroupUpload {
@@ -94,6 +111,11 @@ impl GroupUpload {
             state: ShardState::NotBuilt,
             evaluator: None,
             transmission_count: 0,
+            // The limiter allows one transmission beyond its burst.
+            transmission_limiter: RateLimiter::new(
+                SHARD_RESEND_INTERVAL.as_secs_f64().recip(),
+                f64::from(BURST_TRANSMISSION_COUNT - 1),
+            ),
             is_disconnected: false,
             backoff: backoff.clone(),
         };
@@ -156,15 +178,17 @@ impl GroupUpload {
         // Of consecutive connection errors, the first may have carried the shard. The others normally
         // fail to connect, and `backoff` limits the rest.
         let is_disconnected = matches!(result, Err(CallError::Connection(_)));
-        upload.transmission_count += u32::from(!(is_disconnected && upload.is_disconnected));
+        if !(is_disconnected && upload.is_disconnected) {
+            upload.count_transmission();
+        }
         upload.is_disconnected = is_disconnected;
         match result {
             Ok(node) => upload.state = ShardState::Delivered { node, poll_index: self.poll_index },
             Err(error) if error.is_retryable() => {
                 upload.state = ShardState::Unsent;
-                let exponent = upload.transmission_count - u32::from(is_disconnected);
-                let delay = upload.backoff.draw_delay() * (1 << (2 * exponent));
-                self.route_shard(shard, delay.min(MAX_POLL_RESPONSE_TIMEOUT));
+                let exponent = upload.transmission_count.saturating_sub(is_disconnected.into());
+                let delay = upload.backoff.draw_delay() * 4_u32.saturating_pow(exponent);
+                self.route_shard(shard, delay.min(SHARD_RESEND_INTERVAL));
             }
             Err(_) => upload.state = ShardState::Refused,
         }
@@ -215,24 +239,26 @@ impl GroupUpload {
     /// Sends `shard` unless its evaluator has it, or is about to.
     fn route_shard(&mut self, shard: usize, delay: Duration) {
         let upload = &mut self.shards[shard];
-        let Some(evaluator) = &upload.evaluator else { return };
-        let is_due = match &upload.state {
-            ShardState::NotBuilt | ShardState::Refused => false,
-            ShardState::Unsent => true,
-            ShardState::Delivered { node, .. } => *node != evaluator.name,
-            ShardState::InFlight { node } if *node == evaluator.name => false,
-            ShardState::InFlight { .. } => {
-                let is_counted = std::mem::take(&mut upload.is_disconnected);
-                upload.transmission_count += u32::from(!is_counted);
-                true
+        let Some(RosterNode { name, address, .. }) = upload.evaluator.clone() else { return };
+        match &upload.state {
+            ShardState::NotBuilt | ShardState::Refused => return,
+            ShardState::InFlight { node, .. } | ShardState::Delivered { node, .. }
+                if *node == name =>
+            {
+                return;
             }
-        };
-        if is_due && upload.transmission_count < MAX_TRANSMISSION_COUNT {
-            upload.state = ShardState::InFlight { node: evaluator.name.clone() };
-            let address = evaluator.address.clone();
-            self.actions.push_back(Action::SendShard { shard, address, delay });
+            ShardState::Unsent | ShardState::Delivered { .. } => {}
+            ShardState::InFlight { .. } => {
+                if !std::mem::take(&mut upload.is_disconnected) {
+                    upload.count_transmission();
+                }
+            }
         }
-        upload.transmission_count = upload.transmission_count.min(MAX_TRANSMISSION_COUNT);
+        let now = Instant::now();
+        let resume_time = upload.transmission_limiter.find_resume_time(now);
+        let send_time = resume_time.unwrap_or(now).max(now + delay);
+        upload.state = ShardState::InFlight { node: name, send_time };
+        self.actions.push_back(Action::SendShard { shard, address, delay: send_time - now });
     }
 
     /// Prefers evaluators, which are neither dead nor demoted, and stays with one that answers.
@@ -317,31 +343,55 @@ mod tests {
         assert_eq!(report_missing(&mut upload, 1), [1]);
     }
 
-    #[test]
-    fn faulty_group_gets_a_bounded_number_of_transmissions() {
-        let mut upload = start_upload();
-        let mut sent_shards = deliver_shards(&mut upload);
-        for generation in 2..100 {
-            let roster = Roster { generation, ..create_roster(3, &[generation as usize % 3]) };
-            upload.handle_roster(roster.into());
-            sent_shards.extend(report_missing(&mut upload, 1));
-        }
-        assert_eq!(sent_shards.len(), upload.shards.len() * MAX_TRANSMISSION_COUNT as usize);
+    /// Marks the evaluator of `shard` as dead. Returns the delays of the calls that send it again.
+    fn change_roster(upload: &mut GroupUpload, shard: usize) -> Vec<Duration> {
+        let evaluator = upload.shards[shard].evaluator.as_ref();
+        let dead_index = upload.roster.nodes.iter().position(|node| Some(node) == evaluator);
+        let generation = upload.roster.generation + 1;
+        upload.handle_roster(
+            Roster { generation, ..create_roster(3, &[dead_index.unwrap()]) }.into(),
+        );
+        take_delays(upload, shard)
     }
 
-    #[test]
-    fn consecutive_connection_errors_count_as_one_transmission() {
+    fn take_delays(upload: &mut GroupUpload, expected_shard: usize) -> Vec<Duration> {
+        let find_delay = |action| match action {
+            Action::SendShard { shard, delay, .. } if shard == expected_shard => Some(delay),
+            _ => None,
+        };
+        upload.actions.drain(..).filter_map(find_delay).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn faulty_group_gets_a_burst_of_transmissions_and_then_one_in_each_interval() {
+        let mut upload = start_upload();
+        deliver_shards(&mut upload);
+        for _ in 1..BURST_TRANSMISSION_COUNT {
+            assert_eq!(change_roster(&mut upload, 1), [Duration::ZERO]);
+        }
+        for _ in 0..10 {
+            // A call that is redirected during its delay has sent nothing.
+            for divisor in [1, 2] {
+                assert_eq!(change_roster(&mut upload, 1), [SHARD_RESEND_INTERVAL / divisor]);
+                tokio::time::advance(SHARD_RESEND_INTERVAL / 2).await;
+            }
+        }
+        upload.handle_shard_result(1, Ok(upload.shards[1].evaluator.clone().unwrap().name));
+        for _ in 0..2 {
+            upload.handle_progress(&[1].into(), None, Duration::ZERO);
+        }
+        assert_eq!(take_delays(&mut upload, 1), [SHARD_RESEND_INTERVAL]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn consecutive_connection_errors_count_as_one_transmission() {
         let mut upload = start_upload();
         for _ in 0..100 {
-            upload.actions.clear();
+            tokio::time::advance(take_delays(&mut upload, 0)[0]).await;
             upload.handle_shard_result(0, Err(CallError::Connection("reset".to_owned())));
         }
-        let mut retry_count = 0;
-        while upload.poll_action().is_some() {
-            upload.handle_shard_result(0, Err(CallError::Timeout(1)));
-            retry_count += 1;
-        }
-        assert_eq!(retry_count, MAX_TRANSMISSION_COUNT - 1);
+        assert!(take_delays(&mut upload, 0)[0] <= MAX_RETRY_DELAY);
+        assert_eq!(upload.shards[0].transmission_count, 1);
     }
 
     #[test]
