@@ -80,6 +80,21 @@ fn slow_node_delays_only_the_first_epoch_and_recovers() {
     );
 }
 
+#[test]
+fn slow_node_is_demoted_during_the_first_epoch_after_a_start() {
+    let report = run_simulation(0, async |world| {
+        let options =
+            ClusterOptions { layout_size: LayoutSize::Small, ..ClusterOptions::default() };
+        let cluster = Cluster::start_with_capacity(&world, SHAPE, options);
+        cluster.sleep_until_offset(-100).await;
+        cluster.nodes.a[0].conditions.send_modify(|it| it.link_mbit_per_second = Some(10.0));
+        let [latency] = measure_latencies(&cluster, "10 Mbit/s in the first epoch").await;
+        check_limit(latency, 3_000);
+        cluster.check_promises(TestConsortium::FIRST_EPOCH..cluster.get_current_epoch()).await;
+    });
+    assert_eq!(report.violations, [""; 0]);
+}
+
 #[track_caller]
 fn check_limit(latency_ms: u64, limit_ms: u64) {
     assert!(latency_ms <= limit_ms, "the result took {latency_ms} ms, expected at most {limit_ms}");

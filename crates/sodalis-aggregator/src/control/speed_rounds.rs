@@ -22,6 +22,8 @@ const DEMOTED_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(1_500);
 const MIN_LATE_OFFSET: Duration = Duration::from_millis(900);
 /// After a faster epoch, no node is short of CPU time, so the next round does not load the cores.
 const SLOW_EPOCH_DURATION: Duration = Duration::from_millis(1_200);
+/// A node's first epoch is late after that and this many load allowances, which is 3.6 s for 400 members.
+const FIRST_EPOCH_ALLOWANCE_FACTOR: u32 = 4;
 /// Where such epochs are usual, only one round in this many loads the cores.
 const CPU_LOAD_INTERVAL_ROUNDS: u64 = 6;
 const RECENT_EPOCH_COUNT: usize = 3;
@@ -62,7 +64,9 @@ async fn measure_each_epoch(context: &NodeContext, meter: &Meter<'_>, timing: Ti
         }
         sleep_until(close_time).await;
         let late_rounds = async {
-            let Some(mut offset) = compute_late_offset(&epoch_durations) else { return };
+            let first_offset = SLOW_EPOCH_DURATION
+                + FIRST_EPOCH_ALLOWANCE_FACTOR * context.compute_load_allowance();
+            let mut offset = compute_late_offset(&epoch_durations).unwrap_or(first_offset);
             sleep_until(close_time + offset).await;
             context.probes.is_epoch_late.store(true, Ordering::Relaxed);
             loop {
@@ -77,7 +81,7 @@ async fn measure_each_epoch(context: &NodeContext, meter: &Meter<'_>, timing: Ti
             biased;
             () = context.wait_for_state(|state| (state.get_head().next_epoch > epoch).then_some(())) => {}
             () = sleep_until(close_time + 2 * lead) => {}
-            _ = futures::future::join(late_rounds, std::future::pending::<()>()) => {}
+            never = late_rounds => never,
         }
         context.probes.is_epoch_late.store(false, Ordering::Relaxed);
         let usual_duration = compute_late_offset(&epoch_durations)
