@@ -174,6 +174,32 @@ fn blocked_link_within_a_group_is_bypassed_inside_that_group() {
 }
 
 #[test]
+fn nodes_without_a_common_neighbor_are_joined_by_two_forwarders() {
+    run_as_party(Party::Group(GroupId::C), async |network| {
+        let PerGroup { a, b, c } = &network.nodes;
+        let partitions = async {
+            tokio::join!(
+                LinkFault::Partition.inject_between(&network.caller, a, WHOLE_RUN),
+                LinkFault::Partition.inject_between(&network.caller, b, WHOLE_RUN),
+                LinkFault::Partition.inject_between(&a[..1], c, WHOLE_RUN),
+            );
+        };
+        let call_other_node = async {
+            let peer = Peer { party: Party::Group(GroupId::B), address: b[0].address.clone() };
+            network.client.call_rpc(&peer, &Upload, Duration::from_secs(2)).await.unwrap();
+        };
+        // The first connection fails before a second search has ended.
+        let upload_with_retries = async { while network.upload_payload().await.is_none() {} };
+        run_during(partitions, async {
+            let calls = futures::future::join(call_other_node, upload_with_retries);
+            tokio::time::timeout(Duration::from_secs(12), calls).await.unwrap();
+            network.assert_upload_within(200).await;
+        })
+        .await;
+    });
+}
+
+#[test]
 fn lossy_path_is_replaced_by_a_tunnel_without_loss() {
     run_as_member(async |network| {
         run_during(

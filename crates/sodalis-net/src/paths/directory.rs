@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use sodalis_base::{GroupId, Party, PerGroup};
 use tokio::time::Instant;
 
+use super::Route;
 use crate::Peer;
 use crate::timeouts::MAX_TUNNEL_SEARCH_INTERVAL;
 
@@ -23,6 +24,8 @@ pub struct Directory {
     nodes: PerGroup<BTreeMap<String, bool>>,
     /// The peers whose last direct probe failed, with its time.
     failure_times: BTreeMap<Peer, Instant>,
+    /// The tunnels in use that have a single forwarder.
+    tunnels: BTreeMap<Peer, Route>,
     /// The gateways that call the nodes at the same time.
     pub member_count: usize,
 }
@@ -50,21 +53,47 @@ impl Directory {
         };
     }
 
-    /// Returns a forwarder of each group that has one besides `target`, and a second one if any. It
-    /// skips those that this process cannot reach, so an isolated or overloaded process asks nobody.
-    pub fn select_forwarders(&mut self, target: &Peer, random: u64) -> Vec<(Peer, Option<Peer>)> {
+    pub fn record_tunnel(&mut self, peer: &Peer, route: Option<&Route>) {
+        match route.filter(|route| route.forwarders.len() == 1) {
+            Some(route) => self.tunnels.insert(peer.clone(), route.clone()),
+            None => self.tunnels.remove(peer),
+        };
+    }
+
+    /// Returns the direct route to a forwarder of each group that has one besides `target`, and to a
+    /// second one if any. It skips those that this process cannot reach, so an isolated or overloaded
+    /// process asks nobody.
+    pub fn select_forwarders(&mut self, target: &Peer, random: u64) -> Vec<(Route, Option<Route>)> {
         self.failure_times.retain(|_, time| time.elapsed() < MAX_TUNNEL_SEARCH_INTERVAL);
+        self.select_routes(target, random, |peer| {
+            (!self.failure_times.contains_key(peer)).then(|| Route::create_direct(peer))
+        })
+    }
+
+    /// Like [`Self::select_forwarders`], among those that this process reaches through a tunnel.
+    pub fn select_tunnelled_forwarders(
+        &self,
+        target: &Peer,
+        random: u64,
+    ) -> Vec<(Route, Option<Route>)> {
+        self.select_routes(target, random, |peer| self.tunnels.get(peer).cloned())
+    }
+
+    fn select_routes(
+        &self,
+        target: &Peer,
+        random: u64,
+        find_route: impl Fn(&Peer) -> Option<Route>,
+    ) -> Vec<(Route, Option<Route>)> {
         let select = |(group, nodes): (GroupId, &BTreeMap<String, bool>)| {
-            let usable = (nodes.iter())
-                .filter(|(address, is_forwarder)| **is_forwarder && **address != target.address)
-                .filter(|(address, _)| {
-                    !self.failure_times.contains_key(&create_peer(group, address))
-                });
-            let usable_count = usable.clone().count();
-            let index = (random as usize).checked_rem(usable_count)?;
-            let rotated = usable.cycle().skip(index).take(usable_count);
-            let mut peers = rotated.map(|(address, _)| create_peer(group, address));
-            Some((peers.next()?, peers.next()))
+            let routes = (nodes.iter())
+                .filter(|(_, is_forwarder)| **is_forwarder)
+                .filter_map(|(address, _)| find_route(&create_peer(group, address)))
+                .filter(|route| route.list_hops().all(|hop| hop.address != target.address));
+            let route_count = routes.clone().count();
+            let index = (random as usize).checked_rem(route_count)?;
+            let mut rotated = routes.cycle().skip(index).take(route_count);
+            Some((rotated.next()?, rotated.next()))
         };
         self.nodes.iter_by_group().filter_map(select).collect()
     }

@@ -29,13 +29,33 @@ use crate::{CallError, Message, Peer, Request, Router};
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Route {
     pub peer: Peer,
-    /// The node that carries the tunnel, or `None` for the direct path.
-    pub forwarder: Option<Peer>,
+    /// The one or two nodes that carry the tunnel, the nearest first. The direct path has none.
+    pub forwarders: Vec<Peer>,
 }
 
 impl Route {
     pub fn create_direct(peer: &Peer) -> Self {
-        Self { peer: peer.clone(), forwarder: None }
+        Self { peer: peer.clone(), forwarders: Vec::new() }
+    }
+
+    pub fn is_direct(&self) -> bool {
+        self.forwarders.is_empty()
+    }
+
+    /// Returns the tunnel to `target` that this route's peer forwards.
+    pub fn extend_to(mut self, target: &Peer) -> Self {
+        self.forwarders.push(std::mem::replace(&mut self.peer, target.clone()));
+        self
+    }
+
+    /// Returns the forwarders, and then the peer.
+    pub fn list_hops(&self) -> impl Iterator<Item = &Peer> {
+        self.forwarders.iter().chain([&self.peer])
+    }
+
+    /// Returns the node to which the TCP connection goes.
+    pub fn get_first_hop(&self) -> &Peer {
+        self.forwarders.first().unwrap_or(&self.peer)
     }
 }
 
@@ -65,6 +85,7 @@ pub trait Links: Send + Sync + 'static {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DegradedPath {
     pub peer: Peer,
+    /// The first node of the tunnel.
     pub forwarder: Option<Peer>,
     /// The mean round trip of the direct path, or `None` if it does not answer.
     pub direct_round_trip_ms: Option<u32>,

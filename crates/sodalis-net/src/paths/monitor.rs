@@ -9,7 +9,6 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use sodalis_base::Party;
 use sodalis_base::rpc::Lane;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -53,35 +52,74 @@ struct PathState {
     comparisons: SearchSchedule,
 }
 
-/// Makes fruitless searches for a tunnel ever rarer.
+/// Makes consecutive searches for a tunnel ever rarer.
 struct SearchSchedule {
     backoff: Backoff,
+    max_delay: Duration,
     next_time: Instant,
-    /// The searches since the last reset.
-    search_count: u64,
+    last_request_time: Option<Instant>,
 }
 
 impl SearchSchedule {
-    fn try_start(&mut self) -> bool {
-        let is_due = self.next_time <= Instant::now();
-        if is_due {
-            self.next_time = Instant::now() + self.backoff.draw_delay();
-            self.search_count += 1;
+    /// Returns whether a search may start now. The backoff resets after `max_delay` without a request;
+    /// a fast probe does not reset it, because a path with 50% loss often passes one.
+    fn request_search(&mut self) -> Option<SearchAttempt> {
+        let now = Instant::now();
+        let last_time = self.last_request_time.replace(now);
+        let attempt = if last_time.is_none_or(|time| now - time >= self.max_delay) {
+            self.backoff.reset_delay();
+            SearchAttempt::First
+        } else if self.next_time <= now {
+            SearchAttempt::Repeated
+        } else {
+            return None;
+        };
+        self.next_time = now + self.backoff.draw_delay();
+        Some(attempt)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum SearchAttempt {
+    First,
+    Repeated,
+}
+
+/// The reason for a search, which decides its candidates and their probes.
+#[derive(Clone, Copy, PartialEq)]
+enum Search<'a> {
+    /// The direct path is silent.
+    Outage(SearchAttempt),
+    /// The direct path answers, but keeps stalling.
+    Comparison,
+    /// This tunnel has failed or stalled.
+    Replacement(&'a Route),
+}
+
+impl Search<'_> {
+    /// Returns how many fast probes in a row a new tunnel must pass.
+    fn get_fast_probe_count(self) -> usize {
+        match self {
+            Self::Outage(_) => OUTAGE_PROBE_COUNT,
+            Self::Comparison => SERIES_PROBE_COUNT / 2,
+            Self::Replacement(_) => 0,
         }
-        is_due
     }
 
-    /// Resets the delay if no search was needed for `MAX_TUNNEL_SEARCH_INTERVAL` after it had ended.
-    fn reset_delay_if_unused(&mut self) {
-        if self.next_time + MAX_TUNNEL_SEARCH_INTERVAL <= Instant::now() {
-            self.reset_delay();
+    /// Returns whether a forwarder may itself be reached through a tunnel. Two nodes that each have
+    /// blocked links may share no neighbor.
+    fn allows_chains(self) -> bool {
+        match self {
+            Self::Outage(attempt) => attempt == SearchAttempt::Repeated,
+            Self::Comparison => false,
+            Self::Replacement(route) => route.forwarders.len() > 1,
         }
     }
 
-    fn reset_delay(&mut self) {
-        self.backoff.reset_delay();
-        self.next_time = Instant::now();
-        self.search_count = 0;
+    /// A suspect starts late, so that a faulty group cannot keep a path by answering first.
+    fn is_suspect(self, forwarder: &Peer) -> bool {
+        matches!(self, Self::Replacement(route)
+            if route.forwarders.iter().any(|suspect| suspect.party == forwarder.party))
     }
 }
 
@@ -98,8 +136,9 @@ impl Path {
     pub fn new(peer: &Peer, links: Arc<dyn Links>, directory: Arc<Mutex<Directory>>) -> Arc<Self> {
         let create_schedule = |min_delay, max_delay| SearchSchedule {
             backoff: Backoff::new(min_delay, max_delay, links.draw_random()),
+            max_delay,
             next_time: Instant::now(),
-            search_count: 0,
+            last_request_time: None,
         };
         let state = Mutex::new(PathState {
             last_use_time: Instant::now(),
@@ -140,7 +179,8 @@ impl Path {
     }
 
     pub fn report_degradation(&self) -> Option<DegradedPath> {
-        let forwarder = self.tunnel.borrow().clone().and_then(|route| route.forwarder);
+        let forwarder =
+            self.tunnel.borrow().clone().and_then(|route| route.forwarders.into_iter().next());
         let (time, round_trip) = self.state.lock().measurement?;
         let is_slow = time.elapsed() < PATH_REPORT_LIFETIME
             && round_trip.is_none_or(|round_trip| round_trip > SLOW_ROUND_TRIP);
@@ -165,11 +205,17 @@ impl Path {
                     () = self.wait_until_tunnel_is_unnecessary(&tunnel_round_trip) => {}
                 }
             }
-            if self.tunnel.send_if_modified(|tunnel| tunnel.take().is_some()) {
+            if self.set_tunnel(None) {
                 tracing::info!("calls to {} no longer use a tunnel", self.direct.peer.address);
             }
             sleep(PATH_PROBE_INTERVAL).await;
         }
+    }
+
+    /// Returns whether the tunnel changed.
+    fn set_tunnel(&self, route: Option<&Route>) -> bool {
+        self.directory.lock().record_tunnel(&self.direct.peer, route);
+        self.tunnel.send_if_modified(|tunnel| std::mem::replace(tunnel, route.cloned()) != *tunnel)
     }
 
     fn take_probe_request(&self) -> bool {
@@ -202,16 +248,12 @@ impl Path {
             }
             stall_bits = stall_bits << 1 | u8::from(round_trip > STALLED_PROBE_DURATION);
             if stall_bits == 0 && mean.is_some() {
-                // A path with 50% loss often passes one probe, so that is no evidence of a recovery.
-                if probe_count >= u8::BITS as usize {
-                    self.state.lock().outage_searches.reset_delay();
-                }
                 return None;
             }
             // A queue causes one run of stalled probes, and loss several.
             let run_count = (stall_bits & !(stall_bits >> 1)).count_ones();
             if run_count > 1 || stall_bits == u8::MAX {
-                let is_due = !self.is_peer_busy() && self.state.lock().comparisons.try_start();
+                let is_due = !self.is_peer_busy() && self.is_comparison_due();
                 return if is_due { self.compare_with_tunnel().await } else { None };
             }
             sleep(MIN_RETRY_DELAY).await;
@@ -235,13 +277,13 @@ impl Path {
             }
         };
         let search = async {
-            self.state.lock().outage_searches.reset_delay_if_unused();
-            let is_due = !self.is_peer_busy() && self.state.lock().outage_searches.try_start();
-            let tunnel =
-                if is_due { self.open_tunnel(None, OUTAGE_PROBE_COUNT).await } else { None }?;
+            if self.is_peer_busy() {
+                return None;
+            }
+            let attempt = self.state.lock().outage_searches.request_search()?;
+            let tunnel = self.open_tunnel(Search::Outage(attempt)).await?;
             // The peer may just have started or resumed.
             sleep(2 * MIN_RETRY_DELAY).await;
-            self.state.lock().outage_searches.reset_delay();
             Some(tunnel)
         };
         tokio::select! {
@@ -264,47 +306,45 @@ impl Path {
             }
             Err(())
         };
-        let search = async { self.open_tunnel(None, SERIES_PROBE_COUNT / 2).await.ok_or(()) };
+        let search = async { self.open_tunnel(Search::Comparison).await.ok_or(()) };
         let ((), tunnel) = tokio::try_join!(confirm_stalls, search).ok()?;
-        self.state.lock().comparisons.reset_delay();
         Some(tunnel)
     }
 
-    /// Returns the first tunnel that opens and passes `fast_probe_count` probes, of one through each
-    /// group. `suspect` starts late, so that a faulty group cannot keep a path by answering first.
-    async fn open_tunnel(&self, suspect: Option<&Party>, fast_probe_count: usize) -> Option<Route> {
-        let peer = &self.direct.peer;
-        let check_forwarder = async |forwarder: Peer| {
+    /// Returns the first tunnel that opens and passes the probes of `search`, of one through each group.
+    async fn open_tunnel(&self, search: Search<'_>) -> Option<Route> {
+        let (peer, fast_probe_count) = (&self.direct.peer, search.get_fast_probe_count());
+        let check_forwarder = async |forwarder: Route| {
             let request =
                 Request::encode_rpc(&ProbeTarget(peer.clone()), Vec::new(), TUNNEL_SEARCH_TIMEOUT);
-            let forwarder_route = Route::create_direct(&forwarder);
-            let probe_target = || self.links.send_on_route(&forwarder_route, request.clone());
+            let probe_target = || self.links.send_on_route(&forwarder, request.clone());
             let start_time = Instant::now();
             probe_target().await.ok()?;
             // A tunnel costs four handshakes, which would worsen an overload of any of its nodes.
-            if fast_probe_count > 0 && start_time.elapsed() > STALLED_PROBE_DURATION {
+            if !matches!(search, Search::Replacement(_))
+                && start_time.elapsed() > STALLED_PROBE_DURATION
+            {
                 timeout(STALLED_PROBE_DURATION, probe_target()).await.ok()?.ok()?;
             }
             Some(forwarder)
         };
-        // Later searches have no second forwarders, or a dead peer would cost twice the calls.
-        let is_first_search = self.state.lock().outage_searches.search_count == 1
-            && fast_probe_count == OUTAGE_PROBE_COUNT;
-        let open_through = async |(first, second): (Peer, Option<Peer>)| {
-            if Some(&first.party) == suspect {
+        let open_through = async |(first, second): (Route, Option<Route>)| {
+            if search.is_suspect(&first.peer) {
                 sleep(PATH_SILENCE_TIMEOUT).await;
             }
             // A forwarder whose own path to `peer` is blocked is silent until the search times out.
+            // Later searches have no second forwarders, or a dead peer would cost twice the calls.
             let check_second = async {
                 sleep(CALL_OVERDUE_DELAY).await;
-                check_forwarder(second.filter(|_| is_first_search)?).await
+                check_forwarder(second.filter(|_| search == Search::Outage(SearchAttempt::First))?)
+                    .await
             };
             let forwarder = tokio::select! {
                 biased;
                 forwarder = check_forwarder(first) => forwarder?,
                 Some(forwarder) = check_second => forwarder,
             };
-            let route = Route { peer: peer.clone(), forwarder: Some(forwarder) };
+            let route = forwarder.extend_to(peer);
             self.links.prepare_route(&route, Lane::Bulk);
             self.links.probe_route(&route).await.ok()?;
             for _ in 0..fast_probe_count {
@@ -312,7 +352,11 @@ impl Path {
             }
             Some(route)
         };
-        let forwarders = self.directory.lock().select_forwarders(peer, self.links.draw_random());
+        let random = self.links.draw_random();
+        let mut forwarders = self.directory.lock().select_forwarders(peer, random);
+        if search.allows_chains() {
+            forwarders.extend(self.directory.lock().select_tunnelled_forwarders(peer, random));
+        }
         let attempts = FuturesUnordered::from_iter(forwarders.into_iter().map(open_through));
         let mut tunnels = attempts.filter_map(std::future::ready);
         timeout(
@@ -329,20 +373,17 @@ impl Path {
         route: &Route,
         tunnel_round_trip: &Mutex<Duration>,
     ) -> Option<Route> {
-        let forwarder = route.forwarder.as_ref().expect("a tunnel has a forwarder");
         let mut suspicion = pin!(self.tunnel_suspicion.notified());
-        if self.tunnel.send_if_modified(|tunnel| tunnel.replace(route.clone()) != *tunnel) {
-            tracing::warn!(
-                "calls to {} use a tunnel through {}",
-                route.peer.address,
-                forwarder.address
-            );
+        if self.set_tunnel(Some(route)) {
+            let addresses = Vec::from_iter(route.forwarders.iter().map(|it| it.address.as_str()));
+            let (target, forwarders) = (&route.peer.address, addresses.join(" and "));
+            tracing::warn!("calls to {target} use a tunnel through {forwarders}");
         }
         let check_tunnel = async {
             while let Some(round_trip) = self.measure_route(route).await {
                 *tunnel_round_trip.lock() = round_trip;
                 let is_stalled = round_trip > STALLED_PROBE_DURATION;
-                if is_stalled && self.state.lock().comparisons.try_start() {
+                if is_stalled && self.is_comparison_due() {
                     return;
                 }
                 sleep(TUNNEL_CHECK_INTERVAL).await;
@@ -354,12 +395,12 @@ impl Path {
         }
         let withdraw_if_down = async {
             if self.measure_route(route).await.is_none() {
-                self.tunnel.send_replace(None);
+                self.set_tunnel(None);
             }
             pending().await
         };
         let replacement = tokio::select! {
-            replacement = self.open_tunnel(Some(&forwarder.party), 0) => replacement,
+            replacement = self.open_tunnel(Search::Replacement(route)) => replacement,
             never = withdraw_if_down => never,
         };
         sleep(MIN_RETRY_DELAY).await;
@@ -384,6 +425,10 @@ impl Path {
             }
             sleep(MIN_RETRY_DELAY).await;
         }
+    }
+
+    fn is_comparison_due(&self) -> bool {
+        self.state.lock().comparisons.request_search().is_some()
     }
 
     /// The path to a peer that accepts connections works, and a tunnel's handshake would wait too.

@@ -95,15 +95,15 @@ impl Endpoint {
     ) -> io::Result<Connection> {
         let address = socket.get_stream().peer_addr()?;
         let mut carrier: Box<dyn Stream> = Box::new(socket);
-        if let Some(forwarder) = &route.forwarder {
-            let purpose = Purpose::Tunnel(route.peer.clone(), lane);
+        for (forwarder, target) in route.forwarders.iter().zip(route.list_hops().skip(1)) {
+            let purpose = Purpose::Tunnel(target.clone(), lane);
             carrier = self.start_session(carrier, address, &forwarder.party, purpose).await?.stream;
         }
         self.start_session(carrier, address, &route.peer.party, Purpose::Calls(lane)).await
     }
 
     pub async fn open_socket(&self, route: &Route, lane: Lane) -> io::Result<Socket> {
-        let peer = route.forwarder.as_ref().unwrap_or(&route.peer);
+        let peer = route.get_first_hop();
         let mut addresses = self.resolver.resolve_peer(peer).await?;
         addresses.retain(|address| self.trust.is_allowed_address(&peer.party, address.ip()));
         if addresses.is_empty() {

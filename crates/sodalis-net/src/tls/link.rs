@@ -38,7 +38,7 @@ struct LinkTask {
 impl Link {
     pub fn spawn_task(endpoint: Arc<Endpoint>, route: Route, lane: Lane) -> Self {
         // A forwarder can make a tunnel expensive, which must not delay any direct connection.
-        let budget = match &route.forwarder {
+        let budget = match route.forwarders.first() {
             Some(forwarder) => endpoint.threads.find_budget(&forwarder.party, Workload::Tunnel),
             None => endpoint.threads.find_budget(&route.peer.party, lane.into()),
         };
@@ -65,9 +65,9 @@ impl LinkTask {
             let start_time = Instant::now();
             let Err(error) = self.run_connection().await else { return };
             let address = &self.route.peer.address;
-            tracing::debug!(address, forwarder = ?self.route.forwarder, %error, "connection failed");
+            tracing::debug!(address, forwarders = ?self.route.forwarders, %error, "connection failed");
             self.calls.fail_calls(&CallError::Connection(format!("{address}: {error}")));
-            if self.route.forwarder.is_some() {
+            if !self.route.is_direct() {
                 return;
             }
             if self.calls.has_frame_since(start_time) {
@@ -82,7 +82,7 @@ impl LinkTask {
     }
 
     fn is_in_use(&self) -> bool {
-        let is_tunnel = self.route.forwarder.is_some();
+        let is_tunnel = !self.route.is_direct();
         self.calls.is_used_within(if is_tunnel { PATH_STATE_LIFETIME } else { LINK_IDLE_TIMEOUT })
     }
 
@@ -94,7 +94,7 @@ impl LinkTask {
         // Boxed, because the handshake's state is several times that of an idle connection.
         let connect = Box::pin(endpoint.run_handshakes(socket, &self.route, self.lane));
         // A busy server would have to repeat the work of a handshake that is abandoned.
-        let is_direct = self.route.forwarder.is_none();
+        let is_direct = self.route.is_direct();
         let handshake_timeout = if is_direct { HANDSHAKE_TIMEOUT } else { CONNECT_TIMEOUT };
         let Connection { stream, remote, certificate, socket_address } =
             timeout(handshake_timeout, connect).await??;

@@ -72,7 +72,7 @@ impl Links for TlsLinks {
         tokio::select! {
             biased;
             result = calls.send_ping() => result,
-            () = self.wait_for_bulk_frame(route), if route.forwarder.is_none() => Ok(()),
+            () = self.wait_for_bulk_frame(route), if route.is_direct() => Ok(()),
         }
     }
 

@@ -75,7 +75,7 @@ impl SimulatedLinks {
             return Ok(connection.clone());
         }
         let mut hops = Hops(vec![self.machine.clone()]);
-        for peer in route.forwarder.iter().chain([&route.peer]) {
+        for peer in route.list_hops() {
             let machine = self.machine.world.find_machine(&peer.address);
             let machine = machine.filter(|machine| machine.identity.party == peer.party);
             hops.0.push(
@@ -232,8 +232,10 @@ impl Connection {
         cancellation: CancellationToken,
     ) -> Result<Result<Message, CallError>, Failure> {
         let (client, server, hops) = (self.get_client(), self.get_server(), &self.directions[0].0);
-        if hops.0.len() > 2
-            && hops.0[1].conditions.borrow().withheld_tunnel_lanes.contains(&self.lane)
+        let forwarders = &hops.0[1..hops.0.len() - 1];
+        if forwarders
+            .iter()
+            .any(|it| it.conditions.borrow().withheld_tunnel_lanes.contains(&self.lane))
         {
             cancellation.cancelled().await;
         }

@@ -1,4 +1,4 @@
-//! Moves one message over one or two links: rates, delay, loss, resets and partitions.
+//! Moves one message over one or more links: rates, delay, loss, resets and partitions.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +27,7 @@ pub enum Failure {
     Silence,
 }
 
-/// The machines that a message passes: its sender, perhaps a forwarder, and its recipient.
+/// The machines that a message passes: its sender, any forwarders, and its recipient.
 #[derive(Clone)]
 pub struct Hops(pub Vec<Arc<Machine>>);
 

@@ -43,7 +43,7 @@ async fn start_recorder(target: Peer) -> (Peer, Arc<Mutex<Vec<u8>>>) {
 }
 
 fn create_tunnel(peer: &Peer, forwarder: &Peer) -> Route {
-    Route { peer: peer.clone(), forwarder: Some(forwarder.clone()) }
+    Route::create_direct(forwarder).extend_to(peer)
 }
 
 #[tokio::test]
@@ -87,6 +87,20 @@ async fn tunnel_reaches_only_a_listed_address_that_authenticates_as_its_group() 
 
     register_node(&forwarder, &target);
     links.probe_route(&create_tunnel(&target, &forwarder_peer)).await.unwrap();
+}
+
+#[tokio::test]
+async fn tunnel_passes_two_forwarders_of_which_only_the_last_knows_its_target() {
+    let fixture = Fixture::start_servers(|_| {}).await;
+    let (first, first_peer) = start_forwarder(&fixture, ServerLimits::default()).await;
+    let (second, second_peer) = start_forwarder(&fixture, ServerLimits::default()).await;
+    register_node(&first, &second_peer);
+    register_node(&second, &fixture.peer);
+    let links = fixture.create_transport(&get_member(0)).links.clone();
+    links.probe_route(&create_tunnel(&fixture.peer, &first_peer)).await.unwrap_err();
+    let chain = create_tunnel(&second_peer, &first_peer).extend_to(&fixture.peer);
+    links.probe_route(&chain).await.unwrap();
+    assert!([first, second].iter().all(|it| it.endpoint.metrics.forwarded_bytes.get() > 0));
 }
 
 #[tokio::test]
