@@ -34,6 +34,14 @@ fn create_report(source_count: u64) -> Report {
     report
 }
 
+fn hash_shards(layout: &Layout, builder: &SketchBuilder) -> blake3::Hash {
+    let mut hasher = blake3::Hasher::new();
+    for index in 0..layout.get_shard_count() {
+        hasher.update(&builder.build_shard_with_seed(index, [4; 16]).append_witness(&[5; 32]));
+    }
+    hasher.finalize()
+}
+
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let get_argument = |index| std::env::args().nth(index).ok_or("SOURCES THREADS");
     let report = create_report(get_argument(1)?.parse()?);
@@ -52,6 +60,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let (last_shard, shards) = order.split_last().expect("a layout has shards");
         first_times.push(parallelism.map_tasks(shards.iter(), build_shard)[1]);
         last_times.push(build_shard(last_shard));
+        if epoch == 0 {
+            println!("digest with fixed table seeds: {}", hash_shards(&layout, &builder));
+        }
     }
     for (name, mut times) in [("first IPv4 shard", first_times), ("last shard", last_times)] {
         times.sort_unstable();

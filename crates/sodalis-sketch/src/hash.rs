@@ -18,14 +18,14 @@ impl Hasher {
         Self([u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1])])
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn hash_value(self, value: u64) -> u64 {
         mix_bits(mix_bits(value ^ self.0[0]) ^ self.0[1])
     }
 }
 
 /// The SplitMix64 output function.
-#[inline]
+#[inline(always)]
 pub(crate) fn mix_bits(value: u64) -> u64 {
     let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);

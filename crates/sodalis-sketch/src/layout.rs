@@ -252,15 +252,13 @@ impl FamilyLayout {
         self.family.get_levels()[0]
     }
 
-    /// Returns the shard index and the cell of the /24 `root_index`, if it is in scope.
+    /// Returns the shard of the /24 at `offset` among those in scope.
     ///
     /// Each aligned run of `shard_count` prefixes has one cell in every shard, at a keyed rotation.
-    #[inline]
-    pub(crate) fn locate_root(&self, root_index: u64) -> Option<(usize, usize)> {
-        let offset = self.find_root_offset(root_index)?;
-        let cell = offset >> self.shard_count.trailing_zeros();
-        let shard_index = offset.wrapping_add(self.shard_hasher.hash_value(cell)) as usize;
-        Some((shard_index & (self.shard_count - 1), cell as usize))
+    #[inline(always)]
+    pub(crate) fn get_shard_index(&self, offset: u64) -> usize {
+        let rotation = self.shard_hasher.hash_value(offset >> self.shard_count.trailing_zeros());
+        offset.wrapping_add(rotation) as usize & (self.shard_count - 1)
     }
 
     /// Returns the cell of the /24 `root_index`, which must be in scope.
@@ -271,8 +269,8 @@ impl FamilyLayout {
     }
 
     /// Returns the position of `root_index` among the /24s in scope.
-    #[inline]
-    fn find_root_offset(&self, root_index: u64) -> Option<u64> {
+    #[inline(always)]
+    pub(crate) fn find_root_offset(&self, root_index: u64) -> Option<u64> {
         let mut offset = 0;
         for range in &self.root_ranges {
             if range.contains(&root_index) {
@@ -281,6 +279,14 @@ impl FamilyLayout {
             offset += range.end - range.start;
         }
         None
+    }
+
+    /// Returns each range of /24s in scope, with the offset of its first among all of them.
+    #[inline(always)]
+    pub(crate) fn list_root_ranges(&self) -> impl Iterator<Item = (Range<u64>, u64)> {
+        self.root_ranges.iter().scan(0, |offset, range| {
+            Some((range.clone(), std::mem::replace(offset, *offset + range.end - range.start)))
+        })
     }
 
     /// Returns the indices from the first /24 in scope to the last.
@@ -303,9 +309,15 @@ impl FamilyLayout {
     }
 
     /// Returns a hash that all members share. A table seed turns it into a key.
-    #[inline]
+    #[inline(always)]
     pub fn hash_prefix(&self, prefix: Prefix) -> u64 {
-        self.level_hashers[prefix.level as usize].hash_value(prefix.index)
+        self.get_hasher(prefix.level).hash_value(prefix.index)
+    }
+
+    /// Returns the hasher of [`Self::hash_prefix`].
+    #[inline(always)]
+    pub(crate) fn get_hasher(&self, level: Level) -> Hasher {
+        self.level_hashers[level as usize]
     }
 
     /// Returns the index in `tables` of the table that holds the rows of `level`.

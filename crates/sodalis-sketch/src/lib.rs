@@ -24,6 +24,7 @@ mod ribbon;
 mod secret;
 mod sharing;
 mod sketch;
+mod vectorized;
 
 pub use activity::{Activity, ActivityVotes, Flood, Port, Protocol, SummaryWords};
 pub use attributes::{Attributes, Kind, Measure, Service, Vector};

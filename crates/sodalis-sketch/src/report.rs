@@ -19,28 +19,36 @@ pub struct Vote {
     pub attributes: Attributes,
 }
 
-/// Consecutive votes of one level, by field. Building a sketch reads only the index of most.
-#[derive(Clone, Default)]
+/// Consecutive votes of one level, by field. Building a sketch reads only `high_words` of most.
+#[derive(Clone)]
 pub(crate) struct Chunk {
-    pub indices: Vec<u64>,
+    level: Level,
+    /// The first 32 bits of each prefix.
+    pub high_words: Vec<u32>,
+    /// The next 32 bits. Empty unless the level is longer than 32 bits.
+    low_words: Vec<u32>,
     pub weights: Vec<u32>,
     /// Empty unless the level is a source level.
     attributes: Vec<Attributes>,
 }
 
 impl Chunk {
-    fn with_capacity(level: Level) -> Self {
+    fn with_capacity(level: Level, capacity: usize) -> Self {
         Self {
-            indices: Vec::with_capacity(CHUNK_VOTE_COUNT),
-            weights: Vec::with_capacity(CHUNK_VOTE_COUNT),
-            attributes: Vec::with_capacity(if level.is_source() { CHUNK_VOTE_COUNT } else { 0 }),
+            level,
+            high_words: Vec::with_capacity(capacity),
+            low_words: Vec::with_capacity(if level.get_length() > 32 { capacity } else { 0 }),
+            weights: Vec::with_capacity(capacity),
+            attributes: Vec::with_capacity(if level.is_source() { capacity } else { 0 }),
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_vote(&self, position: usize) -> Vote {
+        let low_word = self.low_words.get(position).copied().unwrap_or_default();
+        let bits = u64::from(self.high_words[position]) << 32 | u64::from(low_word);
         Vote {
-            index: self.indices[position],
+            index: bits >> (64 - self.level.get_length()),
             weight: self.weights[position],
             attributes: self.attributes.get(position).copied().unwrap_or_default(),
         }
@@ -63,11 +71,15 @@ impl Report {
     pub fn add_vote(&mut self, prefix: Prefix, weight: u64, attributes: Attributes) {
         let chunks = &mut self.chunks[prefix.level as usize];
         let chunk = match chunks.last_mut() {
-            Some(chunk) if chunk.indices.len() < CHUNK_VOTE_COUNT => chunk,
-            Some(_) => chunks.push_mut(Chunk::with_capacity(prefix.level)),
-            None => chunks.push_mut(Chunk::default()),
+            Some(chunk) if chunk.weights.len() < CHUNK_VOTE_COUNT => chunk,
+            Some(_) => chunks.push_mut(Chunk::with_capacity(prefix.level, CHUNK_VOTE_COUNT)),
+            None => chunks.push_mut(Chunk::with_capacity(prefix.level, 0)),
         };
-        chunk.indices.push(prefix.index);
+        let bits = prefix.index << (64 - prefix.level.get_length());
+        chunk.high_words.push((bits >> 32) as u32);
+        if prefix.level.get_length() > 32 {
+            chunk.low_words.push(bits as u32);
+        }
         chunk.weights.push(weight.try_into().unwrap_or(u32::MAX));
         if prefix.level.is_source() {
             chunk.attributes.push(attributes);
@@ -91,12 +103,12 @@ impl Report {
     /// Returns the votes of `level`, in the order that they were added.
     pub fn get_votes(&self, level: Level) -> impl Iterator<Item = Vote> {
         let chunks = self.get_chunks(level).iter();
-        chunks.flat_map(|chunk| (0..chunk.indices.len()).map(|position| chunk.get_vote(position)))
+        chunks.flat_map(|chunk| (0..chunk.weights.len()).map(|position| chunk.get_vote(position)))
     }
 
     /// Returns the number of votes of `level`, repeated ones included.
     pub fn count_votes(&self, level: Level) -> usize {
-        self.get_chunks(level).iter().map(|chunk| chunk.indices.len()).sum()
+        self.get_chunks(level).iter().map(|chunk| chunk.weights.len()).sum()
     }
 
     pub(crate) fn get_chunks(&self, level: Level) -> &[Chunk] {

@@ -6,6 +6,7 @@ mod limit;
 mod partition;
 mod prefixes;
 mod rank;
+mod solver;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -89,16 +90,17 @@ impl<'a> FamilyContext<'a> {
     }
 
     #[inline]
-    fn hash_tie(&self, prefix: Prefix) -> u64 {
-        self.tie_hasher
-            .map_or_else(|| self.layout.hash_prefix(prefix), |it| it.hash_value(prefix.index))
+    fn get_tie_hasher(&self, level: Level) -> Hasher {
+        self.tie_hasher.unwrap_or_else(|| self.layout.get_hasher(level))
     }
 
     #[inline]
     fn create_candidate(&self, level: Level, vote: Vote, cell: usize) -> Candidate {
         let prefix = Prefix { level, index: vote.index };
-        let (hash, rank) =
-            (self.layout.hash_prefix(prefix), Rank::new(vote.weight, self.hash_tie(prefix)));
+        let (hash, rank) = (
+            self.layout.hash_prefix(prefix),
+            Rank::new(vote.weight, self.get_tie_hasher(level).hash_value(vote.index)),
+        );
         Candidate { hash, attributes: vote.attributes, rank, cell: cell as u32 }
     }
 
@@ -251,6 +253,7 @@ impl SketchBuilder {
 }
 
 /// Returns whether the bit was clear.
+#[inline(always)]
 fn set_bit(bytes: &mut [u8], index: usize) -> bool {
     let (byte, mask) = (&mut bytes[index / 8], 1 << (index % 8));
     std::mem::replace(byte, *byte | mask) & mask == 0

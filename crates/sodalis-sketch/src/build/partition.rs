@@ -3,30 +3,63 @@
 //! In an outbreak most /24s get no row. So a first pass ranks them by index and weight alone, and a
 //! second one fetches the votes in those that can get a row.
 
+use super::FamilyContext;
 use super::limit::Resource;
-use super::rank::{Histogram, Rank};
-use super::{FamilyContext, set_bit};
+use super::rank::{CLASS_COUNT, Histogram, Rank};
 use crate::layout::FamilyLayout;
 use crate::report::Chunk;
-use crate::{Level, Parallelism, Prefix, Report};
+use crate::vectorized::{run_vectorized, visit_positions};
+use crate::{Level, Parallelism, Report, Vote};
 
-/// A vote for a /24: its 24-bit index, and its weight class.
-#[derive(Clone, Copy)]
+/// The votes of so many chunks are sorted within the second cache level.
+const CHUNKS_PER_TASK: usize = 32;
+
+/// A vote for a /24: its 24-bit offset among the /24s in scope, and its weight class.
+#[derive(Clone, Copy, Default)]
 pub(super) struct RootVote(u32);
 
 impl RootVote {
-    fn new(index: u64, weight: u32) -> Self {
-        Self((index as u32) << 8 | Rank::new(weight, 0).get_class() as u32)
+    #[inline(always)]
+    fn get_offset(self) -> u64 {
+        u64::from(self.0 >> 8)
     }
 
-    pub fn get_index(self) -> u64 {
-        u64::from(self.0 >> 8)
+    #[inline(always)]
+    pub fn get_cell(self, layout: &FamilyLayout) -> usize {
+        self.get_offset() as usize >> layout.shard_count.trailing_zeros()
     }
 
     fn get_class(self) -> u8 {
         self.0 as u8
     }
 }
+
+/// Returns `hash_index` of the [`crate::Prefix::index`] of each of `roots`.
+pub(super) fn hash_roots(
+    layout: &FamilyLayout,
+    roots: &[RootVote],
+    hash_index: impl Fn(u64) -> u64,
+) -> Vec<u64> {
+    let mut values = vec![0; roots.len()];
+    run_vectorized(
+        #[inline(always)]
+        || {
+            for (range, first_offset) in layout.list_root_ranges() {
+                for (index, root) in values.iter_mut().zip(roots) {
+                    let distance = root.get_offset().checked_sub(first_offset);
+                    *index = distance.map_or(*index, |distance| range.start + distance);
+                }
+            }
+            for value in &mut values {
+                *value = hash_index(*value);
+            }
+        },
+    );
+    values
+}
+
+/// The votes of each level.
+pub(super) type RowVotes = [Vec<Vote>; Level::ALL.len()];
 
 /// The votes of one shard.
 pub(super) struct Partition {
@@ -38,8 +71,8 @@ pub(super) struct Partition {
     /// The number of votes for /24s, repeated ones included.
     pub input_count: usize,
     pub dropped_vote_count: usize,
-    /// The votes of all levels in the /24s that can get a row.
-    pub row_votes: Report,
+    /// The votes in the /24s that can get a row.
+    pub row_votes: RowVotes,
 }
 
 impl Partition {
@@ -57,14 +90,13 @@ pub(super) fn partition_family(
     let list_chunks =
         |level| Vec::from_iter(reports.iter().flat_map(|report| report.get_chunks(level)));
     let root_chunks = list_chunks(layout.get_root_level());
-    let vote_count = root_chunks.iter().map(|chunk| chunk.indices.len()).sum();
+    let vote_count = root_chunks.iter().map(|chunk| chunk.weights.len()).sum();
     let parallelism = parallelism.limit_to_elements(vote_count);
-    let lists = parallelism
-        .map_tasks(parallelism.split_evenly(&root_chunks), |chunks| list_roots(layout, chunks));
-    let mut partitions = parallelism.map_tasks(0..layout.shard_count, |shard_index| {
-        let lists = Vec::from_iter(lists.iter().map(|lists| &lists[shard_index][..]));
-        rank_roots(context, shard_index, lists.concat())
-    });
+    let runs = parallelism
+        .map_tasks(root_chunks.chunks(CHUNKS_PER_TASK), |chunks| SortedRoots::new(layout, chunks));
+    let mut partitions = parallelism
+        .map_tasks(0..layout.shard_count, |shard_index| rank_roots(context, shard_index, &runs));
+    drop(runs);
 
     let filter = RowFilter::new(layout, &partitions);
     let chunks = layout.family.get_levels().iter().map(|&level| (level, list_chunks(level)));
@@ -72,39 +104,104 @@ pub(super) fn partition_family(
     let tasks = Vec::from_iter(chunks.iter().flat_map(|(level, chunks)| {
         parallelism.split_evenly(chunks).map(|chunks| (*level, chunks))
     }));
-    let list_votes = |(level, chunks)| filter.list_votes(layout, level, chunks);
-    for reports in parallelism.map_tasks(tasks.into_iter(), list_votes) {
-        for (partition, report) in partitions.iter_mut().zip(reports) {
-            partition.row_votes.append_votes(report);
+    let list_votes = |(level, chunks)| (level, filter.list_votes(layout, level, chunks));
+    for (level, lists) in parallelism.map_tasks(tasks.into_iter(), list_votes) {
+        for (partition, mut votes) in partitions.iter_mut().zip(lists) {
+            match &mut partition.row_votes[level as usize] {
+                row_votes if row_votes.is_empty() => *row_votes = votes,
+                row_votes => row_votes.append(&mut votes),
+            }
         }
     }
     partitions
 }
 
-/// Returns the votes of each shard.
-fn list_roots(layout: &FamilyLayout, chunks: &[&Chunk]) -> Vec<Vec<RootVote>> {
-    let vote_count: usize = chunks.iter().map(|chunk| chunk.indices.len()).sum();
-    let create_list = |_| Vec::with_capacity(vote_count / layout.shard_count * 17 / 16);
-    let mut lists: Vec<_> = (0..layout.shard_count).map(create_list).collect();
-    let mut located_roots = Vec::new();
-    for chunk in chunks {
-        // In one loop, each load would wait for the hash that gives the previous store its address.
-        let locate_root =
-            |(&index, &weight)| Some((layout.locate_root(index)?.0, RootVote::new(index, weight)));
-        located_roots.extend(chunk.indices.iter().zip(&chunk.weights).filter_map(locate_root));
-        located_roots.drain(..).for_each(|(shard_index, root)| lists[shard_index].push(root));
-    }
-    lists
+/// The votes of some chunks, sorted by shard and then by class. Each such pair is a bucket.
+struct SortedRoots {
+    roots: Vec<RootVote>,
+    /// The start of each bucket. The last one holds the votes that are out of scope.
+    starts: Vec<u32>,
 }
 
-fn rank_roots(context: FamilyContext, shard_index: usize, mut roots: Vec<RootVote>) -> Partition {
-    let (layout, input_count) = (context.layout, roots.len());
-    radsort::sort_by_key(&mut roots, |root| root.get_class());
-    // The heaviest vote for a /24 is now its first.
-    let mut cells = vec![0; layout.cell_count.div_ceil(8)];
-    roots.retain(|root| set_bit(&mut cells, layout.get_root_cell(root.get_index())));
-    let find_end = |class| roots.partition_point(|root| usize::from(root.get_class()) <= class);
-    let histogram = Histogram::from_cumulative_counts(find_end);
+impl SortedRoots {
+    fn new(layout: &FamilyLayout, chunks: &[&Chunk]) -> Self {
+        let vote_count = chunks.iter().map(|chunk| chunk.weights.len()).sum();
+        let last_bucket = layout.shard_count * CLASS_COUNT;
+        // Each has a bucket in its high half, and a `RootVote` in its low half.
+        let mut entries = vec![u64::MAX; vote_count];
+        let mut remaining_entries = &mut entries[..];
+        for chunk in chunks {
+            let entries = remaining_entries.split_off_mut(..chunk.weights.len()).expect("they fit");
+            run_vectorized(
+                #[inline(always)]
+                || locate_votes(layout, chunk, entries),
+            );
+        }
+        let mut starts = vec![0; last_bucket + 1];
+        entries.iter().for_each(|entry| starts[(entry >> 32) as usize] += 1);
+        let mut end = 0;
+        for start in &mut starts {
+            end += *start;
+            *start = end;
+        }
+        let mut roots = vec![RootVote::default(); vote_count];
+        for entry in entries {
+            let start = &mut starts[(entry >> 32) as usize];
+            *start -= 1;
+            roots[*start as usize] = RootVote(entry as u32);
+        }
+        Self { roots, starts }
+    }
+
+    fn get_roots(&self, first_bucket: usize, bucket_count: usize) -> &[RootVote] {
+        let [start, end] = [0, bucket_count].map(|it| self.starts[first_bucket + it] as usize);
+        &self.roots[start..end]
+    }
+}
+
+/// Writes the entries of [`SortedRoots::new`], which must be `u64::MAX` at first.
+#[inline(always)]
+fn locate_votes(layout: &FamilyLayout, chunk: &Chunk, entries: &mut [u64]) {
+    for (range, first_offset) in layout.list_root_ranges() {
+        for (offset, &word) in entries.iter_mut().zip(&chunk.high_words) {
+            let distance = u64::from(word >> 8).wrapping_sub(range.start);
+            *offset =
+                if distance < range.end - range.start { first_offset + distance } else { *offset };
+        }
+    }
+    for (entry, &weight) in entries.iter_mut().zip(&chunk.weights) {
+        let (offset, class) = (*entry, Rank::new(weight, 0).get_class());
+        let bucket = layout.get_shard_index(offset) * CLASS_COUNT + class;
+        let bucket = if offset == u64::MAX { layout.shard_count * CLASS_COUNT } else { bucket };
+        *entry = (bucket as u64) << 32 | u64::from((offset as u32) << 8) | class as u64;
+    }
+}
+
+fn rank_roots(context: FamilyContext, shard_index: usize, runs: &[SortedRoots]) -> Partition {
+    let (layout, first_bucket) = (context.layout, shard_index * CLASS_COUNT);
+    let input_count = runs.iter().map(|run| run.get_roots(first_bucket, CLASS_COUNT).len()).sum();
+    let (mut roots, mut count) = (vec![RootVote::default(); input_count], 0);
+    let mut cells = vec![0u64; layout.cell_count.div_ceil(64)];
+    let mut histogram = Histogram([0; CLASS_COUNT]);
+    run_vectorized(
+        #[inline(always)]
+        || {
+            // The heaviest vote for a /24 is its first.
+            for (class, class_count) in histogram.0.iter_mut().enumerate() {
+                let old_count = count;
+                for run in runs {
+                    count += copy_new_roots(
+                        layout,
+                        run.get_roots(first_bucket + class, 1),
+                        &mut cells,
+                        &mut roots[count..],
+                    );
+                }
+                *class_count = (count - old_count) as u32;
+            }
+        },
+    );
+    roots.truncate(count);
 
     let limit = context.get_limit(shard_index, layout.get_root_level(), Resource::Votes);
     let cut = limit.find_cut(&histogram, layout.root_vote_capacity, Rank::MAX);
@@ -120,8 +217,27 @@ fn rank_roots(context: FamilyContext, shard_index: usize, mut roots: Vec<RootVot
         max_rank: cut.max_rank,
         input_count,
         dropped_vote_count,
-        row_votes: Report::default(),
+        row_votes: RowVotes::default(),
     }
+}
+
+/// Copies the `roots` whose bits in `cells` are clear, sets those, and returns their number.
+#[inline(always)]
+fn copy_new_roots(
+    layout: &FamilyLayout,
+    roots: &[RootVote],
+    cells: &mut [u64],
+    output: &mut [RootVote],
+) -> usize {
+    let mut count = 0;
+    for &root in roots {
+        let cell = root.get_cell(layout);
+        let word = &mut cells[cell / 64];
+        output[count] = root;
+        count += (!*word >> (cell % 64) & 1) as usize;
+        *word |= 1 << (cell % 64);
+    }
+    count
 }
 
 /// Moves the `count` votes of lowest rank to the front of `roots`, which stay sorted by class.
@@ -129,63 +245,63 @@ fn select_heaviest(context: FamilyContext, roots: &mut [RootVote], count: usize)
     let Some(class) = roots.get(count).map(|root| root.get_class()) else { return };
     let start = roots.partition_point(|root| root.get_class() < class);
     let end = roots.partition_point(|root| root.get_class() <= class);
-    let level = context.layout.get_root_level();
-    let create_key = |root: &RootVote| {
-        context.hash_tie(Prefix { level, index: root.get_index() }) >> 32 << 32 | u64::from(root.0)
-    };
-    let mut keys = Vec::from_iter(roots[start..end].iter().map(create_key));
+    let roots = &mut roots[start..end];
+    let hasher = context.get_tie_hasher(context.layout.get_root_level());
+    let mut keys = hash_roots(context.layout, roots, move |it| hasher.hash_value(it) >> 32 << 32);
+    keys.iter_mut().zip(&*roots).for_each(|(key, root)| *key |= u64::from(root.0));
     keys.select_nth_unstable(count - start);
-    roots[start..end].iter_mut().zip(keys).for_each(|(root, key)| *root = RootVote(key as u32));
+    roots.iter_mut().zip(keys).for_each(|(root, key)| *root = RootVote(key as u32));
 }
 
-/// A bit for each /24, from the first in scope on, that is set if it can get a row.
+/// A bit for each /24 that is set if it can get a row.
 struct RowFilter {
-    first_index: u64,
-    bytes: Vec<u8>,
+    /// The index of the first /24 in scope, which has the first bit.
+    first_index: u32,
+    words: Vec<u32>,
+    max_row_count: usize,
 }
 
 impl RowFilter {
     fn new(layout: &FamilyLayout, partitions: &[Partition]) -> Self {
         let range = layout.get_root_span();
-        let mut bytes = vec![0; (range.end - range.start).div_ceil(8) as usize];
-        for root in partitions.iter().flat_map(|it| &it.roots[..it.max_row_count]) {
-            set_bit(&mut bytes, (root.get_index() - range.start) as usize);
+        let mut words = vec![0u32; (range.end - range.start).div_ceil(32) as usize];
+        for Partition { roots, max_row_count, .. } in partitions {
+            for bit in hash_roots(layout, &roots[..*max_row_count], |index| index - range.start) {
+                words[bit as usize / 32] |= 1 << (bit % 32);
+            }
         }
-        Self { first_index: range.start, bytes }
-    }
-
-    #[inline]
-    fn contains_root(&self, root_index: u64) -> bool {
-        let bit = root_index.wrapping_sub(self.first_index) as usize;
-        self.bytes.get(bit / 8).is_some_and(|byte| byte >> (bit % 8) & 1 == 1)
+        let max_row_count = partitions.iter().map(|it| it.max_row_count).max().unwrap_or(0);
+        Self { first_index: range.start as u32, words, max_row_count }
     }
 
     /// Returns, for each shard, the votes of `chunks` that pass.
-    fn list_votes(&self, layout: &FamilyLayout, level: Level, chunks: &[&Chunk]) -> Vec<Report> {
+    fn list_votes(&self, layout: &FamilyLayout, level: Level, chunks: &[&Chunk]) -> Vec<Vec<Vote>> {
         let shift = level.get_length() - layout.get_root_level().get_length();
-        let mut reports = vec![Report::default(); layout.shard_count];
-        for chunk in chunks {
-            let list_positions = |(indices, first_position): (&[u64], usize)| {
-                // Which votes pass is unpredictable, so this loop has no branch on it.
-                let add_bit = |mask: u64, (position, &index): (usize, &u64)| {
-                    mask | u64::from(self.contains_root(index >> shift)) << position
+        let create_list = |_| Vec::with_capacity(self.max_row_count * 9 / 8);
+        let mut lists = Vec::from_iter((0..layout.shard_count).map(create_list));
+        run_vectorized(
+            #[inline(always)]
+            || {
+                let (words, first_index) = (&self.words[..], self.first_index);
+                let is_passed = move |high_word: u32| {
+                    let bit = (high_word >> 8).wrapping_sub(first_index);
+                    words.get((bit / 32) as usize).copied().unwrap_or(0) >> (bit % 32) & 1 == 1
                 };
-                let mut mask = indices.iter().enumerate().fold(0, add_bit);
-                (0..mask.count_ones()).map(move |_| {
-                    let position = first_position + mask.trailing_zeros() as usize;
-                    mask &= mask - 1;
-                    position
-                })
-            };
-            let positions =
-                chunk.indices.chunks(64).zip((0..).step_by(64)).flat_map(list_positions);
-            for vote in positions.map(|position| chunk.get_vote(position)) {
-                let (shard_index, _) =
-                    layout.locate_root(vote.index >> shift).expect("it has a row");
-                let prefix = Prefix { level, index: vote.index };
-                reports[shard_index].add_vote(prefix, vote.weight.into(), vote.attributes);
-            }
-        }
-        reports
+                let (mut positions, mut votes) = (Vec::new(), Vec::new());
+                for chunk in chunks {
+                    visit_positions(&chunk.high_words, is_passed, |position| {
+                        positions.push(position)
+                    });
+                    // These loads miss the cache, and overlap only in a short loop.
+                    votes.extend(positions.drain(..).map(|position| chunk.get_vote(position)));
+                    for vote in votes.drain(..) {
+                        if let Some(offset) = layout.find_root_offset(vote.index >> shift) {
+                            lists[layout.get_shard_index(offset)].push(vote);
+                        }
+                    }
+                }
+            },
+        );
+        lists
     }
 }

@@ -4,14 +4,15 @@ use foldhash::{HashMap, HashSet};
 
 use super::candidates::{Candidate, Ranking, merge_duplicates, select_heaviest};
 use super::limit::{Limit, Resource};
-use super::partition::Partition;
+use super::partition::{Partition, RowVotes, hash_roots};
 use super::rank::Rank;
+use super::solver::Solver;
 use super::tables::{Row, write_presence_table, write_row_table};
 use super::{FamilyContext, ShardCounts, set_bit};
 use crate::hash::Hasher;
 use crate::layout::FamilyLayout;
-use crate::ribbon::Solver;
-use crate::{Level, Prefix, Report, Shard, Vote};
+use crate::vectorized::run_vectorized;
+use crate::{Level, Prefix, Shard, Vote};
 
 /// Writes the shard at `shard_index` of the family.
 pub(super) fn write_shard(
@@ -45,14 +46,13 @@ struct ShardBuilder<'a> {
     layout: &'a FamilyLayout,
     /// The index among the shards of the family.
     index: usize,
-    votes: &'a Report,
+    votes: &'a RowVotes,
     bytes: &'a mut [u8],
     /// Maps a prefix's hash to its key in this shard's tables.
     key_hasher: Hasher,
     rows: Vec<Row>,
-    /// For each table, its remaining capacity and its keys. A row's value is unknown until its
-    /// children are added, but whether the row fits depends on the keys alone.
-    placements: Vec<(usize, Solver<bool>)>,
+    /// For each table, its remaining capacity and the equations of its rows.
+    placements: Vec<(usize, Solver)>,
     /// The keys of sources that have a vote and no row.
     absent_keys: Vec<u64>,
     /// The lowest cut of the levels so far.
@@ -64,7 +64,7 @@ impl<'a> ShardBuilder<'a> {
     fn new(
         context: FamilyContext<'a>,
         index: usize,
-        votes: &'a Report,
+        votes: &'a RowVotes,
         shard: &'a mut Shard,
     ) -> Self {
         let layout = context.layout;
@@ -103,7 +103,10 @@ impl<'a> ShardBuilder<'a> {
             let cell = (row << child_bits) + vote.index as usize % (1 << child_bits);
             Some(self.context.create_candidate(level, vote, cell))
         };
-        self.votes.get_votes(level).filter_map(create_candidate).collect()
+        let votes = &self.votes[level as usize];
+        let mut candidates = Vec::with_capacity(votes.len());
+        votes.iter().copied().filter_map(create_candidate).for_each(|it| candidates.push(it));
+        candidates
     }
 
     /// Leaves exactly the candidates up to the parents' cut, which is the part of the baseline that
@@ -126,20 +129,19 @@ impl<'a> ShardBuilder<'a> {
         let create_candidate = |vote: Vote| {
             self.context.create_candidate(level, vote, layout.get_root_cell(vote.index))
         };
-        let mut candidates = self.votes.get_votes(level).map(create_candidate).collect();
+        let mut candidates =
+            self.votes[level as usize].iter().copied().map(create_candidate).collect();
         merge_duplicates(&mut candidates, layout.cell_count);
         let Partition { max_rank, dropped_vote_count, .. } = *partition;
         let histogram = partition.root_histogram.clone();
         self.add_level(level, Ranking { candidates, histogram, max_rank, dropped_vote_count });
 
-        let indices = partition.get_roots_without_row().iter().map(|root| root.get_index());
+        let roots = partition.get_roots_without_row();
         if level.is_source() {
-            indices.clone().for_each(|index| _ = set_bit(self.bytes, layout.get_root_cell(index)));
+            roots.iter().for_each(|root| _ = set_bit(self.bytes, root.get_cell(layout)));
         }
-        self.add_absent_rows(
-            level,
-            indices.map(|index| layout.hash_prefix(Prefix { level, index })),
-        );
+        let hasher = layout.get_hasher(level);
+        self.add_absent_rows(level, hash_roots(layout, roots, move |it| hasher.hash_value(it)));
     }
 
     fn add_level(&mut self, level: Level, ranking: Ranking) {
@@ -152,21 +154,28 @@ impl<'a> ShardBuilder<'a> {
             level,
             if level.is_source() { &candidates } else { &candidates[..row_count] },
         );
-        self.add_absent_rows(level, candidates[row_count..].iter().map(|candidate| candidate.hash));
+        self.add_absent_rows(level, candidates[row_count..].iter().map(|it| it.hash).collect());
         self.counts.histograms.push((level, histogram));
         self.counts.overflow.dropped_vote_count += dropped_vote_count;
     }
 
     /// Without its row a source keeps its vote, and any other prefix loses it.
-    fn add_absent_rows(&mut self, level: Level, hashes: impl ExactSizeIterator<Item = u64>) {
-        if level.is_source() {
-            self.counts.overflow.dropped_row_count += hashes.len();
-            self.absent_keys.reserve(hashes.len());
-            // With `extend` the compiler emulates 64-bit products in SSE2, which is slower.
-            hashes.for_each(|hash| self.absent_keys.push(self.key_hasher.hash_value(hash)));
-        } else {
-            self.counts.overflow.dropped_vote_count += hashes.len();
+    fn add_absent_rows(&mut self, level: Level, mut hashes: Vec<u64>) {
+        if !level.is_source() {
+            return self.counts.overflow.dropped_vote_count += hashes.len();
         }
+        self.counts.overflow.dropped_row_count += hashes.len();
+        let key_hasher = self.key_hasher;
+        run_vectorized(
+            #[inline(always)]
+            || {
+                for hash in &mut hashes {
+                    *hash = key_hasher.hash_value(*hash);
+                }
+            },
+        );
+        hashes.append(&mut self.absent_keys);
+        self.absent_keys = hashes;
     }
 
     /// Returns how many of the candidates get a row, and takes them from the table's capacity.
@@ -204,7 +213,7 @@ impl<'a> ShardBuilder<'a> {
         }
         let count_regular_rows = |&lower: &Level| {
             let mut indices = HashSet::default();
-            for vote in self.votes.get_votes(lower) {
+            for vote in &self.votes[lower as usize] {
                 if indices.insert(vote.index)
                     && indices.len() >= max_count + self.layout.spare_row_count
                 {
@@ -216,27 +225,21 @@ impl<'a> ShardBuilder<'a> {
         lower_levels.iter().map(count_regular_rows).sum::<usize>().min(max_count)
     }
 
-    /// Adds rows, heaviest first. Moves the candidates that got one to the front, and returns
+    /// Adds the rows that fit. Moves the candidates that got one to the front, and returns
     /// their number.
     fn add_rows(&mut self, level: Level, candidates: &mut [Candidate]) -> usize {
-        candidates.sort_unstable_by_key(Candidate::get_sort_key);
+        let (key_hasher, child_bits) = (self.key_hasher, self.layout.child_bits);
+        let get_key = |candidate: &Candidate| key_hasher.hash_value(candidate.hash);
         let solver = &mut self.placements[self.layout.get_table_index(level)].1;
-        let mut row_count = 0;
-        for index in 0..candidates.len() {
-            let Candidate { hash, attributes, cell, rank } = candidates[index];
-            let key = self.key_hasher.hash_value(hash);
-            if solver.insert_equation(key, false) {
-                let (cell, child_bits) = (cell as usize, self.layout.child_bits);
-                let prefix = match level.get_parent() {
-                    None => Prefix { level, index: self.layout.get_root_index(self.index, cell) },
-                    Some(_) => {
-                        self.rows[cell >> child_bits].prefix.get_child(cell % (1 << child_bits))
-                    }
-                };
-                self.rows.push(Row { prefix, key, children: [0; _], attributes, rank });
-                candidates.swap(row_count, index);
-                row_count += 1;
-            }
+        let row_count = solver.insert_heaviest(candidates, get_key, Candidate::get_sort_key);
+        self.rows.reserve(row_count);
+        for candidate @ &Candidate { attributes, cell, rank, .. } in &candidates[..row_count] {
+            let (key, cell) = (get_key(candidate), cell as usize);
+            let prefix = match level.get_parent() {
+                None => Prefix { level, index: self.layout.get_root_index(self.index, cell) },
+                Some(_) => self.rows[cell >> child_bits].prefix.get_child(cell % (1 << child_bits)),
+            };
+            self.rows.push(Row { prefix, key, children: [0; _], attributes, rank });
         }
         row_count
     }
@@ -258,7 +261,7 @@ impl<'a> ShardBuilder<'a> {
         for (table_index, table) in layout.tables.iter().enumerate() {
             let is_in_table = |row: &&Row| layout.get_table_index(row.prefix.level) == table_index;
             let rows: Vec<&Row> = self.rows.iter().filter(is_in_table).collect();
-            write_row_table(table, &rows, self.bytes);
+            write_row_table(table, &self.placements[table_index].1, &rows, self.bytes);
         }
         self.counts.overflow.dropped_row_count +=
             write_presence_table(layout, self.absent_keys, &self.rows, self.bytes);

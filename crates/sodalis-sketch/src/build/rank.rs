@@ -11,7 +11,7 @@ pub(super) struct Rank(u32);
 impl Rank {
     pub const MAX: Self = Self(((CLASS_COUNT as u32) << TIE_BITS) - 1);
 
-    #[inline]
+    #[inline(always)]
     pub fn new(weight: u32, tie_hash: u64) -> Self {
         let shift = (weight | 8).ilog2() - 3;
         let class = CLASS_COUNT as u32 - 1 - (8 * shift + (weight >> shift));
@@ -24,7 +24,7 @@ impl Rank {
         Self((class as u32) << TIE_BITS | tie.min((1 << TIE_BITS) - 1))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_class(self) -> usize {
         (self.0 >> TIE_BITS) as usize
     }
@@ -44,15 +44,6 @@ impl Histogram {
         let mut counts = [0; CLASS_COUNT];
         ranks.for_each(|rank| counts[rank.get_class()] += 1);
         Self(counts)
-    }
-
-    /// `count_up_to` returns the number of candidates in a class and all heavier ones.
-    pub fn from_cumulative_counts(count_up_to: impl Fn(usize) -> usize) -> Self {
-        let mut sum = 0;
-        Self(std::array::from_fn(|class| {
-            let heavier_count = std::mem::replace(&mut sum, count_up_to(class));
-            (sum - heavier_count) as u32
-        }))
     }
 
     pub fn sum_counts(&self) -> usize {

@@ -1,15 +1,13 @@
 //! Solves a shard's retrieval tables.
 
 use super::rank::Rank;
+use super::solver::Solver;
 use crate::layout::{FamilyLayout, Plane, RowField};
-use crate::ribbon::{Solver, get_fingerprint};
+use crate::ribbon::get_fingerprint;
 use crate::{Attributes, Prefix};
 
 /// The size of the votes for the 256 children of an IPv6 prefix.
 const MAX_CHILDREN_SIZE: usize = 32;
-
-/// The fields of one row or slot, concatenated.
-type RowWords = [u128; 3];
 
 pub(super) struct Row {
     pub prefix: Prefix,
@@ -19,49 +17,63 @@ pub(super) struct Row {
     pub rank: Rank,
 }
 
-impl Row {
-    fn encode_words(&self, table: &[(RowField, Plane)]) -> RowWords {
-        let mut words = RowWords::default();
-        let mut bytes = bytemuck::bytes_of_mut(&mut words);
-        for (field, plane) in table {
-            let value = bytes.split_off_mut(..plane.slot_bits / 8).expect("a row fits in RowWords");
-            match field {
-                RowField::Children => value.copy_from_slice(&self.children[..value.len()]),
-                RowField::Attributes => {
-                    value.copy_from_slice(&self.attributes.to_bits().to_le_bytes());
-                }
-                RowField::FingerprintError => value[0] = get_fingerprint(self.key),
-                RowField::Presence => unreachable!("presence has its own table"),
-            }
-        }
-        words
-    }
-}
-
-/// Solves for 16 bytes of every slot at a time. The keys of `rows` must be linearly independent.
-pub(super) fn write_row_table(table: &[(RowField, Plane)], rows: &[&Row], shard: &mut [u8]) {
+/// Writes the planes of `table`. `solver` has the equations of `rows`.
+pub(super) fn write_row_table(
+    table: &[(RowField, Plane)],
+    solver: &Solver,
+    rows: &[&Row],
+    shard: &mut [u8],
+) {
     if rows.is_empty() {
         return;
     }
-    let slot_count = table[0].1.slot_count;
-    let slot_bits: usize = table.iter().map(|(_, plane)| plane.slot_bits).sum();
-    let values: Vec<RowWords> = rows.iter().map(|row| row.encode_words(table)).collect();
-    let mut slots = vec![RowWords::default(); slot_count];
-    for word_index in 0..slot_bits.div_ceil(128) {
-        let mut solver = Solver::new(slot_count);
-        for (row, value) in rows.iter().zip(&values) {
-            let is_inserted = solver.insert_equation(row.key, value[word_index]);
-            assert!(is_inserted, "the keys of rows are linearly dependent");
+    let get_children = |row: &Row| u16::from_le_bytes([row.children[0], row.children[1]]);
+    let get_attributes = |row: &Row| row.attributes.to_bits();
+    let get_error = |row: &Row| get_fingerprint(row.key);
+    // The fields that fit one word are solved together.
+    match *table {
+        [(RowField::Children, children), (RowField::Attributes, attributes)] => {
+            let encode =
+                |row: &&Row| u128::from(get_attributes(row)) << 64 | u128::from(get_children(row));
+            let slots = solver.solve_words(rows.iter().map(encode).collect());
+            write_plane(shard, children, &slots, |slot| (slot as u16).to_le_bytes());
+            write_plane(shard, attributes, &slots, |slot| ((slot >> 64) as u64).to_le_bytes());
         }
-        slots.iter_mut().zip(solver.solve_words()).for_each(|(slot, word)| slot[word_index] = word);
+        [(RowField::Children, children), (RowField::FingerprintError, errors)] => {
+            let encode =
+                |row: &&Row| u32::from(get_error(row)) << 16 | u32::from(get_children(row));
+            let slots = solver.solve_words(rows.iter().map(encode).collect());
+            write_plane(shard, children, &slots, |slot| (slot as u16).to_le_bytes());
+            write_plane(shard, errors, &slots, |slot| [(slot >> 16) as u8]);
+        }
+        [(_, children), (_, attributes), (_, errors)] => {
+            let [low_halves, high_halves] = [0, 1].map(|index| {
+                let encode = |row: &&Row| u128::from_le_bytes(row.children.as_chunks().0[index]);
+                solver.solve_words(rows.iter().map(encode).collect())
+            });
+            let slots = Vec::from_iter(low_halves.into_iter().zip(high_halves));
+            write_plane::<_, MAX_CHILDREN_SIZE>(shard, children, &slots, |(low, high)| {
+                bytemuck::cast([low.to_le_bytes(), high.to_le_bytes()])
+            });
+            let encode =
+                |row: &&Row| u128::from(get_attributes(row)) << 64 | u128::from(get_error(row));
+            let slots = solver.solve_words(rows.iter().map(encode).collect());
+            write_plane(shard, attributes, &slots, |slot| ((slot >> 64) as u64).to_le_bytes());
+            write_plane(shard, errors, &slots, |slot| [slot as u8]);
+        }
+        _ => unreachable!("no table has other fields"),
     }
-    let mut offset = 0;
-    for (_, plane) in table {
-        let size = plane.slot_bits / 8;
-        for (value, slot) in shard[plane.get_range()].chunks_exact_mut(size).zip(&slots) {
-            value.copy_from_slice(&bytemuck::bytes_of(slot)[offset..][..size]);
-        }
-        offset += size;
+}
+
+fn write_plane<V: Copy, const SIZE: usize>(
+    shard: &mut [u8],
+    plane: Plane,
+    slots: &[V],
+    encode: impl Fn(V) -> [u8; SIZE],
+) {
+    assert_eq!(plane.slot_bits, 8 * SIZE, "the encoding must have the plane's slot_bits");
+    for (bytes, &slot) in shard[plane.get_range()].as_chunks_mut().0.iter_mut().zip(slots) {
+        *bytes = encode(slot);
     }
 }
 
@@ -83,8 +95,8 @@ pub(super) fn write_presence_table(
     // The solution does not depend on their order, and neighbouring slots stay in the cache.
     radsort::sort_by_key(&mut absent_keys, |key| (key >> 60) as u8);
     let mut solver = Solver::from_zero_keys(layout.presence.slot_count, &absent_keys);
-    let sources = rows.iter().filter(|row| row.prefix.level.is_source());
-    let failure_count = sources.filter(|row| !solver.insert_equation(row.key, true)).count();
+    let mut sources = Vec::from_iter(rows.iter().filter(|row| row.prefix.level.is_source()));
+    let marked_count = solver.insert_heaviest(&mut sources, |row| row.key, |row| row.rank);
     solver.solve_bits(table);
-    failure_count
+    sources.len() - marked_count
 }

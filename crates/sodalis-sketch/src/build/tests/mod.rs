@@ -5,6 +5,7 @@
 
 mod capacities;
 mod counts;
+mod instruction_sets;
 mod long_runs;
 mod member;
 mod table_seeds;

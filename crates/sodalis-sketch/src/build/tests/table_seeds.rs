@@ -1,9 +1,9 @@
 //! A prober whose prefixes' equations depend on that of another source.
 
 use super::member::*;
+use crate::build::solver::Solver;
 use crate::hash::{Hasher, mix_bits};
 use crate::layout::FamilyLayout;
-use crate::ribbon::Solver;
 use crate::{Layout, Parallelism, Prefix, Report, Shard, SketchBuilder, TableSeed};
 
 /// The prober's sources have the numbers below this one.
@@ -40,8 +40,8 @@ impl Target {
         let get_key = |number| hasher.hash_value(family.hash_prefix(self.get_source(number)));
         let spans_victim = |numbers: &[u64]| {
             let mut solver = Solver::new(family.tables[0][0].1.slot_count);
-            numbers.iter().for_each(|&number| _ = solver.insert_equation(get_key(number), false));
-            !solver.insert_equation(get_key(victim), false)
+            numbers.iter().for_each(|&number| _ = solver.insert_equations(&[get_key(number)]));
+            !solver.insert_equations(&[get_key(victim)])
         };
         let mut numbers = Vec::from_iter(0..PROBER_SOURCE_COUNT);
         numbers.sort_by_cached_key(|&number| get_key(number).abs_diff(get_key(victim)));
