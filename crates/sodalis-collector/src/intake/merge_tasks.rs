@@ -12,6 +12,8 @@ use super::merger::Merger;
 
 /// Bounds the time for which the background task holds the detector.
 const MERGE_STEP_BYTES: usize = 1 << 20;
+/// An epoch's counts stay queued for this first fraction of it, so that the sketch has the cores.
+const MERGE_PAUSE_DIVISOR: u64 = 40;
 /// The detector prepares its close these fractions of an epoch ahead. The first preparation has
 /// time for a whole epoch's counts, and the second leaves few of them to the close.
 const PREPARATION_LEAD_DIVISORS: [u64; 2] = [8, 40];
@@ -32,8 +34,17 @@ impl Shared {
     /// Feeds the open epoch's batches to the detector as they arrive, so that little work is left
     /// at the close.
     pub(super) async fn merge_batches(self: Arc<Self>) -> Infallible {
+        let pause_millis = self.timing.get_epoch_millis() / MERGE_PAUSE_DIVISOR;
         loop {
             let mut merger = self.merger.clone().lock_owned().await;
+            let open_millis = self.timing.get_start_millis(merger.get_open_epoch());
+            if let Some(elapsed_millis) = (self.clock)().checked_sub(open_millis)
+                && elapsed_millis < pause_millis
+            {
+                drop(merger);
+                tokio::time::sleep(Duration::from_millis(pause_millis - elapsed_millis)).await;
+                continue;
+            }
             let batches = self.take_merge_step(merger.get_open_epoch());
             if batches.is_empty() {
                 drop(merger);

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
@@ -13,6 +14,10 @@ use super::Frontend;
 use crate::Gateway;
 use crate::metrics::add_metric;
 use crate::results::EntryCursor;
+
+/// A report is read this fraction of an epoch after its close. Even at idle priority, that would
+/// take the sketch's caches, its written pages, and half of a core with two hardware threads.
+const REPORT_DELAY_DIVISOR: u32 = 16;
 
 pub struct History {
     pub addresses: Arc<AddressIndex>,
@@ -75,6 +80,9 @@ impl Frontend {
                 Ok(()) = reports.changed() => reports.borrow_and_update().clone(),
                 _ = versions.wait_for_next() => None,
             };
+            if report.is_some() {
+                tokio::time::sleep(Duration::from_secs(epoch_seconds) / REPORT_DELAY_DIVISOR).await;
+            }
             let blocklist = self.blocklist.get_blocklist().unwrap_or_default();
             let update = move || {
                 if let Some((epoch, report)) = report
