@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use sodalis_ledger::{BodyId, Ledger, LedgerError};
+use sodalis_ledger::{BodyId, Ledger, LedgerError, decompress_body};
 use sodalis_protocol::ledger::{AbortReason, Entry, EpochResult, Status};
 use sodalis_protocol::{Digest, Epoch, Name};
 use sodalis_sketch::{Findings, FindingsError};
@@ -119,11 +119,17 @@ impl Gateway {
             .then(|| self.clock.get_unix_millis().saturating_sub(close_millis))
     }
 
-    /// Waits until the result of `entry` is complete, and returns its body if it has one.
+    /// Waits until the result of `entry` is complete, and returns its encoded findings, if any.
     pub(super) async fn wait_for_body(&self, entry: &Entry) -> Result<Option<Bytes>, ResultError> {
+        let body = self.wait_for_stored_body(entry).await?;
+        let content = self.host.run_blocking(move || body.map(decompress_body).transpose()).await;
+        Ok(content.map_err(LedgerError::from)?)
+    }
+
+    async fn wait_for_stored_body(&self, entry: &Entry) -> Result<Option<Bytes>, ResultError> {
         let mut body = None;
         if let Some(id) = BodyId::from_entry(entry) {
-            let received = timeout(BODY_TIMEOUT, self.ledger.wait_for_body(id)).await;
+            let received = timeout(BODY_TIMEOUT, self.ledger.wait_for_stored_body(id)).await;
             body = Some(received.ok().flatten().ok_or(ResultError::MissingBody(entry.epoch))?);
         }
         let mut latencies = self.latencies.lock();
@@ -143,7 +149,7 @@ impl Gateway {
     pub(super) async fn load_summary(&self, entry: &Entry) -> Result<EpochSummary, ResultError> {
         let has_latency = self.latencies.lock().contains_key(&entry.epoch);
         if !has_latency && self.find_latency(entry.epoch).is_some() {
-            self.wait_for_body(entry).await?;
+            self.wait_for_stored_body(entry).await?;
         }
         Ok(self.summarize_entry(entry))
     }
@@ -197,7 +203,7 @@ impl Gateway {
             return Ok(result);
         }
         // A missing body must not block the lock, and readers that queue for it hold no body.
-        self.wait_for_body(entry).await?;
+        self.wait_for_stored_body(entry).await?;
         // Holding the lock makes concurrent readers of one result share its decoding.
         let mut cached = slot.lock().await;
         if let Some(result) = cached.clone().filter(is_requested) {

@@ -8,9 +8,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_host::{Disk, ignore_not_found, write_durably};
-use sodalis_protocol::ledger::{Entry, compute_body_hash};
+use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::{Digest, Epoch};
 use tokio::sync::watch;
+
+use crate::compression::hash_content;
 
 const DIRECTORY: &str = "ledger/bodies-v1";
 const MAX_CACHED_COUNT: usize = 8;
@@ -31,7 +33,7 @@ impl BodyId {
     }
 
     pub(crate) fn matches_body(&self, body: &[u8]) -> bool {
-        compute_body_hash(body) == self.hash
+        hash_content(body).is_ok_and(|hash| hash == self.hash)
     }
 
     fn get_path(&self) -> String {

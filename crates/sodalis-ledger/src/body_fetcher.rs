@@ -9,13 +9,13 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use sodalis_net::timeouts::{BODY_OFFER_TIMEOUT, OLD_BODY_TIMEOUT, RECENT_BODY_TIMEOUT};
 use sodalis_net::{CallError, Client, Peer};
-use sodalis_protocol::ledger::BodyHasher;
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::{Digest, Epoch, GroupId, Party, PerGroup};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use crate::bodies::BodyIndex;
+use crate::compression::hash_content_in_chunks;
 use crate::follower::{Follower, GroupClaims};
 use crate::{BodyId, GetBody};
 
@@ -25,8 +25,6 @@ const RECENT_EPOCH_COUNT: u64 = 3;
 const MAX_OFFERED_BYTES: u64 = 16 << 20;
 /// A node waits for as long as its own group needs to send it a body at this rate.
 const BROADCAST_BYTES_PER_MILLISECOND: u64 = 20_000;
-/// A false body can have 256 MiB, so its hashing must be suspendable.
-const HASH_CHUNK_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Age {
@@ -138,12 +136,8 @@ async fn request_body(
     let body = call.await?.1.pop().unwrap_or_default();
     // The next request waits for this, so on the compute threads it would show their load.
     let check = async move {
-        let mut hasher = BodyHasher::default();
-        for chunk in body.chunks(HASH_CHUNK_BYTES) {
-            hasher.add_chunk(chunk);
-            yield_now().await;
-        }
-        (hasher.compute_hash() == id.hash).then_some(body)
+        let hash = hash_content_in_chunks(&body, yield_now).await;
+        hash.is_ok_and(|hash| hash == id.hash).then_some(body)
     };
     client.run_within_budget(&peer.party, check).await.ok_or_else(|| {
         tracing::warn!(party = %peer.party, epoch = id.epoch.0, "received a wrong result body");

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::ledger::GapPolicy;
+use crate::service::{MAX_ATTACHED_BYTES, count_content_bytes};
 use crate::{BodyId, BodyOffer, EntryBatch, GetEntries, Ledger, LedgerError};
 
 /// A peer without news for this many polls may be cut off from its group, and is replaced.
@@ -178,6 +179,15 @@ impl Follower {
         if first_entry.epoch < first_epoch {
             return Err(CallError::from_invalid_request(format!(
                 "an entry precedes epoch {first_epoch}"
+            ))
+            .into());
+        }
+        // Attached bodies are hashed outside the time budget of their sender.
+        let content_bytes =
+            attachments.iter().map(count_content_bytes).fold(0, usize::saturating_add);
+        if content_bytes > MAX_ATTACHED_BYTES {
+            return Err(CallError::Misbehaved(format!(
+                "attached bodies of {content_bytes} bytes exceed the limit of {MAX_ATTACHED_BYTES}"
             ))
             .into());
         }

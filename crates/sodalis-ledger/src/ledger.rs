@@ -8,11 +8,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sodalis_host::Host;
-use sodalis_protocol::ledger::{ChainHead, Entry, EntryError, compute_body_hash};
+use sodalis_protocol::ledger::{ChainHead, Entry, EntryError};
 use sodalis_protocol::{Consortium, Epoch};
 use tokio::sync::watch;
 
 use crate::bodies::BodyStore;
+use crate::compression::{decompress_body, hash_content};
 use crate::entries::EntryStore;
 use crate::{BodyId, LedgerError};
 
@@ -130,18 +131,18 @@ impl Ledger {
         Ok(self.read_entries(epoch, 1).await?.pop().filter(|entry| entry.epoch == epoch))
     }
 
-    /// Durably stores a body, whose entry need not exist yet. It is deleted once `epoch` is final
-    /// with another outcome.
+    /// Durably stores a body, which may be [compressed](crate::compress_body). Its entry need not
+    /// exist yet. It is deleted once `epoch` is final with another outcome.
     pub async fn store_body(&self, epoch: Epoch, body: Bytes) -> Result<BodyId, LedgerError> {
         self.run_job(move |storage| {
-            let id = BodyId { epoch, hash: compute_body_hash(&body) };
+            let id = BodyId { epoch, hash: hash_content(&body)? };
             storage.bodies.write_body(id, &body)?;
             Ok(id)
         })
         .await
     }
 
-    /// Returns the body if this ledger has it intact.
+    /// Returns the body as it is stored, if this ledger has it intact.
     pub async fn read_body(&self, id: BodyId) -> Option<Bytes> {
         match self.get_cached_body(id) {
             Some(body) => Some(body),
@@ -149,9 +150,15 @@ impl Ledger {
         }
     }
 
+    /// [`Self::wait_for_stored_body`] that returns the body's content.
+    pub async fn wait_for_body(&self, id: BodyId) -> Option<Bytes> {
+        let body = self.wait_for_stored_body(id).await?;
+        self.host.run_blocking(move || decompress_body(body)).await.ok()
+    }
+
     /// Waits until the body has been stored or fetched. Returns `None` if its epoch is final and
     /// no retained entry names it.
-    pub async fn wait_for_body(&self, id: BodyId) -> Option<Bytes> {
+    pub async fn wait_for_stored_body(&self, id: BodyId) -> Option<Bytes> {
         let mut index = self.storage.bodies.index.subscribe();
         loop {
             let settled = index.wait_for(|index| {

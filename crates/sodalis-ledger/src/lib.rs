@@ -6,6 +6,7 @@
 
 mod bodies;
 mod body_fetcher;
+mod compression;
 mod entries;
 mod error;
 mod follower;
@@ -18,6 +19,7 @@ mod service;
 mod versions;
 
 pub use bodies::BodyId;
+pub use compression::{compress_body, decompress_body};
 pub use error::LedgerError;
 pub use keyring::read_keyring;
 pub use ledger::Ledger;

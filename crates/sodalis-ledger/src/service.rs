@@ -11,12 +11,13 @@ use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, Party};
 use tokio::time::timeout;
 
+use crate::compression::read_content_length;
 use crate::{BodyId, Ledger};
 
 const MAX_ENTRY_COUNT: usize = 256;
 /// A gateway polls all three groups, so it downloads attached bodies up to three times. Above
-/// this size, that takes longer than a second round trip.
-const MAX_ATTACHED_BYTES: usize = 512 << 10;
+/// this size of their content, one download is faster.
+pub(crate) const MAX_ATTACHED_BYTES: usize = 512 << 10;
 /// The same limit for all members together, whose polls a group answers at once.
 const MAX_TOTAL_ATTACHED_BYTES: usize = 16 << 20;
 
@@ -106,13 +107,21 @@ impl Ledger {
     }
 }
 
+fn compute_attachment_limit(ledger: &Ledger) -> usize {
+    let member_count = ledger.storage.consortium.borrow().get_latest().members.len();
+    MAX_ATTACHED_BYTES.min(MAX_TOTAL_ATTACHED_BYTES / member_count.max(1))
+}
+
+/// An invalid body exceeds every limit.
+pub(crate) fn count_content_bytes(body: &Bytes) -> usize {
+    read_content_length(body).unwrap_or(usize::MAX)
+}
+
 async fn serve_entries(ledger: Ledger, caller: Caller, request: GetEntries) -> Reply<EntryBatch> {
     let duration = Duration::from_millis(request.wait_millis).min(MAX_ENTRY_POLL_DURATION);
     // A node normally has the body from its own group.
     let is_gateway_poll = matches!(caller.party, Party::Member(_)) && !duration.is_zero();
-    let member_count = ledger.storage.consortium.borrow().get_latest().members.len();
-    let max_bytes = MAX_ATTACHED_BYTES.min(MAX_TOTAL_ATTACHED_BYTES / member_count.max(1));
-    let mut remaining_bytes = if is_gateway_poll { max_bytes } else { 0 };
+    let mut remaining_bytes = if is_gateway_poll { compute_attachment_limit(&ledger) } else { 0 };
     let entries = match timeout(duration, ledger.wait_for_epoch(request.first_epoch)).await {
         Ok(()) => ledger.read_entries(request.first_epoch, MAX_ENTRY_COUNT).await,
         Err(_) => Ok(Vec::new()),
@@ -120,8 +129,8 @@ async fn serve_entries(ledger: Ledger, caller: Caller, request: GetEntries) -> R
     let mut attachments = Vec::new();
     let entries = entries.map_err(CallError::from_unavailability)?.into_iter().map(|entry| {
         let offer = match BodyId::from_entry(&entry).and_then(|id| ledger.get_cached_body(id)) {
-            Some(body) if body.len() <= remaining_bytes => {
-                remaining_bytes -= body.len();
+            Some(body) if count_content_bytes(&body) <= remaining_bytes => {
+                remaining_bytes -= count_content_bytes(&body);
                 attachments.push(body);
                 BodyOffer::Attached
             }

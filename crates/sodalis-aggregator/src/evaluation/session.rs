@@ -11,6 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{join4, ready, try_join3};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use sodalis_ledger::compress_body;
 use sodalis_mpc::{EvaluationParameters, InputEvent, MpcError, PartyIndex, evaluate_shard};
 use sodalis_net::CallError;
 use sodalis_net::timeouts::{
@@ -261,7 +262,7 @@ impl Session {
         let (engine, outcome) = async move {
             let (layout, events) = (&session.shares.layout, session.stream_inputs());
             match evaluate_shard(channel, party, layout, shard, &parameters, events).await {
-                Ok(findings) => _ = session.findings.set(findings.encode_bytes().into()),
+                Ok(findings) => _ = session.findings.set(compress_body(findings.encode_bytes())),
                 Err(error) if error.is_retryable() => return Err(error.to_string()),
                 Err(error @ MpcError::ContextMismatch { .. }) => {
                     session.record_failure(AbortReason::Disagreement, error);

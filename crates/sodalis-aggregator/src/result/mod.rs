@@ -13,7 +13,7 @@ use futures::TryFutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_consensus::ReplicaStatus;
-use sodalis_ledger::StoreBody;
+use sodalis_ledger::{StoreBody, compress_body, decompress_body};
 use sodalis_net::timeouts::{COPY_TIMEOUT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, REPORT_TIMEOUT};
 use sodalis_net::{CallError, Router};
 use sodalis_protocol::epoch::{GroupState, LocalVote, Record, RosterNode};
@@ -29,7 +29,7 @@ use crate::replication::{DURABLE_COPY_COUNT, write_copies};
 use crate::stages::StageMetrics;
 use broadcast::{broadcast_body, compute_transfer_time, receive_body};
 
-/// Hands the leader a shard's encoded findings, which are the only attachment.
+/// Hands the leader a shard's encoded and compressed findings, which are the only attachment.
 ///
 /// The call stays open until the group has voted, so the evaluator notices a leader's restart.
 #[derive(Serialize, Deserialize)]
@@ -138,6 +138,7 @@ impl ResultCollector {
         let findings = attachments.pop().filter(|_| shard < shard_count).ok_or_else(|| {
             CallError::Invalid(format!("expected the findings of a shard below {shard_count}"))
         })?;
+        let findings = decompress_body(findings).map_err(CallError::from_invalid_request)?;
         {
             let (mut epochs, state) = (self.findings.lock(), self.context.replica.get_state());
             epochs.retain(|epoch, _| is_vote_pending(&state, *epoch));
@@ -209,5 +210,5 @@ impl ResultCollector {
 fn merge_findings(findings: BTreeMap<usize, Bytes>) -> anyhow::Result<(Bytes, Digest)> {
     let body = Findings::merge_encoded(&Vec::from_iter(findings.values()))?;
     let body_hash = compute_body_hash(&body);
-    Ok((body.into(), body_hash))
+    Ok((compress_body(body), body_hash))
 }

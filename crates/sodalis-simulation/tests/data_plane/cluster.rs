@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use sodalis_aggregator::{Node, NodeParameters};
 use sodalis_consensus::{ReplicaConfig, Timeouts};
-use sodalis_ledger::{BodyId, GetBody};
+use sodalis_ledger::{BodyId, GetBody, decompress_body};
 use sodalis_mpc::merge_plaintext;
 use sodalis_net::{CallError, Client, Message, Peer, Request, Transport};
 use sodalis_protocol::epoch::{GroupState, Placement};
@@ -253,7 +253,8 @@ impl Cluster {
         let request = GetBody(body_id);
         let response =
             self.call_machine("m01", server.identity.name.as_str(), &request, Vec::new());
-        assert_eq!(Findings::decode_bytes(&response.await.unwrap().1[0]).unwrap(), expected);
+        let content = decompress_body(response.await.unwrap().1.remove(0)).unwrap();
+        assert_eq!(Findings::decode_bytes(&content).unwrap(), expected);
         duration
     }
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use sodalis_ledger::{BodyOffer, EntryBatch, GetBody, GetEntries, Ledger, StoreBody};
+use sodalis_ledger::{
+    BodyOffer, EntryBatch, GetBody, GetEntries, Ledger, StoreBody, compress_body,
+};
 use sodalis_net::{CallError, Peer};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::Rpc;
@@ -96,6 +98,48 @@ fn small_body_needs_no_download_and_large_body_needs_one() {
                 sleep(MINUTE).await;
                 assert_eq!(download_count.load(Ordering::Relaxed), index, "seed={seed}");
             }
+        });
+    }
+}
+
+#[test]
+fn compressed_bodies_are_copied_as_they_are_and_survive_a_restart() {
+    let chain = Chain::new(&[1000, LARGE_BODY_SIZE]);
+    run_simulation(0, async |world| {
+        let (nodes, machine) = (start_nodes(&world).await, add_member_machine(&world));
+        for node in &nodes {
+            for (id, content) in &chain.bodies {
+                let body = compress_body(content.to_vec());
+                assert_eq!(node.ledger.store_body(id.epoch, body).await.unwrap(), *id);
+            }
+            node.ledger.append_entries(chain.entries.clone()).await.unwrap();
+        }
+        chain.wait_until_copied(&start_follower(&machine, &nodes).await, 0).await;
+        sleep(MINUTE).await;
+        machine.cut_power();
+
+        let (_, ledger) = open_ledger(&machine).await;
+        chain.wait_until_copied(&ledger, 0).await;
+        assert!(ledger.read_body(chain.bodies[1].0).await.unwrap().len() < 1000);
+    });
+}
+
+#[test]
+fn attached_body_that_expands_beyond_the_limit_is_refused() {
+    for (size, is_accepted) in [(500 << 10, true), (LARGE_BODY_SIZE, false)] {
+        let chain = Chain::new(&[size]);
+        run_simulation(0, async |world| {
+            let nodes = start_nodes(&world).await;
+            let (entry, body) = (chain.entries[0].clone(), chain.bodies[0].1.to_vec());
+            let batch =
+                EntryBatch { entries: vec![(entry, BodyOffer::Attached)], next_epoch: FIRST_EPOCH };
+            let (mut router, reply) =
+                (nodes[0].process.create_router(), (batch, vec![compress_body(body)]));
+            router.add_route_with_attachments(&reply, async |reply, _, _: GetEntries, _| Ok(reply));
+            nodes[0].process.serve_requests(router);
+            let follower = start_follower(&add_member_machine(&world), &nodes[..1]).await;
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(follower.read_body(chain.bodies[0].0).await.is_some(), is_accepted);
         });
     }
 }
