@@ -65,6 +65,10 @@ impl BodyIndex {
         self.referenced.get(&id.epoch) == Some(&id.hash)
     }
 
+    pub fn find_reference(&self, epoch: Epoch) -> Option<BodyId> {
+        Some(BodyId { epoch, hash: *self.referenced.get(&epoch)? })
+    }
+
     pub fn is_available(&self, id: BodyId) -> bool {
         self.stored.contains(&id) || self.cache.contains_key(&id)
     }

@@ -1,5 +1,5 @@
 //! Downloads the bodies that did not arrive with their entries, from one peer at a time unless
-//! that peer fails or is slow.
+//! that peer fails or is slow. A gateway asks for the next body before its epoch is final.
 
 use std::convert::Infallible;
 use std::ops::Bound;
@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryFutureExt;
-use sodalis_net::timeouts::{BODY_OFFER_TIMEOUT, OLD_BODY_TIMEOUT, RECENT_BODY_TIMEOUT};
+use sodalis_net::timeouts::{
+    BODY_OFFER_TIMEOUT, BODY_POLL_LEAD_TIME, MAX_ENTRY_POLL_DURATION, MIN_HEDGE_DELAY,
+    OLD_BODY_TIMEOUT, RECENT_BODY_TIMEOUT, compute_transfer_allowance,
+};
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::{Digest, Epoch, GroupId, Party, PerGroup};
@@ -17,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use crate::bodies::BodyIndex;
 use crate::compression::hash_content_in_chunks;
 use crate::follower::{Follower, GroupClaims};
-use crate::{BodyId, GetBody};
+use crate::{BodyId, GetBody, PollBody};
 
 /// Bodies this close to the head are fetched independently of the backfill of older ones.
 const RECENT_EPOCH_COUNT: u64 = 3;
@@ -36,9 +39,58 @@ impl Follower {
     pub(crate) async fn fetch_missing_bodies(&self) -> Infallible {
         tokio::select! {
             biased;
+            never = self.poll_next_bodies(), if self.member.is_some() => never,
             never = self.sweep_bodies(Age::Recent, Duration::from_millis(100)) => never,
             never = self.sweep_bodies(Age::Old, Duration::from_secs(1)) => never,
         }
+    }
+
+    /// Makes one attempt an epoch. [`Self::sweep_bodies`] makes the others.
+    async fn poll_next_bodies(&self) -> Infallible {
+        let mut index = self.ledger.storage.bodies.index.subscribe();
+        loop {
+            let epoch = self.ledger.get_head().next_epoch;
+            let is_complete = |index: &BodyIndex| {
+                index.next_epoch > epoch
+                    && index.find_reference(epoch).is_none_or(|id| !index.missing.contains(&id))
+            };
+            let next_entry = self.ledger.wait_for_epoch(epoch + 1);
+            let verified = tokio::select! {
+                biased;
+                () = async { drop(index.wait_for(is_complete).await) } => None,
+                () = next_entry => None,
+                verified = self.poll_body(epoch) => verified,
+            };
+            if let Some((id, body)) = verified {
+                self.store_download(id, body).await;
+            }
+            self.claims.send_modify(|claims| {
+                GroupId::ALL.into_iter().for_each(|group| claims[group].polled_epoch = None);
+            });
+            self.ledger.wait_for_epoch(epoch).await;
+        }
+    }
+
+    async fn poll_body(&self, epoch: Epoch) -> Option<(BodyId, Bytes)> {
+        sleep(self.compute_time_until_close(epoch).saturating_sub(BODY_POLL_LEAD_TIME)).await;
+        let peer = self.list_body_sources(epoch, 0).into_iter().next()?;
+        let Party::Group(group) = peer.party else { return None };
+        self.claims.send_modify(|claims| claims[group].polled_epoch = Some(epoch));
+        let (request, timeout) =
+            (PollBody { epoch }, MAX_ENTRY_POLL_DURATION + RECENT_BODY_TIMEOUT);
+        let response = self.client.call_with_attachments(&peer, &request, vec![], timeout).await;
+        let body = response.ok()?.1.pop()?;
+        self.ledger.wait_for_epoch(epoch).await;
+        let id = self.ledger.storage.bodies.index.borrow().find_reference(epoch)?;
+        Some((id, verify_body(&self.client, &peer.party, id, body).await.ok()?))
+    }
+
+    /// Returns whether `body` is durable.
+    async fn store_download(&self, id: BodyId, body: Bytes) -> bool {
+        let write = self.ledger.run_job(move |storage| storage.bodies.write_body(id, &body));
+        let log_error =
+            |error: &_| tracing::warn!(epoch = id.epoch.0, %error, "cannot store a result body");
+        write.await.inspect_err(log_error).is_ok()
     }
 
     /// Cycles through the missing bodies of one `age`, newest first, so that one that no peer has
@@ -68,9 +120,7 @@ impl Follower {
                 sleep(retry_delay).await;
                 continue;
             };
-            let write = self.ledger.run_job(move |storage| storage.bodies.write_body(id, &body));
-            if let Err(error) = write.await {
-                tracing::warn!(epoch = id.epoch.0, %error, "cannot store a result body");
+            if !self.store_download(id, body).await {
                 sleep(retry_delay).await;
             }
         }
@@ -89,6 +139,15 @@ impl Follower {
         let size = sources.iter().filter_map(find_size).min().unwrap_or(0).min(MAX_OFFERED_BYTES);
         if self.member.is_none() {
             sleep(Duration::from_millis(size / BROADCAST_BYTES_PER_MILLISECOND)).await;
+        }
+        // The poll is the first attempt, if its group has the body.
+        if let Party::Group(group) = sources.first()?.party {
+            let mut claims = self.claims.subscribe();
+            let answer = claims.wait_for(|claims| claims[group].polled_epoch != Some(id.epoch));
+            let hedge_delay = MIN_HEDGE_DELAY + compute_transfer_allowance(size as usize);
+            if timeout(hedge_delay, answer).await.is_err() {
+                sources.rotate_left(1);
+            }
         }
         let client = &self.client;
         let timeout = if age == Age::Recent { RECENT_BODY_TIMEOUT } else { OLD_BODY_TIMEOUT };
@@ -133,14 +192,22 @@ async fn request_body(
 ) -> Result<Bytes, CallError> {
     let request = GetBody(id);
     let call = client.call_with_attachments(&peer, &request, vec![], timeout);
-    let body = call.await?.1.pop().unwrap_or_default();
+    verify_body(client, &peer.party, id, call.await?.1.pop().unwrap_or_default()).await
+}
+
+async fn verify_body(
+    client: &Client,
+    sender: &Party,
+    id: BodyId,
+    body: Bytes,
+) -> Result<Bytes, CallError> {
     // The next request waits for this, so on the compute threads it would show their load.
     let check = async move {
         let hash = hash_content_in_chunks(&body, yield_now).await;
         hash.is_ok_and(|hash| hash == id.hash).then_some(body)
     };
-    client.run_within_budget(&peer.party, check).await.ok_or_else(|| {
-        tracing::warn!(party = %peer.party, epoch = id.epoch.0, "received a wrong result body");
+    client.run_within_budget(sender, check).await.ok_or_else(|| {
+        tracing::warn!(party = %sender, epoch = id.epoch.0, "received a wrong result body");
         CallError::from_invalid_request("the body does not match its hash")
     })
 }

@@ -41,6 +41,8 @@ pub(crate) struct GroupClaims {
     first_retained_epoch: Epoch,
     /// The newest body that was too large to attach.
     pub offer: Option<LargeBodyOffer>,
+    /// The epoch of the [`PollBody`](crate::PollBody) whose answer from the group is pending.
+    pub polled_epoch: Option<Epoch>,
 }
 
 pub(crate) struct LargeBodyOffer {
@@ -199,10 +201,13 @@ impl Follower {
 
     /// A wrong wall clock costs only extra polls, or a later change to another peer.
     fn compute_poll_duration(&self, epoch: Epoch) -> Duration {
-        let close_millis = self.ledger.storage.consortium.borrow().get_close_millis(epoch);
-        let millis_until_close = close_millis.saturating_sub(self.ledger.host.get_unix_millis());
-        (Duration::from_millis(millis_until_close) + MIN_ENTRY_POLL_DURATION)
+        (self.compute_time_until_close(epoch) + MIN_ENTRY_POLL_DURATION)
             .min(MAX_ENTRY_POLL_DURATION)
+    }
+
+    pub(crate) fn compute_time_until_close(&self, epoch: Epoch) -> Duration {
+        let close_millis = self.ledger.storage.consortium.borrow().get_close_millis(epoch);
+        Duration::from_millis(close_millis.saturating_sub(self.ledger.host.get_unix_millis()))
     }
 
     fn choose_gap_policy(&self, group: GroupId, requested: Epoch, received: Epoch) -> GapPolicy {

@@ -26,5 +26,5 @@ pub use ledger::Ledger;
 pub use node_directory::register_group_nodes;
 pub use participant::Participant;
 pub use retention::{InvalidRetention, Retention};
-pub use service::{BodyOffer, EntryBatch, GetBody, GetEntries, StoreBody, fetch_entries};
+pub use service::{BodyOffer, EntryBatch, GetBody, GetEntries, PollBody, StoreBody, fetch_entries};
 pub use versions::{GetVersionReport, STORED_CONSORTIUM_FILE, VersionReport, VersionStore};

@@ -67,6 +67,20 @@ impl Rpc for GetBody {
     type Response = ();
 }
 
+/// [`GetBody`] for an epoch that is not final yet, which saves the round trip after its entry. The
+/// response has no attachment if the epoch has no body, or one that [`GetEntries`] attaches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PollBody {
+    pub epoch: Epoch,
+}
+
+impl Rpc for PollBody {
+    const METHOD: &'static str = "ledger.poll_body.v1";
+    const ACCESS: Access = Access::Members;
+    const LANE: Lane = Lane::LongPoll;
+    type Response = ();
+}
+
 /// Durably stores the only attachment as a body of `epoch`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoreBody {
@@ -94,13 +108,16 @@ pub async fn fetch_entries(
 type Reply<T> = Result<(T, Vec<Bytes>), CallError>;
 
 impl Ledger {
-    /// Serves [`GetEntries`], [`GetBody`] and [`StoreBody`].
+    /// Serves [`GetEntries`], [`GetBody`], [`PollBody`] and [`StoreBody`].
     pub fn add_routes(&self, router: &mut Router) {
         router.add_route_with_attachments(self, |ledger, caller, request, _| {
             serve_entries(ledger, caller, request)
         });
         router
             .add_route_with_attachments(self, |ledger, _, request, _| serve_body(ledger, request));
+        router.add_route_with_attachments(self, |ledger, _, request, _| {
+            serve_body_poll(ledger, request)
+        });
         router.add_route_with_attachments(self, |ledger, _, request, attachments| {
             store_attached_body(ledger, request, attachments)
         });
@@ -154,6 +171,17 @@ async fn serve_body(ledger: Ledger, GetBody(id): GetBody) -> Reply<()> {
         return Ok(((), vec![body]));
     }
     Err(CallError::Unavailable(format!("no body {} for epoch {}", id.hash, id.epoch)))
+}
+
+async fn serve_body_poll(ledger: Ledger, PollBody { epoch }: PollBody) -> Reply<()> {
+    let _ = timeout(MAX_ENTRY_POLL_DURATION, ledger.wait_for_epoch(epoch)).await;
+    let Some(id) = ledger.storage.bodies.index.borrow().find_reference(epoch) else {
+        return Ok(((), Vec::new()));
+    };
+    let attachment_limit = compute_attachment_limit(&ledger);
+    let ((), mut attachments) = serve_body(ledger, GetBody(id)).await?;
+    attachments.retain(|body| count_content_bytes(body) > attachment_limit);
+    Ok(((), attachments))
 }
 
 async fn store_attached_body(

@@ -178,8 +178,10 @@ pub const MIN_ENTRY_POLL_DURATION: Duration = from_millis(2_000);
 pub const MAX_ENTRY_POLL_DURATION: Duration = from_millis(15_000);
 /// How long after the end of its wait such a poll times out.
 pub const ENTRY_RESPONSE_TIMEOUT: Duration = from_millis(3_000);
+/// A gateway asks for an epoch's body this long before the close, to allow for a new connection.
+pub const BODY_POLL_LEAD_TIME: Duration = from_millis(2_000);
 /// How long a download waits for its preferred group to offer the body, or for a poll to attach it.
-pub const BODY_OFFER_TIMEOUT: Duration = from_millis(15);
+pub const BODY_OFFER_TIMEOUT: Duration = from_millis(30);
 /// How long a request for a body waits at a server that is itself still receiving it.
 pub const BODY_WAIT_DURATION: Duration = from_millis(500);
 /// A download of one of the newest bodies, which must not delay the next epoch's.
@@ -187,6 +189,7 @@ pub const RECENT_BODY_TIMEOUT: Duration = from_millis(8_000);
 /// A download of an older body, which also serves links that are too slow for the shorter timeout.
 pub const OLD_BODY_TIMEOUT: Duration = from_millis(120_000);
 assert_increasing!(MIN_ENTRY_POLL_DURATION, MAX_ENTRY_POLL_DURATION);
+assert_increasing!(BODY_POLL_LEAD_TIME, MAX_ENTRY_POLL_DURATION);
 assert_increasing!(BODY_WAIT_DURATION.saturating_mul(3), RECENT_BODY_TIMEOUT, OLD_BODY_TIMEOUT);
 
 // Uploads, shares and evaluation.

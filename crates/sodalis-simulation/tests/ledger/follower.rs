@@ -7,13 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use sodalis_ledger::{
-    BodyOffer, EntryBatch, GetBody, GetEntries, Ledger, StoreBody, compress_body,
+    BodyId, BodyOffer, EntryBatch, GetBody, GetEntries, Ledger, PollBody, StoreBody, compress_body,
 };
 use sodalis_net::{CallError, Peer};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{GroupId, Party};
+use sodalis_protocol::{Epoch, GroupId, Party};
 use sodalis_simulation::world::{Machine, Process, World, run_simulation};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -47,12 +47,14 @@ fn get_peer(node: &Node) -> Peer {
     Peer { party: machine.identity.party.clone(), address: machine.address.clone() }
 }
 
+/// As the first member, it downloads from `a0` first.
 async fn start_follower(machine: &Arc<Machine>, nodes: &[Node]) -> Ledger {
     let (process, ledger) = open_ledger(machine).await;
     let (follower, peers) =
         (ledger.clone(), watch::channel(nodes.iter().map(get_peer).collect()).1);
     tokio::spawn(async move {
-        let following = follower.follow_peers(process.create_client(), peers);
+        let member = Some(TestConsortium::get_member_name(0));
+        let following = follower.follow_peers_for_member(member, process.create_client(), peers);
         process.exited.run_until_cancelled(following).await
     });
     ledger
@@ -72,15 +74,27 @@ fn serve_falsehoods(node: &Node, entries: Vec<Entry>) {
     router.add_route_with_attachments(&(), async |(), _, _: GetBody, _| {
         Ok(((), vec![Bytes::from("wrong")]))
     });
+    router.add_route_with_attachments(&(), async |(), _, _: PollBody, _| {
+        Ok(((), vec![Bytes::from("wrong")]))
+    });
     node.process.serve_requests(router);
 }
 
-/// Returns the number of `GetBody` requests that have been answered.
+async fn sleep_until_close(world: &World, epoch: Epoch) {
+    let close_millis = TestConsortium::new(5).consortium.get_close_millis(epoch);
+    sleep(Duration::from_millis(close_millis - world.get_unix_millis())).await;
+}
+
+/// Returns the number of bodies that have been downloaded apart from their entries.
 fn count_downloads(world: &World) -> Arc<AtomicUsize> {
     let download_count = Arc::new(AtomicUsize::new(0));
     let counter = download_count.clone();
     world.set_observer(move |exchange| {
-        counter.fetch_add(usize::from(exchange.method == GetBody::METHOD), Ordering::Relaxed);
+        if [GetBody::METHOD, PollBody::METHOD].contains(&exchange.method)
+            && let Ok(response) = &exchange.response
+        {
+            counter.fetch_add(response.attachments.len(), Ordering::Relaxed);
+        }
     });
     download_count
 }
@@ -98,6 +112,45 @@ fn small_body_needs_no_download_and_large_body_needs_one() {
                 sleep(MINUTE).await;
                 assert_eq!(download_count.load(Ordering::Relaxed), index, "seed={seed}");
             }
+        });
+    }
+}
+
+#[test]
+fn large_body_arrives_with_its_entry_and_is_downloaded_once() {
+    let chain = Chain::new(&[1000, LARGE_BODY_SIZE, 0, LARGE_BODY_SIZE]);
+    run_simulation(0, async |world| {
+        let (nodes, download_count) = (start_nodes(&world).await, count_downloads(&world));
+        let follower = start_follower(&add_member_machine(&world), &nodes).await;
+        for (index, entry) in chain.entries.iter().enumerate() {
+            sleep_until_close(&world, entry.epoch).await;
+            publish_entries(&chain, &nodes, index + 1).await;
+            follower.wait_for_epoch(entry.epoch).await;
+            if let Some(id) = BodyId::from_entry(entry) {
+                // A round trip takes 20 ms.
+                timeout(Duration::from_millis(10), follower.wait_for_body(id)).await.unwrap();
+            }
+        }
+        sleep(MINUTE).await;
+        assert_eq!(download_count.load(Ordering::Relaxed), 2);
+    });
+}
+
+#[test]
+fn polled_node_that_is_silent_or_lies_only_delays_the_body() {
+    let chain = Chain::new(&[LARGE_BODY_SIZE]);
+    for is_silent in [true, false] {
+        run_simulation(0, async |world| {
+            let nodes = start_nodes(&world).await;
+            if !is_silent {
+                serve_falsehoods(&nodes[0], Vec::new());
+            }
+            let follower = start_follower(&add_member_machine(&world), &nodes).await;
+            sleep_until_close(&world, FIRST_EPOCH).await;
+            publish_entries(&chain, &nodes[1..], 1).await;
+            timeout(Duration::from_millis(300), chain.wait_until_copied(&follower, 0))
+                .await
+                .unwrap();
         });
     }
 }
@@ -259,7 +312,7 @@ fn corrupt_store_is_refilled() {
 
 #[test]
 fn body_is_served_only_once_its_entry_is_valid() {
-    let chain = Chain::new(&[10, 0]);
+    let chain = Chain::new(&[LARGE_BODY_SIZE, 0]);
     run_simulation(0, async |world| {
         let nodes = start_nodes(&world).await;
         let client = open_ledger(&add_member_machine(&world)).await.0.create_client();
@@ -275,10 +328,20 @@ fn body_is_served_only_once_its_entry_is_valid() {
         let failed_id = nodes[0].ledger.store_body(FIRST_EPOCH + 1, body.clone()).await.unwrap();
         let download =
             async |id| client.call_with_attachments(&peer, &GetBody(id), vec![], MINUTE).await;
+        let poll_body = async |epoch| {
+            client
+                .call_with_attachments(&peer, &PollBody { epoch }, vec![], MINUTE)
+                .await
+                .unwrap()
+                .1
+        };
         assert!(matches!(download(id).await, Err(CallError::Unavailable(_))));
+        assert!(poll_body(id.epoch).await.is_empty());
 
         nodes[0].ledger.append_entries(chain.entries.clone()).await.unwrap();
-        assert_eq!(download(id).await.unwrap().1, [body]);
+        assert!(poll_body(id.epoch).await == [body.clone()]);
+        assert!(download(id).await.unwrap().1 == [body]);
+        assert!(poll_body(failed_id.epoch).await.is_empty());
         assert!(matches!(download(failed_id).await, Err(CallError::Unavailable(_))));
     });
 }
