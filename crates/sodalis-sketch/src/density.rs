@@ -13,6 +13,8 @@ use crate::{SecretBuffer, ShardReader};
 const MIN_SAMPLE_WORD_COUNT: usize = 224;
 /// A root of up to this many words, such as the default one of IPv6, is counted exactly.
 const MAX_UNSAMPLED_WORD_COUNT: usize = 768;
+/// The rows of a root that are read at once, and stay in the first cache level.
+const MAX_RUN_ROW_COUNT: usize = 8;
 
 /// The public sizes of one shard's density check.
 #[derive(Clone, Copy, Debug)]
@@ -84,6 +86,8 @@ impl DensityCheck {
     /// Writes one component of three vectors. The root is valid if `left & right == product`.
     ///
     /// The vectors are affine in the component, so those of three components add up to the shard's.
+    /// It is inlined, so that it uses the vector instructions that the caller enables.
+    #[inline(always)]
     pub fn write_equations(
         &self,
         sample_seed: &[u8; 32],
@@ -118,6 +122,7 @@ impl DensityCheck {
     /// Calls `get_carries` with the index of each word of adders, and with the two factors and the
     /// addend of their carries. The adders add `2^k - limit` to the count, so that the last column
     /// has a carry exactly if the count reaches `limit`.
+    #[inline(always)]
     fn visit_adders(
         &self,
         sample_seed: &[u8; 32],
@@ -147,25 +152,39 @@ impl DensityCheck {
     }
 
     /// Returns a buffer that starts with the samples. Each random bit halves a column's rows.
+    #[inline(always)]
     fn read_samples(&self, sample_seed: &[u8; 32], component: &ShardReader) -> SecretBuffer<u64> {
-        let mut root = SecretBuffer::<u64>::new_zeroed(self.root_word_count);
-        component.read_bytes(0, bytemuck::cast_slice_mut(&mut root));
-        let halving_count = (self.root_word_count / self.sample_word_count).ilog2() as usize;
-        let mut choices = vec![0u64; halving_count * self.sample_word_count];
+        let (length, row_count) =
+            (self.sample_word_count, self.root_word_count / self.sample_word_count);
+        let mut choices = vec![0u64; row_count.ilog2() as usize * length];
         let (key, salt) = sample_seed.split_at(16);
         Keystream::new(key, salt).write_bytes(0, bytemuck::cast_slice_mut(&mut choices));
-        let mut rows = &mut *root;
-        for choices in choices.chunks(self.sample_word_count) {
-            let (low_rows, high_rows) = rows.split_at_mut(rows.len() / 2);
-            let length = choices.len();
-            for (low_row, high_row) in low_rows.chunks_mut(length).zip(high_rows.chunks(length)) {
-                for ((low, high), choice) in low_row.iter_mut().zip(high_row).zip(choices) {
-                    *low ^= (*low ^ high) & choice;
-                }
-            }
-            rows = low_rows;
+        // The first choice selects the highest bit of the row index, and the last one the lowest.
+        let run_row_count = row_count.min(MAX_RUN_ROW_COUNT);
+        let run_count = row_count / run_row_count;
+        let (run_choices, row_choices) = choices.split_at(run_count.ilog2() as usize * length);
+        let mut rows = SecretBuffer::<u64>::new_zeroed((run_count - 1 + run_row_count) * length);
+        for run_index in 0..run_count {
+            let run = &mut rows[run_index * length..][..run_row_count * length];
+            component.read_bytes(run_index * size_of_val(run), bytemuck::cast_slice_mut(run));
+            select_rows(run, row_choices, length);
         }
-        root
+        select_rows(&mut rows[..run_count * length], run_choices, length);
+        rows
+    }
+}
+
+/// Halves `rows` of `length` words once for each row of `choices`, whose set bits select the upper half.
+#[inline(always)]
+fn select_rows(mut rows: &mut [u64], choices: &[u64], length: usize) {
+    for choices in choices.chunks(length) {
+        let (low_rows, high_rows) = rows.split_at_mut(rows.len() / 2);
+        for (low_row, high_row) in low_rows.chunks_mut(length).zip(high_rows.chunks(length)) {
+            for ((low, high), choice) in low_row.iter_mut().zip(high_row).zip(choices) {
+                *low ^= (*low ^ high) & choice;
+            }
+        }
+        rows = low_rows;
     }
 }
 

@@ -9,7 +9,7 @@ use sodalis_sketch::{DensityCheck, InvalidShard};
 use super::frontier::Frontier;
 use super::plan::{Input, Plan, PlanBuilder};
 use super::{Descent, Member};
-use crate::{Backend, ConditionalOpening, Goal, MpcError, SecretBits};
+use crate::{Backend, ConditionalOpening, Goal, Kernel, MpcError, SecretBits};
 
 const HASH_BIT_COUNT: usize = 128;
 const FINGERPRINT_BIT_COUNT: usize = 8;
@@ -31,7 +31,10 @@ impl DensityEquations {
                 let outputs = (vectors.each_mut()).map(|bits| {
                     &mut bits.get_component_mut(component)[position * length..][..length]
                 });
-                check.write_equations(&member.sample_seed, reader, outputs);
+                Kernel::detect_fastest().run_with_features(
+                    #[inline(always)]
+                    || check.write_equations(&member.sample_seed, reader, outputs),
+                );
             }
         }
         Self { vectors, member_word_count: length }

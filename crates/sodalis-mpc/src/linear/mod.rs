@@ -16,6 +16,7 @@ mod shares;
 mod supply;
 #[cfg(test)]
 mod tests;
+mod three_votes;
 
 pub(crate) use field::{ROW_LENGTH, WordRow};
 pub(crate) use gates::{Continuation, Step, WordLayer};
@@ -24,6 +25,7 @@ pub(crate) use polynomial::{ThresholdPolynomial, count_word_gates};
 pub(crate) use power_sums::Locators;
 pub(crate) use shares::{RandomSource, SharedWords};
 pub(crate) use supply::{CellSupply, PreparedChunk, SumPads, VotePads};
+pub(crate) use three_votes::ThreeVoteTest;
 
 use crate::kernel::{Kernel, dispatch};
 use crate::proof::Element;
@@ -31,4 +33,8 @@ use crate::proof::Element;
 /// Multiplies in the field of the proofs of word gates.
 pub(crate) fn multiply_scalars(kernel: Kernel, left: Element, right: Element) -> Element {
     dispatch!(kernel, |isa| extension::multiply_elements(isa, left, right))
+}
+
+fn multiply_words(kernel: Kernel, left: u64, right: u64) -> u64 {
+    multiply_scalars(kernel, Element([left, 0]), Element([right, 0])).0[0]
 }

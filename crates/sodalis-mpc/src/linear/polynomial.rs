@@ -48,20 +48,25 @@ pub(crate) fn count_word_gates(threshold: usize) -> Option<usize> {
     (2..=MAX_THRESHOLD).contains(&threshold).then(count_gates)
 }
 
+/// Returns the public random `w_c`, without which two cells that have the same voters would cancel.
+pub(super) fn derive_cell_weights(coin: &Key) -> Box<WordRow> {
+    let mut cell_weights = Box::new(WordRow::ZERO);
+    coin.derive_bytes("cell weights", 0, bytemuck::bytes_of_mut(&mut *cell_weights));
+    cell_weights
+}
+
 /// Computes one check for each block of cells: `r Σ w_c D_c` over its cells `c`.
 pub(crate) struct ThresholdPolynomial {
     kernel: Kernel,
     layers: Vec<BTreeSet<ExponentSet>>,
     block_length: usize,
-    /// The public random `w_c`, without which two cells that have the same voters would cancel.
     cell_weights: Box<WordRow>,
 }
 
 impl ThresholdPolynomial {
     pub fn new(kernel: Kernel, coin: &Key, threshold: usize, block_length: usize) -> Self {
         assert!(count_word_gates(threshold).is_some(), "threshold {threshold} is not supported");
-        let mut cell_weights = Box::new(WordRow::ZERO);
-        coin.derive_bytes("cell weights", 0, bytemuck::bytes_of_mut(&mut *cell_weights));
+        let cell_weights = derive_cell_weights(coin);
         Self { kernel, layers: list_layers(threshold), block_length, cell_weights }
     }
 

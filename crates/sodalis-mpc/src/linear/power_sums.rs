@@ -4,10 +4,9 @@ use bytemuck::Zeroable;
 use sodalis_sketch::SecretBuffer;
 
 use super::field::WordRow;
-use super::multiply_scalars;
+use super::multiply_words;
 use crate::kernel::{InstructionSet, Kernel, dispatch, transpose_bits, transpose_bytes};
 use crate::keys::Key;
-use crate::proof::Element;
 
 /// One member's votes for 512 cells. After [`transpose_bits`], byte `l` of tile `p` holds the votes
 /// of eight members for cell `8 l + p`.
@@ -24,6 +23,12 @@ pub(crate) struct Locators {
     matrices: SecretBuffer<u8>,
 }
 
+pub(super) fn draw_locators(coin: &Key, member_count: usize) -> Vec<u64> {
+    let mut locators = vec![0; member_count];
+    coin.derive_bytes("locators", 0, bytemuck::cast_slice_mut(&mut locators));
+    locators
+}
+
 impl Locators {
     pub fn derive_from_coin(
         kernel: Kernel,
@@ -31,10 +36,8 @@ impl Locators {
         member_count: usize,
         power_count: usize,
     ) -> Self {
-        let mut locators = vec![0; member_count];
-        coin.derive_bytes("locators", 0, bytemuck::cast_slice_mut(&mut locators));
-        let multiply =
-            |left, right| multiply_scalars(kernel, Element([left, 0]), Element([right, 0])).0[0];
+        let locators = draw_locators(coin, member_count);
+        let multiply = |left, right| multiply_words(kernel, left, right);
         let raise_powers = |powers: &Vec<u64>| {
             let pairs = powers.iter().zip(&locators);
             Some(
@@ -43,8 +46,12 @@ impl Locators {
                     .collect(),
             )
         };
-        let powers: Vec<_> =
-            std::iter::successors(Some(locators.clone()), raise_powers).take(power_count).collect();
+        let powers = std::iter::successors(Some(locators.clone()), raise_powers);
+        Self::from_powers(kernel, powers.take(power_count).collect())
+    }
+
+    /// `powers` may be any functions of the locators.
+    pub(super) fn from_powers(kernel: Kernel, powers: Vec<Vec<u64>>) -> Self {
         let matrices = dispatch!(kernel, |isa| build_matrices(isa, &powers));
         Self { kernel, powers, matrices }
     }

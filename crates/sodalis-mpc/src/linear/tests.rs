@@ -74,6 +74,25 @@ fn every_kernel_sums_the_powers_of_the_voters() {
 }
 
 #[test]
+fn three_vote_test_is_zero_below_three_voters_for_any_locators() {
+    let mut rng = StdRng::seed_from_u64(4);
+    let random: [u64; 6] = rng.random();
+    let locators = [&random[..], &[0, 1, 1, random[0]]].concat();
+    let terms = three_votes::list_terms(Kernel::detect_fastest(), locators.clone());
+    for voters in 0..1_u64 << locators.len() {
+        let [sum, cubic_sum, fraction_sum] = terms.each_ref().map(|terms| {
+            crate::bits::list_set_bits(&[voters]).fold(0, |sum, member| sum ^ terms[member])
+        });
+        let square = multiply_reference(sum, sum);
+        let value =
+            multiply_reference(fraction_sum, multiply_reference(sum, square) ^ cubic_sum) ^ square;
+        if voters.count_ones() < 3 || voters >> random.len() == 0 {
+            assert_eq!(value == 0, voters.count_ones() < 3, "voters={voters:b}");
+        }
+    }
+}
+
+#[test]
 fn gate_counts_match_the_documentation() {
     let counts: Vec<_> = (1..=9).map(count_word_gates).collect();
     assert_eq!(

@@ -10,7 +10,7 @@ use super::opening::{OpeningKinds, PendingOpening};
 use crate::keys::{KEY_LENGTH, Key, MaskGenerator};
 use crate::linear::{
     CellSupply, Locators, MaskedRows, PreparedChunk, ROW_LENGTH, RandomSource, SharedWords, Step,
-    SumPads, ThresholdPolynomial, VotePads, WordRow,
+    SumPads, ThreeVoteTest, ThresholdPolynomial, VotePads, WordRow,
 };
 use crate::message::decode_values;
 use crate::{Channel, InputRange, MpcError, SecretBits};
@@ -62,10 +62,28 @@ impl<C: Channel> Session<C> {
     /// Returns a verified check for each block: a word that is zero if every cell is below the
     /// threshold, and otherwise uniform.
     pub(crate) async fn check_blocks(&mut self, job: CheckJob<'_>) -> Result<SecretBits, MpcError> {
-        let CheckJob { read_votes, member_count, cell_count, threshold, block_length } = job;
+        let (kernel, CheckJob { member_count, threshold, block_length, .. }) = (self.kernel, job);
+        let coin = self.begin_checks().await?;
+        if threshold == ThreeVoteTest::THRESHOLD {
+            let locators = ThreeVoteTest::derive_locators(kernel, coin, member_count);
+            let test = ThreeVoteTest::new(kernel, coin, block_length);
+            self.check_sums(job, &locators, |sums, random| test.compute_checks(sums, random)).await
+        } else {
+            let locators = Locators::derive_from_coin(kernel, coin, member_count, threshold);
+            let test = ThresholdPolynomial::new(kernel, coin, threshold, block_length);
+            self.check_sums(job, &locators, |sums, random| test.compute_checks(sums, random)).await
+        }
+    }
+
+    /// `compute_checks` receives a chunk's sums of `locators`, and a secret word for each block.
+    async fn check_sums<'a>(
+        &mut self,
+        job: CheckJob<'_>,
+        locators: &Locators,
+        compute_checks: impl Fn(&SharedWords, SharedWords) -> Step<'a, SharedWords> + Sync,
+    ) -> Result<SecretBits, MpcError> {
+        let CheckJob { read_votes, cell_count, threshold, block_length, .. } = job;
         assert!(cell_count.is_multiple_of(block_length), "the last block is partial");
-        let (locators, polynomial) =
-            &self.begin_checks(member_count, threshold, block_length).await?;
         let (random, chunks) =
             (self.create_random_source().await?, split_chunks(cell_count, CHUNK_WORD_COUNT));
         let start_chunk = |chunk: usize| {
@@ -79,7 +97,7 @@ impl<C: Channel> Session<C> {
                 adder.sum_powers(read_member, sums);
             });
             drop(adder);
-            polynomial.compute_checks(&sums, random.generate_words(chunk, row_count / block_length))
+            compute_checks(&sums, random.generate_words(chunk, row_count / block_length))
         };
         let checks = self.evaluate_word_gates(chunks.len(), start_chunk).await?;
         self.is_aborted = false;
@@ -93,7 +111,10 @@ impl<C: Channel> Session<C> {
         threshold: usize,
     ) -> Result<SecretBits, MpcError> {
         let (kernel, cell_count) = (self.kernel, rows.row_count * rows.row_bit_count);
-        let (locators, polynomial) = &self.begin_checks(rows.rows.len(), threshold, 1).await?;
+        let coin = self.begin_checks().await?;
+        let locators =
+            &Arc::new(Locators::derive_from_coin(kernel, coin, rows.rows.len(), threshold));
+        let polynomial = &ThresholdPolynomial::new(kernel, coin, threshold, 1);
         let (random, chunks) =
             (self.create_random_source().await?, split_chunks(cell_count, ROW_LENGTH));
         let supply = self.supply.as_mut().filter(|_| threshold == CellSupply::THRESHOLD);
@@ -126,21 +147,12 @@ impl<C: Channel> Session<C> {
         Ok(checks)
     }
 
-    /// Begins an operation, and tosses the coin if necessary. No input may change afterwards.
-    async fn begin_checks(
-        &mut self,
-        member_count: usize,
-        threshold: usize,
-        block_length: usize,
-    ) -> Result<(Arc<Locators>, ThresholdPolynomial), MpcError> {
+    /// Begins an operation, and returns the coin, tossed if necessary. No input may change afterwards.
+    async fn begin_checks(&mut self) -> Result<&Key, MpcError> {
         self.begin_operation()?;
         let toss = self.start_toss().await?;
         self.finish_toss(toss).await?;
-        let coin = self.coin.as_ref().expect("the coin has been tossed");
-        Ok((
-            Arc::new(Locators::derive_from_coin(self.kernel, coin, member_count, threshold)),
-            ThresholdPolynomial::new(self.kernel, coin, threshold, block_length),
-        ))
+        Ok(self.coin.as_ref().expect("the coin has been tossed"))
     }
 
     /// `sums` has the power sums of each chunk of [`ROW_LENGTH`] words.
