@@ -35,6 +35,25 @@ pub(crate) fn gather_bits(source: &[u8], indices: &[usize], output: &mut [u64]) 
     );
 }
 
+/// Concatenates `values` in the zeroed `output`. Each has `bit_count` bits, a power of two up to 64.
+pub(crate) fn pack_values(values: impl Iterator<Item = u64>, bit_count: usize, output: &mut [u64]) {
+    fn pack_bytes<const SIZE: usize>(values: impl Iterator<Item = u64>, output: &mut [u64]) {
+        let slots = bytemuck::cast_slice_mut::<_, u8>(output).as_chunks_mut::<SIZE>().0;
+        for (slot, value) in slots.iter_mut().zip(values) {
+            slot.copy_from_slice(&value.to_le_bytes()[..SIZE]);
+        }
+    }
+    match bit_count {
+        8 => pack_bytes::<1>(values, output),
+        16 => pack_bytes::<2>(values, output),
+        _ => {
+            for (value, offset) in values.zip((0..).step_by(bit_count)) {
+                output[offset / 64] |= value << (offset % 64);
+            }
+        }
+    }
+}
+
 /// Writes the words from `first_word` on of the vector that has each bit of `source`
 /// `repeat_count` times. `repeat_count` is a power of two.
 pub(crate) fn repeat_bits(

@@ -19,7 +19,7 @@ pub struct SecretBuffer<T: Pod> {
 impl<T: Pod> SecretBuffer<T> {
     pub fn new_zeroed(length: usize) -> Self {
         let line_count = (length * size_of::<T>()).div_ceil(size_of::<CacheLine>());
-        let lines = vec![CacheLine::zeroed(); line_count].into();
+        let lines = bytemuck::zeroed_slice_box(line_count);
         Self { lines, length, element_type: PhantomData }
     }
 

@@ -1,6 +1,6 @@
 //! The released prefixes of one level, and the masks of their rows.
 
-use sodalis_sketch::Level;
+use sodalis_sketch::{FamilyLayout, Level, Lookup, RowField};
 
 use super::method::are_rows_linear;
 use super::plan::{Input, PlanBuilder, evaluate_unverified};
@@ -34,14 +34,6 @@ pub(super) fn select_bits(vectors: &[SecretBits], positions: &[usize]) -> Vec<Se
     vectors.iter().map(|vector| vector.map_components(positions.len(), gather)).collect()
 }
 
-/// Returns the words at `positions` of each member's vector.
-pub(super) fn select_words(vectors: &[SecretBits], positions: &[usize]) -> Vec<SecretBits> {
-    let gather = |words: &[u64], output: &mut [u64]| {
-        output.iter_mut().zip(positions).for_each(|(word, &position)| *word = words[position]);
-    };
-    vectors.iter().map(|vector| vector.map_components(64 * positions.len(), gather)).collect()
-}
-
 impl Frontier {
     pub fn new(level: Level, nodes: Vec<Node>, votes: Vec<SecretBits>) -> Self {
         Self { level, nodes, votes }
@@ -50,6 +42,11 @@ impl Frontier {
     /// Returns the source of the node at `position`, which must have one.
     pub fn locate_source(&self, position: usize) -> usize {
         self.nodes[position].source.expect("the node is or lies in a source")
+    }
+
+    pub fn create_lookup(&self, layout: &FamilyLayout, field: RowField) -> Lookup {
+        let indices: Vec<u64> = self.nodes.iter().map(|node| node.index).collect();
+        Lookup::new(layout, self.level, &indices, field)
     }
 
     /// Returns the frontier of the nodes at `positions`.

@@ -6,10 +6,11 @@ use sodalis_sketch::{
     Attributes, FamilyLayout, Lookup, Measure, Prefix, RowField, list_upper_bands,
 };
 
-use super::frontier::{Frontier, Node, select_words};
+use super::frontier::{Frontier, Node};
 use super::root::OpenedRoot;
 use super::sources::{
-    ALL_BITS, AttributeVotes, BandVotes, OpenedSource, ROW_COUNT_BITS, SourceQuery, open_answers,
+    ALL_BITS, AttributeVotes, BandVotes, OpenedSource, PACKET_BITS, ROW_COUNT_BITS, SourceQuery,
+    open_answers,
 };
 use super::{Descent, Member};
 use crate::{Backend, Kernel, MpcError, SecretBits};
@@ -97,16 +98,17 @@ impl<B: Backend> Descent<'_, B> {
             frontier =
                 frontier.select_nodes(&Vec::from_iter((0..frontier.nodes.len()).filter(has_rows)));
         }
-        let mut rows = self.read_field(layout, &frontier, RowField::Attributes);
         let mut bits = ALL_BITS;
         if frontier.nodes.len() > max_node_count {
-            let packet_bits = ROW_COUNT_BITS.end..Measure::Packets.get_bits().end;
-            bits = packet_bits.end..Attributes::KIND_BITS.end;
-            let votes = [AttributeVotes::new(&frontier, &rows, packet_bits)];
+            bits = PACKET_BITS.end..Attributes::KIND_BITS.end;
+            let lookup = frontier.create_lookup(layout, RowField::Attributes);
+            let rows = self.run_lookup(&frontier, &lookup.select_byte(PACKET_BITS.start));
+            let votes = [AttributeVotes::from_packet_levels(&frontier, rows)];
             open_answers(self.backend, &votes, None, min_reporters, sources).await?;
-            let positions = self.select_heaviest(layout, &frontier, sources);
-            (frontier, rows) = (frontier.select_nodes(&positions), select_words(&rows, &positions));
-        } else if frontier.nodes.len() << layout.child_bits > max_node_count {
+            frontier = frontier.select_nodes(&self.select_heaviest(layout, &frontier, sources));
+        }
+        let rows = self.read_field(layout, &frontier, RowField::Attributes);
+        if bits == ALL_BITS && frontier.nodes.len() << layout.child_bits > max_node_count {
             // The next level may be truncated, which needs the packet levels.
             bits = 0..0;
             let votes = [AttributeVotes::new(&frontier, &rows, 0..Attributes::KIND_BITS.end)];
@@ -216,9 +218,11 @@ impl<B: Backend> Descent<'_, B> {
         frontier: &Frontier,
         field: RowField,
     ) -> Vec<SecretBits> {
-        let indices: Vec<u64> = frontier.nodes.iter().map(|node| node.index).collect();
-        let lookup = Lookup::new(layout, frontier.level, &indices, field);
-        self.read_members(indices.len(), lookup.count_bits(), || {
+        self.run_lookup(frontier, &frontier.create_lookup(layout, field))
+    }
+
+    fn run_lookup(&mut self, frontier: &Frontier, lookup: &Lookup) -> Vec<SecretBits> {
+        self.read_members(frontier.nodes.len(), lookup.count_bits(), || {
             let mut lookup = lookup.copy_for_thread();
             move |member: &Member| {
                 let mut vector = SecretBits::new_zeroed(B::COMPONENT_COUNT, lookup.count_bits());

@@ -8,7 +8,7 @@ use super::frontier::Frontier;
 use super::method::choose_goal;
 use super::plan::{Plan, PlanBuilder, evaluate_plans};
 use super::releases::CheckColumns;
-use crate::bits::list_set_bits;
+use crate::bits::{list_set_bits, pack_values};
 use crate::circuit::CellMove;
 use crate::{Backend, CircuitBuilder, MpcError, SecretBits, Wire};
 
@@ -28,6 +28,8 @@ impl OpenedSource {
 
 /// Bit 0 tells whether `min_reporters` members stored the row.
 pub(super) const ROW_COUNT_BITS: Range<usize> = 0..1;
+/// The other levels of [`Measure::Packets`].
+pub(super) const PACKET_BITS: Range<usize> = 1..9;
 pub(super) const ALL_BITS: Range<usize> = 0..64;
 
 fn create_mask(bits: Range<usize>) -> u64 {
@@ -55,6 +57,13 @@ impl AttributeVotes {
             rows,
             bits,
         )
+    }
+
+    /// `rows` has each member's [`PACKET_BITS`] of each node.
+    pub fn from_packet_levels(frontier: &Frontier, rows: Vec<SecretBits>) -> Self {
+        assert_eq!(PACKET_BITS.end, Measure::Packets.get_bits().end);
+        let (frontier, cells_per_node) = (frontier.copy_nodes(), PACKET_BITS.len());
+        Self { frontier, bits: PACKET_BITS, cells_per_node, rows }
     }
 
     /// Returns the votes for the services and vectors of the kinds that `sources` have.
@@ -91,13 +100,9 @@ impl AttributeVotes {
     ) -> Self {
         let (cells_per_node, mask) = (bits.len().next_power_of_two(), create_mask(bits.clone()));
         let pack_rows = |words: &[u64], cells: &mut [u64]| {
-            for (cells, positions) in cells.iter_mut().zip(positions.chunks(64 / cells_per_node)) {
-                // A stored row is itself the vote for bit 0. Three set components add up to 1.
-                *cells = positions.iter().rev().fold(0, |cells: u64, &position| {
-                    cells.rotate_left(cells_per_node as u32)
-                        | ((words[position] | 1) & mask) >> bits.start
-                });
-            }
+            // A stored row is itself the vote for bit 0. Three set components add up to 1.
+            let values = positions.iter().map(|&row| ((words[row] | 1) & mask) >> bits.start);
+            pack_values(values, cells_per_node, cells);
         };
         let cell_count = frontier.nodes.len() * cells_per_node;
         let rows = rows.iter().map(|rows| rows.map_components(cell_count, pack_rows)).collect();

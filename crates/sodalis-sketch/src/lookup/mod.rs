@@ -50,6 +50,8 @@ impl Equations {
 pub struct Lookup {
     field: RowField,
     plane: Plane,
+    /// If set, only the eight bits of each attribute word from this one on are read.
+    first_bit: Option<usize>,
     /// See [`FamilyLayout::hash_prefix`].
     hashes: Arc<[u64]>,
     equations: Equations,
@@ -64,10 +66,22 @@ impl Lookup {
         Self {
             field,
             plane: layout.get_plane(level, field),
+            first_bit: None,
             hashes: hashes.collect(),
             equations: Equations::default(),
             buffers: Vec::new(),
         }
+    }
+
+    /// Reads only the eight bits from `first_bit` on of [`RowField::Attributes`], in a fifth of the time.
+    #[must_use]
+    pub fn select_byte(self, first_bit: usize) -> Self {
+        assert!(self.field == RowField::Attributes && first_bit <= 56, "first_bit is {first_bit}");
+        Self { first_bit: Some(first_bit), ..self }
+    }
+
+    fn count_value_bits(&self) -> usize {
+        if self.first_bit.is_some() { 8 } else { self.plane.slot_bits }
     }
 
     /// Returns the same look-up with buffers of its own, for another thread.
@@ -78,7 +92,7 @@ impl Lookup {
 
     /// Returns the number of bits that [`Self::read_member`] writes to each output.
     pub fn count_bits(&self) -> usize {
-        self.hashes.len() * self.plane.slot_bits
+        self.hashes.len() * self.count_value_bits()
     }
 
     /// Writes the field of the prefixes, in order, to an output for each of `components`. The value
@@ -92,18 +106,24 @@ impl Lookup {
         components: &[ShardReader],
         outputs: &mut [&mut [u64]],
     ) {
-        let (hasher, Plane { slot_count, slot_bits, .. }) =
-            (Hasher::from_seed(table_seed), self.plane);
+        let (hasher, slot_count, slot_bits) =
+            (Hasher::from_seed(table_seed), self.plane.slot_count, self.count_value_bits());
         let (range, hashes) = (self.plane.get_range(), &self.hashes);
         self.buffers
             .resize_with(components.len(), || SecretBuffer::new_zeroed(range.len() / 8 + 1));
         let mut tables: Vec<&[u8]> = Vec::new();
         for (component, buffer) in components.iter().zip(&mut self.buffers) {
-            let scratch = bytemuck::cast_slice_mut(buffer);
-            if slot_bits == 1 {
+            if let Some(first_bit) = self.first_bit {
+                let slots = &mut buffer[..slot_count];
+                component.read_bytes(range.start, bytemuck::cast_slice_mut(slots));
+                narrow_slots(slots, first_bit);
+                tables.push(bytemuck::cast_slice(buffer));
+            } else if slot_bits == 1 {
+                let scratch = bytemuck::cast_slice_mut(buffer);
                 component.read_bytes(range.start, &mut scratch[..range.len()]);
                 tables.push(scratch);
             } else {
+                let scratch = bytemuck::cast_slice_mut(buffer);
                 let locate_window = |&hash| {
                     Equation::new(hasher.hash_value(hash), slot_count).start * slot_bits / 8
                 };
@@ -129,6 +149,15 @@ impl Lookup {
                 }
             }
         }
+    }
+}
+
+/// Moves each slot's eight bits from `first_bit` on to the first `slots.len()` bytes.
+#[inline(always)]
+fn narrow_slots(slots: &mut [u64], first_bit: usize) {
+    for index in 0..slots.len() / 8 {
+        let bytes = slots.as_chunks::<8>().0[index].map(|slot| (slot >> first_bit) as u8);
+        slots[index] = u64::from_ne_bytes(bytes);
     }
 }
 
