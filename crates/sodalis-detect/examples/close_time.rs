@@ -1,6 +1,9 @@
 //! Measures the CPU time of the detector's steps on the generator's traffic, at its largest member.
 //!
-//! `cargo run --release -p sodalis-detect --example close_time SCENARIO RECORDS_PER_SECOND EPOCHS`
+//! `cargo run --release -p sodalis-detect --example close_time SCENARIO RECORDS_PER_SECOND EPOCHS [shuffled]`
+//!
+//! The generator sends a source's probes together, and none after 60% of the epoch. With `shuffled`,
+//! each record arrives at a random time, so that sources change until the close.
 
 #[path = "../tests/detection/traffic.rs"]
 mod traffic;
@@ -9,39 +12,64 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use sodalis_detect::MemberSettings;
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use sodalis_detect::{MemberSettings, PREPARATIONS};
 use sodalis_flow::{Decoder, ExporterPolicy, FlowRecord};
 use sodalis_generator::{
     AddressPlan, DatagramSink, Feed, Format, Generator, LogicalClock, Traffic, TrafficParameters,
 };
-use sodalis_sketch::Parallelism;
+use sodalis_sketch::{Level, Parallelism};
 use traffic::*;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EPOCH_MS: u64 = 1000 * EPOCH_SECONDS as u64;
-/// The times in an epoch at which a gateway finishes the last close, and prepares the next twice.
-const STEP_TIMES_MS: [u64; 3] = [1000, EPOCH_MS - EPOCH_MS / 8, EPOCH_MS - EPOCH_MS / 40];
+const MERGE_STEP_MS: u64 = 5;
+/// When a gateway finishes the last close.
+const FINISH_MS: u64 = 1000;
 
 struct Collector<'a> {
     member: &'a mut Member,
     decoder: Decoder,
     records: Vec<FlowRecord>,
-    /// Counting, merging, and each of [`STEP_TIMES_MS`].
-    cpu_times: [Duration; 5],
-    step_count: usize,
+    is_shuffled: bool,
+    /// Counting and merging.
+    cpu_times: [Duration; 2],
+    /// Finishing the last close, and each preparation.
+    step_times: Vec<Duration>,
 }
 
 impl DatagramSink for Collector<'_> {
     fn write_batch(&mut self, batch: &[u8], datagram_bytes: usize, unix_ms: u64) -> io::Result<()> {
-        let Self { member, decoder, records, cpu_times, step_count } = self;
         let exporter = SocketAddr::from((Ipv4Addr::LOCALHOST, 50_000));
-        records.clear();
+        let mut records = std::mem::take(&mut self.records);
         for datagram in batch.chunks(datagram_bytes) {
-            decoder
-                .decode_datagram(exporter, unix_ms, datagram, records)
-                .map_err(io::Error::other)?;
+            let decoded = self.decoder.decode_datagram(exporter, unix_ms, datagram, &mut records);
+            decoded.map_err(io::Error::other)?;
+        }
+        if !self.is_shuffled {
+            self.add_records(&records, unix_ms % EPOCH_MS);
+            records.clear();
+        }
+        self.records = records;
+        Ok(())
+    }
+}
+
+impl Collector<'_> {
+    fn add_records(&mut self, records: &[FlowRecord], elapsed_ms: u64) {
+        let Self { member, cpu_times, step_times, .. } = self;
+        let (Member { detector, epoch, .. }, mut cpu_time) = (&mut **member, Duration::ZERO);
+        if step_times.is_empty() && elapsed_ms >= FINISH_MS {
+            measure_cpu_time(&mut cpu_time, || detector.finish_close());
+            step_times.push(cpu_time);
+        } else if let Some(step) = PREPARATIONS.get(step_times.len().wrapping_sub(1))
+            && elapsed_ms >= EPOCH_MS - EPOCH_MS / step.lead_divisor
+        {
+            measure_cpu_time(&mut cpu_time, || (step.run_step)(detector, *epoch + 1));
+            step_times.push(cpu_time);
         }
         measure_cpu_time(&mut cpu_times[0], || member.counter.add_records(records));
         if member.counter.get_byte_count() > 1 << 16 {
@@ -49,14 +77,15 @@ impl DatagramSink for Collector<'_> {
                 member.detector.add_counts(&member.counter.take_counts())
             });
         }
-        if STEP_TIMES_MS.get(*step_count).is_some_and(|&time_ms| unix_ms % EPOCH_MS >= time_ms) {
-            measure_cpu_time(&mut cpu_times[2 + *step_count], || match step_count {
-                0 => member.detector.finish_close(),
-                _ => member.prepare_close(),
-            });
-            *step_count += 1;
+    }
+
+    fn add_shuffled_records(&mut self) {
+        let mut records = std::mem::take(&mut self.records);
+        records.shuffle(&mut SeededRng::seed_from_u64(1));
+        let step_length = records.len().div_ceil((EPOCH_MS / MERGE_STEP_MS) as usize).max(1);
+        for (step, records) in (0..).zip(records.chunks(step_length)) {
+            self.add_records(records, step * MERGE_STEP_MS);
         }
-        Ok(())
     }
 }
 
@@ -87,21 +116,27 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             decoder,
             records: Vec::new(),
             cpu_times: Default::default(),
-            step_count: 0,
+            step_times: Vec::new(),
+            is_shuffled: get_argument(4).is_ok_and(|it| it == "shuffled"),
         };
         let feed = Feed { member_index: 0, collector_index: 0, collector_count: 1 };
         let mut generator = Generator::new(&traffic, feed, collector);
         let record_count =
             generator.export_epoch(epoch, &mut LogicalClock)?.statistics.record_count;
-        let [count, merge, finish, first, second] = generator.into_sink().cpu_times;
+        let mut collector = generator.into_sink();
+        collector.add_shuffled_records();
+        let Collector { cpu_times: [count, merge], step_times, .. } = collector;
         let mut close = Duration::ZERO;
         member.detector.add_counts(&member.counter.take_counts());
-        measure_cpu_time(&mut close, || member.run_epoch([]));
-        let total = count + merge + finish + first + second + close;
+        let report = measure_cpu_time(&mut close, || member.run_epoch([])).report;
+        let total = count + merge + step_times.iter().sum() + close;
         println!(
-            "count {count:.1?}, merge {merge:.1?}, after the last close {finish:.0?}, preparations \
-             {first:.0?} and {second:.0?}, close {close:.0?}: {:.1} ns/record",
+            "count {count:.0?}, merge {merge:.0?}, after the last close {:.0?}, preparations {:.0?}, \
+             close {close:.0?}: {:.1} ns/record, {} votes for /24s",
+            step_times[0],
+            &step_times[1..],
             total.as_nanos() as f64 / record_count as f64,
+            report.count_votes(Level::V4Slash24),
         );
     }
     Ok(())

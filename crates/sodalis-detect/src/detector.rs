@@ -18,6 +18,24 @@ use crate::settings::{MemberSettings, Rules, SettingsError};
 use crate::tracker::Tracker;
 use crate::vote_lifetime::LastingVotes;
 
+/// Work that would otherwise delay the close of an epoch. Each step is optional.
+pub struct Preparation {
+    /// The step is due this fraction of an epoch before the close.
+    pub lead_divisor: u64,
+    pub run_step: fn(&mut Detector, Epoch),
+}
+
+/// The first step has time for a whole epoch's counts. Each later one, and the close, handle those
+/// since the previous step.
+pub const PREPARATIONS: [Preparation; 6] = [
+    Preparation { lead_divisor: 8, run_step: Detector::prepare_close },
+    Preparation { lead_divisor: 16, run_step: Detector::update_prepared_votes },
+    Preparation { lead_divisor: 40, run_step: Detector::prepare_close },
+    Preparation { lead_divisor: 80, run_step: Detector::update_prepared_votes },
+    Preparation { lead_divisor: 160, run_step: Detector::update_prepared_votes },
+    Preparation { lead_divisor: 400, run_step: Detector::update_prepared_votes },
+];
+
 /// The outcome of one epoch at one member.
 #[derive(Clone, Debug, Default)]
 pub struct EpochReport {
@@ -127,6 +145,11 @@ impl Detector {
     pub fn prepare_close(&mut self, epoch: Epoch) {
         self.ipv4.prepare_close(epoch, &self.rules);
         self.ipv6.prepare_close(epoch, &self.rules);
+    }
+
+    /// The part of a further [`Self::prepare_close`] that handles the probes of unused space.
+    pub fn update_prepared_votes(&mut self, epoch: Epoch) {
+        self.ipv4.update_prepared_votes(epoch, &self.rules);
     }
 
     /// Adds the last closed epoch to the baselines, and frees its memory. Call it once the report

@@ -73,11 +73,17 @@ impl Output {
     }
 
     #[inline]
-    pub fn add_probe<F: AddressFamily>(&mut self, row: &Row<F>) {
-        self.probed_addresses.insert_value({ row.destination }.into());
-        if row.has_port() {
-            let protocol = if row.get_protocol() == UDP { Protocol::Udp } else { Protocol::Tcp };
-            *self.port_row_counts.entry(Port { protocol, number: row.port }).or_default() += 1;
+    pub fn add_probes<F: AddressFamily>(&mut self, rows: &[Row<F>]) {
+        if !self.probed_addresses.is_saturated() {
+            rows.iter()
+                .for_each(|row| _ = self.probed_addresses.insert_value({ row.destination }.into()));
+        }
+        let get_port = |row: &Row<F>| (row.get_protocol_code(), row.port);
+        for rows in rows.chunk_by(|a, b| get_port(a) == get_port(b)).filter(|it| it[0].has_port()) {
+            let protocol =
+                if rows[0].get_protocol() == UDP { Protocol::Udp } else { Protocol::Tcp };
+            let port = Port { protocol, number: rows[0].port };
+            *self.port_row_counts.entry(port).or_default() += rows.len() as u64;
         }
     }
 

@@ -16,8 +16,8 @@ use crate::output::{Output, PrefixVote};
 use crate::partition::{PARTITIONS_PER_TASK, count_dropped_sources, count_rows, create_partitions};
 use crate::row::COUNT_SCALE;
 use crate::settings::Rules;
-use crate::sorting::take_group;
-use crate::table::{NoiseInterval, Table};
+use crate::source_index::SourceIndex;
+use crate::table::{NoiseInterval, RowCursor, Table};
 use crate::targets::{Target, TargetSet};
 use crate::voter::Voter;
 use crate::window::{Entry, Patch, Window};
@@ -48,12 +48,12 @@ pub struct ScanOutcome<F: AddressFamily> {
 
 #[derive(Default)]
 struct PartitionOutcome<F: AddressFamily> {
-    /// The leading rows of the table that the outcome covers.
-    row_count: usize,
-    /// Those of them that were sorted.
-    sorted_count: usize,
+    /// The rows of the table that the outcome covers.
+    cursor: RowCursor,
     /// Each source that the first pass reported, in ascending order, and a digest of its votes.
     digests: Vec<(u64, u64)>,
+    /// Of the previous window's entries, and of `digests`.
+    indices: Option<[SourceIndex; 2]>,
     window: Window<F>,
 }
 
@@ -183,11 +183,11 @@ impl<F: AddressFamily> ScanRule<'_, F> {
             let (votes, window) =
                 self.vote_on_partition(table, window, is_noisy, has_all_noise, task);
             task.output.add_votes(&votes);
-            let row_count = table.count_rows();
             let digests = digest_sources::<F>(&votes).map(|(source, digest, _)| (source, digest));
             let mut digests = Vec::from_iter(digests);
             digests.sort();
-            *partition = PartitionOutcome { row_count, sorted_count: row_count, digests, window };
+            *partition =
+                PartitionOutcome { cursor: table.create_cursor(), digests, indices: None, window };
         });
         outcome
     }
@@ -243,22 +243,25 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         task: &mut TaskOutput,
     ) {
         table.drop_scattered_rows(window.list_counted_hosts());
-        if table.count_rows() == partition.row_count {
+        if table.count_rows() == partition.cursor.row_count {
             return;
         }
-        let changed_table = table.copy_changed_sources(partition.sorted_count, partition.row_count);
-        partition.row_count = table.count_rows();
+        let changed_table = table.copy_changed_sources(&mut partition.cursor);
         let rows = changed_table.get_rows().chunk_by(|a, b| a.get_source() == b.get_source());
         let sources: Vec<u64> = rows.map(|rows| rows[0].get_source()).collect();
-        let (mut entries, mut changed_window) = (&window.entries[..], Window::default());
-        for &source in &sources {
-            changed_window.entries.extend(take_group(&mut entries, source, Entry::get_source));
-        }
+        let get_source = |&(source, _): &(u64, u64)| source;
+        let [entry_index, digest_index] = partition.indices.get_or_insert_with(|| {
+            let entry_index = SourceIndex::new(&window.entries, Entry::get_source);
+            [entry_index, SourceIndex::new(&partition.digests, get_source)]
+        });
+        let entries = entry_index.copy_items(&window.entries, &sources, Entry::get_source);
+        let digests = digest_index.copy_items(&partition.digests, &sources, get_source);
+        let changed_window = Window { entries, patches: Vec::new() };
         task.noise_record_count += changed_table.count_noise_records(self.get_threshold());
         let (votes, changed_window) =
             self.vote_on_partition(&changed_table, &changed_window, is_noisy, false, task);
         for (source, digest, votes) in digest_sources::<F>(&votes) {
-            if partition.digests.binary_search(&(source, digest)).is_err() {
+            if digests.binary_search(&(source, digest)).is_err() {
                 task.output.add_votes(votes);
             }
         }
@@ -329,6 +332,6 @@ fn digest_sources<F: AddressFamily>(
     })
 }
 
-fn has_dropped_rows<F: AddressFamily>(tables: &[Table<F>]) -> bool {
+pub fn has_dropped_rows<F: AddressFamily>(tables: &[Table<F>]) -> bool {
     tables.iter().any(|table| table.has_dropped_noise() || table.dropped_source_count > 0)
 }

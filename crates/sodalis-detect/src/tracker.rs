@@ -19,7 +19,7 @@ use crate::peers::Peers;
 use crate::rotation::Rotation;
 use crate::row::Row;
 use crate::saved_window::SavedFamily;
-use crate::scan_rule::ScanRule;
+use crate::scan_rule::{ScanRule, has_dropped_rows};
 use crate::secret::NoiseKey;
 use crate::senders::carries_streams;
 use crate::settings::Rules;
@@ -245,6 +245,17 @@ impl<F: AddressFamily> Tracker<F> {
         {
             return;
         }
+        self.prepare_scan_outcome(epoch, rules);
+    }
+
+    pub fn update_prepared_votes(&mut self, epoch: Epoch, rules: &Rules) {
+        // Each pass over a flood would drop a few more rows of a source that has only just started.
+        if self.open_epoch.scan_outcome.is_some() && !has_dropped_rows(&self.open_epoch.probes) {
+            self.prepare_scan_outcome(epoch, rules);
+        }
+    }
+
+    fn prepare_scan_outcome(&mut self, epoch: Epoch, rules: &Rules) {
         let &mut Self { ref windows, last_noisy_epoch, parallelism, .. } = self;
         let OpenEpoch { probes, scan_outcome, .. } = &mut self.open_epoch;
         let scan_rule = ScanRule { epoch, rules, windows, last_noisy_epoch, parallelism };

@@ -218,13 +218,16 @@ impl<F: AddressFamily> Voter<F> {
         let (mut spread, mut estimated_packets) = (Spread::default(), 0);
         let mut flooded_prefixes = SaturatingSet::default();
         for tally in group.list_tallies() {
-            for row in &rows[tally.get_row_range()] {
+            let rows = &rows[tally.get_row_range()];
+            for row in rows {
                 spread.add_row(row);
                 estimated_packets += u64::from(row.estimated_packets);
-                match self.vector {
-                    None => output.add_probe(row),
-                    Some(_) => _ = flooded_prefixes.insert_value(row.get_destination_prefix()),
+                if self.vector.is_some() {
+                    flooded_prefixes.insert_value(row.get_destination_prefix());
                 }
+            }
+            if self.vector.is_none() {
+                output.add_probes(rows);
             }
         }
         let (kind, services) = match self.vector {

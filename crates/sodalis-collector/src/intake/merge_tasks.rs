@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sodalis_detect::{Counts, EpochReport};
+use sodalis_detect::{Counts, EpochReport, PREPARATIONS};
 use sodalis_protocol::Epoch;
 
 use super::Shared;
@@ -14,9 +14,6 @@ use super::merger::Merger;
 const MERGE_STEP_BYTES: usize = 1 << 20;
 /// An epoch's counts stay queued for this first fraction of it, so that the sketch has the cores.
 const MERGE_PAUSE_DIVISOR: u64 = 40;
-/// The detector prepares its close these fractions of an epoch ahead. The first preparation has
-/// time for a whole epoch's counts, and the second leaves few of them to the close.
-const PREPARATION_LEAD_DIVISORS: [u64; 2] = [8, 40];
 
 impl Shared {
     fn take_merge_step(&self, last_epoch: Epoch) -> Vec<(Epoch, Counts)> {
@@ -55,30 +52,35 @@ impl Shared {
         }
     }
 
-    /// Sleeps until `lead_millis` before the next multiple of `period_millis`.
-    pub(super) async fn sleep_until_phase(&self, period_millis: u64, lead_millis: u64) {
-        let delay_millis = period_millis - ((self.clock)() + lead_millis) % period_millis;
-        tokio::time::sleep(Duration::from_millis(delay_millis)).await;
+    /// Runs the [`PREPARATIONS`] of each epoch. Those that are overdue follow each other at once.
+    pub(super) async fn prepare_closes(self: Arc<Self>) -> Infallible {
+        loop {
+            let close_millis = self.timing.get_close_millis(self.get_current_epoch());
+            for step in &PREPARATIONS {
+                self.sleep_until(close_millis - self.timing.get_epoch_millis() / step.lead_divisor)
+                    .await;
+                let mut merger = self.merger.clone().lock_owned().await;
+                if self.timing.get_close_millis(self.get_current_epoch()) != close_millis {
+                    break;
+                }
+                let epochs = Epoch(0)..=merger.get_open_epoch();
+                let batches = self.queue.lock().take_batches(epochs, usize::MAX);
+                let previous_report = self.reports.send_replace(None);
+                let prepare = move || {
+                    drop(previous_report);
+                    merger.add_batches(batches);
+                    merger.prepare_close(step);
+                };
+                self.host.run_compute(prepare).await;
+            }
+            self.sleep_until(close_millis + self.timing.get_epoch_millis() / 2).await;
+        }
     }
 
-    pub(super) async fn prepare_closes(self: Arc<Self>) -> Infallible {
-        let epoch_millis = self.timing.get_epoch_millis();
-        let [first_lead, second_lead] =
-            PREPARATION_LEAD_DIVISORS.map(|divisor| epoch_millis / divisor);
-        loop {
-            // A preparation that took too long skips the next one.
-            let now_millis = (self.clock)();
-            let lead_millis = std::cmp::max_by_key(first_lead, second_lead, |lead| {
-                (now_millis + lead) % epoch_millis
-            });
-            self.sleep_until_phase(epoch_millis, lead_millis).await;
-            let mut merger = self.merger.clone().lock_owned().await;
-            let previous_report = self.reports.send_replace(None);
-            let prepare = move || {
-                merger.prepare_close();
-                drop((merger, previous_report));
-            };
-            self.host.run_compute(prepare).await;
-        }
+    /// Sleeps for at most an epoch, in case the clock has stepped back.
+    async fn sleep_until(&self, unix_millis: u64) {
+        let delay_millis = unix_millis.saturating_sub((self.clock)());
+        tokio::time::sleep(Duration::from_millis(delay_millis.min(self.timing.get_epoch_millis())))
+            .await;
     }
 }

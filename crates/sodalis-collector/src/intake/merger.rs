@@ -2,7 +2,8 @@
 
 use prometheus_client::metrics::counter::Counter;
 use sodalis_detect::{
-    Counts, Detector, EpochLengthMismatch, EpochReport, MemberSettings, SavedWindow, SettingsError,
+    Counts, Detector, EpochLengthMismatch, EpochReport, MemberSettings, Preparation, SavedWindow,
+    SettingsError,
 };
 use sodalis_protocol::{Configuration, DetectionSettings, Epoch};
 use sodalis_sketch::Parallelism;
@@ -61,8 +62,8 @@ impl Merger {
         }
     }
 
-    pub fn prepare_close(&mut self) {
-        self.detector.prepare_close(self.open_epoch);
+    pub fn prepare_close(&mut self, step: &Preparation) {
+        (step.run_step)(&mut self.detector, self.open_epoch);
     }
 
     /// Ends the open epoch without a report, unless it follows `current_epoch`.

@@ -16,6 +16,7 @@ use crate::classify::MAX_PACKETS_PER_RANDOM_PORT;
 use crate::noise::{MIN_NOISE_RECORD_COUNT, Noise, RaisedZones, Tally, get_block};
 use crate::row::{COUNT_SCALE, Row, Spread, sum_counts};
 use crate::sorting::{merge_rows, push_row, sort_rows, take_group};
+use crate::source_index::SourceIndex;
 pub use folding::Detail;
 pub use spoofing::NoiseInterval;
 
@@ -40,6 +41,15 @@ pub struct Table<F: AddressFamily> {
     pub has_folded_rows: bool,
     /// Whether the latest fold kept a row only for its port.
     pub has_port_rows: bool,
+}
+
+/// The leading rows of a table that [`Table::copy_changed_sources`] has handled.
+#[derive(Default)]
+pub struct RowCursor {
+    pub row_count: usize,
+    sorted_count: usize,
+    /// Of the sorted rows.
+    index: Option<SourceIndex>,
 }
 
 impl<F: AddressFamily> Table<F> {
@@ -127,36 +137,35 @@ impl<F: AddressFamily> Table<F> {
         })
     }
 
-    /// Returns all rows of at least the sources that got rows since the table had `old_row_count`
-    /// rows, of which `old_sorted_count` were sorted.
-    pub fn copy_changed_sources(&mut self, old_sorted_count: usize, old_row_count: usize) -> Self {
-        if self.sorted_count != old_sorted_count {
+    /// Returns all rows of at least the sources that got rows since the previous call with `cursor`.
+    /// It keeps the rows that follow the sorted ones as a second sorted run.
+    pub fn copy_changed_sources(&mut self, cursor: &mut RowCursor) -> Self {
+        let old_row_count = mem::replace(&mut cursor.row_count, self.rows.len());
+        if self.sorted_count != cursor.sorted_count {
             self.sort_rows();
+            *cursor = self.create_cursor();
             return self.create_subtable(self.rows.clone());
         }
-        let [recent_rows, new_rows] =
-            [old_sorted_count..old_row_count, old_row_count..self.rows.len()].map(|range| {
-                let mut rows = self.rows[range].to_vec();
-                sort_rows(&mut rows, 0);
-                rows
-            });
-        let [mut rows, recent_rows] =
-            [&self.rows[..old_sorted_count], &recent_rows].map(|mut old_rows| {
-                let mut rows = Vec::with_capacity(old_rows.len().min(16 * new_rows.len()));
-                for row in &new_rows {
-                    rows.extend_from_slice(take_group(
-                        &mut old_rows,
-                        row.get_source(),
-                        Row::get_source,
-                    ));
-                }
-                rows
-            });
-        for other_rows in [recent_rows, new_rows] {
-            rows.extend_from_slice(&other_rows);
-            merge_rows(&mut rows, &other_rows);
+        let (old_rows, recent_rows) = self.rows.split_at_mut(self.sorted_count);
+        let mut new_rows = recent_rows[old_row_count - old_rows.len()..].to_vec();
+        sort_rows(&mut new_rows, 0);
+        merge_rows(recent_rows, &new_rows);
+        let mut sources = Vec::from_iter(new_rows.iter().map(Row::get_source));
+        sources.dedup();
+        let (mut recent_rows, mut changed_rows) = (&*recent_rows, Vec::new());
+        for &source in &sources {
+            changed_rows.extend_from_slice(take_group(&mut recent_rows, source, Row::get_source));
         }
+        let index = cursor.index.get_or_insert_with(|| SourceIndex::new(old_rows, Row::get_source));
+        let mut rows = index.copy_items(old_rows, &sources, Row::get_source);
+        rows.extend_from_slice(&changed_rows);
+        merge_rows(&mut rows, &changed_rows);
         self.create_subtable(rows)
+    }
+
+    /// Returns a cursor after all rows, which must be sorted.
+    pub fn create_cursor(&self) -> RowCursor {
+        RowCursor { row_count: self.rows.len(), sorted_count: self.sorted_count, index: None }
     }
 
     /// Returns a table of the sorted `rows`, with the dropped noise of their blocks.

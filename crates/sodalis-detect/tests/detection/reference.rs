@@ -165,6 +165,8 @@ fn check_seed(seed: u64, max_record_count: usize, memory_limit_mib: u32) -> Vote
             member.detector.add_counts(&counts);
             if rng.random_bool(0.5) {
                 member.prepare_close();
+            } else if epoch_index % 2 == 1 {
+                member.detector.update_prepared_votes(member.epoch + 1);
             }
         }
         let votes = collect_votes(&member.run_epoch([]).report);
