@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::task::Poll;
 
 use bytes::Bytes;
@@ -18,86 +18,87 @@ use super::Session;
 use crate::keys::Key;
 use crate::{Channel, ChannelError, MpcError, PartyIndex};
 
-#[derive(Default)]
-struct Queues {
-    outgoing: Vec<(PartyIndex, Bytes)>,
-    /// Indexed by sender.
-    incoming: [VecDeque<Bytes>; 3],
-}
+/// One branch's messages, indexed by sender.
+type Inbox = Arc<Mutex<[VecDeque<Bytes>; 3]>>;
 
 /// A branch's end of its parent's channel. It never wakes a task: the parent polls after each
-/// message.
-#[derive(Clone, Default)]
-pub(crate) struct BranchChannel(Arc<Mutex<Queues>>);
-
-impl BranchChannel {
-    fn lock_queues(&self) -> MutexGuard<'_, Queues> {
-        self.0.lock().expect("no code panics while it holds the queues")
-    }
+/// message. It sends at once, so that the transfer overlaps the rest of both branches' step.
+pub(crate) struct BranchChannel<'a> {
+    send_message: Box<dyn Fn(PartyIndex, Bytes) -> Result<(), ChannelError> + Send + 'a>,
+    inbox: Inbox,
 }
 
-impl Channel for BranchChannel {
+impl Channel for BranchChannel<'_> {
     fn send(&mut self, to: PartyIndex, message: Bytes) -> Result<(), ChannelError> {
-        self.lock_queues().outgoing.push((to, message));
-        Ok(())
+        (self.send_message)(to, message)
     }
 
     async fn receive(&mut self, from: PartyIndex) -> Result<Bytes, ChannelError> {
-        let take_message = || self.lock_queues().incoming[from.to_usize()].pop_front();
+        let inbox = &self.inbox;
+        let take_message = || inbox.lock().expect(NOT_POISONED)[from.to_usize()].pop_front();
         Ok(poll_fn(|_| take_message().map_or(Poll::Pending, Poll::Ready)).await)
     }
+}
+
+const NOT_POISONED: &str = "no code panics while it holds an inbox";
+
+/// What the branches share with their parent, which holds it only while they are not polled.
+struct ParentLink<'a, C> {
+    channel: &'a mut C,
+    /// The inbox and the recipient of each message whose counterpart has not been received.
+    sent_messages: VecDeque<(Inbox, PartyIndex)>,
 }
 
 impl<C: Channel> Session<C> {
     /// Runs both branches, of which the first gets the prepared cells.
     ///
     /// This ends the session, whose transcripts do not cover the branches' messages.
-    pub(crate) async fn finish_in_branches<A, B, F, G>(
-        &mut self,
-        run_first: impl FnOnce(Session<BranchChannel>) -> F,
-        run_second: impl FnOnce(Session<BranchChannel>) -> G,
+    pub(crate) async fn finish_in_branches<'a, A, B, F, G>(
+        &'a mut self,
+        run_first: impl FnOnce(Session<BranchChannel<'a>>) -> F,
+        run_second: impl FnOnce(Session<BranchChannel<'a>>) -> G,
     ) -> Result<(A, B), MpcError>
     where
         F: Future<Output = Result<A, MpcError>>,
         G: Future<Output = Result<B, MpcError>>,
     {
         self.begin_operation()?;
-        let channels: [BranchChannel; 2] = Default::default();
-        let first =
-            Session { supply: self.supply.take(), ..self.create_branch(&channels[0]).await? };
-        let second = self.create_branch(&channels[1]).await?;
+        let mut first = Session { supply: self.supply.take(), ..self.create_branch().await? };
+        let mut second = self.create_branch().await?;
+        let (next, previous) = (self.peers.next, self.peers.previous);
+        let link = ParentLink { channel: &mut self.peers.links.0, sent_messages: VecDeque::new() };
+        let link = Arc::new(futures::lock::Mutex::new(link));
+        for BranchChannel { send_message, inbox } in
+            [&mut first.peers.links.0, &mut second.peers.links.0]
+        {
+            let (link, inbox) = (link.clone(), inbox.clone());
+            *send_message = Box::new(move |peer, message| {
+                let mut link = link.try_lock().expect("the parent is polling this branch");
+                link.sent_messages.push_back((inbox.clone(), peer));
+                link.channel.send(peer, message)
+            });
+        }
         let mut branches = pin!(try_join(run_first(first), run_second(second)));
-        let (peers, mut expected_messages) = (&mut self.peers, VecDeque::new());
         loop {
-            let outcome = branches.as_mut().now_or_never();
-            for channel in &channels {
-                for (peer, message) in channel.lock_queues().outgoing.drain(..) {
-                    peers
-                        .links
-                        .0
-                        .send(peer, message)
-                        .map_err(|cause| MpcError::Channel { peer, cause })?;
-                    let other_peer = if peer == peers.next { peers.previous } else { peers.next };
-                    expected_messages.push_back((channel, other_peer));
-                }
-            }
-            if let Some(outcome) = outcome {
+            if let Some(outcome) = branches.as_mut().now_or_never() {
                 return outcome;
             }
-            let (channel, peer) =
-                expected_messages.pop_front().expect("a branch sends before it receives");
-            let message = peers.links.0.receive(peer).await;
+            let mut link = link.lock().await;
+            let (inbox, recipient) =
+                link.sent_messages.pop_front().expect("a branch sends before it receives");
+            let peer = if recipient == next { previous } else { next };
+            let message = link.channel.receive(peer).await;
             let message = message.map_err(|cause| MpcError::Channel { peer, cause })?;
-            channel.lock_queues().incoming[peer.to_usize()].push_back(message);
+            inbox.lock().expect(NOT_POISONED)[peer.to_usize()].push_back(message);
         }
     }
 
-    async fn create_branch(
-        &mut self,
-        channel: &BranchChannel,
-    ) -> Result<Session<BranchChannel>, MpcError> {
+    /// The branch cannot send until its `send_message` is replaced.
+    async fn create_branch<'a>(&mut self) -> Result<Session<BranchChannel<'a>>, MpcError> {
+        let send_message = Box::new(|_, _| Err(ChannelError::new("the branch has not started")));
+        let channel = BranchChannel { send_message, inbox: Inbox::default() };
         let branch_index = self.take_index();
-        let peers = self.peers.create_branch(channel.clone(), branch_index).await?;
+        let peers = self.peers.create_branch(channel, branch_index).await?;
         Ok(Session {
             kernel: self.kernel,
             parallelism: self.parallelism,
