@@ -35,22 +35,50 @@ pub(crate) fn gather_bits(source: &[u8], indices: &[usize], output: &mut [u64]) 
     );
 }
 
-/// Concatenates `values` in the zeroed `output`. Each has `bit_count` bits, a power of two up to 64.
-pub(crate) fn pack_values(values: impl Iterator<Item = u64>, bit_count: usize, output: &mut [u64]) {
-    fn pack_bytes<const SIZE: usize>(values: impl Iterator<Item = u64>, output: &mut [u64]) {
-        let slots = bytemuck::cast_slice_mut::<_, u8>(output).as_chunks_mut::<SIZE>().0;
-        for (slot, value) in slots.iter_mut().zip(values) {
-            slot.copy_from_slice(&value.to_le_bytes()[..SIZE]);
-        }
-    }
-    match bit_count {
-        8 => pack_bytes::<1>(values, output),
-        16 => pack_bytes::<2>(values, output),
-        _ => {
-            for (value, offset) in values.zip((0..).step_by(bit_count)) {
-                output[offset / 64] |= value << (offset % 64);
+/// Concatenates `select_field` of the `words` at the ascending `positions`. Each field has
+/// `bit_count` bits, a power of two up to 64.
+pub(crate) fn pack_fields(
+    words: &[u64],
+    positions: &[usize],
+    bit_count: usize,
+    select_field: impl Fn(u64) -> u64,
+    output: &mut [u64],
+) {
+    Kernel::detect_fastest().run_with_features(
+        #[inline(always)]
+        || {
+            for (output, positions) in output.chunks_mut(bit_count).zip(positions.chunks(64)) {
+                let mut fields = [0; 64];
+                if positions.get(63) == Some(&(positions[0] + 63)) {
+                    for (field, &word) in fields.iter_mut().zip(&words[positions[0]..][..64]) {
+                        *field = select_field(word);
+                    }
+                } else {
+                    for (field, &position) in fields.iter_mut().zip(positions) {
+                        *field = select_field(words[position]);
+                    }
+                }
+                merge_neighbours::<32>(&mut fields, bit_count);
+                merge_neighbours::<16>(&mut fields, 2 * bit_count);
+                merge_neighbours::<8>(&mut fields, 4 * bit_count);
+                merge_neighbours::<4>(&mut fields, 8 * bit_count);
+                merge_neighbours::<2>(&mut fields, 16 * bit_count);
+                merge_neighbours::<1>(&mut fields, 32 * bit_count);
+                output.copy_from_slice(&fields[..output.len()]);
             }
+        },
+    );
+}
+
+/// Concatenates the first `PAIR_COUNT` pairs of `fields` of `bit_count` bits, unless those are whole words.
+#[inline(always)]
+fn merge_neighbours<const PAIR_COUNT: usize>(fields: &mut [u64; 64], bit_count: usize) {
+    if bit_count < 64 {
+        let mut pairs = [0; PAIR_COUNT];
+        for (index, pair) in pairs.iter_mut().enumerate() {
+            *pair = fields[2 * index] | fields[2 * index + 1] << bit_count;
         }
+        fields[..PAIR_COUNT].copy_from_slice(&pairs);
     }
 }
 
@@ -137,6 +165,29 @@ fn swap_quadrants<const SIZE: usize>(block: &mut [u64; 64]) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn packed_fields_are_in_the_order_of_their_positions() {
+        let words = Vec::from_iter((0..200).map(|it: u64| it.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+        let positions = Vec::from_iter((3..200).filter(|&position| position != 100));
+        for bit_count in (0..=6).map(|exponent| 1 << exponent) {
+            let mut output = vec![0; (positions.len() * bit_count).div_ceil(64)];
+            pack_fields(
+                &words,
+                &positions,
+                bit_count,
+                |word| word >> (64 - bit_count),
+                &mut output,
+            );
+            for index in 0..positions.len() * bit_count {
+                let source =
+                    64 * (positions[index / bit_count] + 1) - bit_count + index % bit_count;
+                let expected = get_bit(bytemuck::cast_slice(&words), source);
+                let actual = get_bit(bytemuck::cast_slice(&output), index);
+                assert_eq!(actual, expected, "bit_count={bit_count} index={index}");
+            }
+        }
+    }
 
     #[test]
     fn repeated_vector_has_each_bit_in_a_run() {

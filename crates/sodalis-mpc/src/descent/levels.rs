@@ -9,8 +9,7 @@ use sodalis_sketch::{
 use super::frontier::{Frontier, Node};
 use super::root::OpenedRoot;
 use super::sources::{
-    ALL_BITS, AttributeVotes, BandVotes, OpenedSource, PACKET_BITS, ROW_COUNT_BITS, SourceQuery,
-    open_answers,
+    ALL_BITS, AttributeVotes, BandVotes, OpenedSource, PACKET_BITS, SourceQuery, open_answers,
 };
 use super::{Descent, Member};
 use crate::{Backend, Kernel, MpcError, SecretBits};
@@ -91,7 +90,7 @@ impl<B: Backend> Descent<'_, B> {
         if frontier.nodes.len() > layout.row_capacity.min(max_node_count) {
             // No member has a row for every node. If fewer than `min_reporters` have one, which the
             // lowest packet level shows, every other attribute and child would open as zero.
-            let votes = [AttributeVotes::new(&frontier, &[], ROW_COUNT_BITS)];
+            let votes = [AttributeVotes::from_row_counts(&frontier)];
             open_answers(self.backend, &votes, None, min_reporters, sources).await?;
             let has_rows =
                 |&position: &usize| get_packet_level(sources, frontier.nodes[position]) > 0;
@@ -111,7 +110,9 @@ impl<B: Backend> Descent<'_, B> {
         if bits == ALL_BITS && frontier.nodes.len() << layout.child_bits > max_node_count {
             // The next level may be truncated, which needs the packet levels.
             bits = 0..0;
-            let votes = [AttributeVotes::new(&frontier, &rows, 0..Attributes::KIND_BITS.end)];
+            let measure_bits = 0..Attributes::KIND_BITS.end;
+            let votes =
+                AttributeVotes::list_measures(&frontier, &rows, measure_bits, min_reporters);
             open_answers(self.backend, &votes, bands.take(), min_reporters, sources).await?;
         }
         let query = SourceQuery { frontier: frontier.copy_nodes(), rows, bits, bands };

@@ -5,12 +5,12 @@ use std::ops::Range;
 use sodalis_sketch::{Attributes, Flag, Kind, Measure, Prefix, Source};
 
 use super::frontier::Frontier;
-use super::method::choose_goal;
+use super::method::{are_rows_linear, choose_goal};
 use super::plan::{Plan, PlanBuilder, evaluate_plans};
 use super::releases::CheckColumns;
-use crate::bits::{list_set_bits, pack_values};
+use crate::bits::{list_set_bits, pack_fields};
 use crate::circuit::CellMove;
-use crate::{Backend, CircuitBuilder, MpcError, SecretBits, Wire};
+use crate::{Backend, CircuitBuilder, Goal, MpcError, SecretBits, Wire};
 
 /// What has been opened about a source so far.
 #[derive(Clone)]
@@ -31,6 +31,10 @@ pub(super) const ROW_COUNT_BITS: Range<usize> = 0..1;
 /// The other levels of [`Measure::Packets`].
 pub(super) const PACKET_BITS: Range<usize> = 1..9;
 pub(super) const ALL_BITS: Range<usize> = 0..64;
+/// The measures and kinds, in ranges whose lengths are powers of two. A stored row is the vote for
+/// bit 0, so that is reached whenever another packet level is.
+const UNPADDED_RANGES: [Range<usize>; 5] =
+    [ROW_COUNT_BITS, PACKET_BITS, 9..13, 13..21, Attributes::KIND_BITS];
 
 fn create_mask(bits: Range<usize>) -> u64 {
     bits.fold(0, |mask, bit| mask | 1 << bit)
@@ -49,19 +53,33 @@ pub(super) struct AttributeVotes {
 }
 
 impl AttributeVotes {
-    /// `rows` has each member's word of attributes for each node. [`ROW_COUNT_BITS`] needs none.
-    pub fn new(frontier: &Frontier, rows: &[SecretBits], bits: Range<usize>) -> Self {
-        Self::from_positions(
-            frontier.copy_nodes(),
-            &Vec::from_iter(0..frontier.nodes.len()),
-            rows,
-            bits,
-        )
+    pub fn from_row_counts(frontier: &Frontier) -> Self {
+        let frontier = frontier.copy_nodes();
+        Self { frontier, bits: ROW_COUNT_BITS, cells_per_node: 1, rows: Vec::new() }
+    }
+
+    /// Returns the votes for `bits` of all nodes. `rows` has each member's word of attributes for each.
+    pub fn list_measures(
+        frontier: &Frontier,
+        rows: &[SecretBits],
+        bits: Range<usize>,
+        min_reporters: usize,
+    ) -> Vec<Self> {
+        let positions = Vec::from_iter(0..frontier.nodes.len());
+        let create_votes = |bits| match bits {
+            ROW_COUNT_BITS => Self::from_row_counts(frontier),
+            _ => Self::from_positions(frontier.copy_nodes(), &positions, rows, bits),
+        };
+        // The linear merge takes rounds of its own for each range.
+        if bits == ALL_BITS || are_rows_linear(rows.len(), min_reporters) {
+            return vec![create_votes(bits)];
+        }
+        let ranges = UNPADDED_RANGES.into_iter().filter(|range| bits.contains(&range.start));
+        ranges.map(create_votes).collect()
     }
 
     /// `rows` has each member's [`PACKET_BITS`] of each node.
     pub fn from_packet_levels(frontier: &Frontier, rows: Vec<SecretBits>) -> Self {
-        assert_eq!(PACKET_BITS.end, Measure::Packets.get_bits().end);
         let (frontier, cells_per_node) = (frontier.copy_nodes(), PACKET_BITS.len());
         Self { frontier, bits: PACKET_BITS, cells_per_node, rows }
     }
@@ -101,12 +119,16 @@ impl AttributeVotes {
         let (cells_per_node, mask) = (bits.len().next_power_of_two(), create_mask(bits.clone()));
         let pack_rows = |words: &[u64], cells: &mut [u64]| {
             // A stored row is itself the vote for bit 0. Three set components add up to 1.
-            let values = positions.iter().map(|&row| ((words[row] | 1) & mask) >> bits.start);
-            pack_values(values, cells_per_node, cells);
+            let select_field = |word| ((word | 1) & mask) >> bits.start;
+            pack_fields(words, positions, cells_per_node, select_field, cells);
         };
         let cell_count = frontier.nodes.len() * cells_per_node;
         let rows = rows.iter().map(|rows| rows.map_components(cell_count, pack_rows)).collect();
         Self { frontier, bits, cells_per_node, rows }
+    }
+
+    fn count_cells(&self) -> usize {
+        self.frontier.nodes.len() * self.cells_per_node
     }
 
     /// The output is the attribute bits of each node in turn, as the result shows them.
@@ -114,10 +136,9 @@ impl AttributeVotes {
         &'a self,
         checks: Option<&'a CheckColumns>,
         min_reporters: usize,
+        goal: Goal,
     ) -> Plan<'a> {
-        let cell_count = self.frontier.nodes.len() * self.cells_per_node;
-        let input_count = if checks.is_some() { 64 } else { self.frontier.votes.len() };
-        let mut builder = PlanBuilder::new(cell_count, choose_goal(cell_count * input_count));
+        let mut builder = PlanBuilder::new(self.count_cells(), goal);
         let is_reached = if let Some(checks) = checks {
             checks.add_nonzero_test(&mut builder)
         } else {
@@ -222,9 +243,11 @@ impl SourceQuery {
     ) -> Result<(), MpcError> {
         let Self { mut frontier, rows, bits, bands } = self;
         frontier.apply_presence(backend, presence).await?;
-        let has_votes = !bits.is_empty() && !frontier.nodes.is_empty();
-        let votes = has_votes.then(|| AttributeVotes::new(&frontier, &rows, bits.clone()));
-        open_answers(backend, votes.as_slice(), bands, min_reporters, sources).await?;
+        let mut votes = Vec::new();
+        if !bits.is_empty() && !frontier.nodes.is_empty() {
+            votes = AttributeVotes::list_measures(&frontier, &rows, bits.clone(), min_reporters);
+        }
+        open_answers(backend, &votes, bands, min_reporters, sources).await?;
         if bits != ALL_BITS {
             let details = AttributeVotes::list_details(&frontier, &rows, sources);
             drop((votes, rows));
@@ -252,8 +275,13 @@ pub(super) async fn open_answers(
         }
     }
     let mut plans = Vec::from_iter(bands.as_ref().map(plan_bands));
+    // The plans share their rounds, so none gains from a goal of its own.
+    let count_inputs = |votes: &AttributeVotes| {
+        votes.count_cells() * if checks.is_empty() { votes.frontier.votes.len() } else { 64 }
+    };
+    let goal = choose_goal(attributes.iter().map(count_inputs).sum());
     for (index, votes) in attributes.iter().enumerate() {
-        plans.push(votes.plan_attributes(checks.get(index), min_reporters));
+        plans.push(votes.plan_attributes(checks.get(index), min_reporters, goal));
     }
     if plans.is_empty() {
         return Ok(());
@@ -297,4 +325,19 @@ fn select_flags(circuit: &mut CircuitBuilder, is_reached: Wire) -> Wire {
         circuit.xor_wires(sum, has_kind)
     });
     circuit.and_wires(is_reached, is_shown)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unpadded_ranges_cover_whole_measures_and_the_kinds() {
+        assert!(UNPADDED_RANGES.into_iter().flatten().eq(0..Attributes::KIND_BITS.end));
+        assert_eq!(PACKET_BITS.end, Measure::Packets.get_bits().end);
+        for bits in &UNPADDED_RANGES[2..] {
+            let is_boundary = Measure::ALL.iter().any(|it| it.get_bits().end == bits.start);
+            assert!(is_boundary && bits.len().is_power_of_two(), "bits={bits:?}");
+        }
+    }
 }
