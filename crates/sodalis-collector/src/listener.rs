@@ -1,18 +1,19 @@
 //! The thread of one socket. It blocks on nothing but that socket.
 
 use std::io::ErrorKind;
-use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant, SystemTime};
+use std::sync::Arc;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use sodalis_flow::{
-    DatagramError, Decoder, ExporterHealth, FlowRecord, Rejections, SavedTemplates,
+    DatagramError, Decoder, ExporterHealth, RecordSelector, Rejections, SavedTemplates,
 };
 use tokio::sync::watch;
 
 use super::Assignment;
-use super::epoch_counter::EpochCounter;
+use super::epoch_counter::{DecodedRecords, EpochCounter};
 use super::forwarder::Forwarder;
-use super::socket::{FlowSocket, Metadata, RECEIVE_TIMEOUT, ReceiveBuffers};
+use super::receive_call::Message;
+use super::socket::{FlowSocket, RECEIVE_TIMEOUT, ReceiveBuffers};
 
 /// Decoded records are classified while they are still in the first-level cache.
 const CLASSIFY_RECORD_COUNT: usize = 128;
@@ -43,9 +44,9 @@ pub(super) struct Snapshot {
 pub(super) struct Listener {
     decoder: Decoder,
     /// The assignment whose address space `decoder` has.
-    assignment: Weak<Assignment>,
+    assignment: Option<Arc<Assignment>>,
     forwarder: Forwarder,
-    records: Vec<FlowRecord>,
+    records: DecodedRecords,
     counter: EpochCounter,
     snapshots: watch::Sender<Snapshot>,
 }
@@ -59,9 +60,9 @@ impl Listener {
     ) -> Self {
         Self {
             decoder,
-            assignment: Weak::new(),
+            assignment: None,
             forwarder,
-            records: Vec::new(),
+            records: DecodedRecords::default(),
             counter,
             snapshots,
         }
@@ -92,7 +93,7 @@ impl Listener {
                 self.publish_snapshot();
                 last_snapshot = Instant::now();
             }
-            if is_drained && !(may_block && buffers.is_empty()) {
+            if is_drained && !(may_block && buffers.is_empty) {
                 let time_to_close = self.counter.get_time_to_close();
                 std::thread::sleep(compute_batching_delay(
                     socket.receive_buffer_bytes,
@@ -105,30 +106,37 @@ impl Listener {
 
     fn update_address_space(&mut self) {
         if let Some(assignment) = self.counter.get_assignment()
-            && Arc::as_ptr(assignment) != self.assignment.as_ptr()
+            && !self.assignment.as_ref().is_some_and(|known| Arc::ptr_eq(known, assignment))
         {
-            self.assignment = Arc::downgrade(assignment);
+            self.assignment = Some(assignment.clone());
             let Assignment { address_space, unused_space, .. } = &**assignment;
             self.decoder.set_address_space([&address_space[..], unused_space].concat());
         }
     }
 
     fn count_datagrams(&mut self, buffers: &ReceiveBuffers) {
-        for (Metadata { source, arrival, .. }, datagrams) in buffers.list_messages() {
-            self.counter.add_arrival(arrival, &mut self.records);
-            let since_1970 = arrival.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let selector = self.assignment.as_deref().map(|it| it as &dyn RecordSelector);
+        let mut previous_millis = None;
+        for Message { source, arrival, payload, segment_length } in buffers.messages.list_messages()
+        {
+            let since_1970 = arrival.unwrap_or_else(|| UNIX_EPOCH.elapsed().unwrap_or_default());
             let arrival = since_1970.as_millis() as u64;
-            for datagram in datagrams {
+            if previous_millis.replace(arrival) != Some(arrival) {
+                self.counter.add_arrival(UNIX_EPOCH + since_1970, &mut self.records);
+            }
+            for datagram in payload.chunks(segment_length) {
                 // The decoder counts every error.
-                let result =
-                    self.decoder.decode_datagram(source, arrival, datagram, &mut self.records);
+                let DecodedRecords { records, omitted } = &mut self.records;
+                let result = self
+                    .decoder
+                    .decode_selected(source, arrival, datagram, selector, records, omitted);
                 if !matches!(result, Err(DatagramError::UnlistedExporter(_))) {
                     self.forwarder.forward_datagram(source, datagram);
                 }
                 if self.decoder.take_has_skipped_data() {
                     self.counter.report_missing_template();
                 }
-                if self.records.len() >= CLASSIFY_RECORD_COUNT {
+                if self.records.records.len() >= CLASSIFY_RECORD_COUNT {
                     self.counter.count_records(&mut self.records);
                 }
             }

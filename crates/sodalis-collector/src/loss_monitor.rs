@@ -12,9 +12,9 @@ use sodalis_protocol::config::Timing;
 
 use crate::reading::Reading;
 
-/// Traffic at the stated capacity needs the inverse of this in cores. A process that gets less
-/// during a backlog is starved by something else than its traffic.
-const SECONDS_PER_CPU_SECOND: u32 = 2;
+/// A flood at the stated capacity needs about this share of a core. A listener with a backlog
+/// demands a whole one, so its own traffic never leaves the process with less.
+const REQUIRED_CPU_PERCENT: u32 = 75;
 /// Half of the time for which the default socket buffer holds traffic at the stated capacity.
 const MAX_STARVATION: Duration = Duration::from_millis(500);
 /// A smaller step of the wall clock, or a shorter backlog, misdates records by less than the error
@@ -50,7 +50,8 @@ impl LossMonitor {
         max_age: Duration,
     ) -> Option<LossPeriod> {
         let interval = current.instant - previous.instant;
-        let served = current.cpu_time.saturating_sub(previous.cpu_time) * SECONDS_PER_CPU_SECOND;
+        let served =
+            current.cpu_time.saturating_sub(previous.cpu_time) * 100 / REQUIRED_CPU_PERCENT;
         let starvation = (self.starvation + interval).saturating_sub(served).min(max_age);
         self.starvation = starvation.min(MAX_STARVATION);
         // The CPU time also advances while only this thread, or a whole virtual machine, is stopped.

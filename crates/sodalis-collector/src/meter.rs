@@ -5,10 +5,12 @@ use std::ops::AddAssign;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize, Serializer};
-use sodalis_flow::{FlowRecord, visit_matching_records};
+use sodalis_flow::{FlowRecord, OmittedTotals, visit_matching_records};
 
 /// 10,000 hosts then take 32 KiB, and under 1% of the other addresses pass the filter.
 const FILTER_KEYS_PER_WORD: usize = 4;
+/// The mean number of IPv4 ranges that one search reads, which is one cache line.
+const RANGES_PER_PART: usize = 8;
 
 /// Estimates from all records: sampled counts multiplied by their sampling intervals.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +40,9 @@ pub struct WatchedSources {
     /// The first and last address of each of `prefixes`.
     ipv4_ranges: Vec<(u32, u32)>,
     ipv6_ranges: Vec<(u128, u128)>,
+    /// For each of some equal parts of the IPv4 space, the index of the first range that ends in it
+    /// or later. It spares the search most of its cache misses.
+    ipv4_indexes: Vec<u32>,
     /// A blocked Bloom filter of the leading 24 bits that overlap a prefix, in both families. It
     /// spares most records the search, and is small enough to stay cached.
     filter: Vec<u64>,
@@ -52,8 +57,9 @@ impl Serialize for WatchedSources {
 impl From<Vec<IpNet>> for WatchedSources {
     fn from(prefixes: Vec<IpNet>) -> Self {
         let prefixes = IpNet::aggregate(&prefixes);
-        let list_keys =
-            |prefix: &IpNet| get_filter_key(prefix.network())..=get_filter_key(prefix.broadcast());
+        let list_keys = |prefix: &IpNet| {
+            get_leading_bits(prefix.network()) >> 8..=get_leading_bits(prefix.broadcast()) >> 8
+        };
         let keys = prefixes.iter().flat_map(list_keys);
         let mut filter = vec![0; (keys.clone().count() / FILTER_KEYS_PER_WORD).next_power_of_two()];
         for key in keys {
@@ -67,15 +73,21 @@ impl From<Vec<IpNet>> for WatchedSources {
                 IpNet::V6(net) => ipv6_ranges.push((net.network().into(), net.broadcast().into())),
             }
         }
-        Self { prefixes, ipv4_ranges, ipv6_ranges, filter }
+        let part_count = (ipv4_ranges.len() / RANGES_PER_PART).next_power_of_two();
+        let mut ipv4_indexes = Vec::with_capacity(part_count + 1);
+        for (index, &(_, last)) in (0..).zip(&ipv4_ranges) {
+            ipv4_indexes.resize(ipv4_indexes.len().max(find_part(last, part_count) + 1), index);
+        }
+        ipv4_indexes.resize(part_count + 1, ipv4_ranges.len() as u32);
+        Self { prefixes, ipv4_ranges, ipv6_ranges, ipv4_indexes, filter }
     }
 }
 
 #[inline]
-fn get_filter_key(address: IpAddr) -> u32 {
+fn get_leading_bits(address: IpAddr) -> u32 {
     match address {
-        IpAddr::V4(address) => address.to_bits() >> 8,
-        IpAddr::V6(address) => (address.to_bits() >> 104) as u32,
+        IpAddr::V4(address) => address.to_bits(),
+        IpAddr::V6(address) => (address.to_bits() >> 96) as u32,
     }
 }
 
@@ -87,32 +99,46 @@ fn locate_key(key: u32, word_count: usize) -> (usize, u64) {
     ((hash >> 24) as usize & (word_count - 1), mask)
 }
 
+fn find_part(address: u32, part_count: usize) -> usize {
+    ((u64::from(address) * part_count as u64) >> 32) as usize
+}
+
 fn search_ranges<T: Ord>(ranges: &[(T, T)], address: T) -> bool {
     let index = ranges.partition_point(|range| range.1 < address);
     ranges.get(index).is_some_and(|range| range.0 <= address)
 }
 
 impl WatchedSources {
-    /// Returns `false` for most addresses outside the prefixes.
+    /// Returns `false` for most addresses outside the prefixes, given their leading 32 bits.
     #[inline]
-    fn passes_filter(&self, address: IpAddr) -> bool {
-        let (index, mask) = locate_key(get_filter_key(address), self.filter.len());
+    pub(crate) fn passes_filter(&self, leading_bits: u32) -> bool {
+        let (index, mask) = locate_key(leading_bits >> 8, self.filter.len());
         self.filter[index] & mask == mask
     }
 
     fn search_prefixes(&self, address: IpAddr) -> bool {
         match address {
-            IpAddr::V4(address) => search_ranges(&self.ipv4_ranges, address.into()),
+            IpAddr::V4(address) => {
+                let part = find_part(address.into(), self.ipv4_indexes.len() - 1);
+                let [first, last] = [part, part + 1].map(|part| self.ipv4_indexes[part] as usize);
+                let ranges = &self.ipv4_ranges[first..self.ipv4_ranges.len().min(last + 1)];
+                search_ranges(ranges, address.into())
+            }
             IpAddr::V6(address) => search_ranges(&self.ipv6_ranges, address.into()),
         }
     }
 
-    pub(super) fn measure_records(&self, records: &[FlowRecord]) -> TrafficTotals {
+    /// No source of `omitted` may pass the filter.
+    pub(super) fn measure_records(
+        &self,
+        records: &[FlowRecord],
+        omitted: OmittedTotals,
+    ) -> TrafficTotals {
         // The sums hide the latency of the filter, whose word is often outside the first-level cache.
-        let mut sums = [0, 0];
+        let mut sums = [omitted.packets, omitted.bytes];
         let is_candidate = |record: &FlowRecord| {
             add_traffic(&mut sums, record);
-            self.passes_filter(record.src_addr)
+            self.passes_filter(get_leading_bits(record.src_addr))
         };
         let mut watched_sums = [0, 0];
         visit_matching_records(records, is_candidate, |record| {
@@ -141,14 +167,20 @@ mod tests {
     #[test]
     fn membership_equals_a_linear_search() {
         let texts = ["11.0.1.7/32", "11.0.2.9/23", "11.0.2.0/28", "2a00::/64", "255.255.255.0/24"];
-        let prefixes: Vec<IpNet> = texts.iter().map(|text| text.parse().unwrap()).collect();
+        let mut prefixes: Vec<IpNet> = texts.iter().map(|text| text.parse().unwrap()).collect();
+        // These divide the search into 16 parts. The last two join, and span two of them.
+        let hosts = (0..100_u32).map(|index| IpAddr::V4((index * 0x0200_0001).into()));
+        prefixes.extend(hosts.clone().map(IpNet::from).chain("208.0.0.0/4".parse()));
+        prefixes.extend(["224.0.0.0/4".parse::<IpNet>().unwrap()]);
         let watched = WatchedSources::from(prefixes.clone());
         let neighbors = "11.0.0.0/21".parse::<IpNet>().unwrap().hosts();
-        let others = ["2a00::5", "2a00:0:0:1::", "::", "255.255.255.255"];
-        for address in neighbors.chain(others.map(|text| text.parse().unwrap())) {
+        let others = ["2a00::5", "2a00:0:0:1::", "::", "208.0.0.1", "239.0.0.1", "255.255.255.255"];
+        for address in neighbors.chain(hosts).chain(others.map(|text| text.parse().unwrap())) {
             let expected = prefixes.iter().any(|prefix| prefix.contains(&address));
-            let totals =
-                watched.measure_records(&[FlowRecord { src_addr: address, ..FlowRecord::EMPTY }]);
+            let totals = watched.measure_records(
+                &[FlowRecord { src_addr: address, ..FlowRecord::EMPTY }],
+                OmittedTotals::default(),
+            );
             assert_eq!((totals.packets, totals.watched_packets), (1, expected.into()), "{address}");
         }
     }

@@ -1,27 +1,20 @@
 //! A UDP socket that is read in batches.
 
-use std::io::{self, IoSliceMut};
-use std::net::{Ipv4Addr, SocketAddr};
-use std::os::fd::AsRawFd;
-use std::slice::Chunks;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use nix::errno::Errno;
-use nix::sys::socket::{
-    ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg, SockaddrStorage, recvmmsg, setsockopt,
-    sockopt,
-};
-use nix::sys::time::{TimeVal, TimeValLike};
+use nix::libc::{MSG_DONTWAIT, MSG_WAITFORONE};
+use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, Socket, Type};
 
-/// A message is one datagram, or up to 64 that the kernel coalesced.
-const MAX_BATCH_MESSAGE_COUNT: usize = 64;
+use crate::receive_call::MessageBuffers;
+
+const MAX_BATCH_MESSAGE_COUNT: usize = 96;
 /// A batch of this size leaves most of the second-level cache to the lookup tables.
-const TARGET_BATCH_BYTES: usize = 64 << 10;
-/// Above the largest UDP payload, so no message is truncated. The excess over a power of two
-/// spreads the slots over the cache sets. Pages that no datagram reaches are never touched.
-const SLOT_LENGTH: usize = 65_536 + 1536;
+const TARGET_BATCH_BYTES: usize = 128 << 10;
 /// Bounds the time for which an idle listener holds counts.
 pub(super) const RECEIVE_TIMEOUT: Duration = Duration::from_millis(25);
 
@@ -32,42 +25,17 @@ pub(super) struct FlowSocket {
     pub receive_buffer_bytes: usize,
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct Metadata {
-    pub source: SocketAddr,
-    /// When the kernel queued the datagram, by the local wall clock.
-    pub arrival: SystemTime,
-    length: usize,
-    /// The length of each of the message's datagrams but the last.
-    segment_length: usize,
-}
-
-/// The memory that one batch is received into.
 pub(super) struct ReceiveBuffers {
-    slots: Vec<u8>,
-    received: Vec<Metadata>,
+    pub messages: MessageBuffers,
+    pub is_empty: bool,
     /// The most messages that the next call reads.
     max_message_count: usize,
 }
 
 impl ReceiveBuffers {
     pub fn new() -> Self {
-        Self {
-            slots: vec![0; MAX_BATCH_MESSAGE_COUNT * SLOT_LENGTH],
-            received: Vec::new(),
-            max_message_count: MAX_BATCH_MESSAGE_COUNT,
-        }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.received.is_empty()
-    }
-
-    /// Returns each message's metadata and datagrams.
-    pub fn list_messages(&self) -> impl Iterator<Item = (Metadata, Chunks<'_, u8>)> {
-        self.received.iter().zip(self.slots.chunks(SLOT_LENGTH)).map(|(metadata, slot)| {
-            (*metadata, slot[..metadata.length].chunks(metadata.segment_length))
-        })
+        let messages = MessageBuffers::new(MAX_BATCH_MESSAGE_COUNT);
+        Self { messages, is_empty: true, max_message_count: MAX_BATCH_MESSAGE_COUNT }
     }
 }
 
@@ -98,50 +66,19 @@ impl FlowSocket {
     /// Reads what is queued, and returns whether that drained the socket. With `may_block`, it first
     /// waits for a datagram or `RECEIVE_TIMEOUT`. Resuming a stopped process interrupts the call.
     pub fn receive_batch(&self, buffers: &mut ReceiveBuffers, may_block: bool) -> io::Result<bool> {
-        let ReceiveBuffers { slots, received, max_message_count } = buffers;
-        // A call shortens the control buffer of each header to what it used, so none is reused.
-        let control_buffer = Some(nix::cmsg_space!(TimeVal, i32));
-        let headers = &mut MultiHeaders::preallocate(*max_message_count, control_buffer);
-        received.clear();
-        let slots = slots.chunks_mut(SLOT_LENGTH).take(*max_message_count);
-        let mut slices: Vec<_> = slots.map(|slot| [IoSliceMut::new(slot)]).collect();
-        let descriptor = self.socket.as_raw_fd();
-        let flags = if may_block { MsgFlags::MSG_WAITFORONE } else { MsgFlags::MSG_DONTWAIT };
-        match recvmmsg(descriptor, headers, &mut slices, flags, None) {
-            Ok(messages) => received.extend(messages.map(read_metadata)),
-            Err(Errno::EAGAIN) => {}
-            Err(error) => return Err(error.into()),
-        }
-        let is_drained = received.len() < *max_message_count;
-        let byte_count: usize = received.iter().map(|metadata| metadata.length).sum();
-        if let Some(count) = (TARGET_BATCH_BYTES * received.len()).checked_div(byte_count) {
+        let ReceiveBuffers { messages, is_empty, max_message_count } = buffers;
+        let flags = if may_block { MSG_WAITFORONE } else { MSG_DONTWAIT };
+        let count = match messages.receive_messages(self.socket.as_fd(), *max_message_count, flags)
+        {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            result => result?,
+        };
+        let is_drained = count < *max_message_count;
+        *is_empty = count == 0;
+        if let Some(count) = (TARGET_BATCH_BYTES * count).checked_div(messages.sum_lengths()) {
             *max_message_count = count.clamp(2, MAX_BATCH_MESSAGE_COUNT);
         }
         Ok(is_drained)
-    }
-}
-
-fn read_metadata(message: RecvMsg<SockaddrStorage>) -> Metadata {
-    let source = message.address.and_then(|address| {
-        let ipv4 = address.as_sockaddr_in().map(|address| SocketAddr::from(*address));
-        ipv4.or_else(|| address.as_sockaddr_in6().map(|address| SocketAddr::from(*address)))
-    });
-    let (mut arrival, mut segment_length) = (None, SLOT_LENGTH);
-    for control_message in message.cmsgs().into_iter().flatten() {
-        match control_message {
-            ControlMessageOwned::ScmTimestamp(time) => {
-                let since_1970 = Duration::from_micros(time.num_microseconds() as u64);
-                arrival = Some(SystemTime::UNIX_EPOCH + since_1970);
-            }
-            ControlMessageOwned::UdpGroSegments(length @ 1..) => segment_length = length as usize,
-            _ => {}
-        }
-    }
-    Metadata {
-        source: source.unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into()),
-        arrival: arrival.unwrap_or_else(SystemTime::now),
-        length: message.bytes,
-        segment_length,
     }
 }
 

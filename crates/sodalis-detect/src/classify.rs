@@ -2,8 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use sodalis_flow::FlowRecord;
 use sodalis_flow::protocol::{ICMP, ICMPV6, TCP, UDP};
+use sodalis_flow::{FlowRecord, RecordKey};
 use sodalis_sketch::{Service, Vector};
 
 const FIN: u8 = 0x01;
@@ -23,6 +23,8 @@ const ICMPV6_ECHO_REQUEST: u8 = 128;
 pub const MAX_PACKETS_PER_RANDOM_PORT: u64 = 4;
 /// The largest mean packet of an ACK flood or a login attempt. Mirai's ACKs carry 512 bytes.
 const MAX_SMALL_PACKET_BYTES: u64 = 600;
+/// Ordinary DNS answers are shorter.
+const MIN_AMPLIFIED_DNS_BYTES: u64 = 512;
 /// The packets that a client sends in one connection with a few failed logins. A check of the
 /// banner has fewer, and a session more.
 const LOGIN_PACKETS: RangeInclusive<u64> = 11..=60;
@@ -50,13 +52,52 @@ pub fn is_established(record: &FlowRecord) -> bool {
 #[inline]
 pub fn is_server_data(record: &FlowRecord) -> bool {
     let (protocol, flags) = (record.protocol.unwrap_or(0), record.tcp_flags.unwrap_or(0));
-    let source_port = record.src_port.unwrap_or(0);
-    let is_tcp = (protocol == TCP)
-        & (flags & ACK != 0)
-        & (flags & CONTROL_FLAGS != SYN | ACK)
-        & (source_port < FIRST_UNPRIVILEGED_PORT);
-    let is_quic = (protocol == UDP) & (source_port == 443);
-    (is_tcp | is_quic) & !record.is_later_fragment
+    let kinds = find_server_kinds(protocol, flags, record.src_port.unwrap_or(0));
+    (kinds & (TCP_SERVER | QUIC_SERVER) != 0) & !record.is_later_fragment
+}
+
+/// Returns whether the record of `key` is a server's data or an ordinary DNS answer. A
+/// [`Counter`](crate::Counter) needs those only as [`OmittedRecords`](sodalis_flow::OmittedRecords).
+#[inline(always)]
+pub fn is_omittable(key: RecordKey) -> bool {
+    let is_small = u64::from(key.bytes) < u64::from(key.packets) * MIN_AMPLIFIED_DNS_BYTES;
+    let mask = TCP_SERVER | QUIC_SERVER | (u8::from(is_small) * DNS_SERVER);
+    find_server_kinds(key.protocol, key.tcp_flags, key.src_port) & mask != 0
+}
+
+const TCP_SERVER: u8 = 1;
+const QUIC_SERVER: u8 = 2;
+const DNS_SERVER: u8 = 4;
+
+/// Returns the kinds of server whose data have these fields.
+#[inline(always)]
+fn find_server_kinds(protocol: u8, tcp_flags: u8, source_port: u16) -> u8 {
+    /// The kinds that each value of each of the four bytes allows. The lookups take half the
+    /// instructions of comparisons.
+    static KINDS: [[u8; 256]; 4] = {
+        let (mut tables, mut index) = ([[0; 256]; 4], 0);
+        while index < 256 {
+            let flags = index as u8 & CONTROL_FLAGS;
+            let has_data = flags & ACK != 0 && flags != SYN | ACK;
+            tables[1][index] = (has_data as u8 * TCP_SERVER) | QUIC_SERVER | DNS_SERVER;
+            tables[2][index] = ((index as u16) < FIRST_UNPRIVILEGED_PORT >> 8) as u8 * TCP_SERVER;
+            tables[3][index] = TCP_SERVER;
+            index += 1;
+        }
+        tables[0][TCP as usize] = TCP_SERVER;
+        tables[0][UDP as usize] = QUIC_SERVER | DNS_SERVER;
+        tables[2][443 >> 8] |= QUIC_SERVER;
+        tables[3][443 & 0xff] |= QUIC_SERVER;
+        tables[2][0] |= DNS_SERVER;
+        tables[3][53] |= DNS_SERVER;
+        tables
+    };
+    let [port_high, port_low] = source_port.to_be_bytes();
+    let get_kinds = |table: usize, byte: u8| KINDS[table][usize::from(byte)];
+    get_kinds(0, protocol)
+        & get_kinds(1, tcp_flags)
+        & get_kinds(2, port_high)
+        & get_kinds(3, port_low)
 }
 
 /// Returns whether `record` is a probe, given that it is addressed to unused space. Anything that
@@ -151,8 +192,8 @@ fn get_udp_vector(record: &FlowRecord) -> Option<Vector> {
     let (source_port, destination_port) = record.get_ports()?;
     let packets = count_packets(record);
     if let Some(vector) = get_amplification_vector(source_port) {
-        // Ordinary DNS answers fit in 512 bytes; the other protocols' are far below 200.
-        let min_packet_bytes = if vector == Vector::Dns { 512 } else { 200 };
+        // The other protocols' ordinary answers are far below 200 bytes.
+        let min_packet_bytes = if vector == Vector::Dns { MIN_AMPLIFIED_DNS_BYTES } else { 200 };
         return (record.bytes? >= packets.saturating_mul(min_packet_bytes)).then_some(vector);
     }
     let is_session = is_session_port(source_port) || is_session_port(destination_port);

@@ -12,7 +12,7 @@ use bytemuck::{Pod, Zeroable};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_flow::protocol::{ICMP, TCP, UDP};
-use sodalis_flow::{FlowRecord, visit_matching_records};
+use sodalis_flow::{FlowRecord, OmittedRecords, visit_matching_records};
 use sodalis_sketch::{Flag, Vector};
 
 use crate::address::{AddressFamily, Ipv4, Ipv6, RangeSet};
@@ -39,7 +39,7 @@ const ICMP_CODE: u8 = 3;
 /// at the default `flood_min_source_packets_per_second` keeps three times the samples that it needs.
 const MIN_SEGMENT_SAMPLING_INTERVAL: u32 = 32;
 /// Servers send most records, so one in this many shows that their connections succeed.
-const SERVER_RECORD_STRIDE: usize = 16;
+const SERVER_RECORD_STRIDE: usize = OmittedRecords::SAMPLE_STRIDE;
 
 /// After this many calls, only one in [`INSPECTION_INTERVAL`] looks for servers in unused space,
 /// which only a warning needs.
@@ -208,6 +208,14 @@ impl Counts {
         self.anomalies.merge_anomalies(other.anomalies);
     }
 
+    #[inline(always)]
+    fn add_established_host(&mut self, source: IpAddr) {
+        match source {
+            IpAddr::V4(source) => self.ipv4.add_established_host(source.to_bits()),
+            IpAddr::V6(source) => self.ipv6.add_established_host(source.to_bits()),
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         !self.has_records
     }
@@ -245,10 +253,19 @@ impl Counter {
     }
 
     pub fn add_records(&mut self, records: &[FlowRecord]) {
+        self.add_selected_records(records, &OmittedRecords::default());
+    }
+
+    /// Adds `records`, and `omitted`, whose keys all meet [`crate::is_omittable`].
+    pub fn add_selected_records(&mut self, records: &[FlowRecord], omitted: &OmittedRecords) {
+        let has_omitted = omitted.totals.record_count > 0;
+        omitted.tcp_sources.iter().for_each(|&source| self.counts.add_established_host(source));
         let Counts { ipv4, ipv6, anomalies, has_records } = &mut self.counts;
-        *has_records |= !records.is_empty();
+        *has_records |= has_omitted || !records.is_empty();
         self.call_count += 1;
-        if self.call_count < FULLY_INSPECTED_CALL_COUNT
+        // Beside omitted records, the servers in `records` are a sample already.
+        if has_omitted
+            || self.call_count < FULLY_INSPECTED_CALL_COUNT
             || self.call_count.is_multiple_of(INSPECTION_INTERVAL)
         {
             for record in records.iter().filter(|record| is_server_data(record)) {
@@ -268,10 +285,7 @@ impl Counter {
         );
         for record in records.iter().step_by(SERVER_RECORD_STRIDE) {
             if is_established(record) & is_server_data(record) {
-                match record.src_addr {
-                    IpAddr::V4(source) => ipv4.add_established_host(source.to_bits()),
-                    IpAddr::V6(source) => ipv6.add_established_host(source.to_bits()),
-                }
+                self.counts.add_established_host(record.src_addr);
             }
         }
     }
@@ -295,6 +309,8 @@ struct Space<F: AddressFamily> {
     unused: RangeSet<F::Address>,
     /// Selects the single TCP segments that are kept.
     segment_phase: Cell<u32>,
+    /// The latest destination of a SYN that is the member's, and its [`IS_UNUSED`] bit.
+    last_syn_target: Cell<Option<(F::Address, u8)>>,
 }
 
 impl<F: AddressFamily> Space<F> {
@@ -304,6 +320,7 @@ impl<F: AddressFamily> Space<F> {
             all: RangeSet::from_prefixes::<F>(all_prefixes, |address| address),
             unused: RangeSet::from_prefixes::<F>(unused_space.iter().copied(), |address| address),
             segment_phase: Cell::new(0),
+            last_syn_target: Cell::new(None),
         }
     }
 
@@ -320,6 +337,19 @@ impl<F: AddressFamily> Space<F> {
         }
     }
 
+    /// Returns the [`IS_UNUSED`] bit of `destination`, if that is the member's.
+    #[inline(always)]
+    fn find_syn_space(&self, destination: F::Address) -> Option<u8> {
+        if let Some((_, space)) = self.last_syn_target.get().filter(|last| last.0 == destination) {
+            return Some(space);
+        }
+        let space = if self.unused.contains_value(destination) { IS_UNUSED } else { 0 };
+        (space != 0 || self.all.contains_value(destination)).then(|| {
+            self.last_syn_target.set(Some((destination, space)));
+            space
+        })
+    }
+
     #[inline(always)]
     fn add_record(
         &self,
@@ -332,18 +362,16 @@ impl<F: AddressFamily> Space<F> {
         else {
             return;
         };
+        // A shortcut for the records of an outbreak and of most spoofed floods.
+        if is_syn(record)
+            && let Some(space) = self.find_syn_space(destination)
+        {
+            let class = Vector::Syn as u8 | IS_PROBE | space;
+            let observation = create_observation::<F>(record, (source, destination), class);
+            return counts.observations.push(observation);
+        }
         if !self.all.contains_value(destination) {
             return self.add_outbound_record(record, anomalies);
-        }
-        // A shortcut for the records of an outbreak and of most spoofed floods.
-        if is_syn(record) {
-            let space = if self.unused.contains_value(destination) { IS_UNUSED } else { 0 };
-            let class = Vector::Syn as u8 | IS_PROBE | space;
-            return counts.observations.push(create_observation::<F>(
-                record,
-                (source, destination),
-                class,
-            ));
         }
         anomalies.missing_flags_count +=
             u64::from(record.protocol == Some(TCP) && record.get_tcp_flags().is_none());

@@ -1,5 +1,7 @@
 //! A superset of some hosts, with one bit for each hash value.
 
+use crate::sorting::prefetch_line;
+
 pub struct HostFilter(Vec<u64>);
 
 impl Default for HostFilter {
@@ -21,6 +23,11 @@ impl HostFilter {
     pub fn insert_host(&mut self, host: u64) {
         let (index, bit) = Self::find_bit(host);
         self.0[index] |= bit;
+    }
+
+    #[inline(always)]
+    pub fn prefetch_host(&self, host: u64) {
+        prefetch_line(self.0.as_ptr().wrapping_add(Self::find_bit(host).0));
     }
 
     #[inline]

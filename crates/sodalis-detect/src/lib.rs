@@ -41,7 +41,7 @@ mod window;
 mod window_update;
 
 pub use address::list_reserved_prefixes;
-pub use classify::{get_amplification_vector, get_service};
+pub use classify::{get_amplification_vector, get_service, is_omittable};
 pub use counter::{Counter, Counts};
 pub use detector::{Detector, EpochReport, PREPARATIONS, Preparation};
 pub use evidence::{Evidence, FloodedDestination, NoiseFloor, SourceEvidence, Warning};

@@ -36,14 +36,14 @@ fn grow_rows<F: AddressFamily>(rows: &mut Vec<Row<F>>) {
 #[cfg(target_arch = "x86_64")]
 #[expect(unsafe_code, reason = "the standard library has no stable safe prefetch")]
 #[inline(always)]
-fn prefetch_line<T>(address: *const T) {
+pub fn prefetch_line<T>(address: *const T) {
     use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
     // SAFETY: Every x86-64 processor has SSE, and a prefetch of any address has no visible effect.
     unsafe { _mm_prefetch::<_MM_HINT_T1>(address.cast()) }
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-fn prefetch_line<T>(_: *const T) {}
+pub fn prefetch_line<T>(_: *const T) {}
 
 /// Sorts the `rows` of one partition by host, given that the first `sorted_count` are sorted.
 pub fn sort_rows<F: AddressFamily>(rows: &mut [Row<F>], sorted_count: usize) {

@@ -30,6 +30,8 @@ use crate::window::{Entry, Window};
 
 /// Late probes may fill this part of the window.
 const LATE_ENTRY_DIVISOR: usize = 8;
+/// In observations.
+const PREFETCH_DISTANCE: usize = 16;
 
 pub struct Tracker<F: AddressFamily> {
     excluded_hosts: RangeSet<F::Host>,
@@ -96,7 +98,7 @@ impl<F: AddressFamily> Tracker<F> {
         }
         self.used_space.draw_limit(&self.noise_key, rules);
         let mut spoofed_key = None;
-        for observation in &counts.observations {
+        for (index, observation) in counts.observations.iter().enumerate() {
             if rules.scan_used_space && observation.is_used_space_probe() {
                 let key = Some((
                     F::get_destination_prefix(observation.destination),
@@ -107,6 +109,9 @@ impl<F: AddressFamily> Tracker<F> {
                 {
                     spoofed_key = key;
                 } else {
+                    if let Some(later) = counts.observations.get(index + PREFETCH_DISTANCE) {
+                        self.used_space.prefetch_host(later.host);
+                    }
                     self.add_attempt(observation, None, rules);
                 }
             }

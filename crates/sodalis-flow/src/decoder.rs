@@ -8,10 +8,11 @@ use crate::address_space::AddressSpace;
 use crate::bounded_map::BoundedMap;
 use crate::exporter::Exporter;
 use crate::health::SkipReason;
+use crate::selection::Selection;
 use crate::templated::{TemplatedDecoder, Version};
 use crate::{
     DatagramError, ExporterCounters, ExporterHealth, ExporterPolicy, FileFormat, FlowRecord,
-    Rejections, SavedTemplates, netflow5, sflow,
+    OmittedRecords, RecordSelector, Rejections, SavedTemplates, netflow5, sflow,
 };
 
 pub(crate) const MAX_EXPORTERS: usize = 4096;
@@ -44,6 +45,7 @@ pub(crate) struct Output<'a> {
     /// Whether the exporter may still have flows that it has not exported to this decoder.
     pub is_new_exporter: bool,
     pub address_space: Option<&'a AddressSpace>,
+    pub selection: Option<Selection<'a>>,
 }
 
 /// What a protocol decoder read from the header of a well-formed datagram.
@@ -56,15 +58,35 @@ pub(crate) struct DatagramSummary {
     pub export_unix_seconds: Option<u32>,
 }
 
+/// An address in the order of [`IpAddr`]. Copying and comparing that type's unaligned bytes stalls
+/// the processor.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct AddressKey {
+    is_ipv6: bool,
+    words: (u64, u64),
+}
+
+impl From<IpAddr> for AddressKey {
+    #[inline(always)]
+    fn from(address: IpAddr) -> Self {
+        let bits = match address {
+            IpAddr::V4(address) => address.to_bits().into(),
+            IpAddr::V6(address) => address.to_bits(),
+        };
+        Self { is_ipv6: address.is_ipv6(), words: ((bits >> 64) as u64, bits as u64) }
+    }
+}
+
 struct ExporterTable {
     policy: ExporterPolicy,
-    /// Keyed by source address and exporter address.
-    exporters: BoundedMap<(IpAddr, IpAddr), Exporter>,
+    /// Keyed by exporter address and source address.
+    exporters: BoundedMap<(AddressKey, AddressKey), Exporter>,
 }
 
 impl ExporterTable {
+    #[inline(always)]
     fn find_exporter(&mut self, source: IpAddr, address: IpAddr) -> Option<&mut Exporter> {
-        self.exporters.get_or_try_insert_with((source, address), || {
+        self.exporters.get_or_try_insert_with((address.into(), source.into()), || {
             let settings = self.policy.find_settings(source, address)?;
             Some(Exporter::new(address, settings, self.policy.allows_inference))
         })
@@ -76,7 +98,7 @@ pub struct Decoder {
     table: ExporterTable,
     address_space: Option<AddressSpace>,
     templated: TemplatedDecoder,
-    expected_sequence_numbers: BoundedMap<(SocketAddr, ExportProtocol, u32), Option<u32>>,
+    expected_sequence_numbers: BoundedMap<(AddressKey, u16, ExportProtocol, u32), Option<u32>>,
     rejections: Rejections,
     pub(crate) last_arrival_unix_millis: u64,
     has_skipped_data: bool,
@@ -138,9 +160,26 @@ impl Decoder {
         datagram: &[u8],
         records: &mut Vec<FlowRecord>,
     ) -> Result<(), DatagramError> {
+        let omitted = &mut OmittedRecords::default();
+        self.decode_selected(source, arrival_unix_millis, datagram, None, records, omitted)
+    }
+
+    /// Like [`Self::decode_datagram`], but may add the records that `selector` rejects to `omitted`.
+    pub fn decode_selected(
+        &mut self,
+        source: SocketAddr,
+        arrival_unix_millis: u64,
+        datagram: &[u8],
+        selector: Option<&dyn RecordSelector>,
+        records: &mut Vec<FlowRecord>,
+        omitted: &mut OmittedRecords,
+    ) -> Result<(), DatagramError> {
         self.last_arrival_unix_millis = arrival_unix_millis;
         // A dual-stack socket reports IPv4 senders as IPv4-mapped addresses.
-        let source_address = source.ip().to_canonical();
+        let source_address = match &source {
+            SocketAddr::V4(source) => IpAddr::V4(*source.ip()),
+            SocketAddr::V6(source) => source.ip().to_canonical(),
+        };
         let protocol = ExportProtocol::identify_datagram(datagram);
         let address = match protocol {
             Some(ExportProtocol::Sflow) => sflow::read_agent_address(datagram),
@@ -153,21 +192,31 @@ impl Decoder {
             return Err(DatagramError::UnlistedExporter(source_address));
         };
         let port = if exporter.settings.ignore_source_port { 0 } else { source.port() };
-        let session = SocketAddr::new(address, port);
 
         let first_index = records.len();
         let address_space = self.address_space.as_ref();
         let is_new_exporter = exporter.is_new_at(arrival_unix_millis);
+        let first_totals = omitted.totals;
+        let selection = selector.filter(|_| exporter.start_selection()).map(|selector| {
+            let (settings, state) = (&*exporter.settings, &mut exporter.selection_state);
+            Selection { selector, omitted, settings, state }
+        });
         let counters = &mut exporter.health.counters;
         let skipped_set_count = counters.sets_without_template;
-        let output =
-            &mut Output { records, counters, arrival_unix_millis, is_new_exporter, address_space };
+        let output = &mut Output {
+            records,
+            counters,
+            arrival_unix_millis,
+            is_new_exporter,
+            address_space,
+            selection,
+        };
         let result = protocol.ok_or(DatagramError::UnknownProtocol).and_then(|protocol| {
             let summary = match protocol {
                 ExportProtocol::Netflow5 => netflow5::decode_datagram(datagram, output),
                 ExportProtocol::Sflow => sflow::decode_datagram(datagram, output),
                 ExportProtocol::Templated(version) => {
-                    self.templated.decode_message(version, session, datagram, output)
+                    self.templated.decode_message(version, (&address, port), datagram, output)
                 }
             };
             Ok((protocol, summary?))
@@ -177,6 +226,9 @@ impl Decoder {
 
         let health = &mut exporter.health;
         health.counters.datagrams += 1;
+        health.counters.records += omitted.totals.record_count - first_totals.record_count;
+        health.counters.records_without_interval +=
+            omitted.totals.unknown_interval_count - first_totals.unknown_interval_count;
         self.has_skipped_data |= health.counters.sets_without_template > skipped_set_count;
         health.last_arrival_unix_millis = arrival_unix_millis;
         let (protocol, summary) = result.inspect_err(|error| {
@@ -187,7 +239,7 @@ impl Decoder {
             let arrival_seconds = (arrival_unix_millis / 1000) as i64;
             health.clock_skew_seconds = Some(i64::from(export_seconds) - arrival_seconds);
         }
-        let stream = (session, protocol, summary.stream_id);
+        let stream = (address.into(), port, protocol, summary.stream_id);
         let expected = self.expected_sequence_numbers.get_or_insert_with(stream, || None);
         let number = summary.sequence_number;
         // A step backwards is a restart or reordering, not a loss.
@@ -226,7 +278,7 @@ impl Decoder {
     /// Returns the accepted exporters, ordered by address.
     pub fn get_exporter_health(&self) -> Vec<ExporterHealth> {
         let mut exporters: Vec<_> = self.table.exporters.iter_entries().collect();
-        exporters.sort_by_key(|((source, address), _)| (address, source));
+        exporters.sort_by_key(|(key, _)| *key);
         exporters.into_iter().map(|(_, exporter)| exporter.health.clone()).collect()
     }
 

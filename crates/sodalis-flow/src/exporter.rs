@@ -7,6 +7,7 @@ use std::sync::Arc;
 use crate::address_space::AddressSpace;
 use crate::health::MAX_USUAL_INTERVAL;
 use crate::packet::Tunnel;
+use crate::selection::SelectionState;
 use crate::{Coverage, ExporterHealth, ExporterSettings, FlowRecord};
 
 /// The highest default of a known device, that of Arista's sFlow agent.
@@ -30,6 +31,7 @@ pub(crate) struct Exporter {
     pub settings: Arc<ExporterSettings>,
     pub health: ExporterHealth,
     pub sends_sflow: bool,
+    pub selection_state: SelectionState,
     allows_inference: bool,
     first_arrival_unix_millis: Option<u64>,
     /// The datagrams and rows so far.
@@ -43,6 +45,7 @@ impl Exporter {
             settings,
             health,
             sends_sflow: false,
+            selection_state: SelectionState::default(),
             allows_inference,
             first_arrival_unix_millis: None,
             unit_count: 0,
@@ -53,6 +56,21 @@ impl Exporter {
     pub fn is_new_at(&mut self, arrival_unix_millis: u64) -> bool {
         let first_millis = *self.first_arrival_unix_millis.get_or_insert(arrival_unix_millis);
         arrival_unix_millis.saturating_sub(first_millis) <= MAX_ACTIVE_TIMEOUT_MILLIS
+    }
+
+    /// Returns whether records of the next datagram may be omitted. An inspected one is decoded whole.
+    pub fn start_selection(&mut self) -> bool {
+        let bypass_count = self.selection_state.bypass_count;
+        self.selection_state.bypass_count = bypass_count.saturating_sub(1);
+        bypass_count == 0 && self.find_inspection_weight().is_none()
+    }
+
+    /// Returns for how many records each one of the next datagram stands, if that is inspected.
+    fn find_inspection_weight(&self) -> Option<u64> {
+        if self.health.counters.records < FULLY_INSPECTED_RECORD_COUNT {
+            return Some(1);
+        }
+        (self.unit_count + 1).is_multiple_of(INSPECTION_INTERVAL).then_some(INSPECTION_INTERVAL)
     }
 
     /// Filters, corrects and counts `records[first_index..]`.
@@ -75,17 +93,17 @@ impl Exporter {
         }
         let new_records = &mut records[first_index..];
         if self.settings.corrects_records() {
-            new_records.iter_mut().for_each(|record| self.settings.correct_record(record));
+            for record in &mut *new_records {
+                record.sampling_interval = self.settings.correct_interval(record.sampling_interval);
+            }
         } else if !is_regular {
             let lacking = new_records.iter().filter(|record| record.sampling_interval.is_none());
             self.health.counters.records_without_interval += lacking.count() as u64;
         }
-        self.unit_count += 1;
-        if self.health.counters.records < FULLY_INSPECTED_RECORD_COUNT {
-            self.inspect_records(new_records, 1, address_space);
-        } else if self.unit_count.is_multiple_of(INSPECTION_INTERVAL) {
-            self.inspect_records(new_records, INSPECTION_INTERVAL, address_space);
+        if let Some(weight) = self.find_inspection_weight() {
+            self.inspect_records(new_records, weight, address_space);
         }
+        self.unit_count += 1;
         self.health.counters.records += new_records.len() as u64;
         if let Some(record) = new_records.last() {
             self.health.sampling_interval = record.sampling_interval;

@@ -16,6 +16,7 @@ mod netflow5;
 mod packet;
 mod policy;
 mod record;
+mod selection;
 mod sflow;
 mod templated;
 mod uptime;
@@ -26,4 +27,7 @@ pub use file::{FileError, FileFormat, FlowFile, is_flow_file};
 pub use health::{Coverage, ExporterCounters, ExporterHealth, Rejections};
 pub use policy::{DirectionFilter, ExporterPolicy, ExporterSettings};
 pub use record::{Direction, FlowRecord, protocol, visit_matching_records};
+pub use selection::{
+    KeyTests, OmittedRecords, OmittedTotals, RecordKey, RecordKeys, RecordSelector,
+};
 pub use templated::SavedTemplates;

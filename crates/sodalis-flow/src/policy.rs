@@ -55,9 +55,9 @@ impl ExporterSettings {
         self.sampling_interval.or(self.default_sampling_interval).is_some()
     }
 
-    pub(crate) fn correct_record(&self, record: &mut FlowRecord) {
-        record.sampling_interval =
-            self.sampling_interval.or(record.sampling_interval).or(self.default_sampling_interval);
+    #[inline]
+    pub(crate) fn correct_interval(&self, exported: Option<NonZeroU32>) -> Option<NonZeroU32> {
+        self.sampling_interval.or(exported).or(self.default_sampling_interval)
     }
 
     pub(crate) fn filters_records(&self) -> bool {
@@ -67,16 +67,26 @@ impl ExporterSettings {
     }
 
     pub(crate) fn accepts_record(&self, record: &FlowRecord) -> bool {
+        self.accepts_interface(record.input_interface)
+            && self.accepts_direction(record.direction)
+            && !self.ignored_destinations.iter().any(|prefix| prefix.contains(&record.dst_addr))
+    }
+
+    #[inline]
+    pub(crate) fn accepts_interface(&self, input_interface: Option<u32>) -> bool {
         let interfaces = &self.external_interfaces;
+        interfaces.is_empty() || input_interface.is_some_and(|id| interfaces.contains(&id))
+    }
+
+    #[inline]
+    pub(crate) fn accepts_direction(&self, direction: Option<Direction>) -> bool {
         let rejected_direction = match self.direction {
             Some(DirectionFilter::Ingress) => Some(Direction::Egress),
             Some(DirectionFilter::Egress) => Some(Direction::Ingress),
             Some(DirectionFilter::Any) => None,
-            None => (!interfaces.is_empty()).then_some(Direction::Egress),
+            None => (!self.external_interfaces.is_empty()).then_some(Direction::Egress),
         };
-        (interfaces.is_empty() || record.input_interface.is_some_and(|id| interfaces.contains(&id)))
-            && record.direction.is_none_or(|direction| Some(direction) != rejected_direction)
-            && !self.ignored_destinations.iter().any(|prefix| prefix.contains(&record.dst_addr))
+        direction.is_none() || direction != rejected_direction
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use sodalis_detect::Counter;
-use sodalis_flow::FlowRecord;
+use sodalis_flow::{FlowRecord, OmittedRecords};
 use sodalis_protocol::{Epoch, LossCause};
 
 use crate::loss_monitor::{LossMonitor, LossPeriod, find_clock_step};
@@ -20,6 +20,13 @@ const FLUSH_BYTE_COUNT: usize = 1 << 20;
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 /// Applies in the last `FLUSH_INTERVAL` of an epoch, so that little is left to merge at the close.
 const FINAL_FLUSH_INTERVAL: Duration = Duration::from_millis(15);
+
+#[derive(Default)]
+pub(crate) struct DecodedRecords {
+    pub records: Vec<FlowRecord>,
+    /// By the selection of the counter's assignment.
+    pub omitted: OmittedRecords,
+}
 
 /// The counts that have not been pushed to the sink, all of one epoch.
 struct PendingCounts {
@@ -132,7 +139,7 @@ impl EpochCounter {
 
     /// States that the following records arrived at `arrival`. If that is in another epoch, it
     /// first counts and clears `earlier_records`.
-    pub fn add_arrival(&mut self, arrival: SystemTime, earlier_records: &mut Vec<FlowRecord>) {
+    pub fn add_arrival(&mut self, arrival: SystemTime, earlier_records: &mut DecodedRecords) {
         let Some(pending) = &self.pending else { return };
         let age = pending.reading.wall_time.duration_since(arrival).unwrap_or_default();
         let arrival_millis = pending.reading.get_past_millis(age.min(self.max_age));
@@ -143,15 +150,16 @@ impl EpochCounter {
         self.losses.record_arrival(arrival_millis);
     }
 
-    /// Counts and clears `records`.
-    pub fn count_records(&mut self, records: &mut Vec<FlowRecord>) {
+    /// Counts and clears the records.
+    pub fn count_records(&mut self, DecodedRecords { records, omitted }: &mut DecodedRecords) {
         if let Some(pending) = &mut self.pending {
-            pending.counter.add_records(records);
+            pending.counter.add_selected_records(records, omitted);
             if let Some(watched) = &pending.assignment.watched_sources {
-                pending.traffic += watched.measure_records(records);
+                pending.traffic += watched.measure_records(records, omitted.totals);
             }
         }
         records.clear();
+        omitted.clear_records();
     }
 
     /// If the batch drained the socket, `drain_time` is an instant before it was received.

@@ -132,11 +132,11 @@ impl TestListener {
 
     /// Reads one probe for each of the timestamps `arrival_millis`.
     fn read_batch(&mut self, arrival_millis: &[u64], is_drained: bool) {
-        let (start, mut records) = (self.machine.read_instant(), Vec::new());
+        let (start, mut records) = (self.machine.read_instant(), DecodedRecords::default());
         self.counter.start_batch();
         for &millis in arrival_millis {
             self.counter.add_arrival(convert_to_wall_time(millis), &mut records);
-            records.push(FlowRecord {
+            records.records.push(FlowRecord {
                 src_addr: [11, 0, 0, 7].into(),
                 dst_addr: [10, 0, 0, 1].into(),
                 protocol: Some(6),
@@ -211,8 +211,10 @@ fn drops_are_caused_by_a_pause_until_its_backlog_is_read() {
 }
 
 #[test]
-fn drops_name_the_member_if_the_process_had_under_half_a_core() {
-    for (cpu_percent, expected) in [(20, CollectorSuspended), (50, SocketFull), (200, SocketFull)] {
+fn drops_name_the_member_if_the_process_had_under_three_quarters_of_a_core() {
+    for (cpu_percent, expected) in
+        [(20, CollectorSuspended), (50, CollectorSuspended), (75, SocketFull), (200, SocketFull)]
+    {
         let mut listener = TestListener::create_idle();
         // No single interval is long, and the backlog grows to 1 s.
         for step in 1..=20 {

@@ -102,7 +102,14 @@ impl<F: AddressFamily> UsedSpace<F> {
         self.limits = [limit - budget / 8, limit];
     }
 
+    /// Speeds up a later record of `host`.
+    #[inline(always)]
+    pub fn prefetch_host(&self, host: F::Host) {
+        self.filter.prefetch_host(host.into());
+    }
+
     /// Adds the `row` of a probe, or of a login from source port `login_port`.
+    #[inline(always)]
     pub fn add_attempt(&mut self, row: Row<F>, login_port: Option<u16>, rules: &Rules) {
         let (byte_count, host) = (self.estimate_byte_count(), row.get_host());
         let (is_full, admits_host) =
@@ -162,20 +169,26 @@ impl<F: AddressFamily> UsedSpace<F> {
 
     pub fn add_established_hosts(&mut self, hosts: &[Unaligned<F::Host>], rules: &Rules) {
         let max_count = rules.get_budget_bytes(Structure::UsedSpace) / 2 / size_of::<F::Host>();
-        for &Unaligned(host) in hosts {
-            if self.filter.may_contain_host(host.into())
-                && let Some(candidate) = self.candidates.get_mut(&host.into())
-                && candidate.syn_count > 1
-            {
-                candidate.established_count = candidate.established_count.saturating_add(1);
-                continue;
-            }
-            // A Weyl sequence, so that no period in the records aligns with the stride.
-            self.sample_phase = self.sample_phase.wrapping_add(0x9e37_79b9);
-            if self.sample_phase < u32::MAX / EARLY_RECORD_STRIDE
-                && self.early_hosts.len() < max_count
-            {
-                self.early_hosts.push(host);
+        for hosts in hosts.chunks(u64::BITS as usize) {
+            // Without a branch between them, the cache misses of the filter overlap.
+            let test_host =
+                |&Unaligned(host): &Unaligned<F::Host>| self.filter.may_contain_host(host.into());
+            let bits = hosts.iter().rfold(0, |bits, host| bits << 1 | u64::from(test_host(host)));
+            for (index, &Unaligned(host)) in hosts.iter().enumerate() {
+                if bits >> index & 1 != 0
+                    && let Some(candidate) = self.candidates.get_mut(&host.into())
+                    && candidate.syn_count > 1
+                {
+                    candidate.established_count = candidate.established_count.saturating_add(1);
+                    continue;
+                }
+                // A Weyl sequence, so that no period in the records aligns with the stride.
+                self.sample_phase = self.sample_phase.wrapping_add(0x9e37_79b9);
+                if self.sample_phase < u32::MAX / EARLY_RECORD_STRIDE
+                    && self.early_hosts.len() < max_count
+                {
+                    self.early_hosts.push(host);
+                }
             }
         }
     }

@@ -6,6 +6,7 @@ mod innocents;
 mod intent;
 mod limit_probers;
 mod memory_limit;
+mod omission;
 mod parallelism;
 mod prober;
 mod probing;

@@ -31,8 +31,30 @@ pub(super) struct SetContext<'a> {
 }
 
 impl SetContext<'_> {
+    /// Returns the number of records in `body`, or `None` if one is truncated.
+    pub fn decode_set(
+        &self,
+        body: &[u8],
+        mut flows: Option<&mut FlowTable>,
+        output: &mut Output,
+    ) -> Option<u32> {
+        let selection = output.selection.as_mut();
+        let Some((omitted_count, rows)) = selection.and_then(|it| self.omit_records(body, it))
+        else {
+            let decode = |run: &RecordRun| self.decode_run(run, flows.as_deref_mut(), output);
+            return self.template.visit_runs(body, decode);
+        };
+        let run = self.template.create_run(&rows);
+        let record_count = omitted_count + run.rows.len() as u32;
+        if !rows.is_empty() {
+            self.decode_run(&run, flows, output);
+        }
+        output.selection.as_mut()?.state.rows = rows;
+        Some(record_count)
+    }
+
     /// Appends the records of `run`, which are normalized if `flows` is present.
-    pub fn decode_run(&self, run: &RecordRun, flows: Option<&mut FlowTable>, output: &mut Output) {
+    fn decode_run(&self, run: &RecordRun, flows: Option<&mut FlowTable>, output: &mut Output) {
         let first_index = output.records.len();
         append_empty_records(output.records, run.rows.len());
         let records = &mut output.records[first_index..];
@@ -60,7 +82,7 @@ impl SetContext<'_> {
         output.records.drain(decoded_range);
     }
 
-    fn read_intervals(&self, run: &RecordRun, records: &mut [FlowRecord]) {
+    pub fn read_intervals(&self, run: &RecordRun, records: &mut [FlowRecord]) {
         read_stated_intervals(run, self.template.has_sampling_ratio, records);
         for options in self.options.iter().flatten() {
             if has_all_intervals(records) {
@@ -166,7 +188,7 @@ fn read_integers(run: &RecordRun, records: &mut [FlowRecord]) {
 }
 
 /// Indexed by the value of `flowDirection`.
-const DIRECTIONS: [Direction; 2] = [Direction::Ingress, Direction::Egress];
+pub(super) const DIRECTIONS: [Direction; 2] = [Direction::Ingress, Direction::Egress];
 
 fn read_icmp_types(run: &RecordRun, records: &mut [FlowRecord]) {
     // A combined type and code of 0 may mean that the exporter uses the destination port instead.

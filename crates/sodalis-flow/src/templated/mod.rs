@@ -5,6 +5,7 @@ mod domain;
 mod element;
 mod flow_table;
 mod normalize;
+mod omission;
 mod options;
 mod run;
 mod sampling;
@@ -12,7 +13,7 @@ mod saved;
 mod template;
 mod time;
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
@@ -129,15 +130,23 @@ impl TemplatedDecoder {
     pub fn decode_message(
         &mut self,
         version: Version,
-        session: SocketAddr,
+        session: (&IpAddr, u16),
         datagram: &[u8],
         output: &mut Output,
     ) -> Result<DatagramSummary, DatagramError> {
         let first_index = output.records.len();
+        let omitted = output.selection.as_ref().map(|selection| &selection.omitted);
+        let first_omitted = omitted.map(|omitted| (omitted.totals, omitted.tcp_sources.len()));
         self.decode_sets(version, session, datagram, output).inspect_err(|error| {
             if version == Version::Ipfix && !matches!(error, DatagramError::InvalidTemplate { .. })
             {
                 output.records.truncate(first_index);
+                if let (Some(selection), Some((totals, source_count))) =
+                    (&mut output.selection, first_omitted)
+                {
+                    selection.omitted.totals = totals;
+                    selection.omitted.tcp_sources.truncate(source_count);
+                }
             }
         })
     }
@@ -146,7 +155,7 @@ impl TemplatedDecoder {
     fn decode_sets(
         &mut self,
         version: Version,
-        session: SocketAddr,
+        session: (&IpAddr, u16),
         datagram: &[u8],
         output: &mut Output,
     ) -> Result<DatagramSummary, DatagramError> {
@@ -161,8 +170,7 @@ impl TemplatedDecoder {
                 .filter(|message| message.len() >= offset)
                 .ok_or(DatagramError::MessageLength { stated, received: datagram.len() })?,
         };
-        let domain =
-            DomainKey { address: session.ip(), version, domain_id: Some(header.domain_id) };
+        let domain = DomainKey { address: *session.0, version, domain_id: Some(header.domain_id) };
         let export_unix_millis = match header.export_unix_seconds {
             0 => output.arrival_unix_millis,
             seconds => u64::from(seconds) * 1000,
@@ -172,7 +180,7 @@ impl TemplatedDecoder {
         let mut data_record_count = Some(0);
         let mut first_error = None;
         while let Some((set_id, set_end)) = delimit_set(message, offset)? {
-            let key = TemplateKey { domain, port: session.port(), template_id: set_id };
+            let key = TemplateKey { domain, port: session.1, template_id: set_id };
             let body = Cursor(&message[offset + SET_HEADER_LENGTH..set_end]);
             let result = match (version, set_id) {
                 (Version::Netflow9, 0) | (Version::Ipfix, 2) => {
@@ -328,8 +336,7 @@ impl TemplatedDecoder {
                 implies_sampler: self.allows_inference
                     && port.is_some_and(|port| !port.names_samplers),
             };
-            let mut flows = self.allows_inference.then_some(&mut self.flows);
-            template.visit_runs(body, |run| context.decode_run(run, flows.as_deref_mut(), output))
+            context.decode_set(body, self.allows_inference.then_some(&mut self.flows), output)
         };
         record_count.map(Some).ok_or(DatagramError::Truncated("variable-length data record"))
     }

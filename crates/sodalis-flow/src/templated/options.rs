@@ -124,6 +124,16 @@ impl DomainOptions {
         (self.intervals.len() == 1 && *scope == Scope::Domain).then_some(*interval)
     }
 
+    /// Returns whether an interval depends on a record's interfaces.
+    pub fn has_interface_scopes(&self) -> bool {
+        self.intervals.keys().any(|scope| {
+            matches!(
+                scope,
+                Scope::Interface(_) | Scope::TemplateInterface(..) | Scope::OutputInterface(_)
+            )
+        })
+    }
+
     /// Returns the interval that all samplers have in common.
     pub fn find_common_sampler_interval(&self) -> Option<NonZeroU32> {
         let create_scope = [Scope::Sampler, Scope::MeasuredSampler]

@@ -50,38 +50,60 @@ impl<'a> RecordRun<'a> {
         (length as usize == N).then(|| self.rows.clone().map(read))
     }
 
+    #[inline(always)]
+    pub fn get_record(&self, index: usize) -> Option<RecordView<'a>> {
+        self.rows.clone().nth(index).map(|row| self.view_row(row))
+    }
+
+    /// `row` must have the locations of this run.
+    #[inline(always)]
+    pub fn view_row(&self, row: &'a [u8]) -> RecordView<'a> {
+        RecordView { locations: self.locations, row }
+    }
+
     /// Passes the integer `field` of each record to `store`, unless the field is absent.
     #[inline(always)]
     pub fn copy_integers(
         &self,
         field: Field,
         records: &mut [FlowRecord],
-        mut store: impl FnMut(&mut FlowRecord, u64),
+        store: impl FnMut(&mut FlowRecord, u64),
+    ) {
+        self.zip_integers(field, records.iter_mut(), store);
+    }
+
+    /// Passes each of `items` to `visit`, with the integer `field` of the record of the same index.
+    #[inline(always)]
+    pub fn zip_integers<T>(
+        &self,
+        field: Field,
+        items: impl Iterator<Item = T>,
+        mut visit: impl FnMut(T, u64),
     ) {
         match self.locations[field as usize].length {
             0 => {}
-            1 => self.copy_integers_of_length::<1>(field, records, store),
-            2 => self.copy_integers_of_length::<2>(field, records, store),
-            4 => self.copy_integers_of_length::<4>(field, records, store),
-            8 => self.copy_integers_of_length::<8>(field, records, store),
+            1 => self.zip_integers_of_length::<1, T>(field, items, visit),
+            2 => self.zip_integers_of_length::<2, T>(field, items, visit),
+            4 => self.zip_integers_of_length::<4, T>(field, items, visit),
+            8 => self.zip_integers_of_length::<8, T>(field, items, visit),
             _ => {
-                for (view, record) in self.list_records().zip(records) {
-                    store(record, view.get_integer(field).unwrap_or(0));
+                for (view, item) in self.list_records().zip(items) {
+                    visit(item, view.get_integer(field).unwrap_or(0));
                 }
             }
         }
     }
 
     #[inline(always)]
-    fn copy_integers_of_length<const N: usize>(
+    fn zip_integers_of_length<const N: usize, T>(
         &self,
         field: Field,
-        records: &mut [FlowRecord],
-        mut store: impl FnMut(&mut FlowRecord, u64),
+        items: impl Iterator<Item = T>,
+        mut visit: impl FnMut(T, u64),
     ) {
         let Some(values) = self.list_values::<N>(field) else { return };
-        for (value, record) in values.zip(records) {
-            store(record, convert_integer(&value));
+        for (value, item) in values.zip(items) {
+            visit(item, convert_integer(&value));
         }
     }
 }
@@ -102,7 +124,7 @@ pub(super) fn convert_integer(bytes: &[u8]) -> u64 {
 #[derive(Clone, Copy)]
 pub(super) struct RecordView<'a> {
     locations: &'a Locations,
-    row: &'a [u8],
+    pub row: &'a [u8],
 }
 
 impl<'a> RecordView<'a> {

@@ -7,6 +7,7 @@ use super::element::{
     find_usage,
 };
 use super::normalize::NORMALIZED_FIELDS;
+use super::omission::KeyLayout;
 use super::run::{Location, Locations, RecordRun};
 use super::sampling::RATIO_FIELDS;
 use super::{FIRST_TEMPLATE_ID, TemplateKey, Version};
@@ -76,11 +77,13 @@ pub(super) struct Template {
     pub needs_normalization: bool,
     pub has_sampling_ratio: bool,
     pub has_packet_section: bool,
+    /// Present if records can be omitted before they are decoded.
+    pub key_layout: Option<KeyLayout>,
     /// Exact if `steps` is empty. Otherwise they are recomputed for each record.
     locations: Locations,
     formats: [Format; FIELD_COUNT],
     /// A variable-length field counts as one byte.
-    min_record_length: usize,
+    pub min_record_length: usize,
     /// With variable-length fields: the length and use of each field that is not empty.
     steps: Vec<(u16, Option<Field>)>,
 }
@@ -131,14 +134,17 @@ impl Template {
             steps = Vec::new();
         }
         let has_any = |fields: &[Field]| fields.iter().any(|&f| selected[f as usize].is_some());
+        let needs_normalization = has_any(&NORMALIZED_FIELDS) || formats.contains(&Format::Total);
+        let has_sampling_ratio = has_any(&RATIO_FIELDS);
+        let has_packet_section =
+            has_any(&[Field::FrameSection, Field::IpSection, Field::MplsPayloadSection]);
+        let is_plain =
+            steps.is_empty() && !(needs_normalization || has_sampling_ratio || has_packet_section);
         Ok(Self {
-            needs_normalization: has_any(&NORMALIZED_FIELDS) || formats.contains(&Format::Total),
-            has_sampling_ratio: has_any(&RATIO_FIELDS),
-            has_packet_section: has_any(&[
-                Field::FrameSection,
-                Field::IpSection,
-                Field::MplsPayloadSection,
-            ]),
+            needs_normalization,
+            has_sampling_ratio,
+            has_packet_section,
+            key_layout: KeyLayout::from_locations(&locations).filter(|_| is_plain),
             definition,
             locations,
             formats,
@@ -155,12 +161,16 @@ impl Template {
         self.formats[field as usize]
     }
 
+    /// Returns the records in `rows`. The template must have no variable-length field.
+    pub fn create_run<'a>(&'a self, rows: &'a [u8]) -> RecordRun<'a> {
+        RecordRun { locations: &self.locations, rows: rows.chunks_exact(self.min_record_length) }
+    }
+
     /// Calls `visit` for the runs of records in the body of a set, and returns the number of
     /// records, or `None` if one is truncated. A remainder shorter than any record is padding.
     pub fn visit_runs(&self, mut body: &[u8], mut visit: impl FnMut(&RecordRun)) -> Option<u32> {
         if self.steps.is_empty() {
-            let rows = body.chunks_exact(self.min_record_length);
-            let run = RecordRun { locations: &self.locations, rows };
+            let run = self.create_run(body);
             visit(&run);
             return Some(run.rows.len() as u32);
         }

@@ -8,5 +8,6 @@ mod nfdump_intervals;
 mod normalization;
 mod properties;
 mod samples;
+mod selection;
 mod support;
 mod templates;
