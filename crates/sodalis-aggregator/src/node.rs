@@ -51,6 +51,7 @@ impl Node {
         };
         let (name, address) = (replica.name.clone(), replica.address.clone());
         let ledger = Ledger::open_on_host(host.clone(), consortium.clone()).await?;
+        ledger.enable_write_behind();
         ledger.add_routes(router);
         let initial_state = ReplicatedState(GroupState::new(consortium.borrow().get_genesis()));
         let replica =

@@ -70,7 +70,7 @@ impl Ledger {
     }
 
     /// Makes [`Self::follow_peers`] serve each verified result before it writes it, and from memory
-    /// while the disk fails. Only for a party that promises nobody that its ledger is durable.
+    /// while the disk fails. Only [`Self::get_next_saved_epoch`] then tells what is durable.
     pub fn enable_write_behind(&self) {
         self.storage.is_write_behind.store(true, Ordering::Relaxed);
     }
@@ -98,13 +98,11 @@ impl Ledger {
         self.run_job(|storage| storage.append_entries(entries, GapPolicy::Reject)).await
     }
 
-    /// [`Self::append_entries`] for entries that are durable elsewhere. They are served before
-    /// they are written.
+    /// [`Self::append_entries`] for entries that are durable elsewhere. They are served at once,
+    /// and then written.
     pub async fn publish_then_save(&self, entries: Vec<Entry>) -> Result<(), LedgerError> {
-        self.run_job(|storage| {
-            storage.append_unsaved_entries(entries, GapPolicy::Reject).and(storage.save_entries())
-        })
-        .await
+        let verification = self.storage.append_unsaved_entries(entries, GapPolicy::Reject);
+        verification.and(self.run_job(Storage::save_entries).await)
     }
 
     /// Returns the first epoch after the entries that are on the disk.

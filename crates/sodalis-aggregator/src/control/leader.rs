@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::clock_limit::ClockLimit;
-use super::ledger_sync::adopt_stored_entries;
+use super::ledger_sync::{adopt_stored_entries, publish_adopted_entries};
 use super::statements::send_statement_sets;
 use crate::context::NodeContext;
 
@@ -129,8 +129,9 @@ async fn propose_records(
                 leadership_millis: elected_at.elapsed().as_millis() as u64,
                 queue: &queue,
             };
-            let planned = planner.plan_records().into_iter();
-            records.extend(planned.map(|record| state.abbreviate_record(record)));
+            let planned = planner.plan_records();
+            publish_adopted_entries(context, &planned);
+            records.extend(planned.into_iter().map(|record| state.abbreviate_record(record)));
             if limited_millis > 0
                 && let Some(timeline) = recorder.observe_planner(&planner)
             {

@@ -4,17 +4,71 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use sodalis_ledger::LedgerError;
-use sodalis_net::Peer;
+use serde::{Deserialize, Serialize};
+use sodalis_ledger::{Ledger, LedgerError};
+use sodalis_net::timeouts::MIN_HEDGE_DELAY;
+use sodalis_net::{CallError, Caller, Peer};
 use sodalis_protocol::GroupId;
 use sodalis_protocol::epoch::{EPOCH_WINDOW, GroupState, Record};
-use sodalis_protocol::rpc::Lane;
+use sodalis_protocol::ledger::Entry;
+use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::context::NodeContext;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Hands a node entries that its group is about to adopt.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PublishEntries(Vec<Entry>);
+
+impl Rpc for PublishEntries {
+    const METHOD: &'static str = "group.publish_entries.v1";
+    const ACCESS: Access = Access::OwnParty;
+    type Response = ();
+}
+
+/// Lets the live nodes serve the entries in `records` before those commit. An entry is final once it
+/// has its signatures, because each signer has committed it. The log makes up for a lost call.
+pub fn publish_adopted_entries(context: &NodeContext, records: &[Record]) {
+    let next_epoch = context.ledger.get_head().next_epoch;
+    let entries = Vec::from_iter(records.iter().filter_map(|record| match record {
+        Record::Adopt(entry) if entry.epoch >= next_epoch => Some(entry.clone()),
+        _ => None,
+    }));
+    if entries.is_empty() {
+        return;
+    }
+    let request = Arc::new(PublishEntries(entries.clone()));
+    for peer in context.list_live_peers(context.group) {
+        let (client, request) = (context.client.clone(), request.clone());
+        if peer.address != context.address {
+            tokio::spawn(async move { client.call_rpc(&peer, &*request, RETRY_INTERVAL).await });
+        }
+    }
+    tokio::spawn(publish_entries(context.ledger.clone(), entries));
+}
+
+pub async fn receive_entries(
+    context: Arc<NodeContext>,
+    _: Caller,
+    PublishEntries(entries): PublishEntries,
+) -> Result<(), CallError> {
+    tokio::spawn(publish_entries(context.ledger.clone(), entries));
+    Ok(())
+}
+
+/// Returns whether `entries` are durable.
+async fn publish_entries(ledger: Ledger, entries: Vec<Entry>) -> bool {
+    let result = ledger.publish_then_save(entries).await;
+    match &result {
+        // `follow_other_nodes` fills a gap.
+        Ok(()) | Err(LedgerError::Gap { .. }) => {}
+        Err(error) => tracing::warn!("cannot store final entries: {error}"),
+    }
+    result.is_ok()
+}
 
 /// Copies the entries that the group adopts from the replicated state into the ledger.
 pub async fn store_final_entries(context: Arc<NodeContext>) {
@@ -29,11 +83,8 @@ pub async fn store_final_entries(context: Arc<NodeContext>) {
             }
             continue;
         }
-        match context.ledger.publish_then_save(entries).await {
-            Ok(()) => continue,
-            // `follow_other_nodes` fills a gap.
-            Err(LedgerError::Gap { .. }) => {}
-            Err(error) => tracing::warn!("cannot store final entries: {error}"),
+        if publish_entries(context.ledger.clone(), entries).await {
+            continue;
         }
         if let Ok(Err(_)) = timeout(RETRY_INTERVAL, states.changed()).await {
             return;
@@ -47,7 +98,10 @@ pub async fn adopt_stored_entries(context: &NodeContext) {
     loop {
         let next_epoch = context.replica.get_state().get_head().next_epoch;
         context.ledger.wait_for_epoch(next_epoch).await;
-        if context.replica.get_state().get_head().next_epoch != next_epoch {
+        // The ledger is also ahead while the leader's own `Adopt` commits.
+        let is_adopted =
+            |state: &GroupState| (state.get_head().next_epoch != next_epoch).then_some(());
+        if timeout(MIN_HEDGE_DELAY, context.wait_for_state(is_adopted)).await.is_ok() {
             continue;
         }
         let adopted = async {

@@ -22,6 +22,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use administration::{ChangeNodes, ListDegradedPaths};
+pub use ledger_sync::PublishEntries;
 pub use probes::Probes;
 
 use crate::context::NodeContext;
@@ -36,6 +37,7 @@ pub fn start_control_plane(
     let store = watch::Sender::new(StatementStore::default());
     router.add_route(context, probes::answer_probe);
     router.add_route_with_attachments(context, speed::answer_echo);
+    router.add_route(context, ledger_sync::receive_entries);
     router.add_route(context, member_api::get_group_status);
     router.add_route(context, member_api::announce_member);
     router.add_route(context, member_api::record_abstention);

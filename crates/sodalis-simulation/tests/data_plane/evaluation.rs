@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sodalis_aggregator::peer_api::{CheckShards, DeliverMessages, ReportFindings};
-use sodalis_ledger::StoreBody;
+use sodalis_aggregator::peer_api::{CheckShards, DeliverMessages, PublishEntries, ReportFindings};
+use sodalis_ledger::{GetEntries, StoreBody};
 use sodalis_mpc::MessageKind;
 use sodalis_net::CallError;
 use sodalis_protocol::ledger::AbortReason;
@@ -53,6 +53,33 @@ fn node_failure_at_any_stage_delays_the_result_by_about_a_second() {
             assert!(duration < Duration::from_millis(2500), "seed={seed}: took {duration:?}");
         });
     }
+}
+
+#[test]
+fn entry_is_served_before_its_adoption_and_survives_the_loss_of_every_leader() {
+    run_cluster_test(0, 4, async |cluster| {
+        let leaders = Arc::new(Mutex::new(BTreeSet::new()));
+        let (publishers, world) = (leaders.clone(), cluster.world.clone());
+        // A leader that has an entry commits nothing more.
+        cluster.set_interceptor(move |machine, method, _| {
+            if method == PublishEntries::METHOD {
+                publishers.lock().insert(machine.identity.name.clone());
+            }
+            if method == "raft.append.v1" && publishers.lock().contains(&machine.identity.name) {
+                return Err(CallError::from_unavailability("the leader is cut off"));
+            }
+            Ok(())
+        });
+        cluster.start_all_uploads();
+        let request = GetEntries { first_epoch: EPOCH, wait_millis: 10_000 };
+        let (batch, _) = cluster.call_machine("m01", "a4", &request, Vec::new()).await.unwrap();
+        assert!(GroupId::ALL.iter().all(|&it| cluster.get_state(it).get_final_epochs().is_empty()));
+
+        world.wait_until(Duration::from_secs(1), || leaders.lock().len() == 3).await;
+        leaders.lock().iter().for_each(|name| cluster.get_machine(name.as_str()).cut_power());
+        assert_eq!(cluster.wait_for_entry().await, batch.entries[0].0);
+        cluster.expect_correct_result().await;
+    });
 }
 
 #[test]

@@ -39,6 +39,7 @@ const NODE_METHODS: &[(&str, &[&str])] = &[
     ("group.echo.v1", OWN_GROUP),
     ("group.change_nodes.v1", OWN_GROUP),
     ("group.probe.v1", OWN_GROUP),
+    ("group.publish_entries.v1", OWN_GROUP),
     ("group.status.v1", &CALLERS),
     ("ledger.get_body.v1", &CALLERS),
     ("ledger.get_entries.v1", &CALLERS),
