@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{FutureExt, Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use sodalis_sketch::ShardInput;
 
 use crate::{MpcError, PartyIndex};
@@ -26,6 +26,23 @@ pub enum InputEvent {
     /// The last event. `inputs` has every contributor's shard, in the order of the committed manifest,
     /// whether or not it has arrived before. `manifest_hash` must depend on all their ids.
     Manifest { manifest_hash: [u8; 32], inputs: Vec<ShardInput> },
+}
+
+/// Delays arrivals, so that those of `member_count` members form `batch_count` equal batches. The
+/// manifest is never delayed.
+pub(super) fn batch_arrivals(
+    events: impl Stream<Item = InputEvent>,
+    member_count: usize,
+    batch_count: usize,
+) -> impl Stream<Item = InputEvent> {
+    let (mut batch, mut arrival_count) = (Vec::new(), 0);
+    events.flat_map(move |event| {
+        arrival_count += 1;
+        let is_complete = matches!(event, InputEvent::Manifest { .. })
+            || arrival_count * batch_count % member_count < batch_count;
+        batch.push(event);
+        stream::iter(if is_complete { std::mem::take(&mut batch) } else { Vec::new() })
+    })
 }
 
 pub(super) struct Manifest {
@@ -167,5 +184,32 @@ impl Arrivals {
         let batch: Vec<_> = common.take(self.member_count - self.batched_ids.len()).collect();
         self.batched_ids.extend(batch.iter().map(|input| input.id));
         batch
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::channel::mpsc;
+
+    use super::*;
+
+    /// Returns the number of events that are ready after each of 11 arrivals and the manifest.
+    fn count_ready_events(batch_count: usize) -> Vec<usize> {
+        let (id, table_seed, sample_seed, shares) = Default::default();
+        let arrival = InputEvent::Arrival(ShardInput { id, table_seed, sample_seed, shares });
+        let manifest = InputEvent::Manifest { manifest_hash: [1; 32], inputs: Vec::new() };
+        let (sender, events) = mpsc::unbounded();
+        let mut events = batch_arrivals(events, 10, batch_count);
+        let send_event = |event| {
+            sender.unbounded_send(event).unwrap();
+            std::iter::from_fn(|| events.next().now_or_never()).count()
+        };
+        std::iter::repeat_n(arrival, 11).chain([manifest]).map(send_event).collect()
+    }
+
+    #[test]
+    fn last_member_and_manifest_complete_a_batch() {
+        assert_eq!(count_ready_events(4), [0, 0, 3, 0, 2, 0, 0, 3, 0, 2, 0, 2]);
+        assert_eq!(count_ready_events(10), [1; 12]);
     }
 }

@@ -5,11 +5,15 @@ use std::pin::pin;
 use futures::Stream;
 use sodalis_sketch::{Findings, Layout, Parallelism, ShardInput, open_component};
 
-use super::arrivals::{Arrivals, InputEvent, InputId, Manifest};
+use super::arrivals::{Arrivals, InputEvent, InputId, Manifest, batch_arrivals};
 use super::method::{are_rows_linear, count_prepared_cells, is_root_linear};
 use super::root::{RootCircuit, Stage};
 use super::{Descent, Member};
 use crate::{Channel, MpcError, PartyIndex, Session};
+
+/// The early steps of a linear root only check densities, which takes less CPU time than many
+/// steps' messages do.
+const LINEAR_ROOT_BATCH_COUNT: usize = 4;
 
 /// The public inputs of an evaluation that are known before the epoch closes, other than the layout.
 #[derive(Clone, Copy, Debug)]
@@ -62,6 +66,8 @@ pub async fn evaluate_shard(
         || RootCircuit::new(layout, shard, min_reporters).with_linear_merge(is_linear);
     let mut root = create_root();
     let arrivals = Arrivals::new(party, member_count);
+    let batch_count = if is_linear { LINEAR_ROOT_BATCH_COUNT } else { member_count };
+    let events = batch_arrivals(events, member_count, batch_count);
     let Manifest { digest, inputs } =
         run_early_steps(&mut session, &mut root, layout, shard, arrivals, events).await?;
     let members = open_inputs(layout, shard, &inputs)?;
