@@ -89,21 +89,22 @@ impl AttributeVotes {
         frontier: &Frontier,
         rows: &[SecretBits],
         sources: &[OpenedSource],
+        min_reporters: usize,
     ) -> Vec<Self> {
-        let mut details = Vec::new();
+        let (mut details, is_linear) = (Vec::new(), are_rows_linear(rows.len(), min_reporters));
         for &kind in Kind::ALL {
             let has_kind = |&position: &usize| {
                 sources[frontier.locate_source(position)].attributes.get_kinds().contains_flag(kind)
             };
             let positions: Vec<usize> = (0..frontier.nodes.len()).filter(has_kind).collect();
-            // Two ranges need less padding than one.
-            let Range { start, end } = kind.get_detail_bits();
-            let middle = start + (1 << (end - start).ilog2());
-            for bits in [start..middle, middle..end] {
-                if !bits.is_empty() && !positions.is_empty() {
-                    let selected = frontier.select_nodes(&positions);
-                    details.push(Self::from_positions(selected, &positions, rows, bits));
-                }
+            let Range { mut start, end } = kind.get_detail_bits();
+            while start < end && !positions.is_empty() {
+                // A power of two needs no padding, but the linear merge takes rounds for each range.
+                let is_last = start > kind.get_detail_bits().start && is_linear;
+                let bits = start..if is_last { end } else { start + (1 << (end - start).ilog2()) };
+                start = bits.end;
+                let selected = frontier.select_nodes(&positions);
+                details.push(Self::from_positions(selected, &positions, rows, bits));
             }
         }
         details
@@ -249,7 +250,7 @@ impl SourceQuery {
         }
         open_answers(backend, &votes, bands, min_reporters, sources).await?;
         if bits != ALL_BITS {
-            let details = AttributeVotes::list_details(&frontier, &rows, sources);
+            let details = AttributeVotes::list_details(&frontier, &rows, sources, min_reporters);
             drop((votes, rows));
             open_answers(backend, &details, None, min_reporters, sources).await?;
         }
