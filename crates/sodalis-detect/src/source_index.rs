@@ -1,9 +1,14 @@
 //! Finding a few sources among the sorted rows of an IPv4 partition, without reading the others.
 
+use std::ops::Range;
+
 use crate::partition::{HOST_RANK_BITS, get_host_rank};
-use crate::sorting::take_group;
+use crate::sorting::{prefetch_line, take_group};
 
 const ITEMS_PER_BUCKET: usize = 4;
+/// Each bucket misses the cache, so its first bytes are fetched this many sources ahead.
+const PREFETCH_DISTANCE: usize = 8;
+const PREFETCH_BYTES: usize = 384;
 const SOURCE_RANK_BITS: u32 = HOST_RANK_BITS - 8;
 
 /// Divides the sources of a partition into buckets of equal width.
@@ -45,13 +50,18 @@ impl SourceIndex {
             self.starts[bucket] as usize..self.starts[bucket + 1] as usize
         };
         let buckets = Vec::from_iter(sources.iter().map(get_bucket));
-        // In a loop without unpredictable branches, the cache misses overlap.
-        let ends = buckets.iter().flat_map(|it| [it.start, it.end.wrapping_sub(1)]);
-        std::hint::black_box(ends.filter_map(|end| items.get(end)).map(&get_source).max());
-
+        let prefetch_bucket = |bucket: &Range<usize>| {
+            let (start, byte_count) =
+                (items[bucket.start..].as_ptr(), bucket.len() * size_of::<T>());
+            for offset in (0..PREFETCH_BYTES).step_by(64) {
+                prefetch_line(start.wrapping_byte_add(offset.min(byte_count)));
+            }
+        };
         let mut copies = Vec::with_capacity(buckets.iter().map(|it| it.len().min(16)).sum());
         let mut next_index = 0;
-        for (&source, bucket) in sources.iter().zip(buckets) {
+        buckets.iter().take(PREFETCH_DISTANCE).for_each(prefetch_bucket);
+        for (position, (&source, bucket)) in sources.iter().zip(&buckets).enumerate() {
+            buckets.get(position + PREFETCH_DISTANCE).into_iter().for_each(prefetch_bucket);
             let mut candidates = &items[bucket.start.max(next_index)..bucket.end];
             copies.extend_from_slice(take_group(&mut candidates, source, &get_source));
             next_index = bucket.end - candidates.len();

@@ -28,7 +28,8 @@ impl Gateway {
             let (consortium, epoch) = (self.get_consortium(), self.get_current_epoch());
             let configuration = consortium.get_configuration(epoch);
             let sketch_bytes = configuration.create_layout(epoch).get_sketch_size();
-            let close_bytes = intake.count_row_bytes().await.clamp(MIN_CLOSE_BYTES, MAX_CLOSE_BYTES);
+            let close_bytes =
+                intake.count_row_bytes().await.clamp(MIN_CLOSE_BYTES, MAX_CLOSE_BYTES);
             let byte_count = close_bytes + SKETCH_COPY_COUNT * sketch_bytes;
             self.host.run_compute(move || write_free_pages(byte_count)).await;
 
