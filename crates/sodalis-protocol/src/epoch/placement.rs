@@ -24,36 +24,52 @@ impl<'a> Placement<'a> {
     /// Distributes the shards' bytes in proportion to the nodes' weights, and each node's shards
     /// over the others as standbys.
     ///
+    /// It starts from equal weights and moves only the excess, so that most of a node's shards have
+    /// the same counterparts in the other groups, whatever their weights.
+    ///
     /// Each group starts at another node in odd epochs, so that consecutive epochs' gates take
     /// different paths; see [`Epoch::get_path_index`].
     pub fn new(group: GroupId, roster: &'a Roster, layout: &Layout, epoch: Epoch) -> Self {
         let mut nodes = roster.list_weights(epoch);
+        // The first nodes get the most bytes. Voters, which are busier, usually have the first names.
+        // Sorting by `is_voter` would move the shards of a closed epoch when the voters change.
+        nodes.reverse();
         let first_index = (epoch.get_path_index() * group.get_index()) % nodes.len().max(1);
         nodes.rotate_left(first_index);
         let mut shards: Vec<_> = (0..layout.get_shard_count()).collect();
         shards.sort_by_key(|&shard| Reverse(layout.get_shard_size(shard)));
-        let assign_shard = |shard, loads: &mut [u64], excluded_index| {
-            let size = layout.get_shard_size(shard) as u64;
-            let index = (0..nodes.len())
-                .filter(|&index| Some(index) != excluded_index)
-                .min_by_key(|&index| (loads[index] + size) / u64::from(nodes[index].1))?;
-            loads[index] += size;
-            Some(index)
-        };
-
-        let mut loads = vec![0; nodes.len()];
-        let mut assignments = vec![Vec::new(); shards.len()];
+        let get_size = |shard| layout.get_shard_size(shard) as u64;
+        let weights = Vec::from_iter(nodes.iter().map(|(_, weight)| u64::from(*weight)));
         let mut shards_by_node = vec![Vec::new(); nodes.len()];
-        for shard in shards {
-            if let Some(index) = assign_shard(shard, &mut loads, None) {
-                assignments[shard].push(index);
+        let mut loads = vec![0; nodes.len()];
+        for &shard in &shards {
+            if let Some(index) = (0..nodes.len()).min_by_key(|&index| loads[index]) {
+                loads[index] += get_size(shard);
                 shards_by_node[index].push(shard);
             }
         }
+        // Each move lowers the highest load per weight, so the loop ends.
+        while let Some(source) = (0..nodes.len()).max_by_key(|&it| loads[it] / weights[it])
+            && let Some(&shard) = shards_by_node[source].last()
+            && let Some(target) = find_lightest_node(&loads, &weights, get_size(shard), source)
+            && (loads[target] + get_size(shard)) / weights[target] < loads[source] / weights[source]
+        {
+            loads[source] -= get_size(shard);
+            loads[target] += get_size(shard);
+            shards_by_node[source].pop();
+            shards_by_node[target].push(shard);
+        }
+
+        let mut assignments = vec![Vec::new(); shards.len()];
         for (index, shards) in shards_by_node.into_iter().enumerate() {
             let mut loads = loads.clone();
             for shard in shards {
-                assignments[shard].extend(assign_shard(shard, &mut loads, Some(index)));
+                assignments[shard].push(index);
+                if let Some(standby) = find_lightest_node(&loads, &weights, get_size(shard), index)
+                {
+                    loads[standby] += get_size(shard);
+                    assignments[shard].push(standby);
+                }
             }
         }
         Self { roster, epoch, names: nodes.iter().map(|(name, _)| *name).collect(), assignments }
@@ -86,6 +102,18 @@ impl<'a> Placement<'a> {
         });
         nodes
     }
+}
+
+/// Returns the node, other than `excluded_index`, with the lowest load per weight after adding `size`.
+fn find_lightest_node(
+    loads: &[u64],
+    weights: &[u64],
+    size: u64,
+    excluded_index: usize,
+) -> Option<usize> {
+    (0..loads.len())
+        .filter(|&index| index != excluded_index)
+        .min_by_key(|&index| (loads[index] + size) / weights[index])
 }
 
 /// Orders the nodes after a shard's standby by rendezvous hashing.

@@ -86,6 +86,31 @@ fn consecutive_epochs_connect_different_pairs_of_nodes() {
 }
 
 #[test]
+fn lower_weight_moves_only_that_nodes_excess_shards() {
+    let equal_roster = create_roster(8, &[]);
+    let equal_evaluators = list_evaluators(&equal_roster, EPOCH);
+    for light_node in &equal_roster.nodes {
+        let mut roster = equal_roster.clone();
+        let weights = roster.nodes.iter().map(|node| {
+            let weight = if node.name == light_node.name { 3 } else { 8 };
+            (node.name.clone(), weight.try_into().unwrap())
+        });
+        roster.weights.insert(EPOCH, weights.collect());
+        let evaluators = list_evaluators(&roster, EPOCH);
+        let moves = equal_evaluators.iter().zip(&evaluators).filter(|(old, new)| old != new);
+        let sources = BTreeSet::from_iter(moves.map(|(old, _)| old));
+        assert_eq!(sources, BTreeSet::from([&light_node.name]));
+    }
+}
+
+#[test]
+fn first_three_nodes_have_the_lightest_loads() {
+    let loads = compute_loads(&create_roster(8, &[]), EPOCH);
+    let (voter_loads, other_loads) = loads.split_at(3);
+    assert!(voter_loads.iter().max() < other_loads.iter().max(), "{loads:?}");
+}
+
+#[test]
 fn roster_without_live_nodes_has_no_evaluator() {
     for roster in [create_roster(0, &[]), create_roster(1, &[0])] {
         let placement = Placement::new(GroupId::A, &roster, &create_layout(), EPOCH);
