@@ -40,6 +40,8 @@ fn main() -> ExitCode {
         .with_env_filter(filter)
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())
+        // Reporting a failed write to stderr would panic, for example on a full disk.
+        .log_internal_errors(false)
         .init();
     match disable_core_dumps()
         .and_then(|()| sodalis_testbed::bind_to_supervisor())

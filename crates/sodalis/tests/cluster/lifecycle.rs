@@ -48,6 +48,22 @@ fn cluster_does_not_start_on_the_ports_of_another() {
     assert!(!output.status.success() && message.contains(&expected), "{message}");
 }
 
+#[test]
+fn processes_run_with_their_logs_on_a_full_disk() {
+    let mut cluster = TestCluster::start_processes("");
+    for name in ["a1", "m01"] {
+        cluster.kill_process(name);
+        let log_path = cluster.get_process_path(name, "log");
+        std::fs::remove_file(&log_path).unwrap();
+        std::os::unix::fs::symlink("/dev/full", &log_path).unwrap();
+        cluster.restart_process(name);
+        // A failing test prints the logs, and `/dev/full` has no end.
+        std::fs::remove_file(&log_path).unwrap();
+    }
+    let records = [0, 1, 2].map(|index| create_probes(index, "11.0.3.7", 5));
+    assert_eq!(list_prefixes(&cluster.publish_records(&records)), ["11.0.3.0/24"]);
+}
+
 /// With an allocator that retains nothing, each renewal of the reserve shows as page faults.
 #[test]
 fn gateway_renews_its_heap_reserve() {
