@@ -230,6 +230,10 @@ pub const CHECK_TIMEOUT: Duration = from_millis(7_000);
 pub const UPLOAD_TIMEOUT: Duration = from_millis(8_000);
 /// Shares count as lost only after this long, because a restarting node or gateway may have them.
 pub const SHARE_LOSS_TIMEOUT: Duration = from_millis(8_000);
+/// A new or returning evaluator gets this long to fetch its group's copies, which it requests again
+/// after `CATCH_UP_TIMEOUT` at most. Until then, its lack of a shard is no evidence of a loss.
+pub const SHARE_RELOAD_TIMEOUT: Duration = from_millis(2_500);
+assert_increasing!(CATCH_UP_TIMEOUT, SHARE_RELOAD_TIMEOUT, SHARE_LOSS_TIMEOUT);
 /// A gateway that has sent a shard four times sends it again at most this often.
 pub const SHARD_RESEND_INTERVAL: Duration = from_millis(4_000);
 assert_increasing!(SHARD_RESEND_INTERVAL.saturating_add(CATCH_UP_TIMEOUT), SHARE_LOSS_TIMEOUT);

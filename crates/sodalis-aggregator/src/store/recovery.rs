@@ -13,6 +13,7 @@ use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use sodalis_net::timeouts::{
     CATCH_UP_TIMEOUT, FETCH_TIMEOUT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, SHARE_LOSS_TIMEOUT,
+    SHARE_RELOAD_TIMEOUT,
 };
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::epoch::{GroupState, Placement};
@@ -175,9 +176,19 @@ impl Recovery<'_> {
         }
     }
 
-    /// Returns once both groups have answered without the shares for [`SHARE_LOSS_TIMEOUT`].
+    fn find_evaluator_address(&self, group: GroupId, state: &GroupState) -> Option<String> {
+        self.rank_addresses(group, state).into_iter().next()
+    }
+
+    /// Returns after [`SHARE_LOSS_TIMEOUT`], once the same two evaluators have answered without the
+    /// shares for [`SHARE_RELOAD_TIMEOUT`].
     async fn fetch_from_other_groups(&self) -> LostShares {
-        let (context, start) = (&self.store.context, Instant::now());
+        let (context, start_time) = (&self.store.context, Instant::now());
+        let find_evaluators = || {
+            let state = context.replica.get_state();
+            context.group.get_others().map(|group| self.find_evaluator_address(group, &state))
+        };
+        let (mut evaluators, mut first_answer_time) = (find_evaluators(), None);
         let mut backoff = context.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         let (mut first_components, mut second_components) = Default::default();
         loop {
@@ -203,7 +214,13 @@ impl Recovery<'_> {
                     missing_count += usize::from(self.is_missing(member));
                 }
             }
-            if is_answered && missing_count > 0 && start.elapsed() > SHARE_LOSS_TIMEOUT {
+            if !is_answered || evaluators != find_evaluators() {
+                (evaluators, first_answer_time) = (find_evaluators(), None);
+            } else if first_answer_time.get_or_insert_with(Instant::now).elapsed()
+                > SHARE_RELOAD_TIMEOUT
+                && start_time.elapsed() > SHARE_LOSS_TIMEOUT
+                && missing_count > 0
+            {
                 return LostShares { shard: self.shard, missing_count };
             }
             backoff.wait_before_retry().await;
@@ -218,8 +235,7 @@ impl Recovery<'_> {
         components: &mut UnpairedComponents,
     ) -> Result<(), CallError> {
         let context = &self.store.context;
-        let find_address =
-            |state: &GroupState| self.rank_addresses(group, state).into_iter().next();
+        let find_address = |state: &GroupState| self.find_evaluator_address(group, state);
         let address = find_address(&context.replica.get_state())
             .ok_or_else(|| CallError::Unavailable(format!("group {group} has no live node")))?;
         let is_replaced = |state: &GroupState| find_address(state).as_ref() != Some(&address);

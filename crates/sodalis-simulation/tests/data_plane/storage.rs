@@ -7,11 +7,13 @@ use sodalis_aggregator::peer_api::{DeliverMessages, FetchShares, StoreCopy};
 use sodalis_host::Host;
 use sodalis_net::CallError;
 use sodalis_protocol::GroupId::{self, A, B, C};
+use sodalis_protocol::Party;
 use sodalis_protocol::ledger::AbortReason;
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::Verdict;
+use sodalis_simulation::faults::Fault;
 use sodalis_submitter::Submission;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{Cluster, EPOCH, assert_error_contains, run_cluster_test};
 
@@ -141,6 +143,39 @@ fn shard_without_any_holder_fails_the_epoch_and_never_changes_the_manifest() {
         lose_evaluators(&cluster, &[A, B], true).await;
         let reason = cluster.wait_for_entry().await.get_failure_reason();
         assert_eq!(reason, Some(AbortReason::LostShares));
+    });
+}
+
+#[test]
+fn shard_is_not_lost_at_the_first_answer_after_a_long_outage() {
+    run_cluster_test(0, 3, async |cluster| {
+        let (submissions, start_time) = (cluster.create_submissions(), Instant::now());
+        // Group A's first fetch passes after 13 s, and group B's just after that.
+        let mut first_fetch_time = None;
+        cluster.set_interceptor(move |machine, method, _| {
+            if method != FetchShares::METHOD {
+                return Ok(());
+            }
+            let is_open = if machine.identity.party == Party::Group(A) {
+                start_time.elapsed() > Duration::from_secs(13)
+            } else {
+                first_fetch_time
+                    .is_some_and(|time: Instant| time.elapsed() > Duration::from_millis(300))
+            };
+            if !is_open {
+                return Err(CallError::Connection("blocked".to_owned()));
+            }
+            first_fetch_time.get_or_insert_with(Instant::now);
+            Ok(())
+        });
+        cluster.submit_all(&submissions[1..], &[A]).await;
+        cluster.submit_all(&submissions, &[B, C]).await;
+        // The third node, which has no copy, becomes the evaluator.
+        for node in &cluster.rank_nodes(B, 0)[..2] {
+            Fault::Kill.inject_into(&cluster.get_machine(node), Duration::from_millis(300)).await;
+            sleep(Duration::from_millis(700)).await;
+        }
+        cluster.expect_correct_result().await;
     });
 }
 
