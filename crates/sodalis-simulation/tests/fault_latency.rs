@@ -81,15 +81,17 @@ fn slow_node_delays_only_the_first_epoch_and_recovers() {
 }
 
 #[test]
-fn slow_node_is_demoted_during_the_first_epoch_after_a_start() {
+fn slow_node_is_demoted_during_each_of_the_first_two_epochs_after_a_start() {
     let report = run_simulation(0, async |world| {
         let options =
             ClusterOptions { layout_size: LayoutSize::Small, ..ClusterOptions::default() };
         let cluster = Cluster::start_with_capacity(&world, SHAPE, options);
-        cluster.sleep_until_offset(-100).await;
-        cluster.nodes.a[0].conditions.send_modify(|it| it.link_mbit_per_second = Some(10.0));
-        let [latency] = measure_latencies(&cluster, "10 Mbit/s in the first epoch").await;
-        check_limit(latency, 3_000);
+        for node in [&cluster.nodes.a[0], &cluster.nodes.b[0]] {
+            cluster.sleep_until_offset(-100).await;
+            node.conditions.send_modify(|it| it.link_mbit_per_second = Some(10.0));
+            let [latency] = measure_latencies(&cluster, "10 Mbit/s after a start").await;
+            check_limit(latency, 3_000);
+        }
         cluster.check_promises(TestConsortium::FIRST_EPOCH..cluster.get_current_epoch()).await;
     });
     assert_eq!(report.violations, [""; 0]);

@@ -22,8 +22,8 @@ const DEMOTED_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(1_500);
 const MIN_LATE_OFFSET: Duration = Duration::from_millis(900);
 /// After a faster epoch, no node is short of CPU time, so the next round does not load the cores.
 const SLOW_EPOCH_DURATION: Duration = Duration::from_millis(1_200);
-/// A node's first epoch is late after that and this many load allowances, which is 3.6 s for 400 members.
-const FIRST_EPOCH_ALLOWANCE_FACTOR: u32 = 4;
+/// A starting node assumes an earlier epoch of 1 s and this many load allowances: 2.8 s for 400 members.
+const INITIAL_ALLOWANCE_FACTOR: u32 = 3;
 /// Where such epochs are usual, only one round in this many loads the cores.
 const CPU_LOAD_INTERVAL_ROUNDS: u64 = 6;
 const RECENT_EPOCH_COUNT: usize = 3;
@@ -47,7 +47,9 @@ async fn measure_each_epoch(context: &NodeContext, meter: &Meter<'_>, timing: Ti
     let lead_millis = timing.get_epoch_millis() / 3;
     let lead = Duration::from_millis(lead_millis);
     let epochs_per_round = MIN_MEASUREMENT_INTERVAL_MILLIS.div_ceil(timing.get_epoch_millis());
-    let mut epoch_durations = VecDeque::new();
+    let mut epoch_durations = VecDeque::from([
+        Duration::from_secs(1) + INITIAL_ALLOWANCE_FACTOR * context.compute_load_allowance()
+    ]);
     loop {
         let Ok(now_millis) = context.get_group_millis() else {
             sleep(lead).await;
@@ -64,9 +66,7 @@ async fn measure_each_epoch(context: &NodeContext, meter: &Meter<'_>, timing: Ti
         }
         sleep_until(close_time).await;
         let late_rounds = async {
-            let first_offset = SLOW_EPOCH_DURATION
-                + FIRST_EPOCH_ALLOWANCE_FACTOR * context.compute_load_allowance();
-            let mut offset = compute_late_offset(&epoch_durations).unwrap_or(first_offset);
+            let mut offset = compute_late_offset(&epoch_durations);
             sleep_until(close_time + offset).await;
             context.probes.is_epoch_late.store(true, Ordering::Relaxed);
             loop {
@@ -84,7 +84,7 @@ async fn measure_each_epoch(context: &NodeContext, meter: &Meter<'_>, timing: Ti
             never = late_rounds => never,
         }
         context.probes.is_epoch_late.store(false, Ordering::Relaxed);
-        let usual_duration = compute_late_offset(&epoch_durations)
+        let usual_duration = Some(compute_late_offset(&epoch_durations))
             .filter(|_| !(epoch.0 + 1).is_multiple_of(CPU_LOAD_INTERVAL_ROUNDS * epochs_per_round));
         let was_epoch_slow =
             close_time.elapsed() > SLOW_EPOCH_DURATION.max(usual_duration.unwrap_or_default());
@@ -94,11 +94,11 @@ async fn measure_each_epoch(context: &NodeContext, meter: &Meter<'_>, timing: Ti
     }
 }
 
-/// Returns `None` in a node's first epoch, whose normal duration is unknown.
-fn compute_late_offset(epoch_durations: &VecDeque<Duration>) -> Option<Duration> {
+/// Takes the lower median, so that one slow epoch does not postpone the rounds of the next.
+fn compute_late_offset(epoch_durations: &VecDeque<Duration>) -> Duration {
     let mut sorted = Vec::from(epoch_durations.clone());
     sorted.sort_unstable();
-    Some(MIN_LATE_OFFSET.max(sorted[sorted.len().checked_sub(1)? / 2] * 5 / 4))
+    MIN_LATE_OFFSET.max(sorted[(sorted.len() - 1) / 2] * 5 / 4)
 }
 
 fn choose_round_kind(context: &NodeContext) -> RoundKind {
