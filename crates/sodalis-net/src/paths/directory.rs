@@ -22,7 +22,7 @@ pub struct NodeAddress {
 pub struct Directory {
     /// Maps each address to its [`NodeAddress::is_forwarder`].
     nodes: PerGroup<BTreeMap<String, bool>>,
-    /// The peers whose last direct probe failed, with its time.
+    /// When a direct probe of each peer last failed or was too slow.
     failure_times: BTreeMap<Peer, Instant>,
     /// The tunnels in use that have a single forwarder.
     tunnels: BTreeMap<Peer, Route>,
@@ -46,11 +46,10 @@ impl Directory {
             .flat_map(|(group, nodes)| nodes.keys().map(move |address| create_peer(group, address)))
     }
 
-    pub fn record_probe(&mut self, peer: &Peer, is_answered: bool) {
-        match is_answered {
-            true => self.failure_times.remove(peer),
-            false => self.failure_times.insert(peer.clone(), Instant::now()),
-        };
+    /// Makes `peer` no forwarder for [`MAX_TUNNEL_SEARCH_INTERVAL`]. A later answer does not undo
+    /// that, because a process with a lossy link would then keep asking all nodes.
+    pub fn record_failure(&mut self, peer: &Peer) {
+        self.failure_times.insert(peer.clone(), Instant::now());
     }
 
     pub fn record_tunnel(&mut self, peer: &Peer, route: Option<&Route>) {

@@ -239,7 +239,7 @@ impl Path {
             };
             total_duration += round_trip;
             longest_round_trip = longest_round_trip.max(round_trip);
-            self.record_reachability(Some(total_duration / probe_count as u32));
+            self.record_reachability(Some(round_trip));
             // The peer's start, or one stall of either process, does not make the path slow.
             let mean = (total_duration - longest_round_trip).checked_div(probe_count as u32 - 1);
             let mean = mean.or((round_trip <= SLOW_ROUND_TRIP).then_some(round_trip));
@@ -449,7 +449,8 @@ impl Path {
 
     fn record_reachability(&self, round_trip: Option<Duration>) {
         // No tunnel through a slower node could pass its probes.
-        let is_answered = round_trip.is_some_and(|round_trip| round_trip <= PATH_SILENCE_TIMEOUT);
-        self.directory.lock().record_probe(&self.direct.peer, is_answered);
+        if round_trip.is_none_or(|round_trip| round_trip > PATH_SILENCE_TIMEOUT) {
+            self.directory.lock().record_failure(&self.direct.peer);
+        }
     }
 }
