@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
 use super::message_size::compute_message_size;
-use super::transmission::{Failure, Hops};
+use super::transmission::{Departure, Failure, Hops};
 use super::{Machine, Process};
 
 /// A request that a server has answered, whether or not the answer arrives.
@@ -256,7 +256,7 @@ impl Connection {
         };
         let cancellation_arrival = async {
             cancellation.cancelled().await;
-            wait_for_outcome(hops.wait_for_arrival(Instant::now())).await;
+            wait_for_outcome(hops.wait_for_arrival(Departure::Complete)).await;
         };
         let span = tracing::error_span!(parent: None, "process", name = %server.identity.name);
         let response = tokio::select! {
@@ -269,7 +269,7 @@ impl Connection {
             if server.conditions.borrow().is_powered_off {
                 return Err(Failure::Silence);
             }
-            self.directions[1].0.wait_for_arrival(Instant::now()).await?;
+            self.directions[1].0.wait_for_arrival(Departure::Complete).await?;
             return Err(Failure::Reset);
         };
         let exchange = Exchange { client, server, method, request: &request, response: &response };
@@ -312,8 +312,8 @@ impl Connection {
             };
             hops.send_bytes(exclusive_use, byte_count, on_sent).await
         };
-        let departure_time = cancellation.run_until_cancelled(departure).await;
-        hops.wait_for_arrival(departure_time.ok_or(Failure::Silence)?).await?;
+        let departure = cancellation.run_until_cancelled(departure).await;
+        hops.wait_for_arrival(departure.ok_or(Failure::Silence)?).await?;
         recipient.use_cpu(cpu_time, self.lane.is_control()).await;
         Ok(())
     }

@@ -27,6 +27,13 @@ pub enum Failure {
     Silence,
 }
 
+pub enum Departure {
+    /// Only the links' delay remains.
+    Complete,
+    /// A packet that passes the queues at this time, and may be lost after them.
+    Queued(Instant),
+}
+
 /// The machines that a message passes: its sender, any forwarders, and its recipient.
 #[derive(Clone)]
 pub struct Hops(pub Vec<Arc<Machine>>);
@@ -36,18 +43,17 @@ impl Hops {
         Self(self.0.iter().rev().cloned().collect())
     }
 
-    /// Returns once the last of `byte_count` bytes has left, with the time at which it has passed
-    /// the queues. `on_sent` gets the size of each chunk.
+    /// Returns once the last of `byte_count` bytes has left. `on_sent` gets the size of each chunk.
     pub async fn send_bytes(
         &self,
         connection: &Mutex<()>,
         mut byte_count: usize,
         on_sent: impl Fn(usize),
-    ) -> Instant {
+    ) -> Departure {
         self.0[0].wait_until_resumed().await;
         if byte_count <= MAX_SMALL_MESSAGE_BYTES {
             on_sent(byte_count);
-            return self.reserve_links(byte_count, true);
+            return self.send_packet(byte_count);
         }
         let _exclusive_use = connection.lock().await;
         while byte_count > 0 {
@@ -58,34 +64,53 @@ impl Hops {
             }
             let chunk_bytes = byte_count.min(CHUNK_BYTES);
             on_sent(chunk_bytes);
-            wait_for_queue(self.reserve_links(chunk_bytes, false)).await;
+            let queue_time = self.reserve_links(chunk_bytes, false);
+            wait_for_queue(self.retransmit_losses(queue_time).await).await;
             byte_count -= chunk_bytes;
         }
-        Instant::now()
+        Departure::Complete
+    }
+
+    fn send_packet(&self, byte_count: usize) -> Departure {
+        Departure::Queued(self.reserve_links(byte_count, true))
     }
 
     fn reserve_links(&self, byte_count: usize, is_small: bool) -> Instant {
-        let (world, mut end_time) = (&self.0[0].world, Instant::now());
+        let mut end_time = Instant::now();
         for link in self.0.windows(2) {
             end_time = end_time
                 .max(link[0].reserve_link(Direction::Egress, byte_count, is_small))
                 .max(link[1].reserve_link(Direction::Ingress, byte_count, is_small));
-            let loss_probability = (link.iter().map(|it| it.conditions.borrow().loss_probability))
-                .fold(world.get_link_state(&link[0], &link[1]).loss_probability, f64::max);
+        }
+        end_time
+    }
+
+    /// Returns `end_time` plus the retransmission timeouts. Each transmission meets the loss rate of
+    /// its own time.
+    async fn retransmit_losses(&self, mut end_time: Instant) -> Instant {
+        let world = &self.0[0].world;
+        for link in self.0.windows(2) {
+            let is_lost = || {
+                let probability = (link.iter().map(|it| it.conditions.borrow().loss_probability))
+                    .fold(world.get_link_state(&link[0], &link[1]).loss_probability, f64::max);
+                probability > 0.0 && world.draw_bool(probability)
+            };
             let mut retransmission_timeout = RETRANSMISSION_TIMEOUT;
-            while loss_probability > 0.0
-                && retransmission_timeout < MAX_BUFFERING_TIME
-                && world.draw_bool(loss_probability)
-            {
+            while retransmission_timeout < MAX_BUFFERING_TIME && is_lost() {
                 end_time += retransmission_timeout;
                 retransmission_timeout *= 2;
+                sleep_until(end_time).await;
             }
         }
         end_time
     }
 
-    /// Waits until a message that passes the queues at `departure_time` has arrived.
-    pub async fn wait_for_arrival(&self, departure_time: Instant) -> Result<(), Failure> {
+    /// Waits until a message has arrived.
+    pub async fn wait_for_arrival(&self, departure: Departure) -> Result<(), Failure> {
+        let departure_time = match departure {
+            Departure::Complete => Instant::now(),
+            Departure::Queued(queue_time) => self.retransmit_losses(queue_time).await,
+        };
         let world = &self.0[0].world;
         for (index, link) in self.0.windows(2).enumerate() {
             let mut delay = world.draw_millis(0..=1);
@@ -122,9 +147,9 @@ impl Hops {
         is_control: bool,
     ) -> Result<(), Failure> {
         self.0[0].wait_until_resumed().await;
-        self.wait_for_arrival(self.reserve_links(OVERHEAD_BYTES, true)).await?;
+        self.wait_for_arrival(self.send_packet(OVERHEAD_BYTES)).await?;
         let reverse = self.reverse_direction();
         reverse.0[0].use_cpu(cpu_time, is_control).await;
-        reverse.wait_for_arrival(reverse.reserve_links(OVERHEAD_BYTES, true)).await
+        reverse.wait_for_arrival(reverse.send_packet(OVERHEAD_BYTES)).await
     }
 }
