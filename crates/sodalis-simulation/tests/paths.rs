@@ -76,8 +76,8 @@ impl Network {
     }
 }
 
-fn run_as_party(party: Party, test: impl AsyncFn(&Network)) {
-    for seed in 0..SEED_COUNT {
+fn run_as_party(party: Party, seed_count: u64, test: impl AsyncFn(&Network)) {
+    for seed in 0..seed_count {
         run_simulation(seed, async |world| {
             world.set_capacity(Capacity::REFERENCE);
             let nodes = PerGroup::from_fn(|group| {
@@ -97,7 +97,11 @@ fn run_as_party(party: Party, test: impl AsyncFn(&Network)) {
 }
 
 fn run_as_member(test: impl AsyncFn(&Network)) {
-    run_as_party(Party::Member("caller".parse().unwrap()), test);
+    run_as_party(get_member(), SEED_COUNT, test);
+}
+
+fn get_member() -> Party {
+    Party::Member("caller".parse().unwrap())
 }
 
 async fn run_during(fault: impl Future<Output = ()>, test: impl Future<Output = ()>) {
@@ -161,7 +165,7 @@ fn pending_call_moves_to_a_tunnel_which_ends_with_the_partition() {
 
 #[test]
 fn blocked_link_within_a_group_is_bypassed_inside_that_group() {
-    run_as_party(Party::Group(GroupId::A), async |network| {
+    run_as_party(Party::Group(GroupId::A), SEED_COUNT, async |network| {
         run_during(
             LinkFault::Partition.inject_between(&network.caller, &network.nodes.a[..1], WHOLE_RUN),
             async {
@@ -175,7 +179,7 @@ fn blocked_link_within_a_group_is_bypassed_inside_that_group() {
 
 #[test]
 fn nodes_without_a_common_neighbor_are_joined_by_two_forwarders() {
-    run_as_party(Party::Group(GroupId::C), async |network| {
+    run_as_party(Party::Group(GroupId::C), SEED_COUNT, async |network| {
         let PerGroup { a, b, c } = &network.nodes;
         let partitions = async {
             tokio::join!(
@@ -230,8 +234,11 @@ fn peer_that_is_slow_or_dead_on_every_path_gets_no_second_copy() {
         slow_values.into_iter().flat_map(|(kind, values)| values.map(|it| Fault::Slow(kind, it)));
     for fault in slow_faults.chain([Fault::Kill, Fault::PowerLoss, Fault::Pause, Fault::Isolation])
     {
+        // Under loss, a tunnel sometimes passes all its probes by chance, so the mean needs more seeds.
+        let is_lossy = matches!(fault, Fault::Slow(Slowness::Loss, _));
+        let (seed_count, limit) = if is_lossy { (200, 1.045) } else { (SEED_COUNT, 1.001) };
         let total = std::cell::Cell::new(0.0);
-        run_as_member(async |network| {
+        run_as_party(get_member(), seed_count, async |network| {
             run_during(fault.inject_into(&network.nodes.a[0], WHOLE_RUN), async {
                 for _ in 0..9 {
                     network.upload_payload().await;
@@ -240,9 +247,7 @@ fn peer_that_is_slow_or_dead_on_every_path_gets_no_second_copy() {
             .await;
             total.set(total.get() + network.count_sent_payloads());
         });
-        // Under loss, a tunnel sometimes passes all its probes by chance.
-        let limit = if matches!(fault, Fault::Slow(Slowness::Loss, _)) { 1.05 } else { 1.001 };
-        let copy_count = total.get() / (10 * SEED_COUNT) as f64;
+        let copy_count = total.get() / (10 * seed_count) as f64;
         assert!(copy_count < limit, "{fault:?}: {copy_count} copies of each upload");
     }
 }
