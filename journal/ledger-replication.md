@@ -20,6 +20,8 @@ its size and fetched from one node. The follower waits up to 15 ms for the other
 then picks at random, since otherwise all gateways would download from the group that finalized
 first. The hedge delay follows the announced size, with a cap, so a false size costs at most 4 s.
 
+A gateway now asks for a large body [before its entry](result-delivery.md).
+
 Entries come first and bodies newest first. In epoch order, a gateway that was away for a week would
 download the whole week before it could show the current result.
 

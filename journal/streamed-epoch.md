@@ -59,6 +59,7 @@ The design had holders store their shards' findings, and the vote cover the shar
 at /24 granularity, so each gateway would then merge instead, and `sodalis verify` would need the layout to
 split a saved result again. In typical traffic the merge takes 3 ms. In an outbreak it took 400 ms on one
 thread, and takes 80 ms now that it sorts cache-sized ranges on all cores. The body's format is unchanged.
+It was [traced and rewritten later](result-delivery.md).
 
 ## Early gates of a member that is always late
 
