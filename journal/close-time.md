@@ -158,3 +158,45 @@ These are CPU times at 5M records a second, on a busy shared virtual machine:
 An outbreak whose hosts all probe until the close takes 70 to 180 ms. A feed in which 90% of the records
 are clients' bare ACKs takes 30 to 35 ns a record unsampled, and 70 to 90 ns and 600 MiB from an interval of 32 on. The
 example `detection_speed` measures such feeds, and `spoofed_flood` checks the noise floors.
+
+## Half the CPU time for the sketch
+
+In a later outbreak on separate machines, 14 of 280 sketches were late. A profile of one gateway showed 205 ms of CPU time for the sketch in the first 250 ms, 72 for the listener, 71 for the history of the member's own reports, and 50 for the generator. No first shard was late: the values above 200 ms in `first_shard_ready_seconds` were the rebuilds. So the limit was the build's total CPU time.
+
+The build stays a function of the final report alone, and its table seeds are still drawn after the close. With fixed seeds, `build_time` prints the same digest before and after. The machine was shared, and one binary's time varied by a factor of two. So the parts are ms of 1,016,000 /24s on one core, from single profiles at unequal loads.
+
+| Change | Before | After | Kept |
+| --- | ---: | ---: | --- |
+| Presence table: equations by field, AVX2 or AVX-512 for hashes and shifts, `popcnt` to solve | 53 | 13 to 20 | Yes |
+| Rows: one batched elimination whose steps are replayed for the values, and a sort only if a row does not fit | 48 | 16 to 24 | Yes |
+| Partition: one counting sort by shard and class, and 4 bytes for a prefix of up to 32 bits | 45 | 16 to 24 | Yes |
+| `solve_words` compiled for AVX-512: the compiler used gathers | 7 | 12 | No |
+| Removing the stored equations in the loop that reads the pivots | 8 | 14 | No |
+| Not sorting the absent keys, under memory contention | 17, with the sort | 17 | No |
+
+| Alternating, ms | Old | New |
+| --- | --- | --- |
+| `build_time`, one core, median | 149, 132, 92 | 81, 48, 64 |
+| `sodalis benchmark --members 5 --scenario outbreak --epochs 3`: last shard of a gateway on two cores of its own, range of four epochs | 72 to 123, 75 to 170, 83 to 107 | 36 to 58, 36 to 55, 49 to 74 |
+| The same, late sketches of 15; the other processes shared three cores | 11, 13, 12 | 0, 0, 1 |
+
+The benchmark's rows also have two changes that were not timed alone. The next epoch's counts stay queued for the first 250 ms, and the history reads a report after 625 ms.
+
+**A sketch that is built ahead and patched was not built.** Flood votes exist only at the close, and change the rows of every shard. An absent key that gets a row cannot leave a ribbon table, so the presence table would need the steps of all its 1M equations. From the profile, patching would save a third to two fifths of the new time, for about 80 MB more, and for a longer preparation.
+
+## Sources that change until the close
+
+The generator sends a source's probes together, and none after 60% of the epoch. `close_time outbreak 100000 3 shuffled` spreads them over the epoch. Its close then took 83 to 99 ms, and the preparation 250 ms ahead took 183 to 334 ms. About 45 ms of each pass were scans of all rows, window entries and digests.
+
+An index of the sources replaces those scans, so four more passes are cheap: 625, 125, 62 and 25 ms ahead. An overdue pass runs at once. The four are skipped once rows were dropped as noise, because each pass would drop up to two more records of a new source.
+
+| CPU ms, three epochs | Old | New |
+| --- | --- | --- |
+| Close | 83, 90, 99 | 15, 15, 16 |
+| All passes after the first, and the close | 266, 424, 299 | 442, 356, 367 |
+
+The votes were equal to those of a close without any preparation. Through `upload_timing`, with a generator changed to probe throughout and 3M records a second, the last shard was ready after 66 ms at the median of 5 epochs, and at most 132.
+
+- The passes take a third of a core here. A host that is three times slower barely keeps up, and this traffic was not run on separate machines.
+- If an outbreak's probes make a /24 surge, the flood rule reads all of them at the close.
+- The close of a spoofed flood still takes 33 to 50 ms of CPU time, and 63 to 175 ms in its first epoch.

@@ -35,6 +35,9 @@ Each row is one run, so the machine's load differs between rows.
   outbreak's first shard. Fitting that would delay every result by about 250 ms.
 - **The late slot was at half of the remaining time, 1.6 s.** A third, 1.14 s, still follows the collector
   timeout of 1 s, and the rebuild of an outbreak.
+- **No cheaper late slot was found.** A second one at 550 ms would cut the cost of a miss from 0.9 to 0.3 s, but
+  give the groups a finer measure of a member's load. Moving the only one there would leave out a member with a
+  silent collector or a slow rebuild.
 - **I guessed that page faults made the partition slow**, 130 ms in an outbreak. With the allocator's
   purging off, the first shard took 185 ms, so they do not.
 - **Filler is built before the close, in every epoch**, and unused parts are freed after the header.
