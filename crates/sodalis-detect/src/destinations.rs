@@ -1,6 +1,7 @@
 //! The traffic of each vector to each destination prefix in one epoch.
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
+use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use sodalis_sketch::{Flag, Vector};
 
@@ -9,6 +10,7 @@ use crate::counter::FamilyObservation;
 use crate::long_flows::EpochShare;
 use crate::row::Row;
 use crate::settings::{Rules, Structure};
+use crate::sorting::prefetch_line;
 
 const PORT_BITMAP_BITS: usize = 2048;
 
@@ -45,7 +47,10 @@ impl Packets {
 
 #[derive(Default)]
 pub struct Destinations {
-    totals: HashMap<DestinationKey, Total>,
+    totals: IndexMap<DestinationKey, Total, foldhash::fast::RandomState>,
+    /// By [`Self::find_hint`], the index in `totals` of a key with that hash, or any other value.
+    /// It spares most records the map's lookup, and allows a prefetch.
+    index_hints: Vec<u32>,
     /// The duration of the longest record.
     pub max_duration_ms: u32,
 }
@@ -104,6 +109,51 @@ impl PortSpread {
 }
 
 impl Destinations {
+    #[inline(always)]
+    fn find_hint(&self, (prefix, vector): DestinationKey) -> usize {
+        let hash = (prefix ^ (vector as u64) << 48).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        ((u128::from(hash) * self.index_hints.len() as u128) >> 64) as usize
+    }
+
+    /// Returns the entry that `key` probably has.
+    #[inline(always)]
+    fn guess_entry(&self, key: DestinationKey) -> Option<(usize, &DestinationKey)> {
+        let index = *self.index_hints.get(self.find_hint(key))? as usize;
+        Some((index, self.totals.get_index(index)?.0))
+    }
+
+    /// Loads the totals of `observations` into the cache. Each pass overlaps its misses.
+    #[inline(always)]
+    pub fn prefetch_totals<F: AddressFamily>(&self, observations: &[FamilyObservation<F>]) {
+        let get_prefix = |it: &FamilyObservation<F>| F::get_destination_prefix(it.destination);
+        // Observations that start and end at one destination are probably a flood.
+        if observations.first().map(get_prefix) == observations.last().map(get_prefix) {
+            return;
+        }
+        let keys = observations.iter().filter_map(|it| Some((get_prefix(it), it.get_vector()?)));
+        for key in keys.clone() {
+            prefetch_line(self.index_hints.as_ptr().wrapping_add(self.find_hint(key)));
+        }
+        for (_, key) in keys.filter_map(|key| self.guess_entry(key)) {
+            // An entry spans two cache lines.
+            prefetch_line(key);
+            prefetch_line(std::ptr::from_ref(key).wrapping_byte_add(63));
+        }
+    }
+
+    #[inline(never)]
+    fn find_or_insert_key(&mut self, key: DestinationKey) -> usize {
+        let entry = self.totals.entry(key);
+        let index = entry.index();
+        entry.or_default();
+        if self.index_hints.len() < 2 * self.totals.len() {
+            self.index_hints = vec![0; (2 * self.totals.len()).next_power_of_two()];
+        }
+        let hint = self.find_hint(key);
+        self.index_hints[hint] = index as u32;
+        index
+    }
+
     /// Adds the `share` of `observation`. At the memory limit, drops the lighter half of the totals
     /// and returns its size.
     #[inline(always)]
@@ -114,7 +164,10 @@ impl Destinations {
         rules: &Rules,
     ) -> usize {
         let &EpochShare { vector, ref row, estimated_packets, .. } = share;
-        let total = self.totals.entry((row.get_destination_prefix(), vector)).or_default();
+        let key = (row.get_destination_prefix(), vector);
+        let guess = self.guess_entry(key).filter(|guess| *guess.1 == key).map(|guess| guess.0);
+        let index = guess.unwrap_or_else(|| self.find_or_insert_key(key));
+        let total = &mut self.totals[index];
         let class = if observation.has_unused_destination() {
             2
         } else {

@@ -30,8 +30,9 @@ use crate::window::{Entry, Window};
 
 /// Late probes may fill this part of the window.
 const LATE_ENTRY_DIVISOR: usize = 8;
-/// In observations.
+/// Both are in observations.
 const PREFETCH_DISTANCE: usize = 16;
+const PREFETCH_CHUNK_LENGTH: usize = 64;
 
 pub struct Tracker<F: AddressFamily> {
     excluded_hosts: RangeSet<F::Host>,
@@ -99,6 +100,11 @@ impl<F: AddressFamily> Tracker<F> {
         self.used_space.draw_limit(&self.noise_key, rules);
         let mut spoofed_key = None;
         for (index, observation) in counts.observations.iter().enumerate() {
+            let later = counts.observations.get(index + PREFETCH_DISTANCE).unwrap_or(observation);
+            if index.is_multiple_of(PREFETCH_CHUNK_LENGTH) {
+                let end = counts.observations.len().min(index + PREFETCH_CHUNK_LENGTH);
+                self.open_epoch.destinations.prefetch_totals::<F>(&counts.observations[index..end]);
+            }
             if rules.scan_used_space && observation.is_used_space_probe() {
                 let key = Some((
                     F::get_destination_prefix(observation.destination),
@@ -109,9 +115,7 @@ impl<F: AddressFamily> Tracker<F> {
                 {
                     spoofed_key = key;
                 } else {
-                    if let Some(later) = counts.observations.get(index + PREFETCH_DISTANCE) {
-                        self.used_space.prefetch_host(later.host);
-                    }
+                    self.used_space.prefetch_host(later.host);
                     self.add_attempt(observation, None, rules);
                 }
             }
