@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sodalis_net::paths::NodeAddress;
+use sodalis_net::paths::{NodeAddress, ProbeTarget};
 use sodalis_net::{Client, Peer};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{GroupId, Name, Party, PerGroup};
@@ -250,6 +250,31 @@ fn peer_that_is_slow_or_dead_on_every_path_gets_no_second_copy() {
         let copy_count = total.get() / (10 * seed_count) as f64;
         assert!(copy_count < limit, "{fault:?}: {copy_count} copies of each upload");
     }
+}
+
+#[test]
+fn caller_with_a_lossy_link_of_its_own_asks_few_forwarders() {
+    let total = std::cell::Cell::new(0);
+    run_as_member(async |network| {
+        let call_node = async |node: &Arc<Machine>| {
+            let peer = Peer { party: node.identity.party.clone(), address: node.address.clone() };
+            loop {
+                let _ = network.client.call_rpc(&peer, &Upload, Duration::from_secs(2)).await;
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let nodes = network.nodes.iter_by_group().flat_map(|(_, nodes)| nodes);
+        let loss = Fault::Slow(Slowness::Loss, 50.0);
+        tokio::select! {
+            () = loss.inject_into(&network.caller[0], Duration::from_secs(30)) => {}
+            _ = futures::future::join_all(nodes.map(call_node)) => {}
+        }
+        let traffic = network.caller[0].world.get_traffic();
+        let probes = traffic.values().filter_map(|by_method| by_method.get(ProbeTarget::METHOD));
+        total.set(total.get() + probes.map(|it| it.call_count).sum::<usize>());
+    });
+    let mean_count = total.get() / SEED_COUNT as usize;
+    assert!(mean_count < 60, "{mean_count} requests to forwarders in 30 s");
 }
 
 #[test]
