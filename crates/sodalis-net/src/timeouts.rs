@@ -234,7 +234,7 @@ pub const SHARE_LOSS_TIMEOUT: Duration = from_millis(8_000);
 /// after `CATCH_UP_TIMEOUT` at most. Until then, its lack of a shard is no evidence of a loss.
 pub const SHARE_RELOAD_TIMEOUT: Duration = from_millis(2_500);
 assert_increasing!(CATCH_UP_TIMEOUT, SHARE_RELOAD_TIMEOUT, SHARE_LOSS_TIMEOUT);
-/// A gateway that has sent a shard four times sends it again at most this often.
+/// A gateway that has sent a shard four times sends it again on demand, at most this often.
 pub const SHARD_RESEND_INTERVAL: Duration = from_millis(4_000);
 assert_increasing!(SHARD_RESEND_INTERVAL.saturating_add(CATCH_UP_TIMEOUT), SHARE_LOSS_TIMEOUT);
 /// An evaluator sends its findings again if the group has not voted after this long.

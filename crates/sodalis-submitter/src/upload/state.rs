@@ -17,8 +17,9 @@ use sodalis_protocol::{Epoch, GroupId, Name};
 use sodalis_sketch::Layout;
 use tokio::time::Instant;
 
-/// A shard is sent this often at once, and then once in each [`SHARD_RESEND_INTERVAL`]. That bounds
-/// the bytes that a faulty group can draw from a gateway, whose link the honest groups' uploads share.
+/// A shard is sent this often at once. After that it is sent only on its group's demand, and once in
+/// each [`SHARD_RESEND_INTERVAL`]. That bounds the bytes that a faulty or stopped group can draw from
+/// a gateway, whose link the honest groups' uploads share.
 const BURST_TRANSMISSION_COUNT: u32 = 4;
 
 /// The header moves to another node after this many polls. A node that cannot apply its group's log
@@ -50,8 +51,8 @@ enum ShardState {
         node: Name,
         send_time: Instant,
     },
-    /// Acknowledged during the poll with this index.
-    Delivered {
+    /// Acknowledged, or failed without a retry, during the poll with this index.
+    Sent {
         node: Name,
         poll_index: u64,
     },
@@ -183,14 +184,19 @@ impl GroupUpload {
         }
         upload.is_disconnected = is_disconnected;
         match result {
-            Ok(node) => upload.state = ShardState::Delivered { node, poll_index: self.poll_index },
-            Err(error) if error.is_retryable() => {
+            Ok(node) => upload.state = ShardState::Sent { node, poll_index: self.poll_index },
+            Err(error) if !error.is_retryable() => upload.state = ShardState::Refused,
+            Err(_) if upload.transmission_count >= BURST_TRANSMISSION_COUNT => {
+                if let ShardState::InFlight { node, .. } = upload.state.clone() {
+                    upload.state = ShardState::Sent { node, poll_index: self.poll_index };
+                }
+            }
+            Err(_) => {
                 upload.state = ShardState::Unsent;
                 let exponent = upload.transmission_count.saturating_sub(is_disconnected.into());
-                let delay = upload.backoff.draw_delay() * 4_u32.saturating_pow(exponent);
+                let delay = upload.backoff.draw_delay() * 4_u32.pow(exponent);
                 self.route_shard(shard, delay.min(SHARD_RESEND_INTERVAL));
             }
-            Err(_) => upload.state = ShardState::Refused,
         }
     }
 
@@ -209,7 +215,7 @@ impl GroupUpload {
         roster.into_iter().for_each(|roster| self.handle_roster(roster));
         for &shard in missing_shards.range(..self.shards.len()) {
             // An acknowledgement during this poll may be newer than the evaluator's report.
-            if let ShardState::Delivered { poll_index, .. } = self.shards[shard].state
+            if let ShardState::Sent { poll_index, .. } = self.shards[shard].state
                 && poll_index < self.poll_index
             {
                 self.send_shard(shard);
@@ -242,12 +248,10 @@ impl GroupUpload {
         let Some(RosterNode { name, address, .. }) = upload.evaluator.clone() else { return };
         match &upload.state {
             ShardState::NotBuilt | ShardState::Refused => return,
-            ShardState::InFlight { node, .. } | ShardState::Delivered { node, .. }
-                if *node == name =>
-            {
+            ShardState::InFlight { node, .. } | ShardState::Sent { node, .. } if *node == name => {
                 return;
             }
-            ShardState::Unsent | ShardState::Delivered { .. } => {}
+            ShardState::Unsent | ShardState::Sent { .. } => {}
             ShardState::InFlight { .. } => {
                 if !std::mem::take(&mut upload.is_disconnected) {
                     upload.count_transmission();
@@ -392,6 +396,20 @@ mod tests {
         }
         assert!(take_delays(&mut upload, 0)[0] <= MAX_RETRY_DELAY);
         assert_eq!(upload.shards[0].transmission_count, 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn failing_shard_is_sent_beyond_its_burst_only_on_demand() {
+        let mut upload = start_upload();
+        for _ in 0..BURST_TRANSMISSION_COUNT {
+            tokio::time::advance(take_delays(&mut upload, 0)[0]).await;
+            upload.handle_shard_result(0, Err(CallError::from_unavailability("no majority")));
+        }
+        assert!(take_delays(&mut upload, 0).is_empty());
+        for _ in 0..2 {
+            upload.handle_progress(&[0].into(), None, Duration::ZERO);
+        }
+        assert_eq!(take_delays(&mut upload, 0).len(), 1);
     }
 
     #[test]
