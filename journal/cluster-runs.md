@@ -38,12 +38,8 @@ One lucky fast probe reset the path's search backoff. It now takes eight in a ro
 the whole process was set aside, because a faulty group could spend it and so deny a needed tunnel. Both seeds pass, and
 1,000 `bad-links` seeds pass with and without the change: p99 7.15 and 7.08 s, and at worst 15.1 and 9.8 s.
 
-With that change, the 10,000 seeds from 5000000 on kept the traffic bounds, but **2 failed otherwise, and are not fixed**:
-
-| Seed | Failure | Known so far |
-| --- | --- | --- |
-| 5003055, `chaos` | An epoch failed as `lost_shares`, although no gateway had a fault | Group b lost a shard amid corrupt disks and power losses on three of its five nodes. Nothing supplied it within 8 s. The submission was probably m04's, which c had refused as late and which was not acknowledged. The seed passes without the change, with another course of events. |
-| 5008158, `bad-links` | An epoch failed as `overload` | Each group had one partly cut-off or lossy node, and a result took 18 s. It also fails without the change. |
+With that change, the 10,000 seeds from 5000000 on kept the traffic bounds, but **2 failed otherwise**: 5003055 and 5008158.
+[seed-failures.md](seed-failures.md) has their causes, and the later sweeps.
 
 ## A wrong result that only the long run showed
 

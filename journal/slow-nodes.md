@@ -144,7 +144,8 @@ The slowest run nearby, 8.1 s at 1.8%, had the same cause as the lossy leader's:
 the repeated uploads, and took the demotion from the starved one. A repeated measurement is now discarded if the roster
 changed meanwhile. That this was also the failed epoch's cause is a guess.
 
-Left: with 8 s of disk delay on all three leaders, a gateway that polls just those three waits 8 s for its first result.
+With 8 s of disk delay on all three leaders, a gateway that polled just those three waited 8.1 s for its first result. Since
+the later changes to the delivery of entries, the worst of the same 8 seeds is 2.6 s.
 
 ## Slow links on loopback
 
