@@ -5,6 +5,8 @@ mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod portable;
+#[cfg(target_arch = "x86_64")]
+mod sliced;
 
 use std::sync::Arc;
 
@@ -132,11 +134,21 @@ impl Lookup {
                 tables.push(component.view_windows(range.clone(), offsets, size, scratch));
             }
         }
+        // With fewer keys, transposing the tables takes longer than it saves.
+        #[cfg(target_arch = "x86_64")]
+        let sliced = (2 * hashes.len() >= slot_count)
+            .then(|| sliced::SlicedTables::from_tables(slot_bits, &tables))
+            .flatten();
         for (batch_index, hashes) in hashes.chunks(BATCH_LENGTH).enumerate() {
             self.equations.derive_batch(hasher, hashes, slot_count);
+            let first_word = batch_index * BATCH_LENGTH * slot_bits / 64;
+            #[cfg(target_arch = "x86_64")]
+            if let Some(sliced) = &sliced {
+                sliced.read_slots(&self.equations, outputs, first_word);
+                continue;
+            }
             for (table, output) in tables.iter().zip(&mut *outputs) {
-                let output = &mut output[batch_index * BATCH_LENGTH * slot_bits / 64..];
-                read_slots(slot_bits, &self.equations, table, output);
+                read_slots(slot_bits, &self.equations, table, &mut output[first_word..]);
             }
         }
         if self.field == RowField::FingerprintError {
@@ -217,6 +229,15 @@ mod tests {
                 let mut output = vec![0; expected.len()];
                 kernel(slot_bits, &equations, bytemuck::cast_slice(&words), &mut output);
                 assert_eq!(output, expected, "slot_bits={slot_bits} key_count={key_count}");
+            }
+            #[cfg(target_arch = "x86_64")]
+            if let Some(sliced) = sliced::SlicedTables::from_tables(
+                slot_bits,
+                &[&bytemuck::cast_slice(&words)[..SLOT_COUNT * slot_bits / 8]],
+            ) {
+                let mut output = vec![0; 1 + expected.len()];
+                sliced.read_slots(&equations, &mut [&mut output], 1);
+                assert_eq!(output[1..], expected, "slot_bits={slot_bits} key_count={key_count}");
             }
         }
     }
