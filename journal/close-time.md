@@ -195,8 +195,9 @@ An index of the sources replaces those scans, so four more passes are cheap: 625
 | Close | 83, 90, 99 | 15, 15, 16 |
 | All passes after the first, and the close | 266, 424, 299 | 442, 356, 367 |
 
-The votes were equal to those of a close without any preparation. Through `upload_timing`, with a generator changed to probe throughout and 3M records a second, the last shard was ready after 66 ms at the median of 5 epochs, and at most 132.
+The votes were equal to those of a close without any preparation. Through `upload_timing`, with a generator changed to probe throughout and 3M records a second, the last shard was ready after 66 ms at the median of 5 epochs, and at most 132. In `sodalis benchmark`, where four more gateways overloaded the generator's cores, it took 85 to 175 ms, and 2 of 5 were late.
 
 - The passes take a third of a core here. A host that is three times slower barely keeps up, and this traffic was not run on separate machines.
+- That generator cannot check results. With it, `sodalis benchmark` found up to 38 differences an epoch in the old version and up to 9 in the new one, in typical traffic. The same few sources recurred in both, which fits records that crossed the close.
 - If an outbreak's probes make a /24 surge, the flood rule reads all of them at the close.
 - The close of a spoofed flood still takes 33 to 50 ms of CPU time, and 63 to 175 ms in its first epoch.
