@@ -2,7 +2,7 @@
 //!
 //! The timer never waits for a report, the compute threads, the network or the disk.
 
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use futures::future::Shared;
@@ -39,6 +39,8 @@ struct Build {
 struct BuildSink {
     gateway: Arc<Gateway>,
     close_time: Instant,
+    /// Shared by an epoch's builds, so that a rebuild does not observe the first shard again.
+    first_shard: Arc<Once>,
     parts: mpsc::UnboundedSender<(usize, UploadPart)>,
 }
 
@@ -51,8 +53,8 @@ impl PartSink for BuildSink {
         let (metrics, seconds) = (&self.gateway.metrics, self.close_time.elapsed().as_secs_f64());
         let is_last = part.completion.is_some();
         let is_awaited = self.parts.send((slot_index, part)).is_ok();
-        if is_awaited && slot_index == 0 {
-            metrics.first_shard_ready_seconds.observe(seconds);
+        if slot_index == 0 {
+            self.first_shard.call_once(|| metrics.first_shard_ready_seconds.observe(seconds));
         } else if is_awaited && is_last {
             metrics.sketch_ready_seconds.observe(seconds);
         }
@@ -133,7 +135,10 @@ impl Gateway {
     ) -> Option<(Box<BuiltSubmission>, ReceiptStream)> {
         let epoch = builder.epoch;
         let close_time = self.clock.convert_to_instant(builder.consortium.get_close_millis(epoch));
-        let start_build = || self.start_build(builder.clone(), closed_epoch.clone(), close_time);
+        let first_shard = Arc::new(Once::new());
+        let start_build = || {
+            self.start_build(builder.clone(), closed_epoch.clone(), close_time, first_shard.clone())
+        };
         let (mut build, mut is_late) = (start_build(), false);
         let (mut sender, mut receipts) = self.start_upload(epoch);
         let mut abandoned_upload = None;
@@ -193,9 +198,10 @@ impl Gateway {
         builder: Arc<SubmissionBuilder>,
         closed_epoch: Shared<oneshot::Receiver<ClosedEpoch>>,
         close_time: Instant,
+        first_shard: Arc<Once>,
     ) -> Build {
         let (sender, parts) = mpsc::unbounded_channel();
-        let sink = BuildSink { gateway: self.clone(), close_time, parts: sender };
+        let sink = BuildSink { gateway: self.clone(), close_time, first_shard, parts: sender };
         let (host, keyring) = (self.host.clone(), self.keyring.borrow().clone());
         let parallelism = Parallelism::new(host.get_job_thread_count());
         let clock_loss = self.find_clock_loss(&builder);
