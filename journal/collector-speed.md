@@ -186,3 +186,44 @@ that also ran builds, with single IPFIX datagrams at 4M to 5M records a second. 
 | Typical | 0.2.0 | 12.2 to 13.2 | 10.3 to 11.1 | 124 |
 | Spoofed flood | 0.1.0 | 9.0 to 9.9 | 4.8 to 5.6 | 406 |
 | Spoofed flood | 0.2.0 | 8.3 to 8.8 | 3.7 to 3.8 | 438 |
+
+## Decoding only what a rule can use
+
+The profile of typical IPFIX was the kernel 46%, the listener 44% and the merge 9%, with no function over 10%. The loops ran at about
+two instructions a cycle, so only fewer instructions could help. Over 90% of the records are decoded only to be discarded.
+
+One pass now reads six fields of each encoded record. Servers' data and ordinary DNS answers whose source is not near the blocklist
+only add to the totals. The other rows are copied together and decoded as before, and so is every record about which there is a doubt.
+Selection applies to IPFIX and v9 templates of fixed length with one address family and both counters in at least 4 bytes, and no
+normalization or intervals by interface.
+
+Millions of records per CPU-second with detection, in three alternating runs of seed 9041. The receiver had two CPUs of a Zen 5 at load
+averages of 20 to 64. The senders reached 4.5M to 5M records a second, and none was lost.
+
+| IPFIX, single datagrams | `757b656` | After | Listener before | Listener after |
+| --- | --- | --- | --- | --- |
+| Typical | 11.6, 11.6, 11.9 | 14.8, 14.9, 15.2 | 12.8 to 13.5 | 17.4 to 17.7 |
+| Outbreak | 10.0, 8.5, 8.9 | 13.2, 12.0, 11.8 | 12.9 to 15.1 | 18.2 to 22.3 |
+| Spoofed flood | 6.1, 5.8, 6.4 | 6.4, 6.1, 6.5 | 10.7 to 11.2 | 11.7 to 11.9 |
+
+**The flood gains only 4%.** Every record is needed, and the merge still takes 72 ns for each. Not tried: computing the row once for a
+run of observations that differ only in their host.
+
+Single changes were timed once, with both receivers on one core at the same time, because consecutive runs differed by up to 30%.
+
+| Change | Gain |
+| --- | --- |
+| Selection of servers' data | The listener's user time from 0.97 to 0.78 of its kernel time, in the profile |
+| Then reused `recvmmsg` headers, one epoch lookup a millisecond, tables for the predicate, and integer keys of exporters | To 0.61; 21% in all on typical traffic |
+| Then DNS answers, the sums in the same pass, 96 messages a batch, an index of the blocklist's ranges, and prefetches of the host filter | 7% more |
+| Hints for the index of a destination's total, prefetched in two passes | 12% in an outbreak, 2% in a flood |
+
+### Wrong guesses
+
+- **`add_attempt` was a fifth of a flood because of a store-forwarding stall.** Inlining it removed the stall, and over two epochs the merge took as long.
+- **Looking up 64 destinations ahead would overlap their misses.** A lookup is too long for that: 6% slower in an outbreak, and 10% in a flood.
+- **Prefetching only the total would suffice.** The miss moved to its hint.
+- **Batches that fit the first-level cache would be faster.** 20 KB was 5% slower. Adjacent slots and a batching delay of 2 ms changed nothing.
+
+Rejected on paper: measuring the blocklist's share on a sample, which changes what the dashboard shows; a packet ring, which moves the
+copy out of the measured process; and decoding row by row, which saves only a quarter of the instructions.
