@@ -27,8 +27,19 @@ The test of the first injects the pause before each of 14 consecutive reads. Wit
 The first threshold was half a core, which typical traffic needs. A flood at the stated capacity needs more. On real processes, 3M
 records a second and stops of 195 ms in every 200 removed 121 prefixes unmarked before the fix, and made the member partial after it.
 
+## A partial epoch as the baseline
+
+On separate machines, a gateway without a saved window closed one epoch, and restarted 30 ms before the next close. That epoch ended the
+warm-up and became the baseline. The member then reported about 100,000 ordinary sources as a flood in every epoch, unmarked, and two
+results were wrong.
+
+Now an epoch enters the baselines and their warm-up only if the gateway closed it after its collectors' confirmation, and it is not partial.
+A missing template excludes it too, in the gateway's first 30 minutes. A member whose collector stays down keeps its baselines until they are
+stale, and then stays in the warm-up. Learning from the other collectors instead would make the return a flood.
+
 ## What remains
 
+- Baselines that are first learned while an exporter is silent, or has not announced its sampling interval, are too low.
 - A process that gets over 0.75 cores, and whose traffic within the stated capacity needs more, reports `socket_full`.
 - The stated capacity scales with the granted socket buffer. With a smaller one, a pause of under 0.5 s can overflow it as `socket_full`.
 - A slow link that answers heartbeats, and builds a backlog of 256 MiB, is `queue_full`. The member abstains meanwhile, but has no window gap afterwards.

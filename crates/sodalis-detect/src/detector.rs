@@ -164,10 +164,16 @@ impl Detector {
         self.ipv6.finish_close(&self.rules);
     }
 
+    /// Keeps the open epoch out of the baselines and their warm-up. Call it just before the close of
+    /// an epoch that lacks records: the next whole one would exceed such a baseline like a flood.
+    pub fn exclude_from_baselines(&mut self) {
+        self.has_records = false;
+    }
+
     /// Adds the open epoch's probes so far to the window, and nothing to the baselines. A detector
     /// that restores this window can close `epoch` again.
     pub fn interrupt_epoch(&mut self, epoch: Epoch) {
-        self.has_records = false;
+        self.exclude_from_baselines();
         self.close_epoch(epoch);
     }
 

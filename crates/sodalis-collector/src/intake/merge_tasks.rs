@@ -21,11 +21,16 @@ impl Shared {
     }
 
     /// Merges every queued batch of `epoch`, however long that takes, and then closes it.
-    pub(super) fn close_detector(&self, merger: &mut Merger, epoch: Epoch) -> Option<EpochReport> {
+    pub(super) fn close_detector(
+        &self,
+        merger: &mut Merger,
+        epoch: Epoch,
+        is_whole: bool,
+    ) -> Option<EpochReport> {
         let batches = self.queue.lock().take_batches(Epoch(0)..=epoch, usize::MAX);
         merger.add_batches(batches);
         let (consortium, member) = (self.consortium.borrow().clone(), self.member.lock().clone());
-        merger.close_epoch(epoch, &consortium.get_configuration(epoch).detection, &member)
+        merger.close_epoch(epoch, is_whole, &consortium.get_configuration(epoch).detection, &member)
     }
 
     /// Feeds the open epoch's batches to the detector as they arrive, so that little work is left

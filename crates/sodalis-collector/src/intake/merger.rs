@@ -79,16 +79,18 @@ impl Merger {
     }
 
     /// Closes `epoch` with the given settings. Returns `None` if it precedes the open epoch,
-    /// because the gateway started after it or the clock has stepped back.
+    /// because the gateway started after it or the clock has stepped back. Only an epoch that
+    /// `is_whole` enters the baselines.
     pub fn close_epoch(
         &mut self,
         epoch: Epoch,
+        is_whole: bool,
         consortium: &DetectionSettings,
         member: &MemberSettings,
     ) -> Option<EpochReport> {
         if epoch < self.open_epoch {
             if std::mem::replace(&mut self.open_epoch, epoch + 1) != epoch + 1 {
-                self.detector.close_epoch(epoch);
+                self.detector.interrupt_epoch(epoch);
             }
             return None;
         }
@@ -97,13 +99,17 @@ impl Merger {
             self.settings = (consortium.clone(), member.clone());
             self.detector.update_settings(consortium, member);
         }
+        if !is_whole {
+            self.detector.exclude_from_baselines();
+        }
         self.open_epoch = epoch + 1;
         Some(self.detector.close_epoch(epoch))
     }
 
     fn skip_to_epoch(&mut self, epoch: Epoch) {
         if epoch > self.open_epoch {
-            self.detector.close_epoch(self.open_epoch);
+            // Its collectors have not confirmed it.
+            self.detector.interrupt_epoch(self.open_epoch);
             self.open_epoch = epoch;
         }
     }

@@ -33,7 +33,7 @@ use sodalis_host::Host;
 use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
 use sodalis_net::{Caller, Router};
 use sodalis_protocol::config::Timing;
-use sodalis_protocol::{Consortium, Epoch, Loss, LossCause, Name};
+use sodalis_protocol::{Consortium, Epoch, Gap, Loss, LossCause, Name};
 use sodalis_sketch::{Parallelism, Report};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
@@ -51,6 +51,8 @@ use crate::saved_file::SavedFile;
 use crate::{Assignment, CountSink, ListenerHealth, TrafficTotals, register_health_metrics};
 
 const MAX_QUEUE_BYTES: usize = 512 << 20;
+/// The longest usual interval at which an exporter repeats its templates.
+const MAX_TEMPLATE_DELAY: Duration = Duration::from_secs(30 * 60);
 /// Silence is counted in steps, so that the time for which the gateway is suspended adds only one.
 const SILENCE_STEP: Duration = COLLECTOR_TIMEOUT.checked_div(10).unwrap();
 
@@ -209,7 +211,8 @@ impl Intake {
         let shared = &self.shared;
         let mut losses = shared.wait_for_collectors(epoch).await;
         let (mut merger, job_shared) = (shared.merger.clone().lock_owned().await, shared.clone());
-        let close = move || job_shared.close_detector(&mut merger, epoch);
+        let is_whole = shared.has_all_records(epoch, &losses);
+        let close = move || job_shared.close_detector(&mut merger, epoch, is_whole);
         let output = shared.host.run_compute(close).await;
         let first_unreported = std::mem::replace(&mut *shared.open_epoch.lock(), epoch + 1);
         let usable_epochs = shared.get_usable_epochs();
@@ -380,6 +383,16 @@ impl Shared {
             // The sender lives as long as `self`.
             let _ = table.changed().await;
         }
+    }
+
+    /// Returns whether no fault has removed records of `epoch`, in which the collectors had `losses`.
+    fn has_all_records(&self, epoch: Epoch, losses: &BTreeSet<Loss>) -> bool {
+        // A forged datagram can lack a template, and must not stop the baselines for good.
+        let awaits_templates = self.start_time.elapsed() < MAX_TEMPLATE_DELAY;
+        let min_gap = if awaits_templates { Gap::Window } else { Gap::Epoch };
+        epoch > self.get_start_epoch()
+            && !self.queue_losses.lock().contains(&epoch)
+            && losses.iter().all(|loss| loss.cause.get_gap() < Some(min_gap))
     }
 
     /// Returns why `queue` has discarded counts of `epoch`, and records such a fault of earlier epochs.

@@ -208,3 +208,56 @@ async fn full_gateway_queue_names_the_member_only_after_an_outage() {
         assert_eq!(run_epoch(&gateway, index, &[&uplink]).await, expected, "index={index}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn epoch_that_lacks_records_does_not_make_ordinary_traffic_a_flood() {
+    /// Each client sends 10 SYNs a second.
+    fn count_clients(client_count: u32) -> Counts {
+        let mut counts = Counts::default();
+        for index in 0..client_count {
+            let source = std::net::Ipv4Addr::from_bits((80 << 24) + (index << 12)).to_string();
+            counts.merge_counts(count_syns(&source, "10.0.1.1", 1, 10 * EPOCH_SECONDS));
+        }
+        counts
+    }
+
+    let ordinary = count_clients(20_000);
+    // The short epoch would end the warm-up, whether or not the first one counts.
+    for (fault, short_index) in
+        ["restart", "pause", "template", "skip"].into_iter().flat_map(|it| [(it, 1), (it, 2)])
+    {
+        let mut gateway = TestGateway::start_with_detection(Default::default());
+        for index in 0..7 {
+            let (epoch, is_short) = (FIRST_EPOCH + index, index == short_index);
+            if is_short && fault == "restart" {
+                gateway.intake.save_window().await;
+                gateway.restart_gateway();
+                gateway.intake.restore_window().await;
+            }
+            let intake = &gateway.intake;
+            intake.advance_watermark(LISTENER, epoch);
+            intake.push_counts(epoch, if is_short { count_clients(10) } else { ordinary.clone() });
+            // Only baselines that have been learned show this flood.
+            if index == 6 {
+                intake.push_counts(epoch, ordinary.clone());
+            }
+            match fault {
+                "pause" if is_short => intake.record_loss(epoch, CollectorSuspended),
+                "template" if is_short => intake.record_loss(epoch, MissingTemplate),
+                _ => {}
+            }
+            intake.advance_watermark(LISTENER, epoch + 1);
+            // The third close is still within the time for templates.
+            sleep(EPOCH_DURATION - COLLECTOR_TIMEOUT).await;
+            gateway.set_epoch(epoch + 1);
+            if !(is_short && fault == "skip") {
+                let floods = intake.close_epoch(epoch).await.report.activity.flood_rates.len();
+                assert_eq!(
+                    floods,
+                    usize::from(index == 6),
+                    "fault={fault} short_index={short_index} index={index}"
+                );
+            }
+        }
+    }
+}

@@ -13,7 +13,7 @@ use sodalis_flow::FlowRecord;
 use sodalis_host::{Disk, Host, Job, SystemHost};
 use sodalis_net::{CallError, Caller, Client, Message, Peer, Request, Router, Transport};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, LossCause, Party};
+use sodalis_protocol::{DetectionSettings, Epoch, LossCause, Party};
 use tempfile::TempDir;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -132,21 +132,27 @@ pub struct TestGateway {
     pub host: Arc<dyn Host>,
     pub link: Arc<Link>,
     epoch: Arc<AtomicU64>,
+    detection: DetectionSettings,
     _directory: TempDir,
 }
 
 impl TestGateway {
     pub fn start_gateway() -> Self {
+        // The tests count repeated records exactly.
+        Self::start_with_detection(DetectionSettings::create_plain())
+    }
+
+    pub fn start_with_detection(detection: DetectionSettings) -> Self {
         let directory = TempDir::new().unwrap();
         let host: Arc<dyn Host> =
             Arc::new(TestHost(SystemHost::open_directory(directory.path()).unwrap()));
         let (link, epoch) = (Arc::default(), Arc::new(AtomicU64::new(FIRST_EPOCH.0)));
-        let intake = start_intake(&host, &link, &epoch);
-        Self { intake, host, link, epoch, _directory: directory }
+        let intake = start_intake(&host, &link, &epoch, &detection);
+        Self { intake, host, link, epoch, detection, _directory: directory }
     }
 
     pub fn restart_gateway(&mut self) {
-        self.intake = start_intake(&self.host, &self.link, &self.epoch);
+        self.intake = start_intake(&self.host, &self.link, &self.epoch, &self.detection);
     }
 
     pub fn get_epoch(&self) -> Epoch {
@@ -188,11 +194,15 @@ impl TestGateway {
     }
 }
 
-fn start_intake(host: &Arc<dyn Host>, link: &Link, epoch: &Arc<AtomicU64>) -> Intake {
+fn start_intake(
+    host: &Arc<dyn Host>,
+    link: &Link,
+    epoch: &Arc<AtomicU64>,
+    detection: &DetectionSettings,
+) -> Intake {
     let test_consortium = TestConsortium::with_changes(5, |configuration| {
         configuration.timing.epoch_seconds = EPOCH_SECONDS;
-        // The tests count repeated records exactly.
-        configuration.detection = sodalis_protocol::DetectionSettings::create_plain();
+        configuration.detection = detection.clone();
         configuration.detection.scan_window_seconds = (WINDOW_EPOCHS * EPOCH_SECONDS) as u32;
     });
     // The clock stands in the middle of the epoch.
