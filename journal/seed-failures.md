@@ -91,3 +91,9 @@ The rows are in the order of the changes above. A sweep that was stopped counts 
 | With the restarted 8 s | Harsh `mixed` | 7410000 | 8,500 | 7410041, 7410444, 7414445, 7415144, 7415644 |
 | Without it | Harsh `configuration-change` | 7500000 | 500 | None |
 | `189d9b7` | Harsh `mixed` | 7420000 | 1,500 | None |
+| About `6b003d1` | Harsh `mixed` | 7430000 | 2,000 | None |
+| About `6b003d1` | `mixed` | 7020000 | 3,000 | None |
+| `3e5590d` | `mixed` | 7040000 | 4,500 | None |
+
+The last 9,500 seeds are too few to show a rate below 1 in 10,000. In them, a member reached 351% of a healthy epoch's calls and
+307% of its bytes, against the limit of 400%.
