@@ -198,6 +198,25 @@ An index of the sources replaces those scans, so four more passes are cheap: 625
 The votes were equal to those of a close without any preparation. Through `upload_timing`, with a generator changed to probe throughout and 3M records a second, the last shard was ready after 66 ms at the median of 5 epochs, and at most 132. In `sodalis benchmark`, where four more gateways overloaded the generator's cores, it took 85 to 175 ms, and 2 of 5 were late.
 
 - The passes take a third of a core here. A host that is three times slower barely keeps up, and this traffic was not run on separate machines.
-- That generator cannot check results. With it, `sodalis benchmark` found up to 38 differences an epoch in the old version and up to 9 in the new one, in typical traffic. The same few sources recurred in both, which fits records that crossed the close.
+- With that generator, `sodalis benchmark` found up to 38 differences an epoch in the old version and up to 9 in the new one. The next section examines them.
 - If an outbreak's probes make a /24 surge, the flood rule reads all of them at the close.
 - The close of a spoofed flood still takes 33 to 50 ms of CPU time, and 63 to 175 ms in its first epoch.
+
+## Whether the preparations change a result
+
+**Real processes.** A changed generator shuffled all deciding records over the last 2.5 s, with its last step 5 ms before the close. It logged when each send had completed, and the records that it omitted because a step woke after the close. These are runs of `sodalis benchmark --members 5`:
+
+| Traffic | Epochs | Records not sent by the close | Differences from the ground truth |
+| --- | ---: | --- | --- |
+| `typical`, 0.1M and 3M records a second | 12 and 10 | None | 0 |
+| `outbreak`, 1.09M sources | 4 | None | 0 |
+| The same run | 2 | 11,289 and 22,226 | 251 and 5 |
+| `typical`, with a step withheld on purpose | 5 | About 1,200 each | 15 to 35 |
+
+The last sends completed 0.9 to 9.5 ms before the close. Every difference was a source with an unsent record, once of an earlier epoch. No send crossed the close, so the likelier cause of the earlier differences is the omitted steps; those runs had no log. The outbreak had four times the usual probe rate, with all processes on nine shared cores, and all 35 sketches took the late slot.
+
+**In one process.** `tests/detection/preparation.rs` compares random schedules of preparations with none, under the default rules: scans, floods, IPv6, the window and late counts. Votes, attributes and activity were equal for 1,000 seeds of 6 epochs, of which 20 are committed. It caught three injected faults, of which `reference.rs` caught one. Three things do depend on timing:
+
+- **Noise floors of the scan rule.** An update estimates noise from the changed sources alone, and adds it to the earlier estimates. With dense /16s of light hosts near `MIN_NOISE_RECORD_COUNT`, 66 of 1,045 seeds reached a floor. In 5 only the prepared detector applied it, and it lacked up to 11% of the votes. In 11 only the other did. A vote that precedes a floor also stays: 35 seeds had up to 22% more votes. Ignoring the window's noise in updates turned the 5 and 11 into 0 and 23, and was not kept. Equality needs updates of whole blocks. Uniformly spoofed probes gave equal numbers of sources in 40 combinations of rate and start time, with the production schedule.
+- **The time of `finish_close`.** It expires attempts on used space, so a host at the window's edge can get other attributes. That changed 1 to 3 votes in 14 of those seeds, and none once both detectors called it together.
+- **Priorities.** A source keeps the weight of its last changed vote, and its ports count again in each update. That matters only beyond the sketch's capacities.

@@ -2,7 +2,7 @@
 //!
 //! A source's votes depend on its own rows and window entries, and on its block's noise. So the
 //! rule runs ahead of the close, and the close repeats it only for the sources with newer rows.
-//! More rows never remove a vote, so the report gets the union.
+//! The report gets the union, because more rows remove a vote only by raising a noise floor.
 
 use std::hash::BuildHasher;
 

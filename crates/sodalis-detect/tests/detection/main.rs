@@ -8,6 +8,7 @@ mod limit_probers;
 mod memory_limit;
 mod omission;
 mod parallelism;
+mod preparation;
 mod prober;
 mod probing;
 mod reference;

@@ -118,7 +118,7 @@ fn compute_expected_votes(epochs: &[Vec<LabelledRecord>]) -> Votes {
     votes
 }
 
-fn collect_votes(report: &Report) -> Votes {
+pub fn collect_votes(report: &Report) -> Votes {
     let mut votes = Votes::new();
     for level in Level::ALL {
         for vote in report.get_votes(level) {

@@ -1,0 +1,125 @@
+//! Seeded comparison of a detector that prepares its closes with one that does not.
+//!
+//! The probes raise no noise floor, whose estimate depends on the time of the preparations.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use sodalis_detect::{EpochReport, PREPARATIONS};
+use sodalis_flow::FlowRecord;
+use sodalis_protocol::DetectionSettings;
+use sodalis_sketch::{ActivityVotes, Attributes, Level, Parallelism, Prefix, Vector};
+
+use crate::reference::collect_votes;
+use crate::traffic::*;
+
+/// Draws a source of `source_count`. Low indices are frequent, so that all counts occur.
+fn draw_source(source_count: u32, rng: &mut SeededRng) -> IpAddr {
+    let index = rng.random_range(0..source_count) >> rng.random_range(0..3);
+    let host = *[1, 1, 1, 2, 17].choose(rng).unwrap();
+    let [_, high, middle, low] = index.to_be_bytes();
+    match index % 8 {
+        0 => [0x2a, 1, high, middle, 0, low, host >> 4, host, 0, 0, 0, 0, 0, 0, 0, 1].into(),
+        // These blocks share one partition.
+        1..6 => [32 + low / 8 * 2, 0, middle * 8 + low % 8, host].into(),
+        _ => [130, low, middle, host].into(),
+    }
+}
+
+fn draw_record(source_count: u32, rng: &mut SeededRng) -> FlowRecord {
+    let source = draw_source(source_count, rng);
+    let port = *[23, 23, 23, 22, 445, rng.random_range(2000..2020)].choose(rng).unwrap();
+    let get_address = |prefix_index, index| get_used_address(source, prefix_index, index);
+    let (index, packets) = (rng.random_range(0..24), *[1, 1, 1, 2, 7].choose(rng).unwrap());
+    let create_flow = |prefix_index| FlowRecord {
+        packets: Some(packets),
+        ..create_syn(source, get_address(prefix_index, index), port)
+    };
+    match rng.random_range(0..16) {
+        0 => create_udp(source, get_address(1, index), (123, port), packets, 468),
+        1 => FlowRecord { duration_millis: Some(25_000), ..create_flow(2) },
+        2 | 3 => create_flow(rng.random_range(3..8)),
+        4 => create_udp(source, get_address(129, index), (40_000, 5060), 1, 120),
+        5 => FlowRecord { tcp_flags: Some(SYN | ACK), ..create_flow(128) },
+        6 => create_flow(128),
+        _ => create_flow(rng.random_range(129..192)),
+    }
+}
+
+/// Omits the priorities, which depend on the time of the preparations.
+fn remove_priorities(output: &EpochReport) -> (BTreeMap<Prefix, Attributes>, ActivityVotes) {
+    let mut activity = output.report.activity.clone();
+    activity.probed_ports.iter_mut().for_each(|(_, priority)| *priority = 0);
+    (collect_votes(&output.report), activity)
+}
+
+/// Returns the votes of all epochs.
+fn check_seed(seed: u64, max_record_count: u32) -> Vec<(Prefix, Attributes)> {
+    let mut rng = SeededRng::seed_from_u64(seed);
+    let consortium =
+        DetectionSettings { scan_window_seconds: 3 * EPOCH_SECONDS, ..Default::default() };
+    let [mut plain, mut prepared] = [(); 2].map(|()| Member::new(&consortium, &create_settings()));
+    prepared.detector.set_parallelism(Parallelism::new(rng.random_range(1..=2)));
+    let source_count = (max_record_count >> rng.random_range(2..6)).min(1024);
+    let mut all_votes = Vec::new();
+    for epoch_index in 0..6 {
+        let (batch_count, step_probability) = (rng.random_range(1..=12), rng.random());
+        for _ in 0..batch_count {
+            let record_count = (max_record_count / batch_count) >> rng.random_range(0..3u32).pow(3);
+            let records = (0..record_count).map(|_| draw_record(source_count, &mut rng));
+            plain.counter.add_records(&Vec::from_iter(records));
+            if rng.random_ratio(1, 40) {
+                // So many rows make their partition sort them between two preparations.
+                let probe = create_probe([32, 0, 255, 1].into(), 1);
+                plain.counter.add_records(&vec![probe; 1 << 16]);
+            }
+            let (counts, is_late) = (plain.counter.take_counts(), rng.random_ratio(1, 20));
+            for Member { detector, epoch, .. } in [&mut plain, &mut prepared] {
+                match is_late {
+                    true => detector.add_late_counts(*epoch, &counts),
+                    false => detector.add_counts(&counts),
+                }
+                // It expires the attempts on used space, so both detectors call it at the same time.
+                detector.finish_close();
+            }
+            for _ in 0..2 {
+                if rng.random_bool(step_probability) {
+                    let step = PREPARATIONS.choose(&mut rng).unwrap();
+                    (step.run_step)(&mut prepared.detector, prepared.epoch + 1);
+                }
+            }
+        }
+        let outputs = [&mut plain, &mut prepared].map(|member| member.run_epoch([]));
+        let [(expected, expected_activity), (actual, activity)] =
+            outputs.each_ref().map(remove_priorities);
+        let context = format!("seed={seed} epoch_index={epoch_index}");
+        let mut floors = outputs.iter().flat_map(|output| &output.evidence.noise_floors);
+        assert!(floors.all(|floor| floor.vector.is_some()), "{context}: the probes are noisy");
+        assert!(!expected_activity.is_incomplete && activity == expected_activity, "{context}");
+        for prefix in expected.keys().chain(actual.keys()) {
+            let network = prefix.to_network();
+            assert_eq!(actual.get(prefix), expected.get(prefix), "{context} prefix={network}");
+        }
+        for source in (0..100).map(|_| draw_source(source_count, &mut rng)) {
+            let [expected, actual] =
+                [&plain, &prepared].map(|member| member.detector.count_window_probes(source));
+            assert_eq!(actual, expected, "{context} source={source}");
+        }
+        all_votes.extend(expected);
+    }
+    all_votes
+}
+
+#[test]
+fn report_does_not_depend_on_the_preparations() {
+    let votes = Vec::from_iter((0..20).flat_map(|seed| check_seed(seed, 2000 << (seed % 4))));
+    for level in Level::ALL {
+        assert!(votes.iter().any(|(prefix, _)| prefix.level == level), "no vote at {level:?}");
+    }
+    for vector in [Vector::Syn, Vector::Ntp] {
+        let has_vote = votes.iter().any(|(_, vote)| vote.get_vectors().contains_flag(vector));
+        assert!(has_vote, "no vote for {vector}");
+    }
+}
