@@ -57,6 +57,10 @@ The cause is general. If a policy releases a recurring source that 0 s does not,
 release. Its absence then changes the release's probability, and enough absences measure any such change. Random
 draws only raise the number that is needed. Sources that 0 s exposes stay exposed, because a draw may repeat nothing.
 
+**This gives up a goal.** Every attack class was to have 90% recall by default, and a source that visits members in turn has
+none. Each policy that reaches it shows more of whether a member reported somebody else's source, which P7 forbids.
+The promise ranks higher, so the recall goal applies to that class only with a lifetime.
+
 The quarter is built, as `vote_repeat_percent`, for a consortium that accepts the trade. It is about as good as 0 s
 for one absence of any length, and it needs no feedback from results. Its default is 100, so that a lifetime by itself
 stays deterministic. Suspension does a little better, but makes votes depend on when results arrive, and has no
