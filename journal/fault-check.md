@@ -672,3 +672,63 @@ five members were unmarked before the fix, and partial after it.
 
 A pause that began between a batch's reading of the clocks and its reading of the drop count still had its drops counted
 as `socket_full`. [Unmarked losses](unmarked-losses.md) has that fix, and five more.
+
+## Release 0.2.0: mixed groups, full disks and the soak
+
+The author of these runs wrote no product code. No rule of the checker changed. Its `host` mode gained full disks, groups of
+different sizes, processes that are never ended, and samples of memory, descriptors and disk.
+
+All runs on separate machines had default settings and 45 virtual machines in three sites, 20 ms apart: 13 two-core nodes
+(a with 3 voters and 2 non-voters, b with 3 voters, c with 5), and 16 two-core gateways with a one-core collector each. Each
+member received 600,000 records a second.
+
+| Code | Seed | Where | Epochs | Faults | Outcome |
+| --- | --- | --- | ---: | ---: | --- |
+| `3adfed6` | 320 | Emulated machines | 10 | 14 | No violation |
+| `3adfed6` | 1 | One machine, a starved collector | 4 | 1 | **121 prefixes missing** |
+| `757b656` | 1 | The same | 4 | 1 | No violation |
+| `cfba812` | 321 | Separate machines; ended early | 28 | 253 | **Two crashes, 13 failed epochs** |
+| `cfba812` | 321 | The same, with the logs on another disk | 112 | 594 | **2 wrong epochs**, and errors of the set-up |
+
+### A starved collector
+
+Reading `49812d2` showed that only one stop of 1 s counted as a pause. A collector at 3M records a second that ran for 5 ms in
+every 200 overflowed as `socket_full`, and its member was a full contributor. The earlier runs had this fault, but their
+300,000 records a second fit the socket for 24 s. [The fix](unmarked-losses.md) judges by CPU time.
+
+### A log on a full disk
+
+The logging library reported a failed write with `eprintln!`, which panics if that fails too. Node b1 aborted at a warning about
+its full disk, and gateway m16 ended likewise. Nothing restarted them, so the next fault in group b ended its majority.
+Emulated machines keep the logs on another file system, and so never showed it. `8d44aae` fixes it.
+
+### A baseline from 30 ms
+
+Gateway m15 started without a saved window, closed one epoch, was killed, and started again 30 ms before the next close. That
+epoch was the second of the warm-up, so it became the baseline. In the next two, m15 voted for its 100,000 ordinary sources as a flood,
+and exceeded the sketch's capacity. The results had 5 and 7 prefixes with two true reporters, and lacked 153 and 197. Only the
+next fault, an empty disk, ended it.
+
+On one machine, a kill 0.8 s before a gateway's second close reproduced it. Stopping one of two collectors for that epoch did not.
+
+### Errors of the set-up
+
+The second run of seed 321 reported 55 more violations.
+
+- **One partial mark without a fault.** A collector was healthy again 34 ms before a close by its own clock, which was 63 ms
+  behind its gateway's. So it had started in the next epoch, and the mark was right. The collectors' clocks were 36 to 103 ms behind, and some drifted by 25 ppm.
+- **54 for one replaced gateway.** The copy of its history was ten minutes old, and lacked the later submissions and faults. The replaced
+  node's history was as old, so the count of faults is too low.
+
+### The review
+
+| Change | Read for | Finding |
+| --- | --- | --- |
+| `5c35faf`, the heap reserve, the detector's varying limits | Wrong votes, leaks | None |
+| The root's test with two products | Derived again: zero for up to two voters, and the bound of `d = 9` | None |
+| Measures and details without padding, the transposed look-up | What is opened, and masks | None |
+| Votes prepared until the close, selective decoding | Lost or stale votes | None |
+| Compressed bodies, polls for bodies, entries served before their adoption | P5, P6 | None. Only the saved ledger position is reported as durable. |
+| The simulation's retransmissions, and its bound on copies | A weaker test | None |
+
+That was reading, by a model. No timing side channel was measured.
