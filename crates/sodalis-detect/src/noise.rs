@@ -20,7 +20,7 @@ pub const SOURCES_PER_BLOCK: usize = SOURCES_PER_ZONE * ZONES_PER_BLOCK;
 /// be real.
 pub const MIN_NOISE_RECORD_COUNT: f64 = 4096.0;
 /// The fewest light hosts from which the noise of a block is estimated.
-const MIN_BLOCK_HOST_COUNT: usize = 16;
+pub const MIN_BLOCK_HOST_COUNT: usize = 16;
 /// The fewest hosts from which a zone gets an estimate of its own.
 const MIN_ZONE_HOST_COUNT: usize = 32;
 /// The records from which a host stands out from sparse noise.
@@ -99,6 +99,20 @@ pub fn compute_recurrence_floor<F: AddressFamily>(host_count: usize) -> u64 {
         return u64::MAX;
     }
     compute_poisson_quantile(-(-fraction).ln_1p(), FALSE_VOTE_PROBABILITY / hosts_per_source)
+}
+
+/// Returns how many of the sorted `tallies` are light or not the first of their source. A block with
+/// fewer than [`MIN_BLOCK_HOST_COUNT`] has no [`Noise`], because none of its zones has the hosts that
+/// raise the limit of a light host.
+pub fn count_noise_candidates<F: AddressFamily>(tallies: &[Tally]) -> usize {
+    const { assert!(SOURCES_PER_ZONE + MIN_BLOCK_HOST_COUNT <= MIN_ZONE_HOST_COUNT) };
+    let mut previous_source = None;
+    let is_candidate = |tally: &&Tally| {
+        let source = F::get_source(tally.host);
+        (previous_source.replace(source) == Some(source))
+            | tally.is_light(LIGHT_RECORD_LIMIT * COUNT_SCALE)
+    };
+    tallies.iter().filter(is_candidate).count()
 }
 
 fn get_source_index<F: AddressFamily>(tally: &Tally) -> usize {

@@ -1,17 +1,21 @@
 //! Applying the scan rule to the probes of unused space, and moving them into the window.
 //!
-//! A source's votes depend on its own rows and window entries, and on its block's noise. So the
-//! rule runs ahead of the close, and the close repeats it only for the sources with newer rows.
-//! The report gets the union, because more rows remove a vote only by raising a noise floor.
+//! Without a noise floor, a source's votes depend only on its own rows and window entries, and more
+//! rows remove none. So the rule runs ahead of the close, the close repeats it only for the sources
+//! with newer rows, and the report gets the union. If a floor applies, the close starts again.
 
 use std::hash::BuildHasher;
 
+use foldhash::HashMap;
 use foldhash::quality::FixedState;
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{Family, Parallelism};
 
 use crate::address::AddressFamily;
-use crate::noise::{MIN_NOISE_RECORD_COUNT, Noise, RaisedZones, get_block};
+use crate::noise::{
+    MIN_BLOCK_HOST_COUNT, MIN_NOISE_RECORD_COUNT, Noise, RaisedZones, SOURCES_PER_BLOCK,
+    count_noise_candidates, get_block,
+};
 use crate::output::{Output, PrefixVote};
 use crate::partition::{PARTITIONS_PER_TASK, count_dropped_sources, count_rows, create_partitions};
 use crate::row::COUNT_SCALE;
@@ -55,6 +59,16 @@ struct PartitionOutcome<F: AddressFamily> {
     /// Of the previous window's entries, and of `digests`.
     indices: Option<[SourceIndex; 2]>,
     window: Window<F>,
+    /// For each block with rows. Empty unless the outcome can be updated.
+    noise: HashMap<u64, BlockNoise>,
+}
+
+#[derive(Default)]
+struct BlockNoise {
+    /// An upper bound on [`count_noise_candidates`] for both intervals.
+    candidate_count: usize,
+    /// The noise records in the zones where they could reach the threshold.
+    record_counts: ByInterval<f64>,
 }
 
 /// A value for the probes of the closed epoch, and one for those of the whole window.
@@ -69,7 +83,6 @@ struct ByInterval<T> {
 struct TaskOutput {
     output: Output,
     zones: ByInterval<RaisedZones>,
-    noise_record_count: f64,
 }
 
 impl<F: AddressFamily> ScanRule<'_, F> {
@@ -80,15 +93,14 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         earlier: Option<ScanOutcome<F>>,
     ) -> Option<ScanOutcome<F>> {
         // The IPv6 levels above the sources add up several of them.
-        if F::FAMILY == Family::Ipv6 || count_dropped_sources(tables) > 0 {
+        if F::FAMILY == Family::Ipv6 || has_dropped_rows(tables) {
             return None;
         }
         if earlier.is_some() {
             return self.update_outcome(tables, earlier);
         }
-        // Noise that is still among the rows or in the window can be estimated only from whole blocks.
         let noise_record_count = self.sort_tables(tables);
-        (noise_record_count < MIN_NOISE_RECORD_COUNT || has_dropped_rows(tables))
+        (!self.find_noisy_intervals(noise_record_count).window)
             .then(|| self.compute_outcome(tables, noise_record_count))
             .filter(|outcome| outcome.zones.window.record_count < MIN_NOISE_RECORD_COUNT)
     }
@@ -180,14 +192,15 @@ impl<F: AddressFamily> ScanRule<'_, F> {
             zones: ByInterval::default(),
         };
         self.update_partitions(tables, &mut outcome, |table, window, partition, task| {
+            let noise =
+                (F::FAMILY == Family::Ipv4 && !is_noisy.window).then_some(&mut partition.noise);
             let (votes, window) =
-                self.vote_on_partition(table, window, is_noisy, has_all_noise, task);
+                self.vote_on_partition(table, window, is_noisy, has_all_noise, noise, task);
             task.output.add_votes(&votes);
             let digests = digest_sources::<F>(&votes).map(|(source, digest, _)| (source, digest));
-            let mut digests = Vec::from_iter(digests);
-            digests.sort();
-            *partition =
-                PartitionOutcome { cursor: table.create_cursor(), digests, indices: None, window };
+            partition.digests = Vec::from_iter(digests);
+            partition.digests.sort();
+            (partition.cursor, partition.window) = (table.create_cursor(), window);
         });
         outcome
     }
@@ -199,11 +212,15 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         earlier: Option<ScanOutcome<F>>,
     ) -> Option<ScanOutcome<F>> {
         let mut outcome = earlier.filter(|earlier| earlier.epoch == self.epoch)?;
-        let is_noisy = self.find_noisy_intervals(outcome.noise_record_count);
         self.update_partitions(tables, &mut outcome, |table, window, partition, task| {
-            self.update_partition(table, window, is_noisy, partition, task);
+            self.update_partition(table, window, partition, task);
         });
-        (is_noisy.epoch || outcome.noise_record_count < MIN_NOISE_RECORD_COUNT).then_some(outcome)
+        (outcome.noise_record_count, outcome.zones) = Default::default();
+        for block in outcome.partitions.iter().flat_map(|partition| partition.noise.values()) {
+            outcome.noise_record_count += block.record_counts.epoch;
+            outcome.zones.window.record_count += block.record_counts.window;
+        }
+        (outcome.noise_record_count < MIN_NOISE_RECORD_COUNT).then_some(outcome)
     }
 
     /// Calls `update` for each partition.
@@ -229,7 +246,6 @@ impl<F: AddressFamily> ScanRule<'_, F> {
             outcome.output.merge_output(task.output);
             outcome.zones.epoch.merge_zones(task.zones.epoch);
             outcome.zones.window.merge_zones(task.zones.window);
-            outcome.noise_record_count += task.noise_record_count;
         }
     }
 
@@ -238,11 +254,9 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         &self,
         table: &mut Table<F>,
         window: &Window<F>,
-        is_noisy: ByInterval<bool>,
         partition: &mut PartitionOutcome<F>,
         task: &mut TaskOutput,
     ) {
-        table.drop_scattered_rows(window.list_counted_hosts());
         if table.count_rows() == partition.cursor.row_count {
             return;
         }
@@ -254,27 +268,59 @@ impl<F: AddressFamily> ScanRule<'_, F> {
             let entry_index = SourceIndex::new(&window.entries, Entry::get_source);
             [entry_index, SourceIndex::new(&partition.digests, get_source)]
         });
-        let entries = entry_index.copy_items(&window.entries, &sources, Entry::get_source);
         let digests = digest_index.copy_items(&partition.digests, &sources, get_source);
-        let changed_window = Window { entries, patches: Vec::new() };
-        task.noise_record_count += changed_table.count_noise_records(self.get_threshold());
+        let mut blocks = Vec::from_iter(sources.iter().map(|it| it / SOURCES_PER_BLOCK as u64));
+        blocks.dedup();
+        for &block in &blocks {
+            // No pass has counted the window's hosts in a block that had no rows.
+            partition.noise.entry(block).or_insert_with(|| BlockNoise {
+                candidate_count: window.count_block_entries(block),
+                ..BlockNoise::default()
+            });
+        }
+        let vote_on_sources = |table: &Table<F>, sources: &[u64], noise: &mut _, task: &mut _| {
+            let entries = entry_index.copy_items(&window.entries, sources, Entry::get_source);
+            let window = Window { entries, patches: Vec::new() };
+            self.vote_on_partition(table, &window, ByInterval::default(), false, Some(noise), task)
+        };
         let (votes, changed_window) =
-            self.vote_on_partition(&changed_table, &changed_window, is_noisy, false, task);
+            vote_on_sources(&changed_table, &sources, &mut partition.noise, task);
         for (source, digest, votes) in digest_sources::<F>(&votes) {
             if digests.binary_search(&(source, digest)).is_err() {
                 task.output.add_votes(votes);
             }
         }
+
+        // Noise is estimated from whole blocks, so it is measured again in those that may have some.
+        let mut block_sources = Vec::new();
+        for block in blocks {
+            if partition.noise[&block].candidate_count >= MIN_BLOCK_HOST_COUNT {
+                partition.noise.remove(&block);
+                block_sources.extend((block * SOURCES_PER_BLOCK as u64..).take(SOURCES_PER_BLOCK));
+            }
+        }
+        if !block_sources.is_empty() {
+            let block_table = table.copy_sources(&mut partition.cursor, &block_sources);
+            let mut discarded_task = TaskOutput::default();
+            vote_on_sources(
+                &block_table,
+                &block_sources,
+                &mut partition.noise,
+                &mut discarded_task,
+            );
+        }
         partition.window.patches.push(Patch { sources, entries: changed_window.entries });
     }
 
+    /// Returns the votes and the new window. Adds the noise of each block to `block_noise`.
     fn vote_on_partition(
         &self,
         table: &Table<F>,
         window: &Window<F>,
         is_noisy: ByInterval<bool>,
         has_all_noise: bool,
-        TaskOutput { output, zones, .. }: &mut TaskOutput,
+        mut block_noise: Option<&mut HashMap<u64, BlockNoise>>,
+        TaskOutput { output, zones }: &mut TaskOutput,
     ) -> (Vec<PrefixVote>, Window<F>) {
         let threshold = self.get_threshold();
         let create_voter = || Voter::new(None, threshold, table.dropped_source_count);
@@ -304,11 +350,23 @@ impl<F: AddressFamily> ScanRule<'_, F> {
                 }
             }
             update.add_block(rows, epoch_tallies, has_all_noise, &mut tallies);
-            if let Some(noise) = Noise::estimate_from_tallies::<F>(&tallies) {
-                zones.window.merge_zones(match is_noisy.window {
-                    true => noise.mark_noise::<F>(&mut tallies, threshold),
-                    false => noise.measure_raised_zones(threshold),
-                });
+            let window_zones = match Noise::estimate_from_tallies::<F>(&tallies) {
+                Some(noise) if is_noisy.window => noise.mark_noise::<F>(&mut tallies, threshold),
+                Some(noise) => noise.measure_raised_zones(threshold),
+                None => RaisedZones::default(),
+            };
+            zones.window.merge_zones(window_zones);
+            if let Some(block_noise) = &mut block_noise {
+                let candidate_count = count_noise_candidates::<F>(epoch_tallies)
+                    .max(count_noise_candidates::<F>(&tallies));
+                let total = block_noise.entry(block).or_default();
+                total.candidate_count += candidate_count;
+                total.record_counts.window += window_zones.record_count;
+                if candidate_count >= MIN_BLOCK_HOST_COUNT
+                    && let Some(noise) = table.estimate_noise(epoch_tallies)
+                {
+                    total.record_counts.epoch += noise.measure_raised_zones(threshold).record_count;
+                }
             }
             window_voter
                 .add_block(&tallies, rows, output, |group| update.is_scan(group.list_indices()));
@@ -332,6 +390,6 @@ fn digest_sources<F: AddressFamily>(
     })
 }
 
-pub fn has_dropped_rows<F: AddressFamily>(tables: &[Table<F>]) -> bool {
+fn has_dropped_rows<F: AddressFamily>(tables: &[Table<F>]) -> bool {
     tables.iter().any(|table| table.has_dropped_noise() || table.dropped_source_count > 0)
 }

@@ -19,7 +19,7 @@ use crate::peers::Peers;
 use crate::rotation::Rotation;
 use crate::row::Row;
 use crate::saved_window::SavedFamily;
-use crate::scan_rule::{ScanRule, has_dropped_rows};
+use crate::scan_rule::ScanRule;
 use crate::secret::NoiseKey;
 use crate::senders::carries_streams;
 use crate::settings::Rules;
@@ -97,6 +97,7 @@ impl<F: AddressFamily> Tracker<F> {
         if self.open_epoch.is_quarter_full() && self.closed_epoch.is_some() {
             self.finish_close(rules);
         }
+        self.used_space.expire_hosts(&self.spoofed, &self.noise_key, rules);
         self.used_space.draw_limit(&self.noise_key, rules);
         let mut spoofed_key = None;
         for (index, observation) in counts.observations.iter().enumerate() {
@@ -262,8 +263,7 @@ impl<F: AddressFamily> Tracker<F> {
     }
 
     pub fn update_prepared_votes(&mut self, epoch: Epoch, rules: &Rules) {
-        // Each pass over a flood would drop a few more rows of a source that has only just started.
-        if self.open_epoch.scan_outcome.is_some() && !has_dropped_rows(&self.open_epoch.probes) {
+        if self.open_epoch.scan_outcome.is_some() {
             self.prepare_scan_outcome(epoch, rules);
         }
     }

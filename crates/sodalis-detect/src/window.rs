@@ -3,6 +3,7 @@
 use sodalis_protocol::Epoch;
 
 use crate::address::AddressFamily;
+use crate::noise::get_block;
 use crate::partition::get_partition;
 use crate::saved_window::SavedEntry;
 use crate::settings::{Rules, Structure};
@@ -114,6 +115,11 @@ impl<F: AddressFamily> Window<F> {
 
     pub fn count_entries(windows: &[Self]) -> usize {
         windows.iter().map(|window| window.entries.len()).sum()
+    }
+
+    pub fn count_block_entries(&self, block: u64) -> usize {
+        let start = self.entries.partition_point(|entry| get_block::<F>(entry.get_host()) < block);
+        self.entries[start..].partition_point(|entry| get_block::<F>(entry.get_host()) == block)
     }
 
     pub fn get_max_entry_count(rules: &Rules) -> usize {

@@ -144,7 +144,7 @@ impl<F: AddressFamily> Table<F> {
         if self.sorted_count != cursor.sorted_count {
             self.sort_rows();
             *cursor = self.create_cursor();
-            return self.create_subtable(self.rows.clone());
+            return Self::from_sorted_rows(self.rows.clone());
         }
         let (old_rows, recent_rows) = self.rows.split_at_mut(self.sorted_count);
         let mut new_rows = recent_rows[old_row_count - old_rows.len()..].to_vec();
@@ -152,33 +152,26 @@ impl<F: AddressFamily> Table<F> {
         merge_rows(recent_rows, &new_rows);
         let mut sources = Vec::from_iter(new_rows.iter().map(Row::get_source));
         sources.dedup();
-        let (mut recent_rows, mut changed_rows) = (&*recent_rows, Vec::new());
-        for &source in &sources {
+        self.copy_sources(cursor, &sources)
+    }
+
+    /// Returns all rows of the ascending `sources`. `cursor` must be after the last row.
+    pub fn copy_sources(&self, cursor: &mut RowCursor, sources: &[u64]) -> Self {
+        let (old_rows, mut recent_rows) = self.rows.split_at(self.sorted_count);
+        let mut changed_rows = Vec::new();
+        for &source in sources {
             changed_rows.extend_from_slice(take_group(&mut recent_rows, source, Row::get_source));
         }
         let index = cursor.index.get_or_insert_with(|| SourceIndex::new(old_rows, Row::get_source));
-        let mut rows = index.copy_items(old_rows, &sources, Row::get_source);
+        let mut rows = index.copy_items(old_rows, sources, Row::get_source);
         rows.extend_from_slice(&changed_rows);
         merge_rows(&mut rows, &changed_rows);
-        self.create_subtable(rows)
+        Self::from_sorted_rows(rows)
     }
 
     /// Returns a cursor after all rows, which must be sorted.
     pub fn create_cursor(&self) -> RowCursor {
         RowCursor { row_count: self.rows.len(), sorted_count: self.sorted_count, index: None }
-    }
-
-    /// Returns a table of the sorted `rows`, with the dropped noise of their blocks.
-    fn create_subtable(&self, rows: Vec<Row<F>>) -> Self {
-        let mut table = Self::from_sorted_rows(rows);
-        if self.has_dropped_noise() {
-            let sources = table.rows.chunk_by(|a, b| a.get_source() == b.get_source());
-            let blocks = sources.map(|rows| get_block::<F>(rows[0].get_host()));
-            table
-                .dropped_noise
-                .extend(blocks.filter_map(|block| self.dropped_noise.get_key_value(&block)));
-        }
-        table
     }
 
     /// Returns a sorted copy of the rows for which `is_selected` holds, with those that `probes`

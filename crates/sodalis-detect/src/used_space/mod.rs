@@ -79,6 +79,9 @@ pub struct UsedSpace<F: AddressFamily> {
     /// The byte counts from which no HTTPS client, and no host or attempt at all, is admitted.
     #[serde(skip)]
     limits: [usize; 2],
+    /// Whether [`Self::expire_hosts`] has yet to run for the last close.
+    #[serde(skip)]
+    is_expiry_due: bool,
 }
 
 /// Returns whether `row` may be part of one of the `spoofed` floods.
@@ -263,6 +266,7 @@ impl<F: AddressFamily> UsedSpace<F> {
             .visit_blocks(|rows, tallies| voter.add_block(tallies, rows, output, |_| true));
         output.add_votes(&voter.finish_votes());
         self.clock += 1;
+        self.is_expiry_due = true;
     }
 
     /// Moves the clock, and with it the records of the open epoch, `epoch_count` epochs on.
@@ -294,8 +298,12 @@ impl<F: AddressFamily> UsedSpace<F> {
     }
 
     /// Forgets the expired hosts, and the records to the `spoofed` destinations of the closed epoch.
-    /// At the memory limit, also forgets the hosts with the fewest attempts.
+    /// At the memory limit, also forgets the hosts with the fewest attempts. It has an effect once
+    /// after each close, and must precede the next epoch's first record.
     pub fn expire_hosts(&mut self, spoofed: &DestinationSet, key: &NoiseKey, rules: &Rules) {
+        if !mem::take(&mut self.is_expiry_due) {
+            return;
+        }
         let has_spoofed_flood = [Vector::Syn, Vector::Icmp, Vector::Udp]
             .map(|vector| spoofed.has_vector(vector))
             .contains(&true);

@@ -1,6 +1,4 @@
 //! Seeded comparison of a detector that prepares its closes with one that does not.
-//!
-//! The probes raise no noise floor, whose estimate depends on the time of the preparations.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -48,6 +46,38 @@ fn draw_record(source_count: u32, rng: &mut SeededRng) -> FlowRecord {
     }
 }
 
+/// Records of uniformly random sources, which may raise a noise floor.
+struct Noise {
+    /// The /16s of the sources.
+    block_count: u32,
+    /// Masks a source's last 16 bits. Few hosts stop being light during an epoch.
+    host_mask: u16,
+    record_count: u32,
+    /// The destination /24 of a spoofed flood. Without one, the records are scattered probes.
+    flooded_prefix_index: Option<u8>,
+}
+
+impl Noise {
+    fn draw_parameters(rng: &mut SeededRng) -> Self {
+        Self {
+            block_count: 1 << rng.random_range(0..9),
+            host_mask: *[0xffff, 0xffff, 0xff00, 0xff03, 0x1fff].choose(rng).unwrap(),
+            // A floor applies from 4,096 records in an epoch or in the window.
+            record_count: *[0, 300, 1500, 4000, 4500, 6000, 20_000].choose(rng).unwrap(),
+            flooded_prefix_index: *[None, None, Some(9), Some(128)].choose(rng).unwrap(),
+        }
+    }
+
+    fn draw_record(&self, rng: &mut SeededRng) -> FlowRecord {
+        let block_index = rng.random_range(0..self.block_count) as u8;
+        let [third, fourth] = (rng.random::<u16>() & self.host_mask).to_be_bytes();
+        // Some of these blocks also have sources of `draw_source`.
+        let source = [32 + block_index % 16 * 2, block_index / 16, third, fourth].into();
+        let prefix_index = self.flooded_prefix_index.unwrap_or_else(|| rng.random_range(129..192));
+        create_syn(source, get_used_address(source, prefix_index, rng.random()), 80)
+    }
+}
+
 /// Omits the priorities, which depend on the time of the preparations.
 fn remove_priorities(output: &EpochReport) -> (BTreeMap<Prefix, Attributes>, ActivityVotes) {
     let mut activity = output.report.activity.clone();
@@ -55,21 +85,27 @@ fn remove_priorities(output: &EpochReport) -> (BTreeMap<Prefix, Attributes>, Act
     (collect_votes(&output.report), activity)
 }
 
-/// Returns the votes of all epochs.
-fn check_seed(seed: u64, max_record_count: u32) -> Vec<(Prefix, Attributes)> {
+/// Returns the output of each epoch.
+fn check_seed(seed: u64, max_record_count: u32) -> Vec<EpochReport> {
     let mut rng = SeededRng::seed_from_u64(seed);
     let consortium =
         DetectionSettings { scan_window_seconds: 3 * EPOCH_SECONDS, ..Default::default() };
     let [mut plain, mut prepared] = [(); 2].map(|()| Member::new(&consortium, &create_settings()));
     prepared.detector.set_parallelism(Parallelism::new(rng.random_range(1..=2)));
     let source_count = (max_record_count >> rng.random_range(2..6)).min(1024);
-    let mut all_votes = Vec::new();
+    let (first_noisy_index, mut all_outputs) = (rng.random_range(0..8), Vec::new());
     for epoch_index in 0..6 {
         let (batch_count, step_probability) = (rng.random_range(1..=12), rng.random());
+        let noise = Noise::draw_parameters(&mut rng);
         for _ in 0..batch_count {
             let record_count = (max_record_count / batch_count) >> rng.random_range(0..3u32).pow(3);
             let records = (0..record_count).map(|_| draw_record(source_count, &mut rng));
             plain.counter.add_records(&Vec::from_iter(records));
+            if epoch_index >= first_noisy_index {
+                let records =
+                    (0..noise.record_count / batch_count).map(|_| noise.draw_record(&mut rng));
+                plain.counter.add_records(&Vec::from_iter(records));
+            }
             if rng.random_ratio(1, 40) {
                 // So many rows make their partition sort them between two preparations.
                 let probe = create_probe([32, 0, 255, 1].into(), 1);
@@ -81,8 +117,9 @@ fn check_seed(seed: u64, max_record_count: u32) -> Vec<(Prefix, Attributes)> {
                     true => detector.add_late_counts(*epoch, &counts),
                     false => detector.add_counts(&counts),
                 }
-                // It expires the attempts on used space, so both detectors call it at the same time.
-                detector.finish_close();
+                if rng.random_ratio(1, 4) {
+                    detector.finish_close();
+                }
             }
             for _ in 0..2 {
                 if rng.random_bool(step_probability) {
@@ -95,8 +132,11 @@ fn check_seed(seed: u64, max_record_count: u32) -> Vec<(Prefix, Attributes)> {
         let [(expected, expected_activity), (actual, activity)] =
             outputs.each_ref().map(remove_priorities);
         let context = format!("seed={seed} epoch_index={epoch_index}");
-        let mut floors = outputs.iter().flat_map(|output| &output.evidence.noise_floors);
-        assert!(floors.all(|floor| floor.vector.is_some()), "{context}: the probes are noisy");
+        let [plain_output, prepared_output] = outputs;
+        assert!(
+            prepared_output.evidence.noise_floors == plain_output.evidence.noise_floors,
+            "{context}: the noise floors differ"
+        );
         assert!(!expected_activity.is_incomplete && activity == expected_activity, "{context}");
         for prefix in expected.keys().chain(actual.keys()) {
             let network = prefix.to_network();
@@ -107,14 +147,19 @@ fn check_seed(seed: u64, max_record_count: u32) -> Vec<(Prefix, Attributes)> {
                 [&plain, &prepared].map(|member| member.detector.count_window_probes(source));
             assert_eq!(actual, expected, "{context} source={source}");
         }
-        all_votes.extend(expected);
+        all_outputs.push(plain_output);
     }
-    all_votes
+    all_outputs
 }
 
 #[test]
 fn report_does_not_depend_on_the_preparations() {
-    let votes = Vec::from_iter((0..20).flat_map(|seed| check_seed(seed, 2000 << (seed % 4))));
+    let outputs = Vec::from_iter((0..20).flat_map(|seed| check_seed(seed, 2000 << (seed % 4))));
+    let votes = Vec::from_iter(outputs.iter().flat_map(|output| collect_votes(&output.report)));
+    for vector in [None, Some(Vector::Syn)] {
+        let mut floors = outputs.iter().flat_map(|output| &output.evidence.noise_floors);
+        assert!(floors.any(|floor| floor.vector == vector), "no noise floor for {vector:?}");
+    }
     for level in Level::ALL {
         assert!(votes.iter().any(|(prefix, _)| prefix.level == level), "no vote at {level:?}");
     }
@@ -122,4 +167,19 @@ fn report_does_not_depend_on_the_preparations() {
         let has_vote = votes.iter().any(|(_, vote)| vote.get_vectors().contains_flag(vector));
         assert!(has_vote, "no vote for {vector}");
     }
+}
+
+#[test]
+fn window_noise_counts_in_blocks_whose_first_probe_follows_the_preparation() {
+    let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(1));
+    let mut draw_probes = |range, count| {
+        let range = parse_prefix(range);
+        Vec::from_iter((0..count).map(|_| create_probe(draw_address(range, &mut rng), 1)))
+    };
+    // Only the two ranges together have the 4,096 records of a floor.
+    member.run_epoch(draw_probes("45.0.0.0/12", 3000));
+    member.add_records(draw_probes("46.0.0.0/12", 3000));
+    member.prepare_close();
+    assert!(member.run_epoch(draw_probes("45.0.0.0/12", 60)).evidence.noise_floors.is_empty());
+    assert_eq!(member.run_epoch(draw_probes("45.0.0.0/12", 60)).evidence.noise_floors.len(), 1);
 }
