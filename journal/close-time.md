@@ -97,7 +97,7 @@ times at a load average of 30 to 80 on 32 vCPUs, where one binary varied by a fa
 | The same | The generator's outbreak, whose probes end before the close | | 5 to 14 ms | Yes |
 | A second preparation, 250 ms ahead | Spoofed flood without real sources | 196 ms | 65 ms | Yes |
 | Drop spoofed rows by dense counters, without sorting | `spoofed-flood` | 107 to 274 ms | 46 to 114 ms | Yes |
-| The same, and vote ahead although the epoch is noisy | `spoofed-unused` | 164 to 212 ms | 61 to 129 ms | Yes |
+| The same, and vote ahead although the epoch is noisy | `spoofed-unused` | 164 to 212 ms | 61 to 129 ms | [Not the votes](#whether-the-preparations-change-a-result) |
 | No floors for blocks without a heavy source | `spoofed-flood` | 50 to 114 ms | 40 to 43 ms | Yes |
 | Ports in a map, and evidence cut before it is merged | `typical` | 5 to 9 ms | 3 to 6 ms | Yes |
 
@@ -153,7 +153,7 @@ These are CPU times at 5M records a second, on a busy shared virtual machine:
 | `typical` | 10–16 | 3–9 |
 | `outbreak` | 29–41 | 5–14 |
 | `spoofed-flood` | 48–81 | 40–43 |
-| `spoofed-unused` | 55–79 | 70–129 |
+| `spoofed-unused` | 53–107 | 111–197 |
 
 An outbreak whose hosts all probe until the close takes 70 to 180 ms. A feed in which 90% of the records
 are clients' bare ACKs takes 30 to 35 ns a record unsampled, and 70 to 90 ns and 600 MiB from an interval of 32 on. The
@@ -188,7 +188,7 @@ The benchmark's rows also have two changes that were not timed alone. The next e
 
 The generator sends a source's probes together, and none after 60% of the epoch. `close_time outbreak 100000 3 shuffled` spreads them over the epoch. Its close then took 83 to 99 ms, and the preparation 250 ms ahead took 183 to 334 ms. About 45 ms of each pass were scans of all rows, window entries and digests.
 
-An index of the sources replaces those scans, so four more passes are cheap: 625, 125, 62 and 25 ms ahead. An overdue pass runs at once. The four are skipped once rows were dropped as noise, because each pass would drop up to two more records of a new source.
+An index of the sources replaces those scans, so four more passes are cheap: 625, 125, 62 and 25 ms ahead. An overdue pass runs at once. The four are skipped while the probes are noisy.
 
 | CPU ms, three epochs | Old | New |
 | --- | --- | --- |
@@ -215,8 +215,33 @@ The votes were equal to those of a close without any preparation. Through `uploa
 
 The last sends completed 0.9 to 9.5 ms before the close. Every difference was a source with an unsent record, once of an earlier epoch. No send crossed the close, so the likelier cause of the earlier differences is the omitted steps; those runs had no log. The outbreak had four times the usual probe rate, with all processes on nine shared cores, and all 35 sketches took the late slot.
 
-**In one process.** `tests/detection/preparation.rs` compares random schedules of preparations with none, under the default rules: scans, floods, IPv6, the window and late counts. Votes, attributes and activity were equal for 1,000 seeds of 6 epochs, of which 20 are committed. It caught three injected faults, of which `reference.rs` caught one. Three things do depend on timing:
+**In one process.** `tests/detection/preparation.rs` compares random schedules of preparations with none, under the default rules: scans, floods, IPv6, the window, late counts, dense /16s near `MIN_NOISE_RECORD_COUNT` and spoofed floods. It found two defects:
 
-- **Noise floors of the scan rule.** An update estimates noise from the changed sources alone, and adds it to the earlier estimates. With dense /16s of light hosts near `MIN_NOISE_RECORD_COUNT`, 66 of 1,045 seeds reached a floor. In 5 only the prepared detector applied it, and it lacked up to 11% of the votes. In 11 only the other did. A vote that precedes a floor also stays: 35 seeds had up to 22% more votes. Ignoring the window's noise in updates turned the 5 and 11 into 0 and 23, and was not kept. Equality needs updates of whole blocks. Uniformly spoofed probes gave equal numbers of sources in 40 combinations of rate and start time, with the production schedule.
-- **The time of `finish_close`.** It expires attempts on used space, so a host at the window's edge can get other attributes. That changed 1 to 3 votes in 14 of those seeds, and none once both detectors called it together.
+- **Noise floors of the scan rule.** An update estimated noise from the changed sources alone, and a vote that preceded a floor stayed. A prepared report had up to 11% fewer or 22% more votes.
+- **The time of `finish_close`.** It expired attempts on used space, which changed the attributes of 1 to 3 votes.
+
+| Change | Outcome | Kept |
+| --- | --- | --- |
+| Ignore the window's noise in updates | Moved the errors: 0 and 23 seeds instead of 5 and 11 | No |
+| Vote ahead only while no floor applies, and otherwise at the close | No vote has to be withdrawn | Yes |
+| Measure a changed block's noise from all its rows, once it may have 16 hosts that are light or share a /24 | An outbreak's blocks are still updated by source | Yes |
+| Expire the attempts before the next epoch's first record | | Yes |
+| Skip the close's last `drop_noise` | 62 to 78 ms of the scan rule's wall time, against 60 to 70 | No |
+| Withdraw the votes of the blocks whose floor changed | Not built: a flood changes every block | No |
+
+Before, 226 of 1,000 seeds of 6 epochs failed. Now 6,000 pass, with a scan floor in 6,223 epochs; 20 are committed. The wrong guess was that a block without rows has no light hosts. The window can have some, which 1 seed in 3,000 showed.
+
+The price is the close of a flood on unused space. These are the first shards of `upload_timing` on two cores at 3M records a second, in three alternating runs of three epochs. Their slot is at 150 ms.
+
+| Median (maximum), ms | Old | New |
+| --- | --- | --- |
+| `spoofed-unused` | 36 (40), 55 (56), 40 (65) | 113 (122), 106 (118), 92 (112) |
+| `spoofed-flood` | 21 (30), 28 (30), 20 (22) | 27 (32), 22 (47), 30 (39) |
+| `outbreak` | 44 (83), 27 (97), 70 (86) | 39 (93), 80 (84), 77 (106) |
+
+No votes are prepared for one scan window after a noisy epoch either, so an outbreak in that time is handled wholly at the close.
+
+Two things still depend on the schedule:
+
+- **Dropped rows.** From 2M rows of a spoofed flood, or at the memory limit, a preparation drops the rows that noise explains. A source with few records between two drops loses them. The test stays below that size.
 - **Priorities.** A source keeps the weight of its last changed vote, and its ports count again in each update. That matters only beyond the sketch's capacities.
