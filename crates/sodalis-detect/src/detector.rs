@@ -117,11 +117,6 @@ impl Detector {
         self.ipv4.count_window_probes(address) + self.ipv6.count_window_probes(address)
     }
 
-    /// Returns the size of the open epoch's rows. A close may copy them.
-    pub fn count_row_bytes(&self) -> usize {
-        self.ipv4.count_row_bytes() + self.ipv6.count_row_bytes()
-    }
-
     /// Returns a copy of the window and the baselines of the last closed epoch.
     pub fn save_window(&mut self) -> SavedWindow {
         self.finish_close();

@@ -12,7 +12,7 @@ use crate::row::{Row, sum_counts, sum_estimated_packets};
 use crate::secret::NoiseKey;
 use crate::senders::{Attribution, Sender, is_usual_count};
 use crate::settings::Rules;
-use crate::surges::{Surge, VectorSurges};
+use crate::surges::{Surge, VectorSurges, needs_baseline_to_flood};
 use crate::table::Table;
 use crate::voter::{MIN_SCATTERED_SOURCE_COUNT, Voter};
 
@@ -59,6 +59,10 @@ impl FloodRule<'_> {
         let parallelism = self.parallelism.limit_to_elements(row_count);
         parallelism
             .map_tasks(tables.iter_mut(), |table| table.drop_scattered_rows(std::iter::empty()));
+        // In the warm-up all traffic is a surge, so a survey would copy every row of `vector`.
+        if self.is_warming_up && needs_baseline_to_flood(vector) {
+            return;
+        }
         // Most surges are fluctuations of ordinary traffic, which this quicker test shows.
         let min_packets = surges.get_min_heavy_packets();
         if min_packets > 0.0 && !has_probes {
@@ -72,7 +76,7 @@ impl FloodRule<'_> {
         }
         let low_bits =
             surges.prefixes.keys().fold(0u128, |bits, prefix| bits | 1 << (prefix % 128));
-        let tables = parallelism.map_tasks(tables.iter_mut().zip(probes), |(table, probes)| {
+        let select_rows = |(table, probes): (&mut Table<F>, &Table<F>)| {
             let is_surging = |row: &Row<F>| {
                 let prefix = row.get_destination_prefix();
                 low_bits >> (prefix % 128) & 1 == 1 && surges.prefixes.contains_key(&prefix)
@@ -82,14 +86,21 @@ impl FloodRule<'_> {
                 table.drop_streams();
             }
             table
-        });
+        };
+        // Only the plain rule needs all copies at once. Otherwise each reuses the last one's memory.
+        let copies = (!rules.has_baselines())
+            .then(|| parallelism.map_tasks(tables.iter_mut().zip(probes), select_rows));
         // Ordinary clients are among the noise records, so a prober could count them against a limit.
-        let is_noisy = rules.has_baselines() || self.has_noise_records(&tables);
-        let tasks = tables.chunks(PARTITIONS_PER_TASK).enumerate();
+        let is_noisy = copies.as_ref().is_none_or(|copies| self.has_noise_records(copies));
+        let tasks = tables.chunks_mut(PARTITIONS_PER_TASK).enumerate();
         let surveys = parallelism.map_tasks(tasks, |(task_index, tables)| {
             let mut survey = Survey::default();
             for (partition, table) in (task_index * PARTITIONS_PER_TASK..).zip(tables) {
-                self.survey_table(table, self.peers.get(partition), is_noisy, &mut survey);
+                let copy = match &copies {
+                    Some(copies) => &copies[partition],
+                    None => &select_rows((table, &probes[partition])),
+                };
+                self.survey_table(copy, self.peers.get(partition), is_noisy, &mut survey);
             }
             survey
         });

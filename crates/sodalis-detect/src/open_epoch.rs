@@ -114,10 +114,6 @@ impl<F: AddressFamily> OpenEpoch<F> {
         self.row_count >= self.max_row_count
     }
 
-    pub fn count_row_bytes(&self) -> usize {
-        self.row_count * size_of::<Row<F>>()
-    }
-
     pub fn is_quarter_full(&self) -> bool {
         self.row_count >= self.max_row_count / 4
     }

@@ -32,6 +32,12 @@ const MIN_CONVERGING_FLOW_COUNT: u32 = 3;
 /// Distinguishes a region from a destination prefix in the derivation of the noise.
 const REGION_TAG: u64 = 1 << 63;
 
+/// Returns whether no surge of `vector` is a flood in the warm-up, because its heavy senders cannot be
+/// told from servers, transfers and tunnels.
+pub fn needs_baseline_to_flood(vector: Vector) -> bool {
+    matches!(vector, Vector::SynAck | Vector::AckRst | Vector::Gre)
+}
+
 /// A flood threshold, in estimated packets an epoch.
 #[derive(Clone, Copy, Default)]
 struct Threshold {
@@ -206,7 +212,7 @@ impl Surge {
     fn measure_initial_flood(&self, vector: Vector) -> Option<f64> {
         let heavy_packets = self.attribution.flood_packets;
         let packets = match vector {
-            Vector::SynAck => 0.0,
+            _ if needs_baseline_to_flood(vector) => return None,
             _ if carries_streams(vector) => heavy_packets,
             _ => heavy_packets
                 .max(self.excess.sum_all() - MAX_INITIAL_BASELINE * self.threshold.nominal),

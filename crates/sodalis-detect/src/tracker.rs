@@ -173,10 +173,6 @@ impl<F: AddressFamily> Tracker<F> {
         host.map_or(0, |host| self.windows[get_partition::<F>(host)].count_probes(host) as u32)
     }
 
-    pub fn count_row_bytes(&self) -> usize {
-        self.open_epoch.count_row_bytes()
-    }
-
     pub fn save_window(&self) -> SavedFamily<F> {
         SavedFamily {
             last_epoch: self.last_epoch,

@@ -7,14 +7,10 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use sodalis_collector::intake::Intake;
-
 use super::Gateway;
 
-/// The close of a flood's first epoch copies the rows that are left of it, up to this size.
-const MAX_CLOSE_BYTES: usize = 96 << 20;
-/// For what an ordinary epoch allocates between a renewal and its close.
-const MIN_CLOSE_BYTES: usize = 24 << 20;
+/// For the detector's close in the first epoch of a flood.
+const CLOSE_BYTES: usize = 96 << 20;
 /// For the sketch, its shares and their frames, in both slots.
 const SKETCH_COPY_COUNT: usize = 8;
 /// The allocator returned the pages of 32 MiB blocks to the kernel.
@@ -23,14 +19,12 @@ const PAGE_BYTES: usize = 4096;
 
 impl Gateway {
     /// Renews the reserve at the start, and then a quarter of an epoch before and after each close.
-    pub(super) async fn renew_heap_reserve(&self, intake: &Intake) -> Infallible {
+    pub(super) async fn renew_heap_reserve(&self) -> Infallible {
         loop {
             let (consortium, epoch) = (self.get_consortium(), self.get_current_epoch());
             let configuration = consortium.get_configuration(epoch);
             let sketch_bytes = configuration.create_layout(epoch).get_sketch_size();
-            let close_bytes =
-                intake.count_row_bytes().await.clamp(MIN_CLOSE_BYTES, MAX_CLOSE_BYTES);
-            let byte_count = close_bytes + SKETCH_COPY_COUNT * sketch_bytes;
+            let byte_count = CLOSE_BYTES + SKETCH_COPY_COUNT * sketch_bytes;
             self.host.run_compute(move || write_free_pages(byte_count)).await;
 
             let period_millis = configuration.timing.get_epoch_millis() / 2;

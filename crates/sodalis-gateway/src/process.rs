@@ -112,7 +112,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         never = serve_collectors => match never {},
         never = participant.follow_changes(gateway.get_ledger()) => match never {},
         served = serve_api(http_listener, frontend.clone(), monitoring, token) => served?,
-        never = gateway.renew_heap_reserve(&intake) => match never {},
+        never = gateway.renew_heap_reserve() => match never {},
         never = gateway.monitor_health(&intake) => match never {},
         never = intake.save_collectors_continuously() => match never {},
         never = intake.save_window_periodically() => match never {},

@@ -286,11 +286,6 @@ impl Intake {
         task.await.unwrap_or_default()
     }
 
-    /// Returns the size of the open epoch's rows. A close may copy them.
-    pub async fn count_row_bytes(&self) -> usize {
-        self.shared.merger.lock().await.get_detector().count_row_bytes()
-    }
-
     /// Makes the collectors measure all traffic, and the part of it from `prefixes`. It indexes
     /// them on the calling thread, so that a large blocklist never delays a sketch.
     pub fn set_watched_sources(&self, prefixes: Vec<IpNet>) {

@@ -67,7 +67,7 @@ fn processes_run_with_their_logs_on_a_full_disk() {
 /// With an allocator that retains nothing, each renewal of the reserve shows as page faults.
 #[test]
 fn gateway_renews_its_heap_reserve() {
-    const RESERVE_PAGE_COUNT: u64 = (24 << 20) / 4096;
+    const RESERVE_PAGE_COUNT: u64 = (96 << 20) / 4096;
     let mut cluster = TestCluster::start_processes("");
     cluster.kill_process("m01");
     let environment = [("MIMALLOC_PURGE_DELAY", "0"), ("MIMALLOC_ALLOW_THP", "0")];
@@ -77,8 +77,8 @@ fn gateway_renews_its_heap_reserve() {
         std::fs::read_to_string(&path).unwrap().split(' ').nth(9).unwrap().parse().unwrap()
     };
     let (first_epoch, initial_count) = (cluster.get_current_epoch(), count_faults());
-    wait_until("the reserve was written 12 times", || {
-        (count_faults() - initial_count >= 12 * RESERVE_PAGE_COUNT).then_some(())
+    wait_until("the reserve was written three times", || {
+        (count_faults() - initial_count >= 3 * RESERVE_PAGE_COUNT).then_some(())
     });
     let epoch_count = cluster.get_current_epoch().0 - first_epoch.0;
     assert!(
