@@ -23,12 +23,13 @@ window and the results use up those pages. Under the checker's traffic, the firs
 The cost is up to the reserve's 124 MiB of resident memory. A close that needs more, such as an outbreak's first,
 still touches new pages.
 
-## A reserve that follows the rows
+## Rejected: a reserve that follows the rows
 
-Only a flood's close needs the 96 MiB, for copies of its rows. That part of the reserve is now the size of the open
+Only a flood's close needs the 96 MiB, for copies of its rows. That part of the reserve was for a time the size of the open
 epoch's rows, from 24 to 96 MiB. In one run each of `sodalis benchmark --members 5 --epochs 4 --records-per-second 500000`,
 a gateway's peak fell from 332 to 230 MB. That run had no lower bound, and its first epoch's last shard took 50 ms
-instead of 26. A flood that starts after the renewal, 2.5 s before the close, now finds fewer written pages.
+instead of 26. A flood that starts after the renewal, 2.5 s before the close, found fewer written pages.
+The fixed size returned after [a healthy gateway was left out](warm-up-close.md): robustness ranks above memory.
 
 An outbreak's peak is still 1.0 GB. Its decoded results take about 100 MB each.
 
