@@ -118,7 +118,7 @@ These runs time everything from `2e8d665` to `a47e18a`, on one machine with the 
 The added memory is about the size of the [reserve](gateway-memory.md). Runs on loaded cores had suggested that
 fewer wake-ups delay the vote by 36 ms; these do not show that.
 
-## The final code against 0.1.0
+## `bece722` against 0.1.0
 
 Each run was the cluster's command, and then the collector's. The vCPUs waited for the host for 61 to 135 s in
 0.1.0's runs, and 8 to 40 s in the others, so the ratio of the latencies flatters 0.2.0. Every epoch was right and
@@ -138,3 +138,67 @@ had all members, and no record was lost.
 
 The collector's ranges overlap again, and both versions are slower than on the earlier machine. On a third, shared
 machine, this code gave 12.3 to 12.8M. So 12M depends on the machine, and no gain over 0.1.0 is established.
+
+## `c0fc67f` against three earlier versions
+
+Each run was the cluster's command and then, except against the baseline, the collector's, with `net.core.rmem_max=167772160`.
+In all 18 runs, every epoch was published with all members and equal to the ground truth, and the cluster dropped no record.
+The collector's loss was 0.000% at 5.00M records a second. Its rates are in millions of records per CPU-second.
+
+| Seeds 12101 to 12103 | 0.1.0 (`420df64`) | `c0fc67f` | Medians |
+| --- | --- | --- | --- |
+| Close to result, p50, ms | 1239, 1374, 1308 | 549, 678, 562 | -57% |
+| Close to result, p99, ms | 1328, 1491, 1373 | 602, 717, 579 | -56% |
+| Aggregator CPU-seconds per group and epoch | 3.14, 3.17, 2.93 | 3.18, 3.37, 3.07 | Ranges overlap; **higher with every seed** |
+| Gateway CPU-seconds per epoch | 0.66, 0.67, 0.62 | 0.56, 0.53, 0.47 | -19% |
+| Largest aggregator's peak, MB | 368, 359, 368 | 340, 363, 363 | Ranges overlap |
+| Largest gateway's peak, MB | 170, 178, 179 | 277, 327, 301 | **+69%** |
+| Sent by a group per epoch, MB | 204, 205, 204 | 132, 132, 133 | -35% |
+| Written by a group per epoch, MB | 188 in each | 1.1, 1.0, 1.1 | -99% |
+| Written by a gateway per epoch, MB | 3.7 in each | 7.6 in each | **2.0 times** |
+| Upload per member and epoch, MB | 6.98 in each | 7.41 in each | **+6%** |
+| Collector, typical, with detection | 11.3, 10.5, 11.6 | 12.5, 11.8, 16.1 | +11% |
+| The same, the listener alone | 11.8, 11.0, 12.1 | 13.6, 12.8, 17.8 | +15% |
+| The same, longest close, ms | 45, 13, 54 | 3, 5, 2 | -93% |
+| The same, peak MiB | 90, 90, 92 | 137, 147, 131 | **+52%** |
+| Collector, spoofed flood, with detection | 6.1, 6.6, 6.1 | 7.4, 7.6, 8.2 | +25% |
+| The same, the listener alone | 10.4, 11.1, 10.2 | 12.8, 14.0, 14.3 | +35% |
+| The same, longest close, ms | 153, 143, 178 | 39, 28, 24 | -82% |
+| The same, peak MiB | 422, 424, 424 | 467, 491, 455 | **+10%** |
+| vCPU wait for the host, s | 2, 9, 3 | 4, 48, 4 | |
+
+| Seeds 12104 to 12106 | The baseline (`0a755c1`) | `c0fc67f` | Medians |
+| --- | --- | --- | --- |
+| Close to result, p50, ms | 1555, 1839, 1506 | 639, 625, 624 | -60% |
+| Close to result, p99, ms | 1679, 2143, 1957 | 676, 675, 696 | -65% |
+| Aggregator CPU-seconds per group and epoch | 4.96, 5.43, 4.76 | 3.61, 3.46, 3.44 | -30% |
+| Gateway CPU-seconds per epoch | 0.93, 1.10, 0.98 | 0.64, 0.55, 0.54 | -44% |
+| Largest aggregator's peak, MB | 409, 443, 445 | 321, 363, 337 | -24% |
+| Largest gateway's peak, MB | 74, 75, 69 | 288, 303, 282 | **3.9 times** |
+| Sent by a group per epoch, MB | 197, 198, 198 | 132 in each | -33% |
+| vCPU wait for the host, s | 20, 68, 28 | 15, 8, 8 | |
+
+The baseline waited longer for the host, and was slower than with seeds 607 to 609, so these ratios probably overstate the gain.
+
+| Seeds 12107 to 12109 | `3adfed6` | `c0fc67f` | Medians |
+| --- | --- | --- | --- |
+| Close to result, p50, ms | 550, 639, 555 | 558, 668, 612 | Ranges overlap; **higher with every seed** |
+| Close to result, p99, ms | 575, 3429, 713 | 573, 797, 698 | Ranges overlap |
+| Aggregator CPU-seconds per group and epoch | 3.08, 4.08, 2.97 | 3.13, 3.26, 3.19 | Ranges overlap |
+| Gateway CPU-seconds per epoch | 0.62, 0.63, 0.55 | 0.48, 0.52, 0.51 | -17% |
+| Largest aggregator's peak, MB | 345, 362, 362 | 342, 359, 338 | Ranges overlap |
+| Largest gateway's peak, MB | 363, 367, 367 | 294, 292, 282 | -20% |
+| Collector, typical, with detection | 11.7, 8.9, 10.6 | 12.7, 13.4, 15.4 | +26% |
+| The same, the listener alone | 12.5, 9.5, 11.4 | 13.8, 14.4, 16.8 | +26% |
+| The same, longest close, ms | 5, 6, 3 | 4, 2, 3 | Ranges overlap |
+| The same, peak MiB | 135, 137, 139 | 125, 131, 131 | -4% |
+| Collector, spoofed flood, with detection | 6.7, 5.4, 5.9 | 5.9, 5.7, 6.8 | Ranges overlap |
+| The same, the listener alone | 11.7, 9.4, 10.2 | 10.4, 10.2, 12.2 | Ranges overlap |
+| The same, longest close, ms | 35, 44, 29 | 22, 36, 22 | Ranges overlap |
+| The same, peak MiB | 489, 495, 487 | 497, 489, 487 | Ranges overlap |
+| vCPU wait for the host, s | 3, 194, 39 | 13, 116, 29 | |
+
+This host was contended. The run with p99 of 3,429 ms had one slow epoch and one late sketch, so it is no evidence of a gain in latency.
+
+With detection, typical traffic met the collector's target of 12M in five of six runs, and **a spoofed flood missed it in all six**.
+The flood's 25% gain over 0.1.0 is doubtful: on the third machine, `c0fc67f` gave 5.7 to 6.8M, as 0.1.0 did on the first.
