@@ -689,6 +689,11 @@ member received 600,000 records a second.
 | `757b656` | 1 | The same | 4 | 1 | No violation |
 | `cfba812` | 321 | Separate machines; ended early | 28 | 253 | **Two crashes, 13 failed epochs** |
 | `cfba812` | 321 | The same, with the logs on another disk | 112 | 594 | **2 wrong epochs**, and errors of the set-up |
+| `3e5590d` | 322 | One machine, `members`, 8 members on 4 shared cores | 26 | 40 | **All members left out of the first epoch** |
+| `c0fc67f` | 331 | Separate machines: the soak | 305 | 2,279 | All exact. **One healthy member left out of the first epoch** |
+| `712cb0a` | 332 | Separate machines | 82 | 688 | No violation |
+
+On `c0fc67f` and on `712cb0a`, all seven planted bugs were caught, and their controls passed.
 
 ### A starved collector
 
@@ -710,6 +715,7 @@ and exceeded the sketch's capacity. The results had 5 and 7 prefixes with two tr
 next fault, an empty disk, ended it.
 
 On one machine, a kill 0.8 s before a gateway's second close reproduced it. Stopping one of two collectors for that epoch did not.
+With [the fix](unmarked-losses.md#a-partial-epoch-as-the-baseline), the kill gave no violation.
 
 ### Errors of the set-up
 
@@ -720,6 +726,59 @@ The second run of seed 321 reported 55 more violations.
 - **54 for one replaced gateway.** The copy of its history was ten minutes old, and lacked the later submissions and faults. The replaced
   node's history was as old, so the count of faults is too low.
 
+Later runs first corrected each clock's offset and frequency. After 20 minutes, all were within 11 ms of one machine's.
+
+### Seed 331: the soak
+
+```sh
+sodalis-checker host --seed 331 --records-per-second 300000 --fault-seconds 10-900,1170-2940 \
+    --long-lived a1,a4,b1,c1,m01,m02,m01-c1,m02-c1 ...
+```
+
+Nodes had 666 faults, gateways 928 and collectors 685, of which 165 were full disks. Outside the seeded periods came 11 slow
+links and disks of 25 s, the replacement of the machines of voter c3 and gateway m12, and 57 power losses, 48 of them
+in those of group b and of everything. A fault started in 274 of the epochs.
+
+- 1,464,294 prefixes had to be released and were, 3,911,873 had to stay secret and did, and 268,282 were uncertain.
+- Of 2,496 healthy submissions outside outages, 2,489 were included. A result took 2.7 s at p50, 5.3 s at p99 and 12.7 s at most.
+- **The one violation:** in the first epoch with traffic, all 16 gateways missed the early slot, and m16 the late one too.
+  The close surveyed every ordinary ACK during the baselines' warm-up, which `712cb0a` no longer does.
+- The other six were in one epoch that failed as `lost_shares`, which the rules excuse. A gateway's disk was corrupted 395 ms
+  after the close, while each group lost a node within 1.4 s.
+- One epoch was withheld, after the power loss of everything. `sodalis verify` accepted every gateway's ledger, and no process crashed.
+- A gateway took up to 31 s after a full disk to report itself healthy, and the rules count it as faulty for that long.
+
+These processes were paused, starved, cut off and given full disks, but not ended before minute 49. Each figure is the median of five minutes.
+
+| Process | Resident MiB from minute 0 | 10 | 20 | 30 | 45 | Descriptors |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| a1, voter | 187 | 251 | 252 | 252 | 252 | 149 to 170 |
+| a4, non-voter | 154 | 218 | 282 | 282 | 282 | 134 to 179 |
+| b1, in the group of 3 | 251 | 293 | 347 | 379 | **412** | 152 to 184 |
+| c1, voter | 201 | 211 | 251 | 283 | 283 | 153 to 170 |
+| m01 | 625 | 636 | 806 | 806 | 806 | 65 to 70 |
+| m02 | 615 | 616 | 616 | 617 | 621 | 63 to 69 |
+| m01-c1 | 64 | 90 | 90 | 92 | 108 | 13 to 14 |
+| m02-c1 | 90 | 96 | 92 | 98 | 86 | 14 |
+
+**Memory was not shown to be flat.** It rose in steps, mostly of 32 MiB, and b1's last step came after minute 40. That fits an allocator which keeps the
+largest backlog so far, but no heap profile was taken. Descriptors had no trend.
+
+Nothing reached the default retention of 7 days. A ledger grew by 10 KiB an epoch and a gateway's receipts by 4 KiB, which would be 0.6 and 0.2 GiB by then. Node a1
+ended with 3.2 MiB on disk, and m01 with 16 MiB. The event database of m01 stayed at 6 MiB from minute 20.
+
+### Seed 332: the final code
+
+The same traffic ran on new machines from a cold start, with 770 s of seeded faults and then a power loss of everything. Nodes had
+201 faults, gateways 277 and collectors 210, of which 44 were full disks. No gateway missed a slot of the first epoch.
+
+- 389,427 prefixes had to be released and were, 1,034,894 had to stay secret and did, and 72,983 were uncertain.
+- All 633 healthy submissions outside the outage were included, with results after 3.1 s at p50 and 4.3 s at p99.
+- No epoch failed. Two were withheld, after the power loss.
+
+Not checked on this code: replaced machines, slow links and disks, and growth over a long run. No run had more than 16 members,
+or traffic that raises a noise floor.
+
 ### The review
 
 | Change | Read for | Finding |
@@ -729,6 +788,7 @@ The second run of seed 321 reported 55 more violations.
 | Measures and details without padding, the transposed look-up | What is opened, and masks | None |
 | Votes prepared until the close, selective decoding | Lost or stale votes | None |
 | Compressed bodies, polls for bodies, entries served before their adoption | P5, P6 | None. Only the saved ledger position is reported as durable. |
+| Partial epochs outside the baselines, noisy epochs without preparations, the warm-up without a survey | Changed votes | None |
 | The simulation's retransmissions, and its bound on copies | A weaker test | None |
 
 That was reading, by a model. No timing side channel was measured.
