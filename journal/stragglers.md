@@ -45,3 +45,14 @@ signed. Version 1 hashes the frozen fields of 0.1.0 and admits no other value; v
 
 An upload that completes within 3 s restores the wait, even if it missed the seal, so a recovered
 member loses at most one epoch. A seal that an abort caused is not a miss.
+
+## A member at 15 Mbit/s
+
+**Not solved.** On the reference cluster, a gateway limited to 15 Mbit/s was in none of 17 results. Yet from its third epoch on, 13 of 15
+took 1.9 to 3.5 s. Once it was unreachable, they took 0.9 s. The simulation's late member has 8 Mbit/s, and passes.
+
+The likely cause, from the gateway's log and not from a trace: one group gets only seeds, so that upload can complete within 3 s while the two
+others need 4 s. In the first epoch, one group accepted it and two refused. An upload within 3 s restores that group's wait, and every result needs
+all three seals. The gateway's own upload also delayed its heartbeats beyond 2.5 s, so it replaced connections and opened tunnels in every epoch.
+
+An untested option: the gateway sends its header only once the shards of two groups have left. One faulty group could not delay that.
