@@ -59,6 +59,18 @@ pub fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+/// Distinguishes a damaged database from a disk that fails or is full, whose file must be kept.
+pub fn is_database_corruption(error: &redb::Error) -> bool {
+    match error {
+        // No release wrote an earlier file format, so the version byte is damaged.
+        redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_) => true,
+        redb::Error::Io(error) => {
+            matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+        }
+        _ => false,
+    }
+}
+
 /// A directory of the real file system. Everything in it is private to its owner.
 pub struct SystemDisk {
     root: PathBuf,
@@ -81,8 +93,9 @@ impl SystemDisk {
     }
 }
 
-/// Creates `directory`, an absolute path, and its missing parents, private to their owner.
+/// Creates `directory` and its missing parents, private to their owner.
 pub fn create_directory_durably(directory: &Path) -> io::Result<()> {
+    let directory = &std::path::absolute(directory)?;
     let Some(parent) = directory.parent().filter(|_| !directory.is_dir()) else {
         return Ok(());
     };

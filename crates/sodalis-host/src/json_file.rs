@@ -31,7 +31,7 @@ pub fn read_json_file<T: DeserializeOwned>(
     is_valid: impl FnOnce(&T) -> bool,
 ) -> io::Result<Option<T>> {
     let Some(bytes) = ignore_not_found(disk.read_file(path))? else { return Ok(None) };
-    let cause = match decode_object(&bytes) {
+    let cause = match decode_json_file(&bytes) {
         Ok(value) => match is_valid(&value) {
             true => return Ok(Some(value)),
             false => "its fields contradict each other".to_owned(),
@@ -43,7 +43,8 @@ pub fn read_json_file<T: DeserializeOwned>(
     Err(io::Error::new(io::ErrorKind::InvalidData, message))
 }
 
-fn decode_object<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+/// Decodes the contents of a file from [`write_json_file`], and fails if they are damaged.
+pub fn decode_json_file<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     let mut object: Value = serde_json::from_slice(bytes)?;
     let checksum = object.as_object_mut().and_then(|fields| fields.remove(CHECKSUM_FIELD));
     if checksum.is_some_and(|checksum| checksum != compute_checksum(&mut object)) {

@@ -24,10 +24,13 @@ use tokio::task::JoinHandle;
 
 pub use config_file::{parse_file, parse_private_file, read_toml_file, resolve_paths};
 pub use cpu_share::{CPU_MEASUREMENT_TIMEOUT_FACTOR, CpuTicks, read_process_cpu_time};
-pub use disk::{Disk, SystemDisk, create_directory_durably, ignore_not_found, write_durably};
+pub use disk::{
+    Disk, SystemDisk, create_directory_durably, ignore_not_found, is_database_corruption,
+    write_durably,
+};
 pub use duration::parse_duration;
 pub use idle_thread::run_at_idle_priority;
-pub use json_file::{read_json_file, write_json_file};
+pub use json_file::{decode_json_file, read_json_file, write_json_file};
 pub use list_file::{read_list_file, read_settings_file, split_list};
 pub use private_file::{IfExists, write_private_file};
 pub use signals::wait_for_termination;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,7 +17,7 @@ use crate::compression::hash_content;
 
 const DIRECTORY: &str = "ledger/bodies-v1";
 const MAX_CACHED_COUNT: usize = 8;
-/// The newest body is cached whatever its size.
+/// The newest body is cached whatever its size. Awaited bodies count towards neither limit.
 const MAX_CACHED_BYTES: usize = 16 << 20;
 
 /// The name of a body. The epoch tells when a body without an entry can no longer get one.
@@ -30,6 +31,11 @@ impl BodyId {
     /// Returns the body that `entry` names, if it is published.
     pub fn from_entry(entry: &Entry) -> Option<Self> {
         Some(Self { epoch: entry.epoch, hash: entry.outcome.get_body_hash()? })
+    }
+
+    /// Returns the first id of `epoch` in the order of ids.
+    pub(crate) fn get_lower_bound(epoch: Epoch) -> Self {
+        Self { epoch, hash: Digest::default() }
     }
 
     pub(crate) fn matches_body(&self, body: &[u8]) -> bool {
@@ -52,8 +58,12 @@ pub(crate) struct BodyIndex {
     pub next_epoch: Epoch,
     /// The bodies that stored entries name.
     referenced: BTreeMap<Epoch, Digest>,
-    /// The referenced bodies that are neither stored nor cached.
+    /// The referenced bodies that are neither stored nor cached, and that a peer may have.
     pub missing: BTreeSet<BodyId>,
+    /// The referenced bodies that are neither stored nor cached, and that no peer had.
+    expired: BTreeSet<BodyId>,
+    /// How many readers wait for each body. It is fetched first, and stays cached for them.
+    pub awaited: BTreeMap<BodyId, usize>,
     stored: BTreeSet<BodyId>,
     /// The stored bodies that no stored entry names.
     unreferenced: BTreeSet<BodyId>,
@@ -73,9 +83,52 @@ impl BodyIndex {
         self.stored.contains(&id) || self.cache.contains_key(&id)
     }
 
-    /// Updates `missing` and `unreferenced` after any other change concerning `id`.
+    /// Returns whether `id` is unavailable, and no download of it is pending or to be expected.
+    pub fn is_expired(&self, id: BodyId) -> bool {
+        !self.is_available(id) && id.epoch < self.next_epoch && !self.missing.contains(&id)
+    }
+
+    /// Returns the first expired body from `first_epoch` on.
+    pub fn find_expired(&self, first_epoch: Epoch) -> Option<BodyId> {
+        self.expired.range(BodyId::get_lower_bound(first_epoch)..).next().copied()
+    }
+
+    pub fn list_expired_before(&self, end_epoch: Epoch) -> Vec<Epoch> {
+        self.expired.range(..BodyId::get_lower_bound(end_epoch)).map(|id| id.epoch).collect()
+    }
+
+    /// Returns the first epoch from `first_epoch` on whose body can be served.
+    pub fn find_available(&self, first_epoch: Epoch) -> Option<Epoch> {
+        let mut ids = self.referenced.range(first_epoch..);
+        ids.find(|&(&epoch, &hash)| self.is_available(BodyId { epoch, hash })).map(|id| *id.0)
+    }
+
+    /// Returns the referenced bodies that are in memory only.
+    fn list_unsaved(&self) -> impl Iterator<Item = (&BodyId, &Bytes)> {
+        self.cache.iter().filter(|(id, _)| self.is_referenced(**id) && !self.stored.contains(id))
+    }
+
+    /// Counts the bodies before `end_epoch` that are missing or in memory only.
+    pub fn count_unstored_before(&self, end_epoch: Epoch) -> usize {
+        self.missing.range(..BodyId::get_lower_bound(end_epoch)).count()
+            + self.list_unsaved().filter(|(id, _)| id.epoch < end_epoch).count()
+    }
+
+    /// Stops waiting for the missing bodies of `epochs`, and returns their number.
+    pub fn expire_bodies(&mut self, epochs: Range<Epoch>) -> usize {
+        let ids = BodyId::get_lower_bound(epochs.start)..BodyId::get_lower_bound(epochs.end);
+        let previous_count = self.expired.len();
+        self.expired.extend(self.missing.extract_if(ids, |_| true));
+        self.expired.len() - previous_count
+    }
+
+    /// Updates `missing`, `expired` and `unreferenced` after any other change concerning `id`.
     fn classify_body(&mut self, id: BodyId) {
-        let is_missing = self.is_referenced(id) && !self.is_available(id);
+        let is_absent = self.is_referenced(id) && !self.is_available(id);
+        if !is_absent {
+            self.expired.remove(&id);
+        }
+        let is_missing = is_absent && !self.expired.contains(&id);
         let is_unreferenced = !self.is_referenced(id) && self.stored.contains(&id);
         for (set, is_member) in
             [(&mut self.missing, is_missing), (&mut self.unreferenced, is_unreferenced)]
@@ -112,16 +165,39 @@ impl BodyIndex {
         }
     }
 
-    fn cache_body(&mut self, id: BodyId, body: Bytes) {
+    pub fn cache_body(&mut self, id: BodyId, body: Bytes) {
         self.cache.insert(id, body);
         self.classify_body(id);
-        while self.cache.len() > 1
-            && (self.cache.len() > MAX_CACHED_COUNT
-                || self.cache.values().map(Bytes::len).sum::<usize>() > MAX_CACHED_BYTES)
-            && let Some((evicted, _)) = self.cache.pop_first()
-        {
-            self.classify_body(evicted);
+        let evictable = self.cache.iter().rev().filter(|(id, _)| !self.awaited.contains_key(id));
+        let (mut evicted_ids, mut total_bytes) = (Vec::new(), 0);
+        for (index, (id, body)) in evictable.enumerate() {
+            total_bytes += body.len();
+            if index > 0 && (index >= MAX_CACHED_COUNT || total_bytes > MAX_CACHED_BYTES) {
+                evicted_ids.push(*id);
+            }
         }
+        for id in evicted_ids {
+            self.cache.remove(&id);
+            self.classify_body(id);
+        }
+    }
+}
+
+/// Keeps a body in [`BodyIndex::awaited`] until it is dropped.
+pub(crate) struct AwaitedBody<'a> {
+    index: &'a watch::Sender<BodyIndex>,
+    id: BodyId,
+}
+
+impl Drop for AwaitedBody<'_> {
+    fn drop(&mut self) {
+        self.index.send_if_modified(|index| {
+            let reader_count = index.awaited.remove(&self.id).unwrap_or(0);
+            if reader_count > 1 {
+                index.awaited.insert(self.id, reader_count - 1);
+            }
+            false
+        });
     }
 }
 
@@ -149,9 +225,21 @@ impl BodyStore {
         Ok(Self { disk, index: watch::Sender::new(index), write_lock: Mutex::new(()) })
     }
 
+    pub fn register_reader(&self, id: BodyId) -> AwaitedBody<'_> {
+        self.index.send_if_modified(|index| {
+            *index.awaited.entry(id).or_default() += 1;
+            index.missing.contains(&id)
+        });
+        AwaitedBody { index: &self.index, id }
+    }
+
     /// Makes `body`, which matches `id`, readable at once, and returns when it is durable.
     pub fn write_body(&self, id: BodyId, body: &Bytes) -> io::Result<()> {
         self.index.send_modify(|index| index.cache_body(id, body.clone()));
+        self.write_file(id, body)
+    }
+
+    fn write_file(&self, id: BodyId, body: &Bytes) -> io::Result<()> {
         let _guard = self.write_lock.lock();
         // A file from before a restart may be corrupt, so it counts only once it has been read.
         if self.read_file(id).is_none() {
@@ -159,6 +247,19 @@ impl BodyStore {
             self.index.send_modify(|index| index.set_stored(id, true));
         }
         Ok(())
+    }
+
+    /// Writes the referenced bodies that are in memory only.
+    pub fn save_cached_bodies(&self) -> io::Result<()> {
+        let unsaved: Vec<_> =
+            self.index.borrow().list_unsaved().map(|(id, body)| (*id, body.clone())).collect();
+        unsaved.iter().try_for_each(|(id, body)| self.write_file(*id, body))
+    }
+
+    /// Reads every stored body, so that the damaged ones become missing.
+    pub fn verify_files(&self) {
+        let ids = self.index.borrow().stored.clone();
+        ids.into_iter().for_each(|id| drop(self.read_file(id)));
     }
 
     /// Returns a stored body. One that is unreadable or does not match `id` becomes missing.

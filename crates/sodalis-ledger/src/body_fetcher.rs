@@ -13,13 +13,14 @@ use sodalis_net::timeouts::{
 };
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::rpc::Rpc;
-use sodalis_protocol::{Digest, Epoch, GroupId, Party, PerGroup};
+use sodalis_protocol::{Epoch, GroupId, Party, PerGroup};
 use tokio::task::yield_now;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::bodies::BodyIndex;
 use crate::compression::hash_content_in_chunks;
 use crate::follower::{Follower, GroupClaims};
+use crate::survey::{ResultPart, Survey};
 use crate::{BodyId, GetBody, PollBody};
 
 /// Bodies this close to the head are fetched independently of the backfill of older ones.
@@ -29,10 +30,13 @@ const MAX_OFFERED_BYTES: u64 = 16 << 20;
 /// A node waits for as long as its own group needs to send it a body at this rate.
 const BROADCAST_BYTES_PER_MILLISECOND: u64 = 20_000;
 
+/// Every missing body is in one queue, and each queue has its own download.
 #[derive(Clone, Copy, PartialEq)]
-enum Age {
+enum Queue {
     Recent,
-    Old,
+    /// The older bodies for which a reader waits.
+    Awaited,
+    Backlog,
 }
 
 impl Follower {
@@ -40,8 +44,9 @@ impl Follower {
         tokio::select! {
             biased;
             never = self.poll_next_bodies(), if self.member.is_some() => never,
-            never = self.sweep_bodies(Age::Recent, Duration::from_millis(100)) => never,
-            never = self.sweep_bodies(Age::Old, Duration::from_secs(1)) => never,
+            never = self.sweep_bodies(Queue::Recent, Duration::from_millis(100)) => never,
+            never = self.sweep_bodies(Queue::Awaited, Duration::from_millis(100)) => never,
+            never = self.sweep_bodies(Queue::Backlog, Duration::from_secs(1)) => never,
         }
     }
 
@@ -86,23 +91,23 @@ impl Follower {
     }
 
     /// Returns whether `body` is durable.
-    async fn store_download(&self, id: BodyId, body: Bytes) -> bool {
-        let write = self.ledger.run_job(move |storage| storage.bodies.write_body(id, &body));
+    pub(crate) async fn store_download(&self, id: BodyId, body: Bytes) -> bool {
+        let write = self.ledger.run_job(move |storage| storage.write_bodies(&[(id, body)]));
         let log_error =
             |error: &_| tracing::warn!(epoch = id.epoch.0, %error, "cannot store a result body");
         write.await.inspect_err(log_error).is_ok()
     }
 
-    /// Cycles through the missing bodies of one `age`, newest first, so that one that no peer has
-    /// does not block the others.
-    async fn sweep_bodies(&self, age: Age, retry_delay: Duration) -> Infallible {
+    /// Cycles through the missing bodies of `queue`, so that one that no peer delivers does not
+    /// block the others.
+    async fn sweep_bodies(&self, queue: Queue, retry_delay: Duration) -> Infallible {
         let mut index = self.ledger.storage.bodies.index.subscribe();
         let (mut cursor, mut failure_count) = (None, 0);
         loop {
             let mut next_id = None;
             let search = index.wait_for(|index| {
-                next_id = find_missing_body(index, age, cursor)
-                    .or_else(|| find_missing_body(index, age, None));
+                next_id = find_missing_body(index, queue, cursor)
+                    .or_else(|| find_missing_body(index, queue, None));
                 next_id.is_some()
             });
             drop(search.await);
@@ -110,26 +115,68 @@ impl Follower {
             cursor = next_id;
             let arrival =
                 async { drop(index.wait_for(|index| !index.missing.contains(&id)).await) };
+            let download = async {
+                match self.download_body(id, queue, failure_count).await {
+                    None if queue != Queue::Recent => self.find_or_expire_body(id).await,
+                    body => body,
+                }
+            };
             let body = tokio::select! {
                 biased;
                 () = arrival => continue,
-                body = self.download_body(id, age, failure_count) => body,
+                body = download => body,
             };
             let Some(body) = body else {
                 failure_count += 1;
-                sleep(retry_delay).await;
+                if self.ledger.storage.bodies.index.borrow().missing.contains(&id) {
+                    sleep(retry_delay).await;
+                }
                 continue;
             };
-            if !self.store_download(id, body).await {
+            // On a full disk, the backlog would be downloaded and evicted without end.
+            if !self.store_download(id, body).await && queue != Queue::Awaited {
                 sleep(retry_delay).await;
             }
         }
     }
 
+    /// Downloads a body from whichever peer has it. If none has, it expires together with the
+    /// following ones that no peer has.
+    async fn find_or_expire_body(&self, id: BodyId) -> Option<Bytes> {
+        let index = &self.ledger.storage.bodies.index;
+        let stall_duration = {
+            let mut stalled_body = self.stalled_body.lock();
+            stalled_body.take_if(|(stalled_id, _)| !index.borrow().missing.contains(stalled_id));
+            stalled_body.get_or_insert((id, Instant::now())).1.elapsed()
+        };
+        let survey = self.survey_peers(ResultPart::Body, id.epoch).await;
+        if let Some(body) = self.download_offered_body(id, &survey).await {
+            return Some(body);
+        }
+        let first_recent_epoch = get_first_recent_epoch(&index.borrow());
+        let epochs = id.epoch..survey.find_unavailable_end(stall_duration).min(first_recent_epoch);
+        let mut expired_count = 0;
+        if !epochs.is_empty() {
+            index.send_modify(|index| expired_count = index.expire_bodies(epochs.clone()));
+            tracing::warn!(
+                "no group retains the findings of {expired_count} epochs from {} until {}",
+                epochs.start,
+                epochs.end
+            );
+        }
+        None
+    }
+
+    pub(crate) async fn download_offered_body(&self, id: BodyId, survey: &Survey) -> Option<Bytes> {
+        let offers = survey.list_offers().into_iter().filter(|(epoch, _)| *epoch == id.epoch);
+        let sources = Vec::from_iter(offers.map(|(_, peer)| peer.clone()));
+        self.request_from_any(&sources, id, 0, OLD_BODY_TIMEOUT).await
+    }
+
     /// Asks each group at most once.
-    async fn download_body(&self, id: BodyId, age: Age, failure_count: usize) -> Option<Bytes> {
+    async fn download_body(&self, id: BodyId, queue: Queue, failure_count: usize) -> Option<Bytes> {
         let mut sources = self.list_body_sources(id.epoch, failure_count);
-        if age == Age::Recent {
+        if queue == Queue::Recent {
             let (mut claims, first) = (self.claims.subscribe(), sources.first()?);
             let offer = claims.wait_for(|claims| find_offered_size(claims, first, id).is_some());
             drop(timeout(BODY_OFFER_TIMEOUT, offer).await);
@@ -149,14 +196,23 @@ impl Follower {
                 sources.rotate_left(1);
             }
         }
+        let timeout = if queue == Queue::Recent { RECENT_BODY_TIMEOUT } else { OLD_BODY_TIMEOUT };
+        self.request_from_any(&sources, id, size as usize, timeout).await
+    }
+
+    async fn request_from_any(
+        &self,
+        sources: &[Peer],
+        id: BodyId,
+        byte_count: usize,
+        timeout: Duration,
+    ) -> Option<Bytes> {
         let client = &self.client;
-        let timeout = if age == Age::Recent { RECENT_BODY_TIMEOUT } else { OLD_BODY_TIMEOUT };
         // No error is retryable here, so that a body that no peer has does not delay the others.
         let attempt = |peer, timeout| {
             request_body(client, peer, id, timeout).map_err(CallError::from_invalid_request)
         };
-        let body =
-            client.try_candidates(&sources, GetBody::METHOD, size as usize, timeout, attempt);
+        let body = client.try_candidates(sources, GetBody::METHOD, byte_count, timeout, attempt);
         body.await.inspect_err(|error| tracing::debug!(%error, "body download failed")).ok()
     }
 
@@ -212,17 +268,24 @@ async fn verify_body(
     })
 }
 
-/// Returns the newest missing body of `age` that precedes `cursor`.
-fn find_missing_body(index: &BodyIndex, age: Age, cursor: Option<BodyId>) -> Option<BodyId> {
-    let epoch = Epoch(index.next_epoch.0.saturating_sub(RECENT_EPOCH_COUNT));
-    let first_recent = BodyId { epoch, hash: Digest::default() };
-    let end = match age {
-        Age::Recent => cursor,
-        Age::Old => Some(cursor.map_or(first_recent, |cursor| cursor.min(first_recent))),
+fn get_first_recent_epoch(index: &BodyIndex) -> Epoch {
+    Epoch(index.next_epoch.0.saturating_sub(RECENT_EPOCH_COUNT))
+}
+
+/// Returns the missing body of `queue` that follows `cursor`. Recent bodies come newest first, and
+/// the others oldest first, which is the order in which the peers delete them.
+fn find_missing_body(index: &BodyIndex, queue: Queue, cursor: Option<BodyId>) -> Option<BodyId> {
+    let first_recent = BodyId::get_lower_bound(get_first_recent_epoch(index));
+    let cursor = cursor.map_or(Bound::Unbounded, Bound::Excluded);
+    let later_ids = (cursor, Bound::Unbounded);
+    let id = match queue {
+        Queue::Recent => index.missing.range((Bound::Unbounded, cursor)).next_back(),
+        Queue::Awaited => {
+            index.awaited.range(later_ids).map(|(id, _)| id).find(|id| index.missing.contains(id))
+        }
+        Queue::Backlog => index.missing.range(later_ids).find(|id| !index.awaited.contains_key(id)),
     };
-    let range = (Bound::Unbounded, end.map_or(Bound::Unbounded, Bound::Excluded));
-    let id = *index.missing.range(range).next_back()?;
-    (age == Age::Old || id >= first_recent).then_some(id)
+    id.copied().filter(|id| (queue == Queue::Recent) == (*id >= first_recent))
 }
 
 #[cfg(test)]
@@ -230,8 +293,8 @@ mod tests {
     use std::sync::Arc;
 
     use sodalis_net::{Message, Request, TimeBudget, Transport};
+    use sodalis_protocol::Digest;
     use sodalis_protocol::rpc::encode_value;
-    use tokio::time::Instant;
 
     use super::*;
     use crate::{EntryBatch, GetEntries};

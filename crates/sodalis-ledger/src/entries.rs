@@ -1,8 +1,12 @@
 //! The database of entries. Every function blocks on the disk, and none checks the chain.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use redb::{
+    Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition,
+    WriteTransaction,
+};
 use sodalis_host::Disk;
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{decode_value, encode_value};
@@ -123,6 +127,24 @@ impl EntryStore {
             Ok(records)
         };
         read_records()?.iter().map(|record| Ok(decode_value(record)?)).collect()
+    }
+
+    /// Returns the ranges of epochs from `first_epoch` on that lack an entry, and precede one.
+    pub fn list_gaps(&self, first_epoch: Epoch) -> Result<Vec<Range<Epoch>>, redb::Error> {
+        let table = self.database.begin_read()?.open_table(ENTRIES)?;
+        let is_contiguous = match (table.first()?, table.last()?) {
+            (Some((first, _)), Some((last, _))) => last.value() - first.value() < table.len()?,
+            _ => true,
+        };
+        let (mut gaps, mut expected) = (Vec::new(), first_epoch);
+        for row in table.range(first_epoch.0..)?.take(if is_contiguous { 1 } else { usize::MAX }) {
+            let epoch = Epoch(row?.0.value());
+            if epoch > expected {
+                gaps.push(expected..epoch);
+            }
+            expected = epoch + 1;
+        }
+        Ok(gaps)
     }
 
     /// Stores `entries` in one durable transaction.

@@ -29,12 +29,9 @@ pub enum LedgerError {
 impl LedgerError {
     /// Returns whether the database file is damaged, as opposed to unavailable or foreign.
     pub(crate) fn is_corruption(&self) -> bool {
-        use std::io::ErrorKind::{InvalidData, UnexpectedEof};
         match self {
-            Self::CorruptRecord(_) | Self::Database(redb::Error::Corrupted(_)) => true,
-            Self::Database(redb::Error::Io(error)) => {
-                matches!(error.kind(), InvalidData | UnexpectedEof)
-            }
+            Self::CorruptRecord(_) => true,
+            Self::Database(error) => sodalis_host::is_database_corruption(error),
             _ => false,
         }
     }

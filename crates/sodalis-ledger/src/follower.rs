@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::select_all;
+use parking_lot::Mutex;
 use sodalis_net::timeouts::{
     ENTRY_RESPONSE_TIMEOUT, MAX_ENTRY_POLL_DURATION, MAX_RETRY_DELAY, MIN_ENTRY_POLL_DURATION,
     MIN_RETRY_DELAY,
@@ -14,10 +15,11 @@ use sodalis_net::timeouts::{
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::{Epoch, GroupId, Name, Party, PerGroup};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::ledger::GapPolicy;
 use crate::service::{MAX_ATTACHED_BYTES, count_content_bytes};
+use crate::survey::ResultPart;
 use crate::{BodyId, BodyOffer, EntryBatch, GetEntries, Ledger, LedgerError};
 
 /// A peer without news for this many polls may be cut off from its group, and is replaced.
@@ -32,13 +34,15 @@ pub(crate) struct Follower {
     /// Determines this follower's order of the peers.
     ranking_seed: u64,
     pub claims: watch::Sender<PerGroup<GroupClaims>>,
+    /// The last head at which a peer's entries left a gap, and when that first happened.
+    stalled_head: Mutex<Option<(Epoch, Instant)>>,
+    /// The first older body whose download failed and that is still missing, and when it failed.
+    pub stalled_body: Mutex<Option<(BodyId, Instant)>>,
 }
 
 /// What a group has said about its ledger. None of it is verified.
 #[derive(Default)]
 pub(crate) struct GroupClaims {
-    /// The group retains nothing from our head up to this epoch.
-    first_retained_epoch: Epoch,
     /// The newest body that was too large to attach.
     pub offer: Option<LargeBodyOffer>,
     /// The epoch of the [`PollBody`](crate::PollBody) whose answer from the group is pending.
@@ -76,7 +80,7 @@ impl Ledger {
     /// Fetches and verifies every entry after the head, and every missing body, from `peers`,
     /// which are nodes of the aggregator groups.
     ///
-    /// It skips epochs only if two groups say that they no longer retain them.
+    /// It skips epochs only if no peer has them, and returns to them if one does later.
     pub async fn follow_peers(
         &self,
         client: Client,
@@ -93,19 +97,40 @@ impl Ledger {
         client: Client,
         peers: watch::Receiver<Vec<Peer>>,
     ) -> Infallible {
-        let (ranking_seed, claims) = (self.host.generate_public_random(), watch::Sender::default());
-        let follower =
-            Follower { ledger: self.clone(), client, peers, member, ranking_seed, claims };
-        let polls = GroupId::ALL.map(|group| Box::pin(follower.follow_group(group)));
-        tokio::select! {
-            biased;
-            (never, ..) = select_all(polls) => never,
-            never = follower.fetch_missing_bodies() => never,
-        }
+        Follower::new(self, member, client, peers).run_tasks().await
     }
 }
 
 impl Follower {
+    pub fn new(
+        ledger: &Ledger,
+        member: Option<Name>,
+        client: Client,
+        peers: watch::Receiver<Vec<Peer>>,
+    ) -> Self {
+        Self {
+            ledger: ledger.clone(),
+            client,
+            peers,
+            member,
+            ranking_seed: ledger.host.generate_public_random(),
+            claims: watch::Sender::default(),
+            stalled_head: Mutex::default(),
+            stalled_body: Mutex::default(),
+        }
+    }
+
+    pub async fn run_tasks(&self) -> Infallible {
+        let polls = GroupId::ALL.map(|group| Box::pin(self.follow_group(group)));
+        tokio::select! {
+            biased;
+            (never, ..) = select_all(polls) => never,
+            never = self.fetch_missing_bodies() => never,
+            never = self.ledger.retry_failed_writes() => never,
+            never = self.backfill_periodically() => never,
+        }
+    }
+
     /// Returns the peer of `group` at `index`, modulo the number of its peers.
     fn select_peer(&self, group: GroupId, index: u64) -> Option<Peer> {
         self.select_among(&self.peers.borrow(), group, index)
@@ -193,7 +218,7 @@ impl Follower {
             ))
             .into());
         }
-        let gap_policy = self.choose_gap_policy(group, first_epoch, first_entry.epoch);
+        let gap_policy = self.choose_gap_policy(first_entry.epoch).await;
         self.record_offer(group, &batch);
         self.import_batch(batch, attachments, gap_policy).await?;
         Ok(self.ledger.get_head().next_epoch > first_epoch)
@@ -210,16 +235,24 @@ impl Follower {
         Duration::from_millis(close_millis.saturating_sub(self.ledger.host.get_unix_millis()))
     }
 
-    fn choose_gap_policy(&self, group: GroupId, requested: Epoch, received: Epoch) -> GapPolicy {
-        if received <= requested {
+    /// Decides whether a batch that starts with the epoch `received` may skip those before it.
+    async fn choose_gap_policy(&self, received: Epoch) -> GapPolicy {
+        let expected = self.ledger.get_head().next_epoch;
+        if received <= expected {
             return GapPolicy::Reject;
         }
-        self.claims.send_modify(|claims| claims[group].first_retained_epoch = received);
-        let claims = self.claims.borrow();
-        if group.get_others().iter().all(|&other| claims[other].first_retained_epoch < received) {
+        let stall_duration = {
+            let mut stalled_head = self.stalled_head.lock();
+            stalled_head.take_if(|(epoch, _)| *epoch != expected);
+            stalled_head.get_or_insert((expected, Instant::now())).1.elapsed()
+        };
+        let survey = self.survey_peers(ResultPart::Entry, expected).await;
+        if survey.find_unavailable_end(stall_duration) < received
+            || self.ledger.get_head().next_epoch != expected
+        {
             return GapPolicy::Reject;
         }
-        tracing::warn!("two groups no longer retain the epochs from {requested} until {received}");
+        tracing::warn!("no group retains the epochs from {expected} until {received}");
         GapPolicy::Allow
     }
 

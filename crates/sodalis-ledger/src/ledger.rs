@@ -1,6 +1,7 @@
 //! The ledger of one process: verification, order and retention.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -20,6 +21,7 @@ use crate::{BodyId, LedgerError};
 /// The encoded size at which [`Ledger::read_entries`] ends a batch.
 const MAX_BATCH_BYTES: usize = 1 << 20;
 const RETENTION_INTERVAL: Duration = Duration::from_secs(60);
+const SAVE_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Three days of default epochs. Beyond it, the head waits for the disk.
 const MAX_UNSAVED_ENTRY_COUNT: usize = 25_920;
 
@@ -45,7 +47,12 @@ pub(crate) struct Storage {
     /// that of `entries`, and is held while `head` changes.
     unsaved_entries: Mutex<Vec<Entry>>,
     next_saved_epoch: Mutex<Epoch>,
-    write_error: Mutex<Option<String>>,
+    /// Is set until every entry and cached body is on the disk.
+    write_error: watch::Sender<Option<String>>,
+    /// See [`Ledger::get_contradiction`].
+    contradiction: Mutex<Option<String>>,
+    /// The argument of [`Ledger::enforce_retention`].
+    retention: Mutex<Option<Duration>>,
     pub bodies: BodyStore,
 }
 
@@ -75,9 +82,15 @@ impl Ledger {
         self.storage.is_write_behind.store(true, Ordering::Relaxed);
     }
 
-    /// Returns why the last result from [`Self::follow_peers`] is in memory only.
+    /// Returns why results are in memory only. [`Self::follow_peers`] retries the write.
     pub fn get_write_error(&self) -> Option<String> {
-        self.storage.write_error.lock().clone()
+        self.storage.write_error.borrow().clone()
+    }
+
+    /// Describes the validly signed entry that does not continue this ledger, if one was offered
+    /// since the head last advanced. Then the groups have signed two histories.
+    pub fn get_contradiction(&self) -> Option<String> {
+        self.storage.contradiction.lock().clone()
     }
 
     /// Returns the end of the chain, which may be ahead of [`Self::get_next_saved_epoch`].
@@ -102,7 +115,8 @@ impl Ledger {
     /// and then written.
     pub async fn publish_then_save(&self, entries: Vec<Entry>) -> Result<(), LedgerError> {
         let verification = self.storage.append_unsaved_entries(entries, GapPolicy::Reject);
-        verification.and(self.run_job(Storage::save_entries).await)
+        let save = |storage: &Storage| storage.record_failure(storage.save_entries());
+        verification.and(self.run_job(save).await)
     }
 
     /// Returns the first epoch after the entries that are on the disk.
@@ -154,14 +168,13 @@ impl Ledger {
         self.host.run_blocking(move || decompress_body(body)).await.ok()
     }
 
-    /// Waits until the body has been stored or fetched. Returns `None` if its epoch is final and
-    /// no retained entry names it.
+    /// Waits until the body has been stored or fetched, which happens ahead of any backlog, and also
+    /// on a full disk. Returns `None` if [it is expired](Self::is_body_expired).
     pub async fn wait_for_stored_body(&self, id: BodyId) -> Option<Bytes> {
+        let _registration = self.storage.bodies.register_reader(id);
         let mut index = self.storage.bodies.index.subscribe();
         loop {
-            let settled = index.wait_for(|index| {
-                index.is_available(id) || (id.epoch < index.next_epoch && !index.is_referenced(id))
-            });
+            let settled = index.wait_for(|index| index.is_available(id) || index.is_expired(id));
             if !settled.await.ok()?.is_available(id) {
                 return None;
             }
@@ -171,21 +184,37 @@ impl Ledger {
         }
     }
 
-    /// Returns how many stored entries still lack their body.
+    /// Returns whether the body's epoch is final, and either no retained entry names the body, or
+    /// neither this ledger nor any peer has it.
+    pub fn is_body_expired(&self, id: BodyId) -> bool {
+        self.storage.bodies.index.borrow().is_expired(id)
+    }
+
+    /// Returns how many bodies are still to be downloaded.
     pub fn count_missing_bodies(&self) -> usize {
         self.storage.bodies.index.borrow().missing.len()
     }
 
     /// Deletes the entries and bodies that are more than `retention` older than the head, and
     /// bodies without an entry. Age is counted in epochs, so a jump of the clock deletes nothing.
-    /// The remaining entries are a contiguous chain, and each has its own signatures.
+    /// Each remaining entry has its own signatures.
     pub async fn enforce_retention(&self, retention: Duration) -> Infallible {
+        *self.storage.retention.lock() = Some(retention);
         loop {
-            if let Err(error) = self.run_job(move |storage| storage.remove_expired(retention)).await
-            {
+            if let Err(error) = self.run_job(Storage::remove_expired).await {
                 tracing::warn!(%error, "cannot delete expired results");
             }
             tokio::time::sleep(RETENTION_INTERVAL).await;
+        }
+    }
+
+    /// Repeats failed writes, so that they do not wait for the next result.
+    pub(crate) async fn retry_failed_writes(&self) -> Infallible {
+        let mut write_error = self.storage.write_error.subscribe();
+        loop {
+            drop(write_error.wait_for(Option::is_some).await);
+            tokio::time::sleep(SAVE_RETRY_DELAY).await;
+            self.run_job(Storage::save_results).await;
         }
     }
 
@@ -218,7 +247,9 @@ impl Storage {
             is_write_behind: AtomicBool::new(false),
             unsaved_entries: Mutex::default(),
             next_saved_epoch: Mutex::default(),
-            write_error: Mutex::default(),
+            write_error: watch::Sender::default(),
+            contradiction: Mutex::default(),
+            retention: Mutex::default(),
             bodies,
         };
         storage.use_store(|_| Ok(()))?;
@@ -293,7 +324,8 @@ impl Storage {
             let mut unsaved_entries = self.unsaved_entries.lock();
             let verification = self.retain_valid_entries(&mut entries, gap_policy);
             if !entries.is_empty() {
-                self.write_entries(store, &[&unsaved_entries[..], &entries].concat())?;
+                let written = self.write_entries(store, &[&unsaved_entries[..], &entries].concat());
+                self.record_failure(written)?;
                 unsaved_entries.clear();
                 self.publish_entries(&entries);
             }
@@ -323,19 +355,36 @@ impl Storage {
         let verification = self.append_unsaved_entries(entries, gap_policy);
         bodies.retain(is_needed);
         if *self.head.borrow() != previous_head || !bodies.is_empty() {
-            let result = self.write_bodies(&bodies).and(self.save_entries());
-            *self.write_error.lock() = result.err().map(|error| error.to_string());
+            // A failure is recorded in `write_error`.
+            let _ = self.write_bodies(&bodies);
+            self.save_results();
         }
         verification
     }
 
     /// Caches every body, even after an error.
-    fn write_bodies(&self, bodies: &[(BodyId, Bytes)]) -> Result<(), LedgerError> {
+    pub fn write_bodies(&self, bodies: &[(BodyId, Bytes)]) -> Result<(), LedgerError> {
         let mut result = Ok(());
         for (id, body) in bodies {
             result = result.and(self.bodies.write_body(*id, body));
         }
-        Ok(result?)
+        self.record_failure(result.map_err(LedgerError::from))
+    }
+
+    fn record_failure(&self, result: Result<(), LedgerError>) -> Result<(), LedgerError> {
+        result.inspect_err(|error| drop(self.write_error.send_replace(Some(error.to_string()))))
+    }
+
+    /// Writes whatever is in memory only, and then clears `write_error`.
+    fn save_results(&self) {
+        let errors = self.write_error.subscribe();
+        let result = self.bodies.save_cached_bodies().map_err(LedgerError::from);
+        if self.record_failure(result.and(self.save_entries())).is_ok()
+            // Another job may have failed meanwhile.
+            && errors.has_changed().is_ok_and(|has_changed| !has_changed)
+        {
+            self.write_error.send_if_modified(|error| error.take().is_some());
+        }
     }
 
     fn save_entries(&self) -> Result<(), LedgerError> {
@@ -371,6 +420,7 @@ impl Storage {
 
     fn publish_entries(&self, entries: &[Entry]) {
         if let Some(last_entry) = entries.last() {
+            *self.contradiction.lock() = None;
             self.publish_head(
                 Some(last_entry.clone()),
                 entries.iter().filter_map(BodyId::from_entry),
@@ -398,12 +448,54 @@ impl Storage {
             if received > expected {
                 return Err(LedgerError::Gap { expected, received });
             }
+            if received == expected
+                && entry.previous_hash != head.hash
+                && entry.verify_signatures(&consortium).is_ok()
+            {
+                self.report_contradiction(entry, head);
+            }
             head.advance_to_entry(entry, &consortium)?;
             valid_count += 1;
             Ok(())
         });
         entries.truncate(valid_count);
         verification
+    }
+
+    fn report_contradiction(&self, entry: &Entry, head: ChainHead) {
+        let message = format!(
+            "the groups have signed two histories: the valid entry of epoch {} follows hash {}, but \
+             the ledger in this directory ends with hash {}",
+            entry.epoch, entry.previous_hash, head.hash
+        );
+        if self.contradiction.lock().replace(message.clone()).is_none() {
+            tracing::error!("ALARM: {message}");
+        }
+    }
+
+    /// Returns the ranges of epochs within the retention that precede an entry and have none.
+    pub fn list_gaps(&self) -> Result<Vec<Range<Epoch>>, LedgerError> {
+        self.use_store(|store| Ok(store.list_gaps(self.get_first_retained_epoch())?))
+    }
+
+    /// Stores the valid chain at the start of `entries`, which lie in a gap, and returns its end.
+    pub fn insert_earlier_entries(
+        &self,
+        mut entries: Vec<Entry>,
+    ) -> Result<Option<Epoch>, LedgerError> {
+        let Some(first) = entries.first() else { return Ok(None) };
+        let consortium = self.consortium.borrow().clone();
+        let mut head = ChainHead { next_epoch: first.epoch, hash: first.previous_hash };
+        entries.retain(|entry| head.advance_to_entry(entry, &consortium).is_ok());
+        if entries.is_empty() {
+            return Ok(None);
+        }
+        self.use_store(|store| {
+            store.write_entries(&entries)?;
+            let body_ids = entries.iter().filter_map(BodyId::from_entry);
+            self.bodies.index.send_modify(|index| index.add_references(body_ids));
+            Ok(Some(head.next_epoch))
+        })
     }
 
     /// Calls `adopt` if the entries from `first_epoch` on are valid under `consortium`. No entry is
@@ -429,11 +521,18 @@ impl Storage {
         })
     }
 
-    fn remove_expired(&self, retention: Duration) -> Result<(), LedgerError> {
-        let epoch_seconds = self.consortium.borrow().get_latest().timing.epoch_seconds;
+    fn get_first_retained_epoch(&self) -> Epoch {
+        let consortium = self.consortium.borrow().clone();
+        let epoch_seconds = consortium.get_latest().timing.epoch_seconds;
+        let retention = self.retention.lock().unwrap_or(Duration::MAX);
         let retained_count = retention.as_secs().div_ceil(epoch_seconds).max(1);
+        let first_epoch = Epoch(self.head.borrow().next_epoch.0.saturating_sub(retained_count));
+        first_epoch.max(consortium.get_genesis().next_epoch)
+    }
+
+    fn remove_expired(&self) -> Result<(), LedgerError> {
         self.use_store(|store| {
-            let first_epoch = Epoch(self.head.borrow().next_epoch.0.saturating_sub(retained_count));
+            let first_epoch = self.get_first_retained_epoch();
             let oldest = store.read_entries(Epoch(0), 1, 0)?.pop();
             if oldest.is_some_and(|entry| entry.epoch < first_epoch) {
                 store.remove_entries_before(first_epoch)?;

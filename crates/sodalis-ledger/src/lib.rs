@@ -4,9 +4,11 @@
 //! Every aggregator node and every gateway has a [`Ledger`]. Entries carry their own proof, so a
 //! ledger trusts neither its peers nor its callers, and whatever it loses can be fetched again.
 
+mod backfill;
 mod bodies;
 mod body_fetcher;
 mod compression;
+mod download;
 mod entries;
 mod error;
 mod follower;
@@ -16,10 +18,12 @@ mod node_directory;
 mod participant;
 mod retention;
 mod service;
+mod survey;
 mod versions;
 
 pub use bodies::BodyId;
 pub use compression::{compress_body, decompress_body};
+pub use download::{DownloadError, Omissions};
 pub use error::LedgerError;
 pub use keyring::read_keyring;
 pub use ledger::Ledger;

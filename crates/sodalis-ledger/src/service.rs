@@ -11,6 +11,7 @@ use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, Party};
 use tokio::time::timeout;
 
+use crate::bodies::BodyIndex;
 use crate::compression::read_content_length;
 use crate::{BodyId, Ledger};
 
@@ -81,6 +82,26 @@ impl Rpc for PollBody {
     type Response = ();
 }
 
+/// Returns the first entry and the first body from `first_epoch` on that the server can serve.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct GetInventory {
+    pub first_epoch: Epoch,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Inventory {
+    pub first_entry_epoch: Option<Epoch>,
+    pub first_body_epoch: Option<Epoch>,
+    /// The server's first epoch after its last entry.
+    pub next_epoch: Epoch,
+}
+
+impl Rpc for GetInventory {
+    const METHOD: &'static str = "ledger.get_inventory.v1";
+    const ACCESS: Access = Access::Consortium;
+    type Response = Inventory;
+}
+
 /// Durably stores the only attachment as a body of `epoch`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoreBody {
@@ -108,8 +129,9 @@ pub async fn fetch_entries(
 type Reply<T> = Result<(T, Vec<Bytes>), CallError>;
 
 impl Ledger {
-    /// Serves [`GetEntries`], [`GetBody`], [`PollBody`] and [`StoreBody`].
+    /// Serves [`GetEntries`], [`GetBody`], [`PollBody`], [`StoreBody`] and `GetInventory`.
     pub fn add_routes(&self, router: &mut Router) {
+        router.add_route(self, |ledger, _, request| serve_inventory(ledger, request));
         router.add_route_with_attachments(self, |ledger, caller, request, _| {
             serve_entries(ledger, caller, request)
         });
@@ -160,10 +182,27 @@ async fn serve_entries(ledger: Ledger, caller: Caller, request: GetEntries) -> R
     Ok((batch, attachments))
 }
 
+async fn serve_inventory(
+    ledger: Ledger,
+    GetInventory { first_epoch }: GetInventory,
+) -> Result<Inventory, CallError> {
+    // Read first, so that an entry that arrives meanwhile is not reported as absent.
+    let next_epoch = ledger.get_head().next_epoch;
+    let entries = ledger.read_entries(first_epoch, 1).await;
+    let first_entry_epoch =
+        entries.map_err(CallError::from_unavailability)?.first().map(|entry| entry.epoch);
+    let first_body_epoch = ledger.storage.bodies.index.borrow().find_available(first_epoch);
+    Ok(Inventory { first_entry_epoch, first_body_epoch, next_epoch })
+}
+
 async fn serve_body(ledger: Ledger, GetBody(id): GetBody) -> Reply<()> {
     let find_body = async {
         let mut index = ledger.storage.bodies.index.subscribe();
-        index.wait_for(|index| index.is_referenced(id) && index.is_available(id)).await.is_ok()
+        // The delay must not reveal whether a body of a failed epoch is stored.
+        let is_settled =
+            |index: &BodyIndex| id.epoch < index.next_epoch && !index.missing.contains(&id);
+        let settled = index.wait_for(is_settled).await;
+        settled.is_ok_and(|index| index.is_referenced(id) && index.is_available(id))
     };
     if let Ok(true) = timeout(BODY_WAIT_DURATION, find_body).await
         && let Some(body) = ledger.read_body(id).await

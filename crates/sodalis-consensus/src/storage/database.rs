@@ -1,6 +1,6 @@
 //! The redb file. Every function here blocks.
 
-use std::io::{self, ErrorKind};
+use std::io;
 
 use openraft::EntryPayload;
 use redb::{ReadableTable, TableDefinition, WriteTransaction};
@@ -34,7 +34,7 @@ impl Database {
     pub fn open_on_disk<S: StateMachine>(disk: &dyn Disk) -> io::Result<(Self, Contents)> {
         disk.create_directory(DIRECTORY)?;
         let result = match Self::load_contents::<S>(disk) {
-            Err(error) if is_corruption(&error) => {
+            Err(error) if sodalis_host::is_database_corruption(&error) => {
                 tracing::error!(%error, "{DATABASE_PATH} is corrupt; moving it to {CORRUPT_DATABASE_PATH}");
                 disk.rename_file(DATABASE_PATH, CORRUPT_DATABASE_PATH)?;
                 Self::load_contents::<S>(disk)
@@ -143,15 +143,4 @@ fn decode_row<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, redb::Error> {
 
 fn convert_decode_error(error: DecodeError) -> redb::Error {
     redb::Error::Corrupted(error.to_string())
-}
-
-/// Distinguishes damaged contents from a disk that fails or is full, whose file must be kept.
-fn is_corruption(error: &redb::Error) -> bool {
-    match error {
-        redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_) => true,
-        redb::Error::Io(error) => {
-            matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
-        }
-        _ => false,
-    }
 }

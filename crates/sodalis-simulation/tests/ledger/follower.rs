@@ -22,13 +22,13 @@ use crate::{Chain, FIRST_EPOCH, MINUTE, add_machine, add_member_machine, open_le
 
 const LARGE_BODY_SIZE: usize = 600 << 10;
 
-struct Node {
-    process: Arc<Process>,
-    ledger: Ledger,
+pub struct Node {
+    pub process: Arc<Process>,
+    pub ledger: Ledger,
 }
 
 /// Returns `a0`, `a1`, `b0`, `b1`, `c0` and `c1`.
-async fn start_nodes(world: &World) -> Vec<Node> {
+pub async fn start_nodes(world: &World) -> Vec<Node> {
     let mut nodes = Vec::new();
     for index in 0..6 {
         let group = GroupId::ALL[index / 2];
@@ -42,13 +42,13 @@ async fn start_nodes(world: &World) -> Vec<Node> {
     nodes
 }
 
-fn get_peer(node: &Node) -> Peer {
+pub fn get_peer(node: &Node) -> Peer {
     let machine = &node.process.machine;
     Peer { party: machine.identity.party.clone(), address: machine.address.clone() }
 }
 
 /// As the first member, it downloads from `a0` first.
-async fn start_follower(machine: &Arc<Machine>, nodes: &[Node]) -> Ledger {
+pub async fn start_follower(machine: &Arc<Machine>, nodes: &[Node]) -> Ledger {
     let (process, ledger) = open_ledger(machine).await;
     let (follower, peers) =
         (ledger.clone(), watch::channel(nodes.iter().map(get_peer).collect()).1);
@@ -60,7 +60,7 @@ async fn start_follower(machine: &Arc<Machine>, nodes: &[Node]) -> Ledger {
     ledger
 }
 
-async fn publish_entries(chain: &Chain, nodes: &[Node], entry_count: usize) {
+pub async fn publish_entries(chain: &Chain, nodes: &[Node], entry_count: usize) {
     join_all(nodes.iter().map(|node| chain.store_in(&node.ledger, entry_count))).await;
 }
 

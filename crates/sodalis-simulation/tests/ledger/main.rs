@@ -1,6 +1,7 @@
 //! The ledger's store and follower, on simulated disks and networks.
 
 mod follower;
+mod refill;
 mod store;
 
 use std::sync::Arc;

@@ -102,3 +102,22 @@ fn ledger_of_another_consortium_is_refused() {
         assert!(matches!(error, Some(LedgerError::OtherConsortium { .. })), "{error:?}");
     });
 }
+
+#[test]
+fn database_with_a_damaged_version_byte_is_set_aside() {
+    run_simulation(0, async |world| {
+        let machine = add_member_machine(&world);
+        Chain::new(&[0]).store_in(&open_ledger(&machine).await.1, 1).await;
+        machine.kill_process();
+        machine.start_process();
+        let disk = machine.get_process().unwrap().get_disk();
+        let mut bytes = disk.read_file("ledger/entries.redb").unwrap();
+        // The file format version in each of redb's two commit slots.
+        bytes[64] ^= 1;
+        bytes[192] ^= 1;
+        disk.write_file("ledger/entries.redb", &[&bytes]).unwrap();
+
+        assert_eq!(open_ledger(&machine).await.1.get_head().next_epoch, FIRST_EPOCH);
+        assert!(disk.read_file("ledger/entries.redb.corrupt").is_ok());
+    });
+}

@@ -43,6 +43,7 @@ const NODE_METHODS: &[(&str, &[&str])] = &[
     ("group.status.v1", &CALLERS),
     ("ledger.get_body.v1", &CALLERS),
     ("ledger.get_entries.v1", &CALLERS),
+    ("ledger.get_inventory.v1", &CALLERS),
     ("ledger.poll_body.v1", MEMBERS),
     ("ledger.store_body.v1", OWN_GROUP),
     ("paths.probe_target.v1", &CALLERS),

@@ -1,0 +1,91 @@
+//! Decides that results are unavailable, by asking every peer. Each operator chooses its own
+//! retention, so a result may be left on a single node.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use sodalis_net::Peer;
+use sodalis_net::timeouts::ENTRY_RESPONSE_TIMEOUT;
+use sodalis_protocol::{Epoch, GroupId, Party};
+
+use crate::follower::Follower;
+use crate::service::{GetInventory, Inventory};
+
+/// A peer that does not answer may have any result, until a download has stalled for this long.
+const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(20);
+/// The same for a peer that offers a result without delivering it. It must exceed
+/// `SILENT_PEER_TIMEOUT`, so that an offer is taken up before a silent peer causes it to be ignored.
+const UNDELIVERED_OFFER_TIMEOUT: Duration = Duration::from_secs(40);
+
+#[derive(Clone, Copy)]
+pub(crate) enum ResultPart {
+    Entry,
+    Body,
+}
+
+/// What the peers say that they have of one [`ResultPart`], from `first_epoch` on.
+pub(crate) struct Survey {
+    first_epoch: Epoch,
+    answers: Vec<Answer>,
+    has_silent_peer: bool,
+}
+
+struct Answer {
+    peer: Peer,
+    /// The first epoch whose part the peer has.
+    offered_epoch: Option<Epoch>,
+    /// The end of the peer's ledger.
+    next_epoch: Epoch,
+}
+
+impl Follower {
+    pub(crate) async fn survey_peers(&self, part: ResultPart, first_epoch: Epoch) -> Survey {
+        let query = async |peer: Peer| {
+            let request = GetInventory { first_epoch };
+            let Inventory { first_entry_epoch, first_body_epoch, next_epoch } =
+                self.client.call_rpc(&peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
+            let offered_epoch = match part {
+                ResultPart::Entry => first_entry_epoch,
+                ResultPart::Body => first_body_epoch,
+            };
+            let offered_epoch = offered_epoch.map(|epoch| epoch.max(first_epoch));
+            Some(Answer { peer, offered_epoch, next_epoch })
+        };
+        let peers = self.peers.borrow().clone();
+        let answers = join_all(peers.into_iter().map(query)).await;
+        let has_silent_peer = answers.iter().any(Option::is_none);
+        Survey { first_epoch, answers: answers.into_iter().flatten().collect(), has_silent_peer }
+    }
+}
+
+impl Survey {
+    /// Returns each peer that has anything, with the first epoch that it has, earliest first.
+    pub fn list_offers(&self) -> Vec<(Epoch, &Peer)> {
+        let offers = self.answers.iter().filter_map(|it| Some((it.offered_epoch?, &it.peer)));
+        let mut offers = Vec::from_iter(offers);
+        offers.sort_by_key(|(epoch, _)| *epoch);
+        offers
+    }
+
+    /// Returns the end of the epochs from `first_epoch` on that no peer has. Two groups must
+    /// confirm it, however long the download has stalled, so one group cannot hide a result.
+    pub fn find_unavailable_end(&self, stall_duration: Duration) -> Epoch {
+        if self.has_silent_peer && stall_duration < SILENT_PEER_TIMEOUT {
+            return self.first_epoch;
+        }
+        let mut group_ends = GroupId::ALL.map(|group| {
+            let answers = || self.answers.iter().filter(|it| it.peer.party == Party::Group(group));
+            let first_offer = answers().filter_map(|answer| answer.offered_epoch).min();
+            let ledger_end = answers().map(|answer| answer.next_epoch).max();
+            first_offer.or(ledger_end).unwrap_or(self.first_epoch).max(self.first_epoch)
+        });
+        group_ends.sort();
+        let confirmed_end = group_ends[1];
+        match self.list_offers().first() {
+            Some(&(epoch, _)) if stall_duration < UNDELIVERED_OFFER_TIMEOUT => {
+                confirmed_end.min(epoch)
+            }
+            _ => confirmed_end,
+        }
+    }
+}
