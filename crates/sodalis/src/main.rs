@@ -2,6 +2,7 @@
 
 mod administration;
 mod allocator;
+mod backup;
 mod commands;
 mod gateway_client;
 mod result_file;

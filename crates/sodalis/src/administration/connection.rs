@@ -5,18 +5,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use futures::FutureExt;
 use futures::future::select_ok;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use serde::Deserialize;
-use sodalis_host::{parse_file, read_toml_file};
-use sodalis_ledger::STORED_CONSORTIUM_FILE;
+use sodalis_host::{SystemHost, parse_file, read_toml_file};
+use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE, VersionStore};
 use sodalis_net::tls::TlsTransport;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::member_api::{GetGroupStatus, GroupStatus};
 use sodalis_protocol::{Consortium, GroupId, Party};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the groups have to serve a version that they have reported.
+const VERSION_TIMEOUT: Duration = Duration::from_secs(5);
 const DEFAULT_CONFIG_PATHS: [&str; 2] =
     ["/etc/sodalis/gateway.toml", "/etc/sodalis/aggregator.toml"];
 
@@ -63,32 +67,79 @@ pub struct Connection {
     pub data_directory: PathBuf,
     pub transport: Arc<TlsTransport>,
     pub client: Client,
+    /// Keeps `transport` level with `consortium`.
+    trusted_history: watch::Sender<Arc<Consortium>>,
 }
 
 impl Connection {
     /// Uses the process's installed history, or the one in its data directory if that is longer.
     pub fn open_with_config(config_path: &Path) -> anyhow::Result<Self> {
         let config: CommonConfig = read_toml_file(config_path)?;
-        let mut consortium: Consortium =
-            parse_file(&config_path.with_file_name(config.consortium), str::parse)?;
+        let installed = parse_file(&config_path.with_file_name(config.consortium), str::parse)?;
+        let consortium: Arc<Consortium> = Arc::new(installed);
+        let trusted_history = watch::Sender::new(consortium.clone());
         let data_directory = config_path.with_file_name(config.data_directory);
         let stored_path = data_directory.join(STORED_CONSORTIUM_FILE);
         if stored_path.exists() {
-            let stored: Consortium = parse_file(&stored_path, str::parse)?;
-            stored
-                .check_consistency(&consortium)
+            extend_history(&trusted_history, parse_file(&stored_path, str::parse)?)
                 .with_context(|| stored_path.display().to_string())?;
-            consortium =
-                std::cmp::max_by_key(consortium, stored, |history| history.get_latest().version);
         }
-        let consortium = Arc::new(consortium);
         let key_directory = config_path.with_file_name(config.key_directory);
-        let transport = TlsTransport::open_with_keys(
-            &key_directory,
-            watch::channel(consortium.clone()).1,
-            None,
-        )?;
-        Ok(Self { consortium, data_directory, client: Client::new(transport.clone()), transport })
+        let transport =
+            TlsTransport::open_with_keys(&key_directory, trusted_history.subscribe(), None)?;
+        let (consortium, client) =
+            (trusted_history.borrow().clone(), Client::new(transport.clone()));
+        Ok(Self { consortium, data_directory, transport, client, trusted_history })
+    }
+
+    /// Uses `history` if it is longer. Fails if it contradicts the known one.
+    pub fn extend_history(&mut self, history: Consortium) -> anyhow::Result<()> {
+        extend_history(&self.trusted_history, history)?;
+        self.consortium = self.trusted_history.borrow().clone();
+        Ok(())
+    }
+
+    /// Takes the versions that two groups serve, by the same rules as the process itself.
+    pub async fn fetch_versions(&mut self) -> anyhow::Result<()> {
+        let mut queries = FuturesUnordered::from_iter(GroupId::ALL.map(|it| self.query_group(it)));
+        let known_version = self.consortium.get_latest().version;
+        let (mut newer_versions, mut current_count) = (Vec::new(), 0);
+        while newer_versions.len().max(current_count) < 2
+            && let Some(answer) = queries.next().await
+        {
+            match answer.map(|(_, status)| status.configuration_version) {
+                Ok(version) if version > known_version => newer_versions.push(version),
+                _ => current_count += 1,
+            }
+        }
+        drop(queries);
+        let [first, second] = newer_versions[..] else { return Ok(()) };
+        let expected_version = first.min(second);
+
+        let directory = tempfile::tempdir()?;
+        let host = SystemHost::open_directory(directory.path())?;
+        let party = self.transport.get_identity().party.clone();
+        let versions = VersionStore::open_on_host(host.clone(), party, (*self.consortium).clone())?;
+        let mut history = versions.watch_consortium();
+        let ledger = Ledger::open_on_host(host, history.clone()).await?;
+        let client = self.client.clone();
+        let take_versions = async {
+            while self.consortium.get_latest().version < expected_version {
+                history.changed().await?;
+                self.extend_history((**history.borrow_and_update()).clone())?;
+            }
+            anyhow::Ok(())
+        };
+        tokio::select! {
+            never = versions.follow_groups(&client, &ledger) => match never {},
+            taken = timeout(VERSION_TIMEOUT, take_versions) => taken.unwrap_or_else(|_| {
+                eprintln!(
+                    "the groups have configuration version {expected_version}, which this \
+                     directory lacks; add it with `sodalis consortium install`"
+                );
+                Ok(())
+            }),
+        }
     }
 
     /// Returns the first answer from any of the group's endpoints.
@@ -103,4 +154,12 @@ impl Connection {
         });
         Ok(select_ok(queries).await?.0)
     }
+}
+
+fn extend_history(known: &watch::Sender<Arc<Consortium>>, other: Consortium) -> anyhow::Result<()> {
+    other.check_consistency(&known.borrow())?;
+    if other.get_latest().version > known.borrow().get_latest().version {
+        known.send_replace(Arc::new(other));
+    }
+    Ok(())
 }

@@ -22,7 +22,8 @@ pub type Arguments = ConnectionArguments;
 /// epoch is published.
 #[tokio::main]
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let connection = Connection::open_with_config(&arguments.find_config_path()?)?;
+    let mut connection = Connection::open_with_config(&arguments.find_config_path()?)?;
+    connection.fetch_versions().await?;
     let Connection { consortium, client, .. } = &connection;
     let answers = join_all(GroupId::ALL.map(|group| connection.query_group(group))).await;
     let mut is_healthy = true;

@@ -1,0 +1,80 @@
+//! The events, of which a gateway serves only those within its retention and since its disk.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::path::Path;
+
+use anyhow::Context;
+use serde::Deserialize;
+use sodalis_host::ignore_not_found;
+use tempfile::NamedTempFile;
+
+pub const EVENT_FILE: &str = "events.jsonl";
+
+/// Identifies an event. The time tells apart those to which two disks gave the same id.
+#[derive(Deserialize, PartialEq, PartialOrd)]
+struct EventKey {
+    id: u64,
+    time: jiff::Timestamp,
+}
+
+/// Adds the events of `feed` that the backup lacks. Both are JSON lines in the order of their ids.
+pub fn merge_events(feed: impl Read, output_directory: &Path) -> anyhow::Result<()> {
+    let path = output_directory.join(EVENT_FILE);
+    let saved_file = ignore_not_found(File::open(&path))?;
+    let mut saved_lines = saved_file.into_iter().flat_map(read_lines).peekable();
+    let file = NamedTempFile::new_in(output_directory)?;
+    let mut writer = BufWriter::new(file.as_file());
+    let mut write_line =
+        |line: &[u8]| writer.write_all(line).and_then(|()| writer.write_all(b"\n"));
+    for line in read_lines(feed) {
+        let line = line.context("the gateway's response ends early")?;
+        let key: EventKey = serde_json::from_slice(&line).context("an event is malformed")?;
+        let mut is_saved = false;
+        while let Some(saved_line) = saved_lines.next_if(|saved_line| {
+            // A damaged line keeps its position.
+            let saved_key = saved_line.as_ref().ok().and_then(|it| serde_json::from_slice(it).ok());
+            is_saved |= saved_key.as_ref() == Some(&key);
+            saved_key.is_none_or(|saved_key: EventKey| saved_key <= key)
+        }) {
+            write_line(&saved_line?)?;
+        }
+        if !is_saved {
+            write_line(&line)?;
+        }
+    }
+    saved_lines.try_for_each(|line| write_line(&line?))?;
+    writer.into_inner().map_err(io::IntoInnerError::into_error)?.sync_all()?;
+    file.persist(path)?;
+    Ok(File::open(output_directory)?.sync_all()?)
+}
+
+fn read_lines(reader: impl Read) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+    BufReader::new(reader).split(b'\n')
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn format_events(keys: &[(u64, u8)]) -> String {
+        let format_event =
+            |(id, second): &_| format!("{{\"id\":{id},\"time\":\"2027-01-15T08:00:{second}Z\"}}\n");
+        keys.iter().map(format_event).collect()
+    }
+
+    #[test]
+    fn saved_events_survive_retention_a_new_feed_and_a_truncated_response() {
+        let directory = tempfile::tempdir().unwrap();
+        let merge = |feed: &str| merge_events(feed.as_bytes(), directory.path());
+        merge(&format_events(&[(1, 10), (2, 10), (3, 11)])).unwrap();
+        merge(&format_events(&[(1, 10), (3, 11), (4, 12)])).unwrap();
+        merge(&format_events(&[(4, 20), (90, 21)])).unwrap();
+        merge("").unwrap();
+        assert!(merge("{\"id\":91,").is_err());
+        assert_eq!(
+            std::fs::read_to_string(directory.path().join(EVENT_FILE)).unwrap(),
+            format_events(&[(1, 10), (2, 10), (3, 11), (4, 12), (4, 20), (90, 21)])
+        );
+    }
+}

@@ -1,0 +1,5 @@
+//! Extends a backup with the data that only a gateway has. Nothing intact in it is ever lost.
+
+pub mod allowlist;
+pub mod events;
+pub mod records;
