@@ -17,7 +17,7 @@ use sodalis_net::timeouts::{
     IDLE_PROBE_INTERVAL, LATE_PROBE_TIMEOUT, LEARNER_PROBE_INTERVAL, MIN_HEDGE_DELAY,
     PREDECESSOR_PROBE_TIMEOUT, PROBE_INTERVAL, PROBE_TIMEOUT,
 };
-use sodalis_net::{CallError, Caller, Peer};
+use sodalis_net::{CallError, Caller, ClockBounds, Peer};
 use sodalis_protocol::epoch::{Measurement, NodeObservation, Round, SpeedHistory};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, Name};
@@ -47,6 +47,8 @@ struct LeaderView {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ProbeResponse {
     unix_millis: u64,
+    /// How long the node held the probe before it read `unix_millis`.
+    hold_duration: Duration,
     is_caught_up: bool,
     /// The first epoch that the node's ledger lacks.
     next_stored_epoch: Epoch,
@@ -66,7 +68,7 @@ struct Observation {
     is_live: Option<bool>,
     /// Outlives a failure: a stopped voter's clock is extrapolated, so that it still outvotes
     /// another voter's wrong clock.
-    last_response: Option<(ProbeResponse, Instant)>,
+    last_response: Option<(ProbeResponse, ClockBounds)>,
 }
 
 /// The latest probe result of each node.
@@ -117,9 +119,16 @@ impl Probes {
 
     /// Returns the latest time that the clocks of a majority of the voters have passed.
     pub fn compute_majority_millis(&self, status: &ReplicaStatus) -> Option<u64> {
-        self.compute_majority_value(status, |response, received_at| {
-            response.unix_millis.saturating_add(received_at.elapsed().as_millis() as u64)
-        })
+        self.compute_majority_value(status, |_, clock| clock.get_passed_millis())
+    }
+
+    /// Returns the least and the greatest value that [`Self::compute_majority_millis`] would have
+    /// without delay and drift.
+    pub fn compute_majority_range(&self, status: &ReplicaStatus) -> Option<[u64; 2]> {
+        let [min, max] = [0, 1].map(|index| {
+            self.compute_majority_value(status, |_, clock| clock.get_millis_range()[index])
+        });
+        Some([min?, max?])
     }
 
     /// Returns the epoch before which a majority of the voters has stored every entry.
@@ -136,7 +145,8 @@ impl Probes {
         }
     }
 
-    fn record_response(&self, name: &Name, response: Option<ProbeResponse>) {
+    /// `sent_at` precedes the probe that `response` answers.
+    fn record_response(&self, name: &Name, response: Option<ProbeResponse>, sent_at: Instant) {
         let mut observations = self.observations.lock();
         let observation = observations.entry(name.clone()).or_default();
         let is_live = response.as_ref().is_some_and(|response| response.is_caught_up);
@@ -147,7 +157,11 @@ impl Probes {
             self.observation_changes.send_replace(());
         }
         if let Some(response) = response {
-            observation.last_response = Some((response, Instant::now()));
+            // The response may have waited in a socket while this process was paused.
+            let earliest_instant = sent_at + response.hold_duration.min(sent_at.elapsed());
+            let clock = ClockBounds::from_reading([response.unix_millis; 2], earliest_instant)
+                .intersect_previous(observation.last_response.as_ref().map(|(_, clock)| *clock));
+            observation.last_response = Some((response, clock));
         }
     }
 
@@ -155,14 +169,14 @@ impl Probes {
     fn compute_majority_value<T: Ord + Copy>(
         &self,
         status: &ReplicaStatus,
-        get_value: impl Fn(&ProbeResponse, Instant) -> T,
+        get_value: impl Fn(&ProbeResponse, &ClockBounds) -> T,
     ) -> Option<T> {
         let observations = self.observations.lock();
         let voters = status.members.iter().filter(|node| node.is_voter);
         let voter_count = voters.clone().count();
         let mut values: Vec<T> = voters
             .filter_map(|voter| observations.get(&voter.name)?.last_response.as_ref())
-            .map(|(response, received_at)| get_value(response, *received_at))
+            .map(|(response, clock)| get_value(response, clock))
             .collect();
         values.sort_unstable_by(|first, second| second.cmp(first));
         values.get(voter_count / 2).copied()
@@ -181,6 +195,7 @@ async fn create_response(
     context: &NodeContext,
     Probe { delay, leader_view }: Probe,
 ) -> ProbeResponse {
+    let start_time = Instant::now();
     if let Some(view) = leader_view {
         context.probes.was_epoch_slow.store(view.was_epoch_slow, Ordering::Relaxed);
     }
@@ -197,6 +212,7 @@ async fn create_response(
         }
     }
     ProbeResponse {
+        hold_duration: start_time.elapsed(),
         unix_millis: context.host.get_unix_millis(),
         is_caught_up: context.replica.get_status().is_caught_up,
         next_stored_epoch: context.ledger.get_next_saved_epoch(),
@@ -271,6 +287,7 @@ async fn probe_node(
             roster_generation: context.get_own_roster().generation,
             was_epoch_slow: context.probes.was_epoch_slow.load(Ordering::Relaxed),
         });
+        let sent_at = Instant::now();
         let response = if node.name == context.name {
             Some(create_response(context, Probe { delay, leader_view }).await)
         } else {
@@ -303,7 +320,7 @@ async fn probe_node(
         };
         timeout = PROBE_TIMEOUT;
         failure_time = response.is_none().then(Instant::now).or(failure_time);
-        context.probes.record_response(&node.name, response);
+        context.probes.record_response(&node.name, response, sent_at);
         if context.probes.find_liveness(&node.name) == Some(true) {
             delay = get_interval();
         } else {
@@ -327,5 +344,51 @@ pub(super) async fn repeat_overdue_probe(
     match select_ok((0..HEDGED_PROBE_COUNT).map(|index| Box::pin(send_probe(index)))).await {
         Ok((response, _)) => response,
         Err(_) => std::future::pending().await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    const START_MILLIS: u64 = 1_800_000_000_000;
+
+    /// Records a response that was read from `clock_millis` after a hold, and is `delay` old.
+    async fn probe_voter(probes: &Probes, clock_millis: u64, delay: Duration) -> ClockBounds {
+        let (name, sent_at) = ("a1".parse().unwrap(), Instant::now());
+        advance(IDLE_PROBE_INTERVAL + delay).await;
+        let response = ProbeResponse {
+            unix_millis: clock_millis,
+            hold_duration: IDLE_PROBE_INTERVAL,
+            is_caught_up: true,
+            next_stored_epoch: Epoch(0),
+            speed: SpeedHistory::default(),
+        };
+        probes.record_response(&name, Some(response), sent_at);
+        probes.observations.lock()[&name].last_response.as_ref().unwrap().1
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn response_that_waited_during_a_pause_does_not_delay_the_voters_clock() {
+        for pause_millis in [30, 400, 5000] {
+            let probes = Probes::default();
+            probe_voter(&probes, START_MILLIS, Duration::ZERO).await;
+            let pause = Duration::from_millis(pause_millis);
+            let clock = probe_voter(&probes, START_MILLIS + 2000, pause).await;
+            let error_millis =
+                clock.get_passed_millis().abs_diff(START_MILLIS + 2000 + pause_millis);
+            assert!(error_millis <= 1, "pause_millis={pause_millis}: error of {error_millis} ms");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn range_covers_a_delayed_first_response_and_follows_a_step() {
+        let probes = Probes::default();
+        let clock = probe_voter(&probes, START_MILLIS, Duration::from_millis(400)).await;
+        assert_eq!(clock.get_millis_range(), [START_MILLIS, START_MILLIS + 401]);
+        let clock = probe_voter(&probes, START_MILLIS - 9000, Duration::ZERO).await;
+        assert_eq!(clock.get_millis_range(), [START_MILLIS - 9000, START_MILLIS - 8999]);
     }
 }

@@ -1,0 +1,56 @@
+//! What readings of another machine's clock prove about it, whatever delayed them.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// Two clocks drift apart by at most this fraction of the elapsed time: 100 ppm.
+const DRIFT_DIVISOR: u32 = 10_000;
+
+/// The range in which a remote clock lies, continued by the local monotonic clock.
+#[derive(Clone, Copy, Debug)]
+pub struct ClockBounds {
+    instant: Instant,
+    /// The least and the greatest Unix time that the remote clock can have had at `instant`.
+    range: [Duration; 2],
+}
+
+impl ClockBounds {
+    /// Returns the bounds of a clock that was within `millis_range`, rounded down, at some instant
+    /// between `earliest_instant` and now.
+    pub fn from_reading(millis_range: [u64; 2], earliest_instant: Instant) -> Self {
+        let instant = Instant::now();
+        let [min, max] = [millis_range[0], millis_range[0].max(millis_range[1])];
+        let max_age = instant - earliest_instant + Duration::from_millis(1);
+        Self { instant, range: [Duration::from_millis(min), Duration::from_millis(max) + max_age] }
+    }
+
+    /// Returns the intersection with `previous`, so that a delayed reading loses no accuracy. If
+    /// there is none, the remote clock has stepped, and only `self` holds.
+    #[must_use]
+    pub fn intersect_previous(self, previous: Option<Self>) -> Self {
+        let Some([min, max]) = previous.map(|it| it.get_range(self.instant)) else { return self };
+        let range = [min.max(self.range[0]), max.min(self.range[1])];
+        if range[0] <= range[1] { Self { range, ..self } } else { self }
+    }
+
+    /// Returns the least and the greatest Unix time in milliseconds that the clock can have now.
+    pub fn get_millis_range(&self) -> [u64; 2] {
+        self.get_range(Instant::now()).map(convert_to_millis)
+    }
+
+    /// Returns the time that the clock has passed, unless it has drifted since the last reading.
+    pub fn get_passed_millis(&self) -> u64 {
+        convert_to_millis(self.range[0] + self.instant.elapsed())
+    }
+
+    fn get_range(&self, instant: Instant) -> [Duration; 2] {
+        let age = instant - self.instant;
+        let drift = age / DRIFT_DIVISOR;
+        [self.range[0] + age - drift, self.range[1] + age + drift]
+    }
+}
+
+fn convert_to_millis(duration: Duration) -> u64 {
+    duration.as_millis().try_into().unwrap_or(u64::MAX)
+}
