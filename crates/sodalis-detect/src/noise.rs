@@ -16,12 +16,12 @@ pub const SOURCES_PER_ZONE: usize = 16;
 const ZONES_PER_BLOCK: usize = 16;
 pub const SOURCES_PER_BLOCK: usize = SOURCES_PER_ZONE * ZONES_PER_BLOCK;
 
-/// The noise records from which a floor is applied. A smaller cluster of light sources is taken to
-/// be real.
+/// The noise records from which a member's traffic as a whole counts as spoofed. The floors of a block
+/// apply to fewer.
 pub const MIN_NOISE_RECORD_COUNT: f64 = 4096.0;
 /// The fewest light hosts from which the noise of a block is estimated.
 pub const MIN_BLOCK_HOST_COUNT: usize = 16;
-/// The fewest hosts from which a zone gets an estimate of its own.
+/// The fewest hosts from which a zone gets its own limit for a light host.
 const MIN_ZONE_HOST_COUNT: usize = 32;
 /// The records from which a host stands out from sparse noise.
 const LIGHT_RECORD_LIMIT: u64 = 3;
@@ -31,6 +31,8 @@ const MAX_SPOOFED_RECORD_WEIGHT: u8 = 4;
 const FALSE_VOTE_PROBABILITY: f64 = 1e-6;
 /// The mean noise records for each host up to which a known scanner's probes are attributed to it.
 const MAX_KNOWN_HOST_NOISE: f64 = 0.05;
+/// In denser noise, the probability that it keeps a known scanner reported in an epoch without a probe.
+const FALSE_ACTIVITY_PROBABILITY: f64 = 1e-3;
 
 /// The longest prefix to which the count of a host is attributed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -210,7 +212,7 @@ impl Noise {
         let block_mean = compute_trimmed_mean(&light_counts, record_weight);
         let mut means = [block_mean; ZONES_PER_BLOCK];
         for (zone_index, counts) in light_counts.chunks_mut(SOURCES_PER_ZONE).enumerate() {
-            if zones[zone_index].len() >= MIN_ZONE_HOST_COUNT {
+            if zones[zone_index].len() >= MIN_BLOCK_HOST_COUNT {
                 // The standard error of this median is a third of the standard deviation.
                 let median = select_median(counts);
                 if median > block_mean + (block_mean * record_weight).sqrt() {
@@ -254,6 +256,19 @@ impl Noise {
             });
         }
         zones
+    }
+
+    /// Marks the known hosts as recurring whose count in the epoch noise is unlikely to explain.
+    pub fn mark_active_scanners<F: AddressFamily>(&self, tallies: &mut [Tally]) {
+        for tally in tallies.iter_mut().filter(|tally| tally.history == History::Known) {
+            let source_mean = self.bound_mean(self.means[get_zone_index::<F>(tally)]);
+            let host_mean = source_mean / f64::from(1 << (2 * F::LEVEL_BITS));
+            if host_mean > MAX_KNOWN_HOST_NOISE
+                && tally.count >= self.compute_floor(host_mean, FALSE_ACTIVITY_PROBABILITY)
+            {
+                tally.history = History::Recurring;
+            }
+        }
     }
 
     /// Marks all but a few percent of the noise, in an interval that is a small part of the epoch.

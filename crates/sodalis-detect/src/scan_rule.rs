@@ -2,7 +2,8 @@
 //!
 //! Without a noise floor, a source's votes depend only on its own rows and window entries, and more
 //! rows remove none. So the rule runs ahead of the close, the close repeats it only for the sources
-//! with newer rows, and the report gets the union. If a floor applies, the close starts again.
+//! with newer rows, and the report gets the union. A block that may get a floor is *deferred*: only
+//! the close votes on it. If a block that already has votes gets a floor, the close starts again.
 
 use std::hash::BuildHasher;
 
@@ -13,7 +14,7 @@ use sodalis_sketch::{Family, Parallelism};
 
 use crate::address::AddressFamily;
 use crate::noise::{
-    MIN_BLOCK_HOST_COUNT, MIN_NOISE_RECORD_COUNT, Noise, RaisedZones, SOURCES_PER_BLOCK,
+    History, MIN_BLOCK_HOST_COUNT, MIN_NOISE_RECORD_COUNT, Noise, RaisedZones, SOURCES_PER_BLOCK,
     count_noise_candidates, get_block,
 };
 use crate::output::{Output, PrefixVote};
@@ -44,10 +45,7 @@ pub struct ScanRule<'a, F: AddressFamily> {
 pub struct ScanOutcome<F: AddressFamily> {
     epoch: Epoch,
     partitions: Vec<PartitionOutcome<F>>,
-    output: Output,
-    /// The noise records among the epoch's rows.
-    noise_record_count: f64,
-    zones: ByInterval<RaisedZones>,
+    total: TaskOutput,
 }
 
 #[derive(Default)]
@@ -59,30 +57,47 @@ struct PartitionOutcome<F: AddressFamily> {
     /// Of the previous window's entries, and of `digests`.
     indices: Option<[SourceIndex; 2]>,
     window: Window<F>,
-    /// For each block with rows. Empty unless the outcome can be updated.
-    noise: HashMap<u64, BlockNoise>,
+    /// For each block with rows that a preparation has seen.
+    blocks: HashMap<u64, PreparedBlock>,
 }
 
 #[derive(Default)]
-struct BlockNoise {
-    /// An upper bound on [`count_noise_candidates`] for both intervals.
+struct PreparedBlock {
+    /// An upper bound on [`count_noise_candidates`], for the epoch and for the window.
     candidate_count: usize,
-    /// The noise records in the zones where they could reach the threshold.
-    record_counts: ByInterval<f64>,
+    is_deferred: bool,
+    /// Whether a preparation voted on it, without a floor.
+    has_votes: bool,
 }
 
-/// A value for the probes of the closed epoch, and one for those of the whole window.
-#[derive(Clone, Copy, Default)]
-struct ByInterval<T> {
-    epoch: T,
-    window: T,
+#[derive(Clone, Copy, PartialEq)]
+enum Pass {
+    /// Applies no floor, and may see a part of a block's sources.
+    Preparation,
+    /// Sees whole blocks. `has_all_noise` admits the epoch's noise to the window, provisionally.
+    Close { has_all_noise: bool },
 }
 
-/// What one task adds to a [`ScanOutcome`], besides its partitions.
+/// What tasks add to a [`ScanOutcome`], besides its partitions.
 #[derive(Default)]
 struct TaskOutput {
     output: Output,
-    zones: ByInterval<RaisedZones>,
+    /// The epoch's noise records, in the zones where they could reach the threshold.
+    noise_record_count: f64,
+    epoch_zones: RaisedZones,
+    window_zones: RaisedZones,
+    /// Whether a floor applies to a block with [`PreparedBlock::has_votes`].
+    has_invalid_votes: bool,
+}
+
+impl TaskOutput {
+    fn merge_task(&mut self, other: Self) {
+        self.output.merge_output(other.output);
+        self.noise_record_count += other.noise_record_count;
+        self.epoch_zones.merge_zones(other.epoch_zones);
+        self.window_zones.merge_zones(other.window_zones);
+        self.has_invalid_votes |= other.has_invalid_votes;
+    }
 }
 
 impl<F: AddressFamily> ScanRule<'_, F> {
@@ -99,35 +114,33 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         if earlier.is_some() {
             return self.update_outcome(tables, earlier);
         }
-        let noise_record_count = self.sort_tables(tables);
-        (!self.find_noisy_intervals(noise_record_count).window)
-            .then(|| self.compute_outcome(tables, noise_record_count))
-            .filter(|outcome| outcome.zones.window.record_count < MIN_NOISE_RECORD_COUNT)
+        // With much noise, most blocks would be deferred.
+        let is_noisy = self.sort_tables(tables) >= MIN_NOISE_RECORD_COUNT || self.was_noisy();
+        (!is_noisy).then(|| self.compute_outcome(tables, Pass::Preparation))
     }
 
     /// Adds the epoch's votes to `output`. Returns the window that ends with the epoch, and whether
-    /// that is noisy. Where the epoch is noisy, only the hosts that stand out count in the window,
-    /// and the threshold is also applied to the epoch alone.
+    /// that is noisy. In a block whose epoch is noisy, only the hosts that stand out count in the
+    /// window, and the threshold is also applied to the epoch alone.
     pub fn apply_to_tables(
         &self,
         tables: &mut [Table<F>],
         earlier: Option<ScanOutcome<F>>,
         output: &mut Output,
     ) -> (Vec<Window<F>>, bool) {
-        let outcome = self.update_outcome(tables, earlier).unwrap_or_else(|| {
-            self.drop_last_noise(tables);
-            let noise_record_count = self.sort_tables(tables);
-            self.compute_outcome(tables, noise_record_count)
-        });
-        let ScanOutcome { partitions, noise_record_count, mut zones, .. } = outcome;
-        output.merge_output(outcome.output);
-        let is_epoch_noisy = noise_record_count >= MIN_NOISE_RECORD_COUNT;
-        if is_epoch_noisy || self.was_noisy() {
-            zones.epoch.merge_zones(zones.window);
-            output.evidence.add_noise_floor(None, zones.epoch);
-        }
+        let ScanOutcome { partitions, mut total, .. } =
+            self.complete_outcome(tables, earlier).unwrap_or_else(|| {
+                self.drop_last_noise(tables);
+                let noise_record_count = self.sort_tables(tables);
+                let has_all_noise = self.has_all_noise(tables, noise_record_count);
+                self.compute_outcome(tables, Pass::Close { has_all_noise })
+            });
+        output.merge_output(total.output);
+        total.epoch_zones.merge_zones(total.window_zones);
+        output.evidence.add_noise_floor(None, total.epoch_zones);
         let windows = partitions.into_iter().map(|partition| partition.window).collect();
-        (windows, is_epoch_noisy || zones.window.record_count >= MIN_NOISE_RECORD_COUNT)
+        let noise_record_count = total.noise_record_count.max(total.window_zones.record_count);
+        (windows, noise_record_count >= MIN_NOISE_RECORD_COUNT)
     }
 
     fn was_noisy(&self) -> bool {
@@ -141,6 +154,13 @@ impl<F: AddressFamily> ScanRule<'_, F> {
 
     fn limit_parallelism(&self, tables: &[Table<F>]) -> Parallelism {
         self.parallelism.limit_to_elements(count_rows(tables) + Window::count_entries(self.windows))
+    }
+
+    /// Returns whether `tables` have all the epoch's noise, and the window has room for it.
+    fn has_all_noise(&self, tables: &[Table<F>], noise_record_count: f64) -> bool {
+        let max_row_count = Window::<F>::get_max_entry_count(self.rules) / PROVISIONAL_DIVISOR;
+        !has_dropped_rows(tables)
+            && (noise_record_count < MIN_NOISE_RECORD_COUNT || count_rows(tables) <= max_row_count)
     }
 
     /// If spoofed probes were dropped during the epoch, drops those since then too, which is quicker
@@ -174,28 +194,15 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         noise_counts.iter().sum()
     }
 
-    fn find_noisy_intervals(&self, noise_record_count: f64) -> ByInterval<bool> {
-        let is_epoch_noisy = noise_record_count >= MIN_NOISE_RECORD_COUNT;
-        ByInterval { epoch: is_epoch_noisy, window: is_epoch_noisy || self.was_noisy() }
-    }
-
-    fn compute_outcome(&self, tables: &mut [Table<F>], noise_record_count: f64) -> ScanOutcome<F> {
-        let is_noisy = self.find_noisy_intervals(noise_record_count);
-        let has_all_noise = !has_dropped_rows(tables)
-            && count_rows(tables)
-                <= Window::<F>::get_max_entry_count(self.rules) / PROVISIONAL_DIVISOR;
+    fn compute_outcome(&self, tables: &mut [Table<F>], pass: Pass) -> ScanOutcome<F> {
         let mut outcome = ScanOutcome {
             epoch: self.epoch,
             partitions: create_partitions::<F, _>(),
-            output: Output::default(),
-            noise_record_count,
-            zones: ByInterval::default(),
+            total: TaskOutput::default(),
         };
         self.update_partitions(tables, &mut outcome, |table, window, partition, task| {
-            let noise =
-                (F::FAMILY == Family::Ipv4 && !is_noisy.window).then_some(&mut partition.noise);
             let (votes, window) =
-                self.vote_on_partition(table, window, is_noisy, has_all_noise, noise, task);
+                self.vote_on_partition(table, window, pass, &mut partition.blocks, task);
             task.output.add_votes(&votes);
             let digests = digest_sources::<F>(&votes).map(|(source, digest, _)| (source, digest));
             partition.digests = Vec::from_iter(digests);
@@ -205,7 +212,7 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         outcome
     }
 
-    /// Returns `earlier` with the rows that `tables` got since, unless those made it noisy.
+    /// Returns `earlier` with the rows that `tables` got since.
     fn update_outcome(
         &self,
         tables: &mut [Table<F>],
@@ -215,12 +222,31 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         self.update_partitions(tables, &mut outcome, |table, window, partition, task| {
             self.update_partition(table, window, partition, task);
         });
-        (outcome.noise_record_count, outcome.zones) = Default::default();
-        for block in outcome.partitions.iter().flat_map(|partition| partition.noise.values()) {
-            outcome.noise_record_count += block.record_counts.epoch;
-            outcome.zones.window.record_count += block.record_counts.window;
-        }
-        (outcome.noise_record_count < MIN_NOISE_RECORD_COUNT).then_some(outcome)
+        Some(outcome)
+    }
+
+    /// Returns `earlier` with all rows and the deferred blocks, unless it has votes to withdraw.
+    fn complete_outcome(
+        &self,
+        tables: &mut [Table<F>],
+        earlier: Option<ScanOutcome<F>>,
+    ) -> Option<ScanOutcome<F>> {
+        let mut outcome = earlier.filter(|earlier| earlier.epoch == self.epoch)?;
+        self.update_partitions(tables, &mut outcome, |table, window, partition, task| {
+            self.update_partition(table, window, partition, task);
+            let deferred_blocks = partition.blocks.iter().filter(|(_, state)| state.is_deferred);
+            let mut blocks = Vec::from_iter(deferred_blocks.map(|(&block, _)| block));
+            if !blocks.is_empty() {
+                blocks.sort_unstable();
+                let pass = Pass::Close { has_all_noise: true };
+                let (votes, patch) =
+                    self.vote_on_blocks(&blocks, table, window, pass, partition, task);
+                task.output.add_votes(&votes);
+                partition.window.patches.push(patch);
+            }
+        });
+        let TaskOutput { has_invalid_votes, noise_record_count, .. } = outcome.total;
+        (!has_invalid_votes && self.has_all_noise(tables, noise_record_count)).then_some(outcome)
     }
 
     /// Calls `update` for each partition.
@@ -235,18 +261,14 @@ impl<F: AddressFamily> ScanRule<'_, F> {
             .zip(self.windows.chunks(PARTITIONS_PER_TASK))
             .zip(outcome.partitions.chunks_mut(PARTITIONS_PER_TASK));
         let task_outputs = parallelism.map_tasks(tasks, |((tables, windows), partitions)| {
-            let mut task =
-                TaskOutput { output: outcome.output.create_task_output(), ..TaskOutput::default() };
+            let output = outcome.total.output.create_task_output();
+            let mut task = TaskOutput { output, ..TaskOutput::default() };
             for ((table, window), partition) in tables.iter_mut().zip(windows).zip(partitions) {
                 update(table, window, partition, &mut task);
             }
             task
         });
-        for task in task_outputs {
-            outcome.output.merge_output(task.output);
-            outcome.zones.epoch.merge_zones(task.zones.epoch);
-            outcome.zones.window.merge_zones(task.zones.window);
-        }
+        task_outputs.into_iter().for_each(|task| outcome.total.merge_task(task));
     }
 
     /// Votes again on the sources that got rows after `partition` was computed.
@@ -263,64 +285,71 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         let changed_table = table.copy_changed_sources(&mut partition.cursor);
         let rows = changed_table.get_rows().chunk_by(|a, b| a.get_source() == b.get_source());
         let sources: Vec<u64> = rows.map(|rows| rows[0].get_source()).collect();
-        let get_source = |&(source, _): &(u64, u64)| source;
-        let [entry_index, digest_index] = partition.indices.get_or_insert_with(|| {
-            let entry_index = SourceIndex::new(&window.entries, Entry::get_source);
-            [entry_index, SourceIndex::new(&partition.digests, get_source)]
-        });
-        let digests = digest_index.copy_items(&partition.digests, &sources, get_source);
+        let (digests, old_window) = partition.copy_sources(window, &sources);
         let mut blocks = Vec::from_iter(sources.iter().map(|it| it / SOURCES_PER_BLOCK as u64));
         blocks.dedup();
         for &block in &blocks {
-            // No pass has counted the window's hosts in a block that had no rows.
-            partition.noise.entry(block).or_insert_with(|| BlockNoise {
-                candidate_count: window.count_block_entries(block),
-                ..BlockNoise::default()
+            // No pass has seen the window's hosts in a block that had no rows.
+            partition.blocks.entry(block).or_insert_with(|| {
+                let entries = window.get_block_entries(block);
+                let is_deferred = entries.len() >= MIN_BLOCK_HOST_COUNT
+                    || entries.iter().any(Entry::is_provisional);
+                PreparedBlock { candidate_count: entries.len(), is_deferred, has_votes: false }
             });
         }
-        let vote_on_sources = |table: &Table<F>, sources: &[u64], noise: &mut _, task: &mut _| {
-            let entries = entry_index.copy_items(&window.entries, sources, Entry::get_source);
-            let window = Window { entries, patches: Vec::new() };
-            self.vote_on_partition(table, &window, ByInterval::default(), false, Some(noise), task)
-        };
+        let pass = Pass::Preparation;
         let (votes, changed_window) =
-            vote_on_sources(&changed_table, &sources, &mut partition.noise, task);
+            self.vote_on_partition(&changed_table, &old_window, pass, &mut partition.blocks, task);
         for (source, digest, votes) in digest_sources::<F>(&votes) {
             if digests.binary_search(&(source, digest)).is_err() {
                 task.output.add_votes(votes);
             }
         }
+        partition.window.patches.push(Patch { sources, entries: changed_window.entries });
 
         // Noise is estimated from whole blocks, so it is measured again in those that may have some.
-        let mut block_sources = Vec::new();
-        for block in blocks {
-            if partition.noise[&block].candidate_count >= MIN_BLOCK_HOST_COUNT {
-                partition.noise.remove(&block);
-                block_sources.extend((block * SOURCES_PER_BLOCK as u64..).take(SOURCES_PER_BLOCK));
+        blocks.retain(|&block| {
+            let state = partition.blocks.entry(block).or_default();
+            let is_measured = !state.is_deferred && state.candidate_count >= MIN_BLOCK_HOST_COUNT;
+            if is_measured {
+                state.candidate_count = 0;
             }
-        }
-        if !block_sources.is_empty() {
-            let block_table = table.copy_sources(&mut partition.cursor, &block_sources);
+            is_measured
+        });
+        if !blocks.is_empty() {
             let mut discarded_task = TaskOutput::default();
-            vote_on_sources(
-                &block_table,
-                &block_sources,
-                &mut partition.noise,
-                &mut discarded_task,
-            );
+            self.vote_on_blocks(&blocks, table, window, pass, partition, &mut discarded_task);
         }
-        partition.window.patches.push(Patch { sources, entries: changed_window.entries });
     }
 
-    /// Returns the votes and the new window. Adds the noise of each block to `block_noise`.
+    /// Returns the votes and the new window entries of all sources of the ascending `blocks`.
+    fn vote_on_blocks(
+        &self,
+        blocks: &[u64],
+        table: &Table<F>,
+        window: &Window<F>,
+        pass: Pass,
+        partition: &mut PartitionOutcome<F>,
+        task: &mut TaskOutput,
+    ) -> (Vec<PrefixVote>, Patch<F>) {
+        let list_sources = |block| (block * SOURCES_PER_BLOCK as u64..).take(SOURCES_PER_BLOCK);
+        let sources = Vec::from_iter(blocks.iter().flat_map(list_sources));
+        let table = table.copy_sources(&mut partition.cursor, &sources);
+        let entries = blocks.iter().flat_map(|&block| window.get_block_entries(block));
+        let window = Window { entries: entries.copied().collect(), patches: Vec::new() };
+        let (votes, window) =
+            self.vote_on_partition(&table, &window, pass, &mut partition.blocks, task);
+        (votes, Patch { sources, entries: window.entries })
+    }
+
+    /// Returns the votes and the new window. A preparation updates `blocks`.
     fn vote_on_partition(
         &self,
         table: &Table<F>,
         window: &Window<F>,
-        is_noisy: ByInterval<bool>,
-        has_all_noise: bool,
-        mut block_noise: Option<&mut HashMap<u64, BlockNoise>>,
-        TaskOutput { output, zones }: &mut TaskOutput,
+        pass: Pass,
+        blocks: &mut HashMap<u64, PreparedBlock>,
+        task: &mut TaskOutput,
     ) -> (Vec<PrefixVote>, Window<F>) {
         let threshold = self.get_threshold();
         let create_voter = || Voter::new(None, threshold, table.dropped_source_count);
@@ -328,53 +357,90 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         let mut update = WindowUpdate::new(window, self.epoch, self.rules);
         let mut targets = TargetSet::new(self.rules.scan_min_destinations);
         let mut tallies = Vec::new();
+        let measure_zones = |noise: Option<Noise>| {
+            noise.map(|noise| noise.measure_raised_zones(threshold)).unwrap_or_default()
+        };
         table.visit_blocks(|rows, epoch_tallies| {
             let block = get_block::<F>(rows[0].get_host());
             update.skip_to_block(block, |tally| window_voter.add_inactive_host(&tally));
-            if is_noisy.window {
-                update.mark_history(epoch_tallies, has_all_noise);
-            }
-            if is_noisy.epoch
-                && let Some(noise) = table.estimate_noise(epoch_tallies)
-            {
-                let block_zones = noise.mark_noise::<F>(epoch_tallies, threshold);
-                if block_zones.source_count > 0 {
-                    zones.epoch.merge_zones(block_zones);
-                    epoch_voter.add_block(epoch_tallies, rows, output, |group| {
-                        targets.clear_targets();
-                        for row in group.list_rows(rows) {
-                            targets.insert_target(Target::from_row(row));
-                        }
-                        targets.is_scan()
-                    });
-                }
-            }
-            update.add_block(rows, epoch_tallies, has_all_noise, &mut tallies);
-            let window_zones = match Noise::estimate_from_tallies::<F>(&tallies) {
-                Some(noise) if is_noisy.window => noise.mark_noise::<F>(&mut tallies, threshold),
-                Some(noise) => noise.measure_raised_zones(threshold),
-                None => RaisedZones::default(),
+            let (position, had_noise) = (update.get_position(), update.has_noise_entries(block));
+            let mut epoch_noise = table.estimate_noise(epoch_tallies);
+            let mut add_all_hosts = || {
+                update.add_block(rows, epoch_tallies, false, &mut tallies);
+                Noise::estimate_from_tallies::<F>(&tallies)
             };
-            zones.window.merge_zones(window_zones);
-            if let Some(block_noise) = &mut block_noise {
-                let candidate_count = count_noise_candidates::<F>(epoch_tallies)
-                    .max(count_noise_candidates::<F>(&tallies));
-                let total = block_noise.entry(block).or_default();
-                total.candidate_count += candidate_count;
-                total.record_counts.window += window_zones.record_count;
-                if candidate_count >= MIN_BLOCK_HOST_COUNT
-                    && let Some(noise) = table.estimate_noise(epoch_tallies)
-                {
-                    total.record_counts.epoch += noise.measure_raised_zones(threshold).record_count;
+            match pass {
+                Pass::Preparation => {
+                    let state = blocks.entry(block).or_default();
+                    state.is_deferred |= add_all_hosts().or(epoch_noise).is_some() || had_noise;
+                    state.candidate_count += count_noise_candidates::<F>(epoch_tallies)
+                        .max(count_noise_candidates::<F>(&tallies));
+                    if state.is_deferred {
+                        return;
+                    }
+                    state.has_votes = true;
+                }
+                Pass::Close { has_all_noise } => {
+                    let zones = measure_zones(epoch_noise);
+                    task.noise_record_count += zones.record_count;
+                    if had_noise
+                        || zones.source_count > 0
+                        || measure_zones(add_all_hosts()).source_count > 0
+                    {
+                        task.has_invalid_votes |= blocks.get(&block).is_some_and(|it| it.has_votes);
+                        update.restore_position(position);
+                        update.mark_history(epoch_tallies, has_all_noise);
+                        if epoch_tallies.iter().any(|tally| tally.history != History::New) {
+                            epoch_noise = table.estimate_noise(epoch_tallies);
+                        }
+                        let zones = epoch_noise.map_or_else(RaisedZones::default, |noise| {
+                            noise.mark_active_scanners::<F>(epoch_tallies);
+                            noise.mark_noise::<F>(epoch_tallies, threshold)
+                        });
+                        if zones.source_count > 0 {
+                            task.epoch_zones.merge_zones(zones);
+                            epoch_voter.add_block(epoch_tallies, rows, &mut task.output, |group| {
+                                targets.clear_targets();
+                                for row in group.list_rows(rows) {
+                                    targets.insert_latest_target(Target::from_row(row));
+                                }
+                                targets.is_scan()
+                            });
+                        }
+                        update.add_block(rows, epoch_tallies, has_all_noise, &mut tallies);
+                        if let Some(noise) = Noise::estimate_from_tallies::<F>(&tallies) {
+                            let zones = noise.mark_noise::<F>(&mut tallies, threshold);
+                            task.window_zones.merge_zones(zones);
+                        }
+                    }
                 }
             }
-            window_voter
-                .add_block(&tallies, rows, output, |group| update.is_scan(group.list_indices()));
+            window_voter.add_block(&tallies, rows, &mut task.output, |group| {
+                update.is_scan(group.list_indices())
+            });
         });
         update.skip_to_block(u64::MAX, |tally| window_voter.add_inactive_host(&tally));
         let mut votes = window_voter.finish_votes();
         votes.extend(epoch_voter.finish_votes());
         (votes, update.finish_window())
+    }
+}
+
+impl<F: AddressFamily> PartitionOutcome<F> {
+    /// Returns the digests and the part of `window` of the ascending `sources`.
+    fn copy_sources(
+        &mut self,
+        window: &Window<F>,
+        sources: &[u64],
+    ) -> (Vec<(u64, u64)>, Window<F>) {
+        let get_source = |&(source, _): &(u64, u64)| source;
+        let [entry_index, digest_index] = self.indices.get_or_insert_with(|| {
+            let entry_index = SourceIndex::new(&window.entries, Entry::get_source);
+            [entry_index, SourceIndex::new(&self.digests, get_source)]
+        });
+        let entries = entry_index.copy_items(&window.entries, sources, Entry::get_source);
+        let digests = digest_index.copy_items(&self.digests, sources, get_source);
+        (digests, Window { entries, patches: Vec::new() })
     }
 }
 

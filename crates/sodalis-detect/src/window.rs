@@ -117,9 +117,10 @@ impl<F: AddressFamily> Window<F> {
         windows.iter().map(|window| window.entries.len()).sum()
     }
 
-    pub fn count_block_entries(&self, block: u64) -> usize {
+    pub fn get_block_entries(&self, block: u64) -> &[Entry<F>] {
         let start = self.entries.partition_point(|entry| get_block::<F>(entry.get_host()) < block);
-        self.entries[start..].partition_point(|entry| get_block::<F>(entry.get_host()) == block)
+        let entries = &self.entries[start..];
+        &entries[..entries.partition_point(|entry| get_block::<F>(entry.get_host()) == block)]
     }
 
     pub fn get_max_entry_count(rules: &Rules) -> usize {

@@ -58,6 +58,23 @@ impl<'a, F: AddressFamily> WindowUpdate<'a, F> {
         self.copy_hosts(|host| get_block::<F>(host) < block, add_host);
     }
 
+    /// Returns the state between two blocks.
+    pub fn get_position(&self) -> (&'a [Entry<F>], usize) {
+        (self.old_entries, self.new_entries.len())
+    }
+
+    /// Undoes the blocks since [`Self::get_position`].
+    pub fn restore_position(&mut self, (old_entries, new_count): (&'a [Entry<F>], usize)) {
+        self.old_entries = old_entries;
+        self.new_entries.truncate(new_count);
+    }
+
+    /// Returns whether `block`, which is the next one, has provisional entries.
+    pub fn has_noise_entries(&self, block: u64) -> bool {
+        let is_in_block = |entry: &&Entry<F>| get_block::<F>(entry.get_host()) == block;
+        self.old_entries.iter().take_while(is_in_block).any(Entry::is_provisional)
+    }
+
     /// Sets the history of the `tallies` of the next block. Recurrence can be judged only if
     /// `has_all_noise`, that is if the memory limit has not removed hosts from `tallies`.
     pub fn mark_history(&self, tallies: &mut [Tally], has_all_noise: bool) {

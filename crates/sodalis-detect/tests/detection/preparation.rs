@@ -62,7 +62,7 @@ impl Noise {
         Self {
             block_count: 1 << rng.random_range(0..9),
             host_mask: *[0xffff, 0xffff, 0xff00, 0xff03, 0x1fff].choose(rng).unwrap(),
-            // A floor applies from 4,096 records in an epoch or in the window.
+            // No votes are prepared from 4,096 records in an epoch or in the window.
             record_count: *[0, 300, 1500, 4000, 4500, 6000, 20_000].choose(rng).unwrap(),
             flooded_prefix_index: *[None, None, Some(9), Some(128)].choose(rng).unwrap(),
         }
@@ -176,12 +176,11 @@ fn window_noise_counts_in_blocks_whose_first_probe_follows_the_preparation() {
         let range = parse_prefix(range);
         Vec::from_iter((0..count).map(|_| create_probe(draw_address(range, &mut rng), 1)))
     };
-    // Only the two ranges together have the 4,096 records of a floor.
-    member.run_epoch(draw_probes("45.0.0.0/12", 3000));
-    member.add_records(draw_probes("46.0.0.0/12", 3000));
+    // Only the window has noise in this range, and only the close sees its probes of the epoch.
+    (0..20).for_each(|_| _ = member.run_epoch(draw_probes("45.0.0.0/14", 40)));
+    member.add_records(draw_probes("46.0.0.0/8", 60));
     member.prepare_close();
-    assert!(member.run_epoch(draw_probes("45.0.0.0/12", 60)).evidence.noise_floors.is_empty());
-    assert_eq!(member.run_epoch(draw_probes("45.0.0.0/12", 60)).evidence.noise_floors.len(), 1);
+    assert_eq!(member.run_epoch(draw_probes("45.0.0.0/14", 4)).evidence.noise_floors.len(), 1);
 }
 
 #[test]

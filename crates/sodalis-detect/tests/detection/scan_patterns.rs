@@ -1,0 +1,149 @@
+//! Seeded comparison of the patterns of a scan of unused space with a transcription of the manual.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use sodalis_flow::FlowRecord;
+use sodalis_flow::protocol::{ICMP, TCP, UDP};
+use sodalis_sketch::Level;
+
+use crate::traffic::*;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum PortKind {
+    Service,
+    High,
+    PeerToPeer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Target {
+    address_index: u8,
+    protocol: u8,
+    port: u16,
+    kind: PortKind,
+}
+
+impl Target {
+    fn create_record(self, source: IpAddr) -> FlowRecord {
+        let destination = get_unused_address(source, self.address_index);
+        let udp = create_udp(source, destination, (40_000, self.port), 1, 60);
+        let record = match self.protocol {
+            TCP => create_syn(source, destination, self.port),
+            UDP => udp,
+            _ => FlowRecord {
+                protocol: Some(ICMP),
+                src_port: Some(0),
+                dst_port: Some(8 << 8),
+                ..udp
+            },
+        };
+        // Sampled probes of this many sources would be a flood too.
+        FlowRecord { sampling_interval: None, ..record }
+    }
+}
+
+fn draw_targets(rng: &mut SeededRng) -> Vec<Target> {
+    let address_count = *[1, 2, 4, 6, 40].choose(rng).unwrap();
+    let port_count = *[1, 3, 6, 9].choose(rng).unwrap();
+    let kinds = [
+        (TCP, 20, PortKind::Service),
+        (UDP, 120, PortKind::Service),
+        (ICMP, 0, PortKind::Service),
+        (TCP, 45_000, PortKind::High),
+        (UDP, 33_434, PortKind::High),
+        (TCP, 6881, PortKind::PeerToPeer),
+        (UDP, 6881, PortKind::PeerToPeer),
+    ];
+    let kind_count = rng.random_range(1..=4);
+    let kinds = Vec::from_iter(kinds.choose_multiple(rng, kind_count).copied());
+    let target_count = rng.random_range(1..50);
+    let draw_target = |_| {
+        let (protocol, first_port, kind) = *kinds.choose(rng).unwrap();
+        let port = if protocol == ICMP { 0 } else { first_port + rng.random_range(0..port_count) };
+        Target { address_index: rng.random_range(0..address_count), protocol, port, kind }
+    };
+    let mut targets = Vec::from_iter((0..target_count).map(draw_target));
+    // Beside more of them, UDP service ports may be a victim's replies.
+    let mut high_udp_count = 0;
+    targets.retain(|target| {
+        let is_high_udp = (target.protocol, target.kind) == (UDP, PortKind::High);
+        high_udp_count += usize::from(is_high_udp);
+        !is_high_udp || high_udp_count < 17
+    });
+    targets
+}
+
+fn is_scan(targets: &[Target]) -> bool {
+    let targets = BTreeSet::from_iter(targets.iter().filter(|it| it.kind != PortKind::PeerToPeer));
+    let count_targets =
+        |matches: &dyn Fn(&Target) -> bool| targets.iter().filter(|it| matches(it)).count();
+    let services = targets.iter().filter(|target| target.kind == PortKind::Service);
+    targets.iter().any(|target| {
+        count_targets(&|it| (it.protocol, it.port) == (target.protocol, target.port)) >= 5
+            || count_targets(&|it| it.protocol == TCP && it.address_index == target.address_index)
+                >= 5
+    }) || BTreeSet::from_iter(services.clone().map(|it| it.address_index)).len() >= 5
+        || BTreeSet::from_iter(services.map(|it| (it.protocol, it.port))).len() >= 5
+        || count_targets(&|it| it.protocol == TCP || it.kind == PortKind::Service) >= 17
+}
+
+#[test]
+fn votes_follow_the_patterns_for_mixed_protocols_in_any_order() {
+    const EPOCH_COUNT: usize = 3;
+    let (mut rng, mut member) = (SeededRng::seed_from_u64(1), Member::default());
+    let mut sources = Vec::from_iter((0..5000u16).map(|index| {
+        let [high, low] = index.to_be_bytes();
+        (IpAddr::from([20 + high, low, 0, 1]), draw_targets(&mut rng))
+    }));
+    sources.iter_mut().for_each(|(_, targets)| targets.shuffle(&mut rng));
+    let mut scan_count = 0;
+    for epoch_index in 0..EPOCH_COUNT {
+        let get_range = |targets: &[Target]| {
+            targets.len() * epoch_index / EPOCH_COUNT
+                ..targets.len() * (epoch_index + 1) / EPOCH_COUNT
+        };
+        let records = sources.iter().flat_map(|(source, targets)| {
+            targets[get_range(targets)].iter().map(|target| target.create_record(*source))
+        });
+        let votes = list_votes(&member.run_epoch(records).report);
+        let hosts = votes.iter().filter(|prefix| prefix.level == Level::V4Slash32);
+        let hosts = BTreeSet::from_iter(hosts.map(|prefix| prefix.to_network().addr()));
+        for (source, targets) in &sources {
+            let range = get_range(targets);
+            let expected = !range.is_empty() && is_scan(&targets[..range.end]);
+            assert_eq!(hosts.contains(source), expected, "{:?}", &targets[..range.end]);
+            scan_count += usize::from(expected);
+        }
+    }
+    assert!((2000..13_000).contains(&scan_count), "scan_count={scan_count}");
+}
+
+#[test]
+fn targets_that_do_not_count_hide_no_scan() {
+    let source = parse_address("45.1.2.3");
+    let create_records = |protocol, ports: Vec<u16>| {
+        Vec::from_iter((0..=255).cycle().zip(ports).map(|(address_index, port)| {
+            Target { address_index, protocol, port, kind: PortKind::High }.create_record(source)
+        }))
+    };
+    for ports in
+        [vec![6881; 17], vec![6881; 3000], (30_000..30_017).collect(), (30_000..33_000).collect()]
+    {
+        let others = create_records(UDP, ports);
+        for (protocol, port) in [(TCP, 23), (UDP, 53), (UDP, 9034)] {
+            let scan = create_records(protocol, vec![port; 5]);
+            for batches in [[&others, &scan], [&scan, &others]] {
+                let (mut one_epoch, mut two_epochs) = (Member::default(), Member::default());
+                one_epoch.add_records(batches[0].clone());
+                two_epochs.run_epoch(batches[0].clone());
+                for mut member in [one_epoch, two_epochs] {
+                    let report = member.run_epoch(batches[1].clone()).report;
+                    assert_eq!(list_sources(&report), ["45.1.2.0/24"], "{:?}", batches[0][0]);
+                }
+            }
+        }
+    }
+}
