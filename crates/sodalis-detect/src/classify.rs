@@ -168,9 +168,20 @@ pub fn is_used_space_probe(record: &FlowRecord) -> bool {
 #[inline(always)]
 pub fn is_login(record: &FlowRecord) -> bool {
     let (packets, flags) = (count_packets(record), record.tcp_flags.unwrap_or(0));
-    matches!(record.dst_port, Some(22 | 23 | 2222 | 2323 | 3389 | 5900))
+    record.dst_port.is_some_and(is_login_port)
         && has_small_packets(record)
         && if flags & SYN == 0 { packets <= 2 } else { LOGIN_PACKETS.contains(&packets) }
+}
+
+#[inline(always)]
+pub fn is_login_port(port: u16) -> bool {
+    matches!(port, 22 | 23 | 2222 | 2323 | 3389 | 5900)
+}
+
+/// Returns whether the TCP `record` has the start or the end of its connection.
+#[inline]
+pub fn is_connection_boundary(record: &FlowRecord) -> bool {
+    record.tcp_flags.unwrap_or(0) & (SYN | FIN | RST) != 0
 }
 
 /// Returns the flood vector that `record` would belong to if its destination were flooded.

@@ -17,13 +17,15 @@ use sodalis_sketch::{Flag, Vector};
 
 use crate::address::{AddressFamily, Ipv4, Ipv6, RangeSet};
 use crate::classify::{
-    count_packets, get_baseline_vector, get_vector, is_established, is_login, is_probe,
-    is_server_data, is_syn, is_used_space_probe,
+    count_packets, get_baseline_vector, get_vector, is_connection_boundary, is_established,
+    is_login, is_probe, is_server_data, is_syn, is_used_space_probe,
 };
 
 const _: () = assert!(cfg!(target_endian = "little"), "observations are sent as little-endian");
 
 const IS_PROBE: u8 = 0x80;
+/// Takes the place of [`IS_PROBE`] in a [`Login`].
+const IS_BOUNDARY: u8 = IS_PROBE;
 const IS_UNUSED: u8 = 0x40;
 const NEEDS_BASELINE: u8 = 0x20;
 /// The index of the vector, or this whole mask for none.
@@ -122,6 +124,13 @@ pub struct Login<Observation> {
     pub observation: Observation,
     /// Tells the connections to one server apart.
     pub source_port: u16,
+}
+
+impl<Host: Copy, Address: Copy> Login<Observation<Host, Address>> {
+    /// Returns whether [`is_connection_boundary`] holds for the record.
+    pub fn is_boundary(self) -> bool {
+        self.observation.class & IS_BOUNDARY != 0
+    }
 }
 
 /// What one collector saw in some interval. Merging is commutative in its effect on the counts.
@@ -382,6 +391,7 @@ impl<F: AddressFamily> Space<F> {
         if is_established {
             counts.add_established_host(source);
             if is_login(record) {
+                let class = class | if is_connection_boundary(record) { IS_BOUNDARY } else { 0 };
                 counts.logins.push(Login {
                     observation: create_observation::<F>(record, (source, destination), class),
                     source_port: record.src_port.unwrap_or(0),

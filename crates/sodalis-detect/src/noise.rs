@@ -100,7 +100,12 @@ pub fn compute_recurrence_floor<F: AddressFamily>(host_count: usize) -> u64 {
     if fraction > 0.5 {
         return u64::MAX;
     }
-    compute_poisson_quantile(-(-fraction).ln_1p(), FALSE_VOTE_PROBABILITY / hosts_per_source)
+    compute_host_floor::<F>(-(-fraction).ln_1p())
+}
+
+/// Returns the records from which a host is not noise, if that gives each host `mean` of them.
+pub fn compute_host_floor<F: AddressFamily>(mean: f64) -> u64 {
+    compute_poisson_quantile(mean, FALSE_VOTE_PROBABILITY / f64::from(1 << (2 * F::LEVEL_BITS)))
 }
 
 /// Returns how many of the sorted `tallies` are light or not the first of their source. A block with

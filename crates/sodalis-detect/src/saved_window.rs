@@ -11,12 +11,12 @@ use crate::baselines::Baselines;
 use crate::peers::Peers;
 use crate::secret::NoiseKey;
 use crate::targets::Target;
-use crate::used_space::UsedSpace;
+use crate::used_space::{UsedSpace, UsedSpaceV2};
 
 /// Version 1 has no number, and starts with `epoch_seconds`. Later ones start with this marker,
 /// which is no epoch length, and their number.
 const VERSION_MARKER: u32 = 0;
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
 /// The probes and the flood baselines of a member's closed epochs. It has no `Debug`, because they
 /// are secret.
@@ -47,6 +47,32 @@ pub struct SavedEntry {
     pub probe_count: u16,
     pub target: u64,
     pub is_provisional: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(bound = "")]
+struct SavedFamilyV2<F: AddressFamily> {
+    last_epoch: Option<Epoch>,
+    last_noisy_epoch: Option<Epoch>,
+    entries: Vec<SavedEntry>,
+    used_space: UsedSpaceV2<F>,
+    baselines: Baselines,
+    peers: Vec<Vec<Peers>>,
+    noise_key: NoiseKey,
+}
+
+impl<F: AddressFamily> From<SavedFamilyV2<F>> for SavedFamily<F> {
+    fn from(saved: SavedFamilyV2<F>) -> Self {
+        Self {
+            last_epoch: saved.last_epoch,
+            last_noisy_epoch: saved.last_noisy_epoch,
+            entries: saved.entries,
+            used_space: saved.used_space.into(),
+            baselines: saved.baselines,
+            peers: saved.peers,
+            noise_key: saved.noise_key,
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -107,6 +133,11 @@ impl<'de> Visitor<'de> for AnyVersion {
             return Ok(SavedWindow { epoch_seconds, ipv4: ipv4.into(), ipv6: ipv6.into() });
         }
         match read_field(fields)? {
+            2 => Ok(SavedWindow {
+                epoch_seconds: read_field(fields)?,
+                ipv4: read_field::<_, SavedFamilyV2<_>>(fields)?.into(),
+                ipv6: read_field::<_, SavedFamilyV2<_>>(fields)?.into(),
+            }),
             VERSION => Ok(SavedWindow {
                 epoch_seconds: read_field(fields)?,
                 ipv4: read_field(fields)?,

@@ -8,7 +8,7 @@ use sodalis_sketch::{Flag, Parallelism, Vector};
 
 use crate::address::{AddressFamily, RangeSet, list_excluded_hosts};
 use crate::baselines::Baselines;
-use crate::counter::{FamilyCounts, FamilyObservation, Login};
+use crate::counter::{FamilyCounts, FamilyObservation};
 use crate::destinations::DestinationSet;
 use crate::flood_rule::FloodRule;
 use crate::long_flows::{LongFlow, add_long_flow, get_epoch_share};
@@ -115,9 +115,9 @@ impl<F: AddressFamily> Tracker<F> {
                     || is_spoofed_row(&Row::<F>::from_probe(observation), &self.spoofed)
                 {
                     spoofed_key = key;
-                } else {
+                } else if !self.excluded_hosts.contains_value(observation.host) {
                     self.used_space.prefetch_host(later.host);
-                    self.add_attempt(observation, None, rules);
+                    self.used_space.add_probe(Row::from_probe(observation), rules);
                 }
             }
             if self.add_observation(observation, observation.is_unused_space_probe(), 0, rules) {
@@ -130,22 +130,12 @@ impl<F: AddressFamily> Tracker<F> {
             }
         }
         if rules.scan_used_space {
-            for &Login { observation, source_port } in &counts.logins {
-                self.add_attempt(&observation, Some(source_port), rules);
+            for &login in &counts.logins {
+                if !self.excluded_hosts.contains_value(login.observation.host) {
+                    self.used_space.add_login(login, rules);
+                }
             }
             self.used_space.add_established_hosts(&counts.established_hosts, rules);
-        }
-    }
-
-    #[inline(always)]
-    fn add_attempt(
-        &mut self,
-        observation: &FamilyObservation<F>,
-        login_port: Option<u16>,
-        rules: &Rules,
-    ) {
-        if !self.excluded_hosts.contains_value(observation.host) {
-            self.used_space.add_attempt(Row::from_probe(observation), login_port, rules);
         }
     }
 

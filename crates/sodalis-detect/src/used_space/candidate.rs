@@ -1,43 +1,31 @@
 //! The attempts of one host, and whether they are a scan or brute force.
 
 use serde::{Deserialize, Serialize};
-use sodalis_flow::protocol::TCP;
 
 use super::MIN_USED_SPACE_TARGETS;
+use super::attempt::{Attempt, AttemptKind, TrailingWindow};
 use crate::address::AddressFamily;
-use crate::classify::{is_peer_to_peer_port, is_service_port};
-use crate::row::Row;
 use crate::settings::Rules;
 
 /// The factor on [`get_min_attempt_count`] where no record shows whether an attempt succeeded.
 const AMBIGUOUS_FACTOR: usize = 3;
-/// The factor on that count for the attempts that are kept of a host.
+/// The factor on that count for the attempts of each kind that are kept of a host.
 pub const CAPACITY_FACTOR: usize = AMBIGUOUS_FACTOR + 1;
-/// A target with more records than this is being used or monitored, not scanned.
-const MAX_RECORDS_PER_TARGET: u8 = 3;
 /// An ordinary client has at least one established record for this many SYNs.
 const MAX_SYNS_PER_ESTABLISHED_RECORD: u32 = 2;
-
-/// The records of one host to one target, or of one connection to a login service.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-#[serde(bound = "")]
-pub struct Attempt<F: AddressFamily> {
-    /// Its counts are those of the latest record's epoch.
-    pub row: Row<F>,
-    /// The value of the clock at the latest record.
-    pub time: u32,
-    /// The source port of a login.
-    pub login_port: Option<u16>,
-    pub record_count: u8,
-}
+/// A connection of up to 60 packets has a SYN or a FIN in every 30. Long sessions have fewer.
+const MAX_LOGIN_RECORDS_PER_BOUNDARY: i32 = 32;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub struct Candidate<F: AddressFamily> {
+    /// Oldest first.
     pub attempts: Vec<Attempt<F>>,
     /// These two counts are halved twice in a window.
     pub syn_count: u32,
     pub established_count: u32,
+    /// Positive while its records to login services have the SYNs and FINs of short connections.
+    pub login_credit: i32,
     /// The value of the clock at which the host is forgotten.
     pub expiry: u32,
     pub is_queued: bool,
@@ -50,64 +38,85 @@ pub fn get_min_attempt_count(rules: &Rules) -> usize {
     MIN_USED_SPACE_TARGETS.max(rules.scan_min_probes).max(rules.scan_min_destinations) as usize
 }
 
-impl<F: AddressFamily> Attempt<F> {
-    pub fn is_syn(&self) -> bool {
-        self.login_port.is_none() && self.row.get_protocol() == TCP
-    }
-
-    fn get_key(&self) -> (F::Address, u16, u8, Option<u16>) {
-        (self.row.destination, self.row.port, self.row.get_protocol_code(), self.login_port)
-    }
-}
-
 impl<F: AddressFamily> Candidate<F> {
     pub fn is_client(&self) -> bool {
         self.established_count > 0
             && self.syn_count / MAX_SYNS_PER_ESTABLISHED_RECORD <= self.established_count
     }
 
-    /// With `capacity` attempts, a new one replaces the oldest.
-    pub fn add_attempt(&mut self, mut attempt: Attempt<F>, capacity: usize) {
-        let index = self.attempts.iter().position(|other| other.get_key() == attempt.get_key());
-        let replaced = match index {
-            Some(index) => {
-                attempt.record_count = self.attempts[index].record_count.saturating_add(1);
-                self.attempts.remove(index)
-            }
-            None if self.attempts.len() < capacity.max(1) => {
-                self.attempts.reserve_exact(usize::from(self.attempts.is_empty()));
-                return self.attempts.push(attempt);
-            }
-            None => self.attempts.remove(0),
-        };
-        if replaced.time == attempt.time {
-            attempt.row.add_counts(&replaced.row);
-        }
-        self.attempts.push(attempt);
+    /// Counts a record to a login service. One with SYN or FIN `is_boundary`.
+    pub fn count_login_record(&mut self, is_boundary: bool) {
+        let credit = if is_boundary { MAX_LOGIN_RECORDS_PER_BOUNDARY } else { -1 };
+        self.login_credit = self.login_credit.saturating_add(credit);
     }
 
-    pub fn is_hostile(&self, rules: &Rules) -> bool {
+    /// Limits what a closed epoch adds to later ones.
+    pub fn limit_login_credit(&mut self) {
+        self.login_credit = self.login_credit.clamp(0, 2 * MAX_LOGIN_RECORDS_PER_BOUNDARY);
+    }
+
+    /// With `capacity` attempts of its kind, or if `is_full`, a new one replaces the oldest of that
+    /// kind, which is returned.
+    pub fn add_attempt(
+        &mut self,
+        mut attempt: Attempt<F>,
+        capacity: usize,
+        is_full: bool,
+    ) -> Option<Attempt<F>> {
+        let (key, time) = (attempt.get_key(), attempt.times.latest);
+        let mut evicted = None;
+        if let Some(index) = self.attempts.iter().position(|other| other.get_key() == key) {
+            let earlier = self.attempts.remove(index);
+            if { earlier.times.latest } == time {
+                attempt.row.add_counts(&earlier.row);
+            }
+            attempt.times = earlier.times;
+            attempt.times.add_record(time);
+        } else if is_full || self.list_kind(attempt.kind).nth(capacity - 1).is_some() {
+            let index = self.attempts.iter().position(|other| other.kind == attempt.kind);
+            evicted = index.map(|index| self.attempts.remove(index));
+        }
+        self.attempts.reserve_exact(usize::from(self.attempts.is_empty()));
+        self.attempts.push(attempt);
+        evicted
+    }
+
+    pub fn list_kind(&self, kind: AttemptKind) -> impl Iterator<Item = &Attempt<F>> + Clone {
+        self.attempts.iter().filter(move |attempt| attempt.kind == kind)
+    }
+
+    /// `has_fewer_targets` returns whether fewer than the given number of a kind's targets are not in
+    /// use, although the attempts show no such thing.
+    pub fn is_hostile(
+        &self,
+        window: TrailingWindow,
+        rules: &Rules,
+        has_fewer_targets: impl Fn(AttemptKind, usize) -> bool,
+    ) -> bool {
         let min_count = get_min_attempt_count(rules);
-        let fresh =
-            self.attempts.iter().filter(|attempt| attempt.record_count <= MAX_RECORDS_PER_TARGET);
-        let syns = fresh
-            .clone()
-            .filter(|attempt| attempt.is_syn() && !is_peer_to_peer_port(attempt.row.port));
+        let list_targets = |kind, required_count| {
+            let is_counted = !has_fewer_targets(kind, required_count);
+            self.list_kind(kind).filter(move |it| is_counted && !it.times.is_in_use(window))
+        };
         let get_address = |attempt: &Attempt<F>| attempt.row.destination;
+        let [service_syns, other_syns, logins] =
+            [AttemptKind::ServiceSyn, AttemptKind::OtherSyn, AttemptKind::Login]
+                .map(|kind| list_targets(kind, min_count));
         if !self.is_client()
-            && (syns.clone().filter(|syn| is_service_port(TCP, syn.row.port)).count() >= min_count
-                || count_values(syns.clone().map(|syn| syn.row.port)).most_frequent >= min_count
-                || count_values(syns.map(get_address)).most_frequent >= min_count)
+            && (service_syns.clone().count() >= min_count
+                || count_values(other_syns.clone().map(|syn| syn.row.port)).most_frequent
+                    >= min_count
+                || count_values(service_syns.chain(other_syns).map(get_address)).most_frequent
+                    >= min_count)
         {
             return true;
         }
-        let logins = fresh.clone().filter(|attempt| attempt.login_port.is_some());
-        let has_many_servers = || {
-            count_values(logins.clone().map(get_address)).distinct
-                >= rules.scan_min_destinations as usize
-        };
-        (logins.clone().count() >= min_count && has_many_servers())
-            || fresh.filter(|attempt| !attempt.is_syn()).count() >= AMBIGUOUS_FACTOR * min_count
+        let ambiguous_count = AMBIGUOUS_FACTOR * min_count;
+        let has_many_servers = count_values(logins.clone().map(get_address)).distinct
+            >= rules.scan_min_destinations as usize;
+        let min_login_count = if has_many_servers { min_count } else { ambiguous_count };
+        (self.login_credit > 0 && logins.count() >= min_login_count)
+            || list_targets(AttemptKind::Request, ambiguous_count).count() >= ambiguous_count
     }
 }
 

@@ -4,34 +4,48 @@
 //! clients, so it cannot tell a prober which addresses are live. It applies to single hosts, because
 //! the many clients of one prefix have many targets together.
 
+mod attempt;
 mod candidate;
+mod spoofed_range;
+mod target_sample;
+mod version2;
 
 use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
 use std::mem;
 
 use foldhash::HashMap;
+use foldhash::quality::FixedState;
 use serde::{Deserialize, Serialize};
 use sodalis_flow::protocol::{ICMP, TCP};
 use sodalis_sketch::Vector;
 
 use crate::address::AddressFamily;
-use crate::counter::Unaligned;
+use crate::classify::{is_login_port, is_peer_to_peer_port};
+use crate::counter::{FamilyObservation, Login, Unaligned};
 use crate::destinations::DestinationSet;
 use crate::host_filter::HostFilter;
-use crate::noise::SOURCES_PER_ZONE;
+use crate::noise::get_zone;
 use crate::output::Output;
 use crate::row::{COUNT_SCALE, Row};
 use crate::secret::{NoiseKey, SecretLimit};
 use crate::settings::{Rules, Structure};
-use crate::table::Table;
+use crate::table::{Detail, Table};
 use crate::voter::Voter;
-use candidate::{Attempt, CAPACITY_FACTOR, Candidate, get_min_attempt_count};
+use attempt::{Attempt, AttemptKind, TrailingWindow};
+use candidate::{CAPACITY_FACTOR, Candidate, get_min_attempt_count};
+use spoofed_range::compute_attempt_floor;
+use target_sample::TargetSample;
+pub use version2::UsedSpaceV2;
 
 /// The distinct targets or connections from which a host is reported, unless a setting is higher.
 pub const MIN_USED_SPACE_TARGETS: u32 = 16;
-/// The lifetime of a client without attempts, and of a host's only SYN if that went to port 443.
-/// Most sampled SYNs are such.
+/// The lifetime of a client without attempts.
 const CLIENT_LIFETIME_SECONDS: u32 = 30;
+/// The limit on [`get_https_lifetime`] in a long window.
+const MAX_HTTPS_LIFETIME_SECONDS: u32 = 120;
+/// The part of the budget that `evicted_rows` may take in addition.
+const EVICTED_ROW_DIVISOR: usize = 4;
 /// One in this many of the established records that precede their host's second SYN is kept until
 /// the close. A stride or a batch that followed the load would show the load to a prober.
 const EARLY_RECORD_STRIDE: u32 = 4;
@@ -49,8 +63,17 @@ struct FirstSyn<F: AddressFamily> {
 impl<F: AddressFamily> FirstSyn<F> {
     fn to_attempt(self, host: F::Host) -> Attempt<F> {
         let row = Row::from_syn(host, self.destination, self.port, self.estimated_packets);
-        Attempt { row, time: self.time, login_port: None, record_count: 1 }
+        Attempt::new(row, None, self.time)
     }
+}
+
+/// Returns the epochs for which a host's only SYN is kept if it went to port 443, as most sampled SYNs
+/// do. A host with enough targets in the window has two of them within this time.
+fn get_https_lifetime(rules: &Rules) -> u32 {
+    let max_gap = (rules.window_epochs - 1) / (MIN_USED_SPACE_TARGETS - 1);
+    let [min_lifetime, max_lifetime] = [CLIENT_LIFETIME_SECONDS, MAX_HTTPS_LIFETIME_SECONDS]
+        .map(|seconds| seconds.div_ceil(rules.epoch_seconds));
+    (max_gap + 1).clamp(min_lifetime, max_lifetime)
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -60,6 +83,17 @@ pub struct UsedSpace<F: AddressFamily> {
     /// The epochs that have passed.
     clock: u32,
     attempt_count: usize,
+    /// For each host and kind of which an unexpired attempt was evicted.
+    samples: HashMap<(u64, AttemptKind), TargetSample>,
+    /// The secret seed of the hashes in `samples`.
+    #[serde(skip)]
+    sample_seed: u64,
+    /// The rows of the open epoch's evicted attempts, which count in the attributes of a vote.
+    #[serde(skip)]
+    evicted_rows: Table<F>,
+    /// Whether folding `evicted_rows` has lost ports or attributes.
+    #[serde(skip)]
+    has_lost_detail: bool,
     /// The records that arrived while the table was full.
     #[serde(skip)]
     pub overflow_count: usize,
@@ -103,6 +137,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         let limit =
             key.draw_varying_limit(SecretLimit::UsedSpaceBytes, self.clock, budget * 3 / 8..budget);
         self.limits = [limit - budget / 8, limit];
+        self.sample_seed = key.draw_host_words(u32::MAX, 0)[0];
     }
 
     /// Speeds up a later record of `host`.
@@ -111,16 +146,32 @@ impl<F: AddressFamily> UsedSpace<F> {
         self.filter.prefetch_host(host.into());
     }
 
-    /// Adds the `row` of a probe, or of a login from source port `login_port`.
+    /// Adds the `row` of a probe.
     #[inline(always)]
-    pub fn add_attempt(&mut self, row: Row<F>, login_port: Option<u16>, rules: &Rules) {
-        let (byte_count, host) = (self.estimate_byte_count(), row.get_host());
+    pub fn add_probe(&mut self, row: Row<F>, rules: &Rules) {
+        self.add_attempt(Attempt::new(row, None, self.clock), true, rules);
+    }
+
+    pub fn add_login(&mut self, login: Login<FamilyObservation<F>>, rules: &Rules) {
+        let row = Row::from_probe(&{ login.observation });
+        let attempt = Attempt::new(row, Some(login.source_port), self.clock);
+        self.add_attempt(attempt, login.is_boundary(), rules);
+    }
+
+    /// A TCP record `is_boundary` if it has SYN or FIN.
+    #[inline(always)]
+    fn add_attempt(&mut self, attempt: Attempt<F>, is_boundary: bool, rules: &Rules) {
+        let (byte_count, row) = (self.estimate_byte_count(), attempt.row);
+        let (host, window) = (row.get_host(), self.get_window(rules));
         let (is_full, admits_host) =
             (byte_count >= self.limits[1], byte_count < self.limits[usize::from(row.port != 443)]);
-        let attempt = Attempt { row, time: self.clock, login_port, record_count: 1 };
+        let is_login_record =
+            |it: &Attempt<F>| it.row.get_protocol() == TCP && is_login_port(it.row.port);
+        let is_peer = attempt.is_syn() && is_peer_to_peer_port(row.port);
         let known = self.filter.may_contain_host(host).then(|| self.candidates.get_mut(&host));
         let candidate = match known.flatten() {
             Some(candidate) => candidate,
+            None if is_peer => return,
             // A spoofed flood fills the table in its first epoch, and then costs no cache miss.
             None if !admits_host => return self.overflow_count += 1,
             None => {
@@ -141,32 +192,76 @@ impl<F: AddressFamily> UsedSpace<F> {
                 self.filter.insert_host(host);
                 self.attempt_count += usize::from(first_syn.is_some());
                 let (syn_count, attempts) = (first_syn.is_some().into(), Vec::from_iter(first_syn));
-                self.candidates.entry(host).or_insert(Candidate {
-                    attempts,
-                    syn_count,
-                    ..Default::default()
-                })
+                let mut candidate = Candidate { attempts, syn_count, ..Default::default() };
+                if first_syn.as_ref().is_some_and(is_login_record) {
+                    candidate.count_login_record(true);
+                }
+                self.candidates.entry(host).or_insert(candidate)
             }
         };
         self.overflow_count += usize::from(is_full);
         candidate.expiry = self.clock.saturating_add(rules.window_epochs);
+        if is_login_record(&attempt) {
+            candidate.count_login_record(is_boundary);
+        }
         if attempt.is_syn() {
             candidate.syn_count = candidate.syn_count.saturating_add(1);
             if candidate.syn_count == 2 {
                 candidate.counting_time = Some(self.clock);
             }
-            if candidate.is_client() {
+            if is_peer || candidate.is_client() {
                 return;
             }
         }
         let min_count = get_min_attempt_count(rules);
-        let old_count = candidate.attempts.len();
-        candidate
-            .add_attempt(attempt, if is_full { old_count } else { CAPACITY_FACTOR * min_count });
+        let (old_count, capacity) = (candidate.attempts.len(), CAPACITY_FACTOR * min_count);
+        let evicted = candidate.add_attempt(attempt, capacity, is_full);
+        let evicted = evicted.filter(|evicted| evicted.times.is_unexpired(window));
         self.attempt_count += candidate.attempts.len() - old_count;
         if candidate.attempts.len() >= min_count && !candidate.is_queued {
             candidate.is_queued = true;
             self.queued_hosts.push(host);
+        }
+        if old_count >= capacity {
+            let hasher = FixedState::with_seed(self.sample_seed);
+            let add_to_sample = |sample: &mut TargetSample, attempt: &Attempt<F>| {
+                sample.add_records(hasher.hash_one(attempt.get_key()) as u32, attempt.times);
+            };
+            match (self.samples.entry((host, attempt.kind)), &evicted) {
+                (Entry::Occupied(entry), _) => add_to_sample(entry.into_mut(), &attempt),
+                (Entry::Vacant(entry), Some(evicted)) if !is_full => {
+                    let sample = entry.insert(TargetSample::default());
+                    let attempts = candidate.list_kind(attempt.kind).chain([evicted]);
+                    attempts.for_each(|attempt| add_to_sample(sample, attempt));
+                }
+                (Entry::Vacant(_), _) => {}
+            }
+        }
+        if let Some(evicted) =
+            evicted.filter(|it| candidate.is_queued && { it.times.latest } == window.clock)
+        {
+            self.add_evicted_row(evicted.row, rules);
+        }
+    }
+
+    fn get_window(&self, rules: &Rules) -> TrailingWindow {
+        TrailingWindow { clock: self.clock, epoch_count: rules.window_epochs }
+    }
+
+    /// At their limit, halves the rows by the least harmful fold that suffices.
+    fn add_evicted_row(&mut self, row: Row<F>, rules: &Rules) {
+        let max_row_count = rules.get_budget_bytes(Structure::UsedSpace)
+            / EVICTED_ROW_DIVISOR
+            / size_of::<Row<F>>();
+        self.evicted_rows.add_row(row);
+        if self.evicted_rows.count_rows() >= max_row_count {
+            for detail in [Detail::Ports, Detail::Spread, Detail::Counts] {
+                self.evicted_rows.fold_rows(detail, 1, |_| true);
+                self.has_lost_detail |= detail != Detail::Ports;
+                if self.evicted_rows.count_rows() <= max_row_count / 2 {
+                    return;
+                }
+            }
         }
     }
 
@@ -227,6 +322,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         // The tables and the vectors may be half empty.
         let byte_count = self.candidates.len() * size_of::<(u64, Candidate<F>)>()
             + self.first_syns.len() * size_of::<(F::Host, FirstSyn<F>)>()
+            + self.samples.len() * TargetSample::BYTE_COUNT
             + self.attempt_count * size_of::<Attempt<F>>();
         byte_count + byte_count / 2
     }
@@ -246,55 +342,76 @@ impl<F: AddressFamily> UsedSpace<F> {
         if skipped_epoch_count > 0 {
             self.skip_epochs(skipped_epoch_count.min(rules.window_epochs));
         }
-        let mut rows = Vec::new();
-        for host in mem::take(&mut self.queued_hosts) {
-            let is_noise = self.is_in_spoofed_range(host, key);
-            let Some(candidate) = self.candidates.get_mut(&host) else { continue };
+        let (window, mut hosts) = (self.get_window(rules), mem::take(&mut self.queued_hosts));
+        hosts.retain(|&host| {
+            let Some(candidate) = self.candidates.get_mut(&host) else { return false };
             candidate.is_queued = false;
             candidate.attempts.retain(|attempt| {
-                self.clock - attempt.time < rules.window_epochs
-                    && !is_spoofed_row(&attempt.row, spoofed)
+                attempt.times.is_unexpired(window) && !is_spoofed_row(&attempt.row, spoofed)
             });
-            if !is_noise && candidate.is_hostile(rules) {
-                let attempts =
-                    candidate.attempts.iter().filter(|attempt| attempt.time == self.clock);
-                rows.extend(attempts.map(|attempt| attempt.row));
+            candidate.is_hostile(window, rules, |kind, count| {
+                let sample = self.samples.get(&(host, kind));
+                sample.is_some_and(|sample| sample.has_fewer_new_targets(count, window))
+            })
+        });
+        let mut zone_floor = None;
+        hosts.retain(|&host| {
+            let (zone, count_attempts) =
+                (get_zone::<F>(host), |host| self.count_attempts(host, window));
+            zone_floor.take_if(|&mut (known_zone, _)| known_zone != zone);
+            let (_, floor) = *zone_floor.get_or_insert_with(|| {
+                // The sample is secret and new in each epoch, so that a prober cannot test for a host.
+                let seed = key.draw_host_words(window.clock, zone);
+                (zone, compute_attempt_floor::<F>(zone, seed, count_attempts))
+            });
+            count_attempts(host) >= floor
+        });
+        let mut table = mem::take(&mut self.evicted_rows);
+        table.retain_rows(|row| {
+            hosts.binary_search(&row.get_host()).is_ok() && !is_spoofed_row(row, spoofed)
+        });
+        for attempt in hosts.iter().flat_map(|host| &self.candidates[host].attempts) {
+            if { attempt.times.latest } == self.clock {
+                table.add_row(attempt.row);
             }
         }
+        table.sort_rows();
         let mut voter = Voter::new(None, COUNT_SCALE, 0);
-        Table::from_sorted_rows(rows)
-            .visit_blocks(|rows, tallies| voter.add_block(tallies, rows, output, |_| true));
+        table.visit_blocks(|rows, tallies| voter.add_block(tallies, rows, output, |_| true));
         output.add_votes(&voter.finish_votes());
+        output.report.activity.is_incomplete |= mem::take(&mut self.has_lost_detail);
         self.clock += 1;
         self.is_expiry_due = true;
     }
 
     /// Moves the clock, and with it the records of the open epoch, `epoch_count` epochs on.
     fn skip_epochs(&mut self, epoch_count: u32) {
+        let time = self.clock;
         for candidate in self.candidates.values_mut() {
-            let attempts =
-                candidate.attempts.iter_mut().filter(|attempt| attempt.time == self.clock);
-            let moved_count =
-                attempts.map(|attempt| attempt.time += epoch_count).fold(0, |count, ()| count + 1);
-            candidate.expiry += if moved_count > 0 { epoch_count } else { 0 };
+            if candidate.attempts.last().is_some_and(|last| { last.times.latest } == time) {
+                candidate.expiry += epoch_count;
+                candidate
+                    .attempts
+                    .iter_mut()
+                    .for_each(|it| it.times.skip_epochs(time, epoch_count));
+            }
         }
-        for syn in self.first_syns.values_mut().filter(|syn| syn.time == self.clock) {
+        self.samples.values_mut().for_each(|sample| sample.skip_epochs(time, epoch_count));
+        for syn in self.first_syns.values_mut().filter(|syn| syn.time == time) {
             syn.time += epoch_count;
         }
         self.clock += epoch_count;
     }
 
-    /// Returns whether most hosts around `host` have probed too, as in a randomly spoofed range.
-    /// The sample is secret and new in each epoch, so that a prober cannot test for a chosen host.
-    fn is_in_spoofed_range(&self, host: u64, key: &NoiseKey) -> bool {
-        let zone_host_count = (SOURCES_PER_ZONE as u64) << (2 * F::LEVEL_BITS);
-        let neighbours =
-            key.draw_host_words(self.clock, host).map(|word| host ^ (word % zone_host_count));
-        let has_probed = |host: u64| {
-            self.candidates.contains_key(&host)
-                || F::Host::try_from(host).is_ok_and(|host| self.first_syns.contains_key(&host))
-        };
-        neighbours.into_iter().filter(|&neighbour| !has_probed(neighbour)).nth(1).is_none()
+    fn count_attempts(&self, host: u64, window: TrailingWindow) -> usize {
+        match self.candidates.get(&host) {
+            Some(candidate) => {
+                candidate.attempts.iter().filter(|it| it.times.is_unexpired(window)).count()
+            }
+            None => {
+                F::Host::try_from(host).is_ok_and(|it| self.first_syns.contains_key(&it)).into()
+            }
+        }
     }
 
     /// Forgets the expired hosts, and the records to the `spoofed` destinations of the closed epoch.
@@ -310,9 +427,10 @@ impl<F: AddressFamily> UsedSpace<F> {
         let is_halving = self.clock.is_multiple_of(rules.window_epochs.div_ceil(2));
         let mut attempt_count = 0;
         let client_lifetime = CLIENT_LIFETIME_SECONDS.div_ceil(rules.epoch_seconds);
+        let (https_lifetime, window) = (get_https_lifetime(rules), self.get_window(rules));
         self.first_syns.retain(|&host, syn| {
             self.clock - syn.time
-                < if syn.port == 443 { client_lifetime } else { rules.window_epochs }
+                < if syn.port == 443 { https_lifetime } else { rules.window_epochs }
                 && !(has_spoofed_flood && is_spoofed_row(&syn.to_attempt(host).row, spoofed))
         });
         self.candidates.retain(|_, candidate| {
@@ -326,6 +444,7 @@ impl<F: AddressFamily> UsedSpace<F> {
                 });
                 candidate.attempts.shrink_to_fit();
             }
+            candidate.limit_login_credit();
             if is_halving {
                 candidate.syn_count = candidate.syn_count.div_ceil(2);
                 candidate.established_count = candidate.established_count.div_ceil(2);
@@ -337,11 +456,18 @@ impl<F: AddressFamily> UsedSpace<F> {
             !candidate.attempts.is_empty() || (is_client && candidate.syn_count > 1)
         });
         self.attempt_count = attempt_count;
+        let capacity = CAPACITY_FACTOR * get_min_attempt_count(rules);
+        self.samples.retain(|&(host, kind), sample| {
+            let attempts = self.candidates.get(&host).into_iter().flat_map(|it| it.list_kind(kind));
+            let unexpired_count = attempts.filter(|it| it.times.is_unexpired(window)).count();
+            unexpired_count >= capacity && sample.expire_targets(window)
+        });
         let mut min_count = 2;
         self.draw_limit(key, rules);
         while self.estimate_byte_count() >= self.limits[1] {
             self.first_syns.clear();
             self.candidates.retain(|_, candidate| candidate.attempts.len() >= min_count);
+            self.samples.retain(|(host, _), _| self.candidates.contains_key(host));
             self.attempt_count =
                 self.candidates.values().map(|candidate| candidate.attempts.len()).sum();
             min_count *= 2;
@@ -350,15 +476,16 @@ impl<F: AddressFamily> UsedSpace<F> {
         self.rebuild_filter();
     }
 
-    /// Returns a copy of the hosts with several attempts, without the open epoch's queue.
+    /// Returns a copy of the clients and of the hosts with several attempts, without the open epoch's queue.
     pub fn save_hosts(&self) -> Self {
         let candidates =
-            self.candidates.iter().filter(|(_, candidate)| candidate.attempts.len() > 1);
+            self.candidates.iter().filter(|(_, it)| it.attempts.len() > 1 || it.is_client());
         let candidates: HashMap<_, _> = candidates
             .map(|(&host, candidate)| (host, Candidate { is_queued: false, ..candidate.clone() }))
             .collect();
         let attempt_count = candidates.values().map(|candidate| candidate.attempts.len()).sum();
         // The attempts of the open epoch become those of a closed one.
-        Self { candidates, clock: self.clock + 1, attempt_count, ..Self::default() }
+        let (clock, samples) = (self.clock + 1, self.samples.clone());
+        Self { candidates, clock, attempt_count, samples, ..Self::default() }
     }
 }

@@ -19,3 +19,4 @@ mod settings;
 mod small_spoofing;
 mod spoofing;
 mod traffic;
+mod used_space;

@@ -1,0 +1,211 @@
+//! The rule for scans and brute force on used addresses.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::ops::Range;
+
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use sodalis_flow::FlowRecord;
+use sodalis_flow::protocol::ICMP;
+use sodalis_sketch::{Level, Service};
+
+use crate::traffic::*;
+
+const HOST: IpAddr = IpAddr::V4(Ipv4Addr::new(45, 1, 2, 3));
+const FIN: u8 = 0x01;
+
+/// Returns an unsampled SYN to used address `index`.
+fn create_attempt(source: IpAddr, index: u16, port: u16) -> FlowRecord {
+    let [prefix_index, index] = index.to_be_bytes();
+    let destination = get_used_address(source, prefix_index, index);
+    FlowRecord { sampling_interval: None, ..create_syn(source, destination, port) }
+}
+
+fn create_scan(indices: Range<u16>, port: u16) -> Vec<FlowRecord> {
+    indices.map(|index| create_attempt(HOST, index, port)).collect()
+}
+
+fn create_pings(indices: Range<u16>) -> Vec<FlowRecord> {
+    let convert = |syn| FlowRecord { protocol: Some(ICMP), src_port: Some(0), ..syn };
+    create_scan(indices, 8 << 8).into_iter().map(convert).collect()
+}
+
+fn create_login(server_index: u16, connection_index: u16, flags: u8, packets: u64) -> FlowRecord {
+    FlowRecord {
+        src_port: Some(30_000 + connection_index),
+        tcp_flags: Some(flags),
+        packets: Some(packets),
+        bytes: Some(150 * packets),
+        ..create_attempt(HOST, server_index, 22)
+    }
+}
+
+fn is_reported(member: &mut Member, records: impl IntoIterator<Item = FlowRecord>) -> bool {
+    list_sources(&member.run_epoch(records).report).contains(&"45.1.2.0/24".into())
+}
+
+fn list_reported_epochs(
+    epoch_count: u16,
+    mut create_records: impl FnMut(u16) -> Vec<FlowRecord>,
+) -> Vec<u16> {
+    let mut member = Member::default();
+    (0..epoch_count).filter(|&index| is_reported(&mut member, create_records(index))).collect()
+}
+
+fn restart_member(mut member: Member) -> Member {
+    let bytes = postcard::to_stdvec(&member.detector.save_window()).unwrap();
+    let mut restarted = Member { epoch: member.epoch, ..Member::default() };
+    restarted.detector.restore_window(postcard::from_bytes(&bytes).unwrap()).unwrap();
+    restarted
+}
+
+#[test]
+fn pings_and_logins_have_separate_thresholds() {
+    for (ping_count, login_count, expected) in [(47, 47, false), (48, 0, true), (0, 48, true)] {
+        let logins = (0..login_count).map(|index| create_login(1, index, SYN | ACK | PSH, 20));
+        let records = logins.chain(create_pings(0..ping_count));
+        assert_eq!(is_reported(&mut Member::default(), records), expected, "{ping_count}");
+    }
+}
+
+#[test]
+fn samples_of_long_sessions_are_no_brute_force() {
+    let create_sample = |index: u16, flags| create_login(index % 6, index, flags, 1);
+    let sessions = list_reported_epochs(200, |index| vec![create_sample(index, PSH | ACK)]);
+    assert!(sessions.is_empty(), "{sessions:?}");
+    let get_flags = |index| if index % 20 == 7 { FIN | ACK } else { PSH | ACK };
+    let attack = list_reported_epochs(200, |index| vec![create_sample(index, get_flags(index))]);
+    assert_eq!(attack, Vec::from_iter(15..200));
+}
+
+#[test]
+fn monitor_of_any_size_is_in_use_from_its_fourth_round() {
+    for target_count in [48, 64, 65, 100, 1000, 20_000] {
+        for round in [create_pings(0..target_count), create_scan(0..target_count, 80)] {
+            let mut member = Member::default();
+            for index in 0..8 {
+                let expected = index < 3;
+                assert_eq!(is_reported(&mut member, round.clone()), expected, "{target_count}");
+                if index % 2 == 1 {
+                    member = restart_member(member);
+                }
+            }
+            let scan = create_scan(20_000..20_000 + target_count, 80);
+            assert!(is_reported(&mut member, [round, scan].concat()), "{target_count}");
+        }
+    }
+}
+
+#[test]
+fn records_before_the_window_put_no_target_in_use() {
+    for (target_count, interval) in [(16, 20), (64, 40), (500, 30)] {
+        let epochs = list_reported_epochs(200, |index| {
+            create_scan(0..if index % interval == 0 { target_count } else { 0 }, 22)
+        });
+        assert_eq!(epochs, Vec::from_iter((0..200).step_by(interval.into())));
+    }
+}
+
+#[test]
+fn slow_scan_of_https_is_reported_like_any_other() {
+    for (port, interval) in [(80, 3), (443, 1), (443, 2), (443, 3)] {
+        let epochs = list_reported_epochs(100, |index| {
+            create_scan(index..index + u16::from(index % interval == 0), port)
+        });
+        assert_eq!(epochs, Vec::from_iter((15 * interval..100).step_by(interval.into())));
+    }
+}
+
+#[test]
+#[should_panic(expected = "an isolated first SYN to port 443 was forgotten")]
+fn isolated_first_syn_to_https_counts_for_the_whole_window() {
+    let epochs = list_reported_epochs(11, |index| match index {
+        0 => create_scan(0..1, 443),
+        10 => create_scan(1..16, 443),
+        _ => Vec::new(),
+    });
+    assert_eq!(epochs, [10], "an isolated first SYN to port 443 was forgotten");
+}
+
+#[test]
+fn attributes_cover_all_records_of_the_epoch() {
+    // The smaller limit makes the rows fold.
+    for memory_limit_mib in [1024, 4] {
+        let records = [22, 23, 445, 3389].map(|port| create_scan(0..3000, port)).concat();
+        let output = Member::with_memory_limit(memory_limit_mib).run_epoch(records);
+        let [source] = &output.evidence.sources[..] else { panic!("expected one source") };
+        let services = [Service::Ssh, Service::Telnet, Service::Smb, Service::Rdp];
+        assert_eq!(source.services, services.into_iter().collect());
+        assert_eq!([source.estimated_packets, source.port_count], [12_000, 4]);
+        assert_eq!(output.report.activity.probed_ports.len(), 4);
+        assert!(!output.report.activity.is_incomplete);
+    }
+}
+
+#[test]
+fn attempts_that_do_not_count_hide_no_scan() {
+    let scattered =
+        Vec::from_iter((0..500).map(|index| create_attempt(HOST, index, 45_000 + index)));
+    for others in [create_scan(0..500, 6881), create_pings(0..47), scattered] {
+        assert!(!is_reported(&mut Member::default(), others.clone()));
+        let scan = create_scan(0..16, 22);
+        for batches in [[&others[..], &scan], [&scan[..], &others]] {
+            assert!(is_reported(&mut Member::default(), batches.concat()), "{:?}", others[0]);
+        }
+    }
+}
+
+#[test]
+fn scanners_are_reported_whatever_else_their_zone_has() {
+    let get_host = |index: u32| IpAddr::V4(Ipv4Addr::from_bits(0x2d0a_0000 + index));
+    let sparse_scanners = Vec::from_iter((0..20).map(|index| 200 * index + 1));
+    for (scanners, client_stride) in [
+        (sparse_scanners.clone(), 2),
+        (sparse_scanners, 1),
+        (Vec::from_iter(0..1024), 4096),
+        (Vec::from_iter(0..3072), 1),
+    ] {
+        let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(1));
+        let clients = (0..4096).step_by(client_stride);
+        member.run_epoch(clients.map(|index| create_attempt(get_host(index), 0, 80)));
+        for epoch_index in 0..4 {
+            let mut records = Vec::from_iter(scanners.iter().flat_map(|&index| {
+                (0..16).map(move |target| {
+                    create_attempt(get_host(index), 16 * epoch_index + target, 22)
+                })
+            }));
+            records.shuffle(&mut rng);
+            assert_eq!(
+                member.run_epoch(records).report.count_votes(Level::V4Slash32),
+                scanners.len()
+            );
+        }
+    }
+}
+
+#[test]
+fn slow_spoofed_flood_is_no_scan_at_any_rate_and_port() {
+    let range = parse_prefix("45.16.16.0/20");
+    for (record_count, port) in
+        [200, 400, 800, 2000, 20_000].into_iter().flat_map(|it| [(it, 80), (it, 443)])
+    {
+        let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(1));
+        let mut vote_count = 0;
+        for _ in 0..if record_count > 2000 { 20 } else { 130 } {
+            let records = (0..record_count).map(|_| {
+                create_attempt(draw_address(range, &mut rng), rng.random_range(0..4096), port)
+            });
+            vote_count += list_sources(&member.run_epoch(records).report).len();
+        }
+        assert_eq!(vote_count, 0, "record_count={record_count} port={port}");
+    }
+}
+
+#[test]
+fn client_stays_one_across_a_restart() {
+    let syns = create_scan(0..200, 443);
+    let connections = syns.iter().map(|&syn| FlowRecord { tcp_flags: Some(ACK | PSH), ..syn });
+    let mut member = Member::default();
+    assert!(!is_reported(&mut member, syns.iter().copied().chain(connections)));
+    assert!(!is_reported(&mut restart_member(member), create_scan(200..220, 443)));
+}
