@@ -18,7 +18,7 @@ pub enum AbstentionCause {
     NotMember,
     #[error("fewer than two groups had reported their time")]
     ClockUnknown,
-    #[error("the epoch closed before the gateway started")]
+    #[error("the epoch closed before the gateway started, and its disk has no submission for it")]
     ClosedBeforeStart,
     #[error("consortium time stepped during the epoch")]
     ClockStepped,
@@ -44,8 +44,18 @@ impl Gateway {
             timing.get_epoch_at(unsealed_millis).max(self.ledger.get_head().next_epoch);
         let epochs = (first_epoch.0..start_epoch.0).map(Epoch);
         let epochs = epochs.filter(|epoch| !resumed_epochs.contains(epoch));
-        let cause = AbstentionCause::ClosedBeforeStart;
-        join_all(epochs.map(|epoch| self.clone().abstain_from_epoch(epoch, cause))).await;
+        let abstain = async |epoch| {
+            self.clone().abstain_from_epoch(epoch, AbstentionCause::ClosedBeforeStart).await;
+            // An earlier process may have submitted from a disk that has been replaced.
+            self.ledger.wait_for_epoch(epoch).await;
+            if let Ok(Some(entry)) = self.ledger.read_entry(epoch).await
+                && let Some(manifest) = entry.outcome.get_manifest()
+                && manifest.contributors.contains_key(&self.member)
+            {
+                self.abstentions.lock().remove(&epoch);
+            }
+        };
+        join_all(epochs.map(abstain)).await;
     }
 
     pub(super) async fn abstain_from_epoch(self: Arc<Self>, epoch: Epoch, cause: AbstentionCause) {

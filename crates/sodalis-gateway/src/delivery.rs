@@ -4,6 +4,7 @@
 //! reaches the outbox, and a restarted gateway never creates one for an epoch that has closed, so
 //! neither a crash nor a lost file can cause a second one.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,16 +14,16 @@ use futures::stream::BoxStream;
 use sodalis_protocol::submission::Receipt;
 use sodalis_protocol::{Epoch, Signed};
 use sodalis_submitter::{Submission, SubmissionRecord, SubmissionState, UploadSender};
-use tokio::time::sleep;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use super::Gateway;
-use super::outbox::{Alarm, Outbox};
+use super::outbox::{Alarm, Outbox, RecordChange};
 use super::results::LEDGER_RETRY_DELAY;
 
 /// How long uploads continue after finalization, to collect outstanding receipts and refusals.
 const RECEIPT_GRACE_PERIOD: Duration = Duration::from_secs(2);
-const MIN_ARCHIVE_RETRY_DELAY: Duration = Duration::from_secs(5);
-const MAX_ARCHIVE_RETRY_DELAY: Duration = Duration::from_secs(3600);
+const OUTBOX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Polling it drives an upload. It may be polled after its end.
 pub(super) type ReceiptStream = BoxStream<'static, Signed<Receipt>>;
@@ -43,8 +44,13 @@ impl Gateway {
         record: SubmissionRecord,
         receipts: ReceiptStream,
     ) {
-        let write_shares = move |outbox: &Outbox| outbox.write_shares(&submission);
-        let storage = self.update_outbox(record.epoch, write_shares);
+        // The record comes first, because its losses cannot be derived from the shares.
+        let change = RecordChange::Open(record.clone());
+        let write_files = move |outbox: &Outbox| {
+            let record_result = outbox.write_record(change);
+            outbox.write_shares(&submission).and(record_result)
+        };
+        let storage = self.update_outbox(record.epoch, write_files);
         self.deliver_submission(record, Some(receipts), storage).await;
     }
 
@@ -71,41 +77,59 @@ impl Gateway {
             };
             return self.update_outbox(epoch, remove_files).await;
         };
-        let submission = submission.filter(|_| record.get_state() == SubmissionState::Pending);
+        // The state of a record with an inclusion is fixed.
+        let is_open = record.inclusion.is_none() && record.get_state() == SubmissionState::Pending;
+        let submission = submission.filter(|_| is_open);
         let receipts = submission.map(|submission| self.resend_submission(submission));
         self.deliver_submission(record, receipts, async {}).await;
     }
 
-    /// `storage` writes the shares to the outbox.
+    /// `storage` writes `record` and the shares to the outbox.
     async fn deliver_submission(
         &self,
-        mut record: SubmissionRecord,
+        record: SubmissionRecord,
         receipts: Option<ReceiptStream>,
         storage: impl Future<Output = ()>,
     ) {
         let epoch = record.epoch;
         self.open_records.lock().insert(epoch, Some(record.clone()));
+        let (sender, mut updates) = watch::channel(record);
+        let upload = async move {
+            if let Some(receipts) = receipts {
+                self.collect_receipts(receipts, sender).await;
+            }
+        };
         let deletion = async {
-            storage.await;
             self.wait_until_obsolete(epoch).await;
             self.update_outbox(epoch, move |outbox| outbox.remove_shares(epoch)).await;
         };
-        let upload = async {
-            if let Some(receipts) = receipts {
-                self.collect_receipts(receipts, &mut record).await;
+        // A receipt is shown only once it is durable, or its write has failed.
+        let publication = async {
+            while updates.changed().await.is_ok() {
+                let record = updates.borrow_and_update().clone();
+                self.store_record(epoch, RecordChange::Open(record.clone())).await;
+                self.open_records.lock().insert(epoch, Some(record));
             }
         };
-        futures::join!(upload, deletion);
+        let disk_changes = async {
+            storage.await;
+            futures::join!(deletion, publication);
+        };
+        futures::join!(upload, disk_changes);
+        let record = updates.borrow().clone();
         self.audit_submission(record).await;
         self.open_records.lock().remove(&epoch);
     }
 
-    /// Waits until `epoch` is final, or no group can use its shares any more.
+    /// Waits until the closed `epoch` is final, or no group can use its shares any more.
     async fn wait_until_obsolete(&self, epoch: Epoch) {
+        let timing = self.get_consortium().get_configuration(epoch).timing;
         let expiry = async {
-            // Until then, the time may be that of a wrong wall clock.
-            self.clock.wait_until_synchronized().await;
-            self.clock.sleep_until(self.get_expiry_millis(epoch)).await;
+            // Until then, the time may be that of a wrong wall clock, but durations are right.
+            let max_duration = Duration::from_millis(timing.vote_deadline_ms);
+            if timeout(max_duration, self.clock.wait_until_synchronized()).await.is_ok() {
+                self.clock.sleep_until(self.get_expiry_millis(epoch)).await;
+            }
         };
         tokio::select! {
             biased;
@@ -114,30 +138,21 @@ impl Gateway {
         }
     }
 
-    async fn collect_receipts(&self, receipts: ReceiptStream, record: &mut SubmissionRecord) {
-        let epoch = record.epoch;
+    async fn collect_receipts(&self, receipts: ReceiptStream, record: watch::Sender<SubmissionRecord>) {
+        let epoch = record.borrow().epoch;
         let mut receipts = std::pin::pin!(receipts.take_until(async {
             self.wait_until_obsolete(epoch).await;
             sleep(RECEIPT_GRACE_PERIOD).await;
         }));
-        let mut is_stored = false;
         while let Some(receipt) = receipts.next().await {
-            record.receipts.entry(receipt.group).or_insert(receipt);
-            // A state other than `Pending` is shown only once it is durable, or the write failed.
-            is_stored = record.get_state() != SubmissionState::Pending;
-            if is_stored {
-                self.store_open_record(record).await;
-            }
-            self.open_records.lock().insert(epoch, Some(record.clone()));
-        }
-        if !is_stored {
-            self.store_open_record(record).await;
+            record.send_modify(|record| {
+                record.receipts.entry(receipt.group).or_insert(receipt);
+            });
         }
     }
 
-    async fn store_open_record(&self, record: &SubmissionRecord) {
-        let record = record.clone();
-        self.update_outbox(record.epoch, move |outbox| outbox.write_open_record(&record)).await;
+    async fn store_record(&self, epoch: Epoch, change: RecordChange) {
+        self.update_outbox(epoch, move |outbox| outbox.write_record(change)).await;
     }
 
     async fn audit_submission(&self, mut record: SubmissionRecord) {
@@ -160,7 +175,7 @@ impl Gateway {
             self.metrics.alarms.set(alarms.len() as i64);
         }
         self.report_final_state(&record);
-        self.archive_record(record, alarm).await;
+        self.store_record(epoch, RecordChange::Final(record, alarm.map(Box::new))).await;
     }
 
     /// The log names the known receipts, because others may have been lost with an earlier disk.
@@ -176,45 +191,34 @@ impl Gateway {
         tracing::warn!(epoch, ?inclusion, ?verdicts, "{outcome}");
     }
 
-    /// Retries while the disk fails, and serves the record from memory until then.
-    async fn archive_record(&self, record: SubmissionRecord, alarm: Option<Alarm>) {
-        let (epoch, mut retry_delay) = (record.epoch, MIN_ARCHIVE_RETRY_DELAY);
+    pub(super) async fn retry_outbox_changes_periodically(&self) -> Infallible {
         loop {
-            let (stored_record, alarm) = (record.clone(), alarm.clone());
-            let archive = move |outbox: &Outbox| {
-                alarm.iter().try_for_each(|alarm| outbox.write_alarm(alarm))?;
-                outbox.archive_record(&stored_record)
-            };
-            if self.try_update_outbox(epoch, archive).await {
-                return;
-            }
-            self.open_records.lock().insert(epoch, Some(record.clone()));
-            sleep(retry_delay).await;
-            retry_delay = MAX_ARCHIVE_RETRY_DELAY.min(2 * retry_delay);
+            sleep(OUTBOX_RETRY_INTERVAL).await;
+            // `update_outbox` has logged the first failure.
+            let _ = self.retry_outbox_changes().await;
         }
     }
 
+    /// Writes the receipts that are in memory only, and deletes the obsolete shares that are left.
+    pub async fn retry_outbox_changes(&self) -> io::Result<()> {
+        if self.outbox.get_write_error().is_none() {
+            return Ok(());
+        }
+        let outbox = self.outbox.clone();
+        self.host.run_blocking(move || outbox.retry_failed_changes()).await
+    }
+
+    /// Logs a failure of `update`.
     pub(super) async fn update_outbox(
         &self,
         epoch: Epoch,
         update: impl FnOnce(&Outbox) -> io::Result<()> + Send + 'static,
     ) {
-        self.try_update_outbox(epoch, update).await;
-    }
-
-    /// Logs a failure, and returns whether `update` succeeded.
-    async fn try_update_outbox(
-        &self,
-        epoch: Epoch,
-        update: impl FnOnce(&Outbox) -> io::Result<()> + Send + 'static,
-    ) -> bool {
         let outbox = self.outbox.clone();
-        let result = self.host.run_blocking(move || update(&outbox)).await;
-        if let Err(error) = &result {
+        if let Err(error) = self.host.run_blocking(move || update(&outbox)).await {
             tracing::error!(epoch = epoch.0, %error, "cannot update the outbox");
             self.metrics.outbox_errors.inc();
             *self.outbox_error.lock() = Some((self.get_current_epoch(), error.to_string()));
         }
-        result.is_ok()
     }
 }

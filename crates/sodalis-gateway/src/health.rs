@@ -150,7 +150,8 @@ impl Gateway {
         let outbox_error = self.outbox_error.lock().clone();
         let recent_error = outbox_error
             .filter(|(epoch, _)| epoch.0.abs_diff(current_epoch.0) < DISK_ERROR_EPOCH_COUNT);
-        let error = self.ledger.get_write_error().or(recent_error.map(|(_, error)| error))?;
+        let error = (self.ledger.get_write_error().or(self.outbox.get_write_error()))
+            .or(recent_error.map(|(_, error)| error))?;
         let message = format!(
             "cannot write to the data directory ({error}); new results and receipts are in memory \
              only"

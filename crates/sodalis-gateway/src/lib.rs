@@ -167,6 +167,7 @@ impl Gateway {
             (never, ..) = select_all(polls) => never,
             never = self.ledger.enforce_retention(self.retention) => never,
             never = self.remove_expired_records() => never,
+            never = self.retry_outbox_changes_periodically() => never,
         }
     }
 

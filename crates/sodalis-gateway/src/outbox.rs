@@ -2,14 +2,16 @@
 //!
 //! `outbox-v1/` holds the shares and the record of each epoch that is not final. At finalization
 //! the shares are deleted, and the record moves to `submissions-v1/`. A damaged record or alarm is
-//! set aside, and then counts as absent.
+//! set aside, and then counts as absent. A change that fails stays in memory until
+//! [`Outbox::retry_failed_changes`] succeeds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use anyhow::ensure;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -32,10 +34,34 @@ pub struct Alarm {
     pub entry: Entry,
 }
 
+/// The contents of an epoch's files.
+#[derive(Clone)]
+pub(super) enum RecordChange {
+    Open(SubmissionRecord),
+    Final(SubmissionRecord, Option<Box<Alarm>>),
+}
+
+impl RecordChange {
+    fn get_record(&self) -> &SubmissionRecord {
+        let (Self::Open(record) | Self::Final(record, _)) = self;
+        record
+    }
+}
+
+#[derive(Default)]
+struct FailedChanges {
+    records: BTreeMap<Epoch, RecordChange>,
+    undeleted_shares: BTreeSet<Epoch>,
+    last_error: String,
+}
+
 #[derive(Clone)]
 pub(super) struct Outbox {
     disk: Arc<dyn Disk>,
     damaged_files: Counter,
+    failed_changes: Arc<Mutex<FailedChanges>>,
+    /// Keeps a retry from overwriting a newer record. It is taken before `failed_changes`.
+    record_lock: Arc<Mutex<()>>,
 }
 
 impl Outbox {
@@ -50,7 +76,7 @@ impl Outbox {
                 disk.remove_file(&format!("{OUTBOX_DIRECTORY}/{name}"))?;
             }
         }
-        Ok(Self { disk, damaged_files })
+        Ok(Self { disk, damaged_files, failed_changes: Arc::default(), record_lock: Arc::default() })
     }
 
     pub fn list_open_epochs(&self) -> io::Result<BTreeSet<Epoch>> {
@@ -77,25 +103,66 @@ impl Outbox {
     }
 
     pub fn remove_shares(&self, epoch: Epoch) -> io::Result<()> {
-        ignore_not_found(self.disk.remove_file(&get_shares_path(epoch))).map(drop)
+        let result = ignore_not_found(self.disk.remove_file(&get_shares_path(epoch))).map(drop);
+        let mut failed_changes = self.failed_changes.lock();
+        failed_changes.undeleted_shares.remove(&epoch);
+        result.inspect_err(|error| {
+            failed_changes.undeleted_shares.insert(epoch);
+            failed_changes.last_error = error.to_string();
+        })
     }
 
-    pub fn write_open_record(&self, record: &SubmissionRecord) -> io::Result<()> {
-        self.write_json(OUTBOX_DIRECTORY, record.epoch, record)
+    pub fn write_record(&self, change: RecordChange) -> io::Result<()> {
+        let _guard = self.record_lock.lock();
+        self.apply_change(change)
+    }
+
+    fn apply_change(&self, change: RecordChange) -> io::Result<()> {
+        let epoch = change.get_record().epoch;
+        let result = match &change {
+            RecordChange::Open(record) => self.write_json(OUTBOX_DIRECTORY, epoch, record),
+            // An alarm stays until an administrator deletes its file.
+            RecordChange::Final(record, alarm) => (alarm.iter())
+                .try_for_each(|alarm| self.write_json(ALARM_DIRECTORY, epoch, alarm))
+                .and_then(|()| self.write_json(ARCHIVE_DIRECTORY, epoch, record))
+                .and_then(|()| self.remove_open_record(epoch)),
+        };
+        let mut failed_changes = self.failed_changes.lock();
+        failed_changes.records.remove(&epoch);
+        result.inspect_err(|error| {
+            failed_changes.records.insert(epoch, change);
+            failed_changes.last_error = error.to_string();
+        })
+    }
+
+    /// Returns why records are in memory only, or obsolete shares on the disk. Does not block.
+    pub fn get_write_error(&self) -> Option<String> {
+        let FailedChanges { records, undeleted_shares, last_error } = &*self.failed_changes.lock();
+        (!records.is_empty() || !undeleted_shares.is_empty()).then(|| last_error.clone())
+    }
+
+    pub fn retry_failed_changes(&self) -> io::Result<()> {
+        let epochs = self.failed_changes.lock().undeleted_shares.clone();
+        let deletion = epochs.into_iter().try_for_each(|epoch| self.remove_shares(epoch));
+        loop {
+            let _guard = self.record_lock.lock();
+            let Some(change) = self.failed_changes.lock().records.values().next().cloned() else {
+                return deletion;
+            };
+            self.apply_change(change)?;
+        }
     }
 
     /// Returns the record of a final or open epoch.
     pub fn read_record(&self, epoch: Epoch) -> io::Result<Option<SubmissionRecord>> {
         let is_valid = |record: &SubmissionRecord| record.epoch == epoch && record.is_consistent();
+        if let Some(change) = self.failed_changes.lock().records.get(&epoch) {
+            return Ok(Some(change.get_record().clone()));
+        }
         match self.read_json(ARCHIVE_DIRECTORY, epoch, is_valid)? {
             None => self.read_json(OUTBOX_DIRECTORY, epoch, is_valid),
             record => Ok(record),
         }
-    }
-
-    pub fn archive_record(&self, record: &SubmissionRecord) -> io::Result<()> {
-        self.write_json(ARCHIVE_DIRECTORY, record.epoch, record)?;
-        self.remove_open_record(record.epoch)
     }
 
     pub fn remove_open_record(&self, epoch: Epoch) -> io::Result<()> {
@@ -106,11 +173,6 @@ impl Outbox {
         let epochs = self.list_epochs(ARCHIVE_DIRECTORY)?;
         (epochs.range(..first_epoch))
             .try_for_each(|&epoch| self.disk.remove_file(&get_json_path(ARCHIVE_DIRECTORY, epoch)))
-    }
-
-    /// Stores `alarm` until an administrator deletes its file.
-    pub fn write_alarm(&self, alarm: &Alarm) -> io::Result<()> {
-        self.write_json(ALARM_DIRECTORY, alarm.entry.epoch, alarm)
     }
 
     pub fn read_alarms(&self) -> io::Result<Vec<Alarm>> {

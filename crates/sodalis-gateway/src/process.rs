@@ -120,6 +120,9 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         never = frontend.clone().run_tasks() => match never {},
         never = notify_watchdog(&frontend.blocklist) => match never {},
     }
+    if let Err(error) = gateway.retry_outbox_changes().await {
+        tracing::error!(%error, "the receipts that are in memory only are lost");
+    }
     if let Some(collector) = collector {
         collector.stop_listeners().await;
     }

@@ -4,5 +4,6 @@ mod faulty_group;
 mod fixture;
 mod health;
 mod late_sketches;
+mod outbox;
 mod receipts;
 mod timing;

@@ -1,0 +1,89 @@
+//! What the gateway shows is on its disk, and obsolete shares are not.
+
+use std::time::Duration;
+
+use sodalis_protocol::{Loss, LossCause, Party};
+use sodalis_simulation::world::run_simulation;
+use tokio::time::sleep;
+
+use crate::fixture::{Behavior, FIRST_EPOCH, Fixture};
+
+#[test]
+fn records_of_a_long_disk_outage_are_stored_as_soon_as_it_ends() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        let machine = fixture.get_machine("m01");
+        fixture.sleep_until(FIRST_EPOCH, 0).await;
+        machine.file_system.lock().is_full = true;
+        let mut records = Vec::new();
+        for epoch in (0..8).map(|index| FIRST_EPOCH + index) {
+            fixture.sleep_until(epoch, 1000).await;
+            fixture.finalize_epoch(Some(fixture.get_record(epoch).await.submission_id)).await;
+            fixture.sleep_until(epoch, 4000).await;
+            records.push(fixture.get_record(epoch).await);
+        }
+        machine.file_system.lock().is_full = false;
+        sleep(Duration::from_secs(2)).await;
+        machine.cut_power();
+        machine.start_process();
+        sleep(Duration::from_secs(1)).await;
+        for record in records {
+            let stored = fixture.get_gateway().find_submission(record.epoch).await.unwrap();
+            assert_eq!(stored, Some(record));
+        }
+    });
+}
+
+#[test]
+fn losses_and_receipts_of_a_pending_submission_survive_a_power_loss() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |fixture| {
+            let mut state = fixture.state.lock();
+            state.behaviors.insert("a", Behavior::Stall);
+            state.losses.insert(Loss { cause: LossCause::CollectorUnreachable, collector: None });
+        });
+        fixture.sleep_until(FIRST_EPOCH, 1000).await;
+        let record = fixture.get_record(FIRST_EPOCH).await;
+        assert!(record.receipts.len() == 2 && !record.losses.is_empty(), "{record:?}");
+        fixture.state.lock().behaviors.extend(["b", "c"].map(|name| (name, Behavior::Stall)));
+        fixture.get_machine("m01").cut_power();
+        fixture.get_machine("m01").start_process();
+        fixture.sleep_until(FIRST_EPOCH, 2000).await;
+        assert_eq!(fixture.get_record(FIRST_EPOCH).await, record);
+    });
+}
+
+#[test]
+fn gateway_that_restarts_without_any_group_deletes_its_shares() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        fixture.sleep_until(FIRST_EPOCH, 1000).await;
+        for machine in world.list_machines() {
+            machine.kill_process();
+            if matches!(machine.identity.party, Party::Member(_)) {
+                machine.start_process();
+            }
+        }
+        fixture.sleep_until(FIRST_EPOCH, 19_000).await;
+        assert!(fixture.has_shares(FIRST_EPOCH));
+        fixture.sleep_until(FIRST_EPOCH, 22_000).await;
+        assert!(!fixture.has_shares(FIRST_EPOCH));
+    });
+}
+
+#[test]
+fn gateway_with_an_empty_disk_denies_no_submission_that_the_result_lists() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        fixture.sleep_until(FIRST_EPOCH, 1000).await;
+        let submission_id = fixture.get_record(FIRST_EPOCH).await.submission_id;
+        let machine = fixture.get_machine("m01");
+        machine.cut_power();
+        *machine.file_system.lock() = Default::default();
+        machine.start_process();
+        fixture.sleep_until(FIRST_EPOCH, 2000).await;
+        fixture.finalize_epoch(Some(submission_id)).await;
+        fixture.sleep_until(FIRST_EPOCH, 3000).await;
+        assert_eq!(fixture.get_gateway().find_abstention(FIRST_EPOCH), None);
+    });
+}
