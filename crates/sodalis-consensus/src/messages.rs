@@ -53,7 +53,10 @@ pub struct InstallSnapshot {
 
 /// The recovery query, which a node answers even before it has recovered itself.
 #[derive(Serialize, Deserialize)]
-pub struct QueryLog;
+pub struct QueryLog {
+    /// Tells the recipient that a majority of the voters has no log.
+    pub is_log_lost: bool,
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct LogReport {

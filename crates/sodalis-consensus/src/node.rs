@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use sodalis_host::Host;
 use sodalis_net::CallError;
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::instance::RaftInstance;
@@ -25,6 +26,8 @@ pub struct Node<S: StateMachine> {
     pub log_store: Mutex<Option<LogStore>>,
     /// Present from the end of recovery until Raft stops.
     pub instance: Mutex<Option<Arc<RaftInstance<S>>>>,
+    /// See [`crate::Replica::get_log_loss_time`].
+    pub log_loss_time: Mutex<Option<Instant>>,
     pub shutdown: CancellationToken,
 }
 

@@ -12,6 +12,9 @@
 //! 2. **Every voter answers.** Every committed entry was on a majority, so the highest log includes
 //!    it as long as only a minority has lost data. A majority of answers would not suffice: the
 //!    silent voter may be the only one left that has the entry.
+//!
+//! If a majority has no log, committed entries may be gone. Every voter is told so before this node
+//! votes, so the next leader knows it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -39,7 +42,7 @@ pub async fn recover_node<S: StateMachine>(
     // The leader that made this node discard its log, which may have been its only way to the group.
     let mut known_leader = None;
     loop {
-        let survey = survey_voters(node, log_store, known_leader.clone()).await;
+        let survey = survey_voters(node, log_store, known_leader.clone(), false).await;
         let point = match join_leader(node, log_store, &survey).await {
             Some(Ok(log_id)) => Some(RecoveryPoint::from_committed_entry(log_id)),
             Some(Err(reason)) => {
@@ -54,6 +57,12 @@ pub async fn recover_node<S: StateMachine>(
                 let entry = create_first_entry(&node.config.voters);
                 log_store.write_change(Change::Append(vec![entry])).await?;
                 continue;
+            }
+            None if survey.find_recovery_point().is_some() && survey.is_log_lost() => {
+                *node.log_loss_time.lock() = Some(Instant::now());
+                survey_voters(node, log_store, known_leader.clone(), true)
+                    .await
+                    .find_recovery_point()
             }
             None => survey.find_recovery_point(),
         };
@@ -122,6 +131,16 @@ impl Survey {
         membership.nodes().filter(move |(node_id, _)| node_ids.contains(node_id))
     }
 
+    /// Returns whether a majority of the voters has at most the entry that creates the group.
+    fn is_log_lost(&self) -> bool {
+        let lacks_log = |voter: &NodeId| {
+            let report = self.reports.get(voter);
+            report.is_some_and(|it| it.log.last_log_id.as_ref().is_none_or(|id| id.index == 0))
+        };
+        let voters = || self.get_highest_log().membership.voter_ids();
+        2 * voters().filter(lacks_log).count() > voters().count()
+    }
+
     /// Returns whether this node and every other configured voter have no log, and agree on who the
     /// voters are.
     fn is_new_group(&self, voters: &BTreeMap<Name, String>) -> bool {
@@ -155,6 +174,7 @@ async fn survey_voters<S: StateMachine>(
     node: &Node<S>,
     log_store: &LogStore,
     known_leader: Option<(NodeId, String)>,
+    is_log_lost: bool,
 ) -> Survey {
     let config = &node.config;
     let own_id = config.get_node_id();
@@ -170,7 +190,13 @@ async fn survey_voters<S: StateMachine>(
             .filter(|(node_id, _)| queried.insert(node_id.clone()))
             .map(|(node_id, address)| (node.network.create_client(&node_id, address), node_id))
             .map(|(client, node_id)| async move {
-                Some((node_id, client.call_node(QueryLog, config.timeouts.election).await.ok()?))
+                Some((
+                    node_id,
+                    client
+                        .call_node(QueryLog { is_log_lost }, config.timeouts.election)
+                        .await
+                        .ok()?,
+                ))
             })
             .collect();
         if queries.is_empty() {

@@ -68,6 +68,7 @@ impl<S: StateMachine> Replica<S> {
             status,
             log_store: Mutex::default(),
             instance: Mutex::default(),
+            log_loss_time: Mutex::default(),
             shutdown: CancellationToken::new(),
         });
         add_routes(router, &node);
@@ -94,6 +95,12 @@ impl<S: StateMachine> Replica<S> {
     /// Follows the committed state, which never goes backwards while this node stays a member.
     pub fn watch_state(&self) -> watch::Receiver<Arc<S>> {
         self.node.applied.state.subscribe()
+    }
+
+    /// Returns when this process last learned that a majority of the voters had no log. The group
+    /// is new, or may have lost records that it committed before that time.
+    pub fn get_log_loss_time(&self) -> Option<tokio::time::Instant> {
+        *self.node.log_loss_time.lock()
     }
 
     pub fn get_status(&self) -> ReplicaStatus {

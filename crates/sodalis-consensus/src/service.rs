@@ -87,8 +87,11 @@ async fn transfer_leader<S: StateMachine>(
 
 async fn query_log<S: StateMachine>(
     node: Arc<Node<S>>,
-    _: QueryLog,
+    QueryLog { is_log_lost }: QueryLog,
 ) -> Result<LogReport, CallError> {
+    if is_log_lost {
+        *node.log_loss_time.lock() = Some(tokio::time::Instant::now());
+    }
     let log_store = node.log_store.lock().clone();
     let log_store =
         log_store.ok_or_else(|| CallError::from_unavailability("the log is not open"))?;

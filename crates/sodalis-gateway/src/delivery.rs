@@ -138,7 +138,11 @@ impl Gateway {
         }
     }
 
-    async fn collect_receipts(&self, receipts: ReceiptStream, record: watch::Sender<SubmissionRecord>) {
+    async fn collect_receipts(
+        &self,
+        receipts: ReceiptStream,
+        record: watch::Sender<SubmissionRecord>,
+    ) {
         let epoch = record.borrow().epoch;
         let mut receipts = std::pin::pin!(receipts.take_until(async {
             self.wait_until_obsolete(epoch).await;

@@ -91,7 +91,7 @@ impl Gateway {
         health.withheld_epochs = is_withheld.then_some((first_epoch, entry.epoch));
     }
 
-    fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 8] {
+    fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 9] {
         let is_absent = self.result_health.lock().is_absent;
         let absence = "the newest result lacks this member; /v1/submissions/{epoch} has the cause";
         [
@@ -103,6 +103,7 @@ impl Gateway {
             ("member_absent", is_absent.then(|| (absence.to_owned(), false))),
             ("sources_out_of_scope", self.check_scope()),
             ("disk_failing", self.check_disk()),
+            ("ledger_contradicted", self.ledger.get_contradiction().map(|message| (message, true))),
         ]
     }
 

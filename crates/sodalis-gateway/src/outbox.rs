@@ -76,7 +76,12 @@ impl Outbox {
                 disk.remove_file(&format!("{OUTBOX_DIRECTORY}/{name}"))?;
             }
         }
-        Ok(Self { disk, damaged_files, failed_changes: Arc::default(), record_lock: Arc::default() })
+        Ok(Self {
+            disk,
+            damaged_files,
+            failed_changes: Arc::default(),
+            record_lock: Arc::default(),
+        })
     }
 
     pub fn list_open_epochs(&self) -> io::Result<BTreeSet<Epoch>> {

@@ -43,6 +43,8 @@ pub(crate) struct Follower {
 /// What a group has said about its ledger. None of it is verified.
 #[derive(Default)]
 pub(crate) struct GroupClaims {
+    /// The group has reached our head, and no poll of it has failed since.
+    pub has_last_entry: bool,
     /// The newest body that was too large to attach.
     pub offer: Option<LargeBodyOffer>,
     /// The epoch of the [`PollBody`](crate::PollBody) whose answer from the group is pending.
@@ -128,6 +130,7 @@ impl Follower {
             never = self.fetch_missing_bodies() => never,
             never = self.ledger.retry_failed_writes() => never,
             never = self.backfill_periodically() => never,
+            never = self.restore_lost_results(), if self.member.is_some() => never,
         }
     }
 
@@ -153,7 +156,12 @@ impl Follower {
             while empty_poll_count < MAX_EMPTY_POLL_COUNT
                 && let Some(peer) = self.select_peer(group, peer_index)
             {
-                match self.poll_peer(group, &peer, peer_index).await {
+                let result = self.poll_peer(group, &peer, peer_index).await;
+                self.claims.send_if_modified(|claims| {
+                    let has_last_entry = &mut claims[group].has_last_entry;
+                    std::mem::replace(has_last_entry, result.is_ok()) != result.is_ok()
+                });
+                match result {
                     Ok(true) => {
                         empty_poll_count = 0;
                         backoff.reset_delay();

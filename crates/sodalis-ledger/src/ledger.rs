@@ -362,6 +362,25 @@ impl Storage {
         verification
     }
 
+    /// Appends `entries` after storing their `bodies`, so that no peer finds one of them absent.
+    pub fn restore_results(
+        &self,
+        entries: Vec<Entry>,
+        bodies: Vec<Bytes>,
+    ) -> Result<(), LedgerError> {
+        let mut valid_entries = entries.clone();
+        let verification = self.retain_valid_entries(&mut valid_entries, GapPolicy::Reject);
+        for (entry, body) in entries.iter().zip(bodies) {
+            if let Some(id) = BodyId::from_entry(entry)
+                && valid_entries.contains(entry)
+                && id.matches_body(&body)
+            {
+                self.bodies.write_body(id, &body)?;
+            }
+        }
+        self.append_entries(valid_entries, GapPolicy::Reject).and(verification)
+    }
+
     /// Caches every body, even after an error.
     pub fn write_bodies(&self, bodies: &[(BodyId, Bytes)]) -> Result<(), LedgerError> {
         let mut result = Ok(());

@@ -16,6 +16,7 @@ mod keyring;
 mod ledger;
 mod node_directory;
 mod participant;
+mod restore;
 mod retention;
 mod service;
 mod survey;

@@ -15,7 +15,7 @@ use crate::bodies::BodyIndex;
 use crate::compression::read_content_length;
 use crate::{BodyId, Ledger};
 
-const MAX_ENTRY_COUNT: usize = 256;
+pub(crate) const MAX_ENTRY_COUNT: usize = 256;
 /// A gateway polls all three groups, so it downloads attached bodies up to three times. Above
 /// this size of their content, one download is faster.
 pub(crate) const MAX_ATTACHED_BYTES: usize = 512 << 10;
@@ -129,8 +129,12 @@ pub async fn fetch_entries(
 type Reply<T> = Result<(T, Vec<Bytes>), CallError>;
 
 impl Ledger {
-    /// Serves [`GetEntries`], [`GetBody`], [`PollBody`], [`StoreBody`] and `GetInventory`.
+    /// Serves [`GetEntries`], [`GetBody`], [`PollBody`], [`StoreBody`], `GetInventory` and
+    /// `RestoreResults`.
     pub fn add_routes(&self, router: &mut Router) {
+        router.add_route_with_attachments(self, |ledger, _, request, bodies| {
+            ledger.receive_results(request, bodies)
+        });
         router.add_route(self, |ledger, _, request| serve_inventory(ledger, request));
         router.add_route_with_attachments(self, |ledger, caller, request, _| {
             serve_entries(ledger, caller, request)

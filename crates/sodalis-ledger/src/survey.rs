@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use sodalis_net::Peer;
 use sodalis_net::timeouts::ENTRY_RESPONSE_TIMEOUT;
+use sodalis_net::{Client, Peer};
 use sodalis_protocol::{Epoch, GroupId, Party};
 
 use crate::follower::Follower;
@@ -15,7 +15,7 @@ use crate::service::{GetInventory, Inventory};
 const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(20);
 /// The same for a peer that offers a result without delivering it. It must exceed
 /// `SILENT_PEER_TIMEOUT`, so that an offer is taken up before a silent peer causes it to be ignored.
-const UNDELIVERED_OFFER_TIMEOUT: Duration = Duration::from_secs(40);
+pub(crate) const UNDELIVERED_OFFER_TIMEOUT: Duration = Duration::from_secs(40);
 
 #[derive(Clone, Copy)]
 pub(crate) enum ResultPart {
@@ -40,10 +40,22 @@ struct Answer {
 
 impl Follower {
     pub(crate) async fn survey_peers(&self, part: ResultPart, first_epoch: Epoch) -> Survey {
+        let peers = self.peers.borrow().clone();
+        Survey::query_peers(&self.client, &peers, part, first_epoch).await
+    }
+}
+
+impl Survey {
+    pub async fn query_peers(
+        client: &Client,
+        peers: &[Peer],
+        part: ResultPart,
+        first_epoch: Epoch,
+    ) -> Self {
         let query = async |peer: Peer| {
             let request = GetInventory { first_epoch };
             let Inventory { first_entry_epoch, first_body_epoch, next_epoch } =
-                self.client.call_rpc(&peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
+                client.call_rpc(&peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
             let offered_epoch = match part {
                 ResultPart::Entry => first_entry_epoch,
                 ResultPart::Body => first_body_epoch,
@@ -51,14 +63,16 @@ impl Follower {
             let offered_epoch = offered_epoch.map(|epoch| epoch.max(first_epoch));
             Some(Answer { peer, offered_epoch, next_epoch })
         };
-        let peers = self.peers.borrow().clone();
-        let answers = join_all(peers.into_iter().map(query)).await;
+        let answers = join_all(peers.iter().cloned().map(query)).await;
         let has_silent_peer = answers.iter().any(Option::is_none);
-        Survey { first_epoch, answers: answers.into_iter().flatten().collect(), has_silent_peer }
+        Self { first_epoch, answers: answers.into_iter().flatten().collect(), has_silent_peer }
     }
-}
 
-impl Survey {
+    /// Returns each peer that has answered, with the end of its ledger.
+    pub fn list_ledger_ends(&self) -> impl Iterator<Item = (Epoch, &Peer)> {
+        self.answers.iter().map(|answer| (answer.next_epoch, &answer.peer))
+    }
+
     /// Returns each peer that has anything, with the first epoch that it has, earliest first.
     pub fn list_offers(&self) -> Vec<(Epoch, &Peer)> {
         let offers = self.answers.iter().filter_map(|it| Some((it.offered_epoch?, &it.peer)));

@@ -9,6 +9,9 @@ use crate::context::NodeContext;
 impl NodeContext {
     /// Succeeds if the node is live and not demoted, and knows live nodes of both other groups.
     pub fn check_health(&self) -> Result<(), CallError> {
+        if let Some(contradiction) = self.ledger.get_contradiction() {
+            return Err(CallError::Unavailable(contradiction));
+        }
         let state = self.get_current_state()?;
         self.get_group_millis()?;
         self.check_freshness()?;

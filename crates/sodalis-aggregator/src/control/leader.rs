@@ -14,13 +14,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::clock_limit::ClockLimit;
 use super::ledger_sync::{adopt_stored_entries, publish_adopted_entries};
+use super::log_loss::LogLossGuard;
 use super::statements::send_statement_sets;
 use crate::context::NodeContext;
 
 /// The resolution of deadlines. Everything else reacts to events.
 const TICK: Duration = Duration::from_millis(50);
 /// How often the clock, the keys and the membership are checked while no closed epoch is open.
-const IDLE_TICK: Duration = Duration::from_millis(500);
+pub(super) const IDLE_TICK: Duration = Duration::from_millis(500);
 /// How many final epochs keep their seal, so that a late member still gets a signed answer.
 const RETAINED_FINAL_EPOCH_COUNT: u64 = 16;
 
@@ -35,13 +36,15 @@ pub async fn lead_group(
         while status.wait_for(|status| status.is_leader).await.is_ok() {
             tracing::info!("leading group {}", context.group);
             let statement_set = watch::Sender::new(StatementSet::default());
+            let guard = LogLossGuard::default();
             tokio::select! {
                 biased;
                 _ = status.wait_for(|status| !status.is_leader) => {}
                 () = hand_over_if_slow(&context) => {}
                 () = send_statement_sets(&context, statement_set.subscribe()) => {}
                 () = adopt_stored_entries(&context) => {}
-                () = propose_records(&context, &store, &statement_set, &clock_limit, &last_timeline) => {}
+                () = guard.collect_final_entries(&context) => {}
+                () = propose_records(&context, &store, &statement_set, &clock_limit, &guard, &last_timeline) => {}
             }
         }
     };
@@ -75,6 +78,7 @@ async fn propose_records(
     store: &watch::Sender<StatementStore>,
     statement_set: &watch::Sender<StatementSet>,
     clock_limit: &ClockLimit,
+    guard: &LogLossGuard,
     last_timeline: &watch::Sender<Option<Timeline>>,
 ) {
     let elected_at = Instant::now();
@@ -129,7 +133,7 @@ async fn propose_records(
                 leadership_millis: elected_at.elapsed().as_millis() as u64,
                 queue: &queue,
             };
-            let planned = planner.plan_records();
+            let planned = guard.restrict_records(context, planner.plan_records(), limited_millis);
             publish_adopted_entries(context, &planned);
             records.extend(planned.into_iter().map(|record| state.abbreviate_record(record)));
             if limited_millis > 0

@@ -171,7 +171,7 @@ fn connect_to_own_group(context: &NodeContext) {
     }
 }
 
-fn list_other_nodes(context: &NodeContext) -> Vec<Peer> {
+pub fn list_other_nodes(context: &NodeContext) -> Vec<Peer> {
     let peers = GroupId::ALL.into_iter().flat_map(|group| context.list_live_peers(group));
     peers.filter(|peer| peer.address != context.address).collect()
 }

@@ -5,6 +5,7 @@ mod clock_limit;
 mod health;
 mod leader;
 mod ledger_sync;
+mod log_loss;
 mod member_api;
 mod metrics;
 mod probes;

@@ -45,6 +45,7 @@ const NODE_METHODS: &[(&str, &[&str])] = &[
     ("ledger.get_entries.v1", &CALLERS),
     ("ledger.get_inventory.v1", &CALLERS),
     ("ledger.poll_body.v1", MEMBERS),
+    ("ledger.restore_results.v1", MEMBERS),
     ("ledger.store_body.v1", OWN_GROUP),
     ("paths.probe_target.v1", &CALLERS),
     ("raft.append.v1", OWN_GROUP),

@@ -1,0 +1,139 @@
+//! Returns final results to groups that have lost them, before those sign the epochs again.
+//!
+//! Nodes fetch results from each other. They cannot connect to a gateway, so a gateway that has
+//! more than every node uploads the difference.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sodalis_net::timeouts::OLD_BODY_TIMEOUT;
+use sodalis_net::{CallError, Client, Peer};
+use sodalis_protocol::ledger::Entry;
+use sodalis_protocol::rpc::{Access, Lane, Rpc};
+use sodalis_protocol::{Epoch, GroupId, Party, PerGroup};
+use tokio::time::{Instant, sleep};
+
+use crate::follower::{Follower, GroupClaims};
+use crate::service::MAX_ENTRY_COUNT;
+use crate::survey::{ResultPart, Survey, UNDELIVERED_OFFER_TIMEOUT};
+use crate::{BodyId, Ledger};
+
+/// How often a gateway looks for its last entry while no group is known to have it.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a node waits for the next upload. It covers `SEARCH_INTERVAL`, a survey with a silent
+/// peer, and the transfer of `MAX_UPLOAD_BYTES`.
+const UPLOAD_WAIT_DURATION: Duration = Duration::from_secs(6);
+/// The size of the bodies at which an upload ends.
+const MAX_UPLOAD_BYTES: usize = 1 << 20;
+
+/// Appends final entries. Each has one attachment, which is its body or empty. Returns the server's
+/// first epoch without an entry.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RestoreResults(Vec<Entry>);
+
+impl Rpc for RestoreResults {
+    const METHOD: &'static str = "ledger.restore_results.v1";
+    const ACCESS: Access = Access::Members;
+    const LANE: Lane = Lane::Bulk;
+    type Response = Epoch;
+}
+
+impl Ledger {
+    pub(crate) async fn receive_results(
+        self,
+        RestoreResults(entries): RestoreResults,
+        bodies: Vec<Bytes>,
+    ) -> Result<(Epoch, Vec<Bytes>), CallError> {
+        if entries.len() > MAX_ENTRY_COUNT || entries.len() != bodies.len() {
+            return Err(CallError::Invalid(format!(
+                "{} entries have {} attachments, expected one each and at most {MAX_ENTRY_COUNT}",
+                entries.len(),
+                bodies.len()
+            )));
+        }
+        let restoration = self.run_job(move |storage| storage.restore_results(entries, bodies));
+        restoration.await.map_err(CallError::from_unavailability)?;
+        Ok((self.get_head().next_epoch, Vec::new()))
+    }
+
+    /// Waits until this ledger has every entry that a node or a running gateway has. It needs an
+    /// answer from every group, unless the ledger is empty, as that of a new consortium is.
+    pub async fn wait_until_current(&self, client: &Client, list_peers: impl Fn() -> Vec<Peer>) {
+        let genesis = self.storage.consortium.borrow().get_genesis();
+        let (mut previous_head, mut progress_time) = (None, Instant::now());
+        loop {
+            let (head, peers) = (self.get_head(), list_peers());
+            let survey =
+                Survey::query_peers(client, &peers, ResultPart::Entry, head.next_epoch).await;
+            let has_answered =
+                |peer: &Peer| survey.list_ledger_ends().any(|(_, it)| it.party == peer.party);
+            if head != genesis && !peers.iter().all(has_answered) {
+                tracing::warn!("this group has lost its log, and waits for every group's ledger");
+                previous_head = None;
+            } else if previous_head.replace(head) != Some(head) || self.get_head() != head {
+                progress_time = Instant::now();
+            } else if survey.list_offers().is_empty()
+                || progress_time.elapsed() > UNDELIVERED_OFFER_TIMEOUT
+            {
+                return;
+            }
+            sleep(if previous_head.is_some() { UPLOAD_WAIT_DURATION } else { SEARCH_INTERVAL })
+                .await;
+        }
+    }
+}
+
+impl Follower {
+    pub(crate) async fn restore_lost_results(&self) -> Infallible {
+        let mut claims = self.claims.subscribe();
+        let genesis = self.ledger.storage.consortium.borrow().get_genesis();
+        loop {
+            let is_unconfirmed = |claims: &PerGroup<GroupClaims>| {
+                GroupId::ALL.iter().all(|&group| !claims[group].has_last_entry)
+            };
+            drop(claims.wait_for(is_unconfirmed).await);
+            let head = self.ledger.get_head();
+            if head != genesis {
+                self.restore_until(head.next_epoch).await;
+            }
+            sleep(SEARCH_INTERVAL).await;
+        }
+    }
+
+    /// Uploads to the node with the longest ledger, if two groups answer and no node has reached
+    /// `end_epoch`. The other nodes fetch the results from that one.
+    async fn restore_until(&self, end_epoch: Epoch) -> Option<()> {
+        let survey = self.survey_peers(ResultPart::Entry, end_epoch).await;
+        let (mut next_epoch, peer) = survey.list_ledger_ends().max_by_key(|(epoch, _)| *epoch)?;
+        if next_epoch >= end_epoch {
+            let Party::Group(group) = peer.party else { return None };
+            self.claims.send_modify(|claims| claims[group].has_last_entry = true);
+            return None;
+        }
+        survey.list_ledger_ends().find(|(_, other)| other.party != peer.party)?;
+        while next_epoch < end_epoch {
+            let mut entries = self.ledger.read_entries(next_epoch, MAX_ENTRY_COUNT).await.ok()?;
+            entries.first().filter(|entry| entry.epoch == next_epoch)?;
+            let (mut bodies, mut total_bytes) = (Vec::new(), 0);
+            while total_bytes < MAX_UPLOAD_BYTES
+                && let Some(entry) = entries.get(bodies.len())
+            {
+                let body = match BodyId::from_entry(entry) {
+                    Some(id) => self.ledger.read_body(id).await.unwrap_or_default(),
+                    None => Bytes::new(),
+                };
+                total_bytes += body.len();
+                bodies.push(body);
+            }
+            entries.truncate(bodies.len());
+            let request = RestoreResults(entries);
+            let call = self.client.call_with_attachments(peer, &request, bodies, OLD_BODY_TIMEOUT);
+            let new_end = Some(call.await.ok()?.0).filter(|new_end| *new_end > next_epoch)?;
+            tracing::warn!("the groups had lost the epochs from {next_epoch} until {new_end}");
+            next_epoch = new_end;
+        }
+        Some(())
+    }
+}

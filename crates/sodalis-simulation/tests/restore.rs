@@ -1,0 +1,109 @@
+//! Groups that lose their Raft logs, and start from a backup of the ledger or from nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sodalis_host::{Disk, write_durably};
+use sodalis_protocol::ledger::Status;
+use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{Epoch, GroupId};
+use sodalis_simulation::cluster::{Cluster, ClusterShape};
+use sodalis_simulation::world::{FileSystem, Machine, run_simulation};
+use tokio::time::sleep;
+
+const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
+const BODY_DIRECTORY: &str = "ledger/bodies-v1";
+
+type Backup = BTreeMap<String, Vec<u8>>;
+
+fn back_up_ledger(machine: &Machine) -> Backup {
+    let mut paths = machine.file_system.lock().list_files();
+    paths.retain(|path| path.starts_with("ledger/"));
+    paths
+        .into_iter()
+        .map(|path| (path.clone(), machine.get_disk().read_file(&path).unwrap()))
+        .collect()
+}
+
+fn restore_ledger(machine: &Arc<Machine>, backup: &Backup) {
+    machine.cut_power();
+    *machine.file_system.lock() = FileSystem::default();
+    let disk = machine.get_disk();
+    disk.create_directory(BODY_DIRECTORY).unwrap();
+    backup.iter().for_each(|(path, bytes)| write_durably(&disk, path, &[bytes]).unwrap());
+}
+
+/// Restores `groups` and the last gateway from a backup that lacks `missing_count` final epochs.
+/// Every gateway must then show the same results, and new ones.
+fn check_restore(groups: &[GroupId], missing_count: u64, disk_delay: Duration) {
+    run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(FIRST_EPOCH + 3).await;
+        sleep(Duration::from_secs(1)).await;
+        let backup = back_up_ledger(&cluster.nodes.a[0]);
+        cluster.wait_for_result(FIRST_EPOCH + 3 + missing_count).await;
+        let mut machines = Vec::from_iter(groups.iter().flat_map(|&group| &cluster.nodes[group]));
+        machines.push(&cluster.gateways[4]);
+        machines.iter().for_each(|machine| restore_ledger(machine, &backup));
+        let expected = cluster.list_results(&cluster.gateways[0]);
+        // No epoch fails while two groups are down, and the old ones pass their vote deadline.
+        sleep(Duration::from_secs(30)).await;
+        for machine in machines {
+            machine.conditions.send_modify(|conditions| conditions.disk_delay = disk_delay);
+            machine.start_process();
+        }
+        let last_epoch = cluster.get_current_epoch() + 4;
+        cluster.wait_for_result(last_epoch).await;
+        for gateway in &cluster.gateways {
+            let results = cluster.list_results(gateway);
+            assert_eq!(results[..expected.len()], expected);
+            let last = results.last().unwrap();
+            assert_eq!((last.epoch, last.status), (last_epoch, Status::Published));
+        }
+        let restored_bodies =
+            cluster.gateways[4].get_disk().list_directory(BODY_DIRECTORY).unwrap();
+        let bodies = cluster.gateways[0].get_disk().list_directory(BODY_DIRECTORY).unwrap();
+        assert_eq!(restored_bodies, bodies);
+    });
+}
+
+#[test]
+fn two_restored_groups_continue_after_their_backup() {
+    for delay_millis in [0, 20] {
+        check_restore(&[GroupId::A, GroupId::B], 0, Duration::from_millis(delay_millis));
+    }
+}
+
+#[test]
+fn two_restored_groups_adopt_the_newer_results_of_the_third() {
+    check_restore(&[GroupId::A, GroupId::B], 3, Duration::ZERO);
+}
+
+#[test]
+fn restored_consortium_adopts_the_newer_results_of_its_gateways() {
+    check_restore(&GroupId::ALL, 3, Duration::ZERO);
+}
+
+#[test]
+fn groups_that_lose_acknowledged_submissions_fail_the_epoch() {
+    run_simulation(0, async |world| {
+        let shape = ClusterShape { member_count: 8, ..ClusterShape::SMALLEST };
+        let (cluster, epoch) = (Cluster::start_machines(&world, shape), FIRST_EPOCH + 3);
+        cluster.wait_for_result(FIRST_EPOCH + 2).await;
+        let groups = [&cluster.nodes.a, &cluster.nodes.b];
+        groups.iter().for_each(|nodes| nodes[2].cut_power());
+        // The seals wait 10 s for three missing members, while the others are acknowledged.
+        cluster.sleep_until_offset(-500).await;
+        cluster.gateways[5..].iter().for_each(|gateway| gateway.cut_power());
+        cluster.sleep_until_offset(2000).await;
+        for nodes in groups {
+            nodes[..2].iter().for_each(|node| restore_ledger(node, &Backup::new()));
+            nodes.iter().for_each(Machine::start_process);
+        }
+        sleep(Duration::from_secs(30)).await;
+        let results = cluster.list_results(&cluster.gateways[0]);
+        let status = results.iter().find(|result| result.epoch == epoch).map(|it| it.status);
+        assert_eq!(status, Some(Status::Failed));
+    });
+}
