@@ -8,6 +8,8 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sodalis_host::{Disk, ignore_not_found, write_durably};
 
+use crate::canonicalize_prefix;
+
 /// In the data directory.
 pub const ALLOWLIST_FILE: &str = "allowlist-v1.json";
 const MAX_REASON_LENGTH: usize = 500;
@@ -36,8 +38,8 @@ pub struct AllowlistRequest {
 /// Parses a prefix, or an address as the prefix that contains only it.
 pub fn parse_prefix(text: &str) -> anyhow::Result<IpNet> {
     let text = text.trim();
-    let parse_address = |_| text.parse().map(|address: IpAddr| address.to_canonical().into());
-    let Ok(prefix) = text.parse::<IpNet>().or_else(parse_address) else {
+    let parse_address = |_| text.parse().map(|address: IpAddr| address.into());
+    let Ok(prefix) = text.parse::<IpNet>().or_else(parse_address).map(canonicalize_prefix) else {
         bail!("{text:?} is neither an IP address nor a prefix");
     };
     let enclosing = prefix.trunc();
@@ -71,7 +73,10 @@ pub fn read_allowlist(disk: &dyn Disk) -> anyhow::Result<Vec<AllowlistEntry>> {
         Some(bytes) => anyhow::Ok(serde_json::from_slice(&bytes)?),
         None => Ok(Vec::new()),
     };
-    read_entries().with_context(|| format!("cannot read {ALLOWLIST_FILE} in the data directory"))
+    let mut entries: Vec<AllowlistEntry> = read_entries()
+        .with_context(|| format!("cannot read {ALLOWLIST_FILE} in the data directory"))?;
+    entries.iter_mut().for_each(|entry| entry.prefix = canonicalize_prefix(entry.prefix));
+    Ok(entries)
 }
 
 pub fn write_allowlist(disk: &dyn Disk, entries: &[AllowlistEntry]) -> std::io::Result<()> {

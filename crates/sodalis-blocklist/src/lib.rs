@@ -22,6 +22,9 @@ pub use formats::{Format, FormatContext, format_address_or_prefix};
 pub use listing::{Listing, Listings};
 pub use name_servers::{RootZoneError, parse_root_zone};
 pub use policy::OutputPolicy;
-pub use protection::{PrefixSet, Protection, ProtectionReason, find_overlapping, list_protections};
+pub use protection::{
+    PrefixSet, Protection, ProtectionReason, canonicalize_prefix, find_overlapping,
+    list_protections,
+};
 pub use settings::{BlocklistSettings, OutputSettings, list_member_bands};
 pub use snapshot::{Blocklist, BlocklistEntry, BlocklistSummary};

@@ -25,14 +25,22 @@ pub struct Listing {
 }
 
 impl Listing {
-    fn merge_newer(self, newer: Self) -> Self {
-        Self { evidence: self.evidence.merge_with(newer.evidence), ..newer }
+    /// Merges observations of one prefix, oldest first. All add their evidence, but one below
+    /// `min_members` does not extend the listing.
+    fn merge_observations(group: impl Iterator<Item = Self>, min_members: u16) -> Option<Self> {
+        group.reduce(|older, newer| {
+            let is_extension = newer.evidence.min_members >= min_members
+                || older.evidence.min_members < min_members;
+            let evidence = older.evidence.merge_with(newer.evidence);
+            Self { evidence, ..if is_extension { newer } else { older } }
+        })
     }
 }
 
 #[derive(Default)]
 pub struct Listings {
-    /// Sorted by prefix, then by `last_epoch`. None is implied by a later one of its prefix.
+    /// Sorted by prefix, then by `last_epoch`. None is implied by a later one of its prefix. Those
+    /// below `min_members` are included, because they may show that a source is a reflector.
     observations: Vec<Listing>,
 }
 
@@ -51,13 +59,13 @@ impl Listings {
         merged.reserve(previous.len());
         let mut previous =
             previous.into_iter().filter(|old| old.last_epoch >= first_unexpired_epoch).peekable();
-        for source in sources.iter().filter(|source| source.min_members >= settings.min_members) {
+        for source in sources {
             let evidence = Evidence::from(source);
             let prefixes = settings.include_prefixes.then_some(&source.prefix).into_iter();
             for &prefix in prefixes.chain(&source.hosts) {
                 let mut first_epoch = epoch;
                 while let Some(old) = previous.next_if(|old| old.prefix <= prefix) {
-                    if old.prefix == prefix {
+                    if old.prefix == prefix && old.evidence.min_members >= settings.min_members {
                         first_epoch = old.first_epoch;
                     }
                     if old.prefix != prefix || evidence.merge_with(old.evidence) != evidence {
@@ -70,18 +78,31 @@ impl Listings {
         merged.extend(previous);
         if merged.len() > MAX_OBSERVATION_COUNT {
             // Merged evidence expires late, which never turns a reflector into a block.
-            let mut listings = self.list_unexpired(Epoch(0)).collect();
+            let mut listings = self.merge_unexpired(Epoch(0), settings.min_members).collect();
             retain_strongest(&mut listings, MAX_OBSERVATION_COUNT / 2, |&listing| listing);
             self.observations = listings;
         }
     }
 
     /// Returns one listing a prefix, in ascending order, from the epochs since `first_epoch`.
-    pub fn list_unexpired(&self, first_epoch: Epoch) -> impl Iterator<Item = Listing> {
+    pub fn list_unexpired(
+        &self,
+        first_epoch: Epoch,
+        min_members: u16,
+    ) -> impl Iterator<Item = Listing> {
+        let listings = self.merge_unexpired(first_epoch, min_members);
+        listings.filter(move |listing| listing.evidence.min_members >= min_members)
+    }
+
+    fn merge_unexpired(
+        &self,
+        first_epoch: Epoch,
+        min_members: u16,
+    ) -> impl Iterator<Item = Listing> {
         let groups = self.observations.chunk_by(|first, second| first.prefix == second.prefix);
         groups.filter_map(move |group| {
             let unexpired = group.iter().filter(|listing| listing.last_epoch >= first_epoch);
-            unexpired.copied().reduce(Listing::merge_newer)
+            Listing::merge_observations(unexpired.copied(), min_members)
         })
     }
 
@@ -137,7 +158,7 @@ mod tests {
             listings.add_sources(Epoch(epoch), sources, first_epoch, &settings);
         }
         // The clock has expired one more epoch.
-        listings.list_unexpired(first_epoch + 1).map(|l| (l.prefix, l.evidence)).collect()
+        listings.list_unexpired(first_epoch + 1, 3).map(|l| (l.prefix, l.evidence)).collect()
     }
 
     proptest! {

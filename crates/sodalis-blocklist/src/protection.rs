@@ -2,10 +2,10 @@
 
 use std::fmt;
 
-use ipnet::IpNet;
+use ipnet::{IpNet, Ipv4Net};
 use serde::{Deserialize, Serialize};
 use sodalis_detect::{MemberSettings, list_reserved_prefixes};
-use sodalis_protocol::Configuration;
+use sodalis_protocol::{Consortium, Epoch};
 
 use super::AllowlistEntry;
 use crate::name_servers::{
@@ -77,22 +77,46 @@ pub fn find_overlapping<T>(items: &[T], range: IpNet, get_prefix: impl Fn(&T) ->
     }
 }
 
+/// Returns the IPv4 prefix that an IPv4-mapped `prefix` stands for, and any other one unchanged.
+pub fn canonicalize_prefix(prefix: IpNet) -> IpNet {
+    match prefix {
+        IpNet::V6(mapped) => (mapped.addr().to_ipv4_mapped())
+            .zip(mapped.prefix_len().checked_sub(96))
+            .map_or(prefix, |(address, length)| Ipv4Net::new_assert(address, length).into()),
+        IpNet::V4(_) => prefix,
+    }
+}
+
+/// Covers the version of `consortium` that governs `epoch`, and all later ones: a version protects
+/// its prefixes as soon as it is known, and removes a protection only when it starts.
 pub fn list_protections(
     member: &MemberSettings,
-    configuration: &Configuration,
+    consortium: &Consortium,
+    epoch: Epoch,
     allowlist: &[AllowlistEntry],
     root_zone: &[IpNet],
 ) -> Vec<Protection> {
-    let networks = configuration.groups.iter_by_group().flat_map(|(_, group)| &group.networks);
-    let configured = [&member.detection.allowlist[..], &configuration.detection.allowlist];
+    let governing_version = consortium.get_configuration(epoch).version;
+    let (mut networks, mut configured) = (Vec::new(), member.detection.allowlist.clone());
+    for configuration in consortium.list_effective_versions() {
+        if configuration.version >= governing_version {
+            let groups = configuration.groups.iter_by_group();
+            networks.extend(groups.flat_map(|(_, group)| &group.networks));
+            configured.extend(&configuration.detection.allowlist);
+        }
+    }
+    for prefixes in [&mut networks, &mut configured] {
+        prefixes.sort_unstable();
+        prefixes.dedup();
+    }
     [
         (
             ProtectionReason::OwnAddressSpace,
             [&member.address_space[..], &member.unused_space].concat(),
         ),
         (ProtectionReason::Allowlist, allowlist.iter().map(|entry| entry.prefix).collect()),
-        (ProtectionReason::ConfiguredAllowlist, configured.concat()),
-        (ProtectionReason::AggregatorNetwork, networks.copied().collect()),
+        (ProtectionReason::ConfiguredAllowlist, configured),
+        (ProtectionReason::AggregatorNetwork, networks),
         (ProtectionReason::RootNameServer, parse_built_in_list(ROOT_NAME_SERVERS)),
         (
             ProtectionReason::TldNameServer,
@@ -103,7 +127,9 @@ pub fn list_protections(
     ]
     .into_iter()
     .flat_map(|(reason, prefixes)| {
-        prefixes.into_iter().map(move |prefix| Protection { prefix, reason })
+        prefixes
+            .into_iter()
+            .map(move |prefix| Protection { prefix: canonicalize_prefix(prefix), reason })
     })
     .collect()
 }

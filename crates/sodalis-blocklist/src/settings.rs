@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
-use sodalis_protocol::Configuration;
+use sodalis_protocol::{Configuration, Consortium, Epoch};
 use sodalis_sketch::list_upper_bands;
 
 use crate::{Format, OutputPolicy, parse_root_zone};
@@ -126,6 +126,22 @@ impl BlocklistSettings {
             }
         }
         Ok(warning)
+    }
+
+    /// Like [`Self::check_member_bands`] for the version that governs `epoch`, but it fails only if
+    /// no version of `consortium` allows the settings. So a new version never prevents a start.
+    pub fn check_member_bands_at(
+        &self,
+        consortium: &Consortium,
+        epoch: Epoch,
+    ) -> anyhow::Result<Option<String>> {
+        self.check_member_bands(consortium.get_configuration(epoch)).or_else(|error| {
+            let mut versions = consortium.get_versions().iter();
+            match versions.any(|version| self.check_member_bands(&version.configuration).is_ok()) {
+                true => Ok(Some(error.to_string())),
+                false => Err(error),
+            }
+        })
     }
 
     /// Returns the addresses in `root_zone_file`.

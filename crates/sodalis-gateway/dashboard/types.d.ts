@@ -92,6 +92,7 @@ export interface Explanation {
   };
   history: {
     searched: { start: string; end: string } | null;
+    missing?: { start: string; end: string }[];
     total: Releases | null;
     days: (Releases & { date: string })[];
     host_count: number;

@@ -104,12 +104,14 @@ function explainOmission({ policy, history: { total, host_count } }, status) {
 }
 
 /** @param {Explanation} explanation */
-function describeHistory({ history: { searched, total, days, neighbors, neighbor_count } }) {
+function describeHistory({ history: { searched, missing = [], total, days, neighbors, neighbor_count } }) {
   if (!searched) {
     return [createNote("The history is empty.")];
   }
   const nodes = [
     createElement("h3", "", `History since ${formatDateTime(searched.start)}`),
+    ...missing.map(({ start, end }) =>
+      createNote(`The results from ${formatDateTime(start)} to ${formatDateTime(end)} were no longer available.`)),
     createParagraph(total
       ? `First seen ${formatDateTime(total.first_seen)}, last seen ${formatDateTime(total.last_seen)}.`
       : "Never released."),

@@ -1,5 +1,6 @@
 //! What is wrong with a gateway. One list feeds its log, `/healthz`, `/v1/status` and metrics.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -33,11 +34,13 @@ pub struct Problem {
 type Finding = Option<(String, bool)>;
 
 /// What the newest results of epochs that this process has wholly seen say about the member.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(super) struct ResultHealth {
     /// The first and the last epoch that were withheld since the last published one.
     withheld_epochs: Option<(Epoch, Epoch)>,
     is_absent: bool,
+    /// By consumer, the epoch whose findings it has awaited for longer than one download may take.
+    pub awaited_epochs: BTreeMap<&'static str, Epoch>,
 }
 
 impl Gateway {
@@ -97,6 +100,7 @@ impl Gateway {
         [
             ("groups_unreachable", self.check_groups()),
             ("catching_up", self.check_catch_up().err().map(|message| (message, true))),
+            ("result_awaited", self.check_awaited_results()),
             ("collector_unreachable", check_collectors(intake)),
             ("no_flows", self.check_flows(intake)),
             ("epochs_withheld", self.check_withheld_epochs()),
@@ -107,8 +111,14 @@ impl Gateway {
         ]
     }
 
+    fn check_awaited_results(&self) -> Finding {
+        let health = self.result_health.lock();
+        let (consumer, epoch) = health.awaited_epochs.first_key_value()?;
+        Some((format!("{consumer} is waiting for the findings of epoch {epoch}"), true))
+    }
+
     /// A submission needs at least two groups.
-    fn check_groups(&self) -> Finding {
+    pub(super) fn check_groups(&self) -> Finding {
         let health = self.group_health.lock();
         let unreachable = health.iter_by_group().filter(|(_, health)| !health.is_reachable);
         let names: Vec<_> = unreachable.map(|(group, _)| group.to_string()).collect();

@@ -46,8 +46,10 @@ pub struct EpochSummary {
 pub(super) enum ResultError {
     #[error(transparent)]
     Ledger(#[from] LedgerError),
-    #[error("the findings of epoch {0} have not been downloaded, or are no longer retained")]
+    #[error("the findings of epoch {0} have not been downloaded yet")]
     MissingBody(Epoch),
+    #[error("the findings of epoch {0} are no longer retained")]
+    ExpiredBody(Epoch),
     #[error("the findings of epoch {0} are unreadable: {1}")]
     Findings(Epoch, FindingsError),
 }
@@ -121,7 +123,13 @@ impl Gateway {
 
     /// Waits until the result of `entry` is complete, and returns its encoded findings, if any.
     pub(super) async fn wait_for_body(&self, entry: &Entry) -> Result<Option<Bytes>, ResultError> {
-        let body = self.wait_for_stored_body(entry).await?;
+        self.decompress_stored_body(self.wait_for_stored_body(entry).await?).await
+    }
+
+    async fn decompress_stored_body(
+        &self,
+        body: Option<Bytes>,
+    ) -> Result<Option<Bytes>, ResultError> {
         let content = self.host.run_blocking(move || body.map(decompress_body).transpose()).await;
         Ok(content.map_err(LedgerError::from)?)
     }
@@ -130,7 +138,8 @@ impl Gateway {
         let mut body = None;
         if let Some(id) = BodyId::from_entry(entry) {
             let received = timeout(BODY_TIMEOUT, self.ledger.wait_for_stored_body(id)).await;
-            body = Some(received.ok().flatten().ok_or(ResultError::MissingBody(entry.epoch))?);
+            let received = received.map_err(|_| ResultError::MissingBody(entry.epoch))?;
+            body = Some(received.ok_or(ResultError::ExpiredBody(entry.epoch))?);
         }
         let mut latencies = self.latencies.lock();
         if latencies.last_key_value().is_none_or(|(&newest, _)| entry.epoch > newest)
@@ -202,14 +211,19 @@ impl Gateway {
         if let Some(result) = slot.lock().await.clone().filter(is_requested) {
             return Ok(result);
         }
-        // A missing body must not block the lock, and readers that queue for it hold no body.
-        self.wait_for_stored_body(entry).await?;
+        // A missing body must not block the lock, and readers that queue for it hold no body
+        // that they can read again without a download.
+        let body = self.wait_for_stored_body(entry).await?;
+        let unsaved_body = body.filter(|_| self.ledger.get_write_error().is_some());
         // Holding the lock makes concurrent readers of one result share its decoding.
         let mut cached = slot.lock().await;
         if let Some(result) = cached.clone().filter(is_requested) {
             return Ok(result);
         }
-        let body = self.wait_for_body(entry).await?;
+        let body = match unsaved_body {
+            Some(body) => self.decompress_stored_body(Some(body)).await?,
+            None => self.wait_for_body(entry).await?,
+        };
         let (entry, consortium, evicted) = (entry.clone(), self.get_consortium(), cached.take());
         let decode = move || {
             drop(evicted);

@@ -13,8 +13,8 @@ use sodalis_host::Disk;
 const CACHE_BYTES: usize = 8 << 20;
 const COMPRESSION_LEVEL: i32 = 1;
 
-/// JSON values by name.
-const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
+/// Values by name, in JSON unless stated otherwise.
+pub(crate) const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
 
 pub(crate) struct Database {
     disk: Arc<dyn Disk>,
@@ -42,7 +42,9 @@ impl Database {
         change: impl FnOnce(&WriteTransaction) -> Result<T>,
     ) -> Result<T> {
         self.use_handle(|database| {
-            let transaction = database.begin_write()?;
+            let mut transaction = database.begin_write()?;
+            // After a crash, redb would silently roll back a damaged one-phase commit.
+            transaction.set_two_phase_commit(true);
             let output = change(&transaction)?;
             transaction.commit()?;
             Ok(output)
@@ -67,7 +69,7 @@ impl Database {
     fn open_or_replace(&self) -> Result<redb::Database> {
         let is_corruption = |error: &redb::Error| match error {
             redb::Error::Io(error) => matches!(error.kind(), InvalidData | UnexpectedEof),
-            error => matches!(error, redb::Error::Corrupted(_)),
+            error => matches!(error, redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_)),
         };
         match self.open_file() {
             Err(error) if is_corruption(&error) => {

@@ -136,6 +136,13 @@ impl Format {
         context: FormatContext,
     ) -> io::Result<()> {
         match self {
+            // The program that loads a plain list could not tell a dry run from enforcement.
+            Self::Text if !blocklist.summary.enforce => {
+                write_header(output, blocklist)?;
+                blocklist
+                    .list_blocked()
+                    .try_for_each(|entry| writeln!(output, "# {}", entry.prefix))
+            }
             Self::Text if blocklist.is_unknown() => writeln!(output, "{STALE_COMMENT}"),
             Self::Text => {
                 blocklist.list_blocked().try_for_each(|entry| writeln!(output, "{}", entry.prefix))
@@ -151,8 +158,7 @@ impl Format {
         }
     }
 
-    /// Returns the contents of a file output. A `text` file has no entries in a dry run, because
-    /// the program that loads it could not tell them from enforced ones.
+    /// Returns the contents of a file output. A `text` file of a dry run has only the header.
     pub fn render_file(self, blocklist: &Blocklist, context: FormatContext) -> Vec<u8> {
         let mut contents = Vec::new();
         let written = match self {

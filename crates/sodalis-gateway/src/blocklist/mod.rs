@@ -3,8 +3,10 @@
 mod impact;
 mod outputs;
 mod service;
+mod versions;
 
 pub(super) use impact::BlocklistImpact;
 pub(super) use outputs::OutputHealth;
 pub use outputs::withdraw_entries;
 pub(super) use service::{AllowlistError, BlocklistService};
+pub(super) use versions::Readiness;

@@ -1,6 +1,7 @@
 //! Writes the blocklist to files, and runs the commands that load them.
 
 use std::convert::Infallible;
+use std::fs::OpenOptions;
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -37,6 +38,14 @@ pub struct OutputHealth {
     error: Option<String>,
 }
 
+/// What an output's file and its consumer hold.
+#[derive(Default)]
+struct OutputState {
+    written: Option<Blocklist>,
+    /// The hash of the loaded rules, and the clock's last step, on which their timeouts depend.
+    loaded: Option<(Digest, Option<[u64; 2]>)>,
+}
+
 impl From<&OutputSettings> for OutputHealth {
     fn from(output: &OutputSettings) -> Self {
         Self { format: output.format, path: output.path.clone(), ..Self::default() }
@@ -54,12 +63,12 @@ impl BlocklistService {
         let path = output.path.display().to_string();
         let failing_gauge =
             self.failing_output_gauges.get_or_create_owned(&[("output", index + 1)]);
-        let (mut versions, mut loaded_hash) = (self.follow_versions(), None);
+        let (mut versions, mut state) = (self.follow_versions(), OutputState::default());
         let mut blocklist = versions.wait_for_next().await;
         loop {
             // While the state is unknown, a file keeps its last list only if that expires by itself.
             if !(blocklist.is_unknown() && output.format.has_expiries()) {
-                let result = self.update_output(output, blocklist.clone(), &mut loaded_hash).await;
+                let result = self.update_output(output, blocklist.clone(), &mut state).await;
                 failing_gauge.set(result.is_err().into());
                 let health = &mut self.output_health.lock()[index];
                 health.error = result.as_ref().err().map(|error| format!("{error:#}"));
@@ -76,26 +85,53 @@ impl BlocklistService {
         }
     }
 
-    /// Replaces the file. It runs the command only if the rules differ from those of `loaded_hash`,
-    /// because a reload has side effects: BIRD enables its disabled sessions again.
+    /// Replaces the file. If that fails, as on a full disk, it still removes the entries that have
+    /// left the list, unless they expire by themselves.
     async fn update_output(
         &self,
         output: &OutputSettings,
         blocklist: Arc<Blocklist>,
-        loaded_hash: &mut Option<Digest>,
+        state: &mut OutputState,
     ) -> anyhow::Result<BlocklistSummary> {
-        let blocklist = output.resolve_policy()?.select_entries(&blocklist, &blocklist.entries);
-        let context = self.get_format_context();
-        let (path, contents) =
-            (output.path.clone(), output.format.render_file(&blocklist, context));
-        let write = move || write_file(&path, &contents);
-        self.gateway.host.run_blocking(write).await.context("cannot write the file")?;
-        let hash = output.format.hash_rules(&blocklist, context);
-        if loaded_hash.take() != Some(hash) {
+        let mut blocklist = output.resolve_policy()?.select_entries(&blocklist, &blocklist.entries);
+        let result = self.write_output(output, &blocklist, write_file).await;
+        if result.is_err() {
+            let written = state.written.as_ref().filter(|_| !output.format.has_expiries());
+            let Some(written) = written else { return result };
+            blocklist.entries.retain(|entry| {
+                let old = written.find_entry(entry.prefix);
+                old.is_some_and(|old| (old.prefix, old.action) == (entry.prefix, entry.action))
+            });
+            if blocklist.entries.len() < written.entries.len() {
+                self.write_output(output, &blocklist, overwrite_file).await?;
+            } else {
+                blocklist = written.clone();
+            }
+        }
+        let hash =
+            output.format.hash_rules(state.written.insert(blocklist), self.get_format_context());
+        let loaded = Some((
+            hash,
+            self.gateway.clock.get_last_step().filter(|_| output.format.has_expiries()),
+        ));
+        // A reload has side effects: BIRD enables its disabled sessions again.
+        if state.loaded.take() != loaded {
             run_command(&output.command).await?;
         }
-        *loaded_hash = Some(hash);
-        Ok(blocklist.summary)
+        state.loaded = loaded;
+        result
+    }
+
+    async fn write_output(
+        &self,
+        output: &OutputSettings,
+        blocklist: &Blocklist,
+        write: fn(&Path, &[u8]) -> io::Result<()>,
+    ) -> anyhow::Result<BlocklistSummary> {
+        let (path, contents) =
+            (output.path.clone(), output.format.render_file(blocklist, self.get_format_context()));
+        let result = self.gateway.host.run_blocking(move || write(&path, &contents)).await;
+        result.map(|()| blocklist.summary.clone()).context("cannot write the file")
     }
 }
 
@@ -108,7 +144,9 @@ pub async fn withdraw_entries(config: &GatewayConfig) -> anyhow::Result<()> {
     let blocklist = Blocklist { summary, entries: Vec::new() };
     let withdraw_output = async |output: &OutputSettings| {
         let blocklist = output.policy.select_entries(&blocklist, &[]);
-        write_file(&output.path, &output.format.render_file(&blocklist, context))?;
+        let contents = output.format.render_file(&blocklist, context);
+        write_file(&output.path, &contents)
+            .or_else(|error| overwrite_file(&output.path, &contents).map_err(|_| error))?;
         run_command(&output.command).await
     };
     let mut result = Ok(());
@@ -126,6 +164,14 @@ fn write_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     file.as_file().set_permissions(PermissionsExt::from_mode(FILE_MODE))?;
     file.as_file().sync_all()?;
     Ok(file.persist(path).map(drop)?)
+}
+
+/// Unlike [`write_file`], it is not atomic, and needs no free space for shorter `contents`.
+fn overwrite_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let mut file = OpenOptions::new().write(true).open(path)?;
+    file.write_all(contents)?;
+    file.set_len(contents.len() as u64)?;
+    file.sync_all()
 }
 
 async fn run_command(command: &[String]) -> anyhow::Result<()> {

@@ -13,17 +13,19 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use sodalis_blocklist::{
     Action, AllowlistEntry, AllowlistRequest, Blocklist, BlocklistSettings, FormatContext,
-    Listings, MAX_ALLOWLIST_LENGTH, PrefixSet, Protection, list_protections, read_allowlist,
-    write_allowlist,
+    Listings, MAX_ALLOWLIST_LENGTH, PrefixSet, Protection, canonicalize_prefix, list_protections,
+    read_allowlist, write_allowlist,
 };
 use sodalis_collector::intake::Intake;
 use sodalis_detect::MemberSettings;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{EpochResult, Status};
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard, watch};
+use tokio::time::Instant;
 
 use super::OutputHealth;
 use super::impact::ImpactMeter;
+use super::versions::{BlocklistVersion, BlocklistVersions, Readiness};
 use crate::clock::convert_to_timestamp;
 use crate::metrics::add_metric;
 use crate::{Gateway, GatewayConfig};
@@ -51,7 +53,9 @@ pub struct BlocklistService {
     expiry_checked: Notify,
     state: Arc<Mutex<State>>,
     /// `None` until the results in the ledger have been read.
-    current: watch::Sender<Option<Arc<Blocklist>>>,
+    current: watch::Sender<Option<BlocklistVersion>>,
+    /// From then on, every entry that an earlier process wrote to an output has expired.
+    load_deadline: Instant,
     pub(super) output_health: parking_lot::Mutex<Vec<OutputHealth>>,
     pub(super) failed_update_count: Counter,
     /// By an output's position in the configuration.
@@ -63,29 +67,17 @@ pub struct BlocklistService {
     stale_gauge: Gauge,
 }
 
-/// Yields the current blocklist, and then each later one. A slow reader skips to the newest.
-pub struct BlocklistVersions(watch::Receiver<Option<Arc<Blocklist>>>);
-
-impl BlocklistVersions {
-    pub async fn wait_for_next(&mut self) -> Arc<Blocklist> {
-        while self.0.changed().await.is_ok() {
-            if let Some(blocklist) = self.0.borrow_and_update().clone() {
-                return blocklist;
-            }
-        }
-        std::future::pending().await
-    }
-}
-
 #[derive(Default)]
 struct State {
     listings: Listings,
     allowlist: Vec<AllowlistEntry>,
-    /// The `first_epoch` of the entries before the start, until the ledger has been read.
-    restored_first_epochs: BTreeMap<IpNet, Epoch>,
     newest_epoch: Option<Epoch>,
     newest_published_epoch: Option<Epoch>,
-    is_loaded: bool,
+    /// The newest epoch whose result was no longer available.
+    missing_epoch: Option<Epoch>,
+    readiness: Readiness,
+    /// The newest configuration version whose protections the list has.
+    configuration_version: u32,
     /// The times between which the passing of time leaves the current blocklist unchanged.
     valid_millis: std::ops::Range<u64>,
 }
@@ -98,7 +90,9 @@ impl BlocklistService {
         registry: &mut Registry,
     ) -> anyhow::Result<Self> {
         let (member, settings) = (config.get_member_settings(), config.blocklist.clone());
-        if let Some(warning) = settings.check_member_bands(gateway.get_consortium().get_latest())? {
+        if let Some(warning) = settings
+            .check_member_bands_at(&gateway.get_consortium(), gateway.get_current_epoch())?
+        {
             tracing::error!("{warning}");
         }
         let disk = gateway.host.get_disk();
@@ -110,6 +104,7 @@ impl BlocklistService {
             ),
             state: Arc::new(Mutex::new(State { allowlist, ..State::default() })),
             current: watch::Sender::new(None),
+            load_deadline: Instant::now() + Duration::from_secs(settings.expiry_seconds),
             failed_update_count: add_metric(registry, "failed_updates", "Failed output updates"),
             failing_output_gauges: add_metric(
                 registry,
@@ -134,7 +129,11 @@ impl BlocklistService {
 
     /// Returns `None` while the gateway is still reading its ledger.
     pub fn get_blocklist(&self) -> Option<Arc<Blocklist>> {
-        self.current.borrow().clone()
+        Some(self.current.borrow().as_ref()?.blocklist.clone())
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.current.borrow().as_ref().is_some_and(|list| list.readiness == Readiness::Confirmed)
     }
 
     pub fn follow_versions(&self) -> BlocklistVersions {
@@ -184,25 +183,48 @@ impl BlocklistService {
         self.gateway.host.run_blocking(add_sources).await;
     }
 
+    /// Makes the list stale for as long as the sources of `epoch` would have been listed.
+    pub async fn skip_epoch(&self, epoch: Epoch) {
+        let mut state = self.lock_state().await;
+        (state.newest_epoch, state.missing_epoch) = (Some(epoch), Some(epoch));
+    }
+
+    /// Takes the `first_epoch` of the entries before the start.
     pub async fn restore_first_epochs(&self, first_epochs: BTreeMap<IpNet, Epoch>) {
-        self.lock_state().await.restored_first_epochs = first_epochs;
+        let listings = &mut self.lock_state().await.listings;
+        listings.restore_first_epochs(|prefix| first_epochs.get(&prefix).copied());
     }
 
     /// Called when every result in the ledger has been added, so that no partial list is served.
-    pub async fn publish_results(&self) {
+    pub async fn publish_results(&self, readiness: Readiness) {
         let mut state = self.lock_state().await;
-        if !std::mem::replace(&mut state.is_loaded, true) {
-            let first_epochs = std::mem::take(&mut state.restored_first_epochs);
-            state.listings.restore_first_epochs(|prefix| first_epochs.get(&prefix).copied());
-        }
+        state.readiness = state.readiness.max(readiness);
         self.publish_changes(state).await;
+    }
+
+    /// Returns the list that `result` alone would give under the current policy.
+    pub async fn derive_from_result(&self, result: Arc<EpochResult>) -> Blocklist {
+        let protected = self.compute_protected_set(&self.list_allowlist().await);
+        let (consortium, settings) = (self.gateway.get_consortium(), self.settings.clone());
+        let build = move || {
+            let (mut listings, epoch) = (Listings::default(), result.epoch);
+            listings.add_sources(epoch, &result.sources, epoch, &settings);
+            let listings = listings.list_unexpired(epoch, settings.min_members);
+            Blocklist::from_listings(listings, &protected, &settings, |epoch| {
+                convert_to_timestamp(consortium.get_close_millis(epoch))
+            })
+        };
+        self.gateway.host.run_blocking(build).await
     }
 
     pub async fn apply_expiries(&self) -> Infallible {
         loop {
             tokio::time::sleep(EXPIRY_CHECK_INTERVAL).await;
             let state = self.lock_state().await;
-            if !state.valid_millis.contains(&self.gateway.clock.get_unix_millis()) {
+            if !state.valid_millis.contains(&self.gateway.clock.get_unix_millis())
+                || state.configuration_version != self.gateway.get_consortium().get_latest().version
+                || (self.current.borrow().is_none() && Instant::now() >= self.load_deadline)
+            {
                 self.publish_changes(state).await;
             }
             self.expiry_checked.notify_waiters();
@@ -229,7 +251,7 @@ impl BlocklistService {
         let additions: Vec<_> =
             additions.collect::<Result<_, _>>().map_err(AllowlistError::Invalid)?;
         let state = self.lock_state().await;
-        let entries = self.list_active_entries(&state).into_iter().chain(additions.clone());
+        let entries = self.list_retained_entries(&state).into_iter().chain(additions.clone());
         let entries = BTreeMap::from_iter(entries.map(|entry| (entry.prefix, entry)));
         if entries.len() > MAX_ALLOWLIST_LENGTH {
             let error =
@@ -248,7 +270,7 @@ impl BlocklistService {
         prefix: IpNet,
     ) -> Result<AllowlistEntry, AllowlistError> {
         let state = self.lock_state().await;
-        let mut entries = self.list_active_entries(&state);
+        let mut entries = self.list_retained_entries(&state);
         let index = entries.iter().position(|entry| entry.prefix == prefix);
         let entry = entries.remove(index.ok_or(AllowlistError::NotFound(prefix))?);
         self.replace_allowlist(state, entries).await?;
@@ -257,12 +279,19 @@ impl BlocklistService {
     }
 
     pub fn list_protections(&self, allowlist: &[AllowlistEntry]) -> Vec<Protection> {
+        // The ledger's head bounds the effect of a wall clock that is ahead.
+        let epoch = self.gateway.get_current_epoch().min(self.gateway.ledger.get_head().next_epoch);
         list_protections(
             &self.member,
-            self.gateway.get_consortium().get_latest(),
+            &self.gateway.get_consortium(),
+            epoch,
             allowlist,
             &self.root_zone,
         )
+    }
+
+    fn compute_protected_set(&self, allowlist: &[AllowlistEntry]) -> PrefixSet {
+        PrefixSet::new(self.list_protections(allowlist).iter().map(|protection| protection.prefix))
     }
 
     async fn lock_state(&self) -> OwnedMutexGuard<State> {
@@ -272,6 +301,14 @@ impl BlocklistService {
     fn list_active_entries(&self, state: &State) -> Vec<AllowlistEntry> {
         let now = self.gateway.get_time();
         state.allowlist.iter().filter(|entry| entry.is_active(now)).cloned().collect()
+    }
+
+    /// Returns the entries that the file must keep. An unconfirmed wall clock deletes none.
+    fn list_retained_entries(&self, state: &State) -> Vec<AllowlistEntry> {
+        match self.gateway.clock.is_synchronized() {
+            true => self.list_active_entries(state),
+            false => state.allowlist.clone(),
+        }
     }
 
     async fn replace_allowlist(
@@ -291,15 +328,16 @@ impl BlocklistService {
     }
 
     /// Applies the allowlist to the member's reports and to the blocklist.
-    async fn publish_changes(&self, state: OwnedMutexGuard<State>) {
+    async fn publish_changes(&self, mut state: OwnedMutexGuard<State>) {
         let allowlist = self.list_active_entries(&state);
         let mut policy = self.member.detection.clone();
         policy.allowlist.extend(allowlist.iter().map(|entry| entry.prefix));
+        policy.allowlist.iter_mut().for_each(|prefix| *prefix = canonicalize_prefix(*prefix));
         if let Err(error) = self.intake.update_policy(policy) {
             tracing::error!(%error, "cannot apply the allowlist to this member's reports");
         }
-        let protections = self.list_protections(&allowlist);
-        let protected = PrefixSet::new(protections.iter().map(|protection| protection.prefix));
+        state.configuration_version = self.gateway.get_consortium().get_latest().version;
+        let protected = self.compute_protected_set(&allowlist);
         let (consortium, now) = (self.gateway.get_consortium(), self.gateway.get_time());
         let settings = self.settings.clone();
         let build = move || {
@@ -310,7 +348,8 @@ impl BlocklistService {
                 (now.as_millisecond() as u64, settings.expiry_seconds * 1000);
             let first_unexpired_epoch =
                 consortium.get_epoch_at(now_millis.saturating_sub(expiry_millis));
-            let listings = state.listings.list_unexpired(first_unexpired_epoch);
+            let listings =
+                state.listings.list_unexpired(first_unexpired_epoch, settings.min_members);
             let mut blocklist =
                 Blocklist::from_listings(listings, &protected, &settings, |epoch| {
                     get_time_after(epoch, 0)
@@ -320,21 +359,29 @@ impl BlocklistService {
                 epoch.map(|epoch| get_time_after(epoch + 1, MAX_RESULT_DELAY_MILLIS));
             let overdue_time = overdue_time.filter(|&time| now < time);
             blocklist.summary.epoch = epoch;
-            blocklist.summary.stale = epoch != state.newest_epoch || overdue_time.is_none();
+            blocklist.summary.stale = epoch != state.newest_epoch
+                || overdue_time.is_none()
+                || state.readiness != Readiness::Confirmed
+                || state.missing_epoch >= Some(first_unexpired_epoch);
             let expiring_epoch = state.listings.find_next_expiring_epoch(first_unexpired_epoch);
             let next_change = (allowlist.iter().filter_map(|entry| entry.expires))
                 .chain(expiring_epoch.map(|epoch| get_time_after(epoch, expiry_millis)))
                 .chain(overdue_time)
                 .min();
-            (
-                state,
-                blocklist,
-                now_millis..next_change.unwrap_or(Timestamp::MAX).as_millisecond() as u64,
-            )
+            let end_epoch = state.newest_epoch.map_or(Epoch(0), |epoch| epoch + 1);
+            state.valid_millis =
+                now_millis..next_change.unwrap_or(Timestamp::MAX).as_millisecond() as u64;
+            (state, blocklist, first_unexpired_epoch.min(end_epoch)..end_epoch)
         };
-        let (mut state, blocklist, valid_millis) = self.gateway.host.run_blocking(build).await;
-        state.valid_millis = valid_millis;
-        if state.is_loaded {
+        let (state, blocklist, epochs) = self.gateway.host.run_blocking(build).await;
+        // An unknown list empties the outputs without expiries, so it is not the first one unless
+        // the groups confirm it, or the entries in those outputs have expired.
+        let is_servable = match state.readiness {
+            Readiness::Loading => false,
+            Readiness::Local => !blocklist.is_unknown() || self.current.borrow().is_some(),
+            Readiness::Confirmed => true,
+        };
+        if is_servable || Instant::now() >= self.load_deadline {
             for action in Action::ALL {
                 let count = blocklist.entries.iter().filter(|entry| entry.action == action).count();
                 self.action_gauges
@@ -344,7 +391,8 @@ impl BlocklistService {
             self.entry_gauge.set(blocklist.entries.len() as i64);
             self.omitted_gauge.set(blocklist.summary.omitted_count as i64);
             self.stale_gauge.set(blocklist.summary.stale.into());
-            self.current.send_replace(Some(Arc::new(blocklist)));
+            let (blocklist, readiness) = (Arc::new(blocklist), state.readiness);
+            self.current.send_replace(Some(BlocklistVersion { blocklist, readiness, epochs }));
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,13 +11,18 @@ use jiff::Timestamp;
 use serde::Deserialize;
 use sodalis_history::{EventId, EventLog, EventType};
 use sodalis_host::Host;
+use sodalis_ledger::LedgerError;
 use sodalis_protocol::Epoch;
+use sodalis_protocol::ledger::Status;
 use tokio::sync::watch;
 
 use super::Frontend;
-use crate::results::EntryCursor;
+use crate::clock::convert_to_timestamp;
+use crate::results::{EntryCursor, LEDGER_RETRY_DELAY};
 
 const REMOVAL_INTERVAL: Duration = Duration::from_secs(60);
+/// A process that stops may have contributed to this many published epochs that it has not recorded.
+const MAX_UNRECORDED_EPOCH_COUNT: u32 = 3;
 
 /// The event log, for asynchronous callers.
 #[derive(Clone)]
@@ -47,7 +53,7 @@ impl EventFeed {
         self.host.run_blocking(move || job(&log)).await
     }
 
-    /// The value changes after each append.
+    /// The value changes after each append, and after a loss is recorded.
     pub fn watch_last_id(&self) -> watch::Receiver<EventId> {
         self.last_id.subscribe()
     }
@@ -70,26 +76,125 @@ impl Frontend {
         first_epochs.await.unwrap_or_default()
     }
 
-    pub(super) async fn record_blocklist_events(&self) -> Infallible {
+    /// Returns the first epoch whose floods the event log awaits, or `None` until the log has been
+    /// compared with the ledger.
+    pub fn get_next_event_epoch(&self) -> Option<Epoch> {
+        *self.next_event_epoch.lock()
+    }
+
+    /// Changes the log only once the ledger has caught up, and the time is known.
+    pub(super) async fn record_events(&self) -> Infallible {
+        self.blocklist.follow_versions().wait_for_confirmed().await;
+        let (log, gateway) = (self.events.log.clone(), self.gateway.clone());
+        let import = move || log.import_backup(gateway.get_time());
+        self.retry_storage_job("restore the events", import).await;
+        let log = self.events.log.clone();
+        let next_epoch =
+            self.retry_storage_job("read the event log", move || log.find_next_epoch()).await;
+        let has_lost_events = loop {
+            match self.has_lost_events(next_epoch).await {
+                Ok(has_lost_events) => break has_lost_events,
+                Err(error) => tracing::warn!(%error, "cannot read the ledger"),
+            }
+            tokio::time::sleep(LEDGER_RETRY_DELAY).await;
+        };
+        if has_lost_events {
+            tracing::warn!(
+                "the event log may lack events that were served; new ones get higher ids"
+            );
+            let (log, gateway) = (self.events.log.clone(), self.gateway.clone());
+            let record = move || log.record_loss(gateway.get_time());
+            self.retry_storage_job("record the loss of events", record).await;
+        }
+        self.events.last_id.send_modify(|_| {});
+        tokio::select! {
+            never = self.record_blocklist_events() => never,
+            never = self.record_result_events(next_epoch) => never,
+            never = self.remove_expired_events() => never,
+        }
+    }
+
+    /// Returns whether an earlier process may have served events that the log, which ends before
+    /// `next_epoch`, lacks. An old disk looks like a stopped gateway's, but the ledger tells them
+    /// apart: it lists the member in epochs of which the disk knows nothing.
+    async fn has_lost_events(&self, next_epoch: Option<Epoch>) -> Result<bool, LedgerError> {
+        let gateway = &self.gateway;
+        let first_epoch = next_epoch.unwrap_or(gateway.get_consortium().get_genesis().next_epoch);
+        let (mut cursor, mut unrecorded_count) =
+            (EntryCursor::new(&gateway.ledger, first_epoch), 0);
+        while let expected_epoch = cursor.get_next_epoch()
+            && expected_epoch < gateway.get_start_epoch()
+            && let Some(entry) = cursor.read_next().await?
+        {
+            if entry.epoch > expected_epoch {
+                return Ok(true);
+            }
+            let manifest = entry.outcome.get_manifest();
+            if manifest.is_some_and(|manifest| manifest.contributors.contains_key(&gateway.member))
+            {
+                unrecorded_count += u32::from(entry.outcome.get_status() == Status::Published);
+                if unrecorded_count > MAX_UNRECORDED_EPOCH_COUNT
+                    || !matches!(gateway.find_submission(entry.epoch).await, Ok(Some(_)))
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    async fn record_blocklist_events(&self) -> Infallible {
         let mut versions = self.blocklist.follow_versions();
         loop {
-            let (blocklist, log) = (versions.wait_for_next().await, self.events.log.clone());
-            let gateway = self.gateway.clone();
-            let record = move || log.record_blocklist(&blocklist, gateway.get_time());
+            let version = versions.wait_for_confirmed().await;
+            self.record_missed_epochs(version.epochs.start).await;
+            let (log, gateway) = (self.events.log.clone(), self.gateway.clone());
+            let record = move || {
+                log.record_blocklist(&version.blocklist, version.epochs.end, gateway.get_time())
+            };
+            self.events
+                .announce_last_id(self.retry_storage_job("record source events", record).await);
+        }
+    }
+
+    /// Records the sources of the epochs before `end_epoch`, which have expired, unless a recorded
+    /// list has covered them. The gateway was then stopped or cut off, or could not write the log.
+    async fn record_missed_epochs(&self, end_epoch: Epoch) {
+        let log = self.events.log.clone();
+        let read = move || log.find_next_listed_epoch();
+        let Some(next_epoch) = self.retry_storage_job("read the event log", read).await else {
+            return;
+        };
+        let (settings, consortium) = (&self.blocklist.settings, self.gateway.get_consortium());
+        let mut cursor = EntryCursor::new(self.gateway.get_ledger(), next_epoch);
+        while cursor.get_next_epoch() < end_epoch
+            && let entry = cursor.wait_for_next().await
+            && entry.epoch < end_epoch
+        {
+            let load = || self.gateway.load_sources(&entry, settings.include_prefixes);
+            let Some(result) = self.wait_for_result("the source events", load, pending()).await
+            else {
+                continue;
+            };
+            let blocklist = Arc::new(self.blocklist.derive_from_result(result).await);
+            let close =
+                (entry.epoch, convert_to_timestamp(consortium.get_close_millis(entry.epoch)));
+            let (log, gateway) = (self.events.log.clone(), self.gateway.clone());
+            let max_entries = settings.max_entries;
+            let record =
+                move || log.record_missed_epoch(close, &blocklist, max_entries, gateway.get_time());
             self.events
                 .announce_last_id(self.retry_storage_job("record source events", record).await);
         }
     }
 
     /// Also covers the epochs during which the gateway was stopped.
-    pub(super) async fn record_result_events(&self) -> Infallible {
-        let log = self.events.log.clone();
-        let next_epoch =
-            self.retry_storage_job("read the event log", move || log.find_next_epoch()).await;
+    async fn record_result_events(&self, next_epoch: Option<Epoch>) -> Infallible {
         let next_epoch = next_epoch.unwrap_or_else(|| self.get_window_start());
         let mut cursor = EntryCursor::new(self.gateway.get_ledger(), next_epoch);
         loop {
-            let result = self.wait_for_published(&mut cursor, "the event log").await;
+            *self.next_event_epoch.lock() = Some(cursor.get_next_epoch());
+            let (result, _) = self.wait_for_published(&mut cursor, "the event log").await;
             let own_sources = self
                 .own_sources
                 .list_released(&result)
@@ -111,7 +216,7 @@ impl Frontend {
         }
     }
 
-    pub(super) async fn remove_expired_events(&self) -> Infallible {
+    async fn remove_expired_events(&self) -> Infallible {
         loop {
             tokio::time::sleep(REMOVAL_INTERVAL).await;
             let cutoff = self.gateway.get_time().checked_sub(self.gateway.retention);

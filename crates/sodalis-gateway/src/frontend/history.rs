@@ -61,9 +61,10 @@ impl Frontend {
             .await;
         let mut cursor = EntryCursor::new(self.gateway.get_ledger(), next_epoch);
         loop {
-            let result = self.wait_for_published(&mut cursor, "the address history").await;
+            let (result, skipped) =
+                self.wait_for_published(&mut cursor, "the address history").await;
             let index = self.history.addresses.clone();
-            let add_sources = move || index.add_sources(result.epoch, &result.sources);
+            let add_sources = move || index.add_sources(result.epoch, &result.sources, skipped);
             self.retry_storage_job("extend the address history", add_sources).await;
         }
     }

@@ -9,6 +9,8 @@ mod webhook;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::future::pending;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +20,8 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use sodalis_collector::intake::Intake;
 use sodalis_protocol::Epoch;
-use sodalis_protocol::ledger::{EpochResult, Status};
+use sodalis_protocol::ledger::{Entry, EpochResult, Status};
+use tokio::time::{Instant, sleep};
 
 pub(crate) use self::events::{EventFeed, EventHeader};
 use self::history::History;
@@ -28,14 +31,18 @@ pub(crate) use self::timeline::EpochStatistics;
 use self::timeline::Timeline;
 pub use self::webhook::WebhookSettings;
 pub(crate) use self::webhook::{Webhook, WebhookHealth};
-use crate::blocklist::BlocklistService;
+use crate::blocklist::{BlocklistService, Readiness};
 use crate::metrics::add_metric;
-use crate::results::EntryCursor;
+use crate::results::{EntryCursor, ResultError};
 use crate::{Gateway, GatewayConfig};
 
 const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// With more results to read, the blocklist is updated before the statistics.
 const MAX_BACKLOG_EPOCHS: u64 = 8;
+/// After a start, the groups have this long to answer before the stored results are served without
+/// them. It is less than the time for which a request waits for the list.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The state behind the HTTP API.
 pub struct Frontend {
@@ -43,6 +50,7 @@ pub struct Frontend {
     pub(crate) intake: Intake,
     pub(crate) blocklist: BlocklistService,
     pub(crate) events: EventFeed,
+    next_event_epoch: Mutex<Option<Epoch>>,
     pub(crate) history: History,
     pub(crate) timeline: Timeline,
     pub(crate) own_sources: OwnSources,
@@ -64,6 +72,7 @@ impl Frontend {
         Ok(Arc::new(Self {
             blocklist: blocklist.await?,
             events: EventFeed::new(gateway.host.clone()),
+            next_event_epoch: Mutex::default(),
             history: History::new(&gateway, registry),
             timeline: Timeline::new(registry),
             own_sources: OwnSources::new(&config.address_space, registry),
@@ -88,9 +97,7 @@ impl Frontend {
                 never = self.blocklist.apply_expiries() => never,
                 never = self.blocklist.measure_impact() => never,
                 never = self.blocklist.update_outputs() => never,
-                never = self.record_blocklist_events() => never,
-                never = self.record_result_events() => never,
-                never = self.remove_expired_events() => never,
+                never = self.record_events() => never,
                 never = self.index_results() => never,
                 never = self.measure_value() => never,
                 Some(never) = async { join_all(webhooks).await.pop() } => never,
@@ -106,74 +113,174 @@ impl Frontend {
         genesis_epoch.max(self.blocklist.get_window_start(newest_epoch.unwrap_or_default()))
     }
 
-    async fn follow_recent_results(&self) -> Infallible {
-        let ledger = self.gateway.get_ledger();
-        let mut cursor = EntryCursor::new(ledger, self.get_window_start());
-        self.blocklist.restore_first_epochs(self.read_first_epochs().await).await;
-        let mut first_unlisted_epoch = Epoch(0);
-        loop {
-            if cursor.get_next_epoch() >= ledger.get_head().next_epoch {
-                self.blocklist.publish_results().await;
+    /// Returns what the list covers once it has all epochs before `next_epoch`.
+    fn find_readiness(&self, next_epoch: Epoch) -> Readiness {
+        let gateway = &self.gateway;
+        // The head is read last, because it may move until the catch-up ends.
+        let is_caught_up = gateway.check_catch_up().is_ok() && gateway.clock.is_synchronized();
+        if next_epoch < gateway.ledger.get_head().next_epoch {
+            Readiness::Loading
+        } else if is_caught_up {
+            Readiness::Confirmed
+        } else if gateway.check_groups().is_some() {
+            Readiness::Local
+        } else {
+            Readiness::Loading
+        }
+    }
+
+    /// Publishes the list of the epochs before `next_epoch`, unless the ledger has later ones. Until
+    /// the list is confirmed, it waits for either the confirmation or the next entry.
+    async fn publish_listings(&self, next_epoch: Epoch) {
+        let mut published = Readiness::Loading;
+        while next_epoch >= self.gateway.ledger.get_head().next_epoch {
+            if self.blocklist.is_confirmed() {
+                return self.blocklist.publish_results(Readiness::Confirmed).await;
             }
+            let readiness = self.find_readiness(next_epoch);
+            if readiness > published {
+                self.blocklist.restore_first_epochs(self.read_first_epochs().await).await;
+                self.blocklist.publish_results(readiness).await;
+                published = readiness;
+            }
+            if published == Readiness::Confirmed {
+                return;
+            }
+            sleep(CATCH_UP_CHECK_INTERVAL).await;
+        }
+    }
+
+    async fn follow_recent_results(&self) -> Infallible {
+        let (ledger, deadline) = (self.gateway.get_ledger(), Instant::now() + CATCH_UP_TIMEOUT);
+        while self.gateway.check_catch_up().is_err() && Instant::now() < deadline {
+            sleep(CATCH_UP_CHECK_INTERVAL).await;
+        }
+        let mut cursor = EntryCursor::new(ledger, self.get_window_start());
+        let mut first_unlisted_epoch = cursor.get_next_epoch();
+        loop {
+            self.publish_listings(cursor.get_next_epoch()).await;
             let entry = cursor.wait_for_next().await;
             if entry.epoch < self.get_window_start() {
                 continue;
             }
             let head_epoch = ledger.get_head().next_epoch;
-            let unlisted_epoch = first_unlisted_epoch.max(entry.epoch);
-            if entry.epoch + MAX_BACKLOG_EPOCHS < head_epoch && unlisted_epoch < head_epoch {
-                first_unlisted_epoch = self.replay_listings(unlisted_epoch).await;
+            if entry.epoch + MAX_BACKLOG_EPOCHS < head_epoch && first_unlisted_epoch < head_epoch {
+                first_unlisted_epoch = self.replay_listings(first_unlisted_epoch).await;
             }
-            match self.gateway.load_result(&entry).await {
-                Ok(result) => {
-                    if entry.epoch >= first_unlisted_epoch {
-                        self.blocklist.add_result(result.clone()).await;
-                    }
-                    self.own_sources
-                        .add_result(&result, self.blocklist.get_window_start(entry.epoch));
-                    self.timeline.add_result(
-                        self.gateway.summarize_entry(&entry),
-                        &result,
-                        &self.gateway,
-                    );
-                }
-                Err(error) => tracing::warn!("the blocklist lacks an epoch: {error}"),
+            let result = self.wait_in_window(&entry, || self.gateway.load_result(&entry)).await;
+            if entry.epoch >= first_unlisted_epoch {
+                self.add_listings(&mut first_unlisted_epoch, entry.epoch, result.clone()).await;
+            }
+            if let Some(result) = result {
+                self.own_sources.add_result(&result, self.blocklist.get_window_start(entry.epoch));
+                self.timeline.add_result(
+                    self.gateway.summarize_entry(&entry),
+                    &result,
+                    &self.gateway,
+                );
             }
         }
     }
 
-    /// Publishes the blocklist of the results from `first_epoch` to the head, and returns the epoch
+    /// Publishes the blocklist of the results from `next_epoch` to the head, and returns the epoch
     /// after them. In an outbreak, most sources have no host, and the blocklist needs none of those.
-    async fn replay_listings(&self, first_epoch: Epoch) -> Epoch {
-        let ledger = self.gateway.get_ledger();
-        let mut cursor = EntryCursor::new(ledger, first_epoch);
+    async fn replay_listings(&self, mut next_epoch: Epoch) -> Epoch {
+        let (ledger, settings) = (self.gateway.get_ledger(), &self.blocklist.settings);
+        let mut cursor = EntryCursor::new(ledger, next_epoch.max(self.get_window_start()));
         while cursor.get_next_epoch() < ledger.get_head().next_epoch {
             let entry = cursor.wait_for_next().await;
-            if entry.epoch < self.get_window_start() {
-                continue;
-            }
-            match self.gateway.load_sources(&entry, self.blocklist.settings.include_prefixes).await
-            {
-                Ok(result) => self.blocklist.add_result(result).await,
-                Err(error) => tracing::warn!("the blocklist lacks an epoch: {error}"),
+            if entry.epoch >= self.get_window_start() {
+                let load = || self.gateway.load_sources(&entry, settings.include_prefixes);
+                let result = self.wait_in_window(&entry, load).await;
+                self.add_listings(&mut next_epoch, entry.epoch, result).await;
             }
         }
-        self.blocklist.publish_results().await;
-        cursor.get_next_epoch()
+        self.publish_listings(next_epoch).await;
+        next_epoch
     }
 
-    /// Waits for the next published result. It skips one whose findings are unavailable.
+    /// Gives the blocklist the `result` of `epoch`, or tells it which epochs it lacks.
+    async fn add_listings(
+        &self,
+        next_epoch: &mut Epoch,
+        epoch: Epoch,
+        result: Option<Arc<EpochResult>>,
+    ) {
+        if let Some(previous) = epoch.get_previous().filter(|previous| *previous >= *next_epoch) {
+            self.blocklist.skip_epoch(previous).await;
+        }
+        match result {
+            Some(result) => self.blocklist.add_result(result).await,
+            None => self.blocklist.skip_epoch(epoch).await,
+        }
+        *next_epoch = epoch + 1;
+    }
+
+    /// Like [`Self::wait_for_result`], for as long as the sources of `entry` can be listed.
+    async fn wait_in_window<F: Future<Output = Result<Arc<EpochResult>, ResultError>>>(
+        &self,
+        entry: &Entry,
+        load: impl Fn() -> F,
+    ) -> Option<Arc<EpochResult>> {
+        let end_epoch = entry.epoch + self.blocklist.get_window_epoch_count();
+        let expiry = self.gateway.ledger.wait_for_epoch(end_epoch);
+        self.wait_for_result("the blocklist", load, expiry).await
+    }
+
+    /// Repeats `load` while the findings are still to be downloaded, which `/healthz` reports.
+    /// Returns `None` if they are no longer available anywhere, or after `cancellation`.
+    async fn wait_for_result<F: Future<Output = Result<Arc<EpochResult>, ResultError>>>(
+        &self,
+        consumer: &'static str,
+        load: impl Fn() -> F,
+        cancellation: impl Future<Output = ()>,
+    ) -> Option<Arc<EpochResult>> {
+        let health = &self.gateway.result_health;
+        let load_repeatedly = async {
+            loop {
+                match load().await {
+                    Err(ResultError::MissingBody(epoch)) => {
+                        health.lock().awaited_epochs.insert(consumer, epoch);
+                    }
+                    result => {
+                        let log_error =
+                            |error: &_| tracing::warn!("{consumer} lacks an epoch: {error}");
+                        return result.inspect_err(log_error).ok();
+                    }
+                }
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = load_repeatedly => result,
+            () = cancellation => None,
+        };
+        health.lock().awaited_epochs.remove(consumer);
+        result
+    }
+
+    /// Waits for the next published result. Also returns the epochs before it that were skipped
+    /// because they are no longer available.
     async fn wait_for_published(
         &self,
         cursor: &mut EntryCursor,
-        consumer: &str,
-    ) -> Arc<EpochResult> {
+        consumer: &'static str,
+    ) -> (Arc<EpochResult>, Option<Range<Epoch>>) {
+        let mut skipped: Option<Range<Epoch>> = None;
+        let mut skip_epochs = |epochs: Range<Epoch>| {
+            if !epochs.is_empty() {
+                skipped.get_or_insert(epochs.clone()).end = epochs.end;
+            }
+        };
         loop {
+            let expected_epoch = cursor.get_next_epoch();
             let entry = cursor.wait_for_next().await;
+            skip_epochs(expected_epoch..entry.epoch);
             if entry.outcome.get_status() == Status::Published {
-                match self.gateway.load_result(&entry).await {
-                    Ok(result) => return result,
-                    Err(error) => tracing::warn!("{consumer} lacks an epoch: {error}"),
+                let load = || self.gateway.load_result(&entry);
+                match self.wait_for_result(consumer, load, pending()).await {
+                    Some(result) => return (result, skipped),
+                    None => skip_epochs(entry.epoch..entry.epoch + 1),
                 }
             }
         }
@@ -199,7 +306,7 @@ impl Frontend {
                     }
                 }
             }
-            tokio::time::sleep(STORAGE_RETRY_DELAY).await;
+            sleep(STORAGE_RETRY_DELAY).await;
         }
     }
 }

@@ -46,6 +46,17 @@ impl std::fmt::Debug for WebhookSettings {
 }
 
 impl WebhookSettings {
+    /// A change of `url` or `types` starts a new cursor. `token_file` tells apart the webhooks among
+    /// `all` that have both in common.
+    fn compute_cursor_name(&self, all: &[Self]) -> String {
+        let key = (&self.url, &self.types);
+        let hash = match all.iter().filter(|other| (&other.url, &other.types) == key).count() {
+            1 => Digest::hash_value("sodalis webhook v1", &key),
+            _ => Digest::hash_value("sodalis webhook with token v1", &(key, &self.token_file)),
+        };
+        hash.to_string()
+    }
+
     /// Fails unless `url` is valid.
     pub fn parse_host(&self) -> anyhow::Result<String> {
         let url = self
@@ -60,7 +71,7 @@ impl WebhookSettings {
 
 pub struct Webhook {
     receiver: Arc<Receiver>,
-    /// Names the cursor in the event log. A change of `url` or `types` starts a new one.
+    /// Names the cursor in the event log.
     cursor_name: String,
     health: Mutex<WebhookHealth>,
     failing_gauge: Gauge,
@@ -82,7 +93,7 @@ pub struct WebhookHealth {
 
 impl Webhook {
     pub fn create_all(
-        settings: &[WebhookSettings],
+        all_settings: &[WebhookSettings],
         registry: &mut Registry,
     ) -> anyhow::Result<Vec<Self>> {
         let gauges: Family<[(&str, String); 1], Gauge> =
@@ -105,16 +116,12 @@ impl Webhook {
                     token,
                     agent: agent.clone(),
                 }),
-                cursor_name: Digest::hash_value(
-                    "sodalis webhook v1",
-                    &(&settings.url, &settings.types),
-                )
-                .to_string(),
+                cursor_name: settings.compute_cursor_name(all_settings),
                 failing_gauge: gauges.get_or_create_owned(&[("webhook", name.clone())]),
                 health: Mutex::new(WebhookHealth { name, error: None }),
             })
         };
-        settings.iter().zip(1..).map(create_webhook).collect()
+        all_settings.iter().zip(1..).map(create_webhook).collect()
     }
 
     pub fn get_health(&self) -> WebhookHealth {
@@ -159,8 +166,10 @@ impl Webhook {
         let types = &self.receiver.settings.types;
         while events.len() < TARGET_REQUEST_BYTES {
             let batch = feed.use_log(move |log| log.read_batch(cursor.after_id)).await?;
-            if !cursor.advance_past(&batch) {
-                (cursor, events, has_gap) = (EventCursor::default(), String::new(), true);
+            // The stored cursor is as old as the log, so the receiver may have lost events too.
+            if batch.loss_id != cursor.loss_id || !cursor.advance_past(&batch) {
+                cursor = EventCursor { loss_id: batch.loss_id, ..EventCursor::default() };
+                (events, has_gap) = (String::new(), true);
                 continue;
             }
             if batch.lines.is_empty() {
@@ -174,7 +183,7 @@ impl Webhook {
                 }
             }
         }
-        if cursor == start {
+        if cursor == start && !has_gap {
             return Ok(false);
         }
         if has_gap || !events.is_empty() {

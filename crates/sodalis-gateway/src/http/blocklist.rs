@@ -24,6 +24,8 @@ use crate::blocklist::AllowlistError;
 /// How long a request waits for a restarted gateway's list. A bouncer exits if its first one fails.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(4);
 
+const LOADING_MESSAGE: &str = "the gateway is still reading its ledger, or catching up";
+
 pub type SharedRenderings = SharedValues<RenderingKey, Bytes>;
 
 #[derive(PartialEq)]
@@ -48,6 +50,7 @@ impl PartialEq for BlocklistIdentity {
 pub struct BlocklistQuery {
     format: Format,
     max_entries: Option<NonZeroUsize>,
+    enforce: Option<bool>,
 }
 
 #[derive(Serialize)]
@@ -72,9 +75,14 @@ impl Api {
     pub async fn wait_for_blocklist(&self) -> ApiResult<Arc<Blocklist>> {
         let blocklist =
             tokio::time::timeout(LOAD_TIMEOUT, self.frontend.blocklist.wait_for_blocklist());
-        blocklist
-            .await
-            .map_err(|_| ApiError::from_unavailability("the gateway is still reading its ledger"))
+        blocklist.await.map_err(|_| ApiError::from_unavailability(LOADING_MESSAGE))
+    }
+
+    /// Unlike [`Self::wait_for_blocklist`], it returns only a list from which removals may follow.
+    pub async fn wait_for_confirmed_blocklist(&self) -> ApiResult<Arc<Blocklist>> {
+        let mut versions = self.frontend.blocklist.follow_versions();
+        let version = tokio::time::timeout(LOAD_TIMEOUT, versions.wait_for_confirmed()).await;
+        Ok(version.map_err(|_| ApiError::from_unavailability(LOADING_MESSAGE))?.blocklist)
     }
 
     async fn load_known_blocklist(&self) -> ApiResult<Arc<Blocklist>> {
@@ -103,10 +111,11 @@ impl Api {
                 .map_err(ApiError::from_unavailability)?;
             self.budget.charge_bytes(bytes)
         })?;
+        let is_enforced = filter.policy.enforce.unwrap_or(blocklist.summary.enforce);
         let headers = [
             ("content-type", format.get_content_type().to_owned()),
             ("sodalis-stale", blocklist.summary.stale.to_string()),
-            ("sodalis-enforce", blocklist.summary.enforce.to_string()),
+            ("sodalis-enforce", is_enforced.to_string()),
         ];
         Ok((headers, rendering.into_body()).into_response())
     }
@@ -116,7 +125,7 @@ pub async fn get_blocklist(
     State(api): State<Api>,
     FilteredQuery(mut filter, query): FilteredQuery<BlocklistQuery>,
 ) -> ApiResult<Response> {
-    filter.policy.max_entries = query.max_entries;
+    (filter.policy.max_entries, filter.policy.enforce) = (query.max_entries, query.enforce);
     query.format.restrict_actions(&mut filter.policy).map_err(ApiError::from_invalid_request)?;
     api.render_blocklist(filter, query.format).await
 }

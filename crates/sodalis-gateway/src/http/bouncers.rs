@@ -55,10 +55,11 @@ pub async fn stream_decisions(
     Query(filter): Query<DecisionFilter>,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
-    api.wait_for_blocklist().await?;
+    api.wait_for_confirmed_blocklist().await?;
     let mut bouncers = api.bouncers.clone().lock_owned().await;
     // The list is read under the lock, so that the log never returns to an older one.
-    let (blocklist, gateway) = (api.wait_for_blocklist().await?, api.frontend.gateway.clone());
+    let (blocklist, gateway) =
+        (api.wait_for_confirmed_blocklist().await?, api.frontend.gateway.clone());
     let answer_poll = move || {
         let (gateway, Bouncers { log, poll_times, hasher }) =
             (&api.frontend.gateway, &mut *bouncers);

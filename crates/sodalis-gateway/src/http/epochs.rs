@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Path, Query, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
@@ -72,6 +72,14 @@ impl Api {
                 return charged;
             }
             sleep(BUDGET_RETRY_DELAY).await;
+        }
+    }
+
+    /// Returns `None` if the findings are no longer retained, which readers skip like such an entry.
+    async fn find_document(&self, entry: &Entry, is_summary: bool) -> ApiResult<Option<Document>> {
+        match self.load_document(entry, is_summary).await {
+            Err(ApiError(StatusCode::NOT_FOUND, _)) => Ok(None),
+            result => result.map(Some),
         }
     }
 
@@ -178,8 +186,10 @@ pub async fn list_epochs(State(api): State<Api>, Query(query): Query<RangeQuery>
             && cursor.get_next_epoch() < end_epoch
             && let Some(entry) = cursor.read_next().await?
         {
-            api.load_document(&entry, query.summary).await?.send_to_body(&body, "", "\n").await?;
-            remaining_count -= 1;
+            if let Some(document) = api.find_document(&entry, query.summary).await? {
+                document.send_to_body(&body, "", "\n").await?;
+                remaining_count -= 1;
+            }
         }
         Ok(())
     })
@@ -198,8 +208,12 @@ pub async fn stream_epochs(
     Ok(stream_response(SERVER_SENT_EVENTS, |body| async move {
         let _permit = permit;
         for _ in 0..query.limit.unwrap_or(usize::MAX) {
-            let entry = body.keep_alive_until(cursor.wait_for_next()).await?;
-            let document = api.load_document(&entry, query.summary).await?;
+            let (entry, document) = loop {
+                let entry = body.keep_alive_until(cursor.wait_for_next()).await?;
+                if let Some(document) = api.find_document(&entry, query.summary).await? {
+                    break (entry, document);
+                }
+            };
             document.send_to_body(&body, &format!("id: {}\ndata: ", entry.epoch), "\n\n").await?;
         }
         Ok(())

@@ -31,7 +31,10 @@ impl ApiError {
 
 impl From<ResultError> for ApiError {
     fn from(error: ResultError) -> Self {
-        Self::from_unavailability(error)
+        match error {
+            ResultError::ExpiredBody(_) => Self::from_missing_resource(error.to_string()),
+            _ => Self::from_unavailability(error),
+        }
     }
 }
 

@@ -22,7 +22,7 @@ pub struct EventQuery {
     since: Option<String>,
 }
 
-/// Reads the log in order, and fails if retention deletes events that the reader needs.
+/// Reads the log in order, and fails if events that the reader needs are deleted or lost.
 struct EventReader {
     feed: EventFeed,
     cursor: EventCursor,
@@ -30,15 +30,13 @@ struct EventReader {
 
 impl EventReader {
     async fn open_at_query(feed: EventFeed, query: EventQuery) -> ApiResult<Self> {
-        let after_id = match (query.after, query.since.as_deref().map(parse_time).transpose()?) {
-            (Some(id), _) => id,
+        let cursor = match (query.after, query.since.as_deref().map(parse_time).transpose()?) {
             (None, Some(time)) => feed
-                .use_log(move |log| log.find_id_before(time))
+                .use_log(move |log| log.find_cursor_at(time))
                 .await
                 .map_err(ApiError::from_unavailability)?,
-            (None, None) => 0,
+            (after, _) => EventCursor { after_id: after.unwrap_or(0), ..EventCursor::default() },
         };
-        let cursor = EventCursor { after_id, ..EventCursor::default() };
         // A gap must be known before the response's status is sent.
         Self { feed: feed.clone(), cursor }.read_batch().await?;
         Ok(Self { feed, cursor })

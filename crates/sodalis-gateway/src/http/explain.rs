@@ -17,6 +17,7 @@ use sodalis_sketch::{Findings, Kind, Source, Vector};
 use super::Api;
 use super::error::{ApiError, ApiResult};
 use crate::clock::convert_to_timestamp;
+use crate::results::ResultError;
 use crate::{EpochSummary, Frontend, Gateway};
 
 const MAX_EPOCH_COUNT: u64 = 86_400;
@@ -151,7 +152,13 @@ async fn search_releases(
         searched_count += 1;
         if !history.excludes_epoch(epoch, convert_to_timestamp(consortium.get_start_millis(epoch)))
             && let Some(entry) = ledger.read_entry(epoch).await?
-            && let Some(body) = gateway.wait_for_body(&entry).await?
+            && let Some(body) = match gateway.wait_for_body(&entry).await {
+                Err(ResultError::ExpiredBody(_)) => {
+                    searched_count -= 1;
+                    break;
+                }
+                body => body?,
+            }
         {
             read_bytes += body.len();
             let host = history.prefix;

@@ -190,6 +190,10 @@ paths:
           in: query
           schema: { enum: [json, csv, misp, text, nftables, bird, flowspec], default: json }
         - { name: max_entries, in: query, schema: { type: integer, minimum: 1 } }
+        - name: enforce
+          in: query
+          description: Overrides `blocklist.enforce` for this response.
+          schema: { type: boolean }
         - $ref: "#/components/parameters/search"
         - $ref: "#/components/parameters/kind"
         - $ref: "#/components/parameters/service"
@@ -683,6 +687,10 @@ components:
       properties:
         prefix: { type: string }
         searched: { type: [object, "null"], required: [start, end] }
+        missing:
+          description: The periods inside `searched` whose results were no longer available, if any.
+          type: array
+          items: { type: object, required: [start, end] }
         total: { $ref: "#/components/schemas/Releases" }
         days: { type: array, items: { $ref: "#/components/schemas/Releases" } }
         host_count: { type: integer }

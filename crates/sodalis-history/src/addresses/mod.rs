@@ -32,6 +32,7 @@ const MAX_PENDING_RELEASE_COUNT: usize = 20_000_000;
 /// Bounds the rows in memory at 100 MB, plus one result.
 const MAX_PENDING_ROW_COUNT: usize = 1_500_000;
 const EPOCHS_KEY: &str = "epochs";
+const MISSING_EPOCHS_KEY: &str = "missing epochs";
 
 /// By UTC day and [`get_bucket`]: the rows in ascending order, in postcard.
 const BLOCKS: TableDefinition<(u64, u64), &[u8]> = TableDefinition::new("blocks");
@@ -68,6 +69,15 @@ struct PendingRows {
     epochs: Range<Epoch>,
     rows: Arc<Vec<Row>>,
     release_count: usize,
+    missing_epochs: Vec<Range<Epoch>>,
+}
+
+/// What the index has about an address range.
+struct IndexedRows {
+    epochs: Range<Epoch>,
+    /// The parts of `epochs` whose results were no longer available.
+    missing_epochs: Vec<Range<Epoch>>,
+    rows_by_day: Vec<Vec<Row>>,
 }
 
 /// Returns the number of the /16, or the IPv6 /40, of `address`. It rises with the address.
@@ -92,9 +102,15 @@ impl AddressIndex {
         Ok(self.read_stored_epochs()?.end)
     }
 
-    /// Adds the `sources` of a published `epoch`, which follows all earlier ones. It has no effect
-    /// if it fails. Only one thread may call it.
-    pub fn add_sources(&self, epoch: Epoch, sources: &[Source]) -> Result<()> {
+    /// Adds the `sources` of a published `epoch`, which follows all earlier ones. The results of
+    /// `missing_epochs`, since the previous call, are no longer available. It has no effect if it
+    /// fails. Only one thread may call it.
+    pub fn add_sources(
+        &self,
+        epoch: Epoch,
+        sources: &[Source],
+        missing_epochs: Option<Range<Epoch>>,
+    ) -> Result<()> {
         self.flush_if_due(epoch)?;
         let rows = sources.iter().flat_map(|source| {
             let counts = ReleaseCounts {
@@ -110,6 +126,7 @@ impl AddressIndex {
         let mut pending = self.pending.lock();
         merge_sorted(Arc::make_mut(&mut pending.rows), rows, ReleaseCounts::merge_newer);
         pending.release_count += sources.len();
+        pending.missing_epochs.extend(missing_epochs);
         pending.epochs =
             if pending.epochs.is_empty() { epoch } else { pending.epochs.start }..epoch + 1;
         Ok(())
@@ -126,10 +143,13 @@ impl AddressIndex {
     /// Merges the pending rows into the file, and deletes the days beyond the retention. Queries
     /// continue meanwhile.
     fn flush_if_due(&self, next_epoch: Epoch) -> Result<()> {
-        let PendingRows { epochs, rows, release_count } = self.pending.lock().clone();
+        let PendingRows { epochs, rows, release_count, missing_epochs } =
+            self.pending.lock().clone();
         let day = self.get_day(epochs.start);
+        // After a restart, the ledger must still have the pending epochs.
+        let max_epoch_count = MAX_PENDING_EPOCH_COUNT.min(self.retained_epoch_count / 4);
         let is_due = day != self.get_day(next_epoch)
-            || epochs.start + MAX_PENDING_EPOCH_COUNT <= next_epoch
+            || epochs.start + max_epoch_count <= next_epoch
             || release_count > MAX_PENDING_RELEASE_COUNT
             || rows.len() > MAX_PENDING_ROW_COUNT;
         if epochs.is_empty() || !is_due {
@@ -139,7 +159,12 @@ impl AddressIndex {
         let stored = self.read_stored_epochs()?;
         let first_epoch = if stored.is_empty() { epochs.start } else { stored.start };
         let first_epoch = first_epoch.max(self.timing.get_epoch_at(first_day * DAY_MILLIS));
+        let mut all_missing: Vec<Range<Epoch>> =
+            self.database.read_snapshot(|snapshot| read_metadata(snapshot, MISSING_EPOCHS_KEY))?;
+        all_missing.extend(missing_epochs);
+        all_missing.retain(|missing| missing.end > first_epoch);
         self.database.commit_change(|transaction| {
+            write_metadata(transaction, MISSING_EPOCHS_KEY, &all_missing)?;
             let mut blocks = transaction.open_table(BLOCKS)?;
             blocks.retain_in(..(first_day, 0), |_, _| false)?;
             let get_key = |(prefix, _): &Row| (day, get_bucket(prefix.addr()));
@@ -156,20 +181,22 @@ impl AddressIndex {
         Ok(())
     }
 
-    /// Returns the indexed epochs, and for each day in order, its rows inside `range`.
-    fn read_days(&self, range: IpNet) -> Result<(Range<Epoch>, Vec<Vec<Row>>)> {
+    fn read_days(&self, range: IpNet) -> Result<IndexedRows> {
         let is_inside = |(prefix, _): &Row| range.contains(prefix);
-        let (pending_epochs, pending_rows) = {
+        let (pending_epochs, pending_missing, pending_rows) = {
             let pending = self.pending.lock();
             let start = pending.rows.partition_point(|(prefix, _)| *prefix < range);
             let rows = pending.rows[start..].iter().copied().take_while(is_inside);
-            (pending.epochs.clone(), Vec::from_iter(rows))
+            (pending.epochs.clone(), pending.missing_epochs.clone(), Vec::from_iter(rows))
         };
         self.database.read_snapshot(|transaction| {
             let mut epochs: Range<Epoch> = read_metadata(transaction, EPOCHS_KEY)?;
             // A flush may have stored the pending rows since they were copied.
             let mut pending_rows = (pending_epochs.end > epochs.end).then_some(pending_rows);
+            let mut missing_epochs: Vec<Range<Epoch>> =
+                read_metadata(transaction, MISSING_EPOCHS_KEY)?;
             if pending_rows.is_some() {
+                missing_epochs.extend(pending_missing);
                 epochs = if epochs.is_empty() {
                     pending_epochs
                 } else {
@@ -190,7 +217,11 @@ impl AddressIndex {
                     merge_sorted(rows, additions, ReleaseCounts::merge_newer);
                 }
             }
-            Ok((epochs, days))
+            missing_epochs
+                .iter_mut()
+                .for_each(|missing| missing.start = missing.start.max(epochs.start));
+            missing_epochs.retain(|missing| !missing.is_empty());
+            Ok(IndexedRows { epochs, missing_epochs, rows_by_day: days })
         })
     }
 }

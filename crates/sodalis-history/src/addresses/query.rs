@@ -1,6 +1,7 @@
 //! The history of one address or prefix.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use ipnet::IpNet;
@@ -10,7 +11,7 @@ use jiff::tz::Offset;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
 
-use super::{AddressIndex, ReleaseCounts, Row};
+use super::{AddressIndex, IndexedRows, ReleaseCounts, Row};
 use crate::merge_sorted;
 
 const MAX_LISTED_HOST_COUNT: usize = 100;
@@ -20,7 +21,10 @@ pub struct AddressHistory {
     /// The requested prefix, or the /64 that contains it.
     pub prefix: IpNet,
     /// The period that the index covers, unless it is empty.
-    pub searched: Option<std::ops::Range<Timestamp>>,
+    pub searched: Option<Range<Timestamp>>,
+    /// The periods inside `searched` whose results were no longer available for the index.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missing: Vec<Range<Timestamp>>,
     /// `None` if nothing inside `prefix` was released. Unless `prefix` is a host, a /24 or a /48,
     /// each `epoch_count` is a lower bound.
     pub total: Option<Releases>,
@@ -89,7 +93,8 @@ impl AddressHistory {
             !widen_to_source(self.prefix.addr().into()).contains(&self.prefix);
         let enclosing = self.enclosing_source.as_ref().map(|source| &source.releases);
         let counts = enclosing.or(self.total.as_ref()).map(|releases| releases.counts);
-        let is_indexed = self.searched.as_ref().is_some_and(|searched| searched.contains(&start));
+        let is_indexed = self.searched.as_ref().is_some_and(|searched| searched.contains(&start))
+            && !self.missing.iter().any(|period| period.contains(&start));
         let is_inside =
             counts.is_some_and(|counts| (counts.first_epoch..=counts.last_epoch).contains(&epoch));
         is_wider_than_source || (is_indexed && !is_inside)
@@ -100,7 +105,8 @@ impl AddressIndex {
     /// `prefix` must pass [`AddressHistory::check_prefix`].
     pub fn read_history(&self, prefix: IpNet) -> Result<AddressHistory> {
         let prefix = limit_length(prefix, 32, 64);
-        let (epochs, rows_by_day) = self.read_days(widen_to_source(prefix))?;
+        let IndexedRows { epochs, missing_epochs, rows_by_day } =
+            self.read_days(widen_to_source(prefix))?;
         let (mut totals, mut days) = (Vec::new(), Vec::new());
         for rows in rows_by_day {
             let inside = rows.iter().filter(|row| prefix.contains(&row.0));
@@ -120,10 +126,13 @@ impl AddressIndex {
             let releases = self.describe_counts(counts);
             DailyReleases { date: Offset::UTC.to_datetime(releases.first_seen).date(), releases }
         };
+        let get_period = |epochs: Range<Epoch>| {
+            self.get_start_time(epochs.start)..self.get_start_time(epochs.end)
+        };
         Ok(AddressHistory {
             prefix,
-            searched: (!epochs.is_empty())
-                .then(|| self.get_start_time(epochs.start)..self.get_start_time(epochs.end)),
+            searched: (!epochs.is_empty()).then(|| get_period(epochs)),
+            missing: missing_epochs.into_iter().map(get_period).collect(),
             total: total.map(|counts| self.describe_counts(counts)),
             days: days.into_iter().map(describe_day).collect(),
             enclosing_source: enclosing_source.map(|row| self.describe_row(row)),
@@ -186,6 +195,27 @@ mod tests {
     }
 
     #[test]
+    fn restart_repeats_only_retained_epochs_and_keeps_the_missing_periods() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let open_index = || {
+            let disk = Arc::new(SystemDisk::open_directory(directory.path()).unwrap());
+            AddressIndex::new(disk, Timing { epoch_seconds: 60, ..Timing::default() }, 20 * 60)
+        };
+        let (index, first) = (open_index(), Epoch(FIRST_EPOCH));
+        for offset in (0..3).chain(5..50) {
+            let missing = (offset == 5).then_some(first + 3..first + 5);
+            index.add_sources(first + offset, &[], missing).unwrap();
+        }
+        drop(index);
+        let index = open_index();
+        assert!(index.read_next_epoch().unwrap() >= first + 30);
+        let history = index.read_history("11.0.0.1/32".parse().unwrap()).unwrap();
+        let is_excluded =
+            |offset| history.excludes_epoch(first + offset, index.get_start_time(first + offset));
+        assert_eq!([2, 3, 4, 5].map(is_excluded), [true, false, false, true]);
+    }
+
+    #[test]
     fn counts_are_exact_across_flushes_restarts_and_retention() {
         let directory = tempfile::TempDir::new().unwrap();
         let add_epochs_until = |end_offset| {
@@ -198,7 +228,7 @@ mod tests {
             for epoch in
                 index.read_next_epoch().unwrap().0.max(FIRST_EPOCH)..FIRST_EPOCH + end_offset
             {
-                index.add_sources(Epoch(epoch), &[create_source(epoch)]).unwrap();
+                index.add_sources(Epoch(epoch), &[create_source(epoch)], None).unwrap();
             }
             index
         };

@@ -4,27 +4,33 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
 use ipnet::IpNet;
 use jiff::Timestamp;
 use parking_lot::Mutex;
 use redb::{ReadTransaction, ReadableTable, TableDefinition, WriteTransaction};
-use serde::{Deserialize, Serialize};
 use sodalis_blocklist::{Blocklist, Evidence};
 use sodalis_host::Disk;
 use sodalis_protocol::Epoch;
 use sodalis_sketch::Activity;
 
-use super::EventId;
-use super::tracker::{Progress, Tracker, Update};
-use crate::database::{Database, compress_bytes, read_metadata, write_metadata};
+use super::tracker::{Progress, Tracker, convert_to_id};
+use super::{Event, EventBatch, EventCursor, EventId};
+use crate::database::{Database, METADATA, compress_bytes, read_metadata, write_metadata};
 
 /// About 40 KB of JSON, which is what one reader holds at a time.
 const MAX_BATCH_LENGTH: usize = 128;
 /// Bounds the file at about 250 MB when an outbreak replaces the whole list in every epoch.
 const MAX_EVENT_COUNT: u64 = 10_000_000;
 const PROGRESS_KEY: &str = "progress";
+/// [`Tracker::list_expiries`], in postcard and compressed with zstd.
+const EXPIRIES_KEY: &str = "expiries";
+/// The time of the newest deleted event, in Unix milliseconds.
+const COMPACTED_TIME_KEY: &str = "compacted time";
+/// The last id from a backup, which may lack any of the earlier ones.
+pub(super) const RESTORED_ID_KEY: &str = "restored id";
 
 /// By the last id of a batch: its first id, its time in Unix milliseconds, and its JSON lines
 /// compressed with zstd.
@@ -33,42 +39,15 @@ const BATCHES: TableDefinition<EventId, (EventId, i64, &[u8])> = TableDefinition
 const OPEN_EVENTS: TableDefinition<EventId, &str> = TableDefinition::new("open_events");
 
 pub struct EventLog {
-    database: Database,
+    pub(super) disk: Arc<dyn Disk>,
+    pub(super) database: Database,
     /// `None` until it has been read, and after a failed write, which discards its changes.
     tracker: Mutex<Option<Tracker>>,
-}
-
-/// Consecutive retained events.
-#[derive(Default)]
-pub struct EventBatch {
-    /// One JSON object a line. Empty at the end of the log.
-    pub lines: String,
-    /// The id after which the next batch starts.
-    pub last_id: EventId,
-    /// The log is complete after this id. Up to it, only open events are retained.
-    pub compacted_id: EventId,
-}
-
-/// A reader's position. The default is the beginning of the log.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct EventCursor {
-    pub after_id: EventId,
-    /// The `compacted_id` of the last batch, whose effect the reader has already seen.
-    pub compacted_id: EventId,
-}
-
-impl EventCursor {
-    /// Moves past `batch`, which was read after `after_id`. Returns `false` instead if events that
-    /// the reader needs have been deleted.
-    #[must_use]
-    pub fn advance_past(&mut self, batch: &EventBatch) -> bool {
-        let is_complete =
-            self.after_id == 0 || batch.compacted_id <= self.after_id.max(self.compacted_id);
-        if is_complete {
-            *self = Self { after_id: batch.last_id, compacted_id: batch.compacted_id };
-        }
-        is_complete
-    }
+    /// The highest id that this process has stored or found stored.
+    committed_id: AtomicU64,
+    /// The highest id that a reader can have from this log: the last one at the start, or one that
+    /// it has read since. A higher one comes from a later state of the disk, which is lost.
+    served_id: Mutex<Option<EventId>>,
 }
 
 impl EventLog {
@@ -76,22 +55,55 @@ impl EventLog {
     pub const FILE_NAME: &str = "events-v1.redb";
 
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        let database = Database::new(disk, Self::FILE_NAME, |transaction| {
+        let database = Database::new(disk.clone(), Self::FILE_NAME, |transaction| {
             transaction.open_table(BATCHES)?;
             transaction.open_table(OPEN_EVENTS).map(drop)
         });
-        Self { database, tracker: Mutex::default() }
+        Self {
+            disk,
+            database,
+            tracker: Mutex::default(),
+            committed_id: AtomicU64::new(0),
+            served_id: Mutex::default(),
+        }
     }
 
-    /// Appends the events that turn the announced entries into those of `blocklist`. Like
-    /// [`Self::record_result`], it returns the log's last id, and has no effect if it fails.
-    pub fn record_blocklist(&self, blocklist: &Blocklist, now: Timestamp) -> Result<EventId> {
+    /// Appends the events that turn the announced entries into those of `blocklist`, which covers
+    /// the epochs before `next_epoch`. Like the other functions that append, it returns the log's
+    /// last id, and has no effect if it fails.
+    pub fn record_blocklist(
+        &self,
+        blocklist: &Blocklist,
+        next_epoch: Epoch,
+        now: Timestamp,
+    ) -> Result<EventId> {
         self.use_tracker(|tracker| {
             tracker.record_blocklist(blocklist, now);
-            match tracker.update.events.is_empty() {
-                true => Ok(tracker.progress.last_id),
-                false => self.commit_update(tracker),
-            }
+            self.commit_listings(tracker, next_epoch)
+        })
+    }
+
+    /// Appends the events of an `epoch` that no recorded blocklist has covered before it expired.
+    /// `blocklist` has the sources of that epoch alone.
+    pub fn record_missed_epoch(
+        &self,
+        (epoch, close_time): (Epoch, Timestamp),
+        blocklist: &Blocklist,
+        max_entries: usize,
+        now: Timestamp,
+    ) -> Result<EventId> {
+        self.use_tracker(|tracker| {
+            tracker.record_missed_epoch((epoch, close_time), &blocklist.entries, max_entries, now);
+            self.commit_listings(tracker, epoch + 1)
+        })
+    }
+
+    /// Records that events after the last one may have been served and lost. New events get ids
+    /// beyond theirs, and readers that have one of them must start again.
+    pub fn record_loss(&self, now: Timestamp) -> Result<()> {
+        self.use_tracker(|tracker| {
+            tracker.mark_loss(now);
+            self.commit_update(tracker).map(drop)
         })
     }
 
@@ -117,6 +129,11 @@ impl EventLog {
         self.use_tracker(|tracker| Ok(tracker.progress.next_epoch))
     }
 
+    /// Returns the first epoch that the recorded blocklists do not cover.
+    pub fn find_next_listed_epoch(&self) -> Result<Option<Epoch>> {
+        self.use_tracker(|tracker| Ok(tracker.progress.next_listed_epoch))
+    }
+
     /// Returns the `first_epoch` of each announced entry.
     pub fn list_first_epochs(&self) -> Result<BTreeMap<IpNet, Epoch>> {
         self.use_tracker(|tracker| Ok(tracker.list_first_epochs()))
@@ -124,31 +141,13 @@ impl EventLog {
 
     /// Returns the first retained events after `after_id`.
     pub fn read_batch(&self, after_id: EventId) -> Result<EventBatch> {
-        self.database.read_snapshot(|transaction| {
-            let compacted_id = read_compacted_id(transaction)?;
-            let mut batch = EventBatch { lines: String::new(), last_id: after_id, compacted_id };
-            if after_id < compacted_id {
-                let open_events = transaction.open_table(OPEN_EVENTS)?;
-                let rows = open_events.range((Excluded(after_id), Included(compacted_id)))?;
-                for row in rows.take(MAX_BATCH_LENGTH) {
-                    let (id, line) = row?;
-                    batch.lines.extend([line.value(), "\n"]);
-                    batch.last_id = id.value();
-                }
-            }
-            let batches = transaction.open_table(BATCHES)?;
-            if batch.lines.is_empty()
-                && let Some(row) = batches.range((Excluded(after_id), Unbounded))?.next()
-            {
-                let (last_id, value) = row?;
-                let (first_id, _, compressed) = value.value();
-                let lines = String::from_utf8(zstd::decode_all(compressed)?)?;
-                let skipped_count = (after_id + 1).saturating_sub(first_id) as usize;
-                batch.lines.extend(lines.split_inclusive('\n').skip(skipped_count));
-                batch.last_id = last_id.value();
-            }
-            Ok(batch)
-        })
+        let served_id = self.load_served_id()?;
+        let mut batch = self.database.read_snapshot(|snapshot| read_batch(snapshot, after_id))?;
+        batch.is_after_lost_event |= after_id > served_id;
+        if !batch.is_after_lost_event {
+            self.mark_served(batch.last_id);
+        }
+        Ok(batch)
     }
 
     /// Returns the log's last id, or 0 if it has never had an event.
@@ -156,33 +155,66 @@ impl EventLog {
         self.database.read_snapshot(|transaction| Ok(read_progress(transaction)?.last_id))
     }
 
-    /// Returns the id after which every retained event is from `time` or later.
-    pub fn find_id_before(&self, time: Timestamp) -> Result<EventId> {
-        let (mut low, mut high) = (0, self.read_last_id()?);
-        while low < high {
-            let middle = low.midpoint(high);
-            let lines = self.read_batch(middle)?.lines;
-            let next =
-                lines.lines().next().map(serde_json::from_str::<super::Event>).transpose()?;
-            match next {
-                Some(event) if event.time < time => low = event.id,
-                _ => high = middle,
+    /// Returns the position after which every retained event is from `time` or later. The log
+    /// refuses it if it has deleted or lost events since `time`, but retains earlier ones.
+    pub fn find_cursor_at(&self, time: Timestamp) -> Result<EventCursor> {
+        self.load_served_id()?;
+        self.database.read_snapshot(|snapshot| {
+            let read_next_event = |after_id| {
+                let lines = read_batch(snapshot, after_id)?.lines;
+                anyhow::Ok(lines.lines().next().map(serde_json::from_str::<Event>).transpose()?)
+            };
+            let Progress { last_id, loss_id, .. } = read_progress(snapshot)?;
+            let (mut low, mut high) = (0, last_id);
+            while low < high {
+                let middle = low.midpoint(high);
+                match read_next_event(middle)? {
+                    Some(event) if event.time < time => low = event.id,
+                    _ => high = middle,
+                }
             }
-        }
-        Ok(low)
+            self.mark_served(low);
+            let is_in_loss = low > 0
+                && low.max(convert_to_id(time)) < loss_id
+                && read_next_event(low)?.is_none_or(|event| event.id > loss_id);
+            let compacted_millis: i64 = read_metadata(snapshot, COMPACTED_TIME_KEY)?;
+            let compacted_id = match time.as_millisecond() > compacted_millis {
+                true => read_batch(snapshot, low)?.compacted_id,
+                false => 0,
+            };
+            Ok(EventCursor {
+                after_id: if is_in_loss { loss_id } else { low },
+                compacted_id,
+                loss_id,
+            })
+        })
     }
 
     /// Deletes the events before `time`, and those beyond [`MAX_EVENT_COUNT`], unless they are open.
+    /// The newest batch stays, so that a reader can resume after the last event that it is given.
     pub fn remove_events_before(&self, time: Timestamp) -> Result<()> {
-        let oldest_id = self.read_last_id()?.saturating_sub(MAX_EVENT_COUNT);
         self.database.commit_change(|transaction| {
             let mut batches = transaction.open_table(BATCHES)?;
-            while batches.first()?.is_some_and(|(last_id, value)| {
-                last_id.value() < oldest_id || value.value().1 < time.as_millisecond()
-            }) {
-                batches.pop_first()?;
+            // Ids are not consecutive across a loss, so the events are counted.
+            let mut lengths_and_times = Vec::new();
+            for row in batches.iter()? {
+                let (last_id, value) = row?;
+                lengths_and_times.push((last_id.value() + 1 - value.value().0, value.value().1));
             }
-            Ok(())
+            let mut later_count: u64 = lengths_and_times.iter().map(|(length, _)| length).sum();
+            let mut compacted_millis = None;
+            for (length, millis) in lengths_and_times {
+                later_count -= length;
+                if later_count == 0
+                    || (later_count <= MAX_EVENT_COUNT && millis >= time.as_millisecond())
+                {
+                    break;
+                }
+                batches.pop_first()?;
+                compacted_millis = Some(millis);
+            }
+            compacted_millis
+                .map_or(Ok(()), |millis| write_metadata(transaction, COMPACTED_TIME_KEY, &millis))
         })
     }
 
@@ -197,31 +229,93 @@ impl EventLog {
         self.database.commit_change(|transaction| write_metadata(transaction, &name, &cursor))
     }
 
-    fn use_tracker<T>(&self, action: impl FnOnce(&mut Tracker) -> Result<T>) -> Result<T> {
+    /// The first call, which precedes every append, reads it from the file.
+    fn load_served_id(&self) -> Result<EventId> {
+        let mut served_id = self.served_id.lock();
+        let id = served_id.map_or_else(|| self.read_last_id(), Ok)?;
+        Ok(*served_id.insert(id))
+    }
+
+    fn mark_served(&self, id: EventId) {
+        let mut served_id = self.served_id.lock();
+        *served_id = served_id.max(Some(id));
+    }
+
+    pub(super) fn use_tracker<T>(
+        &self,
+        action: impl FnOnce(&mut Tracker) -> Result<T>,
+    ) -> Result<T> {
+        self.load_served_id()?;
         let mut slot = self.tracker.lock();
-        let mut tracker =
-            slot.take().map_or_else(|| self.database.read_snapshot(read_tracker), Ok)?;
-        action(&mut tracker).inspect(|_| *slot = Some(tracker))
+        // Any reader may have found the file corrupt, and replaced it.
+        let stored_id = self.read_last_id()?;
+        let current = slot.take().filter(|tracker| tracker.progress.last_id == stored_id);
+        let mut tracker = current.map_or_else(|| self.database.read_snapshot(read_tracker), Ok)?;
+        let committed_id = self.committed_id.load(Ordering::Relaxed);
+        if tracker.progress.last_id < committed_id {
+            tracker.progress.loss_id = tracker.progress.loss_id.max(committed_id + 1);
+        }
+        let output = action(&mut tracker)?;
+        self.committed_id.fetch_max(tracker.progress.last_id, Ordering::Relaxed);
+        *slot = Some(tracker);
+        Ok(output)
+    }
+
+    /// Without new events, the next commit stores the position and the extended expiries.
+    fn commit_listings(&self, tracker: &mut Tracker, next_epoch: Epoch) -> Result<EventId> {
+        let previous_epoch = tracker.progress.next_listed_epoch;
+        tracker.progress.next_listed_epoch = previous_epoch.max(Some(next_epoch));
+        match tracker.update.events.is_empty() && previous_epoch.is_some() {
+            true => Ok(tracker.progress.last_id),
+            false => self.commit_update(tracker),
+        }
     }
 
     fn commit_update(&self, tracker: &mut Tracker) -> Result<EventId> {
-        self.database.commit_change(|transaction| {
-            write_update(transaction, std::mem::take(&mut tracker.update))?;
-            write_metadata(transaction, PROGRESS_KEY, &tracker.progress)?;
-            Ok(tracker.progress.last_id)
-        })
+        self.database.commit_change(|transaction| write_update(transaction, tracker))?;
+        Ok(tracker.progress.last_id)
     }
+}
+
+fn read_batch(transaction: &ReadTransaction, after_id: EventId) -> Result<EventBatch> {
+    let Progress { last_id, loss_id, .. } = read_progress(transaction)?;
+    let batches = transaction.open_table(BATCHES)?;
+    let deleted_id = batches.first()?.map_or(last_id, |(_, value)| value.value().0 - 1);
+    let compacted_id = deleted_id.max(read_metadata(transaction, RESTORED_ID_KEY)?);
+    let next_row = batches.range(after_id..)?.next().transpose()?;
+    let is_stored = next_row.is_some_and(|(_, value)| value.value().0 <= after_id);
+    let is_after_lost_event = after_id > deleted_id && !is_stored;
+    let mut batch = EventBatch {
+        lines: String::new(),
+        last_id: after_id,
+        compacted_id,
+        loss_id,
+        is_after_lost_event,
+    };
+    if after_id < deleted_id {
+        let open_events = transaction.open_table(OPEN_EVENTS)?;
+        let rows = open_events.range((Excluded(after_id), Included(deleted_id)))?;
+        for row in rows.take(MAX_BATCH_LENGTH) {
+            let (id, line) = row?;
+            batch.lines.extend([line.value(), "\n"]);
+            batch.last_id = id.value();
+        }
+    }
+    if batch.lines.is_empty()
+        && let Some(row) = batches.range((Excluded(after_id), Unbounded))?.next()
+    {
+        let (last_id, value) = row?;
+        let (first_id, _, compressed) = value.value();
+        let lines = String::from_utf8(zstd::decode_all(compressed)?)?;
+        let skipped_count = (after_id + 1).saturating_sub(first_id) as usize;
+        batch.lines.extend(lines.split_inclusive('\n').skip(skipped_count));
+        batch.last_id = last_id.value();
+    }
+    Ok(batch)
 }
 
 fn read_progress(transaction: &ReadTransaction) -> Result<Progress> {
     read_metadata(transaction, PROGRESS_KEY)
-}
-
-fn read_compacted_id(transaction: &ReadTransaction) -> Result<EventId> {
-    match transaction.open_table(BATCHES)?.first()? {
-        Some((_, value)) => Ok(value.value().0 - 1),
-        None => Ok(read_progress(transaction)?.last_id),
-    }
 }
 
 fn read_tracker(transaction: &ReadTransaction) -> Result<Tracker> {
@@ -230,12 +324,21 @@ fn read_tracker(transaction: &ReadTransaction) -> Result<Tracker> {
     for row in transaction.open_table(OPEN_EVENTS)?.iter()? {
         tracker.restore_open_event(serde_json::from_str(row?.1.value())?);
     }
+    if let Some(bytes) = ReadableTable::get(&transaction.open_table(METADATA)?, EXPIRIES_KEY)? {
+        tracker.restore_expiries(postcard::from_bytes(&zstd::decode_all(bytes.value())?)?);
+    }
     Ok(tracker)
 }
 
-fn write_update(transaction: &WriteTransaction, update: Update) -> Result<()> {
+/// Stores the state of `tracker`, and takes its update.
+pub(super) fn write_update(transaction: &WriteTransaction, tracker: &mut Tracker) -> Result<()> {
+    write_metadata(transaction, PROGRESS_KEY, &tracker.progress)?;
+    let expiries = compress_bytes(&postcard::to_stdvec(&tracker.list_expiries())?)?;
+    transaction.open_table(METADATA)?.insert(EXPIRIES_KEY, &*expiries)?;
+    let update = std::mem::take(&mut tracker.update);
     let mut batches = transaction.open_table(BATCHES)?;
-    for events in update.events.chunks(MAX_BATCH_LENGTH) {
+    let runs = update.events.chunk_by(|first, second| first.id + 1 == second.id);
+    for events in runs.flat_map(|run| run.chunks(MAX_BATCH_LENGTH)) {
         let mut lines = Vec::new();
         for event in events {
             serde_json::to_writer(&mut lines, event)?;
@@ -246,93 +349,11 @@ fn write_update(transaction: &WriteTransaction, update: Update) -> Result<()> {
             .insert(last.id, (first.id, last.time.as_millisecond(), &*compress_bytes(&lines)?))?;
     }
     let mut open_events = transaction.open_table(OPEN_EVENTS)?;
-    for id in update.closed_ids {
-        open_events.remove(id)?;
-    }
     for event in update.open_events {
         open_events.insert(event.id, &*serde_json::to_string(&event)?)?;
     }
+    for id in update.closed_ids {
+        open_events.remove(id)?;
+    }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use sodalis_blocklist::{BlocklistSettings, Listing, PrefixSet};
-    use sodalis_host::SystemDisk;
-    use tempfile::TempDir;
-
-    use super::*;
-    use crate::{Change, Event};
-
-    fn get_time(seconds: i64) -> Timestamp {
-        Timestamp::from_second(1_800_000_000 + seconds).unwrap()
-    }
-
-    fn open_log(directory: &TempDir) -> EventLog {
-        EventLog::new(Arc::new(SystemDisk::open_directory(directory.path()).unwrap()))
-    }
-
-    /// Records a list of the hosts whose last octets are in `range`.
-    fn record_hosts(log: &EventLog, range: std::ops::Range<u8>, seconds: i64) -> EventId {
-        let listings = range.map(|octet| Listing {
-            prefix: IpNet::new_assert([11, 0, 0, octet].into(), 32),
-            first_epoch: Epoch(1),
-            last_epoch: Epoch(1),
-            evidence: Evidence::default(),
-        });
-        let (protected, settings) = (PrefixSet::default(), BlocklistSettings::default());
-        let blocklist = Blocklist::from_listings(listings, &protected, &settings, |_| get_time(0));
-        log.record_blocklist(&blocklist, get_time(seconds)).unwrap()
-    }
-
-    fn read_events(log: &EventLog, mut after_id: EventId) -> Vec<Event> {
-        let mut events = Vec::new();
-        while let batch = log.read_batch(after_id).unwrap()
-            && !batch.lines.is_empty()
-        {
-            events.extend(
-                batch.lines.lines().map(|line| serde_json::from_str::<Event>(line).unwrap()),
-            );
-            after_id = batch.last_id;
-        }
-        events
-    }
-
-    #[test]
-    fn compaction_keeps_the_listing_of_every_current_entry() {
-        let directory = TempDir::new().unwrap();
-        let log = open_log(&directory);
-        record_hosts(&log, 0..200, 0);
-        let compacted_id = record_hosts(&log, 10..210, 10);
-        record_hosts(&log, 10..220, 20);
-        let all_events = read_events(&log, 0);
-        assert_eq!(read_events(&log, all_events[149].id), all_events[150..]);
-
-        log.remove_events_before(get_time(20)).unwrap();
-        assert_eq!(log.read_batch(0).unwrap().compacted_id, compacted_id);
-        let advance_cursor = |cursor: &mut EventCursor| {
-            cursor.advance_past(&log.read_batch(cursor.after_id).unwrap())
-        };
-        let mut new_cursor = EventCursor::default();
-        assert!((0..4).all(|_| advance_cursor(&mut new_cursor)));
-        assert!(!advance_cursor(&mut EventCursor { after_id: compacted_id - 1, compacted_id: 0 }));
-        let is_listing = |event: &&Event| matches!(event.change, Change::SourceListed(_));
-        let expected = Vec::from_iter(all_events[10..].iter().filter(is_listing).cloned());
-        assert_eq!(read_events(&log, 0), expected);
-        for (seconds, expected_count) in [(-5, 210), (10, 20), (11, 10), (20, 10), (21, 0)] {
-            let after_id = log.find_id_before(get_time(seconds)).unwrap();
-            assert_eq!(read_events(&log, after_id).len(), expected_count, "seconds={seconds}");
-        }
-    }
-
-    #[test]
-    fn corrupt_file_is_replaced_by_a_log_with_higher_ids() {
-        let directory = TempDir::new().unwrap();
-        let old_id = record_hosts(&open_log(&directory), 0..5, 0);
-        std::fs::write(directory.path().join(EventLog::FILE_NAME), [7; 5000]).unwrap();
-        let log = open_log(&directory);
-        record_hosts(&log, 0..5, 1);
-        assert!(log.read_batch(old_id).unwrap().compacted_id > old_id);
-        assert_eq!(read_events(&log, 0).len(), 5);
-    }
 }

@@ -1,6 +1,10 @@
 //! The changes that a member's operators act on, in a durable log.
 
+mod cursor;
+mod import;
 mod log;
+#[cfg(test)]
+mod tests;
 mod tracker;
 
 use ipnet::IpNet;
@@ -10,9 +14,10 @@ use sodalis_blocklist::{BlocklistEntry, Evidence};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::Vector;
 
-pub use self::log::{EventBatch, EventCursor, EventLog};
+pub use self::cursor::{EventBatch, EventCursor};
+pub use self::log::EventLog;
 
-/// Consecutive within one log, and below 2^53. 0 precedes every event.
+/// Consecutive except after lost events, and below 2^53. 0 precedes every event.
 pub type EventId = u64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

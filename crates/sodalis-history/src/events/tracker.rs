@@ -14,9 +14,12 @@ use super::{Change, Event, EventId, RemovalReason};
 /// A flood ends after this many published epochs without it, so that one absent member does not
 /// end it and start it again.
 const FLOOD_END_EPOCH_COUNT: u32 = 2;
-/// A new log's first id is its creation time in these units. So ids keep rising if the file is
-/// lost, and a consumer sees the gap.
-const IDS_PER_SECOND: u64 = 1_000_000;
+
+/// Returns the id from which a log starts at `time`, or continues after a loss. No log appends one
+/// event a microsecond, so it exceeds every id that has been served.
+pub(super) fn convert_to_id(time: Timestamp) -> EventId {
+    time.as_millisecond().unsigned_abs() * 1000
+}
 
 /// The state that the events so far have announced.
 #[derive(Default)]
@@ -38,6 +41,11 @@ struct ListedSource {
 pub(super) struct Progress {
     pub last_id: EventId,
     last_time: Timestamp,
+    /// The id that precedes the first event after the newest loss of events, or 0.
+    #[serde(default)]
+    pub loss_id: EventId,
+    /// The first epoch that the announced entries do not cover.
+    pub next_listed_epoch: Option<Epoch>,
     /// The first epoch whose result has not been recorded.
     pub next_epoch: Option<Epoch>,
     floods: BTreeMap<Vector, OngoingFlood>,
@@ -77,21 +85,70 @@ impl Tracker {
         self.sources.iter().map(|(&prefix, source)| (prefix, source.entry.first_epoch)).collect()
     }
 
+    /// Returns each entry's expiry in Unix seconds, in the order of the prefixes. An extension has
+    /// no event, so the open events lack it.
+    pub fn list_expiries(&self) -> Vec<i64> {
+        self.sources.values().map(|source| source.entry.expires.as_second()).collect()
+    }
+
+    pub fn restore_expiries(&mut self, expiries: Vec<i64>) {
+        for (source, seconds) in self.sources.values_mut().zip(expiries) {
+            source.entry.expires = Timestamp::from_second(seconds).unwrap_or(source.entry.expires);
+        }
+    }
+
+    pub fn mark_loss(&mut self, now: Timestamp) {
+        let Progress { last_id, loss_id, .. } = &mut self.progress;
+        *loss_id = convert_to_id(now).max((*last_id).max(*loss_id) + 1);
+    }
+
+    /// Appends an `event` of an earlier log, unless it repeats an id.
+    pub fn import_event(&mut self, event: Event) {
+        let Event { id, time, epoch, .. } = event;
+        if id <= self.progress.last_id {
+            return;
+        }
+        let progress = &mut self.progress;
+        (progress.last_id, progress.last_time) = (id, time.max(progress.last_time));
+        progress.next_epoch = progress.next_epoch.max(Some(epoch + 1));
+        progress.next_listed_epoch = progress.next_epoch;
+        let closed_id = match event.change {
+            Change::SourceListed(entry) => {
+                self.update.open_events.push(event.clone());
+                let source = ListedSource { id, time, epoch, entry };
+                self.sources.insert(entry.prefix, source).map(|source| source.id)
+            }
+            Change::SourceChanged(entry) => {
+                if let Some(source) = self.sources.get_mut(&entry.prefix) {
+                    source.entry = entry;
+                    self.update.open_events.push(source.to_event());
+                }
+                None
+            }
+            Change::SourceExpired { prefix, .. } => {
+                self.sources.remove(&prefix).map(|source| source.id)
+            }
+            Change::FloodStarted { vector, .. } => {
+                self.update.open_events.push(event.clone());
+                let flood = OngoingFlood { id, absent_epoch_count: 0 };
+                progress.floods.insert(vector, flood).map(|flood| flood.id)
+            }
+            Change::FloodEnded { vector } => progress.floods.remove(&vector).map(|flood| flood.id),
+            Change::OwnSourceListed { prefix, .. } => {
+                progress.own_sources.insert(prefix, epoch);
+                None
+            }
+        };
+        self.update.closed_ids.extend(closed_id);
+        self.update.events.push(event);
+    }
+
     /// Removals come first, so that the announced entries never overlap.
     pub fn record_blocklist(&mut self, blocklist: &Blocklist, now: Timestamp) {
-        let is_removed = |&prefix: &IpNet, _: &mut _| {
-            blocklist.entries.binary_search_by_key(&prefix, |entry| entry.prefix).is_err()
+        let is_removed = |entry: &BlocklistEntry| {
+            blocklist.entries.binary_search_by_key(&entry.prefix, |entry| entry.prefix).is_err()
         };
-        for (prefix, source) in Vec::from_iter(self.sources.extract_if(.., is_removed)) {
-            let reason = if source.entry.expires <= now {
-                RemovalReason::Expired
-            } else {
-                RemovalReason::Policy
-            };
-            let epoch = blocklist.summary.epoch.unwrap_or(source.entry.last_epoch);
-            self.add_event(epoch, now, Change::SourceExpired { prefix, reason });
-            self.update.closed_ids.push(source.id);
-        }
+        self.remove_sources(is_removed, blocklist.summary.epoch, now);
         for &entry in &blocklist.entries {
             let epoch = blocklist.summary.epoch.unwrap_or(entry.last_epoch);
             if let Some(source) = self.sources.get_mut(&entry.prefix) {
@@ -103,12 +160,58 @@ impl Tracker {
                     self.add_event(epoch, now, Change::SourceChanged(entry));
                 }
             } else {
-                let Event { id, time, .. } =
-                    self.add_event(epoch, now, Change::SourceListed(entry));
-                let source = ListedSource { id, time, epoch, entry };
-                self.update.open_events.push(source.to_event());
-                self.sources.insert(entry.prefix, source);
+                self.add_source(entry, epoch, now);
             }
+        }
+    }
+
+    /// Takes the `entries` of one `epoch`, as of its `close_time`. An announced entry is only
+    /// extended, because its action also depends on other epochs.
+    pub fn record_missed_epoch(
+        &mut self,
+        (epoch, close_time): (Epoch, Timestamp),
+        entries: &[BlocklistEntry],
+        max_entries: usize,
+        now: Timestamp,
+    ) {
+        self.remove_sources(|entry| entry.expires <= close_time, Some(epoch), now);
+        for &entry in entries {
+            if let Some(source) = self.sources.get_mut(&entry.prefix) {
+                source.entry.expires = source.entry.expires.max(entry.expires);
+            } else if self.sources.len() < max_entries && !self.overlaps_source(entry.prefix) {
+                self.add_source(entry, epoch, now);
+            }
+        }
+    }
+
+    fn overlaps_source(&self, prefix: IpNet) -> bool {
+        self.sources.range(..prefix).next_back().is_some_and(|(other, _)| other.contains(&prefix))
+            || self.sources.range(prefix..).next().is_some_and(|(other, _)| prefix.contains(other))
+    }
+
+    fn add_source(&mut self, entry: BlocklistEntry, epoch: Epoch, now: Timestamp) {
+        let Event { id, time, .. } = self.add_event(epoch, now, Change::SourceListed(entry));
+        let source = ListedSource { id, time, epoch, entry };
+        self.update.open_events.push(source.to_event());
+        self.sources.insert(entry.prefix, source);
+    }
+
+    fn remove_sources(
+        &mut self,
+        is_removed: impl Fn(&BlocklistEntry) -> bool,
+        epoch: Option<Epoch>,
+        now: Timestamp,
+    ) {
+        let removed = self.sources.extract_if(.., |_, source| is_removed(&source.entry));
+        for (prefix, source) in Vec::from_iter(removed) {
+            let reason = if source.entry.expires <= now {
+                RemovalReason::Expired
+            } else {
+                RemovalReason::Policy
+            };
+            let epoch = epoch.unwrap_or(source.entry.last_epoch);
+            self.add_event(epoch, now, Change::SourceExpired { prefix, reason });
+            self.update.closed_ids.push(source.id);
         }
     }
 
@@ -155,11 +258,11 @@ impl Tracker {
     }
 
     fn add_event(&mut self, epoch: Epoch, now: Timestamp, change: Change) -> Event {
-        let Progress { last_id, last_time, .. } = &mut self.progress;
+        let Progress { last_id, last_time, loss_id, .. } = &mut self.progress;
         if *last_id == 0 {
-            *last_id = now.as_second().unsigned_abs() * IDS_PER_SECOND;
+            *last_id = convert_to_id(now);
         }
-        (*last_id, *last_time) = (*last_id + 1, now.max(*last_time));
+        (*last_id, *last_time) = ((*last_id).max(*loss_id) + 1, now.max(*last_time));
         self.update.events.push_mut(Event { id: *last_id, time: *last_time, epoch, change }).clone()
     }
 }

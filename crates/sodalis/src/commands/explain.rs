@@ -106,6 +106,12 @@ fn format_evidence(evidence: &Evidence) -> String {
 fn print_history(history: &AddressHistory) {
     let Some(searched) = &history.searched else { return };
     println!("\nHistory from {} to {}", searched.start, searched.end);
+    for period in &history.missing {
+        println!(
+            "  except {} to {}, whose results were no longer available",
+            period.start, period.end
+        );
+    }
     let format_period = |Releases { first_seen, last_seen, .. }: &Releases| {
         format!("first seen {first_seen}, last seen {last_seen}")
     };

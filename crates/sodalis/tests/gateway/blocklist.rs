@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 use sodalis_generator::FlowRecord;
+use sodalis_protocol::GroupId;
 use sodalis_sketch::{Attributes, Kind, Level, Source, Vector};
 
 use crate::support::*;
@@ -180,7 +181,7 @@ fn entries_expire_unless_renewed_and_survive_a_restart() {
 
     let gateway = gateway.restart_gateway(settings);
     let response = wait_until("the ledger has been read", || {
-        Some(gateway.fetch_response("/v1/blocklist?format=text"))
+        Some(gateway.fetch_response("/v1/blocklist?format=text&enforce=true"))
             .filter(|(status, _)| *status != 503)
     });
     assert_eq!(response, (200, "11.0.1.1/32\n".to_owned()));
@@ -225,7 +226,7 @@ fn allowlist_applies_at_once_is_durable_and_expires() {
     );
     gateway.set_time(epoch, 500);
     wait_until("the allowlist entry expires", || {
-        let (_, text) = gateway.fetch_response("/v1/blocklist?format=text");
+        let (_, text) = gateway.fetch_response("/v1/blocklist?format=text&enforce=true");
         (text == "11.0.1.1/32\n11.0.2.1/32\n").then_some(())
     });
     gateway.run_command("allowlist remove 11.0.0.1").unwrap();
@@ -335,4 +336,49 @@ fn value_counts_entries_that_the_member_reported_later_or_never() {
     report_probes(&gateway, &["11.0.1.1"]);
     wait_for_value(&gateway, json!([4, 2, 1]));
     wait_for_value(&gateway.restart_gateway(""), json!([4, 2, 1]));
+}
+
+#[test]
+fn reflector_below_min_members_is_not_blocked_and_does_not_extend_a_listing() {
+    let gateway = TestGateway::start_gateway("blocklist.min_members = 5");
+    let reflector = create_flooder("11.0.0.1", &[Vector::Ntp]);
+    gateway.publish_sources(vec![reflector.clone()]);
+    assert_eq!(gateway.fetch_json("/v1/blocklist")["entries"], json!([]));
+    let epoch =
+        gateway.publish_sources(vec![Source { min_members: 5, ..create_scanner("11.0.0.1") }]);
+    for _ in 0..2 {
+        let entry = &gateway.fetch_json("/v1/blocklist")["entries"][0];
+        assert_eq!(
+            json!([entry["action"], entry["first_epoch"], entry["last_epoch"]]),
+            json!(["rate_limit", epoch, epoch])
+        );
+        gateway.publish_sources(vec![reflector.clone()]);
+    }
+}
+
+#[test]
+fn version_removes_a_protection_only_when_it_starts() {
+    let mut gateway = TestGateway::start_gateway("");
+    let sources = Vec::from(["11.0.0.1", "11.0.1.1"].map(create_scanner));
+    gateway.add_version(FIRST_EPOCH + 1, |configuration| {
+        configuration.detection.allowlist.push("11.0.0.0/24".parse().unwrap());
+        configuration.groups[GroupId::A].networks.push("11.0.1.0/24".parse().unwrap());
+    });
+    gateway.add_version(FIRST_EPOCH + 4, |configuration| {
+        configuration.detection.allowlist.pop();
+        configuration.groups[GroupId::A].networks.pop();
+    });
+    for expected_count in [0, 0, 0, 2] {
+        gateway.publish_sources(sources.clone());
+        assert_eq!(gateway.list_blocked().len(), expected_count);
+    }
+}
+
+#[test]
+fn ipv4_mapped_allowlist_entries_protect_their_ipv4_addresses() {
+    let gateway = TestGateway::start_gateway("detection.allowlist = ['::ffff:11.0.0.1/128']");
+    gateway.run_command("allowlist add ::ffff:11.0.1.0/120 --reason partner").unwrap();
+    gateway.publish_sources(create_scanners(3));
+    assert_eq!(gateway.list_blocked(), ["11.0.2.1/32"]);
+    gateway.run_command("allowlist remove 11.0.1.0/24").unwrap();
 }

@@ -10,7 +10,7 @@ use sodalis_sketch::{Activity, Findings, Flood, Source, Vector};
 
 use crate::support::*;
 
-fn fetch_events(gateway: &TestGateway, query: &str) -> Vec<Value> {
+pub fn fetch_events(gateway: &TestGateway, query: &str) -> Vec<Value> {
     let text = gateway.fetch_text(&format!("/v1/events?{query}"));
     text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
@@ -25,7 +25,7 @@ fn describe_events(events: &[Value]) -> Vec<String> {
 }
 
 #[track_caller]
-fn wait_for_events(gateway: &TestGateway, expected: &[&str]) -> Vec<Value> {
+pub fn wait_for_events(gateway: &TestGateway, expected: &[&str]) -> Vec<Value> {
     let events = wait_until(&format!("the log has {expected:?}"), || {
         Some(fetch_events(gateway, "")).filter(|events| events.len() >= expected.len())
     });

@@ -20,6 +20,7 @@ mod namespace;
 mod outputs;
 #[path = "../common/requirements.rs"]
 mod requirements;
+mod restarts;
 mod results;
 mod stored_formats;
 mod support;

@@ -1,5 +1,7 @@
 //! Output files, their policies and commands, and the data formats.
 
+use std::sync::Arc;
+
 use serde_json::json;
 use sodalis_blocklist::BlocklistSettings;
 use sodalis_protocol::testing::TestConsortium;
@@ -8,7 +10,11 @@ use sodalis_sketch::{Attributes, Kind, Source, Vector};
 use crate::support::*;
 
 #[track_caller]
-fn wait_for_file(gateway: &TestGateway, name: &str, is_expected: impl Fn(&str) -> bool) -> String {
+pub fn wait_for_file(
+    gateway: &TestGateway,
+    name: &str,
+    is_expected: impl Fn(&str) -> bool,
+) -> String {
     wait_until(&format!("{name} has the expected contents"), || {
         std::fs::read_to_string(gateway.get_path(name)).ok().filter(|text| is_expected(text))
     })
@@ -68,7 +74,7 @@ fn each_output_has_its_own_policy_and_a_dry_run_file_has_no_entries() {
     assert_eq!(list_octets("all"), (vec![0, 2, 3, 4], true));
     assert_eq!(list_octets("text"), (vec![], true));
     assert_eq!(
-        gateway.fetch_text("/v1/blocklist?format=text&kind=flood&max_entries=1"),
+        gateway.fetch_text("/v1/blocklist?format=text&enforce=true&kind=flood&max_entries=1"),
         "11.0.3.1/32\n"
     );
 }
@@ -142,4 +148,32 @@ fn csv_and_misp_state_each_entry_with_its_action() {
         ),
         [json!(["11.0.0.1", true]), json!(["2a00:1::/64", false])]
     );
+}
+
+#[test]
+fn no_version_turns_an_accepted_min_members_into_an_error() {
+    let keys = TestConsortium::with_changes(20, |configuration| configuration.min_reporters = 4);
+    let mut consortium = Arc::unwrap_or_clone(keys.consortium);
+    let mut configuration = consortium.get_latest().create_successor(FIRST_EPOCH + 100);
+    configuration.min_reporters = 3;
+    consortium.append_version(TestConsortium::sign_configuration(configuration)).unwrap();
+    let check_bands = |min_members, epoch| {
+        BlocklistSettings { min_members, ..Default::default() }
+            .check_member_bands_at(&consortium, epoch)
+    };
+    assert_eq!(check_bands(4, FIRST_EPOCH).unwrap(), None);
+    assert_contains(
+        &check_bands(4, FIRST_EPOCH + 100).unwrap().unwrap(),
+        "only the bands [3, 5, 10]",
+    );
+    check_bands(7, FIRST_EPOCH).unwrap_err();
+}
+
+#[test]
+fn text_over_http_has_only_comments_in_a_dry_run() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.publish_sources(create_scanners(1));
+    let text = gateway.fetch_text("/v1/blocklist?format=text");
+    assert!(text.lines().all(|line| line.starts_with('#')), "{text}");
+    assert_contains(&text, "# 11.0.0.1/32\n");
 }

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use ipnet::IpNet;
@@ -23,7 +24,7 @@ use sodalis_protocol::ledger::{ChainHead, Outcome};
 use sodalis_protocol::member_api::{GetGroupStatus, GroupStatus};
 use sodalis_protocol::rpc::{Rpc, encode_value};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, Gap, GroupId, Party};
+use sodalis_protocol::{Configuration, Consortium, Digest, Epoch, Gap, GroupId, Party};
 use sodalis_sketch::{Attributes, Findings, Kind, Measure, Report, Service, Source, Vector};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -48,10 +49,22 @@ unused_space = ["198.18.128.0/18"]
 collector.listen = ["127.0.0.1:0"]
 "#;
 
+/// How the groups meet a gateway that starts.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Groups {
+    /// They have no entry that the gateway lacks.
+    #[default]
+    InStep,
+    /// Their first epoch without an entry is this one.
+    Ahead(Epoch),
+    Silent,
+}
+
 /// Answers the first status request to each group. It fails every other call, with text that a
 /// hostile node could send, and reports nothing.
 #[derive(Default)]
 struct Disconnected {
+    groups: Groups,
     answered_parties: Mutex<BTreeSet<Party>>,
 }
 
@@ -63,6 +76,7 @@ impl Transport for Disconnected {
         Request { method, .. }: Request,
     ) -> Result<Message, CallError> {
         if method != GetGroupStatus::METHOD
+            || self.groups == Groups::Silent
             || !self.answered_parties.lock().unwrap().insert(peer.party.clone())
         {
             return Err(CallError::from_unavailability("<img src=x onerror=alert(1)>"));
@@ -71,7 +85,10 @@ impl Transport for Disconnected {
             unix_millis: 0,
             roster: Roster::default(),
             leader: None,
-            head: ChainHead::default(),
+            head: match self.groups {
+                Groups::Ahead(next_epoch) => ChainHead { next_epoch, ..ChainHead::default() },
+                _ => ChainHead::default(),
+            },
             configuration_version: 1,
             epoch_to_announce: None,
         };
@@ -93,6 +110,10 @@ pub struct TestGateway {
     pub keys: TestConsortium,
     pub intake: Intake,
     gateway: Arc<Gateway>,
+    frontend: Arc<Frontend>,
+    consortium: watch::Sender<Arc<Consortium>>,
+    /// The newest epoch that this instance has been given with findings.
+    published_epoch: AtomicU64,
     collector: Collector,
     pub runtime: Runtime,
     directory: Arc<TempDir>,
@@ -107,9 +128,28 @@ impl TestGateway {
 
     /// Starts again on the same files and port, at the start of the first epoch without an entry.
     pub fn restart_gateway(self, settings: &str) -> Self {
+        self.restart_after_change(settings, Groups::InStep, |_| {})
+    }
+
+    /// Like [`Self::restart_gateway`], with `change` applied to the data directory in between.
+    pub fn restart_after_change(
+        self,
+        settings: &str,
+        groups: Groups,
+        change: impl FnOnce(&Path),
+    ) -> Self {
+        // The entries list the member without its submissions, so unrecorded ones imply an old disk.
+        wait_until("the event log has every result", || {
+            let published_epoch = Epoch(self.published_epoch.load(Ordering::Relaxed));
+            self.frontend
+                .get_next_event_epoch()
+                .is_none_or(|epoch| epoch > published_epoch)
+                .then_some(())
+        });
         let (directory, listener) = (self.directory.clone(), self.listener.try_clone().unwrap());
         drop(self);
-        Self::start_on_listener(directory, listener, settings)
+        change(&directory.path().join("data"));
+        Self::start_on_listener(directory, listener, settings, groups)
     }
 
     pub fn start_in(directory: Arc<TempDir>, settings: &str) -> Self {
@@ -117,6 +157,7 @@ impl TestGateway {
             directory,
             std::net::TcpListener::bind("127.0.0.1:0").unwrap(),
             settings,
+            Groups::InStep,
         )
     }
 
@@ -124,6 +165,7 @@ impl TestGateway {
         directory: Arc<TempDir>,
         listener: std::net::TcpListener,
         settings: &str,
+        groups: Groups,
     ) -> Self {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
@@ -140,8 +182,13 @@ impl TestGateway {
         std::fs::set_permissions(&token_path, PermissionsExt::from_mode(0o600)).unwrap();
         let (config, keys) =
             (GatewayConfig::read_file(&config_path).unwrap(), TestConsortium::new(5));
-        let (gateway, intake, collector) =
-            runtime.block_on(start_tasks(&config, &keys, listener.try_clone().unwrap()));
+        let consortium = watch::Sender::new(keys.consortium.clone());
+        let start =
+            start_tasks(&config, consortium.subscribe(), groups, listener.try_clone().unwrap());
+        let (gateway, frontend, intake, collector) = runtime.block_on(start);
+        if groups == Groups::InStep {
+            wait_until("the event log is open", || frontend.get_next_event_epoch());
+        }
         let token = config.find_token_path().map(|path| std::fs::read_to_string(path).unwrap());
         Self {
             url: format!("http://{address}"),
@@ -149,6 +196,9 @@ impl TestGateway {
             keys,
             intake,
             gateway,
+            frontend,
+            consortium,
+            published_epoch: AtomicU64::new(0),
             collector,
             runtime,
             directory,
@@ -162,6 +212,15 @@ impl TestGateway {
 
     pub fn read_file(&self, file_name: &str) -> String {
         std::fs::read_to_string(self.get_path(file_name)).unwrap()
+    }
+
+    /// Adds a version that starts at `first_epoch`, and differs from the latest by `change`.
+    pub fn add_version(&mut self, first_epoch: Epoch, change: impl FnOnce(&mut Configuration)) {
+        let mut configuration = self.keys.consortium.get_latest().create_successor(first_epoch);
+        change(&mut configuration);
+        let version = TestConsortium::sign_configuration(configuration);
+        Arc::make_mut(&mut self.keys.consortium).append_version(version).unwrap();
+        self.consortium.send_replace(self.keys.consortium.clone());
     }
 
     /// Moves consortium time to `seconds` after the close of `epoch`.
@@ -181,9 +240,18 @@ impl TestGateway {
 
     /// Like [`Self::publish_findings`], but it does not wait for the blocklist.
     pub fn append_findings(&self, findings: &Findings) -> Epoch {
-        let (ledger, body) = (self.gateway.get_ledger(), findings.encode_bytes());
-        let epoch = ledger.get_head().next_epoch;
-        let body_hash = self.runtime.block_on(ledger.store_body(epoch, body.into())).unwrap().hash;
+        let epoch = self.gateway.get_ledger().get_head().next_epoch;
+        self.append_published(self.store_findings(epoch, findings))
+    }
+
+    pub fn store_findings(&self, epoch: Epoch, findings: &Findings) -> Digest {
+        let store = self.gateway.get_ledger().store_body(epoch, findings.encode_bytes().into());
+        self.runtime.block_on(store).unwrap().hash
+    }
+
+    pub fn append_published(&self, body_hash: Digest) -> Epoch {
+        let epoch = self.gateway.get_ledger().get_head().next_epoch;
+        self.published_epoch.store(epoch.0, Ordering::Relaxed);
         self.append_outcome(Outcome::Published {
             manifest: self.keys.create_manifest(epoch),
             body_hash,
@@ -287,7 +355,10 @@ impl TestGateway {
 
     #[track_caller]
     pub fn list_blocked(&self) -> Vec<String> {
-        self.fetch_text("/v1/blocklist?format=text").lines().map(str::to_owned).collect()
+        self.fetch_text("/v1/blocklist?format=text&enforce=true")
+            .lines()
+            .map(str::to_owned)
+            .collect()
     }
 
     /// Runs `sodalis` with the whitespace-separated `arguments`, and returns its output or error.
@@ -303,16 +374,16 @@ impl TestGateway {
 
 async fn start_tasks(
     config: &GatewayConfig,
-    keys: &TestConsortium,
+    consortium: watch::Receiver<Arc<Consortium>>,
+    groups: Groups,
     listener: std::net::TcpListener,
-) -> (Arc<Gateway>, Intake, Collector) {
+) -> (Arc<Gateway>, Arc<Frontend>, Intake, Collector) {
     let (host, party) = (
         SystemHost::open_directory(&config.data_directory).unwrap(),
         Party::Member(config.member.clone()),
     );
-    let (consortium, mut registry) =
-        (watch::channel(keys.consortium.clone()).1, Registry::with_prefix("sodalis"));
-    let disconnected = Arc::new(Disconnected::default());
+    let mut registry = Registry::with_prefix("sodalis");
+    let disconnected = Arc::new(Disconnected { groups, ..Disconnected::default() });
     let parameters = GatewayParameters {
         host: host.clone(),
         client: Client::new(disconnected.clone()),
@@ -325,15 +396,16 @@ async fn start_tasks(
     let gateway = Gateway::open_with_parameters(parameters, &mut registry).await.unwrap();
     let token = ApiTokens::load_or_create(config, &*host.get_disk()).unwrap();
     tokio::spawn(gateway.clone().run_tasks(disconnected.clone()));
-    // The groups' answers must not move the clock after the test has set it.
-    wait_until("every group has answered", || {
-        let is_answered = disconnected.answered_parties.lock().unwrap().len() == 3;
-        gateway.check_catch_up().ok().filter(|()| is_answered)
-    });
-    set_clock(
-        &gateway,
-        keys.consortium.get_start_millis(gateway.get_ledger().get_head().next_epoch) + 1000,
-    );
+    if groups != Groups::Silent {
+        // The groups' answers must not move the clock after the test has set it.
+        wait_until("every group has answered", || {
+            let is_answered = disconnected.answered_parties.lock().unwrap().len() == 3;
+            let is_caught_up = groups != Groups::InStep || gateway.check_catch_up().is_ok();
+            (is_answered && is_caught_up && gateway.get_clock().is_synchronized()).then_some(())
+        });
+        let next_epoch = gateway.get_ledger().get_head().next_epoch;
+        set_clock(&gateway, consortium.borrow().get_start_millis(next_epoch) + 1000);
+    }
     let clock = gateway.get_clock().clone();
     let parameters = IntakeParameters {
         host: host.clone(),
@@ -359,8 +431,8 @@ async fn start_tasks(
         monitoring,
         token,
     ));
-    tokio::spawn(frontend.run_tasks());
-    (gateway, intake, collector)
+    tokio::spawn(frontend.clone().run_tasks());
+    (gateway, frontend, intake, collector)
 }
 
 fn set_clock(gateway: &Gateway, unix_millis: u64) {

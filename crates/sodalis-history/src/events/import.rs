@@ -1,0 +1,42 @@
+//! Restores the events that `sodalis backup` has saved.
+
+use anyhow::{Context, Result};
+use jiff::Timestamp;
+use sodalis_host::ignore_not_found;
+
+use super::log::{RESTORED_ID_KEY, write_update};
+use super::{Event, EventLog};
+use crate::database::write_metadata;
+
+/// Bounds the memory of the decoded events.
+const CHUNK_LENGTH: usize = 1 << 16;
+
+impl EventLog {
+    /// In a backup, and so in a data directory that was restored from one.
+    pub const BACKUP_FILE_NAME: &str = "events.jsonl";
+
+    /// Fills a log that has never had an event from [`Self::BACKUP_FILE_NAME`], if that exists.
+    /// Later events count as lost. It has no effect if it fails.
+    pub fn import_backup(&self, now: Timestamp) -> Result<()> {
+        self.use_tracker(|tracker| {
+            if tracker.progress.last_id > 0 {
+                return Ok(());
+            }
+            let Some(bytes) = ignore_not_found(self.disk.read_file(Self::BACKUP_FILE_NAME))? else {
+                return Ok(());
+            };
+            self.database.commit_change(|transaction| {
+                for event in serde_json::Deserializer::from_slice(&bytes).into_iter::<Event>() {
+                    let describe_failure = || format!("{} is damaged", Self::BACKUP_FILE_NAME);
+                    tracker.import_event(event.with_context(describe_failure)?);
+                    if tracker.update.events.len() == CHUNK_LENGTH {
+                        write_update(transaction, tracker)?;
+                    }
+                }
+                tracker.mark_loss(now);
+                write_update(transaction, tracker)?;
+                write_metadata(transaction, RESTORED_ID_KEY, &tracker.progress.last_id)
+            })
+        })
+    }
+}

@@ -1,0 +1,168 @@
+use std::sync::Arc;
+
+use sodalis_blocklist::{Blocklist, BlocklistSettings, Listing, PrefixSet};
+use sodalis_host::SystemDisk;
+use tempfile::TempDir;
+
+use super::*;
+
+fn get_time(seconds: i64) -> Timestamp {
+    Timestamp::from_second(1_800_000_000 + seconds).unwrap()
+}
+
+fn open_log(directory: &TempDir) -> EventLog {
+    EventLog::new(Arc::new(SystemDisk::open_directory(directory.path()).unwrap()))
+}
+
+/// Records a list of the hosts whose last octets are in `range`.
+fn record_hosts(log: &EventLog, range: std::ops::Range<u8>, seconds: i64) -> EventId {
+    let listings = range.map(|octet| Listing {
+        prefix: IpNet::new_assert([11, 0, 0, octet].into(), 32),
+        first_epoch: Epoch(1),
+        last_epoch: Epoch(1),
+        evidence: Evidence::default(),
+    });
+    let (protected, settings) = (PrefixSet::default(), BlocklistSettings::default());
+    let blocklist = Blocklist::from_listings(listings, &protected, &settings, |_| get_time(0));
+    log.record_blocklist(&blocklist, Epoch(2), get_time(seconds)).unwrap()
+}
+
+fn create_cursor(after_id: EventId) -> EventCursor {
+    EventCursor { after_id, ..EventCursor::default() }
+}
+
+fn can_resume(log: &EventLog, mut cursor: EventCursor) -> bool {
+    cursor.advance_past(&log.read_batch(cursor.after_id).unwrap())
+}
+
+fn read_events(log: &EventLog, mut after_id: EventId) -> Vec<Event> {
+    let mut events = Vec::new();
+    while let batch = log.read_batch(after_id).unwrap()
+        && !batch.lines.is_empty()
+    {
+        events.extend(batch.lines.lines().map(|line| serde_json::from_str::<Event>(line).unwrap()));
+        after_id = batch.last_id;
+    }
+    events
+}
+
+#[test]
+fn compaction_keeps_the_listing_of_every_current_entry() {
+    let directory = TempDir::new().unwrap();
+    let log = open_log(&directory);
+    record_hosts(&log, 0..200, 0);
+    let compacted_id = record_hosts(&log, 10..210, 10);
+    record_hosts(&log, 10..220, 20);
+    let all_events = read_events(&log, 0);
+    assert_eq!(read_events(&log, all_events[149].id), all_events[150..]);
+
+    log.remove_events_before(get_time(20)).unwrap();
+    assert_eq!(log.read_batch(0).unwrap().compacted_id, compacted_id);
+    let advance_cursor =
+        |cursor: &mut EventCursor| cursor.advance_past(&log.read_batch(cursor.after_id).unwrap());
+    let mut new_cursor = EventCursor::default();
+    assert!((0..4).all(|_| advance_cursor(&mut new_cursor)));
+    assert!(!advance_cursor(&mut create_cursor(compacted_id - 1)));
+    let is_listing = |event: &&Event| matches!(event.change, Change::SourceListed(_));
+    let expected = Vec::from_iter(all_events[10..].iter().filter(is_listing).cloned());
+    assert_eq!(read_events(&log, 0), expected);
+    for (seconds, expected_count) in [(-5, 210), (10, 20), (11, 10), (20, 10), (21, 0)] {
+        let after_id = log.find_cursor_at(get_time(seconds)).unwrap().after_id;
+        assert_eq!(read_events(&log, after_id).len(), expected_count, "seconds={seconds}");
+    }
+}
+
+#[test]
+fn corrupt_file_is_replaced_by_a_log_with_higher_ids() {
+    let directory = TempDir::new().unwrap();
+    let old_id = record_hosts(&open_log(&directory), 0..5, 0);
+    std::fs::write(directory.path().join(EventLog::FILE_NAME), [7; 5000]).unwrap();
+    let log = open_log(&directory);
+    record_hosts(&log, 0..5, 1);
+    assert!(log.read_batch(old_id).unwrap().compacted_id > old_id);
+    assert_eq!(read_events(&log, 0).len(), 5);
+}
+
+#[test]
+fn ids_of_a_lost_state_are_refused_and_never_assigned_again() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join(EventLog::FILE_NAME);
+    let kept_id = record_hosts(&open_log(&directory), 0..5, 0);
+    let old_file = std::fs::read(&path).unwrap();
+    let lost_id = record_hosts(&open_log(&directory), 0..8, 10);
+    std::fs::write(&path, old_file).unwrap();
+
+    let log = open_log(&directory);
+    assert!(!can_resume(&log, create_cursor(lost_id)));
+    log.record_loss(get_time(20)).unwrap();
+    record_hosts(&log, 10..30, 20);
+    assert!(read_events(&log, kept_id).iter().all(|event| event.id > lost_id));
+    assert!(!can_resume(&log, create_cursor(lost_id)));
+    assert!(!can_resume(&log, log.find_cursor_at(get_time(15)).unwrap()));
+    assert!(can_resume(&log, create_cursor(kept_id)));
+    log.remove_events_before(get_time(0)).unwrap();
+    assert_eq!(read_events(&log, 0).len(), 30);
+}
+
+#[test]
+fn id_that_this_log_has_not_served_is_refused() {
+    let directory = TempDir::new().unwrap();
+    let log = open_log(&directory);
+    assert!(!can_resume(&log, create_cursor(7)));
+    let last_id = record_hosts(&log, 0..5, 0);
+    assert!(!can_resume(&log, create_cursor(last_id - 1)));
+    read_events(&log, 0);
+    assert!(can_resume(&log, create_cursor(last_id - 1)));
+}
+
+#[test]
+fn reader_resumes_in_a_compacted_log_unless_it_needs_a_deleted_event() {
+    let directory = TempDir::new().unwrap();
+    let log = open_log(&directory);
+    for (end, seconds) in [(1, 0), (2, 10), (1, 20), (3, 30), (1, 40)] {
+        record_hosts(&log, 0..end, seconds);
+    }
+    log.remove_events_before(get_time(100)).unwrap();
+    assert!(can_resume(&log, create_cursor(read_events(&log, 0).last().unwrap().id)));
+    record_hosts(&log, 0..2, 200);
+    log.remove_events_before(get_time(100)).unwrap();
+    let cursor = log.find_cursor_at(get_time(150)).unwrap();
+    assert!(can_resume(&log, cursor));
+    assert_eq!(read_events(&log, cursor.after_id).len(), 1);
+    assert!(!can_resume(&log, log.find_cursor_at(get_time(40)).unwrap()));
+}
+
+#[test]
+fn file_that_is_replaced_while_in_use_gets_every_listing_again() {
+    let directory = TempDir::new().unwrap();
+    let log = open_log(&directory);
+    let old_id = record_hosts(&log, 0..5, 0);
+    log.database.read_snapshot(|_| Err::<(), _>(anyhow::anyhow!("damaged page"))).unwrap_err();
+    std::fs::write(directory.path().join(EventLog::FILE_NAME), [7; 5000]).unwrap();
+    record_hosts(&log, 0..6, 1);
+    assert_eq!(read_events(&log, 0).len(), 6);
+    assert!(log.read_batch(0).unwrap().loss_id > old_id);
+}
+
+#[test]
+fn backup_restores_the_events_and_the_open_listings() {
+    let [directory, restored_directory] = [(); 2].map(|()| TempDir::new().unwrap());
+    let log = open_log(&directory);
+    record_hosts(&log, 0..200, 0);
+    let saved_id = record_hosts(&log, 100..250, 10);
+    let saved = read_events(&log, 0);
+    let lines = saved.iter().map(|event| serde_json::to_string(event).unwrap() + "\n");
+    let path = restored_directory.path().join(EventLog::BACKUP_FILE_NAME);
+    std::fs::write(path, String::from_iter(lines)).unwrap();
+    let lost_id = record_hosts(&log, 0..1, 20);
+
+    let log = open_log(&restored_directory);
+    (0..2).for_each(|_| log.import_backup(get_time(30)).unwrap());
+    assert_eq!(read_events(&log, 0), saved);
+    record_hosts(&log, 100..249, 30);
+    assert!(can_resume(&log, create_cursor(saved_id)) && !can_resume(&log, create_cursor(lost_id)));
+    log.remove_events_before(get_time(100)).unwrap();
+    let events = read_events(&log, 0);
+    assert_eq!(events.len(), 149 + 1);
+    assert!(events[149].id > lost_id);
+}

@@ -1,0 +1,227 @@
+//! The blocklist, events and history after a start with a lost or old disk, and while results lag.
+
+use std::fs;
+use std::sync::{Arc, Mutex};
+
+use axum::http::{HeaderMap, StatusCode};
+use serde_json::{Value, json};
+use sodalis_protocol::Epoch;
+use sodalis_sketch::Findings;
+
+use crate::events::{fetch_events, wait_for_events};
+use crate::outputs::wait_for_file;
+use crate::support::*;
+
+const EVENT_FILE: &str = "events-v1.redb";
+const LISTINGS: [&str; 3] =
+    ["source_listed 11.0.0.1/32", "source_listed 11.0.1.1/32", "source_listed 11.0.2.1/32"];
+
+fn create_findings(host: &str) -> Findings {
+    Findings { sources: vec![create_scanner(host)], ..Findings::default() }
+}
+
+#[derive(Default)]
+struct ReceiverState {
+    refused_authorization: String,
+    /// The `Authorization` and the body of each accepted request.
+    requests: Vec<(String, Value)>,
+}
+
+struct Receiver {
+    server: HttpServer,
+    state: Arc<Mutex<ReceiverState>>,
+}
+
+impl Receiver {
+    fn start_receiver() -> Self {
+        let state = Arc::new(Mutex::new(ReceiverState::default()));
+        let shared_state = state.clone();
+        let receive = async move |headers: HeaderMap, axum::Json(body): axum::Json<Value>| {
+            let authorization =
+                headers.get("authorization").map_or("none", |value| value.to_str().unwrap());
+            let mut state = shared_state.lock().unwrap();
+            if authorization == state.refused_authorization {
+                return StatusCode::SERVICE_UNAVAILABLE;
+            }
+            state.requests.push((authorization.to_owned(), body));
+            StatusCode::OK
+        };
+        let router = axum::Router::new().route("/", axum::routing::post(receive));
+        Self { server: HttpServer::start_router(router), state }
+    }
+
+    fn format_settings(&self) -> String {
+        format!("[[webhooks]]\nurl = '{}/'\n", self.server.url)
+    }
+
+    /// Waits until the requests with `authorization` lead to the `expected` prefixes.
+    #[track_caller]
+    fn wait_for_prefixes(&self, authorization: &str, expected: &[&str]) {
+        wait_until(&format!("the receiver has {expected:?}"), || {
+            let (state, mut prefixes) = (self.state.lock().unwrap(), Vec::new());
+            for (_, body) in state.requests.iter().filter(|request| request.0 == authorization) {
+                if body["compacted"] == true {
+                    prefixes.clear();
+                }
+                for event in body["events"].as_array().unwrap() {
+                    prefixes.retain(|prefix| event["prefix"] != *prefix);
+                    prefixes.extend(
+                        event["prefix"].as_str().filter(|_| event["type"] != "source_expired"),
+                    );
+                }
+            }
+            (prefixes == expected).then_some(())
+        });
+    }
+}
+
+#[test]
+fn lost_ledger_removes_no_entry_from_events_bouncers_or_outputs() {
+    let settings = "blocklist = { enforce = true, outputs = [{ format = 'text', path = 'list' }] }";
+    let gateway = TestGateway::start_gateway(settings);
+    let epoch = gateway.publish_sources(create_scanners(2));
+    wait_for_events(&gateway, &LISTINGS[..2]);
+    let list = wait_for_file(&gateway, "list", |text| text.contains("11.0.1.1"));
+    gateway.fetch_json("/v1/decisions/stream?startup=true");
+
+    let gateway = gateway.restart_after_change(settings, Groups::Ahead(epoch + 1), |directory| {
+        fs::remove_dir_all(directory.join("ledger")).unwrap();
+    });
+    assert_eq!(gateway.fetch_response("/v1/decisions/stream").0, 503);
+    assert_eq!(gateway.read_file("list"), list);
+    gateway.publish_sources(create_scanners(2));
+    gateway.publish_sources(create_scanners(3));
+    wait_for_events(&gateway, &LISTINGS);
+    assert_eq!(gateway.fetch_json("/v1/decisions/stream")["deleted"], json!([]));
+}
+
+/// The wall clock differs from the test's consortium time by days.
+#[test]
+fn wall_clock_changes_no_event_or_ban_before_the_groups_answer() {
+    let gateway = TestGateway::start_gateway("blocklist.enforce = true");
+    gateway.publish_sources(create_scanners(2));
+    let events = wait_for_events(&gateway, &LISTINGS[..2]);
+    let gateway = gateway.restart_after_change("blocklist.max_entries = 1", Groups::Silent, |_| {});
+    assert_eq!(gateway.fetch_response("/v1/decisions/stream").0, 503);
+    assert_ne!(gateway.fetch_json("/v1/status")["blocklist"]["stale"], false);
+    assert_eq!(fetch_events(&gateway, ""), events);
+}
+
+#[test]
+fn old_event_log_reuses_no_id_and_makes_its_consumers_start_again() {
+    let (receiver, mut old_file) = (Receiver::start_receiver(), Vec::new());
+    let settings = receiver.format_settings();
+    let gateway = TestGateway::start_gateway(&settings);
+    gateway.publish_sources(create_scanners(1));
+    receiver.wait_for_prefixes("none", &["11.0.0.1/32"]);
+    let gateway = gateway.restart_after_change(&settings, Groups::InStep, |directory| {
+        old_file = fs::read(directory.join(EVENT_FILE)).unwrap();
+    });
+    gateway.publish_sources(create_scanners(2));
+    receiver.wait_for_prefixes("none", &["11.0.0.1/32", "11.0.1.1/32"]);
+    let lost_id = wait_for_events(&gateway, &LISTINGS[..2])[1]["id"].as_u64().unwrap();
+
+    let settings = format!("detection.allowlist = ['11.0.1.0/24']\n{settings}");
+    let gateway = gateway.restart_after_change(&settings, Groups::InStep, |directory| {
+        fs::write(directory.join(EVENT_FILE), old_file).unwrap();
+    });
+    gateway.publish_sources(create_scanners(3));
+    let events = wait_for_events(&gateway, &[LISTINGS[0], LISTINGS[2]]);
+    assert!(events[1]["id"].as_u64().unwrap() > lost_id, "{events:?}");
+    assert_eq!(gateway.fetch_response(&format!("/v1/events?after={lost_id}")).0, 410);
+    receiver.wait_for_prefixes("none", &["11.0.0.1/32", "11.0.2.1/32"]);
+}
+
+#[test]
+fn lost_event_log_is_reported_before_it_has_a_new_event() {
+    let receiver = Receiver::start_receiver();
+    let gateway = TestGateway::start_gateway(&receiver.format_settings());
+    gateway.publish_sources(create_scanners(1));
+    receiver.wait_for_prefixes("none", &["11.0.0.1/32"]);
+    let lost_id = wait_for_events(&gateway, &LISTINGS[..1])[0]["id"].clone();
+    let settings = format!("detection.allowlist = ['11.0.0.0/24']\n{}", receiver.format_settings());
+    let gateway = gateway.restart_after_change(&settings, Groups::InStep, |directory| {
+        fs::remove_file(directory.join(EVENT_FILE)).unwrap();
+    });
+    assert_eq!(gateway.fetch_response(&format!("/v1/events?after={lost_id}")).0, 410);
+    receiver.wait_for_prefixes("none", &[]);
+}
+
+#[test]
+fn events_of_a_backup_are_restored() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.publish_sources(create_scanners(2));
+    let (events, text) =
+        (wait_for_events(&gateway, &LISTINGS[..2]), gateway.fetch_text("/v1/events"));
+    let gateway = gateway.restart_after_change("", Groups::InStep, |directory| {
+        fs::remove_file(directory.join(EVENT_FILE)).unwrap();
+        fs::write(directory.join("events.jsonl"), text).unwrap();
+    });
+    gateway.publish_sources(create_scanners(3));
+    assert_eq!(wait_for_events(&gateway, &LISTINGS)[..2], events);
+}
+
+#[test]
+fn source_that_expired_while_the_gateway_was_stopped_has_its_events() {
+    let settings = "blocklist.expiry_seconds = 30";
+    let gateway = TestGateway::start_gateway(settings);
+    let epoch = gateway.publish_sources(create_scanners(1));
+    wait_for_events(&gateway, &LISTINGS[..1]);
+    let gateway = gateway.restart_after_change(settings, Groups::Ahead(epoch + 9), |_| {});
+    let sources = create_scanners(2);
+    gateway.append_findings(&Findings { sources, ..Findings::default() });
+    (0..7).for_each(|_| _ = gateway.append_findings(&create_findings("11.0.0.1")));
+    wait_for_events(&gateway, &[LISTINGS[0], LISTINGS[1], "source_expired 11.0.1.1/32"]);
+}
+
+#[test]
+fn removal_of_an_extended_entry_after_a_restart_has_the_reason_policy() {
+    let settings = "blocklist.expiry_seconds = 60";
+    let gateway = TestGateway::start_gateway(settings);
+    (0..8).for_each(|_| _ = gateway.publish_sources(create_scanners(1)));
+    // The new listing shows that the log has the last extension.
+    gateway.publish_sources(create_scanners(2));
+    wait_for_events(&gateway, &LISTINGS[..2]);
+    let gateway =
+        gateway.restart_gateway(&format!("{settings}\ndetection.allowlist = ['11.0.0.0/24']"));
+    let events =
+        wait_for_events(&gateway, &[LISTINGS[0], LISTINGS[1], "source_expired 11.0.0.1/32"]);
+    assert_eq!(events[2]["reason"], "policy");
+}
+
+#[test]
+fn webhooks_with_one_url_keep_their_own_backlogs() {
+    let receiver = Receiver::start_receiver();
+    let (settings, authorization) = (receiver.format_settings(), format!("Bearer {TOKEN}"));
+    let settings = format!("{settings}{settings}token_file = 'token'");
+    receiver.state.lock().unwrap().refused_authorization = authorization.clone();
+    let gateway = TestGateway::start_gateway(&settings);
+    // The second delivery follows the write of the first one's cursor.
+    let prefixes = ["11.0.0.1/32", "11.0.1.1/32"];
+    for count in [1, 2] {
+        gateway.publish_sources(create_scanners(count));
+        receiver.wait_for_prefixes("none", &prefixes[..count as usize]);
+    }
+    let _gateway = gateway.restart_after_change(&settings, Groups::InStep, |_| {
+        receiver.state.lock().unwrap().refused_authorization.clear();
+    });
+    receiver.wait_for_prefixes(&authorization, &prefixes);
+}
+
+/// It takes 30 s, after which a request for the findings would have failed.
+#[test]
+fn slow_download_delays_the_list_and_the_history_but_skips_no_epoch() {
+    let (gateway, findings) = (TestGateway::start_gateway(""), create_findings("11.0.0.1"));
+    let epoch = gateway.append_published(gateway.store_findings(Epoch(0), &findings));
+    gateway.append_findings(&create_findings("11.0.1.1"));
+    wait_until("the status names the awaited epoch", || {
+        gateway.fetch_text("/v1/status").find(&format!("waiting for the findings of epoch {epoch}"))
+    });
+    gateway.store_findings(epoch, &findings);
+    gateway.publish_sources(Vec::new());
+    assert_eq!(gateway.list_blocked(), ["11.0.0.1/32", "11.0.1.1/32"]);
+    wait_until("the history has the host, and nothing is awaited", || {
+        gateway.fetch_json("/v1/history/11.0.0.1")["total"].as_object()?;
+        (!gateway.fetch_text("/v1/status").contains("result_awaited")).then_some(())
+    });
+}
