@@ -152,6 +152,11 @@ impl NodeContext {
         Ok(Duration::from_millis(self.get_group_millis()?.saturating_sub(close_millis)))
     }
 
+    /// Also consults the ledger, which follows the other groups while this one has no majority.
+    pub fn are_shares_obsolete(&self, state: &GroupState, epoch: Epoch) -> bool {
+        state.are_shares_obsolete(epoch) || epoch < self.ledger.get_head().next_epoch
+    }
+
     /// Returns whether an upload for `epoch` that completes now is on time.
     pub fn is_before_seal_deadline(&self, epoch: Epoch) -> bool {
         let deadline_ms = self.get_consortium().get_configuration(epoch).timing.seal_deadline_ms;

@@ -7,6 +7,7 @@ mod admission;
 mod service;
 #[cfg(test)]
 mod tests;
+mod withdrawal;
 
 use std::convert::Infallible;
 use std::io;
@@ -14,14 +15,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::FutureExt;
 use futures::future::select_all;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use sodalis_host::{Host, write_durably};
+use sodalis_host::{Disk, Host, write_durably};
 use sodalis_net::{Client, Peer, Router};
 use sodalis_protocol::config::SignedConfiguration;
-use sodalis_protocol::{Consortium, Digest, GroupId, Party, PerGroup};
+use sodalis_protocol::ledger::EntryError;
+use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Party, PerGroup};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -41,6 +44,8 @@ pub struct VersionStore {
     party: Party,
     consortium: watch::Sender<Arc<Consortium>>,
     append_lock: tokio::sync::Mutex<()>,
+    /// Why the history is in memory only.
+    write_error: watch::Sender<Option<String>>,
     /// The hash of the version that each group served last.
     served_hashes: Mutex<PerGroup<Option<Digest>>>,
     report: Arc<Mutex<VersionReport>>,
@@ -67,19 +72,14 @@ impl VersionStore {
                     .ok()
             }
         };
+        let write_error = watch::Sender::new(None);
         let consortium = match stored {
             Some(stored) => {
                 stored.check_consistency(&installed)?;
                 stored
             }
             None => {
-                // A node with a full disk must still start; the next start tries again.
-                let text = installed.encode_file();
-                if let Err(error) =
-                    write_durably(&*disk, STORED_CONSORTIUM_FILE, &[text.as_bytes()])
-                {
-                    tracing::warn!("{error}");
-                }
+                write_history(&*disk, &installed, &write_error);
                 installed
             }
         };
@@ -90,6 +90,7 @@ impl VersionStore {
             party,
             consortium: watch::Sender::new(Arc::new(consortium)),
             append_lock: tokio::sync::Mutex::default(),
+            write_error,
             served_hashes: Mutex::default(),
             report: Arc::default(),
             version,
@@ -116,7 +117,7 @@ impl VersionStore {
     }
 
     /// Offers the versions of the installed file that the stored history lacks. Retries while the
-    /// disk fails, because a gateway takes a version with new keys from nowhere else.
+    /// ledger is unreadable, because a gateway takes a version with new keys from nowhere else.
     pub async fn offer_installed(&self, installed: &Consortium, ledger: &Ledger) {
         let stored = self.consortium.borrow().clone();
         if let Err(error) = stored.check_consistency(installed) {
@@ -128,7 +129,7 @@ impl VersionStore {
             while let Err(error) =
                 self.offer_versions(versions, Source::InstalledFile, ledger).await
             {
-                if !error.is::<io::Error>() && !error.is::<LedgerError>() {
+                if !error.is::<LedgerError>() {
                     return;
                 }
                 sleep(RETRY_INTERVAL).await;
@@ -140,15 +141,31 @@ impl VersionStore {
     ///
     /// A node also waits at every endpoint of its own group. A version that is installed on one
     /// endpoint thus reaches all of them at once, and so every other process's current poll.
+    ///
+    /// Also stores a history whose write has failed, and withdraws a node's refused versions.
     pub async fn follow_groups(&self, client: &Client, ledger: &Ledger) -> Infallible {
         let mut targets = Vec::from(GroupId::ALL.map(|group| (group, None)));
+        let mut tasks = vec![self.retry_failed_writes().boxed()];
         if let Party::Group(group) = self.party {
+            tasks.push(self.withdraw_refused_versions(client, ledger).boxed());
             let endpoint_count =
                 self.consortium.borrow().get_latest().groups[group].endpoints.len();
             targets.extend((0..endpoint_count).map(|index| (group, Some(index))));
         }
-        let follow = |(group, index)| Box::pin(self.follow_group(group, index, client, ledger));
-        select_all(targets.into_iter().map(follow)).await.0
+        let follow = |(group, index)| self.follow_group(group, index, client, ledger).boxed();
+        select_all(targets.into_iter().map(follow).chain(tasks)).await.0
+    }
+
+    async fn retry_failed_writes(&self) -> Infallible {
+        loop {
+            // `self` has the sender, so the channel stays open.
+            let _ = self.write_error.subscribe().wait_for(Option::is_some).await;
+            sleep(RETRY_INTERVAL).await;
+            let _guard = self.append_lock.lock().await;
+            let (disk, history, write_error) =
+                (self.host.get_disk(), self.consortium.borrow().clone(), self.write_error.clone());
+            self.host.run_blocking(move || write_history(&*disk, &history, &write_error)).await;
+        }
     }
 
     /// Polls the endpoint at `fixed_index`, or else moves to the next one after each empty poll.
@@ -254,22 +271,34 @@ impl VersionStore {
 
         let (version, first_epoch) =
             (extended.get_latest().version, extended.get_latest().first_epoch);
-        let (disk, sender, extended) =
-            (self.host.get_disk(), self.consortium.clone(), Arc::new(extended));
-        let adoption = ledger.run_job(move |storage| {
-            storage.adopt_history(&extended, changed_epoch, || {
-                write_durably(&*disk, STORED_CONSORTIUM_FILE, &[extended.encode_file().as_bytes()])
-                    .map(|()| drop(sender.send_replace(extended.clone())))
-            })
-        });
-        adoption
+        self.replace_history(extended, changed_epoch, ledger)
             .await?
-            .with_context(|| format!("the ledger has continued without it; {remedy}"))??;
-        self.version.set(version.into());
+            .with_context(|| format!("the ledger has continued without it; {remedy}"))?;
         self.refused_version.set(0);
         self.report.lock().refusal = None;
         tracing::info!("configuration version {version} takes effect in epoch {first_epoch}");
         Ok(())
+    }
+
+    /// Uses `history` from now on, unless an entry from `changed_epoch` on is invalid under it.
+    /// The caller holds `append_lock`.
+    async fn replace_history(
+        &self,
+        history: Consortium,
+        changed_epoch: Epoch,
+        ledger: &Ledger,
+    ) -> Result<Result<(), EntryError>, LedgerError> {
+        let (disk, history) = (self.host.get_disk(), Arc::new(history));
+        let (sender, write_error, version) =
+            (self.consortium.clone(), self.write_error.clone(), self.version.clone());
+        let adoption = ledger.run_job(move |storage| {
+            storage.adopt_history(&history, changed_epoch, || {
+                write_history(&*disk, &history, &write_error);
+                version.set(history.get_latest().version.into());
+                sender.send_replace(history.clone());
+            })
+        });
+        adoption.await
     }
 
     fn report_refusal(&self, version: u32, error: &anyhow::Error) {
@@ -278,5 +307,20 @@ impl VersionStore {
         if self.report.lock().refusal.replace(message.clone()).as_ref() != Some(&message) {
             tracing::warn!("{}", message.escape_debug());
         }
+    }
+}
+
+/// A process whose disk is full must still follow the consortium, so an error is only recorded.
+fn write_history(
+    disk: &dyn Disk,
+    history: &Consortium,
+    write_error: &watch::Sender<Option<String>>,
+) {
+    let written = write_durably(disk, STORED_CONSORTIUM_FILE, &[history.encode_file().as_bytes()]);
+    let error = written.err().map(|error| error.to_string());
+    if write_error.send_replace(error.clone()) != error
+        && let Some(error) = error
+    {
+        tracing::warn!("the configuration is in memory only: {error}");
     }
 }

@@ -65,6 +65,11 @@ impl TestConsortium {
         Keyring::new([derive_key(party), Self::get_rotated_key(party)])
     }
 
+    /// Returns the key of `party` in the first configuration version.
+    pub fn get_first_key(party: &Party) -> SigningKey {
+        derive_key(party)
+    }
+
     /// Returns a key of `party` for a later configuration version.
     pub fn get_rotated_key(party: &Party) -> SigningKey {
         SigningKey::from_seed(Digest::hash_value("sodalis rotated test key", party).0)

@@ -1,20 +1,34 @@
 //! A node's judgement of itself and of its group.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use sodalis_net::CallError;
 use sodalis_protocol::GroupId;
+use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::Resource;
+use tokio::time::Instant;
 
 use crate::context::NodeContext;
 
+pub async fn record_ledger_progress(context: Arc<NodeContext>) {
+    loop {
+        *context.probes.ledger_progress_time.lock() = Some(Instant::now());
+        context.ledger.wait_for_epoch(context.ledger.get_head().next_epoch).await;
+    }
+}
+
 impl NodeContext {
-    /// Succeeds if the node is live and not demoted, and knows live nodes of both other groups.
+    /// Succeeds if the node is ready, live and not demoted, its ledger is current, and it knows live
+    /// nodes of both other groups.
     pub fn check_health(&self) -> Result<(), CallError> {
         if let Some(contradiction) = self.ledger.get_contradiction() {
             return Err(CallError::Unavailable(contradiction));
         }
         let state = self.get_current_state()?;
-        self.get_group_millis()?;
+        let group_millis = self.get_group_millis()?;
         self.check_freshness()?;
+        self.check_readiness().map_err(CallError::from_unavailability)?;
         if self.replica.get_status().leader.is_none() {
             return Err(CallError::from_unavailability("the group has no leader"));
         }
@@ -31,8 +45,31 @@ impl NodeContext {
         let is_unknown = |group: &GroupId| state.get_roster(*group).list_live_nodes().count() == 0;
         match self.group.get_others().into_iter().find(is_unknown) {
             Some(group) => Err(CallError::Unavailable(format!("no contact with group {group}"))),
-            None => Ok(()),
+            None => self.check_ledger_time(group_millis),
         }
+    }
+
+    /// Fails if the ledger has an epoch that has not closed, or has stopped at one that is overdue.
+    /// A ledger that is catching up passes.
+    fn check_ledger_time(&self, group_millis: u64) -> Result<(), CallError> {
+        let (consortium, epoch) = (self.get_consortium(), self.ledger.get_head().next_epoch);
+        let timing = consortium.get_configuration(epoch).timing;
+        // 30 s by default, the time that P8 allows.
+        let limit_millis = timing.vote_deadline_ms / 2 * 3;
+        let has_stopped = (self.probes.ledger_progress_time.lock())
+            .is_some_and(|time| time.elapsed() > Duration::from_millis(limit_millis));
+        let cause = if timing.clock == ClockKind::Logical {
+            return Ok(());
+        } else if has_stopped && group_millis > timing.get_close_millis(epoch) + limit_millis {
+            format!("the entry of epoch {epoch} is overdue")
+        } else if epoch > consortium.get_genesis().next_epoch
+            && timing.get_start_millis(epoch) > group_millis + limit_millis
+        {
+            format!("the ledger continues at epoch {epoch}, which is in the future")
+        } else {
+            return Ok(());
+        };
+        Err(CallError::Unavailable(cause))
     }
 
     /// Returns why the group has demoted this node, if it has.

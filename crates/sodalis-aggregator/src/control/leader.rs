@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sodalis_consensus::ReplicaStatus;
 use sodalis_protocol::epoch::{
-    EvaluationQueue, GroupState, Planner, Record, Roster, RosterNode, StatementSet,
+    EvaluationQueue, GroupState, Planner, Record, Roster, RosterNode, StallDetector, StatementSet,
     StatementSigner, StatementStore, Timeline, TimelineRecorder,
 };
 use sodalis_protocol::{Epoch, Name};
@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::clock_limit::ClockLimit;
 use super::ledger_sync::{adopt_stored_entries, publish_adopted_entries};
 use super::log_loss::LogLossGuard;
+use super::progress::{compute_stall_timeout, detect_stalls};
 use super::statements::send_statement_sets;
 use crate::context::NodeContext;
 
@@ -40,7 +41,7 @@ pub async fn lead_group(
             tokio::select! {
                 biased;
                 _ = status.wait_for(|status| !status.is_leader) => {}
-                () = hand_over_if_slow(&context) => {}
+                () = hand_over_if_unusable(&context) => {}
                 () = send_statement_sets(&context, statement_set.subscribe()) => {}
                 () = adopt_stored_entries(&context) => {}
                 () = guard.collect_final_entries(&context) => {}
@@ -51,9 +52,9 @@ pub async fn lead_group(
     tokio::join!(biased; leaderships, clock_limit.poll_other_groups(&context));
 }
 
-/// Asks another voter to take over whenever the observations demote this node. It waits for no
+/// Asks another voter to take over whenever this node is demoted or not ready. It waits for no
 /// commit, which takes long on a slow link.
-async fn hand_over_if_slow(context: &NodeContext) {
+async fn hand_over_if_unusable(context: &NodeContext) {
     let mut observation_changes = context.probes.observation_changes.subscribe();
     loop {
         let (committed, consortium) = (context.get_own_roster(), context.get_consortium());
@@ -62,10 +63,14 @@ async fn hand_over_if_slow(context: &NodeContext) {
             .and_then(|millis| committed.plan_successor(&observations, &consortium, millis));
         let roster = planned.as_ref().unwrap_or(&committed);
         let is_eligible = |name: &Name| roster.find_node(name).is_some_and(RosterNode::is_usable);
-        if roster.find_node(&context.name).is_some_and(|own| own.slow_resource.is_some())
+        // If no node is ready, all stay live.
+        let is_unusable = |own: &RosterNode| {
+            own.slow_resource.is_some() || !own.is_live() && context.check_readiness().is_err()
+        };
+        if roster.find_node(&context.name).is_some_and(is_unusable)
             && context.replica.transfer_leadership(is_eligible).await
         {
-            tracing::warn!("this node is slow; transferring the leadership");
+            tracing::warn!("this node is slow or not ready; transferring the leadership");
             sleep(2 * TICK).await;
         } else {
             let _ = timeout(IDLE_TICK, observation_changes.changed()).await;
@@ -90,6 +95,7 @@ async fn propose_records(
     last_timeline.send_replace(None);
     let mut observation_changes = context.probes.observation_changes.subscribe();
     let mut queue = EvaluationQueue::new();
+    let mut stalls = StallDetector::default();
     loop {
         let state = states.borrow_and_update().clone();
         let consortium = context.get_consortium();
@@ -108,12 +114,21 @@ async fn propose_records(
             Err(error) => tracing::error!("cannot sign: {}", last_error.insert(error)),
         }
         let mut records = Vec::new();
-        if let Ok(unix_millis) = context.get_group_millis() {
+        // A version that the consortium has refused must not reach the roster, which never drops one.
+        if let Ok(unix_millis) = context.get_group_millis()
+            && context.check_past_versions().is_ok()
+        {
             let status = context.replica.get_status();
             let limited_millis = clock_limit.limit_millis(context, unix_millis);
             // The first roster precedes any contact with another group.
             let roster_millis = if limited_millis == 0 { unix_millis } else { limited_millis };
-            let observations = context.probes.list_observations(&status);
+            let (mut observations, now) =
+                (context.probes.list_observations(&status), elected_at.elapsed());
+            detect_stalls(context, &state, &mut stalls, &mut observations, now);
+            // Epochs that wait behind a stalled one, on idle nodes, are no overload.
+            if stalls.compute_idle_duration(now) > compute_stall_timeout(&consortium) / 2 {
+                queue.clear();
+            }
             let roster = state.get_roster(context.group).plan_successor(
                 &observations,
                 &consortium,
@@ -166,7 +181,7 @@ fn log_node_changes(committed: &Roster, planned: &Roster) {
     for node in &planned.nodes {
         match get_condition(node) {
             condition if committed.find_node(&node.name).map(get_condition) == Some(condition) => {}
-            (false, _) => tracing::info!("node {} is down", node.name),
+            (false, _) => tracing::info!("node {} is down or not ready", node.name),
             (true, Some(resource)) => tracing::warn!("node {} is slow ({resource})", node.name),
             (true, None) => tracing::info!("node {} is live", node.name),
         }

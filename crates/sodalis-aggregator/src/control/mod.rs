@@ -9,6 +9,8 @@ mod log_loss;
 mod member_api;
 mod metrics;
 mod probes;
+mod progress;
+mod readiness;
 mod speed;
 mod speed_rounds;
 mod statements;
@@ -38,6 +40,7 @@ pub fn start_control_plane(
     let store = watch::Sender::new(StatementStore::default());
     router.add_route(context, probes::answer_probe);
     router.add_route_with_attachments(context, speed::answer_echo);
+    router.add_route_with_attachments(context, speed::answer_transfer);
     router.add_route(context, ledger_sync::receive_entries);
     router.add_route(context, member_api::get_group_status);
     router.add_route(context, member_api::announce_member);
@@ -50,6 +53,8 @@ pub fn start_control_plane(
     router.add_route(&timelines, |timelines, _, GetTimeline| ready(Ok(timelines.borrow().clone())));
     registry.register_collector(Box::new(metrics::ControlMetrics(context.clone())));
     tasks.spawn(speed_rounds::measure_periodically(context.clone()));
+    tasks.spawn(readiness::retry_failed_disk(context.clone()));
+    tasks.spawn(health::record_ledger_progress(context.clone()));
     tasks.spawn(probes::probe_nodes(context.clone()));
     tasks.spawn(leader::lead_group(context.clone(), store, last_timeline));
     tasks.spawn(ledger_sync::store_final_entries(context.clone()));

@@ -24,6 +24,8 @@ use sodalis_protocol::{Epoch, Name};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use super::progress::EvaluationProgress;
+use super::readiness::DiskProbe;
 use crate::context::{NodeContext, create_peer};
 
 /// With 20% loss each way, a probe and this many more are all late once in 200 times.
@@ -50,6 +52,9 @@ pub struct ProbeResponse {
     /// How long the node held the probe before it read `unix_millis`.
     hold_duration: Duration,
     is_caught_up: bool,
+    is_ready: bool,
+    configuration_version: u32,
+    evaluation_step_count: u64,
     /// The first epoch that the node's ledger lacks.
     next_stored_epoch: Epoch,
     speed: SpeedHistory,
@@ -75,7 +80,7 @@ struct Observation {
 #[derive(Default)]
 pub struct Probes {
     observations: Mutex<BTreeMap<Name, Observation>>,
-    /// Signals a change of any node's liveness or speed.
+    /// Signals a change of any node's liveness, readiness or speed.
     pub observation_changes: watch::Sender<()>,
     /// Whether the epoch in progress has taken longer than usual, until a probe times out early.
     pub is_epoch_late: AtomicBool,
@@ -84,6 +89,10 @@ pub struct Probes {
     /// The generation of a roster that this node has had at least `PROBE_INTERVAL` to apply.
     pub min_roster_generation: AtomicU64,
     pub own_speed: watch::Sender<SpeedHistory>,
+    pub disk: DiskProbe,
+    pub progress: EvaluationProgress,
+    /// When this node's ledger last grew, or the node started.
+    pub ledger_progress_time: Mutex<Option<Instant>>,
 }
 
 impl Probes {
@@ -97,16 +106,29 @@ impl Probes {
         self.own_speed.send_modify(|speed| speed.add_measurement(round, measurement));
     }
 
+    /// A node that is not ready counts as down, unless a common cause has left no ready one.
     pub fn list_observations(&self, status: &ReplicaStatus) -> Vec<NodeObservation> {
         let observations = self.observations.lock();
+        let has_ready_node = observations.values().any(|observation| {
+            observation.is_live != Some(false)
+                && observation.last_response.as_ref().is_some_and(|(last, _)| last.is_ready)
+        });
         let observe_node = |GroupNode { name, address, is_voter }| {
             let observation = observations.get(&name);
             let response = observation.and_then(|observation| observation.last_response.as_ref());
-            let is_live = observation.and_then(|observation| observation.is_live);
+            let is_excluded = has_ready_node && response.is_some_and(|(last, _)| !last.is_ready);
+            let is_live = observation.and_then(|it| Some(it.is_live? && !is_excluded));
             let speed = response.map(|(response, _)| response.speed.clone()).unwrap_or_default();
-            NodeObservation { name, address, is_voter, is_live, speed }
+            NodeObservation { name, address, is_voter, is_live, speed, stall: None }
         };
         status.members.iter().cloned().map(observe_node).collect()
+    }
+
+    pub fn list_step_counts(&self) -> BTreeMap<Name, u64> {
+        let find_count = |(name, observation): (&Name, &Observation)| {
+            Some((name.clone(), observation.last_response.as_ref()?.0.evaluation_step_count))
+        };
+        self.observations.lock().iter().filter_map(find_count).collect()
     }
 
     /// Returns whether so many voters failed their last probe that the rest are no majority.
@@ -136,6 +158,11 @@ impl Probes {
         self.compute_majority_value(status, |response, _| response.next_stored_epoch)
     }
 
+    /// Returns the newest configuration version that a majority of the voters has.
+    pub fn compute_majority_version(&self, status: &ReplicaStatus) -> Option<u32> {
+        self.compute_majority_value(status, |response, _| response.configuration_version)
+    }
+
     /// A slow node's report must cross its own link. So a leader gives up on one node sooner while an
     /// epoch is late, but not on several, which would turn an overload into an outage.
     async fn wait_for_early_timeout(&self, delay: Duration) {
@@ -150,9 +177,9 @@ impl Probes {
         let mut observations = self.observations.lock();
         let observation = observations.entry(name.clone()).or_default();
         let is_live = response.as_ref().is_some_and(|response| response.is_caught_up);
-        let last_speed = observation.last_response.as_ref().map(|(last, _)| &last.speed);
+        let last = observation.last_response.as_ref().map(|(last, _)| (last.is_ready, &last.speed));
         if observation.is_live.replace(is_live) != Some(is_live)
-            || response.as_ref().is_some_and(|response| Some(&response.speed) != last_speed)
+            || response.as_ref().is_some_and(|it| Some((it.is_ready, &it.speed)) != last)
         {
             self.observation_changes.send_replace(());
         }
@@ -215,6 +242,9 @@ async fn create_response(
         hold_duration: start_time.elapsed(),
         unix_millis: context.host.get_unix_millis(),
         is_caught_up: context.replica.get_status().is_caught_up,
+        is_ready: context.check_readiness().is_ok(),
+        configuration_version: context.get_consortium().get_latest().version,
+        evaluation_step_count: context.probes.progress.get_step_count(),
         next_stored_epoch: context.ledger.get_next_saved_epoch(),
         speed: context.probes.own_speed.borrow().clone(),
     }
@@ -360,6 +390,9 @@ mod tests {
         let (name, sent_at) = ("a1".parse().unwrap(), Instant::now());
         advance(IDLE_PROBE_INTERVAL + delay).await;
         let response = ProbeResponse {
+            is_ready: true,
+            configuration_version: 1,
+            evaluation_step_count: 0,
             unix_millis: clock_millis,
             hold_duration: IDLE_PROBE_INTERVAL,
             is_caught_up: true,

@@ -38,11 +38,10 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_STALL_CHECK_INTERVAL: Duration = Duration::from_millis(600);
 /// A shorter sleep counts as no stall.
 const MIN_STALL_DURATION: Duration = Duration::from_millis(150);
-const DISK_PROBE_PATH: &str = "disk-probe";
 
 static PAYLOAD: [u8; 512 << 10] = [0; _];
 
-/// Returns its attachments.
+/// Discards its attachments.
 #[derive(Serialize, Deserialize)]
 pub struct Echo;
 
@@ -67,9 +66,33 @@ pub async fn answer_echo(
     _: Arc<NodeContext>,
     _: Caller,
     _: Echo,
+    _: Vec<Bytes>,
+) -> Result<((), Vec<Bytes>), CallError> {
+    Ok(((), Vec::new()))
+}
+
+/// Sends its attachments back in an [`Echo`] to the caller's listening port, where uploads and
+/// circuit messages arrive too. A response would miss a limit on that port.
+#[derive(Serialize, Deserialize)]
+pub struct Transfer {
+    caller_address: String,
+}
+
+impl Rpc for Transfer {
+    const METHOD: &'static str = "group.transfer.v1";
+    const ACCESS: Access = Access::OwnParty;
+    const LANE: Lane = Lane::Bulk;
+    type Response = ();
+}
+
+pub async fn answer_transfer(
+    context: Arc<NodeContext>,
+    _: Caller,
+    Transfer { caller_address }: Transfer,
     attachments: Vec<Bytes>,
 ) -> Result<((), Vec<Bytes>), CallError> {
-    Ok(((), attachments))
+    let peer = create_peer(context.group, caller_address);
+    context.client.call_with_attachments(&peer, &Echo, attachments, PROBE_TIMEOUT).await
 }
 
 pub struct Meter<'a> {
@@ -165,17 +188,15 @@ impl<'a> Meter<'a> {
 
     /// Returns `None` if `peer` does not answer within `PROBE_TIMEOUT`, or a connection fails.
     async fn measure_link(&self, peer: Peer, is_loaded: bool) -> Option<Measurement> {
-        let call_echo = |attachments| {
-            self.context.client.call_with_attachments(&peer, &Echo, attachments, PROBE_TIMEOUT)
-        };
-        let call_control_echo = || self.context.client.call_rpc(&peer, &ControlEcho, PROBE_TIMEOUT);
+        let client = &self.context.client;
+        let call_control_echo = || client.call_rpc(&peer, &ControlEcho, PROBE_TIMEOUT);
         let (mut result, start_time) = (Measurement::default(), Instant::now());
         // A late epoch waits no longer once the link is known to be slow, but not cut off.
         let limit = 2 * LOAD_ALLOWANCE * Resource::LinkRate.get_acceptable_duration();
         let is_conclusive = || is_loaded && start_time.elapsed() >= limit;
         tokio::select! {
             biased;
-            response = call_echo(Vec::new()) => drop(response.ok()?),
+            response = client.call_rpc(&peer, &Echo, PROBE_TIMEOUT) => response.ok()?,
             _ = repeat_overdue_probe(self.context, &peer, limit), if is_loaded => {}
         }
         let first_round_trip = start_time.elapsed();
@@ -183,12 +204,14 @@ impl<'a> Meter<'a> {
             result[Resource::LinkDelay] = first_round_trip;
             return Some(result);
         }
-        let transfer = call_echo(vec![Bytes::from_static(&PAYLOAD)]);
+        let request = Transfer { caller_address: self.context.address.clone() };
+        let payload = vec![Bytes::from_static(&PAYLOAD)];
+        let transfer = client.call_with_attachments(&peer, &request, payload, PROBE_TIMEOUT);
         // In a late epoch, it ends as soon as its duration suffices for a demotion.
         let transfer_timeout =
             if is_loaded { MEASUREMENT_TIMEOUT * 3 / 5 } else { MEASUREMENT_TIMEOUT };
         timeout(transfer_timeout, transfer).await.ok().transpose().ok()?;
-        result[Resource::LinkRate] = start_time.elapsed().saturating_sub(2 * first_round_trip);
+        result[Resource::LinkRate] = start_time.elapsed().saturating_sub(3 * first_round_trip);
         let is_conclusive = is_conclusive();
         let (start_time, mut count) = (Instant::now(), 1);
         while count < ROUND_TRIP_COUNT
@@ -249,15 +272,11 @@ impl<'a> Meter<'a> {
         job.await
     }
 
-    /// A slow write is repeated once. A failed one counts by its time too: Raft handles that disk.
+    /// A slow write is repeated once. A failed one counts by its time too: it makes the node unready.
     async fn measure_disk(&self) -> Duration {
         let measure_write = async || {
-            let (start_time, disk) = (Instant::now(), self.context.host.get_disk());
-            let write = self.context.host.run_blocking(move || {
-                disk.write_file(DISK_PROBE_PATH, &[&[0]])
-                    .and_then(|()| disk.sync_path(DISK_PROBE_PATH))
-            });
-            let _ = timeout(MEASUREMENT_TIMEOUT, write).await;
+            let (start_time, probe) = (Instant::now(), &self.context.probes.disk);
+            let _ = timeout(MEASUREMENT_TIMEOUT, probe.write_probe(self.context)).await;
             start_time.elapsed()
         };
         match measure_write().await {

@@ -100,7 +100,12 @@ impl Evaluation {
                 epochs: self.list_active_epochs(&state, &consortium, lead_time),
                 roster_generations: GroupId::ALL.map(|group| state.get_roster(group).generation),
             };
-            if current != assignment {
+            let has_dropped_sessions = self.sessions.send_if_modified(|sessions| {
+                let deleted = sessions.extract_if(.., |_, it| it.shares.deletion.is_cancelled());
+                deleted.map(|(id, it)| tasks.remove(&(id, it.shares.configuration_hash))).count()
+                    > 0
+            });
+            if has_dropped_sessions || current != assignment {
                 assignment = current;
                 let sessions = self.assign_sessions(&state, &assignment);
                 let mut old_tasks = std::mem::take(&mut tasks);
@@ -165,7 +170,7 @@ impl Evaluation {
                             < timing.vote_deadline_ms
                 }
             };
-            if is_active && !state.are_shares_obsolete(epoch) {
+            if is_active && !self.context.are_shares_obsolete(state, epoch) {
                 epochs.push((epoch, configuration_hash));
             }
         }

@@ -68,6 +68,7 @@ impl AcceptanceTask {
                 biased;
                 () = self.accept_submission(timer) => {}
                 () = self.wait_until_obsolete() => {}
+                () = self.shares.deletion.cancelled() => {}
             }
         };
         let _task = AbortOnDropHandle::new(tokio::spawn(run_until_obsolete));

@@ -61,11 +61,15 @@ impl ShareStore {
     ) -> Result<(), CallError> {
         let replicate = async move {
             let replication = &submitted.1.replication;
+            let shares = self.get_epoch_shares(submitted.0.epoch);
             let is_obsolete = |state: &GroupState| state.are_shares_obsolete(submitted.0.epoch);
             tokio::select! {
                 biased;
                 () = self.context.wait_for_state(|state| is_obsolete(state).then_some(())) => {
                     Err(CallError::from_unavailability("the epoch is decided"))
+                }
+                () = shares.deletion.cancelled() => {
+                    Err(CallError::from_unavailability("the epoch's shares were deleted"))
                 }
                 result = replication.get_or_try_init(|| self.write_shard_copies(&submitted)) => {
                     result.copied()

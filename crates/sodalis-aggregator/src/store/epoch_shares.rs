@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use sodalis_protocol::submission::{
@@ -11,6 +12,7 @@ use sodalis_protocol::{Consortium, Digest, Epoch, Name};
 use sodalis_sketch::Layout;
 use tokio::sync::watch;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::CheckedShard;
 use crate::waiting::wait_for_value;
@@ -27,6 +29,9 @@ pub struct EpochShares {
     /// For each shard index, the uploaded shards in the order of their arrival.
     arrivals: Vec<watch::Sender<Vec<Arc<CheckedShard>>>>,
     last_arrival_time: Mutex<Instant>,
+    creation_time: Instant,
+    /// Cancelled once the store has dropped the epoch, so that every other holder does too.
+    pub deletion: CancellationToken,
 }
 
 #[derive(Default)]
@@ -79,6 +84,8 @@ impl EpochShares {
             members: names.enumerate().map(create_member).collect(),
             arrivals: (0..layout.get_shard_count()).map(|_| watch::Sender::default()).collect(),
             last_arrival_time: Mutex::new(Instant::now()),
+            creation_time: Instant::now(),
+            deletion: CancellationToken::new(),
             layout,
         }
     }
@@ -148,6 +155,10 @@ impl EpochShares {
     /// Returns when a gateway's shard last arrived.
     pub fn get_last_arrival_time(&self) -> Instant {
         *self.last_arrival_time.lock()
+    }
+
+    pub fn get_age(&self) -> Duration {
+        self.creation_time.elapsed()
     }
 
     pub fn count_submissions(&self) -> usize {

@@ -13,6 +13,7 @@ mod shard;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryFutureExt;
@@ -22,6 +23,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use sodalis_net::timeouts::SHARE_DELETION_INTERVAL;
 use sodalis_net::{CallError, Router};
+use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::{Epoch, Statement};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -133,17 +135,36 @@ impl ShareStore {
         Ok((header, shard))
     }
 
+    /// Returns whether the vote deadline has passed, which a node that is cut off learns from no
+    /// entry. The age decides too, so that a clock that jumps ahead deletes nothing.
+    fn is_expired(&self, shares: &EpochShares) -> bool {
+        let timing = self.context.get_consortium().get_configuration(shares.epoch).timing;
+        // Uploads are accepted from two epochs before the close.
+        let lifetime =
+            Duration::from_millis(2 * timing.get_epoch_millis() + timing.vote_deadline_ms);
+        let time_since_close = self.context.compute_time_since_close(shares.epoch);
+        timing.clock == ClockKind::System
+            && shares.get_age() > lifetime
+            && !time_since_close.is_ok_and(|it| it.as_millis() <= timing.vote_deadline_ms.into())
+    }
+
     /// Shares outlive their epoch until its seal deadline, because an upload that completes by then
     /// makes the group wait for its member again.
     async fn delete_obsolete_shares(self: Arc<Self>) {
         let context = &self.context;
         loop {
             let state = context.replica.get_state();
-            self.files.delete_epochs(|epoch| state.are_shares_obsolete(epoch));
-            let is_obsolete = |epoch: &Epoch, _: &mut _| {
-                state.are_shares_obsolete(*epoch) && !context.is_before_seal_deadline(*epoch)
+            let is_obsolete = |epoch: &Epoch, shares: &mut Arc<EpochShares>| {
+                context.are_shares_obsolete(&state, *epoch)
+                    && !context.is_before_seal_deadline(*epoch)
+                    || self.is_expired(shares)
             };
             let obsolete: Vec<_> = self.epochs.lock().extract_if(.., is_obsolete).collect();
+            obsolete.iter().for_each(|(_, shares)| shares.deletion.cancel());
+            let retained_epochs = Vec::from_iter(self.epochs.lock().keys().copied());
+            self.files.delete_epochs(|epoch| {
+                context.are_shares_obsolete(&state, epoch) || !retained_epochs.contains(&epoch)
+            });
             if !obsolete.is_empty() {
                 // Zeroizing takes up to 50 ms, for which the result's delivery must not wait.
                 context.host.run_compute(move || drop(obsolete)).await;

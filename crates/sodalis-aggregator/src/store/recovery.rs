@@ -214,6 +214,10 @@ impl Recovery<'_> {
                     missing_count += usize::from(self.is_missing(member));
                 }
             }
+            // Moving the shard would not help, and would restart the timeouts.
+            if is_answered && missing_count > 0 {
+                context.probes.progress.record_step();
+            }
             if !is_answered || evaluators != find_evaluators() {
                 (evaluators, first_answer_time) = (find_evaluators(), None);
             } else if first_answer_time.get_or_insert_with(Instant::now).elapsed()
@@ -280,7 +284,10 @@ impl Recovery<'_> {
             return tracing::warn!(%epoch, %member, "received unrequested shares");
         }
         match self.store.insert_record(record, blobs) {
-            Ok(_) => _ = self.store.recovered_shards.inc(),
+            Ok(_) => {
+                self.store.recovered_shards.inc();
+                self.store.context.probes.progress.record_step();
+            }
             Err(error) => tracing::warn!(%epoch, %member, %error, "received invalid shares"),
         }
     }

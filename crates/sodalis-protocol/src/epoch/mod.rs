@@ -20,6 +20,7 @@ mod planner;
 mod record;
 mod roster;
 mod sealing;
+mod stalls;
 mod state;
 mod statement_store;
 mod statements;
@@ -34,6 +35,7 @@ pub use planner::Planner;
 pub use record::{LocalVote, Record, UnsignedEntry};
 pub use roster::{MAX_NODE_COUNT, NodeWeights, Resource, Roster, RosterNode};
 pub use sealing::{Abstain, Abstention, Participation};
+pub use stalls::{Stall, StallDetector};
 pub use state::{EPOCH_WINDOW, EpochState, FinalEpoch, GroupState};
 pub use statement_store::StatementStore;
 pub use statements::{

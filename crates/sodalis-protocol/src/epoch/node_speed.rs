@@ -1,7 +1,7 @@
 //! Turns the nodes' liveness and measured speed into the group's next roster.
 //!
 //! Nodes measure only themselves and their links within the group, so no other party's timing
-//! changes a weight. See `journal/slow-nodes.md`.
+//! demotes one. See `journal/slow-nodes.md`.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::roster::MAX_WEIGHT_CHANGE_COUNT;
-use super::{NodeWeights, Resource, Roster, RosterNode};
+use super::{NodeWeights, Resource, Roster, RosterNode, Stall};
 use crate::{Consortium, Epoch, Name};
 
 /// A node is demoted once a probe takes this many times the median of its round.
@@ -28,7 +28,7 @@ const HISTORY_LENGTH: usize = 5;
 /// Measurements that were due at most this far apart belong to one round.
 const ROUND_TOLERANCE_MILLIS: u64 = 700;
 /// At most one node in this many is demoted.
-const DEMOTED_SHARE_DIVISOR: usize = 3;
+pub(super) const DEMOTED_SHARE_DIVISOR: usize = 3;
 const MIN_WEIGHT: f64 = 3.0;
 const MEDIAN_WEIGHT: f64 = 8.0;
 const MAX_WEIGHT: f64 = 10.0;
@@ -133,6 +133,7 @@ pub struct NodeObservation {
     /// `None` until this leader's first probe of the node has ended.
     pub is_live: Option<bool>,
     pub speed: SpeedHistory,
+    pub stall: Option<Stall>,
 }
 
 impl Roster {
@@ -152,6 +153,9 @@ impl Roster {
             let live_since = known
                 .filter(|known| known.slow_resource.is_none() || slow_resource.is_some())
                 .and_then(|known| known.live_since);
+            let live_since = (observed.stall.and_then(|stall| stall.live_since))
+                .filter(|_| live_since.is_some())
+                .or(live_since);
             let is_live = observed.is_live.unwrap_or(known.is_some_and(RosterNode::is_live));
             RosterNode {
                 name: observed.name.clone(),
@@ -229,7 +233,9 @@ impl Roster {
     /// A shard's time follows the slower of its transfer and its computation, which overlap.
     fn compute_weights(&self, observations: &[NodeObservation]) -> NodeWeights {
         let usable = (self.nodes.iter().zip(observations))
-            .filter(|(node, _)| node.is_usable())
+            .filter(|(node, observed)| {
+                node.is_usable() && observed.stall.is_none_or(|stall| !stall.is_excluded)
+            })
             .map(|(_, observed)| observed);
         let find_duration = |node: &NodeObservation, resource: Resource| {
             let history = &node.speed.between_epochs;

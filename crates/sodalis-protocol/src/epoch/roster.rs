@@ -35,7 +35,8 @@ pub struct RosterNode {
     /// `host:port`.
     pub address: String,
     pub is_voter: bool,
-    /// The epoch since which the node has answered the leader and been caught up, if it is now.
+    /// The epoch since which the node has answered the leader and been ready, if it is now. The node
+    /// is the last choice for the shards of earlier epochs, so a [stall](super::Stall) raises it too.
     pub live_since: Option<Epoch>,
     /// Why the node is demoted, if it is. It then evaluates shards only if no other node can.
     pub slow_resource: Option<Resource>,

@@ -29,6 +29,7 @@ impl Leader {
             is_voter,
             is_live: Some(true),
             speed: SpeedHistory::default(),
+            stall: None,
         };
         let mut leader = Self {
             test: TestConsortium::new(5),

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use prometheus_client::registry::Registry;
 use sodalis_aggregator::{Node, NodeParameters};
 use sodalis_gateway::{Gateway, GatewayParameters, SubmissionSettings};
 use sodalis_ledger::{BodyId, Ledger, VersionStore};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Epoch, Name};
+use sodalis_protocol::{Consortium, Epoch, Keyring, Name};
 use sodalis_sketch::Findings;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -19,7 +20,7 @@ use super::collection::start_intake;
 use super::history::Delivery;
 use super::reports::GeneratedReports;
 use crate::raft_group::create_replica_config;
-use crate::world::Process;
+use crate::world::{Conditions, Process};
 
 const RETENTION: Duration = Duration::from_secs(7 * 86_400);
 /// The time after which a service manager starts a process again whose start failed.
@@ -32,7 +33,12 @@ pub async fn run_node(
     shared: Arc<SharedState>,
 ) {
     let identity = &process.machine.identity;
-    let keyring = watch::Sender::new(TestConsortium::get_keyring(&identity.party));
+    let Conditions { lacks_rotated_key, ignores_versions, .. } =
+        *process.machine.conditions.borrow();
+    let keyring = watch::Sender::new(match lacks_rotated_key {
+        true => Keyring::new([TestConsortium::get_first_key(&identity.party)]),
+        false => TestConsortium::get_keyring(&identity.party),
+    });
     let versions = open_versions(&process, &shared);
     let node = loop {
         let parameters = NodeParameters {
@@ -61,7 +67,8 @@ pub async fn run_node(
             sleep(HEALTH_INTERVAL).await;
         }
     };
-    tokio::join!(report_health, follow_versions(&process, &versions, node.get_ledger(), &shared));
+    let follow = follow_versions(&process, &versions, node.get_ledger(), &shared);
+    tokio::join!(report_health, OptionFuture::from((!ignores_versions).then_some(follow)));
 }
 
 pub async fn run_gateway(process: Arc<Process>, shared: Arc<SharedState>) {

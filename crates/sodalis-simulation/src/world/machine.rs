@@ -25,6 +25,7 @@ use super::World;
 use super::capacity::Queues;
 use super::disk::{FileSystem, SimulatedDisk};
 use super::network::SimulatedLinks;
+use super::transmission::MAX_SMALL_MESSAGE_BYTES;
 
 /// A compute task's time is charged in equal slices, one after each of its first wakeups.
 const COMPUTE_SLICE_COUNT: u32 = 10;
@@ -51,6 +52,8 @@ pub struct Conditions {
     pub reset_probability: f64,
     /// Replaces the rate of [`Capacity`](super::Capacity).
     pub link_mbit_per_second: Option<f64>,
+    /// Limits the large requests that arrive at the listening port, as a policer does.
+    pub port_mbit_per_second: Option<f64>,
     /// The busy processes with which each thread shares its core. 9 leaves a tenth of the CPU.
     pub cpu_competitor_count: u32,
     /// The time for which a hypervisor withholds a core, relative to the machine's busy time.
@@ -58,6 +61,10 @@ pub struct Conditions {
     /// As a forwarder, the machine passes on probes, but no request of these lanes.
     pub withheld_tunnel_lanes: Vec<Lane>,
     pub clock_offset_millis: i64,
+    /// A node that starts has only its group's first signing key.
+    pub lacks_rotated_key: bool,
+    /// A node that starts takes no further configuration version.
+    pub ignores_versions: bool,
 }
 
 pub struct Machine {
@@ -71,6 +78,7 @@ pub struct Machine {
     pub(super) index: usize,
     pub(super) queues: Mutex<Queues>,
     pub(super) core: tokio::sync::Mutex<()>,
+    pub(super) port: tokio::sync::Mutex<()>,
     pub(super) program: Program,
     pub(super) process: Mutex<Option<Arc<Process>>>,
 }
@@ -140,6 +148,15 @@ impl Machine {
         self.conditions.send_modify(|conditions| conditions.is_powered_off = true);
         self.kill_process();
         self.file_system.lock().lose_power(&mut *self.world.lock_random());
+    }
+
+    /// Waits until a request of `byte_count` bytes has passed the listening port.
+    pub(super) async fn pass_port(&self, byte_count: usize) {
+        let rate = self.conditions.borrow().port_mbit_per_second;
+        if let Some(rate) = rate.filter(|_| byte_count > MAX_SMALL_MESSAGE_BYTES) {
+            let _port = self.port.lock().await;
+            tokio::time::sleep(Duration::from_secs_f64(byte_count as f64 * 8e-6 / rate)).await;
+        }
     }
 
     pub(crate) async fn wait_until_resumed(&self) {

@@ -149,6 +149,7 @@ impl World {
             queues: Mutex::default(),
             fault_periods: Mutex::default(),
             core: tokio::sync::Mutex::default(),
+            port: tokio::sync::Mutex::default(),
             program: Box::new(move |process| program(process).boxed()),
             process: Mutex::default(),
         });

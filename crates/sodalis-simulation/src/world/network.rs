@@ -310,6 +310,9 @@ impl Connection {
                     *self.last_frame_time.lock() = Instant::now();
                 }
             };
+            if direction_index == 0 {
+                recipient.pass_port(byte_count).await;
+            }
             hops.send_bytes(exclusive_use, byte_count, on_sent).await
         };
         let departure = cancellation.run_until_cancelled(departure).await;

@@ -15,7 +15,7 @@ const WIDE_AREA_DELAY: Duration = Duration::from_millis(10);
 const MAX_BUFFERING_TIME: Duration = Duration::from_secs(20);
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(220);
 /// A message of at most this size overtakes the others on its connection.
-const MAX_SMALL_MESSAGE_BYTES: usize = 16 << 10;
+pub const MAX_SMALL_MESSAGE_BYTES: usize = 16 << 10;
 /// The unit of link sharing and of loss.
 const CHUNK_BYTES: usize = 128 << 10;
 /// The IP, TCP, TLS and frame headers of a message.

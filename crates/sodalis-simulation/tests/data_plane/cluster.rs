@@ -1,5 +1,6 @@
 //! Three groups of simulated nodes, whose members are driven by the test.
 
+use std::collections::BTreeMap;
 use std::future::pending;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -42,6 +43,7 @@ pub struct Cluster {
     pub consortium: Arc<Consortium>,
     nodes: Arc<Mutex<Vec<StartedNode>>>,
     interceptor: Arc<Mutex<Box<Interceptor>>>,
+    registries: Arc<Mutex<BTreeMap<String, Weak<Registry>>>>,
 }
 
 struct InterceptedTransport(Arc<Process>, Cluster);
@@ -68,6 +70,7 @@ pub fn run_cluster_test(seed: u64, node_count: usize, test: impl AsyncFnOnce(Clu
             world: world.clone(),
             consortium: TestConsortium::new(MEMBER_COUNT).consortium,
             nodes: Arc::default(),
+            registries: Arc::default(),
             interceptor: Arc::new(Mutex::new(Box::new(|_, _, _| Ok(())))),
         };
         for group in GroupId::ALL {
@@ -108,12 +111,21 @@ impl Cluster {
             },
             retention: Duration::from_secs(3600),
         };
-        let mut router = process.create_router();
-        let node = Node::start_services(parameters, &mut router, &mut Registry::default()).await;
+        let (mut router, mut registry) = (process.create_router(), Registry::default());
+        let node = Node::start_services(parameters, &mut router, &mut registry).await;
+        let registry = Arc::new(registry);
+        let name = process.machine.identity.name.to_string();
+        self.registries.lock().insert(name, Arc::downgrade(&registry));
         let node = Arc::new(node.unwrap());
         self.nodes.lock().push((process.clone(), Arc::downgrade(&node)));
         process.serve_requests(router);
         process.exited.cancelled().await;
+    }
+
+    pub fn read_metric(&self, node: &str, name: &str) -> String {
+        let (mut text, registry) = (String::new(), self.registries.lock()[node].upgrade().unwrap());
+        prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+        text.lines().find_map(|line| line.strip_prefix(name)).unwrap().trim().to_owned()
     }
 
     pub fn set_interceptor(

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use sodalis_aggregator::peer_api::{DeliverMessages, FetchShares, StoreCopy};
 use sodalis_host::Host;
+use sodalis_ledger::StoreBody;
 use sodalis_net::CallError;
 use sodalis_protocol::GroupId::{self, A, B, C};
 use sodalis_protocol::Party;
@@ -13,9 +14,9 @@ use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::Verdict;
 use sodalis_simulation::faults::Fault;
 use sodalis_submitter::Submission;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::cluster::{Cluster, EPOCH, assert_error_contains, run_cluster_test};
+use crate::cluster::{Cluster, EPOCH, MEMBER_COUNT, assert_error_contains, run_cluster_test};
 
 const GROUP_A: [&str; 3] = ["a1", "a2", "a3"];
 
@@ -287,5 +288,44 @@ fn copies_share_few_writes_on_a_slow_disk() {
             assert_eq!(verdicts.unwrap(), [Verdict::Accepted]);
         }
         assert!((1..=2).contains(&cluster.count_share_files("a3")));
+    });
+}
+
+#[test]
+fn node_without_a_majority_deletes_the_shares_of_an_epoch_that_has_ended() {
+    // A node that is cut off from the other groups too never gets the entry.
+    for (is_isolated, delay_seconds) in [(false, 22), (true, 45)] {
+        run_cluster_test(0, 3, async |cluster| {
+            cluster.submit_all(&cluster.create_submissions()[..5], &[A]).await;
+            assert!(cluster.count_share_files("a1") > 0);
+            let mut machines = cluster.world.list_machines();
+            machines.retain(|it| is_isolated || it.identity.party == Party::Group(A));
+            machines[1..].iter().for_each(|machine| machine.kill_process());
+            sleep(Duration::from_secs(delay_seconds)).await;
+            assert_eq!(cluster.count_share_files("a1"), 0, "is_isolated={is_isolated}");
+            assert_eq!(cluster.read_metric("a1", "shares_stored_submissions"), "0");
+        });
+    }
+}
+
+#[test]
+fn epoch_that_waits_behind_a_stalled_one_is_published() {
+    run_cluster_test(0, 3, async |cluster| {
+        let start_time = Instant::now();
+        cluster.set_interceptor(move |machine, method, _| {
+            let is_blocked = method == StoreBody::METHOD
+                && machine.identity.party == Party::Group(C)
+                && start_time.elapsed() < Duration::from_millis(18_500);
+            if is_blocked { Err(CallError::Connection("blocked".to_owned())) } else { Ok(()) }
+        });
+        let _uploads = cluster.start_all_uploads();
+        sleep(Duration::from_secs(10)).await;
+        let submissions = (0..MEMBER_COUNT).map(|it| cluster.create_submission(it, EPOCH + 1));
+        cluster.submit_all(&Vec::from_iter(submissions), &GroupId::ALL).await;
+        sleep_until(start_time + Duration::from_secs(25)).await;
+        let state = cluster.get_state(C);
+        for epoch in [EPOCH, EPOCH + 1] {
+            assert_eq!(state.get_final_epochs()[&epoch].entry.get_failure_reason(), None);
+        }
     });
 }

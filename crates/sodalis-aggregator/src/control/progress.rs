@@ -1,0 +1,68 @@
+//! The evaluation's progress on each node, and the leader's reaction if it stops.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sodalis_net::timeouts::{COUNTERPART_TIMEOUT, STALLED_EVALUATION_DELAY_PER_MEMBER};
+use sodalis_protocol::Consortium;
+use sodalis_protocol::config::ClockKind;
+use sodalis_protocol::epoch::{GroupState, NodeObservation, StallDetector};
+
+use crate::context::NodeContext;
+use crate::evaluation::ShardId;
+
+#[derive(Default)]
+pub struct EvaluationProgress {
+    /// The hellos and circuit messages that this node has exchanged, and its answered fetches.
+    step_count: AtomicU64,
+    /// The shards of open epochs whose findings have reached this node.
+    reported_shards: Mutex<BTreeSet<ShardId>>,
+}
+
+impl EvaluationProgress {
+    pub fn record_step(&self) {
+        self.step_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(super) fn get_step_count(&self) -> u64 {
+        self.step_count.load(Ordering::Relaxed)
+    }
+
+    pub fn record_report(&self, shard_id: ShardId, state: &GroupState) {
+        let mut shards = self.reported_shards.lock();
+        shards.retain(|known| state.get_window().contains(&known.epoch));
+        shards.insert(shard_id);
+    }
+}
+
+/// Returns how long an evaluator may make no progress before it loses its shards.
+pub fn compute_stall_timeout(consortium: &Consortium) -> Duration {
+    let member_count = consortium.get_latest().members.len() as u32;
+    COUNTERPART_TIMEOUT + STALLED_EVALUATION_DELAY_PER_MEMBER * member_count
+}
+
+/// Adds to `observations` the stalls that `detector` has found by `now`.
+pub fn detect_stalls(
+    context: &NodeContext,
+    state: &GroupState,
+    detector: &mut StallDetector,
+    observations: &mut [NodeObservation],
+    now: Duration,
+) {
+    let consortium = context.get_consortium();
+    // A replay has no deadline, and its nodes may all wait for the same cores.
+    if consortium.get_latest().timing.clock == ClockKind::Logical {
+        return;
+    }
+    detector.record_progress(context.probes.list_step_counts(), now);
+    let shards = &context.probes.progress.reported_shards;
+    let is_reported = |epoch, shard| shards.lock().contains(&ShardId { epoch, shard });
+    let (view, timeout) =
+        ((context.group, state, &*consortium), compute_stall_timeout(&consortium));
+    for name in detector.replace_stalled_nodes(view, is_reported, timeout, now) {
+        tracing::warn!("the shards of node {name} make no progress; moving them");
+    }
+    observations.iter_mut().for_each(|node| node.stall = detector.find_stall(&node.name));
+}

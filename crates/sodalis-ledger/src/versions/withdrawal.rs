@@ -1,0 +1,83 @@
+//! Withdraws the versions of a node that the consortium has continued without.
+//!
+//! A node with an empty disk starts from its installed file, which may end in versions that all
+//! other nodes refused as too late. The evidence is an entry that all three groups signed under an
+//! earlier version, so no two groups can cause a withdrawal.
+
+use std::convert::Infallible;
+
+use anyhow::anyhow;
+use sodalis_net::{Client, Peer};
+use sodalis_protocol::ledger::Entry;
+use sodalis_protocol::{Consortium, GroupId, Party};
+use tokio::time::sleep;
+
+use super::{POLL_TIMEOUT, RETRY_INTERVAL, VersionStore};
+use crate::{Ledger, fetch_entries};
+
+impl VersionStore {
+    /// Looks for the evidence whenever `ledger` stays at a closed epoch for `RETRY_INTERVAL`.
+    pub(super) async fn withdraw_refused_versions(
+        &self,
+        client: &Client,
+        ledger: &Ledger,
+    ) -> Infallible {
+        loop {
+            let head = ledger.get_head();
+            sleep(RETRY_INTERVAL).await;
+            let (known, epoch) = (self.consortium.borrow().clone(), head.next_epoch);
+            if known.get_latest().version == 1
+                || ledger.get_head() != head
+                || self.host.get_unix_millis() < known.get_close_millis(epoch)
+            {
+                continue;
+            }
+            // A refused version may name endpoints that do not exist.
+            let previous = known.get_configuration(epoch.get_previous().unwrap_or(epoch));
+            let peers = Vec::from_iter(GroupId::ALL.into_iter().flat_map(|group| {
+                let addresses =
+                    [previous, known.get_latest()].map(|it| &it.groups[group].endpoints);
+                (addresses.into_iter().flatten().cloned())
+                    .map(move |address| Peer { party: Party::Group(group), address })
+            }));
+            let peer = &peers[self.host.generate_public_random() as usize % peers.len()];
+            let entries = fetch_entries(client, peer, epoch, POLL_TIMEOUT).await;
+            let contradiction =
+                entries.iter().flatten().find(|entry| is_contradicted(&known, entry));
+            if let Some(entry) = contradiction
+                && let Err(error) = self.withdraw_versions(entry, ledger).await
+            {
+                tracing::warn!("cannot withdraw a refused configuration version: {error:#}");
+            }
+        }
+    }
+
+    /// Does nothing unless `entry` is valid under an earlier state of the history only.
+    async fn withdraw_versions(&self, entry: &Entry, ledger: &Ledger) -> anyhow::Result<()> {
+        let _guard = self.append_lock.lock().await;
+        let known = self.consortium.borrow().clone();
+        let Some(earlier) = find_earlier_history(&known, entry) else { return Ok(()) };
+        let changed_epoch = known.find_first_changed_epoch(earlier.get_latest().version);
+        self.replace_history(earlier, changed_epoch.unwrap_or(entry.epoch), ledger).await??;
+        let cause = anyhow!("the consortium has continued without it in epoch {}", entry.epoch);
+        self.report_refusal(known.get_latest().version, &cause);
+        Ok(())
+    }
+}
+
+fn is_contradicted(history: &Consortium, entry: &Entry) -> bool {
+    let expected_hash = history.get_configuration_hash(entry.epoch);
+    entry.outcome.get_manifest().is_some_and(|it| it.configuration_hash != expected_hash)
+}
+
+/// Returns the longest prefix of `known` under which `entry` is valid, if it contradicts `known`.
+pub(super) fn find_earlier_history(known: &Consortium, entry: &Entry) -> Option<Consortium> {
+    let (versions, hash) = (known.get_versions(), entry.outcome.get_manifest()?.configuration_hash);
+    // Building a prefix verifies its signatures, which a peer must not cause with any hash.
+    let index = versions.iter().position(|it| it.configuration.compute_hash() == hash)?;
+    (index + 1..versions.len())
+        .rev()
+        .filter(|_| is_contradicted(known, entry))
+        .filter_map(|count| Consortium::new(versions[..count].to_vec()).ok())
+        .find(|earlier| entry.verify_signatures(earlier).is_ok())
+}

@@ -1,0 +1,224 @@
+//! A node that answers its leader, but cannot do its work, fails no epoch.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rayon::prelude::*;
+use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{Consortium, Epoch, GroupId, Party};
+use sodalis_simulation::cluster::configuration_change::create_changed_consortium;
+use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
+use sodalis_simulation::faults::Fault;
+use sodalis_simulation::world::{Machine, World, run_simulation};
+use tokio::time::sleep;
+
+const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
+const DAY_MILLIS: i64 = 86_400_000;
+const WHOLE_RUN: Duration = Duration::from_secs(10_000);
+
+/// `test` returns the epochs that must be published on time, with every member.
+fn check_cluster(
+    start_cluster: impl FnOnce(&World) -> Cluster,
+    test: impl AsyncFnOnce(&Cluster) -> Range<Epoch>,
+) {
+    let report = run_simulation(0, async |world| {
+        let cluster = start_cluster(&world);
+        cluster.wait_for_result(FIRST_EPOCH).await;
+        let epochs = test(&cluster).await;
+        cluster.check_promises(epochs).await;
+    });
+    assert_eq!(report.violations, [""; 0]);
+}
+
+fn start_small_cluster(world: &World) -> Cluster {
+    Cluster::start_machines(world, ClusterShape::SMALLEST)
+}
+
+/// Returns a history whose version 2 rotates the key of group a, from the fourth epoch on.
+fn create_rotation() -> Arc<Consortium> {
+    create_changed_consortium(&TestConsortium::new(5).consortium, &Party::Group(GroupId::A))
+}
+
+/// Starts a cluster with version 1 installed. `prepare` runs before that.
+fn start_before_change(
+    world: &World,
+    final_history: Arc<Consortium>,
+    prepare: impl FnOnce(&Cluster),
+) -> Cluster {
+    let cluster = Cluster::create_machines(world, ClusterShape::SMALLEST, final_history);
+    install_everywhere(&cluster, &TestConsortium::new(5).consortium);
+    prepare(&cluster);
+    world.list_machines().iter().for_each(Machine::start_process);
+    cluster
+}
+
+fn install_everywhere(cluster: &Cluster, history: &Arc<Consortium>) {
+    cluster.world.list_machines().iter().for_each(|it| cluster.install_consortium(it, history));
+}
+
+fn find_node(cluster: &Cluster, group: GroupId, is_leader: bool) -> Arc<Machine> {
+    let leader = cluster.find_leader(group).unwrap();
+    cluster.nodes[group].iter().find(|it| Arc::ptr_eq(it, &leader) == is_leader).unwrap().clone()
+}
+
+/// Waits for the next `count` epochs, and returns them.
+async fn run_epochs(cluster: &Cluster, count: u64) -> Range<Epoch> {
+    let epoch = cluster.get_current_epoch();
+    cluster.wait_for_result(epoch + (count - 1)).await;
+    epoch..epoch + count
+}
+
+/// Tries each node of group a, so that one run has the fault on the leader.
+fn check_version_change(set_fault: impl Fn(&Machine) + Sync) {
+    (0..3).into_par_iter().for_each(|index| {
+        let prepare = |cluster: &Cluster| set_fault(&cluster.nodes.a[index]);
+        check_cluster(
+            |world| start_before_change(world, create_rotation(), prepare),
+            async |cluster| {
+                install_everywhere(cluster, &create_rotation());
+                let epochs = run_epochs(cluster, 4).await;
+                assert!(!cluster.nodes.a[index].is_ready(), "node {index} reports no fault");
+                epochs
+            },
+        );
+    });
+}
+
+#[test]
+fn node_without_the_rotated_key_is_unhealthy_and_fails_no_epoch() {
+    check_version_change(|node| node.conditions.send_modify(|it| it.lacks_rotated_key = true));
+}
+
+#[test]
+fn node_without_the_governing_version_is_unhealthy_and_fails_no_epoch() {
+    check_version_change(|node| node.conditions.send_modify(|it| it.ignores_versions = true));
+}
+
+#[test]
+fn gateway_with_a_full_disk_follows_a_version_and_stores_it_later() {
+    check_cluster(
+        |world| start_before_change(world, create_rotation(), |_| {}),
+        async |cluster| {
+            let gateway = &cluster.gateways[0];
+            gateway.file_system.lock().is_full = true;
+            install_everywhere(cluster, &create_rotation());
+            let epochs = run_epochs(cluster, 4).await;
+            gateway.file_system.lock().is_full = false;
+            sleep(Duration::from_secs(2)).await;
+            let stored = sodalis_host::Disk::read_file(&gateway.get_disk(), "consortium.toml");
+            assert_eq!(stored.unwrap(), create_rotation().encode_file().as_bytes());
+            epochs
+        },
+    );
+}
+
+#[test]
+fn node_with_an_empty_disk_withdraws_a_version_that_was_refused() {
+    check_cluster(start_small_cluster, async |cluster| {
+        run_epochs(cluster, 3).await;
+        for node in &cluster.nodes.a {
+            cluster.install_consortium(node, &create_rotation());
+        }
+        // Each in turn, so that one of them leads afterwards.
+        for node in &cluster.nodes.a {
+            Fault::EmptyDisk.inject_into(node, Duration::from_secs(1)).await;
+            cluster.wait_for_group(GroupId::A).await;
+            run_epochs(cluster, 1).await;
+        }
+        FIRST_EPOCH..cluster.get_current_epoch() + 1
+    });
+}
+
+#[test]
+fn node_with_a_slow_listening_port_is_demoted() {
+    let cases = [(2.0, false), (10.0, false), (10.0, true), (50.0, false)];
+    cases.into_par_iter().for_each(|(mbit_per_second, is_leader)| {
+        let shape = ClusterShape { member_count: 12, ..ClusterShape::SMALLEST };
+        let options = ClusterOptions { layout_size: LayoutSize::Small, has_collectors: false };
+        check_cluster(
+            |world| Cluster::start_with_capacity(world, shape, options),
+            async |cluster| {
+                let node = find_node(cluster, GroupId::B, is_leader);
+                node.conditions.send_modify(|it| it.port_mbit_per_second = Some(mbit_per_second));
+                let epochs = run_epochs(cluster, 2).await;
+                assert!(!node.is_ready(), "{mbit_per_second} Mbit/s: the node reports no fault");
+                epochs
+            },
+        );
+    });
+}
+
+#[test]
+fn node_with_a_hung_disk_stays_out_on_busy_cores() {
+    [false, true].into_par_iter().for_each(|is_leader| {
+        check_cluster(start_small_cluster, async |cluster| {
+            for node in &cluster.nodes.a {
+                node.conditions.send_modify(|it| it.cpu_competitor_count = 9);
+            }
+            let node = find_node(cluster, GroupId::A, is_leader);
+            node.conditions.send_modify(|it| it.disk_delay = WHOLE_RUN);
+            let epochs = run_epochs(cluster, 4).await;
+            assert!(!node.is_ready(), "is_leader={is_leader}: the node reports no fault");
+            epochs
+        });
+    });
+}
+
+#[test]
+fn node_whose_clock_may_be_outside_the_certificates_is_out_until_it_is_corrected() {
+    check_cluster(start_small_cluster, async |cluster| {
+        let node = find_node(cluster, GroupId::A, true);
+        for offset_days in [-3, 0, 800, 0] {
+            node.conditions.send_modify(|it| it.clock_offset_millis = offset_days * DAY_MILLIS);
+            run_epochs(cluster, 1).await;
+            assert_eq!(node.is_ready(), offset_days == 0, "offset_days={offset_days}");
+        }
+        FIRST_EPOCH..cluster.get_current_epoch()
+    });
+}
+
+#[test]
+fn evaluator_that_makes_no_progress_loses_its_shards() {
+    (0..9).into_par_iter().for_each(|index| {
+        check_cluster(start_small_cluster, async |cluster| {
+            // No probe shows this: short jobs still end.
+            let node = &cluster.nodes[GroupId::ALL[index / 3]][index % 3];
+            node.conditions.send_modify(|it| it.compute_time = WHOLE_RUN);
+            let epochs = run_epochs(cluster, 3).await;
+            let latencies = cluster.list_latencies(epochs.clone());
+            assert!(latencies[2] < Duration::from_secs(2), "node {index}: {latencies:?}");
+            epochs
+        });
+    });
+}
+
+#[test]
+fn clock_jump_of_two_groups_spends_no_future_epoch() {
+    check_cluster(start_small_cluster, async |cluster| {
+        for offset_millis in [DAY_MILLIS, 0] {
+            for node in cluster.nodes.a.iter().chain(&cluster.nodes.b) {
+                node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
+            }
+            sleep(Duration::from_secs(12)).await;
+        }
+        run_epochs(cluster, 2).await
+    });
+}
+
+#[test]
+fn node_is_unhealthy_while_its_ledger_is_overdue() {
+    check_cluster(start_small_cluster, async |cluster| {
+        let others = cluster.nodes.b.iter().chain(&cluster.nodes.c);
+        let outage =
+            join_all(others.map(|it| Fault::Kill.inject_into(it, Duration::from_secs(60))));
+        tokio::join!(outage, async {
+            sleep(Duration::from_secs(45)).await;
+            assert!(cluster.nodes.a.iter().all(|node| !node.is_ready()));
+        });
+        cluster.wait_for_group(GroupId::A).await;
+        let epoch = cluster.get_current_epoch();
+        epoch + 1..epoch + 2
+    });
+}
