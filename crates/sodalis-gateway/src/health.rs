@@ -94,7 +94,7 @@ impl Gateway {
         health.withheld_epochs = is_withheld.then_some((first_epoch, entry.epoch));
     }
 
-    fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 9] {
+    fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 10] {
         let is_absent = self.result_health.lock().is_absent;
         let absence = "the newest result lacks this member; /v1/submissions/{epoch} has the cause";
         [
