@@ -6,113 +6,237 @@ use sodalis_protocol::Epoch;
 use sodalis_sketch::Vector;
 
 use crate::address::AddressFamily;
+use crate::bursts::BurstHistory;
 use crate::destinations::{DestinationKey, Destinations, Packets};
+use crate::feeds::Coverage;
 use crate::settings::{Rules, Structure};
-use crate::surges::Surges;
+use crate::surges::{Surge, Surges};
 
-/// The first epoch with records may be incomplete, and the second is the first whole one.
-const MIN_WARM_UP_EPOCHS: u32 = 2;
-/// The longest active timeout of an exporter for which the warm-up waits.
-const MAX_WARM_UP_MS: u32 = 120_000;
 /// In one time constant, a baseline rises by at most this part of its destination's flood threshold,
 /// so a flood that starts slowly still gets above it. A limit that followed the baseline would show it.
 const MAX_RISE: f64 = 1.0 / 4.0;
 /// The same while the destination is flooded. A lasting change of ordinary traffic needs a rise.
 const MAX_FLOODED_RISE: f64 = 1.0 / 64.0;
-/// A baseline below this part of the flood threshold is forgotten.
+/// The unused rise that a baseline can save, in thresholds. Without it, the limit would cut the high
+/// epochs of varying traffic and not the low ones, and the baseline would fall behind a permitted rise.
+const MAX_SAVED_RISE: f64 = 1.0 / 10.0;
+/// Traffic that is this part of the threshold below its ceiling has paused.
+const MIN_PAUSED_DROP: f64 = 1.0 / 2.0;
+/// The rate of paused traffic is forgotten this many times more slowly than it was learned: with a
+/// time constant of two days by default.
+pub const MEMORY_TIME_CONSTANTS: f64 = 576.0;
+/// The most traffic of light senders that is taken to be ordinary without a baseline, in thresholds.
+pub const MAX_INITIAL_BASELINE: f64 = 5.0;
+/// A baseline below this part of the flood threshold counts only towards its region's.
 const MIN_BASELINE: f64 = 1e-5;
+/// The epochs for which an attack is taken to continue when the noise on the threshold hides it.
+const ATTACK_HOLD_EPOCHS: u32 = 6;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Baseline {
+    /// The moving average of the estimated packets in an epoch.
+    mean: Packets,
+    /// Up to here `mean` follows ordinary traffic without a limit on its rise.
+    ceiling: Packets,
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Baselines {
-    /// Moving averages of the estimated packets in an epoch.
-    packets: HashMap<DestinationKey, Packets>,
+    prefixes: HashMap<DestinationKey, Baseline>,
     /// The sums of [`Packets::sum_used`] over each region.
     region_packets: HashMap<DestinationKey, f64>,
-    /// The closed epochs that had records.
+    /// The part of `region_packets` whose prefixes were removed from `prefixes`.
+    removed_region_packets: HashMap<DestinationKey, f64>,
+    /// The destinations that new heavy senders have flooded, with the remaining [`ATTACK_HOLD_EPOCHS`].
+    attacks: HashMap<DestinationKey, u32>,
+    pub bursts: BurstHistory,
+    /// The whole epochs since the baselines were last stale.
+    epoch_count: u32,
+    /// The last epoch with records.
+    last_epoch: Option<Epoch>,
+}
+
+/// [`Baselines`] in version 2 of the saved window.
+#[derive(Deserialize)]
+pub struct BaselinesV2 {
+    packets: HashMap<DestinationKey, Packets>,
+    region_packets: HashMap<DestinationKey, f64>,
     epoch_count: u32,
     last_epoch: Option<Epoch>,
-    /// The `epoch_count` at which the warm-up ends, if above [`MIN_WARM_UP_EPOCHS`].
     warm_up_epochs: u32,
+}
+
+impl BaselinesV2 {
+    /// Returns the last epoch, if the warm-up had ended.
+    pub fn get_last_warm_epoch(&self) -> Option<Epoch> {
+        self.last_epoch.filter(|_| self.epoch_count >= self.warm_up_epochs)
+    }
+}
+
+impl From<BaselinesV2> for Baselines {
+    fn from(saved: BaselinesV2) -> Self {
+        let BaselinesV2 { packets, region_packets, epoch_count, last_epoch, .. } = saved;
+        let prefixes =
+            packets.into_iter().map(|(key, mean)| (key, Baseline { mean, ceiling: mean }));
+        Self {
+            prefixes: prefixes.collect(),
+            region_packets,
+            epoch_count,
+            last_epoch,
+            ..Self::default()
+        }
+    }
+}
+
+impl Baseline {
+    /// Moves towards `packets`, which has `surge` and the nominal flood `threshold`.
+    fn add_packets(
+        &mut self,
+        packets: Packets,
+        surge: Option<&Surge>,
+        threshold: f64,
+        weight: f64,
+        coverage: Coverage,
+    ) {
+        let max_rise = threshold
+            * if surge.is_some_and(Surge::is_flooded) { MAX_FLOODED_RISE } else { MAX_RISE }
+            * surge.map_or(1.0, |surge| surge.period_epochs.into());
+        // The epochs between two bursts lower the mean only if they are whole.
+        let packets = match surge {
+            Some(surge) if coverage != Coverage::Whole => self.mean.add_packets(surge.excess),
+            _ => packets,
+        };
+        let ordinary = packets.remove_packets(surge.map_or(0.0, Surge::sum_new_sender_packets));
+        for class in 0..packets.0.len() {
+            let (mean, ceiling) = (&mut self.mean.0[class], &mut self.ceiling.0[class]);
+            let limited = *mean + weight * (packets.0[class] - *mean).min(max_rise);
+            let recovered = ceiling.min(*mean + weight * (ordinary.0[class] - *mean));
+            let lower_bound = if coverage == Coverage::Whole { 0.0 } else { *mean };
+            *mean = limited.max(recovered).max(lower_bound);
+            let target = *mean + MAX_SAVED_RISE * threshold;
+            *ceiling = if *ceiling < target {
+                (*ceiling + weight * max_rise).clamp(*mean, target)
+            } else if *ceiling - packets.0[class] >= MIN_PAUSED_DROP * threshold {
+                target.max(*ceiling * (1.0 - weight / MEMORY_TIME_CONSTANTS))
+            } else {
+                target.max(*ceiling - weight * MAX_RISE * threshold)
+            };
+        }
+    }
+
+    /// Takes the initial `packets` as ordinary, except for the flood that `surge` may be.
+    fn add_initial_packets(&mut self, packets: Packets, surge: Option<&Surge>, threshold: f64) {
+        if let Some(surge) = surge.filter(|surge| surge.is_flooded()) {
+            let max_packets = self.mean.sum_all().max(MAX_INITIAL_BASELINE * threshold);
+            let removed = surge.attribution.flood_packets.max(packets.sum_all() - max_packets);
+            self.mean = packets.remove_packets(removed);
+            self.ceiling = self.mean;
+        } else {
+            self.mean = self.mean.select_maximum(packets);
+            self.ceiling = self.ceiling.select_maximum(packets);
+        }
+    }
 }
 
 impl Baselines {
     pub fn get_packets(&self, key: DestinationKey) -> Packets {
-        self.packets.get(&key).copied().unwrap_or_default()
+        self.prefixes.get(&key).map(|baseline| baseline.mean).unwrap_or_default()
     }
 
     pub fn get_region_packets(&self, region: u64, vector: Vector) -> f64 {
         self.region_packets.get(&(region, vector)).copied().unwrap_or_default()
     }
 
-    /// Returns whether the baselines cannot be relied on in `epoch`, whose totals are
-    /// `destinations`: they are new, are stale, or lack flows that had not been exported yet.
-    pub fn is_warming_up(&self, epoch: Epoch, destinations: &Destinations, rules: &Rules) -> bool {
-        self.is_stale(epoch, rules)
-            || self.epoch_count < self.count_warm_up_epochs(destinations, rules)
+    pub fn has_recent_attack(&self, key: DestinationKey) -> bool {
+        self.attacks.contains_key(&key)
     }
 
-    fn count_warm_up_epochs(&self, destinations: &Destinations, rules: &Rules) -> u32 {
-        let duration_ms = destinations.max_duration_ms.min(MAX_WARM_UP_MS);
-        let flow_epochs = duration_ms.div_ceil(rules.epoch_seconds.saturating_mul(1000));
-        self.warm_up_epochs.max(MIN_WARM_UP_EPOCHS).max(flow_epochs + 1)
+    /// Returns whether all traffic of `epoch` is initial, because the baselines are absent or old.
+    pub fn is_stale(&self, epoch: Epoch, rules: &Rules) -> bool {
+        self.last_epoch.is_none_or(|last_epoch| rules.is_stale(last_epoch, epoch))
     }
 
-    fn is_stale(&self, epoch: Epoch, rules: &Rules) -> bool {
-        let max_gap = 6 * u64::from(rules.baseline_epochs);
-        self.last_epoch.is_none_or(|last| epoch.0.abs_diff(last.0) > max_gap)
+    /// Returns whether bursts that are `period_epochs` apart have recurred since the first epoch.
+    pub fn is_initial_period(&self, period_epochs: u32) -> bool {
+        period_epochs > 1 && self.epoch_count <= 2 * period_epochs
     }
 
-    /// Moves the baselines towards the `destinations` of `epoch`, which had records.
+    /// Moves the baselines towards the `destinations` of `epoch`, which had records. Unless its
+    /// `coverage` is whole, none of them falls.
     pub fn add_epoch<F: AddressFamily>(
         &mut self,
         epoch: Epoch,
         destinations: &Destinations,
         surges: &Surges,
+        coverage: Coverage,
         rules: &Rules,
     ) {
         if self.is_stale(epoch, rules) {
-            *self = Self::default();
+            (self.epoch_count, self.attacks, self.bursts) = Default::default();
         }
-        self.warm_up_epochs = self.count_warm_up_epochs(destinations, rules);
-        (self.epoch_count, self.last_epoch) = (self.epoch_count.saturating_add(1), Some(epoch));
-        let threshold = rules.get_lowest_flood_packets();
-        if surges.is_warming_up {
-            let seeds = destinations
-                .list_packets()
-                .map(|(key, packets)| (key, packets.scale_by(surges.get_ordinary_fraction(key))));
-            self.packets = seeds.collect();
-        } else {
-            for (key, _) in destinations.list_packets() {
-                self.packets.entry(key).or_default();
-            }
-            // A plain mean, until there are as many epochs as the time constant has.
-            let epoch_count = self.epoch_count.saturating_sub(self.warm_up_epochs) + 1;
-            let weight = 1.0 / f64::from(epoch_count.min(rules.baseline_epochs));
-            for (&key, baseline) in &mut self.packets {
-                let max_rise = rules.get_flood_min_packets::<F>(key.0) as f64
-                    * if surges.is_flooded(key) { MAX_FLOODED_RISE } else { MAX_RISE };
-                for (mean, packets) in baseline.0.iter_mut().zip(destinations.get_packets(key).0) {
-                    *mean += weight * (packets - *mean).min(max_rise);
-                }
+        self.last_epoch = Some(epoch);
+        // A plain mean from the second epoch on, until there are as many as the time constant has.
+        let weight = 1.0 / f64::from(self.epoch_count.clamp(1, rules.baseline_epochs));
+        if coverage == Coverage::Whole {
+            self.epoch_count = self.epoch_count.saturating_add(1);
+            self.removed_region_packets.values_mut().for_each(|packets| *packets *= 1.0 - weight);
+        }
+        let get_packets =
+            |key| surges.find_region_packets(key).unwrap_or(destinations.get_packets(key));
+        self.bursts.add_epoch(surges.burst_keys.iter().copied(), get_packets, rules);
+        self.attacks.retain(|_, epoch_count| {
+            *epoch_count = epoch_count.saturating_sub(1);
+            *epoch_count > 0
+        });
+        self.attacks.extend(surges.list_attacked_keys().map(|key| (key, ATTACK_HOLD_EPOCHS)));
+        for (key, _) in destinations.list_packets() {
+            self.prefixes.entry(key).or_default();
+        }
+        for (&key, baseline) in &mut self.prefixes {
+            let threshold = rules.get_flood_min_packets::<F>(key.0) as f64;
+            let (packets, surge) = (destinations.get_packets(key), surges.find_surge(key));
+            baseline.add_packets(packets, surge, threshold, weight, coverage);
+            if let Some(&packets) = surges.initial_packets.get(&key) {
+                baseline.add_initial_packets(packets, surge, threshold);
             }
         }
+        self.remove_light_prefixes::<F>(rules);
+        self.region_packets.clone_from(&self.removed_region_packets);
+        for (&key, baseline) in &self.prefixes {
+            add_to_region::<F>(&mut self.region_packets, key, baseline);
+        }
+    }
+
+    fn remove_light_prefixes<F: AddressFamily>(&mut self, rules: &Rules) {
         let max_count = rules.get_budget_bytes(Structure::Destinations)
-            / size_of::<(DestinationKey, Packets)>()
+            / size_of::<(DestinationKey, Baseline)>()
             / 2;
+        let threshold = rules.get_lowest_flood_packets();
         let mut min_packets = MIN_BASELINE * threshold;
         loop {
-            self.packets.retain(|_, baseline| baseline.sum_all() >= min_packets);
-            if self.packets.len() <= max_count {
-                break;
+            let is_light = |_: &_, baseline: &mut Baseline| {
+                let paused_packets = baseline.ceiling.sum_all() - MIN_PAUSED_DROP * threshold;
+                baseline.mean.sum_all().max(paused_packets) < min_packets
+            };
+            for (key, baseline) in self.prefixes.extract_if(is_light) {
+                add_to_region::<F>(&mut self.removed_region_packets, key, &baseline);
+            }
+            self.removed_region_packets.retain(|_, packets| *packets >= min_packets);
+            if self.prefixes.len() + self.removed_region_packets.len() <= max_count {
+                return;
             }
             min_packets *= 4.0;
         }
-        self.region_packets.clear();
-        for (&(prefix, vector), baseline) in
-            self.packets.iter().filter(|(_, baseline)| baseline.sum_used() > 0.0)
-        {
-            *self.region_packets.entry((prefix >> F::REGION_BITS, vector)).or_default() +=
-                baseline.sum_used();
-        }
+    }
+}
+
+fn add_to_region<F: AddressFamily>(
+    region_packets: &mut HashMap<DestinationKey, f64>,
+    (prefix, vector): DestinationKey,
+    baseline: &Baseline,
+) {
+    if baseline.mean.sum_used() > 0.0 {
+        *region_packets.entry((prefix >> F::REGION_BITS, vector)).or_default() +=
+            baseline.mean.sum_used();
     }
 }

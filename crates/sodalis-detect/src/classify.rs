@@ -130,7 +130,7 @@ pub fn get_baseline_vector(record: &FlowRecord) -> Option<Vector> {
     let (source_port, destination_port) = record.get_ports()?;
     if record.protocol? == UDP {
         // Resolvers and the peers of a VPN or relay send to the other session ports.
-        let is_covered = !is_server_port(UDP, source_port)
+        let is_covered = !is_session_port(source_port)
             && (destination_port == 443 || !is_session_port(destination_port));
         return is_covered.then_some(Vector::Udp);
     }

@@ -20,6 +20,7 @@ use crate::classify::{
     count_packets, get_baseline_vector, get_vector, is_connection_boundary, is_established,
     is_login, is_probe, is_server_data, is_syn, is_used_space_probe,
 };
+use crate::feeds::{FeedRecorder, FeedRun};
 
 const _: () = assert!(cfg!(target_endian = "little"), "observations are sent as little-endian");
 
@@ -138,6 +139,9 @@ impl<Host: Copy, Address: Copy> Login<Observation<Host, Address>> {
 pub struct Counts {
     pub(crate) ipv4: FamilyCounts<Ipv4>,
     pub(crate) ipv6: FamilyCounts<Ipv6>,
+    /// The feeds of the observations, in their order.
+    #[serde(with = "pod_bytes")]
+    pub(crate) feed_runs: Vec<FeedRun>,
     pub(crate) anomalies: Anomalies,
     /// Tells quiet destinations from a feed that is down.
     pub(crate) has_records: bool,
@@ -213,6 +217,7 @@ impl Counts {
     pub fn merge_counts(&mut self, other: Self) {
         self.ipv4.merge_counts(other.ipv4);
         self.ipv6.merge_counts(other.ipv6);
+        self.feed_runs.extend(other.feed_runs);
         self.has_records |= other.has_records;
         self.anomalies.merge_anomalies(other.anomalies);
     }
@@ -229,9 +234,11 @@ impl Counts {
         !self.has_records
     }
 
-    /// Returns the serialized size, less a header of under 64 bytes.
+    /// Returns the serialized size, less a header of under 80 bytes, which has the first feed.
     pub fn get_byte_count(&self) -> usize {
-        self.ipv4.get_byte_count() + self.ipv6.get_byte_count()
+        self.ipv4.get_byte_count()
+            + self.ipv6.get_byte_count()
+            + size_of_val(self.feed_runs.get(1..).unwrap_or_default())
     }
 }
 
@@ -246,6 +253,7 @@ pub struct Counter {
     ipv4: Space<Ipv4>,
     ipv6: Space<Ipv6>,
     counts: Counts,
+    feed_recorder: FeedRecorder,
     call_count: u64,
 }
 
@@ -257,8 +265,14 @@ impl Counter {
             ipv4: Space::new(address_space, unused_space),
             ipv6: Space::new(address_space, unused_space),
             counts: Counts::default(),
+            feed_recorder: FeedRecorder::new(address_space, unused_space),
             call_count: 0,
         }
+    }
+
+    /// States that the following records are from `exporter`. A new one gets a warm-up of its own.
+    pub fn set_exporter(&mut self, exporter: IpAddr) {
+        self.feed_recorder.set_exporter(exporter);
     }
 
     pub fn add_records(&mut self, records: &[FlowRecord]) {
@@ -269,7 +283,8 @@ impl Counter {
     pub fn add_selected_records(&mut self, records: &[FlowRecord], omitted: &OmittedRecords) {
         let has_omitted = omitted.totals.record_count > 0;
         omitted.tcp_sources.iter().for_each(|&source| self.counts.add_established_host(source));
-        let Counts { ipv4, ipv6, anomalies, has_records } = &mut self.counts;
+        let Counts { ipv4, ipv6, feed_runs, anomalies, has_records } = &mut self.counts;
+        let old_counts = [ipv4.observations.len(), ipv6.observations.len()];
         *has_records |= has_omitted || !records.is_empty();
         self.call_count += 1;
         // Beside omitted records, the servers in `records` are a sample already.
@@ -292,6 +307,14 @@ impl Counter {
                 IpAddr::V6(_) => self.ipv6.add_record(record, ipv6, anomalies),
             },
         );
+        if has_omitted || !records.is_empty() {
+            let has_interval = records.last().map_or(omitted.totals.has_intervals(), |record| {
+                record.sampling_interval.is_some()
+            });
+            let counts = [ipv4.observations.len(), ipv6.observations.len()];
+            let added_counts = [0, 1].map(|family| (counts[family] - old_counts[family]) as u32);
+            self.feed_recorder.add_run(feed_runs, has_interval, added_counts);
+        }
         for record in records.iter().step_by(SERVER_RECORD_STRIDE) {
             if is_established(record) & is_server_data(record) {
                 self.counts.add_established_host(record.src_addr);
@@ -308,7 +331,14 @@ impl Counter {
     pub fn take_counts(&mut self) -> Counts {
         let (ipv4, ipv6) = (self.counts.ipv4.take_counts(), self.counts.ipv6.take_counts());
         let anomalies = mem::take(&mut self.counts.anomalies);
-        Counts { ipv4, ipv6, anomalies, has_records: mem::take(&mut self.counts.has_records) }
+        let feed_runs = mem::take(&mut self.counts.feed_runs);
+        Counts {
+            ipv4,
+            ipv6,
+            feed_runs,
+            anomalies,
+            has_records: mem::take(&mut self.counts.has_records),
+        }
     }
 }
 
@@ -408,16 +438,14 @@ impl<F: AddressFamily> Space<F> {
                 return;
             }
         }
+        if vector.is_none() {
+            class =
+                get_baseline_vector(record).map_or(class, |vector| NEEDS_BASELINE | vector as u8);
+        }
         if self.unused.contains_value(destination) {
             class |= IS_UNUSED | if is_probe(record) { IS_PROBE } else { 0 };
-        } else {
-            if vector.is_none() {
-                class = get_baseline_vector(record)
-                    .map_or(class, |vector| NEEDS_BASELINE | vector as u8);
-            }
-            if !is_established && is_used_space_probe(record) {
-                class |= IS_PROBE;
-            }
+        } else if !is_established && is_used_space_probe(record) {
+            class |= IS_PROBE;
         }
         if class & !IS_UNUSED != VECTOR_INDEX_MASK {
             let mut observation = create_observation::<F>(record, (source, destination), class);

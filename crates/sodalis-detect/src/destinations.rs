@@ -1,6 +1,6 @@
 //! The traffic of each vector to each destination prefix in one epoch.
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use sodalis_sketch::{Flag, Vector};
@@ -40,6 +40,19 @@ impl Packets {
         Self(self.0.map(|packets| packets * factor))
     }
 
+    pub fn add_packets(self, other: Self) -> Self {
+        Self(std::array::from_fn(|class| self.0[class] + other.0[class]))
+    }
+
+    /// Removes `packets` from the classes, in proportion to their sizes.
+    pub fn remove_packets(self, packets: f64) -> Self {
+        self.scale_by((1.0 - packets / self.sum_all().max(1.0)).max(0.0))
+    }
+
+    pub fn select_maximum(self, other: Self) -> Self {
+        Self(std::array::from_fn(|class| self.0[class].max(other.0[class])))
+    }
+
     pub fn subtract_baseline(self, baseline: Self) -> Self {
         Self(std::array::from_fn(|class| self.0[class] - baseline.0[class]))
     }
@@ -51,8 +64,10 @@ pub struct Destinations {
     /// By [`Self::find_hint`], the index in `totals` of a key with that hash, or any other value.
     /// It spares most records the map's lookup, and allows a prefetch.
     index_hints: Vec<u32>,
-    /// The duration of the longest record.
-    pub max_duration_ms: u32,
+    /// The estimated packets of the initial records that arrived in the epoch.
+    initial_packets: HashMap<DestinationKey, f64>,
+    /// The totals that were dropped at the memory limit.
+    pub dropped_count: usize,
 }
 
 #[derive(Default)]
@@ -154,15 +169,22 @@ impl Destinations {
         index
     }
 
-    /// Adds the `share` of `observation`. At the memory limit, drops the lighter half of the totals
-    /// and returns its size.
+    /// Returns the most totals that fit the memory limit.
+    pub fn get_max_count(rules: &Rules) -> usize {
+        let spread_bytes = if rules.has_baselines() { 0 } else { size_of::<PortSpread>() };
+        rules.get_budget_bytes(Structure::Destinations)
+            / (2 * size_of::<(DestinationKey, Total)>() + spread_bytes)
+    }
+
+    /// Adds the `share` of `observation`. Above `max_count` totals, drops the lighter half.
     #[inline(always)]
     pub fn add_share<F: AddressFamily>(
         &mut self,
         observation: &FamilyObservation<F>,
         share: &EpochShare<F>,
+        max_count: usize,
         rules: &Rules,
-    ) -> usize {
+    ) {
         let &EpochShare { vector, ref row, estimated_packets, .. } = share;
         let key = (row.get_destination_prefix(), vector);
         let guess = self.guess_entry(key).filter(|guess| *guess.1 == key).map(|guess| guess.0);
@@ -180,20 +202,47 @@ impl Destinations {
             let port_spread = total.port_spread.get_or_insert_default();
             port_spread.add_record(row.port, F::fold_address(row.destination));
         }
-        let is_new = total.count == 0;
         total.count += u64::from(row.count);
-        if !is_new {
-            return 0;
+        if self.totals.len() > max_count {
+            self.drop_lighter_half();
         }
-        let byte_count = self.totals.len() * (2 * size_of::<Total>() + size_of::<PortSpread>());
-        if byte_count > rules.get_budget_bytes(Structure::Destinations) {
-            return self.drop_lighter_half();
+    }
+
+    /// Adds the totals of `other`, without their ports.
+    pub fn merge_totals(&mut self, other: &Self, rules: &Rules) {
+        self.dropped_count += other.dropped_count;
+        for (key, added) in other.list_totals() {
+            let total = self.totals.entry(key).or_default();
+            total.estimated_packets = std::array::from_fn(|class| {
+                total.estimated_packets[class].saturating_add(added.estimated_packets[class])
+            });
+            total.count += added.count;
         }
-        0
+        if self.totals.len() > Self::get_max_count(rules) {
+            self.drop_lighter_half();
+        }
+    }
+
+    /// Marks `share`, which has been added, as that of an initial record.
+    pub fn add_initial_share<F: AddressFamily>(&mut self, share: &EpochShare<F>) {
+        let key = (share.row.get_destination_prefix(), share.vector);
+        if let Some(packets) = self.initial_packets.get_mut(&key) {
+            *packets += share.estimated_packets as f64;
+        } else if self.totals.contains_key(&key) {
+            self.initial_packets.insert(key, share.estimated_packets as f64);
+        }
+    }
+
+    pub fn get_initial_packets(&self, key: DestinationKey) -> f64 {
+        self.initial_packets.get(&key).copied().unwrap_or_default()
+    }
+
+    pub fn contains_key(&self, key: DestinationKey) -> bool {
+        self.totals.contains_key(&key)
     }
 
     #[cold]
-    fn drop_lighter_half(&mut self) -> usize {
+    fn drop_lighter_half(&mut self) {
         let mut ranks: Vec<_> = self
             .totals
             .iter()
@@ -202,7 +251,8 @@ impl Destinations {
         let dropped_count = ranks.len() / 2;
         let median = *ranks.select_nth_unstable(dropped_count).1;
         self.totals.retain(|key, total| (total.get_packets().sum_all() as u64, *key) >= median);
-        dropped_count
+        self.initial_packets.retain(|key, _| self.totals.contains_key(key));
+        self.dropped_count += dropped_count;
     }
 
     pub fn list_totals(&self) -> impl Iterator<Item = (DestinationKey, &Total)> {

@@ -11,6 +11,7 @@ use sodalis_sketch::{Parallelism, Report};
 use crate::address::{Ipv4, Ipv6};
 use crate::counter::{Anomalies, Counts};
 use crate::evidence::{Evidence, MAX_LIST_LENGTH, Warning, retain_heaviest_sources};
+use crate::feeds::{Coverage, Feeds};
 use crate::output::Output;
 use crate::saved_window::{EpochLengthMismatch, SavedWindow};
 use crate::secret::NoiseKey;
@@ -53,8 +54,9 @@ pub struct Detector {
     ipv4: Tracker<Ipv4>,
     ipv6: Tracker<Ipv6>,
     anomalies: Anomalies,
-    /// Whether the open epoch has had a record.
-    has_records: bool,
+    feeds: Feeds,
+    /// Of the open epoch.
+    coverage: Coverage,
     lasting_votes: LastingVotes,
 }
 
@@ -75,7 +77,8 @@ impl Detector {
             ipv4,
             ipv6,
             anomalies: Anomalies::default(),
-            has_records: false,
+            feeds: Feeds::default(),
+            coverage: Coverage::Empty,
             lasting_votes: LastingVotes::default(),
         })
     }
@@ -94,7 +97,15 @@ impl Detector {
     pub fn add_counts(&mut self, counts: &Counts) {
         self.ipv4.add_counts(&counts.ipv4, &self.rules);
         self.ipv6.add_counts(&counts.ipv6, &self.rules);
-        self.has_records |= counts.has_records;
+        if self.rules.has_baselines() {
+            for (feed, [ipv4, ipv6]) in self.feeds.add_runs(&counts.feed_runs, &self.rules) {
+                self.ipv4.mark_initial_observations(&counts.ipv4, ipv4, &feed, &self.rules);
+                self.ipv6.mark_initial_observations(&counts.ipv6, ipv6, &feed, &self.rules);
+            }
+        }
+        if counts.has_records && self.coverage == Coverage::Empty {
+            self.coverage = Coverage::Whole;
+        }
         self.anomalies.merge_anomalies(counts.anomalies);
     }
 
@@ -121,7 +132,12 @@ impl Detector {
     pub fn save_window(&mut self) -> SavedWindow {
         self.finish_close();
         let (ipv4, ipv6) = (self.ipv4.save_window(), self.ipv6.save_window());
-        SavedWindow { epoch_seconds: self.rules.epoch_seconds, ipv4, ipv6 }
+        SavedWindow {
+            epoch_seconds: self.rules.epoch_seconds,
+            ipv4,
+            ipv6,
+            feeds: self.feeds.clone(),
+        }
     }
 
     /// Replaces the window, and keeps the counts of the open epoch.
@@ -130,8 +146,9 @@ impl Detector {
         if saved != expected {
             return Err(EpochLengthMismatch { saved, expected });
         }
-        self.ipv4.restore_window(window.ipv4);
-        self.ipv6.restore_window(window.ipv6);
+        self.ipv4.restore_window(window.ipv4, &self.rules);
+        self.ipv6.restore_window(window.ipv6, &self.rules);
+        self.feeds = window.feeds;
         Ok(())
     }
 
@@ -159,13 +176,13 @@ impl Detector {
         self.ipv6.finish_close(&self.rules);
     }
 
-    /// Keeps the open epoch out of the baselines and their warm-up. Call it just before the close of
+    /// Keeps the open epoch from lowering the baselines or ending a warm-up. Call it just before the close of
     /// an epoch that lacks records: the next whole one would exceed such a baseline like a flood.
     pub fn exclude_from_baselines(&mut self) {
-        self.has_records = false;
+        self.coverage = self.coverage.min(Coverage::Partial);
     }
 
-    /// Adds the open epoch's probes so far to the window, and nothing to the baselines. A detector
+    /// Adds the open epoch's probes so far to the window, and lowers no baseline. A detector
     /// that restores this window can close `epoch` again.
     pub fn interrupt_epoch(&mut self, epoch: Epoch) {
         self.exclude_from_baselines();
@@ -175,10 +192,11 @@ impl Detector {
     /// Closes the open epoch as `epoch`, and opens the next. Epochs may be skipped. If `epoch`
     /// precedes an earlier call's, the state from after it is discarded.
     pub fn close_epoch(&mut self, epoch: Epoch) -> EpochReport {
-        let (mut output, has_records) = (Output::default(), mem::take(&mut self.has_records));
-        let dropped_entry_count =
-            self.ipv4.close_epoch(epoch, has_records, &self.rules, &mut output)
-                + self.ipv6.close_epoch(epoch, has_records, &self.rules, &mut output);
+        let (mut output, coverage) =
+            (Output::default(), mem::replace(&mut self.coverage, Coverage::Empty));
+        self.feeds.close_epoch(epoch, coverage, &self.rules);
+        let dropped_entry_count = self.ipv4.close_epoch(epoch, coverage, &self.rules, &mut output)
+            + self.ipv6.close_epoch(epoch, coverage, &self.rules, &mut output);
         output.add_probe_activity();
         let Output { mut report, mut evidence, .. } = output;
         self.lasting_votes.extend_report(&mut report, epoch, &self.ipv4.noise_key, &self.rules);

@@ -4,15 +4,17 @@ use foldhash::{HashMap, HashSet};
 use sodalis_sketch::{Family, Parallelism, Vector};
 
 use crate::address::AddressFamily;
+use crate::bystanders::AddressPackets;
 use crate::noise::{Depth, MIN_NOISE_RECORD_COUNT, RaisedZones, Tally};
 use crate::output::Output;
 use crate::partition::{PARTITIONS_PER_TASK, count_rows};
-use crate::peers::Peers;
+use crate::peers::{LEVEL_COUNT, Peers, get_level_index};
 use crate::row::{Row, sum_counts, sum_estimated_packets};
 use crate::secret::NoiseKey;
-use crate::senders::{Attribution, Sender, is_usual_count};
+use crate::senders::{Attribution, Sender};
 use crate::settings::Rules;
-use crate::surges::{Surge, VectorSurges, needs_baseline_to_flood};
+use crate::sorting::take_group;
+use crate::surges::{Surge, VectorSurges};
 use crate::table::Table;
 use crate::voter::{MIN_SCATTERED_SOURCE_COUNT, Voter};
 
@@ -24,7 +26,6 @@ pub struct FloodRule<'a> {
     pub rules: &'a Rules,
     /// One for each partition, or none.
     pub peers: &'a [Peers],
-    pub is_warming_up: bool,
     pub noise_key: &'a NoiseKey,
     pub parallelism: Parallelism,
 }
@@ -41,6 +42,31 @@ struct Survey<F: AddressFamily> {
     attributions: HashMap<u64, Attribution>,
     light_source_count: u64,
     zones: RaisedZones,
+    /// Whether a row may stand for records to other addresses than its own.
+    has_folded_rows: bool,
+}
+
+impl<F: AddressFamily> Survey<F> {
+    fn attribute_rows(&mut self, rows: &[Row<F>], sender: Sender) {
+        let mut parts: Vec<_> =
+            rows.iter().map(|row| (row.get_destination_prefix(), row.estimated_packets)).collect();
+        parts.sort_unstable_by_key(|part| part.0);
+        let mut previous_region = None;
+        for parts in parts.chunk_by(|a, b| a.0 == b.0) {
+            let (prefix, packets) = (parts[0].0, parts.iter().map(|part| f64::from(part.1)).sum());
+            let is_leading = previous_region.replace(prefix >> F::REGION_BITS) != previous_region;
+            self.attributions.entry(prefix).or_default().add_packets(sender, packets, is_leading);
+        }
+    }
+}
+
+/// What the sources of one partition are judged by.
+#[derive(Clone, Copy)]
+struct SenderContext<'a, F: AddressFamily> {
+    peers: Option<&'a Peers>,
+    surges: &'a VectorSurges,
+    /// The partition's sorted rows to any destination.
+    all_rows: &'a [Row<F>],
 }
 
 impl FloodRule<'_> {
@@ -59,10 +85,6 @@ impl FloodRule<'_> {
         let parallelism = self.parallelism.limit_to_elements(row_count);
         parallelism
             .map_tasks(tables.iter_mut(), |table| table.drop_scattered_rows(std::iter::empty()));
-        // In the warm-up all traffic is a surge, so a survey would copy every row of `vector`.
-        if self.is_warming_up && needs_baseline_to_flood(vector) {
-            return;
-        }
         // Most surges are fluctuations of ordinary traffic, which this quicker test shows.
         let min_packets = surges.get_min_heavy_packets();
         if min_packets > 0.0 && !has_probes {
@@ -81,6 +103,7 @@ impl FloodRule<'_> {
                 let prefix = row.get_destination_prefix();
                 low_bits >> (prefix % 128) & 1 == 1 && surges.prefixes.contains_key(&prefix)
             };
+            table.sort_rows();
             let mut table = table.select_rows(has_probes.then_some(probes), vector, is_surging);
             if vector == Vector::Udp && !rules.has_baselines() {
                 table.drop_streams();
@@ -93,14 +116,16 @@ impl FloodRule<'_> {
         // Ordinary clients are among the noise records, so a prober could count them against a limit.
         let is_noisy = copies.as_ref().is_none_or(|copies| self.has_noise_records(copies));
         let tasks = tables.chunks_mut(PARTITIONS_PER_TASK).enumerate();
-        let surveys = parallelism.map_tasks(tasks, |(task_index, tables)| {
+        let mut surveys = parallelism.map_tasks(tasks, |(task_index, tables)| {
             let mut survey = Survey::default();
             for (partition, table) in (task_index * PARTITIONS_PER_TASK..).zip(tables) {
                 let copy = match &copies {
                     Some(copies) => &copies[partition],
                     None => &select_rows((table, &probes[partition])),
                 };
-                self.survey_table(copy, self.peers.get(partition), is_noisy, &mut survey);
+                let (peers, all_rows) = (self.peers.get(partition), table.get_rows());
+                let context = SenderContext { peers, surges, all_rows };
+                self.survey_table(copy, context, is_noisy, &mut survey);
             }
             survey
         });
@@ -114,14 +139,29 @@ impl FloodRule<'_> {
                 surge.attribution.add_attribution(attribution);
             }
         }
-        surges.decide_floods::<F>(vector, self.is_warming_up, rules);
+        surges.decide_floods::<F>(vector, rules);
         if !surges.prefixes.values().any(Surge::is_flooded) {
             return;
         }
         let parallelism =
             parallelism.limit_to_elements(surveys.iter().map(|survey| survey.rows.len()).sum());
-        let outputs = parallelism
-            .map_tasks(surveys.into_iter(), |survey| self.vote_on_survey(survey, surges));
+        let has_addresses = rules.has_baselines() && surveys.iter().all(|it| !it.has_folded_rows);
+        let address_packets = parallelism.map_tasks(surveys.iter_mut(), |survey| {
+            survey.rows.retain(|row| {
+                let surge = &surges.prefixes[&row.get_destination_prefix()];
+                surge.is_flooded()
+                    && (surge.has_converging_flows
+                        || !survey.flow_sources.contains(&row.get_source()))
+            });
+            AddressPackets::from_rows(if has_addresses { &survey.rows[..] } else { &[] })
+        });
+        let untargeted_addresses = (address_packets.into_iter())
+            .fold(AddressPackets::default(), AddressPackets::merge_packets)
+            .find_untargeted_addresses(surges);
+        let outputs = parallelism.map_tasks(surveys.into_iter(), |mut survey| {
+            survey.rows.retain(|row| !untargeted_addresses.contains(&{ row.destination }));
+            self.vote_on_survey(survey)
+        });
         outputs.into_iter().for_each(|task_output| output.merge_output(task_output));
         let is_scattered = light_source_count as f64 + self.draw_decoy_count(surges)
             >= MIN_SCATTERED_SOURCE_COUNT as f64;
@@ -146,11 +186,12 @@ impl FloodRule<'_> {
         let is_unusual = |rows: &&[Row<F>]| {
             let count = sum_counts(rows);
             count >= self.rules.get_flood_min_count()
-                && peers.is_none_or(|peers| {
-                    let peer = peers.get_peer(rows[0].get_source());
-                    !is_usual_count(count as f64, peer.get_usual_count())
-                        || peer.is_heavy_in_new_regions(rows, self.rules)
-                })
+                && peers.and_then(|peers| peers.find_peer(0, rows[0].get_source())).is_none_or(
+                    |peer| {
+                        !peer.is_usual_count(count)
+                            || peer.is_heavy_in_new_regions(rows, self.rules)
+                    },
+                )
         };
         sources.filter(is_unusual).map(sum_estimated_packets).sum()
     }
@@ -174,7 +215,7 @@ impl FloodRule<'_> {
     fn survey_table<F: AddressFamily>(
         &self,
         table: &Table<F>,
-        peers: Option<&Peers>,
+        context: SenderContext<F>,
         is_noisy: bool,
         survey: &mut Survey<F>,
     ) {
@@ -182,6 +223,7 @@ impl FloodRule<'_> {
         // Under the plain rule, light sources add up in the IPv6 levels above them.
         let keeps_light_sources = F::FAMILY == Family::Ipv6 && !self.rules.has_baselines();
         survey.light_source_count += table.dropped_source_count;
+        survey.has_folded_rows |= table.has_folded_rows;
         table.visit_blocks(|rows, tallies| {
             // Most blocks that are left after a shrink need no floor, which is the slow part.
             if table.has_dropped_noise() && !keeps_light_sources {
@@ -209,62 +251,89 @@ impl FloodRule<'_> {
                     }
                 }
                 if self.rules.has_baselines() {
-                    self.attribute_source(survey, start, peers, table.has_folded_rows);
+                    self.attribute_source(survey, start, context, table.has_folded_rows);
                 }
             }
         });
     }
 
-    /// Judges the source of the survey's rows from index `start` on, and removes an ordinary one.
+    /// Judges the source of the survey's rows from index `start` on, and removes its ordinary rows.
     fn attribute_source<F: AddressFamily>(
         &self,
         survey: &mut Survey<F>,
         start: usize,
-        peers: Option<&Peers>,
+        context: SenderContext<F>,
         is_folded: bool,
     ) {
-        let (rows, peers) = (&survey.rows[start..], peers.filter(|_| !self.is_warming_up));
-        let source = rows[0].get_source();
-        let peer = peers.map(|peers| peers.get_peer(source)).unwrap_or_default();
-        let mut usual_count = peer.get_usual_count();
-        if is_usual_count(sum_counts(rows) as f64, usual_count)
-            && peer.is_heavy_in_new_regions(rows, self.rules)
-        {
-            survey.rows.extract_if(start.., |row| !peer.is_new_region(row)).for_each(drop);
-            usual_count = 0.0;
+        let is_heavy = |rows: &[Row<F>]| {
+            sum_counts(rows) >= self.rules.get_flood_min_count()
+                && sum_estimated_packets(rows) >= self.rules.flood_min_source_packets
+        };
+        let source_rows = survey.rows.split_off(start);
+        if !is_heavy(&source_rows) {
+            return;
         }
-        let rows = &survey.rows[start..];
-        if sum_estimated_packets(rows) < self.rules.flood_min_source_packets {
-            return survey.rows.truncate(start);
+        self.add_new_rows(survey, &source_rows, 0, context);
+        let rows = survey.rows.split_off(start);
+        if !is_heavy(&rows) {
+            return;
         }
-        let sender =
-            Sender::from_rows(rows, self.vector, usual_count, is_folded, self.is_warming_up);
-        let mut parts: Vec<_> =
-            rows.iter().map(|row| (row.get_destination_prefix(), row.estimated_packets)).collect();
-        parts.sort_unstable_by_key(|part| part.0);
-        let mut previous_region = None;
-        for parts in parts.chunk_by(|a, b| a.0 == b.0) {
-            let (prefix, packets) = (parts[0].0, parts.iter().map(|part| f64::from(part.1)).sum());
-            let is_leading = previous_region.replace(prefix >> F::REGION_BITS) != previous_region;
-            survey.attributions.entry(prefix).or_default().add_packets(sender, packets, is_leading);
+        let (is_initial, _) = context.surges.describe_rows(&rows);
+        let sender = Sender::from_rows(&rows, self.vector, is_folded, is_initial);
+        survey.attribute_rows(&rows, sender);
+        if sender == Sender::Flow {
+            survey.flow_sources.insert(rows[0].get_source());
         }
-        match sender {
-            Sender::Flooder => {}
-            Sender::Flow => _ = survey.flow_sources.insert(source),
-            Sender::Ordinary(_) => survey.rows.truncate(start),
+        if matches!(sender, Sender::Flooder | Sender::Flow) {
+            survey.rows.extend(rows);
         }
     }
 
-    fn vote_on_survey<F: AddressFamily>(
+    /// Appends those of the `rows` of one prefix at `level` that neither it nor a longer prefix
+    /// usually sends, and attributes the others.
+    fn add_new_rows<F: AddressFamily>(
         &self,
-        mut survey: Survey<F>,
-        surges: &VectorSurges,
-    ) -> Output {
-        survey.rows.retain(|row| {
-            let surge = &surges.prefixes[&row.get_destination_prefix()];
-            surge.is_flooded()
-                && (surge.has_converging_flows || !survey.flow_sources.contains(&row.get_source()))
-        });
+        survey: &mut Survey<F>,
+        rows: &[Row<F>],
+        level: usize,
+        context: SenderContext<F>,
+    ) {
+        let get_index = |row: &Row<F>| get_level_index::<F>(row.get_host(), level);
+        let index = get_index(&rows[0]);
+        let Some(mut peer) = context.peers.and_then(|peers| peers.find_peer(level, index)) else {
+            return survey.rows.extend_from_slice(rows);
+        };
+        let (is_initial, period_epochs) = context.surges.describe_rows(rows);
+        if is_initial {
+            peer = peer.without_initial_count();
+        }
+        let (count, mut new_rows) = (sum_counts(rows), rows.to_vec());
+        if peer.is_usual_count(count) {
+            if !peer.is_heavy_in_new_regions(rows, self.rules) {
+                let fraction = peer.get_excess_fraction(count, period_epochs);
+                let sender = match peer.has_resumed(count, period_epochs) {
+                    true => Sender::Resumed(fraction),
+                    false => Sender::Ordinary(fraction),
+                };
+                return survey.attribute_rows(rows, sender);
+            }
+            new_rows.retain(|row| peer.is_new_region(row));
+            let start = context.all_rows.partition_point(|row| get_index(row) < index);
+            let all_rows = take_group(&mut &context.all_rows[start..], index, get_index);
+            if sum_counts(all_rows) >= count && peer.is_rerouted(all_rows, period_epochs) {
+                return survey.attribute_rows(&new_rows, Sender::Resumed(1.0));
+            }
+        }
+        if level + 1 == LEVEL_COUNT {
+            return survey.rows.append(&mut new_rows);
+        }
+        let get_child = |row: &Row<F>| get_level_index::<F>(row.get_host(), level + 1);
+        for rows in new_rows.chunk_by(|a, b| get_child(a) == get_child(b)) {
+            self.add_new_rows(survey, rows, level + 1, context);
+        }
+    }
+
+    fn vote_on_survey<F: AddressFamily>(&self, survey: Survey<F>) -> Output {
         // The voter counts the light sources of `survey.rows` again, so it gets the others' number
         // only where that decides. With baselines it never does, because it includes ordinary clients.
         let is_scattered =

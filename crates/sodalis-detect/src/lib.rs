@@ -7,11 +7,14 @@
 
 mod address;
 mod baselines;
+mod bursts;
+mod bystanders;
 mod classify;
 mod counter;
 mod destinations;
 mod detector;
 mod evidence;
+mod feeds;
 mod flood_rule;
 mod host_filter;
 mod long_flows;

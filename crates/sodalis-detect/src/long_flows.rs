@@ -1,17 +1,24 @@
 //! Spreading a flood-vector record over the epochs that its duration covers.
 
-use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::mem;
 
 use sodalis_protocol::Epoch;
 use sodalis_sketch::Vector;
 
 use crate::address::AddressFamily;
 use crate::counter::FamilyObservation;
+use crate::destinations::{DestinationSet, Destinations};
 use crate::row::{COUNT_SCALE, Row};
 use crate::settings::{Rules, Structure};
 
 /// The time after its export for which a record contributes.
 const MAX_SPREAD_MILLIS: u64 = 60_000;
+
+/// Returns the most epochs to which one record contributes.
+pub fn count_spread_epochs(rules: &Rules) -> u64 {
+    MAX_SPREAD_MILLIS.div_ceil(u64::from(rules.epoch_seconds) * 1000)
+}
 
 /// The part of a record that belongs to one epoch.
 pub struct EpochShare<F: AddressFamily> {
@@ -55,29 +62,117 @@ pub fn get_epoch_share<F: AddressFamily>(
     Some(EpochShare { vector, row, estimated_packets, is_last })
 }
 
-/// A record that contributes to epochs after its own.
-pub struct LongFlow<F: AddressFamily> {
-    pub observation: FamilyObservation<F>,
-    /// `None` while the record's own epoch is open.
-    pub first_epoch: Option<Epoch>,
+/// The records that contribute to epochs after their own.
+#[derive(Default)]
+pub struct LongFlows<F: AddressFamily> {
+    /// Those of the open epoch.
+    open_flows: Vec<FamilyObservation<F>>,
+    /// Those of each closed epoch.
+    closed_flows: Vec<(Epoch, Vec<FamilyObservation<F>>)>,
+    closed_count: usize,
+    /// What the flows that were dropped at the memory limit add to the totals of the open epoch, and
+    /// of each later one. Only their sources are lost.
+    dropped_totals: VecDeque<Destinations>,
 }
 
-/// Adds `flow` to `flows`. At the memory limit, drops the slower half and returns its size.
-pub fn add_long_flow<F: AddressFamily>(
-    flows: &mut Vec<LongFlow<F>>,
-    flow: LongFlow<F>,
-    rules: &Rules,
-) -> usize {
-    flows.push(flow);
-    if size_of_val(&flows[..]) <= rules.get_budget_bytes(Structure::LongFlows) {
-        return 0;
+impl<F: AddressFamily> LongFlows<F> {
+    /// Adds a record of the open epoch. Returns whether the memory limit is exceeded.
+    #[inline(always)]
+    pub fn add_flow(&mut self, observation: FamilyObservation<F>, rules: &Rules) -> bool {
+        self.open_flows.push(observation);
+        (self.open_flows.len() + self.closed_count) * size_of::<FamilyObservation<F>>()
+            > rules.get_budget_bytes(Structure::LongFlows)
     }
-    let dropped_count = flows.len() / 2;
-    let retained_count = flows.len() - dropped_count;
-    flows.select_nth_unstable_by_key(retained_count, |LongFlow { observation, .. }| {
-        let scaled_packets = u64::from(observation.sampled_packets) << 32;
-        Reverse(scaled_packets / u64::from(observation.duration_millis))
-    });
-    flows.truncate(retained_count);
-    dropped_count
+
+    /// Drops the half of the flows that is least likely to carry a vote, and returns its size: those
+    /// to destinations that are not `surging` first, and those of the slowest sources among them.
+    #[cold]
+    pub fn drop_lighter_half(
+        &mut self,
+        open_epoch: Epoch,
+        surging: &DestinationSet,
+        rules: &Rules,
+    ) -> usize {
+        let closed_flows = self.closed_flows.iter().flat_map(|(_, flows)| flows);
+        let ranks = rank_flows::<F>(closed_flows.chain(&self.open_flows), surging, rules);
+        let dropped_count = ranks.len() / 2;
+        let mut sorted_ranks = ranks.clone();
+        let (lower_ranks, &mut median, _) = sorted_ranks.select_nth_unstable(dropped_count);
+        let mut tie_count = lower_ranks.iter().filter(|&&rank| rank == median).count();
+        let mut ranks = ranks.into_iter();
+        let epoch_count = count_spread_epochs(rules) as usize;
+        let max_total_count = Destinations::get_max_count(rules) / epoch_count;
+        self.dropped_totals.resize_with(epoch_count, Destinations::default);
+        let closed_flows = self.closed_flows.iter_mut().map(|(epoch, flows)| (*epoch, flows));
+        for (epoch, flows) in closed_flows.chain([(open_epoch, &mut self.open_flows)]) {
+            let age = open_epoch.0.saturating_sub(epoch.0);
+            flows.retain(|observation| {
+                let rank = ranks.next().expect("each flow has a rank");
+                if rank > median || (rank == median && tie_count == 0) {
+                    return true;
+                }
+                tie_count -= usize::from(rank == median);
+                // The share of a record's own epoch was added on its arrival.
+                for (elapsed_epochs, totals) in
+                    (age..).zip(&mut self.dropped_totals).skip(usize::from(age == 0))
+                {
+                    let Some(share) = get_epoch_share::<F>(observation, elapsed_epochs, rules)
+                    else {
+                        break;
+                    };
+                    totals.add_share(observation, &share, max_total_count, rules);
+                }
+                false
+            });
+            flows.shrink_to_fit();
+        }
+        self.closed_count = self.closed_flows.iter().map(|(_, flows)| flows.len()).sum();
+        dropped_count
+    }
+
+    /// Closes the open epoch as `epoch`, after `skipped_count` epochs without a close. `add_share` gets
+    /// each earlier flow with its age in epochs, and returns whether it lasts. Returns the totals of the
+    /// dropped flows in `epoch`.
+    pub fn close_epoch(
+        &mut self,
+        epoch: Epoch,
+        skipped_count: u64,
+        mut add_share: impl FnMut(&FamilyObservation<F>, u64) -> bool,
+    ) -> Destinations {
+        self.closed_flows.retain_mut(|(first_epoch, flows)| {
+            let elapsed_epochs = epoch.0.wrapping_sub(first_epoch.0);
+            flows.retain(|flow| elapsed_epochs == 0 || add_share(flow, elapsed_epochs));
+            flows.shrink_to(2 * flows.len());
+            !flows.is_empty()
+        });
+        self.closed_flows.push((epoch, mem::take(&mut self.open_flows)));
+        self.closed_count = self.closed_flows.iter().map(|(_, flows)| flows.len()).sum();
+        self.dropped_totals.drain(..skipped_count.min(self.dropped_totals.len() as u64) as usize);
+        self.dropped_totals.pop_front().unwrap_or_default()
+    }
+}
+
+/// Returns a rank for each of `flows`: whether its destination is `surging`, and then its source's rate.
+fn rank_flows<'a, F: AddressFamily>(
+    flows: impl Iterator<Item = &'a FamilyObservation<F>> + Clone,
+    surging: &DestinationSet,
+    rules: &Rules,
+) -> Vec<u32> {
+    // Sources that share a counter rank too high, which only keeps them longer.
+    let mut source_counts = vec![0u32; flows.clone().count().next_power_of_two()];
+    let (mask, surging_bit) = (source_counts.len() - 1, 1 << 31);
+    let find_counter = |share: &EpochShare<F>| {
+        let key = share.row.get_source() ^ (share.vector as u64) << 56;
+        (key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize & mask
+    };
+    let shares = flows.map(|flow| get_epoch_share::<F>(flow, 0, rules));
+    for share in shares.clone().flatten() {
+        let count = &mut source_counts[find_counter(&share)];
+        *count = count.saturating_add(share.row.count).min(surging_bit - 1);
+    }
+    let get_rank = |share: EpochShare<F>| {
+        let is_surging = surging.contains_row(share.vector, &share.row);
+        source_counts[find_counter(&share)] | if is_surging { surging_bit } else { 0 }
+    };
+    shares.map(|share| share.map_or(0, get_rank)).collect()
 }

@@ -33,8 +33,10 @@ pub struct OpenEpoch<F: AddressFamily> {
     /// The tables of each vector. They lack the rows that `probes` shares with them.
     pub floods: [Vec<Table<F>>; Vector::ALL.len()],
     pub destinations: Destinations,
+    /// The initial records that are heavy by themselves, and need a baseline.
+    pub initial_rows: Vec<(Vector, Row<F>)>,
     pub probe_count: u64,
-    /// The rows, destinations and long flows that were dropped at the memory limit.
+    /// The rows and long flows that were dropped at the memory limit.
     pub dropped_entry_count: usize,
     /// Whether some of them were known to carry votes.
     pub has_dropped_votes: bool,
@@ -43,6 +45,7 @@ pub struct OpenEpoch<F: AddressFamily> {
     pub rotation: Rotation,
     row_count: usize,
     max_row_count: usize,
+    max_destination_count: usize,
     has_shrunk: bool,
     pub is_prepared: bool,
 }
@@ -53,6 +56,7 @@ impl<F: AddressFamily> OpenEpoch<F> {
             probes: create_partitions::<F, _>(),
             floods: std::array::from_fn(|_| create_partitions::<F, _>()),
             destinations: Destinations::default(),
+            initial_rows: Vec::new(),
             probe_count: 0,
             dropped_entry_count: 0,
             has_dropped_votes: false,
@@ -60,6 +64,7 @@ impl<F: AddressFamily> OpenEpoch<F> {
             rotation,
             row_count: 0,
             max_row_count: rules.get_max_row_count::<F>(),
+            max_destination_count: Destinations::get_max_count(rules),
             has_shrunk: false,
             is_prepared: false,
         }
@@ -79,7 +84,7 @@ impl<F: AddressFamily> OpenEpoch<F> {
         rules: &Rules,
     ) {
         if let Some(share) = flood_share {
-            self.dropped_entry_count += self.destinations.add_share(observation, share, rules);
+            self.destinations.add_share(observation, share, self.max_destination_count, rules);
         }
         if !is_reportable {
             return;

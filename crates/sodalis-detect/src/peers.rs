@@ -1,23 +1,64 @@
-//! The sources that ordinarily send much of a vector's traffic to the member.
+//! The sources, subnets and hosts that ordinarily send much of a vector's traffic to the member.
 
 use serde::{Deserialize, Serialize};
 
 use crate::address::AddressFamily;
+use crate::baselines::MEMORY_TIME_CONSTANTS;
+use crate::feeds::Coverage;
 use crate::rotation::{ROTATION_EPOCHS, Rotation};
-use crate::row::{Row, sum_counts, sum_estimated_packets};
+use crate::row::{COUNT_SCALE, Row, sum_counts, sum_estimated_packets};
 use crate::settings::{Rules, Structure};
 use crate::sorting::take_group;
 
-/// A source becomes a peer in an epoch in which it reaches this part of the flood rule's thresholds.
+/// Sources, subnets and hosts.
+pub const LEVEL_COUNT: usize = 3;
+/// A prefix becomes a peer in an epoch in which it reaches this part of the flood rule's thresholds.
 const PEER_DIVISOR: u64 = 5;
-/// A usual count falls this many times more slowly than it rises, which spares a peer that pauses.
-const DECAY_DIVISOR: f32 = 4.0;
+/// A peer is part of a flood once it sends this many times its usual count.
+const MAX_PEER_GROWTH: f64 = 4.0;
+/// A count within this factor of another is at the same rate.
+const MAX_STEADY_GROWTH: f64 = 1.5;
+/// The standard deviations of sampling noise that a peer's count may have on top.
+const MAX_PEER_DEVIATIONS: f64 = 4.0;
+/// In one time constant, suspicious rows raise a usual count by this part, if they are within
+/// [`MAX_PEER_GROWTH`]. That follows a daily rise during a long flood, and no flood's start.
+const MAX_SUSPICIOUS_GROWTH: f32 = 1.0 / 12.0;
+
+/// Returns the leading bits of `host` at `level`, which is 0 for its source.
+pub fn get_level_index<F: AddressFamily>(host: u64, level: usize) -> u64 {
+    host >> ((LEVEL_COUNT - 1 - level) as u32 * F::LEVEL_BITS)
+}
+
+fn get_max_deviation(mean_count: f64) -> f64 {
+    MAX_PEER_DEVIATIONS * (mean_count * COUNT_SCALE as f64).sqrt()
+}
+
+fn is_within_growth(count: f64, mean_count: f64, max_growth: f64) -> bool {
+    count <= max_growth * mean_count + get_max_deviation(mean_count)
+}
+
+/// What a row's destination says about the row.
+#[derive(Clone, Copy)]
+pub enum RowClass {
+    Ordinary,
+    /// The destination may be flooded.
+    Suspicious,
+    /// The destination's traffic is initial, and no flood so far.
+    Initial,
+    InitialFlood,
+}
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Peer {
-    source: u64,
+    /// See [`get_level_index`].
+    index: u64,
     /// The moving average of its count in an epoch.
+    mean_count: f32,
+    /// Rises like `mean_count`, and falls [`MEMORY_TIME_CONSTANTS`] times more slowly, so it is the
+    /// count of the peer's busy epochs.
     usual_count: f32,
+    /// Its highest count of initial rows. It may be part of a flood whose other records are yet to come.
+    initial_count: f32,
     /// The regions that it has sent to, modulo 128.
     regions: u128,
 }
@@ -27,99 +68,191 @@ fn get_region_bit<F: AddressFamily>(row: &Row<F>) -> u128 {
 }
 
 impl Peer {
-    pub fn get_usual_count(&self) -> f64 {
-        self.usual_count.into()
+    pub fn without_initial_count(self) -> Self {
+        Self { initial_count: 0.0, ..self }
+    }
+
+    fn get_usual_count(&self) -> f64 {
+        self.usual_count.max(self.initial_count).into()
+    }
+
+    pub fn is_usual_count(&self, count: u64) -> bool {
+        is_within_growth(count as f64, self.get_usual_count(), MAX_PEER_GROWTH)
+    }
+
+    /// Returns the part of `count`, the total of `period_epochs`, that is above the peer's mean.
+    pub fn get_excess_fraction(&self, count: u64, period_epochs: u32) -> f64 {
+        (1.0 - f64::from(self.mean_count) * f64::from(period_epochs) / count as f64).max(0.0)
+    }
+
+    /// Returns whether `count`, the total of `period_epochs`, is the former rate after a pause.
+    pub fn has_resumed(&self, count: u64, period_epochs: u32) -> bool {
+        let mean_count = f64::from(self.mean_count) * f64::from(period_epochs);
+        is_within_growth(count as f64, self.get_usual_count(), MAX_STEADY_GROWTH)
+            && !is_within_growth(count as f64, mean_count, MAX_STEADY_GROWTH)
     }
 
     pub fn is_new_region<F: AddressFamily>(&self, row: &Row<F>) -> bool {
         self.regions & get_region_bit(row) == 0
     }
 
-    /// Returns whether the `rows` to regions that the source does not usually send to are heavy by
-    /// themselves. Its usual count does not excuse those.
+    fn sum_new_region_counts<F: AddressFamily>(&self, rows: &[Row<F>]) -> u64 {
+        rows.iter().filter(|row| self.is_new_region(row)).map(|row| u64::from(row.count)).sum()
+    }
+
+    /// Returns whether the `rows` to regions that the peer does not usually send to are heavy by
+    /// themselves. Its usual count does not excuse those, unless it [`Self::is_rerouted`].
     pub fn is_heavy_in_new_regions<F: AddressFamily>(
         &self,
         rows: &[Row<F>],
         rules: &Rules,
     ) -> bool {
-        let counts =
-            rows.iter().filter(|row| self.is_new_region(row)).map(|row| u64::from(row.count));
-        counts.sum::<u64>() >= rules.get_flood_min_count()
+        self.sum_new_region_counts(rows) >= rules.get_flood_min_count()
+    }
+
+    /// Returns whether the usual regions lack at least half of what the new ones get. `all_rows` are
+    /// the peer's rows to any destination.
+    pub fn is_rerouted<F: AddressFamily>(&self, all_rows: &[Row<F>], period_epochs: u32) -> bool {
+        let new_count = self.sum_new_region_counts(all_rows) as f64;
+        let mean_count = f64::from(self.mean_count) * f64::from(period_epochs);
+        let missing_count = mean_count - (sum_counts(all_rows) as f64 - new_count);
+        missing_count >= (new_count / 2.0).max(get_max_deviation(mean_count).min(mean_count / 2.0))
+    }
+
+    fn add_rows<F: AddressFamily>(
+        &mut self,
+        rows: &[Row<F>],
+        classify_row: impl Fn(&Row<F>) -> RowClass,
+        weight: f32,
+        coverage: Coverage,
+    ) {
+        let mut counts = [0; 4];
+        for row in rows {
+            let class = classify_row(row);
+            counts[class as usize] += u64::from(row.count);
+            if matches!(class, RowClass::Ordinary | RowClass::Initial) {
+                self.regions |= get_region_bit(row);
+            }
+        }
+        let [ordinary, suspicious, initial, initial_flood] = counts.map(|count| count as f32);
+        let total = ordinary + suspicious + initial + initial_flood;
+        // A suspicious row keeps the mean from falling, but does not raise it.
+        let change = (ordinary + initial).max(self.mean_count.min(total)) - self.mean_count;
+        if change > 0.0 || coverage == Coverage::Whole {
+            self.mean_count += weight * change;
+        }
+        let retained_fraction = 1.0 - weight / MEMORY_TIME_CONSTANTS as f32;
+        self.initial_count *= retained_fraction;
+        if initial_flood > 0.0 {
+            self.initial_count = 0.0;
+        } else if initial > 0.0 {
+            self.initial_count = self.initial_count.max(ordinary + initial);
+            self.mean_count = self.mean_count.max(ordinary + initial);
+        }
+        let usual_count = self.get_usual_count() as f32;
+        self.usual_count = if ordinary > self.usual_count {
+            self.usual_count + weight * (ordinary - self.usual_count)
+        } else if suspicious > 0.0 && total > usual_count && self.is_usual_count(total as u64) {
+            usual_count + weight * MAX_SUSPICIOUS_GROWTH * usual_count
+        } else {
+            self.usual_count * retained_fraction
+        };
     }
 }
 
-/// The peers of one vector and partition, in ascending order.
+/// The peers of one vector and partition, by level and in ascending order.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Peers(Vec<Peer>);
+pub struct Peers([Vec<Peer>; LEVEL_COUNT]);
+
+/// [`Peers`] in version 2 of the saved window: the source, usual count and regions of each.
+#[derive(Deserialize)]
+pub struct PeersV2(Vec<(u64, f32, u128)>);
+
+impl From<PeersV2> for Peers {
+    fn from(saved: PeersV2) -> Self {
+        let convert_peer = |(index, usual_count, regions)| Peer {
+            index,
+            mean_count: usual_count,
+            usual_count,
+            initial_count: 0.0,
+            regions,
+        };
+        Self([saved.0.into_iter().map(convert_peer).collect(), Vec::new(), Vec::new()])
+    }
+}
 
 impl Peers {
-    /// Returns the default, which has no usual traffic, if `source` is no peer.
-    pub fn get_peer(&self, source: u64) -> Peer {
-        let index = self.0.binary_search_by_key(&source, |peer| peer.source);
-        index.map(|index| self.0[index]).unwrap_or_default()
+    pub fn find_peer(&self, level: usize, index: u64) -> Option<Peer> {
+        let peers = &self.0[level];
+        peers.binary_search_by_key(&index, |peer| peer.index).ok().map(|position| peers[position])
     }
 
-    /// Moves the usual counts towards those of the sorted `rows` of an epoch. With a `rotation`, only
-    /// the selected sources have all their rows. A row that `is_suspicious` keeps a usual count from
-    /// falling, but does not raise it.
+    /// Adds the initial `row` to the counts of its source, subnet and host.
+    pub fn add_initial_row<F: AddressFamily>(&mut self, row: &Row<F>) {
+        for (level, peers) in self.0.iter_mut().enumerate() {
+            let index = get_level_index::<F>(row.get_host(), level);
+            let position = peers.partition_point(|peer| peer.index < index);
+            if peers.get(position).is_none_or(|peer| peer.index != index) {
+                peers.insert(position, Peer { index, ..Peer::default() });
+            }
+            peers[position].initial_count += row.count as f32;
+            peers[position].regions |= get_region_bit(row);
+        }
+    }
+
+    /// Moves the counts towards those of the sorted `rows` of an epoch. With a `rotation`, only the
+    /// selected sources have all their rows.
     pub fn add_epoch<F: AddressFamily>(
         &mut self,
         rows: &[Row<F>],
         rotation: Option<Rotation>,
-        is_suspicious: impl Fn(&Row<F>) -> bool,
-        is_warming_up: bool,
+        classify_row: impl Fn(&Row<F>) -> RowClass + Copy,
+        coverage: Coverage,
         rules: &Rules,
     ) {
-        if is_warming_up {
-            self.0.clear();
-        }
-        let rotation = rotation.filter(|_| !is_warming_up);
-        let is_selected = |source| rotation.is_none_or(|rotation| rotation.is_selected(source));
-        let epoch_weight = if is_warming_up { 1.0 } else { 1.0 / rules.baseline_epochs as f32 };
+        let epoch_weight = 1.0 / rules.baseline_epochs as f32;
         let weight = (epoch_weight * rotation.map_or(1.0, |_| ROTATION_EPOCHS as f32)).min(1.0);
         let min_count = rules.get_flood_min_count() / PEER_DIVISOR;
-        let add_ordinary_rows = |rows: &[Row<F>], regions: &mut u128| {
-            let mut count = 0;
-            for row in rows.iter().filter(|row| !is_suspicious(row)) {
-                count += u64::from(row.count);
-                *regions |= get_region_bit(row);
-            }
-            count as f32
-        };
-        let mut remaining_rows = rows;
-        for Peer { source, usual_count, regions } in
-            self.0.iter_mut().filter(|peer| is_selected(peer.source))
-        {
-            let rows = take_group(&mut remaining_rows, *source, Row::get_source);
-            let count =
-                add_ordinary_rows(rows, regions).max(usual_count.min(sum_counts(rows) as f32));
-            let change = weight * (count - *usual_count);
-            *usual_count += if change < 0.0 { change / DECAY_DIVISOR } else { change };
-        }
-        let max_peer_count =
-            rules.get_budget_bytes(Structure::Peers) / size_of::<Peer>() / F::PARTITION_COUNT;
-        let old_peer_count = self.0.len();
-        for rows in rows.chunk_by(|a, b| a.get_source() == b.get_source()) {
-            let source = rows[0].get_source();
-            if sum_counts(rows) >= min_count
-                && is_selected(source)
+        let is_heavy = |rows: &&[Row<F>]| {
+            sum_counts(rows) >= min_count
                 && sum_estimated_packets(rows) >= rules.flood_min_source_packets / PEER_DIVISOR
-                && self.0[..old_peer_count]
-                    .binary_search_by_key(&source, |peer| peer.source)
-                    .is_err()
-            {
-                let mut regions = 0;
-                let usual_count = weight * add_ordinary_rows(rows, &mut regions);
-                self.0.push(Peer { source, usual_count, regions });
+        };
+        let max_source_count =
+            rules.get_budget_bytes(Structure::Peers) / size_of::<Peer>() / F::PARTITION_COUNT;
+        for (level, peers) in self.0.iter_mut().enumerate() {
+            let get_index = |row: &Row<F>| get_level_index::<F>(row.get_host(), level);
+            // The rows of a source that is not selected are a lower bound, and only seed its counts.
+            let add_rows = |peer: &mut Peer, rows: &[Row<F>]| {
+                let source = peer.index >> (level as u32 * F::LEVEL_BITS);
+                let is_selected = rotation.is_none_or(|rotation| rotation.is_selected(source));
+                peer.add_rows(rows, classify_row, if is_selected { weight } else { 0.0 }, coverage);
+            };
+            let mut remaining_rows = rows;
+            for peer in &mut *peers {
+                add_rows(peer, take_group(&mut remaining_rows, peer.index, get_index));
             }
-        }
-        self.0.retain(|peer| peer.usual_count >= 0.9 * epoch_weight * min_count as f32);
-        if self.0.len() > max_peer_count {
-            self.0.select_nth_unstable_by(max_peer_count, |a, b| {
-                b.usual_count.total_cmp(&a.usual_count)
+            let old_peer_count = peers.len();
+            for rows in rows.chunk_by(|a, b| get_index(a) == get_index(b)).filter(is_heavy) {
+                let index = get_index(&rows[0]);
+                if peers[..old_peer_count].binary_search_by_key(&index, |peer| peer.index).is_err()
+                {
+                    let mut peer = Peer { index, ..Peer::default() };
+                    add_rows(&mut peer, rows);
+                    peers.push(peer);
+                }
+            }
+            peers.retain(|peer| {
+                peer.mean_count >= 0.9 * epoch_weight * min_count as f32
+                    || peer.get_usual_count() >= min_count as f64 * 1.5
             });
-            self.0.truncate(max_peer_count);
+            let max_count = if level == 0 { max_source_count } else { max_source_count / 2 };
+            if peers.len() > max_count {
+                // The first epoch of a peer then ranks with the usual count of one that has paused.
+                let get_rank = |peer: &Peer| peer.usual_count + peer.mean_count / epoch_weight;
+                peers.select_nth_unstable_by(max_count, |a, b| get_rank(b).total_cmp(&get_rank(a)));
+                peers.truncate(max_count);
+            }
+            peers.sort_by_key(|peer| peer.index);
         }
-        self.0.sort_by_key(|peer| peer.source);
     }
 }

@@ -7,8 +7,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sodalis_protocol::Epoch;
 
 use crate::address::{AddressFamily, Ipv4, Ipv6};
-use crate::baselines::Baselines;
-use crate::peers::Peers;
+use crate::baselines::{Baselines, BaselinesV2};
+use crate::feeds::Feeds;
+use crate::peers::{Peers, PeersV2};
 use crate::secret::NoiseKey;
 use crate::targets::Target;
 use crate::used_space::{UsedSpace, UsedSpaceV2};
@@ -24,6 +25,7 @@ pub struct SavedWindow {
     pub(crate) epoch_seconds: u32,
     pub(crate) ipv4: SavedFamily<Ipv4>,
     pub(crate) ipv6: SavedFamily<Ipv6>,
+    pub(crate) feeds: Feeds,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,20 +58,21 @@ struct SavedFamilyV2<F: AddressFamily> {
     last_noisy_epoch: Option<Epoch>,
     entries: Vec<SavedEntry>,
     used_space: UsedSpaceV2<F>,
-    baselines: Baselines,
-    peers: Vec<Vec<Peers>>,
+    baselines: BaselinesV2,
+    peers: Vec<Vec<PeersV2>>,
     noise_key: NoiseKey,
 }
 
 impl<F: AddressFamily> From<SavedFamilyV2<F>> for SavedFamily<F> {
     fn from(saved: SavedFamilyV2<F>) -> Self {
+        let convert_peers = |peers: Vec<PeersV2>| peers.into_iter().map(Peers::from).collect();
         Self {
             last_epoch: saved.last_epoch,
             last_noisy_epoch: saved.last_noisy_epoch,
             entries: saved.entries,
             used_space: saved.used_space.into(),
-            baselines: saved.baselines,
-            peers: saved.peers,
+            baselines: saved.baselines.into(),
+            peers: saved.peers.into_iter().map(convert_peers).collect(),
             noise_key: saved.noise_key,
         }
     }
@@ -106,13 +109,14 @@ impl<F: AddressFamily> From<SavedFamilyV1> for SavedFamily<F> {
 
 impl Serialize for SavedWindow {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (VERSION_MARKER, VERSION, self.epoch_seconds, &self.ipv4, &self.ipv6).serialize(serializer)
+        (VERSION_MARKER, VERSION, self.epoch_seconds, &self.ipv4, &self.ipv6, &self.feeds)
+            .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for SavedWindow {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(5, AnyVersion)
+        deserializer.deserialize_tuple(6, AnyVersion)
     }
 }
 
@@ -130,18 +134,22 @@ impl<'de> Visitor<'de> for AnyVersion {
         let epoch_seconds = read_field(fields)?;
         if epoch_seconds != VERSION_MARKER {
             let [ipv4, ipv6]: [SavedFamilyV1; 2] = [read_field(fields)?, read_field(fields)?];
-            return Ok(SavedWindow { epoch_seconds, ipv4: ipv4.into(), ipv6: ipv6.into() });
+            let feeds = Feeds::default();
+            return Ok(SavedWindow { epoch_seconds, ipv4: ipv4.into(), ipv6: ipv6.into(), feeds });
         }
         match read_field(fields)? {
-            2 => Ok(SavedWindow {
-                epoch_seconds: read_field(fields)?,
-                ipv4: read_field::<_, SavedFamilyV2<_>>(fields)?.into(),
-                ipv6: read_field::<_, SavedFamilyV2<_>>(fields)?.into(),
-            }),
+            2 => {
+                let epoch_seconds = read_field(fields)?;
+                let ipv4: SavedFamilyV2<Ipv4> = read_field(fields)?;
+                let ipv6: SavedFamilyV2<Ipv6> = read_field(fields)?;
+                let feeds = Feeds::from_unknown_feeds(ipv4.baselines.get_last_warm_epoch());
+                Ok(SavedWindow { epoch_seconds, ipv4: ipv4.into(), ipv6: ipv6.into(), feeds })
+            }
             VERSION => Ok(SavedWindow {
                 epoch_seconds: read_field(fields)?,
                 ipv4: read_field(fields)?,
                 ipv6: read_field(fields)?,
+                feeds: read_field(fields)?,
             }),
             version => Err(A::Error::custom(format_args!(
                 "the saved window has version {version}, expected at most {VERSION}"

@@ -8,19 +8,10 @@ use crate::row::{COUNT_SCALE, Row, sum_counts};
 
 /// The rows of a source from which its UDP ports are judged. Few of as many random ports collide.
 const MAX_INSPECTED_ROW_COUNT: usize = 1024;
-/// A peer is part of a flood once it sends this many times its usual count.
-const MAX_PEER_GROWTH: f64 = 4.0;
-/// The standard deviations of sampling noise that a peer's count may have on top.
-const MAX_PEER_DEVIATIONS: f64 = 4.0;
 
 /// Returns whether tunnels, transfers or media streams have records of `vector`.
 pub fn carries_streams(vector: Vector) -> bool {
     matches!(vector, Vector::Udp | Vector::AckRst | Vector::Gre)
-}
-
-pub fn is_usual_count(count: f64, usual_count: f64) -> bool {
-    let deviation = (usual_count * COUNT_SCALE as f64).sqrt();
-    count <= MAX_PEER_GROWTH * usual_count + MAX_PEER_DEVIATIONS * deviation
 }
 
 /// What a source that reached the flood rule's thresholds appears to be.
@@ -29,24 +20,21 @@ pub enum Sender {
     Flooder,
     /// It is one flow, or like one: part of a flood only if several converge.
     Flow,
-    /// An ordinary peer, or a media relay. This fraction of its packets is above its usual count.
+    /// An ordinary peer, or a media relay. This fraction of its packets is above its mean count.
     Ordinary(f64),
+    /// The same for a peer that is back at its former rate, or was rerouted.
+    Resumed(f64),
 }
 
 impl Sender {
-    /// Judges a source by its `rows` to the surging destinations, and by its `usual_count`.
+    /// Judges a new sender by its `rows` to the surging destinations.
     /// `is_folded` says that the rows may stand for more targets than they name.
     pub fn from_rows<F: AddressFamily>(
         rows: &[Row<F>],
         vector: Vector,
-        usual_count: f64,
         is_folded: bool,
         is_warming_up: bool,
     ) -> Self {
-        let count = sum_counts(rows) as f64;
-        if is_usual_count(count, usual_count) {
-            return Self::Ordinary((1.0 - usual_count / count).max(0.0));
-        }
         match vector {
             Vector::Udp => Self::from_udp_rows(rows, is_folded, is_warming_up),
             _ if carries_streams(vector) => Self::Flow,
@@ -90,8 +78,10 @@ impl Sender {
 pub struct Attribution {
     pub flood_packets: f64,
     pub flow_packets: f64,
-    /// Only those above the senders' usual counts.
+    /// Only those above the senders' mean counts.
     pub ordinary_packets: f64,
+    /// The part of `ordinary_packets` that is from a [`Sender::Resumed`].
+    pub resumed_packets: f64,
     /// The sources of `flow_packets`.
     pub flow_count: u32,
     /// Those of them for which this is the lowest destination prefix of its region.
@@ -103,6 +93,10 @@ impl Attribution {
         match sender {
             Sender::Flooder => self.flood_packets += packets,
             Sender::Ordinary(fraction) => self.ordinary_packets += (fraction * packets).round(),
+            Sender::Resumed(fraction) => {
+                self.ordinary_packets += (fraction * packets).round();
+                self.resumed_packets += (fraction * packets).round();
+            }
             Sender::Flow => {
                 self.flow_packets += packets;
                 self.flow_count += 1;
@@ -111,7 +105,20 @@ impl Attribution {
         }
     }
 
+    /// Returns the mean over `epoch_count` epochs.
+    pub fn divide_packets(self, epoch_count: u32) -> Self {
+        let divisor = f64::from(epoch_count);
+        Self {
+            flood_packets: self.flood_packets / divisor,
+            flow_packets: self.flow_packets / divisor,
+            ordinary_packets: self.ordinary_packets / divisor,
+            resumed_packets: self.resumed_packets / divisor,
+            ..self
+        }
+    }
+
     pub fn add_attribution(&mut self, other: Self) {
+        self.resumed_packets += other.resumed_packets;
         self.flood_packets += other.flood_packets;
         self.flow_packets += other.flow_packets;
         self.ordinary_packets += other.ordinary_packets;

@@ -3,7 +3,7 @@
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::config::deserialize_prefixes;
-use sodalis_protocol::{DetectionSettings, DetectionSettingsError};
+use sodalis_protocol::{DetectionSettings, DetectionSettingsError, Epoch};
 use sodalis_sketch::Prefix;
 
 use crate::address::AddressFamily;
@@ -197,6 +197,11 @@ impl Rules {
         self.baseline_epochs > 0
     }
 
+    /// Returns whether what was learned of traffic until `last_epoch` says little about `epoch`.
+    pub fn is_stale(&self, last_epoch: Epoch, epoch: Epoch) -> bool {
+        epoch.0.abs_diff(last_epoch.0) > 6 * u64::from(self.baseline_epochs)
+    }
+
     /// Returns `flood_min_sampled_packets`, times [`COUNT_SCALE`].
     pub fn get_flood_min_count(&self) -> u64 {
         u64::from(self.flood_min_sampled_packets) * COUNT_SCALE
@@ -212,9 +217,21 @@ impl Rules {
     /// Returns the estimated packets in an epoch at which the /24 or /48 at `index` is flooded.
     pub fn get_flood_min_packets<F: AddressFamily>(&self, index: u64) -> u64 {
         let destination = Prefix { level: F::SOURCE_LEVEL, index }.to_network();
-        let overlaps =
-            |prefix: IpNet| prefix.contains(&destination) || destination.contains(&prefix);
-        let rate = (self.overrides.iter().filter(|entry| overlaps(entry.prefix)))
+        self.select_flood_min_packets(|prefix| {
+            prefix.contains(&destination) || destination.contains(&prefix)
+        })
+    }
+
+    /// Returns the same for the carpet bombing of `region`. Only overrides of all of it apply.
+    pub fn get_region_min_packets<F: AddressFamily>(&self, region: u64) -> u64 {
+        let [first, last] = [0, (1 << F::REGION_BITS) - 1].map(|offset| {
+            Prefix { level: F::SOURCE_LEVEL, index: region << F::REGION_BITS | offset }.to_network()
+        });
+        self.select_flood_min_packets(|prefix| prefix.contains(&first) && prefix.contains(&last))
+    }
+
+    fn select_flood_min_packets(&self, is_matching: impl Fn(IpNet) -> bool) -> u64 {
+        let rate = (self.overrides.iter().filter(|entry| is_matching(entry.prefix)))
             .max_by_key(|entry| (entry.prefix.prefix_len(), entry.flood_min_packets_per_second))
             .map_or(self.flood_min_packets_per_second, |entry| entry.flood_min_packets_per_second);
         rate.saturating_mul(self.epoch_seconds.into())
@@ -230,8 +247,8 @@ impl Rules {
         self.memory_limit_bytes
             / match structure {
                 Structure::Rows => 6,
-                Structure::Window | Structure::UsedSpace => 8,
-                Structure::Destinations | Structure::LongFlows | Structure::LastingVotes => 32,
+                Structure::Window | Structure::UsedSpace | Structure::Destinations => 8,
+                Structure::LongFlows | Structure::LastingVotes => 32,
                 Structure::Peers => 64,
             }
     }

@@ -10,11 +10,13 @@ use sodalis_protocol::Epoch;
 use sodalis_sketch::{Flag, Prefix, Vector};
 
 use crate::address::AddressFamily;
-use crate::baselines::Baselines;
+use crate::baselines::{Baselines, MAX_INITIAL_BASELINE};
+use crate::bursts::Period;
 use crate::destinations::{DestinationKey, Destinations, Packets, Total};
 use crate::evidence::FloodedDestination;
 use crate::noise::MIN_NOISE_RECORD_COUNT;
-use crate::row::COUNT_SCALE;
+use crate::peers::RowClass;
+use crate::row::{COUNT_SCALE, Row};
 use crate::secret::NoiseKey;
 use crate::senders::{Attribution, carries_streams};
 use crate::settings::Rules;
@@ -22,11 +24,12 @@ use crate::settings::Rules;
 /// The noise is cut at this part of the threshold: three standard deviations by default.
 const MAX_NOISE: f64 = 0.6;
 /// The part of the threshold that suffices if it comes from new heavy senders.
-const HEAVY_FRACTION: f64 = 1.0 / 4.0;
+pub const HEAVY_FRACTION: f64 = 1.0 / 4.0;
 /// The part of the threshold by which the total must then exceed its baseline.
-const SURGE_FRACTION: f64 = HEAVY_FRACTION / 3.0;
-/// The most traffic of light senders that is taken to be ordinary without a baseline, in thresholds.
-const MAX_INITIAL_BASELINE: f64 = 5.0;
+pub const SURGE_FRACTION: f64 = HEAVY_FRACTION / 3.0;
+/// The part of the threshold from which an excess keeps its senders from becoming ordinary. It is above
+/// the quarter by which a baseline lags behind the fastest rise that it follows.
+const SUSPICIOUS_FRACTION: f64 = 1.0 / 3.0;
 /// One or two new flows to a destination are a transfer or a tunnel, and this many a flood.
 const MIN_CONVERGING_FLOW_COUNT: u32 = 3;
 /// Distinguishes a region from a destination prefix in the derivation of the noise.
@@ -34,7 +37,7 @@ const REGION_TAG: u64 = 1 << 63;
 
 /// Returns whether no surge of `vector` is a flood in the warm-up, because its heavy senders cannot be
 /// told from servers, transfers and tunnels.
-pub fn needs_baseline_to_flood(vector: Vector) -> bool {
+fn needs_baseline_to_flood(vector: Vector) -> bool {
     matches!(vector, Vector::SynAck | Vector::AckRst | Vector::Gre)
 }
 
@@ -48,7 +51,13 @@ struct Threshold {
 #[derive(Default)]
 pub struct Surge {
     threshold: Threshold,
-    excess: Packets,
+    /// The mean over `period_epochs`.
+    pub excess: Packets,
+    /// Above 1 if the epoch is a recurring burst.
+    pub period_epochs: u32,
+    /// The packets of initial records, if they explain the excess.
+    initial_packets: Option<f64>,
+    has_recent_attack: bool,
     sampling_interval: f64,
     has_probes: bool,
     pub attribution: Attribution,
@@ -63,93 +72,192 @@ pub struct Surge {
 #[derive(Default)]
 pub struct VectorSurges {
     pub prefixes: HashMap<u64, Surge>,
-    /// The threshold and the excess of the regions that may be carpet-bombed.
-    regions: HashMap<u64, (Threshold, f64)>,
+    /// The regions that may be carpet-bombed.
+    regions: HashMap<u64, RegionSurge>,
+    /// Whether any of `prefixes` is initial or a recurring burst.
+    has_initial_or_burst: bool,
 }
 
+#[derive(Clone, Copy)]
+struct RegionSurge {
+    threshold: Threshold,
+    excess: f64,
+    period_epochs: u32,
+}
+
+#[derive(Default)]
 pub struct Surges {
     pub vectors: [VectorSurges; Vector::ALL.len()],
-    pub is_warming_up: bool,
+    /// The mean packets of the destinations whose excess is initial traffic, surging or not.
+    pub initial_packets: HashMap<DestinationKey, Packets>,
+    /// The destinations and tagged regions whose epoch may be the first of recurring bursts.
+    pub burst_keys: Vec<DestinationKey>,
+    /// The packets to the used addresses of each region.
+    region_packets: HashMap<DestinationKey, f64>,
 }
 
-impl Surges {
-    pub fn new<F: AddressFamily>(
-        epoch: Epoch,
-        destinations: &Destinations,
-        baselines: &Baselines,
-        key: &NoiseKey,
-        rules: &Rules,
-    ) -> Self {
-        let is_warming_up =
-            rules.has_baselines() && baselines.is_warming_up(epoch, destinations, rules);
-        let is_warm = rules.has_baselines() && !is_warming_up;
-        let get_nominal = |index| rules.get_flood_min_packets::<F>(index) as f64;
-        let draw_threshold = |nominal: f64, (prefix, vector)| {
-            let noise = rules.flood_noise_packets * key.draw_normal(epoch, prefix, vector);
-            Threshold {
-                nominal,
-                noisy: nominal + noise.clamp(-MAX_NOISE * nominal, MAX_NOISE * nominal),
-            }
-        };
-        let create_surge = |key: DestinationKey, total: &Total| {
-            let baseline = if is_warm { baselines.get_packets(key) } else { Packets::default() };
-            Surge {
-                threshold: draw_threshold(get_nominal(key.0), key),
-                excess: total.get_packets().subtract_baseline(baseline),
-                sampling_interval: total.get_packets().sum_all() * COUNT_SCALE as f64
-                    / total.count.max(1) as f64,
-                has_probes: total.has_probes,
-                ..Surge::default()
-            }
-        };
-        let is_surge = |excess: Packets, threshold: f64| {
-            excess.sum_all() >= threshold
-                || (is_warm && excess.sum_used() >= SURGE_FRACTION * threshold)
-        };
-        let lowest_threshold = (1.0 - MAX_NOISE) * rules.get_lowest_flood_packets();
-        let mut surges = Self { vectors: Default::default(), is_warming_up };
-        let mut region_packets = HashMap::<DestinationKey, f64>::default();
-        let mut used_totals = Vec::new();
-        for ((prefix, vector), total) in destinations.list_totals() {
-            let packets = total.get_packets();
-            if is_warm && packets.sum_used() > 0.0 {
-                *region_packets.entry((prefix >> F::REGION_BITS, vector)).or_default() +=
-                    packets.sum_used();
-                used_totals.push(((prefix, vector), total));
-            }
-            // At a high sampling interval, a few sampled packets would reach the rate by chance.
-            if total.count >= rules.get_flood_min_count()
-                && is_surge(packets, lowest_threshold)
-                && !total.has_repeated_ports()
-            {
-                let surge = create_surge((prefix, vector), total);
-                if is_surge(surge.excess, surge.threshold.noisy) {
-                    surges.vectors[vector.get_index()].prefixes.insert(prefix, surge);
+/// What the surges of an epoch are found from.
+pub struct SurgeFinder<'a> {
+    pub epoch: Epoch,
+    pub destinations: &'a Destinations,
+    pub baselines: &'a Baselines,
+    pub noise_key: &'a NoiseKey,
+    pub rules: &'a Rules,
+}
+
+impl SurgeFinder<'_> {
+    pub fn find_surges<F: AddressFamily>(&self) -> Surges {
+        let &Self { epoch, destinations, baselines, rules, .. } = self;
+        let is_stale = baselines.is_stale(epoch, rules);
+        let min_fraction = if rules.has_baselines() { SURGE_FRACTION } else { 1.0 };
+        let min_excess = min_fraction * (1.0 - MAX_NOISE) * rules.get_lowest_flood_packets();
+        let (mut surges, mut used_totals) = (Surges::default(), Vec::new());
+        for (key @ (prefix, vector), total) in destinations.list_totals() {
+            let mut packets = total.get_packets();
+            let initial_packets =
+                if is_stale { packets.sum_all() } else { destinations.get_initial_packets(key) };
+            let mut is_initial = false;
+            // Most totals are too low to need their baseline.
+            if packets.sum_all() >= min_excess || (rules.has_baselines() && initial_packets > 0.0) {
+                let mut surge = self.create_surge::<F>(key, total, min_excess, &mut surges);
+                let baseline = self.get_baseline(key);
+                packets = baseline.add_packets(surge.excess);
+                surge.initial_packets = match baselines.is_initial_period(surge.period_epochs) {
+                    true => Some(packets.sum_all()),
+                    false => Some(initial_packets).filter(|&initial_packets| {
+                        initial_packets > 0.0 && initial_packets >= surge.excess.sum_all() / 2.0
+                    }),
+                }
+                .filter(|_| rules.has_baselines() && (is_stale || !surge.has_recent_attack));
+                is_initial = surge.initial_packets.is_some();
+                let threshold = surge.threshold.noisy;
+                let is_surge = if is_initial {
+                    surges.initial_packets.insert(key, packets);
+                    !needs_baseline_to_flood(vector) && packets.sum_all() >= threshold
+                } else {
+                    // The senders of a burst are no suspects, but its baseline needs the period.
+                    surge.excess.sum_all() >= threshold
+                        || surge.period_epochs > 1
+                        || (rules.has_baselines()
+                            && surge.excess.sum_used() >= SURGE_FRACTION * threshold)
+                };
+                // At a high sampling interval, a few sampled packets would reach the rate by chance.
+                if is_surge
+                    && total.count >= rules.get_flood_min_count()
+                    && !total.has_repeated_ports()
+                {
+                    surges.vectors[vector.get_index()].insert_surge(prefix, surge);
+                }
+                if is_initial {
+                    packets = baseline;
                 }
             }
-        }
-        for ((region, vector), packets) in region_packets {
-            let excess = packets - baselines.get_region_packets(region, vector);
-            let threshold =
-                draw_threshold(rules.get_lowest_flood_packets(), (region | REGION_TAG, vector));
-            if excess >= threshold.noisy {
-                surges.vectors[vector.get_index()].regions.insert(region, (threshold, excess));
+            if rules.has_baselines() && packets.sum_used() > 0.0 {
+                *surges.region_packets.entry((prefix >> F::REGION_BITS, vector)).or_default() +=
+                    packets.sum_used();
+                used_totals.extend((!is_initial).then_some((key, total)));
             }
         }
+        self.add_region_surges::<F>(&mut surges, min_excess);
         for (key @ (prefix, vector), total) in used_totals {
-            let VectorSurges { prefixes, regions, .. } = &mut surges.vectors[vector.get_index()];
-            if regions.contains_key(&(prefix >> F::REGION_BITS)) {
-                prefixes.entry(prefix).or_insert_with(|| {
-                    // It is no surge by itself.
-                    let threshold =
-                        Threshold { nominal: get_nominal(prefix), noisy: f64::INFINITY };
-                    Surge { threshold, ..create_surge(key, total) }
-                });
+            let vector_surges = &surges.vectors[vector.get_index()];
+            if vector_surges.regions.contains_key(&(prefix >> F::REGION_BITS))
+                && !vector_surges.prefixes.contains_key(&prefix)
+            {
+                let mut surge = self.create_surge::<F>(key, total, f64::INFINITY, &mut surges);
+                // It is no surge by itself.
+                surge.threshold.noisy = f64::INFINITY;
+                surges.vectors[vector.get_index()].insert_surge(prefix, surge);
             }
         }
         surges
     }
 
+    fn get_baseline(&self, key: DestinationKey) -> Packets {
+        if self.rules.has_baselines() {
+            self.baselines.get_packets(key)
+        } else {
+            Packets::default()
+        }
+    }
+
+    fn draw_threshold(&self, nominal: u64, (prefix, vector): DestinationKey) -> Threshold {
+        let nominal = nominal as f64;
+        let noise =
+            self.rules.flood_noise_packets * self.noise_key.draw_normal(self.epoch, prefix, vector);
+        Threshold {
+            nominal,
+            noisy: nominal + noise.clamp(-MAX_NOISE * nominal, MAX_NOISE * nominal),
+        }
+    }
+
+    /// Returns the period of `key`, and adds that to `burst_keys` if its excess may be a burst.
+    fn find_period(
+        &self,
+        key: DestinationKey,
+        (packets, baseline_packets): (Packets, f64),
+        threshold: Threshold,
+        burst_keys: &mut Vec<DestinationKey>,
+    ) -> Period {
+        if !self.rules.has_baselines()
+            || packets.sum_all() - baseline_packets < SURGE_FRACTION * threshold.noisy
+        {
+            return Period { mean_packets: packets, epoch_count: 1 };
+        }
+        burst_keys.push(key);
+        let noise_factor = threshold.noisy / threshold.nominal;
+        self.baselines.bursts.find_period(key, packets, baseline_packets, noise_factor)
+    }
+
+    /// Below `min_excess`, the surge gets no period, and a threshold without noise.
+    fn create_surge<F: AddressFamily>(
+        &self,
+        key: DestinationKey,
+        total: &Total,
+        min_excess: f64,
+        surges: &mut Surges,
+    ) -> Surge {
+        let (packets, baseline) = (total.get_packets(), self.get_baseline(key));
+        let nominal = self.rules.get_flood_min_packets::<F>(key.0);
+        let mut threshold = Threshold { nominal: nominal as f64, noisy: nominal as f64 };
+        let mut period = Period { mean_packets: packets, epoch_count: 1 };
+        if packets.sum_all() >= min_excess {
+            threshold = self.draw_threshold(nominal, key);
+            let totals = (packets, baseline.sum_all());
+            period = self.find_period(key, totals, threshold, &mut surges.burst_keys);
+        }
+        Surge {
+            threshold,
+            excess: period.mean_packets.subtract_baseline(baseline),
+            period_epochs: period.epoch_count,
+            has_recent_attack: self.baselines.has_recent_attack(key),
+            sampling_interval: packets.sum_all() * COUNT_SCALE as f64 / total.count.max(1) as f64,
+            has_probes: total.has_probes,
+            ..Surge::default()
+        }
+    }
+
+    fn add_region_surges<F: AddressFamily>(&self, surges: &mut Surges, min_excess: f64) {
+        for (&(region, vector), &packets) in &surges.region_packets {
+            let baseline_packets = self.baselines.get_region_packets(region, vector);
+            if packets - baseline_packets < min_excess {
+                continue;
+            }
+            let key = (region | REGION_TAG, vector);
+            let threshold =
+                self.draw_threshold(self.rules.get_region_min_packets::<F>(region), key);
+            let totals = (Packets([packets, 0.0, 0.0]), baseline_packets);
+            let period = self.find_period(key, totals, threshold, &mut surges.burst_keys);
+            let excess = period.mean_packets.sum_all() - baseline_packets;
+            if excess >= threshold.noisy {
+                let surge = RegionSurge { threshold, excess, period_epochs: period.epoch_count };
+                surges.vectors[vector.get_index()].regions.insert(region, surge);
+            }
+        }
+    }
+}
+
+impl Surges {
     fn list_surges(&self) -> impl Iterator<Item = (DestinationKey, &Surge)> {
         Vector::ALL.iter().zip(&self.vectors).flat_map(|(&vector, surges)| {
             surges.prefixes.iter().map(move |(&prefix, surge)| ((prefix, vector), surge))
@@ -160,33 +268,45 @@ impl Surges {
         self.list_surges().map(|(key, _)| key)
     }
 
-    /// Returns the destinations whose senders must not become ordinary peers.
-    pub fn list_suspicious_keys(&self) -> impl Iterator<Item = DestinationKey> {
-        let is_suspicious = |surge: &Surge| {
-            surge.is_flooded() || (!self.is_warming_up && surge.threshold.noisy.is_finite())
+    /// Returns the destinations that new heavy senders have flooded, by a known baseline.
+    pub fn list_attacked_keys(&self) -> impl Iterator<Item = DestinationKey> {
+        let is_attacked = |surge: &Surge| {
+            let mean_packets = surge.sum_new_sender_packets() / f64::from(surge.period_epochs);
+            surge.is_flooded()
+                && surge.initial_packets.is_none()
+                && mean_packets >= HEAVY_FRACTION * surge.threshold.noisy
         };
-        self.list_surges().filter(move |(_, surge)| is_suspicious(surge)).map(|(key, _)| key)
+        self.list_surges().filter(move |(_, surge)| is_attacked(surge)).map(|(key, _)| key)
+    }
+
+    pub fn list_flooded_keys(&self) -> impl Iterator<Item = DestinationKey> {
+        self.list_surges().filter(|(_, surge)| surge.is_flooded()).map(|(key, _)| key)
+    }
+
+    /// Returns what the sender of `row` may learn from it.
+    pub fn classify_row<F: AddressFamily>(&self, vector: Vector, row: &Row<F>) -> RowClass {
+        let key = (row.get_destination_prefix(), vector);
+        let surge = self.find_surge(key);
+        match self.initial_packets.contains_key(&key) {
+            true if surge.is_some_and(Surge::is_flooded) => RowClass::InitialFlood,
+            true => RowClass::Initial,
+            false if surge.is_some_and(Surge::is_suspicious) => RowClass::Suspicious,
+            false => RowClass::Ordinary,
+        }
     }
 
     pub fn list_spoofed_keys(&self) -> impl Iterator<Item = DestinationKey> {
         self.list_surges().filter(|(_, surge)| surge.is_spoofed).map(|(key, _)| key)
     }
 
-    fn find_flood(&self, (prefix, vector): DestinationKey) -> Option<&Surge> {
-        self.vectors[vector.get_index()].prefixes.get(&prefix).filter(|surge| surge.is_flooded())
+    pub fn find_surge(&self, (prefix, vector): DestinationKey) -> Option<&Surge> {
+        self.vectors[vector.get_index()].prefixes.get(&prefix)
     }
 
-    pub fn is_flooded(&self, key: DestinationKey) -> bool {
-        self.find_flood(key).is_some()
-    }
-
-    /// Returns the part of a destination's traffic in the warm-up that becomes its baseline.
-    pub fn get_ordinary_fraction(&self, key: DestinationKey) -> f64 {
-        self.find_flood(key).map_or(1.0, |surge| {
-            let light_packets = surge.excess.sum_all() - surge.attribution.flood_packets;
-            light_packets.clamp(0.0, MAX_INITIAL_BASELINE * surge.threshold.nominal)
-                / surge.excess.sum_all()
-        })
+    /// Returns `None` if `key` is no tagged region.
+    pub fn find_region_packets(&self, (index, vector): DestinationKey) -> Option<Packets> {
+        let packets = self.region_packets.get(&(index & !REGION_TAG, vector));
+        (index & REGION_TAG != 0).then(|| Packets([packets.copied().unwrap_or_default(), 0.0, 0.0]))
     }
 
     /// Returns the floods, in no particular order.
@@ -208,32 +328,57 @@ impl Surge {
         self.flood_packets.is_some()
     }
 
+    fn is_suspicious(&self) -> bool {
+        let min_fraction =
+            if self.has_recent_attack { SURGE_FRACTION } else { SUSPICIOUS_FRACTION };
+        self.is_flooded() || self.excess.sum_all() >= min_fraction * self.threshold.noisy
+    }
+
+    pub fn get_nominal_threshold(&self) -> f64 {
+        self.threshold.nominal
+    }
+
+    /// Returns the epoch's packets from new heavy senders.
+    pub fn sum_new_sender_packets(&self) -> f64 {
+        self.attribution.flood_packets + self.attribution.flow_packets
+    }
+
+    fn get_mean_attribution(&self) -> Attribution {
+        self.attribution.divide_packets(self.period_epochs)
+    }
+
     /// Without a baseline, the light senders' traffic stands for it.
-    fn measure_initial_flood(&self, vector: Vector) -> Option<f64> {
-        let heavy_packets = self.attribution.flood_packets;
-        let packets = match vector {
-            _ if needs_baseline_to_flood(vector) => return None,
-            _ if carries_streams(vector) => heavy_packets,
-            _ => heavy_packets
-                .max(self.excess.sum_all() - MAX_INITIAL_BASELINE * self.threshold.nominal),
+    fn measure_initial_flood(&self, vector: Vector, initial_packets: f64) -> Option<f64> {
+        let heavy_packets = self.get_mean_attribution().flood_packets;
+        let unexplained_packets = initial_packets - MAX_INITIAL_BASELINE * self.threshold.nominal;
+        let packets = match carries_streams(vector) {
+            true => heavy_packets,
+            false => heavy_packets.max(unexplained_packets.min(self.excess.sum_all())),
         };
         (packets >= self.threshold.noisy).then_some(packets)
     }
 
     fn measure_flood(&self, vector: Vector) -> Option<f64> {
-        let Self { excess, attribution, threshold: Threshold { noisy: threshold, .. }, .. } = *self;
+        let Self { excess, threshold: Threshold { noisy: threshold, .. }, .. } = *self;
+        let attribution = self.get_mean_attribution();
+        // The baseline may already include some of the peers' packets that are subtracted.
+        let bound_packets = |packets: f64, peer_packets: f64, new_packets: f64| {
+            (packets - peer_packets).max(packets.min(new_packets))
+        };
+        let Attribution { flood_packets, flow_packets, ordinary_packets, .. } = attribution;
         if carries_streams(vector) {
-            let packets = match attribution.has_converging_flows(threshold) {
-                true => excess.sum_all(),
-                false => excess.sum_plain().min(excess.sum_all() - attribution.flow_packets),
+            let (packets, new_packets) = match attribution.has_converging_flows(threshold) {
+                true => (excess.sum_all(), flood_packets + flow_packets),
+                false => (excess.sum_plain().min(excess.sum_all() - flow_packets), flood_packets),
             };
-            return Some(packets - attribution.ordinary_packets)
+            return Some(bound_packets(packets, ordinary_packets, new_packets))
                 .filter(|&packets| packets >= threshold);
         }
-        let is_flood = excess.sum_all() >= threshold
-            || (attribution.flood_packets >= HEAVY_FRACTION * threshold
+        let packets = bound_packets(excess.sum_all(), attribution.resumed_packets, flood_packets);
+        let is_flood = packets >= threshold
+            || (flood_packets >= HEAVY_FRACTION * threshold
                 && excess.sum_used() >= SURGE_FRACTION * threshold);
-        is_flood.then_some(excess.sum_all())
+        is_flood.then_some(packets)
     }
 }
 
@@ -245,16 +390,34 @@ impl Attribution {
 }
 
 impl VectorSurges {
+    fn insert_surge(&mut self, prefix: u64, surge: Surge) {
+        self.has_initial_or_burst |= surge.initial_packets.is_some() || surge.period_epochs > 1;
+        self.prefixes.insert(prefix, surge);
+    }
+
+    /// Returns whether all of `rows` go to initial surges, and the longest period of their surges.
+    pub fn describe_rows<F: AddressFamily>(&self, rows: &[Row<F>]) -> (bool, u32) {
+        if !self.has_initial_or_burst {
+            return (false, 1);
+        }
+        let surges = rows.iter().map(|row| &self.prefixes[&row.get_destination_prefix()]);
+        surges.fold((true, 1), |(is_initial, period_epochs), surge| {
+            (is_initial && surge.initial_packets.is_some(), period_epochs.max(surge.period_epochs))
+        })
+    }
+
     pub fn has_probes(&self) -> bool {
         self.prefixes.values().any(|surge| surge.has_probes)
     }
 
     /// Returns the packets from new heavy senders without which none of the surges is a flood.
     pub fn get_min_heavy_packets(&self) -> f64 {
-        let prefixes = self.prefixes.values().map(|Surge { excess, threshold, .. }| {
-            if excess.sum_all() >= threshold.noisy { 0.0 } else { threshold.noisy }
+        let prefixes = self.prefixes.values().map(|surge| {
+            let Surge { excess, threshold, initial_packets, .. } = surge;
+            let needs_no_sender = initial_packets.is_some() || excess.sum_all() >= threshold.noisy;
+            if needs_no_sender { 0.0 } else { threshold.noisy }
         });
-        let regions = self.regions.values().map(|(threshold, _)| threshold.noisy);
+        let regions = self.regions.values().map(|region| region.threshold.noisy);
         HEAVY_FRACTION * prefixes.chain(regions).fold(f64::INFINITY, f64::min)
     }
 
@@ -263,28 +426,24 @@ impl VectorSurges {
     }
 
     /// Decides which of the surges are floods, once their packets have been attributed.
-    pub fn decide_floods<F: AddressFamily>(
-        &mut self,
-        vector: Vector,
-        is_warming_up: bool,
-        rules: &Rules,
-    ) {
+    pub fn decide_floods<F: AddressFamily>(&mut self, vector: Vector, rules: &Rules) {
         for surge in self.prefixes.values_mut() {
-            let packets = match (rules.has_baselines(), is_warming_up) {
-                (false, _) => Some(surge.excess.sum_all()),
-                (true, true) => surge.measure_initial_flood(vector),
-                (true, false) => surge.measure_flood(vector),
+            let packets = match surge.initial_packets {
+                _ if !rules.has_baselines() => Some(surge.excess.sum_all()),
+                Some(initial_packets) => surge.measure_initial_flood(vector, initial_packets),
+                None => surge.measure_flood(vector),
             };
             let Some(packets) = packets else { continue };
             let Threshold { nominal, noisy } = surge.threshold;
             // The levels of `activity` get the same noise as the threshold.
             let packets = packets - (noisy - nominal);
             surge.flood_packets = Some(packets);
+            let attribution = surge.get_mean_attribution();
             surge.is_spoofed = (!vector.is_reflection() || vector == Vector::Fragment)
-                && packets - surge.attribution.flood_packets - surge.attribution.flow_packets
+                && packets - attribution.flood_packets - attribution.flow_packets
                     >= nominal.max(MIN_NOISE_RECORD_COUNT * surge.sampling_interval);
             surge.has_converging_flows =
-                !is_warming_up && surge.attribution.has_converging_flows(noisy);
+                surge.initial_packets.is_none() && attribution.has_converging_flows(noisy);
         }
         if !self.regions.is_empty() {
             self.decide_carpet_floods::<F>();
@@ -298,17 +457,26 @@ impl VectorSurges {
         let mut members = Vec::new();
         for (prefix, surge) in &mut self.prefixes {
             let region = prefix >> F::REGION_BITS;
-            let Some((threshold, excess)) = self.regions.get_mut(&region) else { continue };
+            let Some(RegionSurge { threshold, excess, period_epochs }) =
+                self.regions.get_mut(&region).filter(|_| surge.initial_packets.is_none())
+            else {
+                continue;
+            };
             // A prefix with an override keeps its own threshold.
             if surge.is_flooded() || surge.threshold.nominal > threshold.nominal {
                 *excess -= surge.excess.sum_used();
             } else {
-                attributions.entry(region).or_default().add_attribution(surge.attribution);
+                surge.period_epochs = surge.period_epochs.max(*period_epochs);
+                attributions
+                    .entry(region)
+                    .or_default()
+                    .add_attribution(surge.get_mean_attribution());
                 members.push((region, surge));
             }
         }
         for (region, surge) in members {
-            let ((threshold, excess), mut total) = (self.regions[&region], attributions[&region]);
+            let RegionSurge { threshold, excess, .. } = self.regions[&region];
+            let mut total = attributions[&region];
             total.flow_count = total.leading_flow_count;
             let has_flows = total.has_converging_flows(threshold.noisy);
             let count_packets = |part: Attribution| {
@@ -317,8 +485,8 @@ impl VectorSurges {
             if excess - total.ordinary_packets >= threshold.noisy
                 && count_packets(total) >= HEAVY_FRACTION * threshold.noisy
             {
-                surge.flood_packets =
-                    Some(count_packets(surge.attribution)).filter(|&packets| packets > 0.0);
+                surge.flood_packets = Some(count_packets(surge.get_mean_attribution()))
+                    .filter(|&packets| packets > 0.0);
                 surge.has_converging_flows = has_flows;
             }
         }

@@ -2,6 +2,7 @@
 
 use std::mem;
 use std::net::IpAddr;
+use std::ops::Range;
 
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{Flag, Parallelism, Vector};
@@ -10,8 +11,9 @@ use crate::address::{AddressFamily, RangeSet, list_excluded_hosts};
 use crate::baselines::Baselines;
 use crate::counter::{FamilyCounts, FamilyObservation};
 use crate::destinations::DestinationSet;
+use crate::feeds::{Coverage, Feed};
 use crate::flood_rule::FloodRule;
-use crate::long_flows::{LongFlow, add_long_flow, get_epoch_share};
+use crate::long_flows::{LongFlows, count_spread_epochs, get_epoch_share};
 use crate::open_epoch::{OpenEpoch, ShrinkContext};
 use crate::output::Output;
 use crate::partition::{count_rows, create_partitions, get_partition};
@@ -23,13 +25,15 @@ use crate::scan_rule::ScanRule;
 use crate::secret::NoiseKey;
 use crate::senders::carries_streams;
 use crate::settings::Rules;
-use crate::surges::Surges;
+use crate::surges::{SurgeFinder, Surges};
 use crate::targets::Target;
 use crate::used_space::{UsedSpace, is_spoofed_row};
 use crate::window::{Entry, Window};
 
 /// Late probes may fill this part of the window.
 const LATE_ENTRY_DIVISOR: usize = 8;
+/// The initial rows of an epoch are at most this part of the limit on rows.
+const INITIAL_ROW_DIVISOR: usize = 256;
 /// Both are in observations.
 const PREFETCH_DISTANCE: usize = 16;
 const PREFETCH_CHUNK_LENGTH: usize = 64;
@@ -40,7 +44,9 @@ pub struct Tracker<F: AddressFamily> {
     last_epoch: Option<Epoch>,
     /// What [`Self::finish_close`] has yet to handle of `last_epoch`.
     closed_epoch: Option<ClosedEpoch<F>>,
-    long_flows: Vec<LongFlow<F>>,
+    long_flows: LongFlows<F>,
+    /// The next epochs that lack the shares of the long flows from before a restart.
+    incomplete_epoch_count: u64,
     /// One window for each partition.
     windows: Vec<Window<F>>,
     /// Probes of closed epochs that are not in `windows` yet.
@@ -61,7 +67,7 @@ pub struct Tracker<F: AddressFamily> {
 struct ClosedEpoch<F: AddressFamily> {
     tables: OpenEpoch<F>,
     surges: Surges,
-    has_records: bool,
+    coverage: Coverage,
 }
 
 impl<F: AddressFamily> Tracker<F> {
@@ -71,7 +77,8 @@ impl<F: AddressFamily> Tracker<F> {
             open_epoch: OpenEpoch::new(Rotation::new(rules.get_max_row_count::<F>()), rules),
             last_epoch: None,
             closed_epoch: None,
-            long_flows: Vec::new(),
+            long_flows: LongFlows::default(),
+            incomplete_epoch_count: 0,
             windows: create_partitions::<F, _>(),
             late_entries: Vec::new(),
             last_noisy_epoch: None,
@@ -120,13 +127,12 @@ impl<F: AddressFamily> Tracker<F> {
                     self.used_space.add_probe(Row::from_probe(observation), rules);
                 }
             }
-            if self.add_observation(observation, observation.is_unused_space_probe(), 0, rules) {
-                let destinations = &mut self.open_epoch.destinations;
-                destinations.max_duration_ms =
-                    destinations.max_duration_ms.max(observation.duration_millis);
-                let flow = LongFlow { observation: *observation, first_epoch: None };
+            if self.add_observation(observation, observation.is_unused_space_probe(), 0, rules)
+                && self.long_flows.add_flow(*observation, rules)
+            {
+                let (epoch, surging) = self.find_open_surges(rules);
                 self.open_epoch.dropped_entry_count +=
-                    add_long_flow(&mut self.long_flows, flow, rules);
+                    self.long_flows.drop_lighter_half(epoch, &surging, rules);
             }
         }
         if rules.scan_used_space {
@@ -136,6 +142,42 @@ impl<F: AddressFamily> Tracker<F> {
                 }
             }
             self.used_space.add_established_hosts(&counts.established_hosts, rules);
+        }
+    }
+
+    /// Marks the initial ones among the observations of `feed`, which are at `indices` of the added `counts`.
+    pub fn mark_initial_observations(
+        &mut self,
+        counts: &FamilyCounts<F>,
+        indices: Range<usize>,
+        feed: &Feed,
+        rules: &Rules,
+    ) {
+        let observations = counts.observations.get(indices).unwrap_or_default().iter();
+        let OpenEpoch { destinations, initial_rows, .. } = &mut self.open_epoch;
+        for observation in observations.filter(|observation| feed.is_initial(observation, rules)) {
+            let Some(share) = get_epoch_share::<F>(observation, 0, rules) else { continue };
+            destinations.add_initial_share(&share);
+            if observation.needs_baseline()
+                && u64::from(share.row.count) >= rules.get_flood_min_count()
+                && initial_rows.len() < rules.get_max_row_count::<F>() / INITIAL_ROW_DIVISOR
+            {
+                initial_rows.push((share.vector, share.row));
+            }
+        }
+    }
+
+    /// Spares the senders of initial `rows` to the `surges` that other traffic has caused. The
+    /// senders to the other destinations are learned after the close.
+    fn add_initial_peers(&mut self, rows: &[(Vector, Row<F>)], surges: &Surges) {
+        for (vector, row) in rows {
+            let key = (row.get_destination_prefix(), *vector);
+            if surges.find_surge(key).is_some() && !surges.initial_packets.contains_key(&key) {
+                self.peers.resize_with(Vector::ALL.len(), Vec::new);
+                let peers = &mut self.peers[vector.get_index()];
+                peers.resize_with(F::PARTITION_COUNT, Peers::default);
+                peers[get_partition::<F>(row.get_host())].add_initial_row(row);
+            }
         }
     }
 
@@ -175,7 +217,7 @@ impl<F: AddressFamily> Tracker<F> {
         }
     }
 
-    pub fn restore_window(&mut self, saved: SavedFamily<F>) {
+    pub fn restore_window(&mut self, saved: SavedFamily<F>, rules: &Rules) {
         Window::restore_entries(
             &mut self.windows,
             saved.entries,
@@ -185,6 +227,7 @@ impl<F: AddressFamily> Tracker<F> {
         (self.used_space, self.noise_key) = (saved.used_space, saved.noise_key);
         self.used_space.rebuild_filter();
         (self.baselines, self.peers) = (saved.baselines, saved.peers);
+        self.incomplete_epoch_count = count_spread_epochs(rules);
         (self.closed_epoch, self.open_epoch.scan_outcome) = (None, None);
     }
 
@@ -216,10 +259,7 @@ impl<F: AddressFamily> Tracker<F> {
 
     #[cold]
     fn shrink_tables(&mut self, shrink: fn(&mut OpenEpoch<F>, ShrinkContext<F>), rules: &Rules) {
-        self.finish_close(rules);
-        let epoch = self.last_epoch.map_or(Epoch(0), |last_epoch| last_epoch + 1);
-        let mut surging = self.surged.clone();
-        surging.insert_keys(self.find_surges(epoch, rules).list_keys());
+        let (_, surging) = self.find_open_surges(rules);
         let (windows, parallelism) = (&self.windows, self.parallelism);
         shrink(
             &mut self.open_epoch,
@@ -227,14 +267,19 @@ impl<F: AddressFamily> Tracker<F> {
         );
     }
 
+    /// Returns the probable number of the open epoch, and its surges so far with those of the last.
+    #[cold]
+    fn find_open_surges(&mut self, rules: &Rules) -> (Epoch, DestinationSet) {
+        self.finish_close(rules);
+        let epoch = self.last_epoch.map_or(Epoch(0), |last_epoch| last_epoch + 1);
+        let mut surging = self.surged.clone();
+        surging.insert_keys(self.find_surges(epoch, rules).list_keys());
+        (epoch, surging)
+    }
+
     fn find_surges(&self, epoch: Epoch, rules: &Rules) -> Surges {
-        Surges::new::<F>(
-            epoch,
-            &self.open_epoch.destinations,
-            &self.baselines,
-            &self.noise_key,
-            rules,
-        )
+        let Self { open_epoch: OpenEpoch { destinations, .. }, baselines, noise_key, .. } = self;
+        SurgeFinder { epoch, destinations, baselines, noise_key, rules }.find_surges::<F>()
     }
 
     pub fn prepare_close(&mut self, epoch: Epoch, rules: &Rules) {
@@ -266,27 +311,37 @@ impl<F: AddressFamily> Tracker<F> {
     pub fn close_epoch(
         &mut self,
         epoch: Epoch,
-        has_records: bool,
+        mut coverage: Coverage,
         rules: &Rules,
         output: &mut Output,
     ) -> usize {
         self.finish_close(rules);
+        let skipped_count =
+            self.last_epoch.map_or(0, |last| epoch.0.wrapping_sub(last.0).saturating_sub(1));
         let mut long_flows = mem::take(&mut self.long_flows);
-        long_flows.retain_mut(|LongFlow { observation, first_epoch }| {
-            let elapsed_epochs = epoch.0.wrapping_sub(first_epoch.get_or_insert(epoch).0);
-            elapsed_epochs == 0 || self.add_observation(observation, false, elapsed_epochs, rules)
+        let dropped_flow_totals = long_flows.close_epoch(epoch, skipped_count, |flow, age| {
+            self.add_observation(flow, false, age, rules)
         });
         self.long_flows = long_flows;
+        self.open_epoch.destinations.merge_totals(&dropped_flow_totals, rules);
+        let dropped_total_count = self.open_epoch.destinations.dropped_count;
+        self.open_epoch.has_dropped_votes |= dropped_total_count > 0;
+        self.open_epoch.dropped_entry_count += dropped_total_count;
+        if dropped_total_count > 0 || self.incomplete_epoch_count > 0 {
+            coverage = coverage.min(Coverage::Partial);
+        }
+        self.incomplete_epoch_count = self.incomplete_epoch_count.saturating_sub(1);
 
         let mut surges = self.find_surges(epoch, rules);
         let rotation = self.open_epoch.rotation.create_next(
             rules.get_max_row_count::<F>(),
             &self.noise_key,
-            surges.is_warming_up,
+            !surges.initial_packets.is_empty(),
         );
         let mut closed = mem::replace(&mut self.open_epoch, OpenEpoch::new(rotation, rules));
         output.report.activity.is_incomplete |= closed.has_dropped_votes;
         output.evidence.probe_count += closed.probe_count;
+        self.add_initial_peers(&closed.initial_rows, &surges);
 
         let &mut Self { ref windows, ref noise_key, last_noisy_epoch, parallelism, .. } = self;
         let scan_rule = ScanRule { epoch, rules, windows, last_noisy_epoch, parallelism };
@@ -296,25 +351,22 @@ impl<F: AddressFamily> Tracker<F> {
         if is_noisy {
             self.last_noisy_epoch = Some(epoch);
         }
-        let is_warming_up = surges.is_warming_up;
         for ((&vector, tables), surges) in
             Vector::ALL.iter().zip(&mut closed.floods).zip(&mut surges.vectors)
         {
             if !surges.prefixes.is_empty() {
                 let peers = self.peers.get(vector.get_index()).map_or(&[][..], Vec::as_slice);
-                let flood_rule =
-                    FloodRule { vector, rules, peers, is_warming_up, noise_key, parallelism };
+                let flood_rule = FloodRule { vector, rules, peers, noise_key, parallelism };
                 flood_rule.apply_to_tables(tables, &closed.probes, surges, output);
             }
         }
+        output.report.activity.is_incomplete |=
+            surges.list_flooded_keys().any(|key| dropped_flow_totals.contains_key(key));
         output.evidence.flooded_destinations.extend(surges.list_floods::<F>(rules));
         (self.surged, self.spoofed) =
             (surges.list_keys().collect(), surges.list_spoofed_keys().collect());
 
-        let skipped_count = self
-            .last_epoch
-            .replace(epoch)
-            .map_or(0, |last| epoch.0.wrapping_sub(last.0).saturating_sub(1));
+        self.last_epoch = Some(epoch);
         self.used_space.close_epoch(
             skipped_count.try_into().unwrap_or(u32::MAX),
             &self.spoofed,
@@ -324,7 +376,7 @@ impl<F: AddressFamily> Tracker<F> {
         );
         let dropped_entry_count =
             closed.dropped_entry_count + mem::take(&mut self.used_space.overflow_count);
-        self.closed_epoch = Some(ClosedEpoch { tables: closed, surges, has_records });
+        self.closed_epoch = Some(ClosedEpoch { tables: closed, surges, coverage });
         dropped_entry_count
     }
 
@@ -342,11 +394,12 @@ impl<F: AddressFamily> Tracker<F> {
         self.open_epoch.dropped_entry_count += dropped_count;
         self.open_epoch.has_dropped_votes |= has_dropped_scanners;
         self.used_space.expire_hosts(&self.spoofed, &self.noise_key, rules);
-        if rules.has_baselines() && closed.has_records {
+        if rules.has_baselines() && closed.coverage != Coverage::Empty {
             self.baselines.add_epoch::<F>(
                 epoch,
                 &closed.tables.destinations,
                 &closed.surges,
+                closed.coverage,
                 rules,
             );
             self.update_peers(&mut closed, rules);
@@ -355,10 +408,9 @@ impl<F: AddressFamily> Tracker<F> {
 
     fn update_peers(
         &mut self,
-        ClosedEpoch { tables, surges, .. }: &mut ClosedEpoch<F>,
+        ClosedEpoch { tables, surges, coverage }: &mut ClosedEpoch<F>,
         rules: &Rules,
     ) {
-        let suspicious: DestinationSet = surges.list_suspicious_keys().collect();
         let rotation = Some(tables.rotation).filter(Rotation::is_active);
         self.peers.resize_with(Vector::ALL.len(), Vec::new);
         for ((&vector, tables), peers) in
@@ -370,14 +422,8 @@ impl<F: AddressFamily> Tracker<F> {
             let rotation = rotation.filter(|_| carries_streams(vector) || vector == Vector::SynAck);
             for (table, peers) in tables.iter_mut().zip(peers) {
                 table.sort_rows();
-                let is_suspicious = |row: &Row<F>| suspicious.contains_row(vector, row);
-                peers.add_epoch(
-                    table.get_rows(),
-                    rotation,
-                    is_suspicious,
-                    surges.is_warming_up,
-                    rules,
-                );
+                let classify_row = |row: &Row<F>| surges.classify_row(vector, row);
+                peers.add_epoch(table.get_rows(), rotation, classify_row, *coverage, rules);
             }
         }
     }

@@ -98,6 +98,13 @@ pub struct OmittedTotals {
     pub bytes: u128,
 }
 
+impl OmittedTotals {
+    /// Returns whether the sampling interval of any of the records is known.
+    pub fn has_intervals(&self) -> bool {
+        self.unknown_interval_count < self.record_count
+    }
+}
+
 /// What a decoder keeps of an exporter's selection between datagrams.
 #[derive(Default)]
 pub(crate) struct SelectionState {

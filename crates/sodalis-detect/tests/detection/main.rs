@@ -2,11 +2,15 @@
 
 mod baselines;
 mod flood_rule;
+mod flood_traffic;
 mod innocents;
 mod intent;
 mod limit_probers;
 mod memory_limit;
+mod missed_floods;
 mod omission;
+mod ordinary_day;
+mod ordinary_senders;
 mod parallelism;
 mod preparation;
 mod prober;

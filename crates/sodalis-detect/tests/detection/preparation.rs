@@ -100,6 +100,8 @@ fn check_seed(seed: u64, max_record_count: u32) -> Vec<EpochReport> {
         for _ in 0..batch_count {
             let record_count = (max_record_count / batch_count) >> rng.random_range(0..3u32).pow(3);
             let records = (0..record_count).map(|_| draw_record(source_count, &mut rng));
+            // NTP that has always been there would be ordinary.
+            let records = records.filter(|it| epoch_index >= 3 || it.src_port != Some(123));
             plain.counter.add_records(&Vec::from_iter(records));
             if epoch_index >= first_noisy_index {
                 let records =

@@ -1,0 +1,194 @@
+//! Telling the traffic that was running before its exporter was first heard from new traffic.
+//!
+//! A *feed* is the records of one exporter, counted with one address space. In its *warm-up*, a
+//! record is *initial* if earlier epochs could not have shown its traffic.
+
+use std::net::IpAddr;
+use std::ops::Range;
+
+use bytemuck::{Pod, Zeroable};
+use foldhash::{HashMap, HashSet};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use sodalis_protocol::Epoch;
+
+use crate::counter::Observation;
+use crate::settings::Rules;
+
+/// The first epoch with records may be incomplete, and the second is the first whole one.
+const MIN_WARM_UP_EPOCHS: u32 = 2;
+/// The shortest warm-up of the records for which [`Observation::needs_baseline`] holds.
+const MIN_WARM_UP_SECONDS: u32 = 20;
+/// The longest active timeout, or time between two exports, that is allowed for.
+pub const MAX_EXPORT_INTERVAL_SECONDS: u32 = 120;
+/// Further feeds get no warm-up.
+const MAX_FEED_COUNT: usize = 1 << 16;
+/// The bit of [`FeedRun::feed`] that is set if the records state their sampling interval.
+const HAS_INTERVAL: u64 = 1;
+
+/// How many of an epoch's records a member has received.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Coverage {
+    Empty,
+    /// Its totals are lower bounds.
+    Partial,
+    Whole,
+}
+
+/// Consecutive observations of one feed.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+pub struct FeedRun {
+    feed: u64,
+    /// Of IPv4 and of IPv6.
+    observation_counts: [u32; 2],
+}
+
+/// Creates the [`FeedRun`]s of a collector.
+pub struct FeedRecorder {
+    space_hash: u64,
+    exporter_hash: u64,
+    /// The feeds that have a run in the pending counts.
+    recorded_feeds: HashSet<u64>,
+}
+
+impl FeedRecorder {
+    pub fn new(address_space: &[IpNet], unused_space: &[IpNet]) -> Self {
+        let spaces = [address_space, unused_space].map(|space| IpNet::aggregate(&space.to_vec()));
+        let hash = blake3::hash(format!("{spaces:?}").as_bytes());
+        let [space_hash, ..]: [u64; 4] = bytemuck::cast(*hash.as_bytes());
+        Self { space_hash, exporter_hash: 0, recorded_feeds: HashSet::default() }
+    }
+
+    pub fn set_exporter(&mut self, exporter: IpAddr) {
+        let bits = match exporter.to_canonical() {
+            IpAddr::V4(address) => address.to_bits().into(),
+            IpAddr::V6(address) => address.to_bits(),
+        };
+        let high_hash = ((bits >> 64) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        self.exporter_hash = (high_hash ^ bits as u64) << 1;
+    }
+
+    /// Attributes the latest `observation_counts` to the exporter.
+    pub fn add_run(
+        &mut self,
+        runs: &mut Vec<FeedRun>,
+        has_interval: bool,
+        observation_counts: [u32; 2],
+    ) {
+        let feed = (self.space_hash ^ self.exporter_hash) & !HAS_INTERVAL | u64::from(has_interval);
+        if let Some(last) = runs.last_mut().filter(|last| last.feed == feed) {
+            let counts = last.observation_counts;
+            last.observation_counts =
+                [0, 1].map(|family| counts[family].saturating_add(observation_counts[family]));
+            return;
+        }
+        if runs.is_empty() {
+            self.recorded_feeds.clear();
+        }
+        if self.recorded_feeds.insert(feed) || observation_counts != [0, 0] {
+            runs.push(FeedRun { feed, observation_counts });
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Feed {
+    /// The whole epochs since its first record.
+    age: u32,
+    /// The `age` at the last gap in its warm-up, in which the record of a long flow may have been lost.
+    gap_age: u32,
+    has_interval: bool,
+    /// The last closed epoch with a record of it.
+    last_epoch: Option<Epoch>,
+    has_open_records: bool,
+}
+
+fn count_warm_up_epochs(duration_millis: u32, rules: &Rules) -> u32 {
+    let seconds = duration_millis.div_ceil(1000).min(MAX_EXPORT_INTERVAL_SECONDS);
+    MIN_WARM_UP_EPOCHS + seconds.div_ceil(rules.epoch_seconds)
+}
+
+impl Feed {
+    pub fn is_initial<Host, Address>(
+        &self,
+        observation: &Observation<Host, Address>,
+        rules: &Rules,
+    ) -> bool {
+        let duration_millis = observation.duration_millis;
+        self.age < MIN_WARM_UP_EPOCHS
+            || (observation.needs_baseline()
+                && self.age < MIN_WARM_UP_SECONDS.div_ceil(rules.epoch_seconds))
+            || (duration_millis > rules.epoch_seconds.saturating_mul(1000)
+                && self.age - self.gap_age < count_warm_up_epochs(duration_millis, rules))
+    }
+
+    fn is_warming_up(&self, rules: &Rules) -> bool {
+        self.age - self.gap_age < count_warm_up_epochs(u32::MAX, rules)
+    }
+}
+
+/// The feeds of a member.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Feeds {
+    feeds: HashMap<u64, Feed>,
+    last_epoch: Option<Epoch>,
+    /// The last epoch of restored baselines whose feeds are not known. Until those would be stale,
+    /// no feed gets a warm-up.
+    unknown_feeds_epoch: Option<Epoch>,
+}
+
+impl Feeds {
+    pub fn from_unknown_feeds(last_epoch: Option<Epoch>) -> Self {
+        Self { unknown_feeds_epoch: last_epoch, ..Self::default() }
+    }
+
+    /// Records the feeds of `runs`. Returns those in their warm-up, with the index ranges of their
+    /// IPv4 and IPv6 observations.
+    pub fn add_runs(&mut self, runs: &[FeedRun], rules: &Rules) -> Vec<(Feed, [Range<usize>; 2])> {
+        let (mut ends, mut warming_runs) = ([0; 2], Vec::new());
+        for &FeedRun { feed, observation_counts } in runs {
+            let starts = ends;
+            ends = [0, 1].map(|family| starts[family] + observation_counts[family] as usize);
+            let (key, has_interval) = (feed & !HAS_INTERVAL, feed & HAS_INTERVAL != 0);
+            if self.feeds.len() >= MAX_FEED_COUNT && !self.feeds.contains_key(&key) {
+                continue;
+            }
+            let age = if self.unknown_feeds_epoch.is_some() { u32::MAX } else { 0 };
+            let feed =
+                self.feeds.entry(key).or_insert(Feed { age, has_interval, ..Feed::default() });
+            // Until now its rates were too low by the interval.
+            if has_interval && !feed.has_interval {
+                *feed = Feed { age, has_interval, ..Feed::default() };
+            }
+            feed.has_open_records = true;
+            if feed.is_warming_up(rules) {
+                warming_runs.push((*feed, [0, 1].map(|family| starts[family]..ends[family])));
+            }
+        }
+        warming_runs
+    }
+
+    pub fn close_epoch(&mut self, epoch: Epoch, coverage: Coverage, rules: &Rules) {
+        let has_gap = coverage != Coverage::Whole
+            || self.last_epoch.is_some_and(|last_epoch| last_epoch + 1 != epoch);
+        self.last_epoch = Some(epoch);
+        let is_stale = |last_epoch: Option<Epoch>| {
+            last_epoch.is_some_and(|last_epoch| rules.is_stale(last_epoch, epoch))
+        };
+        if is_stale(self.unknown_feeds_epoch) {
+            self.unknown_feeds_epoch = None;
+            self.feeds.retain(|_, feed| feed.last_epoch.is_some());
+        }
+        self.feeds.retain(|_, feed| !is_stale(feed.last_epoch));
+        for feed in self.feeds.values_mut() {
+            if std::mem::take(&mut feed.has_open_records) {
+                feed.last_epoch = Some(epoch);
+            }
+            if has_gap && feed.age < count_warm_up_epochs(u32::MAX, rules) {
+                feed.gap_age = feed.age;
+            }
+            feed.age = feed.age.saturating_add((coverage == Coverage::Whole).into());
+        }
+    }
+}
