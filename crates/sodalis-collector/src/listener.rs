@@ -124,9 +124,10 @@ impl Listener {
             if previous_millis.replace(arrival) != Some(arrival) {
                 self.counter.add_arrival(UNIX_EPOCH + since_1970, &mut self.records);
             }
+            self.counter.set_exporter(source.ip(), &mut self.records);
             for datagram in payload.chunks(segment_length) {
                 // The decoder counts every error.
-                let DecodedRecords { records, omitted } = &mut self.records;
+                let DecodedRecords { records, omitted, .. } = &mut self.records;
                 let result = self
                     .decoder
                     .decode_selected(source, arrival, datagram, selector, records, omitted);

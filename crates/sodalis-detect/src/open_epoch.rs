@@ -33,7 +33,7 @@ pub struct OpenEpoch<F: AddressFamily> {
     /// The tables of each vector. They lack the rows that `probes` shares with them.
     pub floods: [Vec<Table<F>>; Vector::ALL.len()],
     pub destinations: Destinations,
-    /// The initial records that are heavy by themselves, and need a baseline.
+    /// The initial records that are heavy by themselves.
     pub initial_rows: Vec<(Vector, Row<F>)>,
     pub probe_count: u64,
     /// The rows and long flows that were dropped at the memory limit.

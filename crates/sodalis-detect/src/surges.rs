@@ -14,6 +14,7 @@ use crate::baselines::{Baselines, MAX_INITIAL_BASELINE};
 use crate::bursts::Period;
 use crate::destinations::{DestinationKey, Destinations, Packets, Total};
 use crate::evidence::FloodedDestination;
+use crate::long_flows::count_spread_epochs;
 use crate::noise::MIN_NOISE_RECORD_COUNT;
 use crate::peers::RowClass;
 use crate::row::{COUNT_SCALE, Row};
@@ -301,6 +302,23 @@ impl Surges {
 
     pub fn find_surge(&self, (prefix, vector): DestinationKey) -> Option<&Surge> {
         self.vectors[vector.get_index()].prefixes.get(&prefix)
+    }
+
+    /// Returns whether other than initial records make `key` a surge, and its initial records would be
+    /// no flood even if as many arrived in each epoch of a minute.
+    pub fn has_ordinary_initial_part(
+        &self,
+        key: DestinationKey,
+        destinations: &Destinations,
+        rules: &Rules,
+    ) -> bool {
+        self.find_surge(key).is_some_and(|surge| {
+            let packets = destinations.get_initial_packets(key) * count_spread_epochs(rules) as f64;
+            surge.initial_packets.is_none()
+                && (needs_baseline_to_flood(key.1)
+                    || carries_streams(key.1)
+                    || packets < surge.threshold.nominal)
+        })
     }
 
     /// Returns `None` if `key` is no tagged region.

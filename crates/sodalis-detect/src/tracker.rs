@@ -158,8 +158,7 @@ impl<F: AddressFamily> Tracker<F> {
         for observation in observations.filter(|observation| feed.is_initial(observation, rules)) {
             let Some(share) = get_epoch_share::<F>(observation, 0, rules) else { continue };
             destinations.add_initial_share(&share);
-            if observation.needs_baseline()
-                && u64::from(share.row.count) >= rules.get_flood_min_count()
+            if u64::from(share.row.count) >= rules.get_flood_min_count()
                 && initial_rows.len() < rules.get_max_row_count::<F>() / INITIAL_ROW_DIVISOR
             {
                 initial_rows.push((share.vector, share.row));
@@ -167,12 +166,12 @@ impl<F: AddressFamily> Tracker<F> {
         }
     }
 
-    /// Spares the senders of initial `rows` to the `surges` that other traffic has caused. The
-    /// senders to the other destinations are learned after the close.
-    fn add_initial_peers(&mut self, rows: &[(Vector, Row<F>)], surges: &Surges) {
-        for (vector, row) in rows {
+    /// Spares the senders of the initial rows of `closed` to the `surges` that other traffic has
+    /// caused. The senders to the other destinations are learned after the close.
+    fn add_initial_peers(&mut self, closed: &OpenEpoch<F>, surges: &Surges, rules: &Rules) {
+        for (vector, row) in &closed.initial_rows {
             let key = (row.get_destination_prefix(), *vector);
-            if surges.find_surge(key).is_some() && !surges.initial_packets.contains_key(&key) {
+            if surges.has_ordinary_initial_part(key, &closed.destinations, rules) {
                 self.peers.resize_with(Vector::ALL.len(), Vec::new);
                 let peers = &mut self.peers[vector.get_index()];
                 peers.resize_with(F::PARTITION_COUNT, Peers::default);
@@ -341,7 +340,7 @@ impl<F: AddressFamily> Tracker<F> {
         let mut closed = mem::replace(&mut self.open_epoch, OpenEpoch::new(rotation, rules));
         output.report.activity.is_incomplete |= closed.has_dropped_votes;
         output.evidence.probe_count += closed.probe_count;
-        self.add_initial_peers(&closed.initial_rows, &surges);
+        self.add_initial_peers(&closed, &surges, rules);
 
         let &mut Self { ref windows, ref noise_key, last_noisy_epoch, parallelism, .. } = self;
         let scan_rule = ScanRule { epoch, rules, windows, last_noisy_epoch, parallelism };

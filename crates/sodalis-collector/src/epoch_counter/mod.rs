@@ -3,7 +3,7 @@
 //! Arrival is the kernel's receive timestamp, so neither a socket's queue nor a suspended process
 //! moves a record to another epoch.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -26,6 +26,8 @@ pub(crate) struct DecodedRecords {
     pub records: Vec<FlowRecord>,
     /// By the selection of the counter's assignment.
     pub omitted: OmittedRecords,
+    /// The sender of all of them.
+    pub exporter: Option<IpAddr>,
 }
 
 /// The counts that have not been pushed to the sink, all of one epoch.
@@ -150,9 +152,22 @@ impl EpochCounter {
         self.losses.record_arrival(arrival_millis);
     }
 
+    /// States that the following records are from `exporter`. If `earlier_records` are from another
+    /// one, it first counts and clears them.
+    pub fn set_exporter(&mut self, exporter: IpAddr, earlier_records: &mut DecodedRecords) {
+        if earlier_records.exporter != Some(exporter) {
+            self.count_records(earlier_records);
+            earlier_records.exporter = Some(exporter);
+        }
+    }
+
     /// Counts and clears the records.
-    pub fn count_records(&mut self, DecodedRecords { records, omitted }: &mut DecodedRecords) {
+    pub fn count_records(&mut self, decoded: &mut DecodedRecords) {
+        let DecodedRecords { records, omitted, exporter } = decoded;
         if let Some(pending) = &mut self.pending {
+            if let Some(exporter) = *exporter {
+                pending.counter.set_exporter(exporter);
+            }
             pending.counter.add_selected_records(records, omitted);
             if let Some(watched) = &pending.assignment.watched_sources {
                 pending.traffic += watched.measure_records(records, omitted.totals);
