@@ -4,7 +4,6 @@ use sodalis_sketch::{Parallelism, Vector};
 
 use crate::address::AddressFamily;
 use crate::destinations::DestinationSet;
-use crate::partition::count_rows;
 use crate::row::Row;
 use crate::settings::Rules;
 use crate::table::{Detail, NoiseInterval, Table};
@@ -12,9 +11,6 @@ use crate::window::Window;
 
 /// A flood in which spoofed hosts recur has hit most of the hosts of each source.
 const MAX_OUTBREAK_HOSTS_PER_SOURCE: usize = 32;
-
-/// The rows of one rule that a close handles in about 60 ms of CPU time.
-const MAX_CLOSE_ROW_COUNT: usize = 1 << 21;
 
 pub type ShrinkStep<F> = fn(RuleTables<F>);
 
@@ -59,18 +55,9 @@ pub fn drop_scattered_rows<F: AddressFamily>(rule: RuleTables<F>) {
     }
 }
 
-/// Drops the noise of a rule that has dropped some before, or whose rows are too many for a quick
-/// close and are nearly all from different hosts.
+/// Drops the noise of a rule that has dropped some at the memory limit.
 pub fn drop_all_noise<F: AddressFamily>(rule: RuleTables<F>) {
-    let row_count = count_rows(rule.tables);
-    let is_large = row_count >= MAX_CLOSE_ROW_COUNT
-        && rule.vector.is_none_or(|vector| rule.flooded.has_vector(vector));
-    if is_large {
-        rule.parallelism.map_tasks(rule.tables.iter_mut(), Table::sort_rows);
-    }
-    if rule.has_dropped_noise()
-        || (is_large && rule.count_hosts_and_sources()[0] > row_count / 8 * 7)
-    {
+    if rule.has_dropped_noise() {
         let (is_scan_rule, rules) = (rule.vector.is_none(), rule.rules);
         rule.update_tables(|table, window| {
             drop_noise(table, NoiseInterval::Whole, is_scan_rule.then_some(window), rules)

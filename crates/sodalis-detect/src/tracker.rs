@@ -51,6 +51,8 @@ pub struct Tracker<F: AddressFamily> {
     windows: Vec<Window<F>>,
     /// Probes of closed epochs that are not in `windows` yet.
     late_entries: Vec<Entry<F>>,
+    /// The latest epoch of which a probe had no room in `windows`.
+    last_evicted_epoch: Option<Epoch>,
     /// The latest epoch in which the probes of the epoch or of the window were noisy.
     last_noisy_epoch: Option<Epoch>,
     used_space: UsedSpace<F>,
@@ -81,6 +83,7 @@ impl<F: AddressFamily> Tracker<F> {
             incomplete_epoch_count: 0,
             windows: create_partitions::<F, _>(),
             late_entries: Vec::new(),
+            last_evicted_epoch: None,
             last_noisy_epoch: None,
             used_space: UsedSpace::default(),
             baselines: Baselines::default(),
@@ -190,11 +193,13 @@ impl<F: AddressFamily> Tracker<F> {
             observation.is_unused_space_probe()
                 && !self.excluded_hosts.contains_value(observation.host)
         });
-        let entries = probes.map(|probe| {
+        let mut entries = probes.map(|probe| {
             let target = Target::from_row(&Row::<F>::from_probe(probe));
             Entry::new(probe.host, epoch, target, 1).with_provisional(is_noisy)
         });
-        self.late_entries.extend(entries.take(max_count.saturating_sub(self.late_entries.len())));
+        let free_count = max_count.saturating_sub(self.late_entries.len());
+        self.late_entries.extend(entries.by_ref().take(free_count));
+        self.last_evicted_epoch = self.last_evicted_epoch.max(entries.next().map(|_| epoch));
     }
 
     /// Returns a lower bound on the probes of the host of `address` in the window, or 0 if
@@ -339,6 +344,8 @@ impl<F: AddressFamily> Tracker<F> {
         );
         let mut closed = mem::replace(&mut self.open_epoch, OpenEpoch::new(rotation, rules));
         output.report.activity.is_incomplete |= closed.has_dropped_votes;
+        output.report.activity.is_incomplete |= (self.last_evicted_epoch)
+            .is_some_and(|last| epoch.0.wrapping_sub(last.0) < rules.window_epochs.into());
         output.evidence.probe_count += closed.probe_count;
         self.add_initial_peers(&closed, &surges, rules);
 
@@ -388,10 +395,9 @@ impl<F: AddressFamily> Tracker<F> {
             self.open_epoch.scan_outcome = None;
         }
         let Some(mut closed) = self.closed_epoch.take() else { return };
-        let (dropped_count, has_dropped_scanners) =
-            Window::enforce_limit(&mut self.windows, epoch, rules);
+        let (dropped_count, dropped_epoch) = Window::enforce_limit(&mut self.windows, epoch, rules);
         self.open_epoch.dropped_entry_count += dropped_count;
-        self.open_epoch.has_dropped_votes |= has_dropped_scanners;
+        self.last_evicted_epoch = self.last_evicted_epoch.max(dropped_epoch);
         self.used_space.expire_hosts(&self.spoofed, &self.noise_key, rules);
         if rules.has_baselines() && closed.coverage != Coverage::Empty {
             self.baselines.add_epoch::<F>(

@@ -177,15 +177,19 @@ impl<F: AddressFamily> Window<F> {
     }
 
     /// Enforces the memory limit on all `windows`, which end with `epoch`. Returns the number of
-    /// dropped entries, and whether a dropped host had reached the threshold.
+    /// dropped entries, and the latest epoch among them.
     ///
     /// Hosts are dropped by lowest count and then by age. Among spoofed hosts that shortens the
     /// window uniformly, so the remaining noise is still Poisson distributed.
-    pub fn enforce_limit(windows: &mut [Self], epoch: Epoch, rules: &Rules) -> (usize, bool) {
+    pub fn enforce_limit(
+        windows: &mut [Self],
+        epoch: Epoch,
+        rules: &Rules,
+    ) -> (usize, Option<Epoch>) {
         let max_entry_count = Self::get_max_entry_count(rules);
         let old_entry_count = Self::count_entries(windows);
         if old_entry_count <= max_entry_count {
-            return (0, false);
+            return (0, None);
         }
         // The probes short of the threshold in the high byte, and the age in the low byte.
         let get_rank = |entries: &[Entry<F>]| {
@@ -196,7 +200,6 @@ impl<F: AddressFamily> Window<F> {
         for entries in windows.iter().flat_map(Self::list_hosts) {
             entry_counts[get_rank(entries)] += entries.len();
         }
-        let scanner_entry_count: usize = entry_counts[..1 << 8].iter().sum();
         let mut retained_count = 0;
         let fitting_ranks = entry_counts.into_iter().take_while(|entry_count| {
             retained_count += entry_count;
@@ -204,12 +207,21 @@ impl<F: AddressFamily> Window<F> {
         });
         // The best rank is never dropped whole: its hosts fill the window in a fixed order.
         let rank_limit = fitting_ranks.count().max(1);
-        let mut remaining_count = max_entry_count;
+        let (mut remaining_count, mut min_dropped_age) = (max_entry_count, u32::MAX);
         for window in &mut *windows {
-            let hosts = window.list_hosts().filter(|entries| get_rank(entries) < rank_limit);
-            window.entries = hosts.flatten().copied().take(remaining_count).collect();
-            remaining_count -= window.entries.len();
+            let mut retained_entries = Vec::new();
+            for entries in window.list_hosts() {
+                let quota = if get_rank(entries) < rank_limit { remaining_count } else { 0 };
+                let (retained, dropped) = entries.split_at(entries.len().min(quota));
+                retained_entries.extend_from_slice(retained);
+                remaining_count -= retained.len();
+                if let Some(entry) = dropped.first() {
+                    min_dropped_age = min_dropped_age.min(entry.get_age(epoch));
+                }
+            }
+            window.entries = retained_entries;
         }
-        (old_entry_count - Self::count_entries(windows), scanner_entry_count > max_entry_count)
+        let dropped_epoch = Epoch(epoch.0.saturating_sub(min_dropped_age.into()));
+        (old_entry_count - Self::count_entries(windows), Some(dropped_epoch))
     }
 }

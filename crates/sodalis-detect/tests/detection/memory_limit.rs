@@ -121,3 +121,62 @@ fn outbreak_in_random_order_loses_no_source() {
         assert_eq!(sources.len(), source_count as usize);
     }
 }
+
+fn draw_spoofed_probes(count: usize, rng: &mut SeededRng) -> impl Iterator<Item = FlowRecord> {
+    let range = parse_prefix("32.0.0.0/3");
+    (0..count).map(move |index| create_probe(draw_address(range, rng), index as u8))
+}
+
+/// Returns for each epoch whether a scanner with one probe in every 7 of the first 29 epochs is
+/// reported, and whether the report is incomplete.
+fn run_slow_scanner(spoofed_count: usize) -> Vec<(bool, bool)> {
+    let (mut member, mut rng) = (Member::with_memory_limit(8), SeededRng::seed_from_u64(1));
+    let run_epoch = |index: u8| {
+        member.add_records(
+            (index < 29 && index.is_multiple_of(7)).then(|| create_probe(get_host(0), index)),
+        );
+        let probes = draw_spoofed_probes(if index < 29 { spoofed_count } else { 0 }, &mut rng);
+        let report = member.run_epoch(probes).report;
+        (list_sources(&report).contains(&"32.0.0.0/24".into()), report.activity.is_incomplete)
+    };
+    (0..90).map(run_epoch).collect()
+}
+
+#[test]
+fn report_is_incomplete_while_the_window_lacks_evicted_probes() {
+    let outcomes = run_slow_scanner(2000);
+    assert!(outcomes[28].0 && outcomes.iter().all(|&(_, is_incomplete)| !is_incomplete));
+    let outcomes = run_slow_scanner(15_000);
+    assert_eq!([0, 28, 70, 89].map(|index| outcomes[index].1), [false, true, true, false]);
+}
+
+#[test]
+#[should_panic(expected = "a scanner is missing from a complete report")]
+fn report_is_incomplete_if_noise_has_no_room_in_the_window() {
+    let (mut member, mut rng) = (Member::with_memory_limit(8), SeededRng::seed_from_u64(1));
+    let (range, scanner) = (parse_prefix("45.0.0.0/10"), parse_address("45.1.2.3"));
+    let reports = [0, 1, 2, 3, 4, 5, 6].map(|index| {
+        member.add_records((0..30_000).map(|_| create_probe(draw_address(range, &mut rng), 0)));
+        member.run_epoch([create_probe(scanner, index)]).report
+    });
+    let is_listed = list_sources(&reports[6]).contains(&"45.1.2.0/24".into());
+    assert!(
+        is_listed || reports[6].activity.is_incomplete,
+        "a scanner is missing from a complete report"
+    );
+}
+
+#[test]
+fn preparation_drops_no_probe_below_the_memory_limit() {
+    let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(1));
+    let create_probes = |targets: std::ops::Range<u8>| {
+        (0..40).flat_map(move |index| {
+            targets.clone().map(move |target| create_probe(get_host(1000 * index), target))
+        })
+    };
+    member.add_records(create_probes(0..1).chain(draw_spoofed_probes(2_700_000, &mut rng)));
+    member.prepare_close();
+    let votes = list_votes(&member.run_epoch(create_probes(1..5)).report);
+    let hosts = (0..40).map(|index| get_host(1000 * index));
+    assert!(hosts.flat_map(Prefix::list_containing).all(|prefix| votes.contains(&prefix)));
+}

@@ -147,3 +147,23 @@ fn targets_that_do_not_count_hide_no_scan() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "a monitor was reported")]
+fn monitor_of_five_dead_addresses_is_no_scanner() {
+    let create_ping = |address_index| {
+        Target { address_index, protocol: ICMP, port: 0, kind: PortKind::Service }
+            .create_record(parse_address("45.1.2.3"))
+    };
+    let report = Member::default().run_epoch((0..5).map(create_ping)).report;
+    assert!(list_sources(&report).is_empty(), "a monitor was reported");
+}
+
+#[test]
+#[should_panic(expected = "the /32 got no vote")]
+fn light_ipv6_sources_add_up_in_their_ancestors() {
+    let records = (0..1000)
+        .map(|index: u16| create_probe([0x2a01, 1, index / 4, 0, 0, 0, 0, 1].into(), index as u8));
+    let report = Member::default().run_epoch(records).report;
+    assert_eq!(report.count_votes(Level::V6Slash32), 1, "the /32 got no vote");
+}

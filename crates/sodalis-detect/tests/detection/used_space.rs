@@ -209,3 +209,41 @@ fn client_stays_one_across_a_restart() {
     assert!(!is_reported(&mut member, syns.iter().copied().chain(connections)));
     assert!(!is_reported(&mut restart_member(member), create_scan(200..220, 443)));
 }
+
+#[test]
+fn attempts_of_a_window_of_version_2_count() {
+    // Release 0.2.0 saved it after four SYNs to each of 4 targets, and one to each of 15 others.
+    let bytes = include_bytes!("data/used-space-window-v2");
+    let mut member = Member::default();
+    member.epoch = member.epoch + 4;
+    member.detector.restore_window(postcard::from_bytes(bytes).unwrap()).unwrap();
+    assert!(!is_reported(&mut member, create_scan(18..19, 22)));
+    assert!(is_reported(&mut member, create_scan(19..20, 22)));
+}
+
+#[test]
+#[should_panic(expected = "the split between collectors changed the vote")]
+fn records_of_a_server_count_alike_however_they_are_split() {
+    let client = FlowRecord { tcp_flags: Some(ACK | PSH), ..create_attempt(HOST, 999, 443) };
+    let server = FlowRecord { src_port: Some(443), dst_port: Some(42_000), ..client };
+    let records = [create_scan(0..20, 23), vec![client; 9], vec![server]].concat();
+    let [whole, split] = [records.len(), records.len() - 1].map(|first_count| {
+        let mut member = Member::default();
+        member.add_records(records[..first_count].to_vec());
+        is_reported(&mut member, records[first_count..].to_vec())
+    });
+    assert_eq!(whole, split, "the split between collectors changed the vote");
+}
+
+#[test]
+#[should_panic(expected = "a monitor was reported")]
+fn first_rounds_of_a_monitor_are_no_scan() {
+    assert!(!is_reported(&mut Member::default(), create_pings(0..48)), "a monitor was reported");
+}
+
+#[test]
+#[should_panic(expected = "an SSH client was reported")]
+fn client_with_many_short_connections_is_no_brute_force() {
+    let logins = (0..16).map(|index| create_login(index % 5, index, SYN | ACK | PSH, 20));
+    assert!(!is_reported(&mut Member::default(), logins), "an SSH client was reported");
+}

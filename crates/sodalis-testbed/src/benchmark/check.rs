@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
-use sodalis_generator::{Detail, Findings, MIN_CONTRIBUTORS, Traffic, get_member_name};
+use sodalis_generator::{Detail, Findings, MIN_CONTRIBUTORS, Scenario, Traffic, get_member_name};
 use sodalis_protocol::Digest;
 use sodalis_protocol::ledger::Status;
 
@@ -44,6 +44,9 @@ pub fn check_result(traffic: &Traffic, json: &str) -> anyhow::Result<Verdict> {
         .collect();
     // Only a result that is marked as truncated may lack detail.
     let detail = if flags.truncated { parameters.scenario.get_detail() } else { Detail::Complete };
+    // Spoofed probes may overflow the scan window. Every expected source must still be there.
+    let may_be_truncated =
+        detail == Detail::Partial || parameters.scenario == Scenario::SpoofedUnused;
     let expected_status =
         if contributors.len() < MIN_CONTRIBUTORS { Status::Withheld } else { Status::Published };
     let checks = [
@@ -53,7 +56,7 @@ pub fn check_result(traffic: &Traffic, json: &str) -> anyhow::Result<Verdict> {
             "the status does not match the contributors",
         ),
         (flags.invalid_shards.is_empty(), "an honest member's shard is listed as invalid"),
-        (!flags.truncated || detail == Detail::Partial, "the result is truncated"),
+        (!flags.truncated || may_be_truncated, "the result is truncated"),
     ];
     let mut differences: Vec<String> =
         checks.into_iter().filter(|(holds, _)| !holds).map(|(_, cause)| cause.to_owned()).collect();
