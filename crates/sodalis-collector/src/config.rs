@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -9,6 +10,10 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_flow::ExporterSettings;
 use sodalis_protocol::is_network_address;
+
+use crate::LinkSettings;
+
+const MAX_LINK_MBIT_PER_SECOND: u16 = 10_000;
 
 /// The configuration file of a collector process. Relative paths are relative to the file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,10 +28,22 @@ pub struct CollectorConfig {
     /// The socket for `/metrics` and `/healthz`. It must be on loopback, because the metrics
     /// have no access control.
     pub http_listen: SocketAddr,
+    /// The constant rate at which the collector sends to its gateway.
+    pub link_mbit_per_second: Option<NonZeroU16>,
+    /// If false, only the counts are sent, and an observer of the link learns their number.
+    pub pad_link: Option<bool>,
     pub collector: CollectorSettings,
 }
 
 impl CollectorConfig {
+    pub fn get_link_settings(&self) -> LinkSettings {
+        let default = LinkSettings::default();
+        LinkSettings {
+            mbit_per_second: self.link_mbit_per_second.unwrap_or(default.mbit_per_second),
+            is_padded: self.pad_link.unwrap_or(default.is_padded),
+        }
+    }
+
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
         let mut config: Self = sodalis_host::read_settings_file(path)?;
         config.validate_fields().with_context(|| format!("invalid {}", path.display()))?;
@@ -42,6 +59,11 @@ impl CollectorConfig {
             "http_listen = {} is not a loopback address; the gateway's /metrics has this \
              collector's metrics, behind its api_token_file",
             self.http_listen
+        );
+        let rate = self.get_link_settings().mbit_per_second.get();
+        ensure!(
+            rate <= MAX_LINK_MBIT_PER_SECOND,
+            "link_mbit_per_second = {rate} must be 1 to {MAX_LINK_MBIT_PER_SECOND}"
         );
         self.collector.validate_fields()
     }

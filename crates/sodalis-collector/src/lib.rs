@@ -3,10 +3,12 @@
 //! Each listener has its own thread, decoder and counter. Counts go to a [`CountSink`]: the
 //! gateway's [`Intake`](crate::intake::Intake) in the same process, or an [`Uplink`] to it.
 
+mod clock;
 mod collector_list;
 mod config;
 mod epoch_counter;
 mod forwarder;
+mod frames;
 mod health;
 pub mod intake;
 mod listener;
@@ -23,6 +25,7 @@ mod sink;
 mod socket;
 mod template_file;
 mod uplink;
+mod versions;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -34,17 +37,21 @@ use sodalis_host::Host;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+pub use clock::{ClockAccuracy, ClockReading, MAX_TIME_ERROR_MILLIS, is_within_range};
 pub use config::{CollectorConfig, CollectorSettings, ForwardSettings};
+pub use frames::LinkSettings;
 pub use health::{CollectorHealth, ListenerHealth};
 pub use meter::{TrafficTotals, WatchedSources};
 pub(crate) use metrics::register_health_metrics;
 pub use process::run_collector;
 pub use sink::{Assignment, CountSink};
 pub use uplink::Uplink;
+pub use versions::VersionFollower;
 
 use self::epoch_counter::EpochCounter;
 use self::forwarder::Forwarder;
 use self::listener::{Listener, Snapshot};
+use self::loss_monitor::ListenerStart;
 use self::socket::FlowSocket;
 use self::template_file::TemplateFile;
 
@@ -74,7 +81,9 @@ impl Collector {
 
             let template_file = TemplateFile::new(host.clone(), health.address);
             let mut decoder = Decoder::new(ExporterPolicy::new(settings.exporters.clone()));
-            decoder.restore_templates(template_file.load_templates());
+            let templates = template_file.load_templates();
+            let has_templates = templates.has_templates();
+            decoder.restore_templates(templates);
 
             let (snapshots, receiver) = watch::channel(Snapshot::default());
             supervisors.spawn(supervise_listener(
@@ -86,7 +95,8 @@ impl Collector {
             ));
             let forwarder = Forwarder::new(settings.forward.clone());
             let system = Box::new(socket.create_drop_counter());
-            let counter = EpochCounter::new(socket.address, sink.clone(), system);
+            let start = ListenerStart { buffer_bytes: socket.receive_buffer_bytes, has_templates };
+            let counter = EpochCounter::new(socket.address, sink.clone(), system, start);
             let listener = Listener::new(decoder, forwarder, counter, snapshots);
             let thread = std::thread::Builder::new().name("listener".into());
             threads.push(thread.spawn(move || listener.receive_datagrams(socket))?);

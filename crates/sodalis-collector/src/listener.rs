@@ -18,6 +18,8 @@ use super::socket::{FlowSocket, RECEIVE_TIMEOUT, ReceiveBuffers};
 /// Decoded records are classified while they are still in the first-level cache.
 const CLASSIFY_RECORD_COUNT: usize = 128;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// After a start, datagrams stay in the socket for up to this long while the time is unknown.
+const MAX_START_DELAY: Duration = Duration::from_millis(500);
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_BATCHING_DELAY: Duration = Duration::from_millis(16);
 /// Applies in the last [`FINAL_PERIOD`] of an epoch, so that little is left to read at the close.
@@ -72,6 +74,9 @@ impl Listener {
     pub fn receive_datagrams(mut self, socket: FlowSocket) {
         let mut buffers = ReceiveBuffers::new();
         let mut last_snapshot = Instant::now();
+        while !self.counter.is_sink_ready() && last_snapshot.elapsed() < MAX_START_DELAY {
+            std::thread::sleep(FINAL_BATCHING_DELAY);
+        }
         while !self.snapshots.is_closed() {
             let start = Instant::now();
             // The kernel rounds the timeout up, and a blocked call would confirm the close late.
@@ -146,8 +151,12 @@ impl Listener {
     }
 
     fn publish_snapshot(&self) {
+        let mut exporters = self.decoder.get_exporter_health();
+        for ExporterHealth { last_arrival_unix_millis: millis, .. } in &mut exporters {
+            *millis = self.counter.convert_wall_millis(*millis);
+        }
         self.snapshots.send_replace(Snapshot {
-            exporters: self.decoder.get_exporter_health(),
+            exporters,
             rejections: self.decoder.get_rejections(),
             forward_failures: self.forwarder.failure_count,
             templates: self.decoder.save_templates(),

@@ -10,18 +10,30 @@ use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
 use sodalis_protocol::LossCause;
 use sodalis_protocol::config::Timing;
 
+use crate::MAX_TIME_ERROR_MILLIS;
 use crate::reading::Reading;
 
 /// A flood at the stated capacity needs about this share of a core. A listener with a backlog
 /// demands a whole one, so its own traffic never leaves the process with less.
 const REQUIRED_CPU_PERCENT: u32 = 75;
-/// Half of the time for which the default socket buffer holds traffic at the stated capacity.
-const MAX_STARVATION: Duration = Duration::from_millis(500);
+/// Traffic at the stated capacity fills this much of a socket's buffer in a second.
+const BUFFER_BYTES_PER_SECOND: f64 = (160 << 20) as f64;
+/// The limits of the starvation that counts as a fault, which is half of the time for which the
+/// buffer holds such traffic. A healthy listener's own waits reach half of the lower one.
+const STARVATION_LIMITS: [Duration; 2] = [Duration::from_millis(60), Duration::from_millis(500)];
 /// A smaller step of the wall clock, or a shorter backlog, misdates records by less than the error
 /// that the consortium's time may have.
-const ARRIVAL_TOLERANCE: Duration = Duration::from_millis(100);
-/// A gateway abstains after a larger step of the consortium's time.
-const MAX_CORRECTION: Duration = Duration::from_secs(1);
+const ARRIVAL_TOLERANCE: Duration = Duration::from_millis(MAX_TIME_ERROR_MILLIS);
+/// The longest usual interval at which an exporter repeats its templates.
+pub(crate) const MAX_TEMPLATE_DELAY: Duration = Duration::from_secs(30 * 60);
+
+/// What a listener had when it started.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ListenerStart {
+    pub buffer_bytes: usize,
+    /// Whether it has restored an earlier process's templates.
+    pub has_templates: bool,
+}
 
 /// A period of the consortium's time in Unix milliseconds, and why its records are wrong.
 pub(crate) type LossPeriod = (RangeInclusive<u64>, LossCause);
@@ -30,6 +42,9 @@ pub(crate) type LossPeriod = (RangeInclusive<u64>, LossCause);
 pub(crate) struct LossMonitor {
     /// The backlog that traffic at the stated capacity would have built for lack of CPU time.
     starvation: Duration,
+    max_starvation: Duration,
+    /// Until then, the listener can lack a template that was sent before its start.
+    template_deadline: Option<Instant>,
     /// The end of the last start, pause or starvation, until its backlog has been read. The kernel
     /// frees a buffer in quarters, so drops can start after the thread has resumed.
     resume_time: Option<Instant>,
@@ -38,8 +53,24 @@ pub(crate) struct LossMonitor {
 }
 
 impl LossMonitor {
-    pub fn new(first: &Reading) -> Self {
-        Self { resume_time: Some(first.instant), ..Self::default() }
+    pub fn new(first: &Reading, start: ListenerStart) -> Self {
+        let fill_time =
+            Duration::from_secs_f64(start.buffer_bytes as f64 / BUFFER_BYTES_PER_SECOND);
+        Self {
+            max_starvation: (fill_time / 2).clamp(STARVATION_LIMITS[0], STARVATION_LIMITS[1]),
+            template_deadline: (!start.has_templates).then(|| first.instant + MAX_TEMPLATE_DELAY),
+            resume_time: Some(first.instant),
+            ..Self::default()
+        }
+    }
+
+    /// Returns why data that is read at `instant` lacks its template. Only a start without templates
+    /// is a fault, because a forged datagram can lack one at any time.
+    pub fn classify_missing_template(&self, instant: Instant) -> LossCause {
+        match Some(instant) < self.template_deadline {
+            true => LossCause::TemplateLost,
+            false => LossCause::MissingTemplate,
+        }
     }
 
     /// Returns the period and cause of the drops between two consecutive readings.
@@ -53,9 +84,9 @@ impl LossMonitor {
         let served =
             current.cpu_time.saturating_sub(previous.cpu_time) * 100 / REQUIRED_CPU_PERCENT;
         let starvation = (self.starvation + interval).saturating_sub(served).min(max_age);
-        self.starvation = starvation.min(MAX_STARVATION);
+        self.starvation = starvation.min(self.max_starvation);
         // The CPU time also advances while only this thread, or a whole virtual machine, is stopped.
-        if starvation >= MAX_STARVATION || interval >= COLLECTOR_TIMEOUT {
+        if starvation >= self.max_starvation || interval >= COLLECTOR_TIMEOUT {
             self.resume_time = Some(current.instant);
         }
         let cause = match self.resume_time {
@@ -94,8 +125,12 @@ pub(crate) fn find_clock_step(
     let wall_step = (previous.wall_time + interval).duration_since(current.wall_time);
     let wall_step = wall_step.unwrap_or_else(|error| error.duration());
     let (backlog_millis, now_millis) = (current.get_past_millis(max_age), current.unix_millis);
-    let period = if Duration::from_millis(correction_millis) > MAX_CORRECTION {
-        backlog_millis.min(previous.unix_millis)..=now_millis
+    let period = if correction_millis > MAX_TIME_ERROR_MILLIS {
+        // A step back over one close leaves counts in the next epoch. A longer one discards them.
+        let is_next =
+            timing.get_epoch_at(previous.unix_millis) == timing.get_epoch_at(now_millis) + 1;
+        let end_millis = if is_next { previous.unix_millis } else { now_millis };
+        backlog_millis.min(previous.unix_millis)..=end_millis
     } else if wall_step.min(max_age) > ARRIVAL_TOLERANCE {
         // The timestamps are wrong until the backlog has been read, which takes less than its age.
         let end_millis = now_millis + (now_millis - backlog_millis);

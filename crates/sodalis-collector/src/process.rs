@@ -1,22 +1,20 @@
 //! A collector as its own process.
 
-use std::sync::Arc;
-
 use anyhow::{Context, ensure};
 use prometheus_client::registry::Registry;
-use sodalis_host::{SystemHost, parse_file};
+use sodalis_host::SystemHost;
 use sodalis_net::http::create_monitoring_router;
 use sodalis_net::tls::TlsTransport;
 use sodalis_net::{Caller, Client, Peer, bind_listener};
-use sodalis_protocol::{Consortium, Party};
-use tokio::sync::watch;
+use sodalis_protocol::Party;
 
-use super::{Collector, CollectorConfig, Uplink, register_health_metrics};
+use super::{Collector, CollectorConfig, Uplink, VersionFollower, register_health_metrics};
 
 /// Runs a collector. Returns only on an error.
 pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
-    let consortium: Consortium = parse_file(&config.consortium, str::parse)?;
-    let (_consortium_sender, consortium) = watch::channel(Arc::new(consortium));
+    let host = SystemHost::open_directory(&config.data_directory)?;
+    let versions = VersionFollower::open_on_host(host.clone(), config.consortium.clone())?;
+    let consortium = versions.watch_consortium();
     let transport = TlsTransport::open_with_keys(&config.key_directory, consortium, None)?;
     let Caller { party, name } = transport.get_identity().clone();
     ensure!(
@@ -26,8 +24,7 @@ pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
     );
 
     let http_listener = bind_listener("http_listen", config.http_listen).await?;
-    let host = SystemHost::open_directory(&config.data_directory)?;
-    let uplink = Uplink::new(host.clone());
+    let uplink = Uplink::new(host.clone(), config.get_link_settings());
     let collector = Collector::start_listeners(&config.collector, host, uplink.clone())?;
 
     let mut registry = Registry::default();
@@ -45,6 +42,8 @@ pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
     let (client, gateway) = (Client::new(transport), Peer { party, address: config.gateway });
     tokio::select! {
         never = uplink.send_counts(&client, &gateway) => match never {},
+        never = uplink.fetch_versions(&client, &gateway, &versions) => match never {},
+        never = versions.follow_files() => match never {},
         result = axum::serve(http_listener, monitoring) => result.context("cannot serve HTTP"),
     }
 }

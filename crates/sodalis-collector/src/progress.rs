@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::{Epoch, LossCause};
 
-/// The oldest losses are forgotten first. This many cover more epochs than can await their close.
+/// The losses farthest from the newest are forgotten first. This many cover more epochs than can await their close.
 pub(crate) const MAX_LOSS_COUNT: usize = 64;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -22,7 +22,10 @@ impl Progress {
     pub fn record_loss(&mut self, epoch: Epoch, cause: LossCause) {
         self.losses.insert((epoch, cause));
         if self.losses.len() > MAX_LOSS_COUNT {
-            self.losses.pop_first();
+            // After a step of the clock, the highest epochs need not be the recent ones.
+            let ends = [self.losses.first(), self.losses.last()].into_iter().flatten();
+            let farthest = ends.copied().max_by_key(|loss| loss.0.0.abs_diff(epoch.0));
+            self.losses.retain(|loss| Some(*loss) != farthest);
         }
     }
 
@@ -41,8 +44,11 @@ impl ListenerWatermarks {
     pub fn advance_listener(&mut self, address: SocketAddr, epoch: Epoch, progress: &mut Progress) {
         progress.start_epoch = match self.0.insert(address, epoch) {
             None => progress.start_epoch.max(epoch),
-            // The clock has stepped back.
-            Some(previous) if epoch < previous => progress.start_epoch.min(epoch),
+            // The clock has stepped back, so the later epochs are yet to be counted.
+            Some(previous) if epoch < previous => {
+                progress.losses.retain(|loss| loss.0 <= epoch + 1);
+                progress.start_epoch.min(epoch)
+            }
             Some(_) => progress.start_epoch,
         };
         progress.watermark = self.0.values().fold(epoch, |first, &other| first.min(other));

@@ -46,6 +46,7 @@ pub(crate) struct Reading {
     pub wall_time: SystemTime,
     /// The consortium's time.
     pub unix_millis: u64,
+    pub is_time_uncertain: bool,
     pub cpu_time: Duration,
     pub drop_count: Option<u64>,
 }
@@ -61,7 +62,15 @@ impl Reading {
             let (assignment, unix_millis) = sink.get_assignment()?;
             let (cpu_time, drop_count) = (system.read_cpu_time(), system.read_drop_count());
             if system.read_instant() - instant <= MAX_READING_DURATION {
-                let reading = Self { instant, wall_time, unix_millis, cpu_time, drop_count };
+                let is_time_uncertain = sink.is_time_uncertain();
+                let reading = Self {
+                    instant,
+                    wall_time,
+                    unix_millis,
+                    is_time_uncertain,
+                    cpu_time,
+                    drop_count,
+                };
                 return Some((assignment, reading));
             }
         }

@@ -30,6 +30,9 @@ pub trait CountSink: Send + Sync + 'static {
     /// gateway has supplied them.
     fn get_assignment(&self) -> Option<(Arc<Assignment>, u64)>;
 
+    /// Returns whether that time can be so wrong that the member must be partial.
+    fn is_time_uncertain(&self) -> bool;
+
     /// Takes the counts of records that arrived in `epoch`.
     fn push_counts(&self, epoch: Epoch, counts: Counts);
 

@@ -6,91 +6,144 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use sodalis_detect::Counts;
 use sodalis_host::Host;
 use sodalis_net::timeouts::{
-    COLLECTOR_HEARTBEAT_INTERVAL, COLLECTOR_TIMEOUT, COUNT_DELIVERY_TIMEOUT,
+    COLLECTOR_HEARTBEAT_INTERVAL, COLLECTOR_TIMEOUT, COUNT_DELIVERY_TIMEOUT, COUNT_FRAME_INTERVAL,
+    COUNT_PRIORITY_DURATION,
 };
 use sodalis_net::{CallError, Client, Peer};
+use sodalis_protocol::rpc::{Rpc, encode_value};
 use sodalis_protocol::{Epoch, LossCause, Name};
-use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep};
+use tokio::sync::watch;
+use tokio::time::{Instant, MissedTickBehavior, sleep};
 
 use super::{Assignment, CollectorHealth, CountSink, ListenerHealth, TrafficTotals};
+use crate::clock::RemoteClock;
 use crate::collector_list::CollectorList;
-use crate::intake::{BatchQueue, GatewayState, Heartbeat, PushCounts};
+use crate::frames::FrameSender;
+use crate::intake::{
+    BatchQueue, CollectorState, FrameReceipt, GatewayState, GetAssignment, GetVersions, Heartbeat,
+    PushCounts,
+};
 use crate::progress::{ListenerWatermarks, Progress};
 use crate::saved_file::SavedFile;
+use crate::{ClockAccuracy, LinkSettings, VersionFollower};
 
 const MAX_QUEUE_BYTES: usize = 256 << 20;
-const MAX_REQUEST_BYTES: usize = 4 << 20;
-/// The longest time between two `PushCounts`, and the time between two reports of health.
+/// The time between two reports of health.
 const HEALTH_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The consortium's time as the gateway states it, continued by the monotonic clock. The
-/// collector's own wall clock is never used.
-#[derive(Clone, Copy)]
-struct RemoteClock {
-    instant: Instant,
-    unix_millis: u64,
-}
-
-impl RemoteClock {
-    /// Adds a reading that was taken at some time after `sent_at`. The previous estimate moves
-    /// only as far as the reading requires, so a slow call does not disturb it.
-    fn add_reading(previous: Option<Self>, unix_millis: u64, sent_at: Instant) -> Self {
-        let instant = Instant::now();
-        let latest = Self { instant: sent_at, unix_millis }.get_unix_millis(instant);
-        let estimate = previous.map_or(unix_millis, |clock| clock.get_unix_millis(instant));
-        Self { instant, unix_millis: estimate.clamp(unix_millis, latest) }
-    }
-
-    fn get_unix_millis(self, instant: Instant) -> u64 {
-        self.unix_millis.saturating_add((instant - self.instant).as_millis() as u64)
-    }
-}
 
 struct State {
     queue: BatchQueue,
     watermarks: ListenerWatermarks,
     /// What the listeners have added to `queue`.
     progress: Progress,
-    /// Known once the gateway has answered.
-    gateway: Option<(Arc<Assignment>, RemoteClock)>,
+    /// When `progress.watermark` last changed.
+    watermark_time: Instant,
+    /// With the incarnation of the gateway that supplied it.
+    assignment: Option<(u64, Arc<Assignment>)>,
+    clock: Option<RemoteClock>,
     traffic: TrafficTotals,
     health: CollectorHealth,
-    /// Why the last call did not succeed.
+    /// Why the last frame did not succeed.
     failure: Option<String>,
     /// When the gateway last answered a heartbeat.
     heartbeat_time: Instant,
     /// The last epoch that was counted while heartbeats had been unanswered for `COLLECTOR_TIMEOUT`.
     last_outage_epoch: Option<Epoch>,
+    /// The last epoch that was counted while the link carried less than its configured rate.
+    last_slow_epoch: Option<Epoch>,
+}
+
+impl State {
+    /// Load can delay frames and fill the queue, but heartbeats never wait behind it.
+    fn detect_outage(&mut self, epoch: Epoch) {
+        if self.heartbeat_time.elapsed() >= COLLECTOR_TIMEOUT {
+            self.last_outage_epoch = Some(epoch);
+        }
+    }
+
+    /// Returns why counts of `epoch` do not reach the gateway in time.
+    fn get_backlog_cause(&self, epoch: Epoch) -> LossCause {
+        if Some(epoch) <= self.last_outage_epoch {
+            LossCause::CollectorUnreachable
+        } else if Some(epoch) <= self.last_slow_epoch {
+            LossCause::SlowLink
+        } else {
+            LossCause::QueueFull
+        }
+    }
+
+    fn get_closed_epoch(&self) -> Epoch {
+        self.progress.watermark.get_previous().unwrap_or_default()
+    }
+
+    /// Returns about `max_byte_count` of batches, and the progress that holds once they are delivered.
+    /// Counts that have missed their close go last, so that a backlog costs no later epoch.
+    fn take_batches(&mut self, max_byte_count: usize) -> (Vec<(Epoch, Counts)>, Progress) {
+        let first_epoch = match self.watermark_time.elapsed() < COUNT_PRIORITY_DURATION {
+            true => self.get_closed_epoch(),
+            false => self.progress.watermark,
+        };
+        let mut batches = self.queue.take_batches(first_epoch..=Epoch(u64::MAX), max_byte_count);
+        let mut next_epoch = Epoch(0);
+        while let Some(epoch) =
+            self.queue.find_first_epoch(next_epoch).filter(|it| *it < first_epoch)
+        {
+            self.progress.record_loss(epoch, self.get_backlog_cause(epoch));
+            next_epoch = epoch + 1;
+        }
+        let mut progress = self.progress.clone();
+        match self.queue.find_first_epoch(first_epoch) {
+            Some(queued_epoch) => progress.watermark = progress.watermark.min(queued_epoch),
+            None => {
+                let overdue = self.queue.take_batches(Epoch(0)..=first_epoch, max_byte_count);
+                batches.splice(..0, overdue);
+            }
+        }
+        (batches, progress)
+    }
+}
+
+/// What a collector must fetch from its gateway, as the last heartbeat's response showed.
+#[derive(Clone, Copy, PartialEq)]
+struct GatewayVersions {
+    incarnation: u64,
+    assignment_version: u64,
+    configuration_version: u32,
 }
 
 /// Queues counts, and delivers each batch to each gateway process at most once.
 pub struct Uplink {
     state: Mutex<State>,
-    has_output: Notify,
+    gateway_versions: watch::Sender<Option<GatewayVersions>>,
     instance: u64,
+    settings: LinkSettings,
     host: Arc<dyn Host>,
 }
 
 impl Uplink {
-    pub fn new(host: Arc<dyn Host>) -> Arc<Self> {
-        let state = State {
+    pub fn new(host: Arc<dyn Host>, settings: LinkSettings) -> Arc<Self> {
+        let state = Mutex::new(State {
             queue: BatchQueue::new(MAX_QUEUE_BYTES),
             watermarks: ListenerWatermarks::default(),
             progress: Progress::default(),
-            gateway: None,
+            watermark_time: Instant::now(),
+            assignment: None,
+            clock: None,
             traffic: TrafficTotals::default(),
             health: CollectorHealth::default(),
             failure: Some("the gateway has not answered yet".into()),
             heartbeat_time: Instant::now(),
             last_outage_epoch: None,
-        };
-        let instance = host.generate_public_random();
-        Arc::new(Self { state: Mutex::new(state), has_output: Notify::new(), instance, host })
+            last_slow_epoch: None,
+        });
+        let (instance, gateway_versions) = (host.generate_public_random(), Default::default());
+        Arc::new(Self { state, gateway_versions, instance, settings, host })
     }
 
     pub fn get_health(&self) -> CollectorHealth {
@@ -98,148 +151,216 @@ impl Uplink {
     }
 
     pub fn check_connection(&self) -> Result<(), String> {
-        self.state.lock().failure.clone().map_or(Ok(()), Err)
+        self.state.lock().failure.clone().map_or(Ok(()), Err)?;
+        let error = "the gateway has not supplied the address space and the time yet";
+        self.get_assignment().map(drop).ok_or_else(|| error.to_owned())
     }
 
     /// Sends heartbeats and the queued counts to `gateway`.
     pub async fn send_counts(&self, client: &Client, gateway: &Peer) -> Infallible {
-        let send_heartbeats = async {
-            loop {
-                // `send_batches` reports an unreachable gateway.
-                let heartbeat = Heartbeat { instance: self.instance };
-                if client.call_rpc(gateway, &heartbeat, COLLECTOR_TIMEOUT).await.is_ok() {
-                    self.state.lock().heartbeat_time = Instant::now();
-                }
-                sleep(COLLECTOR_HEARTBEAT_INTERVAL).await;
-            }
-        };
         let file = SavedFile::<CollectorList>::new(self.host.clone());
         let collectors = watch::Sender::new(file.load_content().await.collectors);
         tokio::select! {
             biased;
             never = file.save_changes(&collectors) => never,
-            never = send_heartbeats => never,
-            never = self.send_batches(client, gateway, &collectors) => never,
+            never = self.send_heartbeats(client, gateway, &collectors) => never,
+            never = self.fetch_assignments(client, gateway) => never,
+            never = self.send_frames(client, gateway) => never,
         }
     }
 
-    /// Sends one request at a time, and repeats it until it is answered.
-    async fn send_batches(
+    /// Passes the configuration versions that `gateway` has accepted to `follower`.
+    pub async fn fetch_versions(
+        &self,
+        client: &Client,
+        gateway: &Peer,
+        follower: &VersionFollower,
+    ) -> Infallible {
+        loop {
+            self.wait_for_gateway(|it| it.configuration_version > follower.get_version()).await;
+            let request = GetVersions { known_version: follower.get_version() };
+            if let Err(error) =
+                follower.append_versions(&fetch_response(client, gateway, &request).await)
+            {
+                tracing::warn!("refusing the gateway's configuration: {error:#}");
+            }
+            if follower.get_version() == request.known_version {
+                sleep(COUNT_DELIVERY_TIMEOUT).await;
+            }
+        }
+    }
+
+    async fn fetch_assignments(&self, client: &Client, gateway: &Peer) -> Infallible {
+        loop {
+            let known = (self.state.lock().assignment.as_ref()).map(|it| (it.0, it.1.version));
+            self.wait_for_gateway(|it| Some((it.incarnation, it.assignment_version)) != known)
+                .await;
+            match fetch_response(client, gateway, &GetAssignment).await {
+                (_, assignment) if assignment.timing.epoch_seconds == 0 => {
+                    tracing::warn!("refusing the gateway's assignment: epoch_seconds is 0");
+                }
+                response => self.state.lock().assignment = Some(response),
+            }
+            // The response can be newer than the last heartbeat's.
+            sleep(2 * COLLECTOR_HEARTBEAT_INTERVAL).await;
+        }
+    }
+
+    async fn wait_for_gateway(&self, is_ahead: impl Fn(GatewayVersions) -> bool) {
+        // The sender lives as long as `self`.
+        let _ = self.gateway_versions.subscribe().wait_for(|it| it.is_some_and(&is_ahead)).await;
+    }
+
+    /// Sends one in each interval, so that a long round trip does not delay the next.
+    async fn send_heartbeats(
         &self,
         client: &Client,
         gateway: &Peer,
         collectors: &watch::Sender<BTreeSet<Name>>,
     ) -> Infallible {
-        let mut request = PushCounts { instance: self.instance, ..PushCounts::default() };
-        let mut next_health_time = Instant::now();
-        loop {
-            request.sequence_number += 1;
-            self.fill_request(&mut request, next_health_time).await;
-            request.assignment_version = self.get_assignment().map_or(0, |known| known.0.version);
-            request.traffic = std::mem::take(&mut self.state.lock().traffic);
-            request.health = (Instant::now() >= next_health_time).then(|| {
-                next_health_time = Instant::now() + HEALTH_INTERVAL;
-                self.get_health()
-            });
-            request.expected_collectors = collectors.borrow().clone();
-            request.gateway_incarnation = loop {
-                match self.call_gateway(client, gateway, &request, collectors).await {
-                    Ok(incarnation) => break Some(incarnation),
-                    Err(error) => self.record_failure(gateway, &error),
-                }
-                sleep(COLLECTOR_HEARTBEAT_INTERVAL).await;
+        let send_heartbeat = async || {
+            let heartbeat = {
+                let mut state = self.state.lock();
+                let progress = state.progress.clone();
+                state.detect_outage(progress.watermark);
+                let backlog_cause = state.get_backlog_cause(state.get_closed_epoch());
+                let state = CollectorState { progress, backlog_cause };
+                Heartbeat::new(self.instance, collectors.borrow().clone(), &state)
             };
-        }
-    }
-
-    /// Waits until there are batches or new progress for `request`, or until `deadline`.
-    async fn fill_request(&self, request: &mut PushCounts, deadline: Instant) {
-        let previous_progress = request.progress.clone();
+            (Instant::now(), client.call_rpc(gateway, &heartbeat, COUNT_DELIVERY_TIMEOUT).await)
+        };
+        let (mut ticks, mut calls) =
+            (create_ticks(COLLECTOR_HEARTBEAT_INTERVAL), FuturesUnordered::new());
+        let mut last_sent_at = Instant::now();
         loop {
-            (request.batches, request.progress) = self.take_batches();
-            if !request.batches.is_empty()
-                || request.progress != previous_progress
-                || tokio::time::timeout_at(deadline, self.has_output.notified()).await.is_err()
-            {
-                return;
+            tokio::select! {
+                biased;
+                // `send_frames` reports an unreachable gateway.
+                Some((sent_at, result)) = calls.next() => if let Ok(response) = result && sent_at >= last_sent_at {
+                    last_sent_at = sent_at;
+                    self.handle_gateway_state(response, sent_at, collectors);
+                },
+                _ = ticks.tick() => calls.push(send_heartbeat()),
             }
         }
     }
 
-    /// Returns the oldest batches, and the progress that holds once they are delivered.
-    fn take_batches(&self) -> (Vec<(Epoch, Counts)>, Progress) {
-        let mut state = self.state.lock();
-        let batches = state.queue.take_batches(Epoch(0)..=Epoch(u64::MAX), MAX_REQUEST_BYTES);
-        let mut progress = state.progress.clone();
-        if let Some(queued_epoch) = state.queue.get_first_epoch() {
-            progress.watermark = progress.watermark.min(queued_epoch);
-        }
-        (batches, progress)
-    }
-
-    /// Returns the gateway's incarnation.
-    async fn call_gateway(
+    fn handle_gateway_state(
         &self,
-        client: &Client,
-        gateway: &Peer,
-        request: &PushCounts,
+        response: GatewayState,
+        sent_at: Instant,
         collectors: &watch::Sender<BTreeSet<Name>>,
-    ) -> Result<u64, CallError> {
-        let sent_at = Instant::now();
-        let GatewayState {
-            incarnation,
-            unix_millis,
-            first_usable_epoch,
-            assignment,
-            expected_collectors,
-        } = client.call_rpc(gateway, request, COUNT_DELIVERY_TIMEOUT).await?;
-        if assignment.as_ref().is_some_and(|assignment| assignment.timing.epoch_seconds == 0) {
-            return Err(CallError::from_invalid_request("epoch_seconds is 0"));
+    ) {
+        let GatewayState { incarnation, clock, assignment_version, configuration_version, .. } =
+            response;
+        collectors.send_replace(response.expected_collectors);
+        let versions = GatewayVersions { incarnation, assignment_version, configuration_version };
+        self.gateway_versions.send_replace(Some(versions));
+        let state = &mut *self.state.lock();
+        state.detect_outage(state.progress.watermark);
+        state.heartbeat_time = Instant::now();
+        if clock.accuracy != ClockAccuracy::Unsynchronized {
+            state.health.discarded_batches +=
+                state.queue.retain_epochs(response.first_usable_epoch..=Epoch(u64::MAX));
+            let wall_millis = self.host.get_unix_millis();
+            state.clock = Some(RemoteClock::add_reading(state.clock, clock, sent_at, wall_millis));
         }
-        collectors.send_replace(expected_collectors);
-        let mut state = self.state.lock();
-        state.health.discarded_batches +=
-            state.queue.retain_epochs(first_usable_epoch..=Epoch(u64::MAX));
-        let (previous_assignment, previous_clock) = state.gateway.take().unzip();
-        let clock = RemoteClock::add_reading(previous_clock, unix_millis, sent_at);
-        let assignment = assignment.or(previous_assignment);
-        state.gateway = assignment.map(|assignment| (assignment, clock));
-        if state.failure.take().is_some() {
-            tracing::info!(gateway = gateway.address, "connected to the gateway");
-        }
-        Ok(incarnation)
     }
 
-    fn record_failure(&self, gateway: &Peer, error: &CallError) {
-        let failure = format!("cannot reach the gateway at {}: {error}", gateway.address);
-        if self.state.lock().failure.replace(failure.clone()).as_ref() != Some(&failure) {
-            tracing::warn!("{failure}");
+    /// Delivers one message at a time, and repeats its frames until the gateway has them all.
+    async fn send_frames(&self, client: &Client, gateway: &Peer) -> Infallible {
+        let mut sender = FrameSender::new(self.instance, self.settings);
+        let (mut ticks, mut calls) = (create_ticks(COUNT_FRAME_INTERVAL), FuturesUnordered::new());
+        let mut gateway_incarnation = None;
+        let (mut sent_progress, mut next_health_time) = (Progress::default(), Instant::now());
+        loop {
+            tokio::select! {
+                biased;
+                Some((id, result)) = calls.next() => {
+                    self.record_result(gateway, &result);
+                    let receipt = result.ok();
+                    gateway_incarnation = receipt.as_ref().map(|it| it.incarnation).or(gateway_incarnation);
+                    sender.handle_response(id, receipt.map(|it| it.received_length));
+                    continue;
+                }
+                _ = ticks.tick() => {}
+            }
+            if sender.is_link_slow() {
+                let state = &mut *self.state.lock();
+                state.last_slow_epoch = Some(state.progress.watermark);
+            }
+            if let Some(max_byte_count) = sender.find_message_budget() {
+                let (batches, progress) = self.state.lock().take_batches(max_byte_count);
+                let health = (Instant::now() >= next_health_time).then(|| {
+                    next_health_time = Instant::now() + HEALTH_INTERVAL;
+                    self.get_health()
+                });
+                if !batches.is_empty() || progress != sent_progress || health.is_some() {
+                    sent_progress = progress.clone();
+                    let traffic = std::mem::take(&mut self.state.lock().traffic);
+                    let push =
+                        PushCounts { gateway_incarnation, batches, progress, traffic, health };
+                    sender.start_message(encode_value(&push));
+                }
+            }
+            if let Some((id, frame)) = sender.take_frame() {
+                calls.push(async move {
+                    (id, client.call_rpc(gateway, &frame, COUNT_DELIVERY_TIMEOUT).await)
+                });
+            }
         }
+    }
+
+    fn record_result(&self, gateway: &Peer, result: &Result<FrameReceipt, CallError>) {
+        let address = &gateway.address;
+        let failure = (result.as_ref().err())
+            .map(|error| format!("cannot reach the gateway at {address}: {error}"));
+        if std::mem::replace(&mut self.state.lock().failure, failure.clone()) != failure {
+            match failure {
+                Some(failure) => tracing::warn!("{failure}"),
+                None => tracing::info!(gateway = address, "connected to the gateway"),
+            }
+        }
+    }
+}
+
+fn create_ticks(interval: Duration) -> tokio::time::Interval {
+    let mut ticks = tokio::time::interval(interval);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    ticks
+}
+
+/// Repeats `request` until it is answered. Each timeout doubles the next, for a large response.
+async fn fetch_response<R: Rpc>(client: &Client, gateway: &Peer, request: &R) -> R::Response {
+    let mut timeout = COUNT_DELIVERY_TIMEOUT;
+    loop {
+        match client.call_rpc(gateway, request, timeout).await {
+            Ok(response) => return response,
+            Err(CallError::Timeout(_)) => timeout = timeout.saturating_mul(2),
+            Err(_) => {}
+        }
+        sleep(COLLECTOR_HEARTBEAT_INTERVAL).await;
     }
 }
 
 impl CountSink for Uplink {
     fn get_assignment(&self) -> Option<(Arc<Assignment>, u64)> {
-        let (assignment, clock) = self.state.lock().gateway.clone()?;
-        Some((assignment, clock.get_unix_millis(Instant::now())))
+        let state = self.state.lock();
+        Some((state.assignment.as_ref()?.1.clone(), state.clock?.take_reading().unix_millis))
+    }
+
+    fn is_time_uncertain(&self) -> bool {
+        let clock = self.state.lock().clock;
+        clock.is_none_or(|clock| clock.take_reading().accuracy != ClockAccuracy::Accurate)
     }
 
     fn push_counts(&self, epoch: Epoch, counts: Counts) {
-        let State { queue, progress, health, heartbeat_time, last_outage_epoch, .. } =
-            &mut *self.state.lock();
-        // Load can fail a `PushCounts` and fill the queue, but heartbeats never wait behind it.
-        if heartbeat_time.elapsed() >= COLLECTOR_TIMEOUT {
-            *last_outage_epoch = Some(epoch);
+        let state = &mut *self.state.lock();
+        state.detect_outage(epoch);
+        for discarded_epoch in state.queue.push_batch(epoch, counts) {
+            state.progress.record_loss(discarded_epoch, state.get_backlog_cause(discarded_epoch));
+            state.health.discarded_batches += 1;
         }
-        for discarded_epoch in queue.push_batch(epoch, counts) {
-            let cause = match Some(discarded_epoch) <= *last_outage_epoch {
-                true => LossCause::CollectorUnreachable,
-                false => LossCause::QueueFull,
-            };
-            progress.record_loss(discarded_epoch, cause);
-            health.discarded_batches += 1;
-        }
-        self.has_output.notify_one();
     }
 
     fn add_traffic(&self, traffic: TrafficTotals) {
@@ -251,9 +372,12 @@ impl CountSink for Uplink {
     }
 
     fn advance_watermark(&self, listener: SocketAddr, epoch: Epoch) {
-        let State { watermarks, progress, .. } = &mut *self.state.lock();
+        let State { watermarks, progress, watermark_time, .. } = &mut *self.state.lock();
+        let previous_watermark = progress.watermark;
         watermarks.advance_listener(listener, epoch, progress);
-        self.has_output.notify_one();
+        if progress.watermark != previous_watermark {
+            *watermark_time = Instant::now();
+        }
     }
 
     fn update_health(&self, health: ListenerHealth) {

@@ -133,6 +133,7 @@ impl Transport for Recorder {
         let body = if method == GetGroupStatus::METHOD {
             encode_value(&GroupStatus {
                 unix_millis: now.as_millis() as u64,
+                error_millis: [0; 2],
                 roster: create_roster(1, &[]),
                 leader: None,
                 head: Default::default(),
@@ -222,7 +223,7 @@ async fn start_gateway(
             unused_space: addresses.get_unused_space(),
             ..MemberSettings::default()
         },
-        clock: Arc::new(move || clock.get_unix_millis()),
+        clock: Arc::new(move || clock.take_reading()),
     };
     let intake = Intake::start_with_parameters(parameters, &mut Router::new(party))?;
     let settings = CollectorSettings { listen: vec!["127.0.0.1:0".parse()?], ..Default::default() };

@@ -1,4 +1,7 @@
-//! Consortium time: the monotonic clock plus the median of the three groups' offsets from it.
+//! Consortium time: the median of the three groups' times, continued by the monotonic clock.
+//!
+//! The groups' responses only bound that median, because a path's two delays can differ. The time is
+//! the wall clock's if that lies within the bounds, and else the median of the groups' midpoints.
 //!
 //! The median lies between the two honest groups' times whatever the third reports. If those differ,
 //! the third could move it back and forth. So the wall clock limits a move away from it while one
@@ -7,14 +10,12 @@
 use std::time::Duration;
 
 use jiff::Timestamp;
+use sodalis_collector::{ClockAccuracy, ClockReading, is_within_range};
+use sodalis_net::ClockBounds;
 use sodalis_protocol::{GroupId, PerGroup};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
-/// A sample's error is up to half its round trip, and shifts every slot. So a slower sample
-/// replaces another only if its round trip is longer by at most this fraction of the other's age.
-const DRIFT_DIVISOR: u32 = 2000;
-const MAX_SAMPLE_AGE: Duration = Duration::from_secs(60);
 /// After a larger step, the arrival times of records no longer tell their epoch.
 const MAX_CORRECTION_MILLIS: u64 = 1000;
 /// How far the time may move from a confirmed wall clock. Twice this is still a correction.
@@ -25,8 +26,6 @@ const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(12);
 #[derive(Clone)]
 pub struct ConsortiumClock {
     origin: Instant,
-    /// The wall clock at `origin`.
-    wall_origin_millis: u64,
     state: watch::Sender<ClockState>,
 }
 
@@ -34,37 +33,61 @@ pub struct ConsortiumClock {
 struct ClockState {
     /// Consortium time at `ConsortiumClock::origin`.
     origin_millis: u64,
+    /// Whether that is the wall clock's time, and the bounds confirm it.
+    is_wall_clock: bool,
     samples: PerGroup<Option<Sample>>,
     last_step: Option<[u64; 2]>,
 }
 
 #[derive(Clone, Copy)]
 struct Sample {
-    /// The group's time at `ConsortiumClock::origin`.
-    origin_millis: u64,
+    bounds: ClockBounds,
     received_at: Instant,
-    round_trip: Duration,
-    /// The time of the group's last response, which need not have replaced this sample.
-    confirmed_at: Instant,
 }
 
 impl ClockState {
-    fn confirms_origin(&self, origin_millis: u64) -> bool {
-        self.samples.iter_by_group().filter_map(|(_, sample)| *sample).any(|sample| {
-            sample.confirmed_at.elapsed() < CONFIRMATION_LIFETIME
-                && sample.origin_millis.abs_diff(origin_millis) <= WALL_TOLERANCE_MILLIS
+    fn iter_samples(&self) -> impl Iterator<Item = Sample> {
+        self.samples.iter_by_group().filter_map(|(_, sample)| *sample)
+    }
+
+    fn is_synchronized(&self) -> bool {
+        self.iter_samples().count() >= 2
+    }
+
+    fn confirms_wall_clock(&self, wall_millis: u64) -> bool {
+        self.iter_samples().any(|sample| {
+            let [min, max] = sample.bounds.get_millis_range();
+            sample.received_at.elapsed() < CONFIRMATION_LIFETIME
+                && wall_millis.clamp(min, max).abs_diff(wall_millis) <= WALL_TOLERANCE_MILLIS
         })
+    }
+
+    /// Returns the median of a value of each group's bounds, with `default` for a group without any.
+    fn compute_median(&self, default: u64, get_value: impl Fn([u64; 2]) -> u64) -> u64 {
+        let mut values = GroupId::ALL.map(|group| {
+            self.samples[group].map_or(default, |it| get_value(it.bounds.get_millis_range()))
+        });
+        values.sort_unstable();
+        values[1]
+    }
+
+    /// Returns the least and the greatest value that the median of the groups' times can have.
+    fn compute_range(&self) -> [u64; 2] {
+        [self.compute_median(0, |[min, _]| min), self.compute_median(u64::MAX, |[_, max]| max)]
+    }
+
+    fn estimate_median(&self, wall_millis: u64) -> u64 {
+        match is_within_range(wall_millis, self.compute_range()) {
+            true => wall_millis,
+            false => self.compute_median(wall_millis, |[min, max]| min.midpoint(max)),
+        }
     }
 }
 
 impl ConsortiumClock {
     pub fn new(wall_millis: u64) -> Self {
         let state = ClockState { origin_millis: wall_millis, ..ClockState::default() };
-        Self {
-            origin: Instant::now(),
-            wall_origin_millis: wall_millis,
-            state: watch::Sender::new(state),
-        }
+        Self { origin: Instant::now(), state: watch::Sender::new(state) }
     }
 
     /// Returns consortium time. It steps when a sample moves the median.
@@ -77,18 +100,28 @@ impl ConsortiumClock {
         self.state.borrow().origin_millis
     }
 
-    /// Returns the median of the groups' times, whatever the wall clock confirms.
-    pub fn get_median_millis(&self) -> u64 {
-        let origin_millis = self.compute_median_origin(&self.state.borrow());
-        origin_millis.saturating_add(self.origin.elapsed().as_millis() as u64)
+    pub fn take_reading(&self) -> ClockReading {
+        let state = self.state.borrow();
+        let uptime_millis = self.origin.elapsed().as_millis() as u64;
+        let unix_millis = state.origin_millis.saturating_add(uptime_millis);
+        let accuracy = match state.is_synchronized() {
+            true => {
+                ClockAccuracy::from_bounds(unix_millis, state.compute_range(), state.is_wall_clock)
+            }
+            false => ClockAccuracy::Unsynchronized,
+        };
+        ClockReading { unix_millis, accuracy }
     }
 
-    fn compute_median_origin(&self, state: &ClockState) -> u64 {
-        let mut origins = GroupId::ALL.map(|group| {
-            state.samples[group].map_or(self.wall_origin_millis, |sample| sample.origin_millis)
-        });
-        origins.sort_unstable();
-        origins[1]
+    /// Returns the estimate of the groups' median, even if one group confirms `wall_millis`.
+    pub fn estimate_median_millis(&self, wall_millis: u64) -> u64 {
+        self.state.borrow().estimate_median(wall_millis)
+    }
+
+    /// Returns the width of the bounds on the time of `group`.
+    pub fn get_uncertainty_millis(&self, group: GroupId) -> u64 {
+        let range = self.state.borrow().samples[group].map(|it| it.bounds.get_millis_range());
+        range.map_or(u64::MAX, |[min, max]| max - min)
     }
 
     /// Returns the instant at which consortium time reaches `unix_millis`. Unlike the present
@@ -97,15 +130,15 @@ impl ConsortiumClock {
         self.origin + Duration::from_millis(unix_millis.saturating_sub(self.get_origin_millis()))
     }
 
-    /// Returns the times before and after the last step of over `MAX_CORRECTION_MILLIS`.
+    /// Returns the times before and after the last step of over `MAX_CORRECTION_MILLIS`. The
+    /// synchronization is no step, because nothing is derived from the time before it.
     pub fn get_last_step(&self) -> Option<[u64; 2]> {
         self.state.borrow().last_step
     }
 
     /// Returns whether two groups have reported their time, so that they outvote the wall clock.
     pub fn is_synchronized(&self) -> bool {
-        let samples = self.state.borrow().samples;
-        samples.iter_by_group().filter(|(_, sample)| sample.is_some()).count() >= 2
+        self.state.borrow().is_synchronized()
     }
 
     pub async fn wait_until_synchronized(&self) {
@@ -116,41 +149,42 @@ impl ConsortiumClock {
         }
     }
 
-    /// Records that `group` has just answered a request from `sent_at` with `unix_millis`.
-    /// `wall_millis` is the present time of the wall clock.
-    pub fn add_sample(&self, group: GroupId, unix_millis: u64, sent_at: Instant, wall_millis: u64) {
-        let (received_at, round_trip) = (Instant::now(), sent_at.elapsed());
-        let midpoint_millis = (sent_at + round_trip / 2 - self.origin).as_millis() as u64;
-        let origin_millis = unix_millis.saturating_sub(midpoint_millis);
-        let uptime_millis = self.origin.elapsed().as_millis() as u64;
-        let wall_origin_millis = wall_millis.saturating_sub(uptime_millis);
+    /// Records that `group` has just answered a request from `sent_at` with a time within
+    /// `millis_range`. `wall_millis` is the present time of the wall clock.
+    pub fn add_sample(
+        &self,
+        group: GroupId,
+        millis_range: [u64; 2],
+        sent_at: Instant,
+        wall_millis: u64,
+    ) {
         self.state.send_if_modified(|state| {
-            let (is_first, previous_millis) = (state.samples[group].is_none(), state.origin_millis);
-            let kept = state.samples[group].filter(|old| {
-                round_trip > old.round_trip + old.received_at.elapsed() / DRIFT_DIVISOR
-                    && old.received_at.elapsed() <= MAX_SAMPLE_AGE
-                    // The old sample is wrong if the error bounds of the two do not overlap.
-                    && u128::from(origin_millis.abs_diff(old.origin_millis))
-                        <= (round_trip + old.round_trip).as_millis()
-            });
-            let new = Sample { origin_millis, received_at, round_trip, confirmed_at: received_at };
-            state.samples[group] =
-                Some(Sample { confirmed_at: received_at, ..kept.unwrap_or(new) });
+            let uptime_millis = self.origin.elapsed().as_millis() as u64;
+            let previous_millis = state.origin_millis.saturating_add(uptime_millis);
+            let (previous, was_synchronized) = (state.samples[group], state.is_synchronized());
+            let bounds = ClockBounds::from_reading(millis_range, sent_at)
+                .intersect_previous(previous.map(|sample| sample.bounds));
+            state.samples[group] = Some(Sample { bounds, received_at: Instant::now() });
 
-            state.origin_millis = self.compute_median_origin(state);
+            let mut millis = state.estimate_median(wall_millis);
+            state.is_wall_clock = millis == wall_millis;
             // A wall clock that was outvoted causes no later step, even if a faulty group guesses it.
-            let is_followed = previous_millis.abs_diff(wall_origin_millis) <= MAX_CORRECTION_MILLIS;
-            if (is_first || is_followed) && state.confirms_origin(wall_origin_millis) {
-                state.origin_millis = state.origin_millis.clamp(
-                    wall_origin_millis.saturating_sub(WALL_TOLERANCE_MILLIS),
-                    wall_origin_millis.saturating_add(WALL_TOLERANCE_MILLIS),
+            let is_followed = previous_millis.abs_diff(wall_millis) <= MAX_CORRECTION_MILLIS;
+            if (previous.is_none() || is_followed) && state.confirms_wall_clock(wall_millis) {
+                millis = millis.clamp(
+                    wall_millis.saturating_sub(WALL_TOLERANCE_MILLIS),
+                    wall_millis.saturating_add(WALL_TOLERANCE_MILLIS),
                 );
             }
-            let origins = [previous_millis, state.origin_millis];
-            if origins[0].abs_diff(origins[1]) > MAX_CORRECTION_MILLIS {
-                state.last_step = Some(origins.map(|millis| millis.saturating_add(uptime_millis)));
+            if was_synchronized && millis.abs_diff(previous_millis) > MAX_CORRECTION_MILLIS {
+                state.last_step = Some([previous_millis, millis]);
             }
-            is_first || origins[0] != origins[1]
+            // One millisecond is the rounding of the two clocks.
+            let has_moved = millis.abs_diff(previous_millis) > 1;
+            if has_moved {
+                state.origin_millis = millis.saturating_sub(uptime_millis);
+            }
+            previous.is_none() || has_moved
         });
     }
 
@@ -188,9 +222,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn two_groups_outvote_a_wrong_wall_clock() {
         let clock = ConsortiumClock::new(NOW_MILLIS + HOUR_MILLIS);
-        clock.add_sample(GroupId::A, NOW_MILLIS, Instant::now(), NOW_MILLIS + HOUR_MILLIS);
+        clock.add_sample(GroupId::A, [NOW_MILLIS; 2], Instant::now(), NOW_MILLIS + HOUR_MILLIS);
         assert!(!clock.is_synchronized());
-        clock.add_sample(GroupId::B, NOW_MILLIS, Instant::now(), NOW_MILLIS + HOUR_MILLIS);
+        clock.add_sample(GroupId::B, [NOW_MILLIS; 2], Instant::now(), NOW_MILLIS + HOUR_MILLIS);
         assert!(clock.is_synchronized());
         tokio::time::advance(Duration::from_secs(5)).await;
         assert_eq!(clock.get_unix_millis(), NOW_MILLIS + 5000);
@@ -210,10 +244,10 @@ mod tests {
     async fn one_lying_group_does_not_move_the_time() {
         for false_millis in [0, NOW_MILLIS - HOUR_MILLIS, NOW_MILLIS + HOUR_MILLIS, u64::MAX] {
             let clock = ConsortiumClock::new(NOW_MILLIS);
-            clock.add_sample(GroupId::C, false_millis, Instant::now(), NOW_MILLIS);
+            clock.add_sample(GroupId::C, [false_millis; 2], Instant::now(), NOW_MILLIS);
             assert_eq!(clock.get_unix_millis(), NOW_MILLIS);
             for group in [GroupId::A, GroupId::B] {
-                clock.add_sample(group, NOW_MILLIS, Instant::now(), NOW_MILLIS);
+                clock.add_sample(group, [NOW_MILLIS; 2], Instant::now(), NOW_MILLIS);
                 assert_eq!(clock.get_unix_millis(), NOW_MILLIS, "false_millis={false_millis}");
             }
         }
@@ -224,9 +258,9 @@ mod tests {
         let wall_millis = NOW_MILLIS - 5000;
         let clock = ConsortiumClock::new(wall_millis);
         for group in GroupId::ALL {
-            clock.add_sample(group, NOW_MILLIS, Instant::now(), wall_millis);
+            clock.add_sample(group, [NOW_MILLIS; 2], Instant::now(), wall_millis);
         }
-        clock.add_sample(GroupId::C, wall_millis, Instant::now(), wall_millis);
+        clock.add_sample(GroupId::C, [wall_millis; 2], Instant::now(), wall_millis);
         assert_eq!(clock.get_unix_millis(), NOW_MILLIS);
     }
 
@@ -234,12 +268,12 @@ mod tests {
     async fn silent_group_does_not_keep_a_suspended_host_on_its_old_time() {
         let clock = ConsortiumClock::new(NOW_MILLIS);
         for group in GroupId::ALL {
-            clock.add_sample(group, NOW_MILLIS, Instant::now(), NOW_MILLIS);
+            clock.add_sample(group, [NOW_MILLIS; 2], Instant::now(), NOW_MILLIS);
         }
         tokio::time::advance(CONFIRMATION_LIFETIME).await;
         let wall_millis = clock.get_unix_millis();
         for group in [GroupId::A, GroupId::B] {
-            clock.add_sample(group, wall_millis + HOUR_MILLIS, Instant::now(), wall_millis);
+            clock.add_sample(group, [wall_millis + HOUR_MILLIS; 2], Instant::now(), wall_millis);
         }
         assert_eq!(clock.get_unix_millis(), wall_millis + HOUR_MILLIS);
     }
@@ -248,9 +282,60 @@ mod tests {
     async fn delayed_response_does_not_replace_a_recent_sample() {
         let clock = ConsortiumClock::new(0);
         let sent_at = Instant::now();
-        GroupId::ALL.iter().for_each(|&group| clock.add_sample(group, NOW_MILLIS, sent_at, 0));
+        GroupId::ALL.iter().for_each(|&group| clock.add_sample(group, [NOW_MILLIS; 2], sent_at, 0));
         tokio::time::advance(Duration::from_secs(30)).await;
-        GroupId::ALL.iter().for_each(|&group| clock.add_sample(group, NOW_MILLIS, sent_at, 0));
+        GroupId::ALL.iter().for_each(|&group| clock.add_sample(group, [NOW_MILLIS; 2], sent_at, 0));
         assert_eq!(clock.get_unix_millis(), NOW_MILLIS + 30_000);
+    }
+
+    /// Returns a clock to which every group has answered at once, with `response_delay_millis`.
+    async fn synchronize_clock(wall_error: i64, response_delay_millis: u64) -> ConsortiumClock {
+        let wall_millis = NOW_MILLIS.strict_add_signed(wall_error);
+        let (clock, sent_at) = (ConsortiumClock::new(wall_millis), Instant::now());
+        assert_eq!(clock.take_reading().accuracy, ClockAccuracy::Unsynchronized);
+        tokio::time::advance(Duration::from_millis(response_delay_millis)).await;
+        for group in GroupId::ALL {
+            clock.add_sample(group, [NOW_MILLIS; 2], sent_at, wall_millis + response_delay_millis);
+        }
+        clock
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn delayed_responses_move_no_right_wall_clock_and_no_time_unmarked() {
+        use ClockAccuracy::*;
+        for (wall_error, delay_millis, expected) in [
+            (0, 40, (0, Accurate)),
+            (0, 200, (0, Accurate)),
+            (0, 400, (0, Uncertain)),
+            (-300, 400, (300, Uncertain)),
+            (3_600_000, 40, (20, Accurate)),
+            (3_600_000, 400, (200, Uncertain)),
+        ] {
+            let clock = synchronize_clock(wall_error, delay_millis).await;
+            let ClockReading { unix_millis, accuracy } = clock.take_reading();
+            let actual = (unix_millis.abs_diff(NOW_MILLIS + delay_millis), accuracy);
+            assert_eq!(actual, expected, "wall_error={wall_error} delay_millis={delay_millis}");
+            assert_eq!(clock.get_last_step(), None);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nodes_with_wide_bounds_do_not_move_the_time() {
+        let clock = synchronize_clock(60_000, 0).await;
+        for group in GroupId::ALL {
+            let range = [NOW_MILLIS - 400, NOW_MILLIS];
+            clock.add_sample(group, range, Instant::now(), NOW_MILLIS + 60_000);
+        }
+        assert_eq!(clock.take_reading(), NOW_MILLIS.into());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn group_that_confirms_a_wrong_wall_clock_moves_no_time_unmarked() {
+        for wall_millis in [NOW_MILLIS - 700, NOW_MILLIS + 1000] {
+            let clock = synchronize_clock(wall_millis as i64 - NOW_MILLIS as i64, 0).await;
+            assert_eq!(clock.take_reading(), NOW_MILLIS.into());
+            clock.add_sample(GroupId::C, [wall_millis; 2], Instant::now(), wall_millis);
+            assert_eq!(clock.take_reading().accuracy, ClockAccuracy::Uncertain);
+        }
     }
 }

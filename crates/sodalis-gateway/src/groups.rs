@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use serde::Serialize;
+use sodalis_collector::{ClockAccuracy, MAX_TIME_ERROR_MILLIS};
 use sodalis_net::{CallError, Peer};
 use sodalis_protocol::member_api::{Announce, GetGroupStatus};
 use sodalis_protocol::{GroupId, Party};
@@ -47,7 +48,7 @@ impl Gateway {
             None,
         );
         let mut node_index = self.host.generate_public_random() as usize;
-        let mut failure_count = 0;
+        let (mut failure_count, mut was_imprecise) = (0, false);
         loop {
             let consortium = self.get_consortium();
             let epoch_length = Duration::from_secs(consortium.get_latest().timing.epoch_seconds);
@@ -66,6 +67,10 @@ impl Gateway {
             };
             let Err(error) = result else {
                 failure_count = 0;
+                // A slow node must not make the time uncertain. Its first response includes a handshake.
+                let is_imprecise = self.clock.get_uncertainty_millis(group) > MAX_TIME_ERROR_MILLIS;
+                node_index = node_index.wrapping_add(usize::from(is_imprecise && was_imprecise));
+                was_imprecise = is_imprecise && !was_imprecise;
                 self.wait_for_next_poll(poll_interval).await;
                 continue;
             };
@@ -93,7 +98,8 @@ impl Gateway {
             .unwrap_or(timing.get_close_millis(epoch));
         let idle_wait = async {
             sleep(poll_interval).await;
-            if self.clock.is_synchronized() && self.ledger.get_head().next_epoch == epoch {
+            let is_accurate = self.clock.take_reading().accuracy == ClockAccuracy::Accurate;
+            if is_accurate && self.ledger.get_head().next_epoch == epoch {
                 timeout.await;
             }
         };
@@ -111,9 +117,10 @@ impl Gateway {
             return Err(CallError::from_invalid_request("the roster is malformed"));
         }
         let wall_millis = self.host.get_unix_millis();
-        self.clock.add_sample(group, status.unix_millis, sent_at, wall_millis);
+        self.clock.add_sample(group, status.get_millis_range(), sent_at, wall_millis);
         self.first_reported_heads.lock()[group].get_or_insert(status.head.next_epoch);
-        let skew_millis = wall_millis as f64 - self.clock.get_median_millis() as f64;
+        let skew_millis =
+            wall_millis as f64 - self.clock.estimate_median_millis(wall_millis) as f64;
         self.metrics.clock_skew_seconds.set(skew_millis / 1000.0);
         sodalis_ledger::register_group_nodes(
             &self.client,

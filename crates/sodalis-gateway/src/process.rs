@@ -75,7 +75,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         host: host.clone(),
         consortium: participant.watch_consortium(),
         member: config.get_member_settings(),
-        clock: Arc::new(move || clock.get_unix_millis()),
+        clock: Arc::new(move || clock.take_reading()),
     };
     let intake = Intake::start_with_parameters(parameters, &mut router)?;
     intake.restore_window().await;

@@ -19,6 +19,8 @@ use super::abstention::AbstentionCause;
 
 /// The filler is built this fraction of an epoch before the close, when no upload is running.
 const PREPARATION_LEAD_DIVISOR: u64 = 4;
+/// Of the epochs that closed before the time was known, this many get an abstention.
+const MAX_MISSED_EPOCH_COUNT: usize = 64;
 
 /// Supplies what the member reports.
 #[async_trait::async_trait]
@@ -66,7 +68,16 @@ impl Gateway {
         }
         tasks.spawn(self.clone().abstain_before_start(open_epochs));
 
+        // Until then, a close or an abstention could be for the epoch of a wrong wall clock.
+        self.clock.wait_until_synchronized().await;
         let (mut epoch, mut first_unsubmitted) = (self.get_current_epoch(), Epoch(0));
+        let missed_epochs = (self.get_start_epoch().0..epoch.0).rev().take(MAX_MISSED_EPOCH_COUNT);
+        for missed_epoch in missed_epochs.map(Epoch) {
+            if !self.open_records.lock().contains_key(&missed_epoch) {
+                let cause = AbstentionCause::ClockUnknown;
+                tasks.spawn(self.clone().abstain_from_epoch(missed_epoch, cause));
+            }
+        }
         loop {
             let epoch_millis = self.get_consortium().get_latest().timing.get_epoch_millis();
             epoch = self.wait_for_close(epoch, epoch_millis / PREPARATION_LEAD_DIVISOR).await;
@@ -95,12 +106,12 @@ impl Gateway {
         let consortium = self.get_consortium();
         let is_member = consortium.get_configuration(epoch).members.contains_key(&self.member)
             && epoch >= consortium.get_genesis().next_epoch;
-        let has_stepped = self.clock.get_last_step().is_some_and(|millis| {
-            millis.iter().any(|&millis| consortium.get_epoch_at(millis) == epoch)
+        // After a step back, the time before it belongs to an epoch that is yet to be counted.
+        let has_stepped = self.clock.get_last_step().is_some_and(|[before, after]| {
+            [before.min(after), after].iter().any(|&it| consortium.get_epoch_at(it) == epoch)
         });
         let causes = [
             (AbstentionCause::NotMember, !is_member),
-            (AbstentionCause::ClockUnknown, !self.clock.is_synchronized()),
             (AbstentionCause::ClosedBeforeStart, epoch < self.get_start_epoch()),
             (AbstentionCause::ClockStepped, has_stepped),
         ];

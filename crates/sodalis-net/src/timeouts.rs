@@ -266,9 +266,24 @@ pub const COLLECTOR_HEARTBEAT_INTERVAL: Duration = from_millis(200);
 /// A collector that is silent for this long is down or unreachable. Its gateway then submits
 /// without it, in the late slot at the latest, which is 1.14 s after the close by default.
 pub const COLLECTOR_TIMEOUT: Duration = from_millis(1_000);
-/// For one request with up to 5 MiB of a collector's counts.
+/// Between the frames that carry a collector's counts.
+pub const COUNT_FRAME_INTERVAL: Duration = from_millis(20);
+/// A frame that takes this much longer than the fastest has met a queue, and the next are smaller.
+pub const MAX_FRAME_QUEUE_DELAY: Duration = from_millis(150);
+/// How long a gateway waits for the rest of an epoch that a running collector has counted. One
+/// heartbeat reports the count and another must follow, both before the late slot.
+pub const MAX_COUNT_DELAY: Duration = from_millis(400);
+/// After a close, the counts of that epoch precede those of the next for this long.
+pub const COUNT_PRIORITY_DURATION: Duration = from_millis(1_500);
+/// For one frame, and for the first attempt to fetch a collector's settings.
 pub const COUNT_DELIVERY_TIMEOUT: Duration = from_millis(5_000);
-assert_increasing!(COLLECTOR_HEARTBEAT_INTERVAL, COLLECTOR_TIMEOUT, COUNT_DELIVERY_TIMEOUT);
+assert_increasing!(COUNT_FRAME_INTERVAL, MAX_FRAME_QUEUE_DELAY, COLLECTOR_HEARTBEAT_INTERVAL);
+assert_increasing!(
+    MAX_COUNT_DELAY.saturating_add(COLLECTOR_HEARTBEAT_INTERVAL.saturating_mul(2)),
+    COLLECTOR_TIMEOUT,
+    COUNT_PRIORITY_DURATION,
+    COUNT_DELIVERY_TIMEOUT
+);
 
 // Administration commands.
 

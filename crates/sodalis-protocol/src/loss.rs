@@ -59,7 +59,7 @@ pub enum LossCause {
     CollectorSuspended,
     #[error("the kernel dropped datagrams at a full socket")]
     SocketFull,
-    #[error("counts were discarded from a full queue")]
+    #[error("counts exceeded a queue or link_mbit_per_second")]
     QueueFull,
     #[error("the detector reached its memory limit")]
     MemoryLimit,
@@ -71,6 +71,12 @@ pub enum LossCause {
     MissingTemplate,
     #[error("a clock stepped, so records may have counted in another epoch")]
     ClockStepped,
+    #[error("the time was too uncertain, so records may have counted in another epoch")]
+    ClockUncertain,
+    #[error("the collector's link was slower than link_mbit_per_second, and counts came too late")]
+    SlowLink,
+    #[error("an exporter's data was skipped, because the collector started without its template")]
+    TemplateLost,
 }
 
 impl LossCause {

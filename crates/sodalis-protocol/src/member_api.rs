@@ -20,6 +20,8 @@ pub struct GetGroupStatus;
 pub struct GroupStatus {
     /// The time that a majority of the group's voters' clocks has passed.
     pub unix_millis: u64,
+    /// How much earlier and how much later than `unix_millis` that time can be.
+    pub error_millis: [u64; 2],
     pub roster: Roster,
     pub leader: Option<Name>,
     pub head: ChainHead,
@@ -27,6 +29,14 @@ pub struct GroupStatus {
     pub configuration_version: u32,
     /// The epoch for which the calling member must send [`Announce`], if any.
     pub epoch_to_announce: Option<Epoch>,
+}
+
+impl GroupStatus {
+    /// Returns the least and the greatest time that the group can have had.
+    pub fn get_millis_range(&self) -> [u64; 2] {
+        let [earlier, later] = self.error_millis;
+        [self.unix_millis.saturating_sub(earlier), self.unix_millis.saturating_add(later)]
+    }
 }
 
 impl Rpc for GetGroupStatus {

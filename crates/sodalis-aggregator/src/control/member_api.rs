@@ -18,12 +18,20 @@ pub async fn get_group_status(
     let (state, consortium) = (context.get_current_state()?, context.get_consortium());
     context.check_freshness()?;
     let unix_millis = context.get_group_millis()?;
+    let [min_millis, max_millis] = (context.probes)
+        .compute_majority_range(&context.replica.get_status())
+        .filter(|_| consortium.get_latest().timing.clock == ClockKind::System)
+        .unwrap_or([unix_millis; 2]);
     let epoch_to_announce = match &caller.party {
         Party::Member(member) => find_epoch_to_announce(&state, &consortium, member, unix_millis),
         Party::Group(_) => None,
     };
     Ok(GroupStatus {
         unix_millis,
+        error_millis: [
+            unix_millis.saturating_sub(min_millis),
+            max_millis.saturating_sub(unix_millis),
+        ],
         roster: Roster::clone(state.get_roster(context.group)),
         leader: context.replica.get_status().leader,
         head: state.get_head(),

@@ -50,7 +50,7 @@ pub async fn serve_until_end_of_input(kind: ReceiverKind) -> anyhow::Result<()> 
             unused_space: addresses.get_unused_space(),
             ..MemberSettings::default()
         },
-        clock: Arc::new(move || clock_host.get_unix_millis()),
+        clock: Arc::new(move || clock_host.get_unix_millis().into()),
     };
     let mut router = Router::new(Party::Member(TestConsortium::get_member_name(0)));
     let intake = Intake::start_with_parameters(parameters, &mut router)?;

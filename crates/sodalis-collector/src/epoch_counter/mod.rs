@@ -11,7 +11,7 @@ use sodalis_detect::Counter;
 use sodalis_flow::{FlowRecord, OmittedRecords};
 use sodalis_protocol::{Epoch, LossCause};
 
-use crate::loss_monitor::{LossMonitor, LossPeriod, find_clock_step};
+use crate::loss_monitor::{ListenerStart, LossMonitor, LossPeriod, find_clock_step};
 use crate::progress::MAX_LOSS_COUNT;
 use crate::reading::{Reading, System};
 use crate::{Assignment, CountSink, TrafficTotals};
@@ -85,13 +85,19 @@ pub(crate) struct EpochCounter {
     /// the effect of a step of the wall clock.
     max_age: Duration,
     system: Box<dyn System>,
+    start: ListenerStart,
     losses: LossMonitor,
     /// Spares the sink the repetitions of a loss.
     last_loss: Option<(Epoch, LossCause)>,
 }
 
 impl EpochCounter {
-    pub fn new(address: SocketAddr, sink: Arc<dyn CountSink>, system: Box<dyn System>) -> Self {
+    pub fn new(
+        address: SocketAddr,
+        sink: Arc<dyn CountSink>,
+        system: Box<dyn System>,
+        start: ListenerStart,
+    ) -> Self {
         let losses = LossMonitor::default();
         Self {
             address,
@@ -99,6 +105,7 @@ impl EpochCounter {
             pending: None,
             max_age: Duration::MAX,
             system,
+            start,
             losses,
             last_loss: None,
         }
@@ -111,8 +118,20 @@ impl EpochCounter {
         })
     }
 
+    pub fn is_sink_ready(&self) -> bool {
+        self.sink.get_assignment().is_some()
+    }
+
     pub fn get_assignment(&self) -> Option<&Arc<Assignment>> {
         self.pending.as_ref().map(|pending| &pending.assignment)
+    }
+
+    /// Returns the consortium's time at which the wall clock showed `wall_millis`.
+    pub fn convert_wall_millis(&self, wall_millis: u64) -> u64 {
+        self.pending.as_ref().map_or(wall_millis, |PendingCounts { reading, .. }| {
+            let wall_time = SystemTime::UNIX_EPOCH + Duration::from_millis(wall_millis);
+            reading.get_past_millis(reading.wall_time.duration_since(wall_time).unwrap_or_default())
+        })
     }
 
     /// Takes a reading, and reports the losses since the previous one. Call it after the batch has been received.
@@ -123,7 +142,7 @@ impl EpochCounter {
         let Some(pending) = &mut self.pending else {
             let epoch = assignment.timing.get_epoch_at(reading.unix_millis);
             self.sink.advance_watermark(self.address, epoch);
-            self.losses = LossMonitor::new(&reading);
+            self.losses = LossMonitor::new(&reading, self.start);
             self.pending = Some(PendingCounts::new(assignment, reading, epoch));
             return;
         };
@@ -137,6 +156,9 @@ impl EpochCounter {
         let step = find_clock_step(&previous, &reading, self.max_age, &pending.assignment.timing);
         self.report_loss(drops);
         self.report_loss(step);
+        let period = reading.get_past_millis(self.max_age)..=reading.unix_millis;
+        let is_uncertain = previous.is_time_uncertain || reading.is_time_uncertain;
+        self.report_loss(is_uncertain.then_some((period, LossCause::ClockUncertain)));
     }
 
     /// States that the following records arrived at `arrival`. If that is in another epoch, it
@@ -191,8 +213,8 @@ impl EpochCounter {
 
     /// Reports that the last arrival had data without a template.
     pub fn report_missing_template(&mut self) {
-        if let Some(PendingCounts { epoch, .. }) = self.pending {
-            self.record_loss(epoch, LossCause::MissingTemplate);
+        if let Some(PendingCounts { epoch, reading, .. }) = self.pending {
+            self.record_loss(epoch, self.losses.classify_missing_template(reading.instant));
         }
     }
 

@@ -22,6 +22,7 @@ struct State {
     millis: u64,
     wall_step_millis: i64,
     consortium_step_millis: i64,
+    is_time_uncertain: bool,
     cpu_millis: u64,
     drop_count: u64,
     /// After this many further reads, the process pauses for 10 s and its socket overflows.
@@ -74,6 +75,10 @@ impl CountSink for Machine {
         Some((self.assignment.clone(), millis))
     }
 
+    fn is_time_uncertain(&self) -> bool {
+        self.state.lock().is_time_uncertain
+    }
+
     fn push_counts(&self, epoch: Epoch, _: Counts) {
         self.state.lock().events.push(Pushed(epoch.0));
     }
@@ -99,6 +104,10 @@ struct TestListener {
 impl TestListener {
     /// Returns a listener that has read nothing, at 15 s.
     fn new() -> Self {
+        Self::from_start(ListenerStart { buffer_bytes: 160 << 20, has_templates: true })
+    }
+
+    fn from_start(start: ListenerStart) -> Self {
         let space = vec!["10.0.0.0/16".parse().unwrap()];
         let assignment = Arc::new(Assignment {
             version: 0,
@@ -110,13 +119,16 @@ impl TestListener {
         let state = Mutex::new(State { millis: 15_000, ..State::default() });
         let machine = Arc::new(Machine { assignment, origin: Instant::now(), state });
         let address = ([127, 0, 0, 1], 2055).into();
-        let counter = EpochCounter::new(address, machine.clone(), Box::new(machine.clone()));
+        let counter = EpochCounter::new(address, machine.clone(), Box::new(machine.clone()), start);
         Self { counter, machine }
     }
 
     /// Returns a listener whose socket was empty at 15 s.
     fn create_idle() -> Self {
-        let mut listener = Self::new();
+        Self::read_until_idle(Self::new())
+    }
+
+    fn read_until_idle(mut listener: Self) -> Self {
         listener.change_state(|state| state.millis -= 100);
         for _ in 0..4 {
             listener.change_state(|state| state.millis += 25);
@@ -264,11 +276,65 @@ fn step_of_the_wall_clock_is_a_loss_only_during_a_backlog_near_a_close() {
 
 #[test]
 fn step_of_the_consortium_time_is_a_loss_of_every_epoch_that_it_skips() {
-    for (step_millis, epochs) in [(20_000, &[3, 2, 1][..]), (-10_000, &[0]), (900, &[])] {
+    for (step_millis, epochs) in
+        [(20_000, &[3, 2, 1][..]), (-10_000, &[1, 0]), (-900, &[1]), (150, &[1]), (90, &[])]
+    {
         let mut listener = TestListener::create_idle();
         listener.change_state(|state| state.consortium_step_millis = step_millis);
         listener.read_batch(&[], true);
         let expected: Vec<_> = epochs.iter().map(|&epoch| Loss(epoch, ClockStepped)).collect();
         assert_eq!(listener.take_losses(), expected, "step_millis={step_millis}");
     }
+}
+
+#[test]
+fn uncertain_time_is_a_loss_of_each_epoch_that_it_touches() {
+    let mut listener = TestListener::create_idle();
+    let (first, second) = (Loss(1, ClockUncertain), Loss(2, ClockUncertain));
+    for (millis, is_uncertain, expected) in
+        [(19_950, true, Some(first)), (20_050, false, Some(second)), (20_100, false, None)]
+    {
+        listener.change_state(|it| (it.millis, it.is_time_uncertain) = (millis, is_uncertain));
+        listener.read_batch(&[], true);
+        assert_eq!(listener.take_losses().into_iter().next(), expected, "millis={millis}");
+    }
+}
+
+#[test]
+fn short_pause_that_overflows_a_small_buffer_names_the_member() {
+    for (pause_millis, expected) in
+        [(25, SocketFull), (80, CollectorSuspended), (300, CollectorSuspended)]
+    {
+        let start = ListenerStart { buffer_bytes: 1 << 20, has_templates: true };
+        let mut listener = TestListener::read_until_idle(TestListener::from_start(start));
+        listener
+            .change_state(|state| (state.millis, state.drop_count) = (15_000 + pause_millis, 7));
+        listener.read_batch(&[15_001], true);
+        assert_eq!(listener.take_losses(), [Loss(1, expected)], "pause_millis={pause_millis}");
+    }
+}
+
+#[test]
+fn missing_template_names_the_member_only_after_a_start_without_templates() {
+    for (has_templates, millis, expected) in [
+        (false, 15_000, TemplateLost),
+        (false, 1_800_000, TemplateLost),
+        (false, 1_820_000, MissingTemplate),
+        (true, 15_000, MissingTemplate),
+    ] {
+        let start = ListenerStart { buffer_bytes: 160 << 20, has_templates };
+        let mut listener = TestListener::read_until_idle(TestListener::from_start(start));
+        listener.change_state(|state| state.millis = millis);
+        listener.read_batch(&[], true);
+        listener.counter.report_missing_template();
+        assert_eq!(listener.take_losses(), [Loss(millis / 10_000, expected)]);
+    }
+}
+
+#[test]
+fn arrival_time_of_a_wrong_wall_clock_is_converted_to_consortium_time() {
+    let mut listener = TestListener::create_idle();
+    listener.change_state(|state| state.wall_step_millis = 1_800_000);
+    listener.read_batch(&[], true);
+    assert_eq!(listener.counter.convert_wall_millis(1_811_000), 11_000);
 }

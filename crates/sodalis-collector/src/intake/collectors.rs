@@ -5,9 +5,11 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use serde::Serialize;
-use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
+use sodalis_net::timeouts::{COLLECTOR_TIMEOUT, MAX_COUNT_DELAY};
 use sodalis_protocol::{Epoch, Loss, LossCause, Name};
 
+use super::CollectorState;
+use crate::frames::FrameAssembler;
 use crate::progress::Progress;
 use crate::{CollectorHealth, ListenerHealth};
 
@@ -55,9 +57,34 @@ pub enum RemovalError {
 /// One process of a collector.
 #[derive(Default)]
 pub(super) struct Instance {
-    pub sequence_number: u64,
+    pub assembler: FrameAssembler,
+    /// What it has delivered.
     pub progress: Progress,
+    /// From its last heartbeat, with the time for which that watermark has been known.
+    state: Option<(CollectorState, Duration)>,
     silence: Duration,
+}
+
+impl Instance {
+    pub fn update_state(&mut self, state: CollectorState) {
+        let same =
+            self.state.take().filter(|old| old.0.progress.watermark == state.progress.watermark);
+        self.state = Some((state, same.map_or(Duration::ZERO, |(_, age)| age)));
+    }
+
+    /// Returns `None` until `epoch` is delivered, or has been counted and is overdue. Otherwise a
+    /// backlog on one link would keep all of the member's votes out.
+    fn list_losses(&self, epoch: Epoch) -> Option<Vec<LossCause>> {
+        if self.progress.watermark > epoch {
+            return Some(self.progress.list_losses(epoch).collect());
+        }
+        let (CollectorState { progress, backlog_cause }, age) = self.state.as_ref()?;
+        let is_alive = self.silence < COLLECTOR_TIMEOUT;
+        let cause = if is_alive { *backlog_cause } else { LossCause::CollectorUnreachable };
+        // Only a heartbeat after the deadline shows that the collector has not stopped instead.
+        (progress.watermark > epoch && age.saturating_sub(self.silence) >= MAX_COUNT_DELAY)
+            .then(|| progress.list_losses(epoch).chain([cause]).collect())
+    }
 }
 
 #[derive(Default)]
@@ -71,7 +98,7 @@ impl Collector {
     /// Returns `None` while a process that may be running has not confirmed the close of `epoch`.
     fn list_losses(&self, epoch: Epoch) -> Option<Vec<LossCause>> {
         let (confirmed, unconfirmed): (Vec<_>, Vec<_>) =
-            self.instances.values().partition(|instance| instance.progress.watermark > epoch);
+            self.instances.values().partition(|instance| instance.list_losses(epoch).is_some());
         if unconfirmed.iter().any(|instance| instance.silence < COLLECTOR_TIMEOUT)
             || confirmed.is_empty() && self.silence < COLLECTOR_TIMEOUT
         {
@@ -79,7 +106,7 @@ impl Collector {
         }
         let is_lost =
             confirmed.is_empty() || unconfirmed.iter().any(|lost| lost.progress.watermark == epoch);
-        let causes = confirmed.iter().flat_map(|instance| instance.progress.list_losses(epoch));
+        let causes = confirmed.iter().filter_map(|instance| instance.list_losses(epoch)).flatten();
         Some(causes.chain(is_lost.then_some(LossCause::CollectorUnreachable)).collect())
     }
 }
@@ -138,7 +165,6 @@ impl CollectorTable {
     }
 
     pub fn update_health(&mut self, name: Name, health: CollectorHealth) {
-        self.has_records |= health.listeners.iter().any(has_records);
         self.remote.entry(name).or_default().health = Arc::new(health);
     }
 
@@ -157,6 +183,7 @@ impl CollectorTable {
             collector.silence += duration;
             collector.instances.retain(|_, instance| {
                 instance.silence += duration;
+                instance.state.iter_mut().for_each(|(_, age)| *age += duration);
                 instance.silence < INSTANCE_RETENTION
             });
         }

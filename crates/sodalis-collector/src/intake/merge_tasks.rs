@@ -38,9 +38,9 @@ impl Shared {
     pub(super) async fn merge_batches(self: Arc<Self>) -> Infallible {
         let pause_millis = self.timing.get_epoch_millis() / MERGE_PAUSE_DIVISOR;
         loop {
-            let mut merger = self.merger.clone().lock_owned().await;
+            let mut merger = self.lock_merger().await;
             let open_millis = self.timing.get_start_millis(merger.get_open_epoch());
-            if let Some(elapsed_millis) = (self.clock)().checked_sub(open_millis)
+            if let Some(elapsed_millis) = self.get_unix_millis().checked_sub(open_millis)
                 && elapsed_millis < pause_millis
             {
                 drop(merger);
@@ -64,8 +64,10 @@ impl Shared {
             for step in &PREPARATIONS {
                 self.sleep_until(close_millis - self.timing.get_epoch_millis() / step.lead_divisor)
                     .await;
-                let mut merger = self.merger.clone().lock_owned().await;
-                if self.timing.get_close_millis(self.get_current_epoch()) != close_millis {
+                let mut merger = self.lock_merger().await;
+                if !merger.is_started()
+                    || self.timing.get_close_millis(self.get_current_epoch()) != close_millis
+                {
                     break;
                 }
                 let epochs = Epoch(0)..=merger.get_open_epoch();
@@ -84,7 +86,7 @@ impl Shared {
 
     /// Sleeps for at most an epoch, in case the clock has stepped back.
     async fn sleep_until(&self, unix_millis: u64) {
-        let delay_millis = unix_millis.saturating_sub((self.clock)());
+        let delay_millis = unix_millis.saturating_sub(self.get_unix_millis());
         tokio::time::sleep(Duration::from_millis(delay_millis.min(self.timing.get_epoch_millis())))
             .await;
     }

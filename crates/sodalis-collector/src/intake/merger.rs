@@ -13,6 +13,8 @@ pub(super) struct Merger {
     /// The settings that `detector` has.
     settings: (DetectionSettings, MemberSettings),
     open_epoch: Epoch,
+    /// Until it is set, `open_epoch` may be that of a wrong wall clock.
+    is_started: bool,
     late_batches: Counter,
 }
 
@@ -31,8 +33,17 @@ impl Merger {
             detector,
             settings: (configuration.detection.clone(), member.clone()),
             open_epoch,
+            is_started: false,
             late_batches: late_batches.clone(),
         })
+    }
+
+    pub fn start_at_epoch(&mut self, epoch: Epoch) {
+        (self.open_epoch, self.is_started) = (epoch, true);
+    }
+
+    pub fn is_started(&self) -> bool {
+        self.is_started
     }
 
     pub fn get_detector(&self) -> &Detector {

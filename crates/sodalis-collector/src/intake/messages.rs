@@ -1,68 +1,140 @@
-//! The procedures between a collector process and its gateway.
+//! The procedures between a collector process and its gateway. No request's or response's size
+//! depends on the member's traffic.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sodalis_detect::Counts;
-use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::{Epoch, Name};
+use sodalis_protocol::config::SignedConfiguration;
+use sodalis_protocol::rpc::{Access, DecodeError, Lane, Rpc, decode_value, encode_value};
+use sodalis_protocol::{Epoch, LossCause, Name};
 
-use crate::progress::Progress;
-use crate::{Assignment, CollectorHealth, TrafficTotals};
+use crate::progress::{MAX_LOSS_COUNT, Progress};
+use crate::{Assignment, ClockReading, CollectorHealth, TrafficTotals};
 
-/// Delivers counts. The gateway ignores a `sequence_number` that it has seen, and counts that its
-/// restored window may hold, so neither a retry nor a restart counts them twice.
+/// The longest encoding of a [`CollectorState`]. An epoch takes up to 10 bytes, and a cause one.
+const STATE_BYTES: usize = 11 * (MAX_LOSS_COUNT + 3);
+
+/// Delivers counts, in [`PushFrame`]s. The gateway ignores a message that it has seen, and counts
+/// that its restored window may hold, so neither a retry nor a restart counts them twice.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct PushCounts {
-    /// Drawn at the collector's start.
-    pub instance: u64,
-    /// Increases with each request of `instance`, and stays the same in a retry.
-    pub sequence_number: u64,
-    /// From the previous response.
+    /// The newest that was known before the first frame left.
     pub gateway_incarnation: Option<u64>,
-    pub assignment_version: u64,
     /// Counts with the epoch in which their records arrived.
     pub batches: Vec<(Epoch, Counts)>,
     /// What the collector has delivered, `batches` included.
     pub progress: Progress,
-    /// Measured since the previous request.
+    /// Measured since the previous message.
     pub traffic: TrafficTotals,
     pub health: Option<CollectorHealth>,
+}
+
+/// A part of an encoded [`PushCounts`], or only padding. Numbers are little-endian arrays, whose
+/// encoding has a fixed size.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PushFrame {
+    /// Drawn at the collector's start.
+    pub instance: u64,
+    /// Increases with each message of `instance`.
+    pub sequence_number: [u8; 8],
+    pub message_length: [u8; 4],
+    /// The position of `payload` in the message. What lies beyond the message's end is padding.
+    pub offset: [u8; 4],
+    pub payload: Bytes,
+}
+
+impl Rpc for PushFrame {
+    const METHOD: &'static str = "intake.push_frame.v1";
+    const ACCESS: Access = Access::OwnParty;
+    const LANE: Lane = Lane::Bulk;
+    type Response = FrameReceipt;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FrameReceipt {
+    pub incarnation: u64,
+    /// How many leading bytes of the message the gateway has.
+    pub received_length: [u8; 4],
+}
+
+/// Shows that a collector is running. It never queues behind a [`PushFrame`], so the gateway can
+/// tell a backlog from an outage.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub instance: u64,
     /// From the previous response, also of an earlier process of the collector.
     pub expected_collectors: BTreeSet<Name>,
+    /// The length of an encoded [`CollectorState`] in two bytes, and that state padded to `STATE_BYTES`.
+    state: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CollectorState {
+    /// What the listeners have counted, delivered or not.
+    pub progress: Progress,
+    /// Why counts of the epoch before its watermark would come too late.
+    pub backlog_cause: LossCause,
+}
+
+impl Heartbeat {
+    pub fn new(instance: u64, expected_collectors: BTreeSet<Name>, state: &CollectorState) -> Self {
+        let encoded = encode_value(state);
+        let mut state = [&(encoded.len() as u16).to_le_bytes(), &encoded[..]].concat();
+        state.resize(2 + STATE_BYTES, 0);
+        Self { instance, expected_collectors, state: state.into() }
+    }
+
+    pub fn decode_state(&self) -> Result<CollectorState, DecodeError> {
+        let encoded = self
+            .state
+            .split_first_chunk()
+            .and_then(|(length, rest)| rest.get(..usize::from(u16::from_le_bytes(*length))));
+        decode_value(encoded.unwrap_or_default())
+    }
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GatewayState {
     /// Drawn at the gateway's start.
     pub incarnation: u64,
-    /// The consortium's time.
-    pub unix_millis: u64,
-    /// The gateway would discard the counts of earlier epochs.
+    pub clock: ClockReading,
+    /// The gateway would discard the counts of earlier epochs, if `clock` is synchronized.
     pub first_usable_epoch: Epoch,
-    /// Present if the request named another incarnation or assignment version.
-    pub assignment: Option<Arc<Assignment>>,
+    pub assignment_version: u64,
+    pub configuration_version: u32,
     /// Each collector keeps a copy, from which a gateway with a lost disk restores the list.
     pub expected_collectors: BTreeSet<Name>,
 }
 
-impl Rpc for PushCounts {
-    const METHOD: &'static str = "intake.push_counts.v2";
+impl Rpc for Heartbeat {
+    const METHOD: &'static str = "intake.heartbeat.v2";
     const ACCESS: Access = Access::OwnParty;
-    const LANE: Lane = Lane::Bulk;
     type Response = GatewayState;
 }
 
-/// Shows that a collector is running. It never queues behind [`PushCounts`], so the gateway can
-/// tell a backlog, for which it waits, from an outage, which makes its submission partial.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Heartbeat {
-    pub instance: u64,
+pub(crate) struct GetAssignment;
+
+impl Rpc for GetAssignment {
+    const METHOD: &'static str = "intake.assignment.v1";
+    const ACCESS: Access = Access::OwnParty;
+    const LANE: Lane = Lane::ControlPoll;
+    /// With the gateway's incarnation.
+    type Response = (u64, Arc<Assignment>);
 }
 
-impl Rpc for Heartbeat {
-    const METHOD: &'static str = "intake.heartbeat.v1";
+/// Asks for the configuration versions that follow `known_version`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetVersions {
+    pub known_version: u32,
+}
+
+impl Rpc for GetVersions {
+    const METHOD: &'static str = "intake.versions.v1";
     const ACCESS: Access = Access::OwnParty;
-    type Response = ();
+    const LANE: Lane = Lane::ControlPoll;
+    type Response = Vec<SignedConfiguration>;
 }

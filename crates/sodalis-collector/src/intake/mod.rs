@@ -11,11 +11,11 @@ mod merge_tasks;
 mod merger;
 mod messages;
 mod queue;
+mod service;
 mod window_file;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::future::ready;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -30,34 +30,39 @@ use prometheus_client::registry::Registry;
 use serde::Serialize;
 use sodalis_detect::{Counts, EpochReport, Evidence, MemberPolicy, MemberSettings, SettingsError};
 use sodalis_host::Host;
+use sodalis_net::Router;
 use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
-use sodalis_net::{Caller, Router};
 use sodalis_protocol::config::Timing;
 use sodalis_protocol::{Consortium, Epoch, Gap, Loss, LossCause, Name};
 use sodalis_sketch::{Parallelism, Report};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, OwnedMutexGuard, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use collectors::{CollectorStatus, RemovalError};
-pub(crate) use messages::{GatewayState, Heartbeat, PushCounts};
+pub(crate) use messages::{
+    CollectorState, FrameReceipt, GatewayState, GetAssignment, GetVersions, Heartbeat, PushCounts,
+    PushFrame,
+};
 pub(crate) use queue::BatchQueue;
 
 use self::collector_file::SavedCollectors;
 use self::collectors::CollectorTable;
 use self::merger::Merger;
+use crate::loss_monitor::MAX_TEMPLATE_DELAY;
 use crate::progress::ListenerWatermarks;
 use crate::saved_file::SavedFile;
-use crate::{Assignment, CountSink, ListenerHealth, TrafficTotals, register_health_metrics};
+use crate::{
+    Assignment, ClockAccuracy, ClockReading, CountSink, ListenerHealth, TrafficTotals,
+    register_health_metrics,
+};
 
 const MAX_QUEUE_BYTES: usize = 512 << 20;
-/// The longest usual interval at which an exporter repeats its templates.
-const MAX_TEMPLATE_DELAY: Duration = Duration::from_secs(30 * 60);
 /// Silence is counted in steps, so that the time for which the gateway is suspended adds only one.
 const SILENCE_STEP: Duration = COLLECTOR_TIMEOUT.checked_div(10).unwrap();
 
-/// Returns the consortium's time in Unix milliseconds. It must not block.
-pub type Clock = Arc<dyn Fn() -> u64 + Send + Sync>;
+/// Returns the consortium's time. It must not block.
+pub type Clock = Arc<dyn Fn() -> ClockReading + Send + Sync>;
 
 pub struct IntakeParameters {
     pub host: Arc<dyn Host>,
@@ -108,7 +113,7 @@ struct Shared {
     member: Mutex<MemberSettings>,
     queue: Mutex<BatchQueue>,
     has_batches: Notify,
-    /// The epoch after the one that was closed last.
+    /// The epoch after the one that was closed last. It is the maximum until the merger starts.
     open_epoch: Mutex<Epoch>,
     /// The last closed epoch of which a fault has removed records. No file holds it, because the
     /// epoch of a start is such an epoch.
@@ -144,16 +149,22 @@ impl Intake {
     ) -> Result<Self, SettingsError> {
         let IntakeParameters { host, consortium, member, clock } = parameters;
         let history = consortium.borrow().clone();
-        let (epoch, timing) = (history.get_epoch_at(clock()), history.get_latest().timing);
+        let (reading, timing) = (clock(), history.get_latest().timing);
+        let epoch = history.get_epoch_at(reading.unix_millis);
         let late_batches = Counter::default();
         let parallelism = Parallelism::new(host.get_job_thread_count());
-        let merger = Merger::new(
+        let mut merger = Merger::new(
             history.get_configuration(epoch),
             &member,
             epoch,
             &late_batches,
             parallelism,
         )?;
+        let mut open_epoch = Epoch(u64::MAX);
+        if reading.accuracy != ClockAccuracy::Unsynchronized {
+            open_epoch = epoch;
+            merger.start_at_epoch(epoch);
+        }
         let assignment = Assignment {
             version: 0,
             watched_sources: None,
@@ -174,7 +185,7 @@ impl Intake {
             queue: Mutex::new(BatchQueue::new(MAX_QUEUE_BYTES)),
             has_batches: Notify::new(),
             start_time: Instant::now(),
-            open_epoch: Mutex::new(epoch),
+            open_epoch: Mutex::new(open_epoch),
             last_fault_epoch: Mutex::default(),
             queue_losses: Mutex::default(),
             last_outage_epoch: Mutex::default(),
@@ -188,13 +199,7 @@ impl Intake {
             late_batches,
             discarded_batches: Counter::default(),
         });
-        router.add_route(&shared, |shared, caller, request| {
-            ready(Ok(shared.handle_push(caller, request)))
-        });
-        router.add_route(&shared, |shared, caller: Caller, Heartbeat { instance }| {
-            shared.collectors.send_modify(|table| _ = table.record_message(&caller.name, instance));
-            ready(Ok(()))
-        });
+        service::add_routes(router, &shared);
         let tasks = [
             tokio::spawn(shared.clone().measure_silence()),
             tokio::spawn(shared.clone().merge_batches()),
@@ -206,11 +211,11 @@ impl Intake {
     /// Returns the report of `epoch`. Call it at the epoch's close.
     ///
     /// It waits until each collector has delivered the epoch or is unreachable, and then merges
-    /// all counts. It has no timeout: with a backlog, the report is not ready.
+    /// all counts. A backlog on a link is a loss. With one in a socket, the report is not ready.
     pub async fn close_epoch(&self, epoch: Epoch) -> ClosedEpoch {
         let shared = &self.shared;
         let mut losses = shared.wait_for_collectors(epoch).await;
-        let (mut merger, job_shared) = (shared.merger.clone().lock_owned().await, shared.clone());
+        let (mut merger, job_shared) = (shared.lock_merger().await, shared.clone());
         let is_whole = shared.has_all_records(epoch, &losses);
         let close = move || job_shared.close_detector(&mut merger, epoch, is_whole);
         let output = shared.host.run_compute(close).await;
@@ -333,14 +338,32 @@ impl Intake {
 }
 
 impl Shared {
+    fn get_unix_millis(&self) -> u64 {
+        (self.clock)().unix_millis
+    }
+
+    fn is_synchronized(&self) -> bool {
+        (self.clock)().accuracy != ClockAccuracy::Unsynchronized
+    }
+
+    /// Starts the merger in the epoch of this process's start, as soon as that is known.
+    async fn lock_merger(&self) -> OwnedMutexGuard<Merger> {
+        let mut merger = self.merger.clone().lock_owned().await;
+        if !merger.is_started() && self.is_synchronized() {
+            merger.start_at_epoch(self.get_start_epoch());
+            *self.open_epoch.lock() = merger.get_open_epoch();
+        }
+        merger
+    }
+
     fn get_current_epoch(&self) -> Epoch {
-        self.timing.get_epoch_at((self.clock)())
+        self.timing.get_epoch_at(self.get_unix_millis())
     }
 
     /// Returns the epoch of this process's start, by the clock as it has been corrected since.
     fn get_start_epoch(&self) -> Epoch {
         let uptime_millis = self.start_time.elapsed().as_millis() as u64;
-        self.timing.get_epoch_at((self.clock)().saturating_sub(uptime_millis))
+        self.timing.get_epoch_at(self.get_unix_millis().saturating_sub(uptime_millis))
     }
 
     /// Counts of closed epochs can still enter the scan window, unless an earlier process may have
@@ -440,49 +463,22 @@ impl Shared {
                     has_outage |= !is_reachable;
                 }
             });
-            if has_outage {
+            if has_outage && self.is_synchronized() {
                 *self.last_outage_epoch.lock() = Some(self.get_current_epoch());
             }
-        }
-    }
-
-    fn handle_push(&self, caller: Caller, request: PushCounts) -> GatewayState {
-        let PushCounts { instance, sequence_number, mut batches, progress, health, .. } = request;
-        let is_current = request.gateway_incarnation == Some(self.incarnation);
-        if !is_current {
-            // An earlier process may have saved these counts, and stopped before its response.
-            let start_epoch = self.get_start_epoch();
-            batches.retain(|(epoch, _)| *epoch > start_epoch);
-        }
-        // The lock keeps a later request from advancing the watermark before these counts are queued.
-        self.collectors.send_modify(|table| {
-            table.restore_from_collector(request.expected_collectors);
-            let instance = table.record_message(&caller.name, instance);
-            if sequence_number > instance.sequence_number {
-                (instance.sequence_number, instance.progress) = (sequence_number, progress);
-                batches.into_iter().for_each(|(epoch, counts)| self.push_batch(epoch, counts));
-                *self.traffic.lock() += request.traffic;
-                if let Some(health) = health {
-                    table.update_health(caller.name, health);
-                }
-            }
-        });
-        let expected_collectors = self.collectors.borrow().list_remote_names();
-        let assignment = self.assignment.lock().clone();
-        let is_known = is_current && request.assignment_version == assignment.version;
-        GatewayState {
-            incarnation: self.incarnation,
-            unix_millis: (self.clock)(),
-            first_usable_epoch: *self.get_usable_epochs().start(),
-            assignment: (!is_known).then_some(assignment),
-            expected_collectors,
         }
     }
 }
 
 impl CountSink for Intake {
     fn get_assignment(&self) -> Option<(Arc<Assignment>, u64)> {
-        Some((self.shared.assignment.lock().clone(), (self.shared.clock)()))
+        let shared = &self.shared;
+        (shared.is_synchronized())
+            .then(|| (shared.assignment.lock().clone(), shared.get_unix_millis()))
+    }
+
+    fn is_time_uncertain(&self) -> bool {
+        (self.shared.clock)().accuracy != ClockAccuracy::Accurate
     }
 
     fn push_counts(&self, epoch: Epoch, counts: Counts) {

@@ -51,8 +51,9 @@ impl BatchQueue {
         std::iter::from_fn(take_next).collect()
     }
 
-    pub fn get_first_epoch(&self) -> Option<Epoch> {
-        self.batches.first_key_value().map(|((epoch, _), _)| *epoch)
+    /// Returns the first epoch from `min_epoch` on that has a batch.
+    pub fn find_first_epoch(&self, min_epoch: Epoch) -> Option<Epoch> {
+        self.batches.range((min_epoch, 0)..).next().map(|((epoch, _), _)| *epoch)
     }
 
     /// Discards the batches of all other epochs, and returns their number.

@@ -50,7 +50,10 @@ impl Intake {
     /// Saves the window together with the open epoch's probes. No close may follow.
     pub async fn save_final_window(&self) {
         let (shared, epoch) = (&self.shared, self.shared.get_current_epoch());
-        let mut merger = shared.merger.clone().lock_owned().await;
+        let mut merger = shared.lock_merger().await;
+        if !merger.is_started() {
+            return;
+        }
         let batches = shared.queue.lock().take_batches(Epoch(0)..=epoch, usize::MAX);
         let interrupt = move || {
             merger.add_batches(batches);

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use sodalis_collector::intake::RemovalError;
-use sodalis_collector::{CountSink, Uplink};
+use sodalis_collector::intake::{FlowHistory, RemovalError};
+use sodalis_collector::{CountSink, ListenerHealth, Uplink};
 use sodalis_detect::Counts;
+use sodalis_flow::{Decoder, ExporterPolicy};
 use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
 use sodalis_protocol::LossCause::{self, *};
 use sodalis_protocol::Name;
@@ -163,17 +164,19 @@ async fn gateway_with_empty_disk_learns_of_a_stopped_collector_from_another() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn full_queue_names_the_member_only_after_an_outage() {
+async fn full_queue_names_the_member_only_after_a_fault_of_the_link() {
     /// Each batch is charged at least 1 KiB, and the queue holds 256 MiB.
     const BATCH_COUNT: usize = 256 << 10;
-    for (is_outage, expected) in [(false, QueueFull), (true, CollectorUnreachable)] {
+    for (is_congested, is_outage, expected) in
+        [(false, false, QueueFull), (true, false, SlowLink), (true, true, CollectorUnreachable)]
+    {
         let gateway = TestGateway::start_gateway();
         let (uplink, _task) = gateway.connect_uplink().await;
         run_epoch(&gateway, 0, &[&uplink]).await;
         let link = &gateway.link;
-        (*link.is_congested.lock(), *link.loses_responses.lock()) = (true, is_outage);
+        (*link.is_congested.lock(), *link.loses_responses.lock()) = (is_congested, is_outage);
         sleep(5 * COLLECTOR_TIMEOUT).await;
-        assert!(uplink.check_connection().is_err());
+        assert_eq!(uplink.check_connection().is_err(), is_congested);
         for _ in 0..=BATCH_COUNT {
             uplink.push_counts(FIRST_EPOCH + 1, Counts::default());
         }
@@ -260,4 +263,63 @@ async fn epoch_that_lacks_records_does_not_make_ordinary_traffic_a_flood() {
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn losses_of_future_epochs_neither_evict_a_real_one_nor_recur() {
+    let gateway = TestGateway::start_gateway();
+    let (uplink, _task) = gateway.connect_uplink().await;
+    run_epoch(&gateway, 0, &[&uplink]).await;
+    // The time steps ahead and back.
+    uplink.advance_watermark(LISTENER, FIRST_EPOCH + 70);
+    (7..=70).for_each(|index| uplink.record_loss(FIRST_EPOCH + index, ClockStepped));
+    uplink.record_loss(FIRST_EPOCH + 1, CollectorSuspended);
+    assert_eq!(run_epoch(&gateway, 1, &[&uplink]).await, [CollectorSuspended]);
+    assert_eq!(find_complete_epoch(&gateway, 2, &uplink).await, 1 + WINDOW_EPOCHS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn unsynchronized_gateway_gives_no_collector_its_time() {
+    let mut gateway = TestGateway::start_gateway();
+    let (uplink, _task) = gateway.connect_uplink().await;
+    let get_epoch = || uplink.get_assignment().map(|(it, millis)| it.timing.get_epoch_at(millis));
+    *gateway.link.is_unsynchronized.lock() = true;
+    gateway.set_epoch(FIRST_EPOCH + 100);
+    gateway.restart_gateway();
+    sleep(5 * COLLECTOR_TIMEOUT).await;
+    assert!(gateway.intake.get_assignment().is_none());
+    assert_eq!(get_epoch(), Some(FIRST_EPOCH));
+
+    gateway.set_epoch(FIRST_EPOCH);
+    *gateway.link.is_unsynchronized.lock() = false;
+    gateway.intake.push_counts(FIRST_EPOCH, count_probes("11.0.0.7", 5));
+    sleep(COLLECTOR_TIMEOUT).await;
+    uplink.advance_watermark(LISTENER, FIRST_EPOCH + 1);
+    assert_eq!(gateway.close_epoch(FIRST_EPOCH).await.0, 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_from_before_a_gateways_start_are_no_flows_since_it() {
+    let mut gateway = TestGateway::start_gateway();
+    let (uplink, _task) = gateway.connect_uplink().await;
+    let mut decoder = Decoder::new(ExporterPolicy::new(Vec::new()));
+    let netflow5 = [&[0, 5, 0, 1][..], &[0; 20], &[1; 48]].concat();
+    decoder.decode_datagram(LISTENER, 0, &netflow5, &mut Vec::new()).unwrap();
+    let exporters = decoder.get_exporter_health();
+    assert_eq!(exporters[0].counters.records, 1);
+    uplink.update_health(ListenerHealth {
+        address: LISTENER,
+        requested_buffer_bytes: 0,
+        granted_buffer_bytes: 0,
+        kernel_drops: None,
+        rejections: Default::default(),
+        forward_failures: 0,
+        exporters,
+    });
+    gateway.restart_gateway();
+    sleep(5 * COLLECTOR_TIMEOUT).await;
+    assert_eq!(gateway.intake.get_flow_history(), FlowHistory::Never);
+    uplink.push_counts(FIRST_EPOCH, count_probes("11.0.0.7", 1));
+    sleep(COLLECTOR_TIMEOUT).await;
+    assert_eq!(gateway.intake.get_flow_history(), FlowHistory::SinceStart);
 }

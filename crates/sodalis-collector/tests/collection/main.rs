@@ -1,6 +1,7 @@
 //! Tests of the path from datagrams and counts to a member's report.
 
 mod intake;
+mod link;
 mod losses;
 mod sockets;
 mod stored_formats;

@@ -93,13 +93,13 @@ async fn restarted_collector_remembers_templates() {
 }
 
 #[tokio::test]
-async fn data_without_a_template_is_a_window_gap() {
+async fn data_without_a_template_after_a_start_without_templates_makes_the_member_partial() {
     let gateway = TestGateway::start_gateway();
     let (collector, address) = start_embedded(&gateway, &create_settings());
     let mut exporter = create_exporter(address, Format::Ipfix);
     send_probes(&mut exporter, "11.0.0.7", 1);
     wait_for_records(&gateway, 1).await;
-    assert!(!gateway.list_loss_causes(FIRST_EPOCH).await.contains(&LossCause::MissingTemplate));
+    assert!(!gateway.list_loss_causes(FIRST_EPOCH).await.contains(&LossCause::TemplateLost));
     collector.stop_listeners().await;
 
     // This gateway has an empty disk, and the exporter does not repeat its template.
@@ -115,7 +115,8 @@ async fn data_without_a_template_is_a_window_gap() {
     })
     .await;
     let causes = gateway.list_loss_causes(FIRST_EPOCH + 1).await;
-    assert!(causes.contains(&LossCause::MissingTemplate), "{causes:?}");
+    assert!(causes.contains(&LossCause::TemplateLost), "{causes:?}");
+    assert_eq!(LossCause::TemplateLost.get_gap(), Some(Gap::Epoch));
     assert_eq!(LossCause::MissingTemplate.get_gap(), Some(Gap::Window));
 }
 
@@ -160,6 +161,10 @@ impl CountSink for StallingSink {
     fn get_assignment(&self) -> Option<(Arc<Assignment>, u64)> {
         drop(self.0.lock());
         None
+    }
+
+    fn is_time_uncertain(&self) -> bool {
+        false
     }
 
     fn push_counts(&self, _: Epoch, _: Counts) {}

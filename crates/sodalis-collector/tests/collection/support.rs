@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sodalis_collector::intake::{Intake, IntakeParameters};
-use sodalis_collector::{CountSink, Uplink};
+use sodalis_collector::{ClockAccuracy, ClockReading, CountSink, Uplink};
 use sodalis_detect::{Counter, Counts, MemberSettings};
 use sodalis_flow::FlowRecord;
 use sodalis_host::{Disk, Host, Job, SystemHost};
@@ -17,6 +17,7 @@ use sodalis_protocol::{DetectionSettings, Epoch, LossCause, Party};
 use tempfile::TempDir;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 pub const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
@@ -79,6 +80,12 @@ pub struct Link {
     pub lost_response_count: AtomicU64,
     /// While set, requests with counts time out, and heartbeats are answered.
     pub is_congested: Mutex<bool>,
+    /// While set, no group has confirmed the gateway's time.
+    pub is_unsynchronized: Arc<Mutex<bool>>,
+    /// The rate at which requests leave, in Mbit/s, and when the last one will have left.
+    pub bottleneck: Mutex<Option<(u32, Instant)>>,
+    /// The time and size of each request that was answered, and the size of its response.
+    pub transfers: Mutex<Vec<(Instant, usize, usize)>>,
 }
 
 #[async_trait::async_trait]
@@ -88,8 +95,17 @@ impl Transport for Link {
         _: &Peer,
         Request { method, message: request, .. }: Request,
     ) -> Result<Message, CallError> {
-        if *self.is_congested.lock() && method.contains("push_counts") {
+        if *self.is_congested.lock() && method.contains("push_frame") {
             return Err(CallError::Timeout(0));
+        }
+        let request_bytes = request.count_bytes();
+        let departure_time = self.bottleneck.lock().as_mut().map(|(rate, time)| {
+            *time =
+                Instant::now().max(*time) + Duration::from_micros(8) * request_bytes as u32 / *rate;
+            *time
+        });
+        if let Some(time) = departure_time {
+            tokio::time::sleep_until(time).await;
         }
         let router = self.router.lock().clone().unwrap();
         let caller = Caller { party: get_party(), name: "edge".parse().unwrap() };
@@ -98,6 +114,8 @@ impl Transport for Link {
             self.lost_response_count.fetch_add(1, Ordering::SeqCst);
             return Err(CallError::Timeout(0));
         }
+        let response_bytes = response.as_ref().map_or(0, Message::count_bytes);
+        self.transfers.lock().push((Instant::now(), request_bytes, response_bytes));
         response
     }
 }
@@ -115,7 +133,8 @@ impl Host for TestHost {
     }
 
     fn generate_public_random(&self) -> u64 {
-        self.0.generate_public_random()
+        // Every such number has an encoding of the same size.
+        self.0.generate_public_random() | 1 << 63
     }
 
     fn get_compute_runtime(&self) -> Handle {
@@ -184,7 +203,7 @@ impl TestGateway {
 
     /// Returns a connected uplink, and its task.
     pub async fn connect_uplink(&self) -> (Arc<Uplink>, AbortOnDropHandle<()>) {
-        let uplink = Uplink::new(self.host.clone());
+        let uplink = Uplink::new(self.host.clone(), Default::default());
         let (client, sender) = (Client::new(self.link.clone()), uplink.clone());
         let gateway = Peer { party: get_party(), address: "gateway.invalid:1".into() };
         let task =
@@ -206,12 +225,18 @@ fn start_intake(
         configuration.detection.scan_window_seconds = (WINDOW_EPOCHS * EPOCH_SECONDS) as u32;
     });
     // The clock stands in the middle of the epoch.
-    let epoch = epoch.clone();
+    let (epoch, is_unsynchronized) = (epoch.clone(), link.is_unsynchronized.clone());
     let parameters = IntakeParameters {
         host: host.clone(),
         consortium: watch::channel(test_consortium.consortium).1,
         member: get_member_settings(),
-        clock: Arc::new(move || (epoch.load(Ordering::SeqCst) * 2 + 1) * EPOCH_SECONDS * 500),
+        clock: Arc::new(move || ClockReading {
+            unix_millis: (epoch.load(Ordering::SeqCst) * 2 + 1) * EPOCH_SECONDS * 500,
+            accuracy: match *is_unsynchronized.lock() {
+                true => ClockAccuracy::Unsynchronized,
+                false => ClockAccuracy::Accurate,
+            },
+        }),
     };
     let mut router = Router::new(get_party());
     let intake = Intake::start_with_parameters(parameters, &mut router).unwrap();

@@ -17,6 +17,10 @@ pub struct SavedTemplates {
 }
 
 impl SavedTemplates {
+    pub fn has_templates(&self) -> bool {
+        !self.templates.is_empty()
+    }
+
     /// Discards the templates, because an outdated one decodes wrong addresses. An outdated
     /// sampling interval is more accurate than none, so each applies until its exporter announces
     /// one, or has failed to for the lifetime of a template.

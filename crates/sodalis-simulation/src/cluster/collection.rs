@@ -23,7 +23,8 @@ const ARRIVAL_OFFSETS_MS: [u64; 2] = [3_000, 9_700];
 const POLL_INTERVAL_MS: u64 = 100;
 
 pub async fn run_collector(process: Arc<Process>, member: Name) {
-    let (uplink, client) = (Uplink::new(process.clone()), process.create_client());
+    let (uplink, client) =
+        (Uplink::new(process.clone(), Default::default()), process.create_client());
     let gateway =
         Peer { address: World::get_address(&member), party: Party::Member(member.clone()) };
     process.set_ready(true);
@@ -103,7 +104,7 @@ pub async fn start_intake(
             unused_space: parse_prefixes(["10.0.128.0/17", "2001:db8:8000::/33"]),
             ..MemberSettings::default()
         },
-        clock: Arc::new(move || clock.get_unix_millis()),
+        clock: Arc::new(move || clock.take_reading()),
     };
     let intake =
         Intake::start_with_parameters(parameters, &mut router).expect("the settings are valid");

@@ -341,6 +341,7 @@ impl Fixture {
         let head = self.state.lock().ledgers[0].get_head();
         GroupStatus {
             unix_millis: self.world.get_unix_millis().saturating_add_signed(clock_offset_millis),
+            error_millis: [0; 2],
             roster: self.create_roster(group),
             leader: None,
             head,

@@ -25,7 +25,7 @@ async fn start_monitor(fixture: &Fixture, had_records: bool) -> Intake {
             address_space: vec!["10.0.0.0/16".parse().unwrap()],
             ..Default::default()
         },
-        clock: Arc::new(move || clock.get_unix_millis()),
+        clock: Arc::new(move || clock.take_reading()),
     };
     let intake = Intake::start_with_parameters(parameters, &mut process.create_router()).unwrap();
     intake.restore_collectors().await;

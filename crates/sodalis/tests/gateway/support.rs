@@ -83,6 +83,7 @@ impl Transport for Disconnected {
         }
         let status = GroupStatus {
             unix_millis: 0,
+            error_millis: [0; 2],
             roster: Roster::default(),
             leader: None,
             head: match self.groups {
@@ -411,7 +412,7 @@ async fn start_tasks(
         host: host.clone(),
         consortium,
         member: config.get_member_settings(),
-        clock: Arc::new(move || clock.get_unix_millis()),
+        clock: Arc::new(move || clock.take_reading()),
     };
     let intake = Intake::start_with_parameters(parameters, &mut Router::new(party)).unwrap();
     let collector = Collector::start_listeners(
@@ -439,7 +440,7 @@ fn set_clock(gateway: &Gateway, unix_millis: u64) {
     for group in GroupId::ALL {
         gateway.get_clock().add_sample(
             group,
-            unix_millis,
+            [unix_millis; 2],
             tokio::time::Instant::now(),
             unix_millis,
         );

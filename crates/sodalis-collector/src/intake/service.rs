@@ -1,0 +1,93 @@
+//! The gateway's answers to its collector processes.
+
+use std::future::ready;
+use std::sync::Arc;
+
+use sodalis_net::{CallError, Caller, Router};
+use sodalis_protocol::Name;
+use sodalis_protocol::rpc::decode_value;
+
+use super::Shared;
+use super::collectors::CollectorTable;
+use super::messages::{
+    FrameReceipt, GatewayState, GetAssignment, GetVersions, Heartbeat, PushCounts, PushFrame,
+};
+
+pub(super) fn add_routes(router: &mut Router, shared: &Arc<Shared>) {
+    router.add_route(shared, |shared, caller, frame| ready(shared.handle_frame(caller, frame)));
+    router.add_route(shared, |shared, caller, beat| ready(shared.handle_heartbeat(caller, beat)));
+    router.add_route(shared, |shared, _, GetAssignment| {
+        ready(Ok((shared.incarnation, shared.assignment.lock().clone())))
+    });
+    router.add_route(shared, |shared, _, GetVersions { known_version }| {
+        ready(Ok(shared.consortium.borrow().get_next_versions(known_version).to_vec()))
+    });
+}
+
+impl Shared {
+    fn handle_heartbeat(
+        &self,
+        caller: Caller,
+        heartbeat: Heartbeat,
+    ) -> Result<GatewayState, CallError> {
+        let state = heartbeat.decode_state().map_err(CallError::from_invalid_request)?;
+        self.collectors.send_modify(|table| {
+            table.restore_from_collector(heartbeat.expected_collectors);
+            table.record_message(&caller.name, heartbeat.instance).update_state(state);
+        });
+        let (clock, first_usable_epoch) = ((self.clock)(), *self.get_usable_epochs().start());
+        let configuration_version = self.consortium.borrow().get_latest().version;
+        let assignment_version = self.assignment.lock().version;
+        Ok(GatewayState {
+            incarnation: self.incarnation,
+            clock,
+            first_usable_epoch,
+            assignment_version,
+            configuration_version,
+            expected_collectors: self.collectors.borrow().list_remote_names(),
+        })
+    }
+
+    fn handle_frame(&self, caller: Caller, frame: PushFrame) -> Result<FrameReceipt, CallError> {
+        if !self.is_synchronized() {
+            return Err(CallError::from_unavailability("no two groups have reported their time"));
+        }
+        let mut result = Ok([0; 4]);
+        // The lock keeps a later message from advancing the watermark before these counts are queued.
+        self.collectors.send_if_modified(|table| {
+            let assembler = &mut table.record_message(&caller.name, frame.instance).assembler;
+            let (length, message) = assembler.add_frame(&frame);
+            result = Ok(length.to_le_bytes());
+            match message.as_deref().map(decode_value) {
+                Some(Ok(push)) => self.accept_counts(table, &caller.name, frame.instance, push),
+                Some(Err(error)) => result = Err(CallError::from_invalid_request(error)),
+                None => {}
+            }
+            message.is_some()
+        });
+        result
+            .map(|received_length| FrameReceipt { incarnation: self.incarnation, received_length })
+    }
+
+    fn accept_counts(
+        &self,
+        table: &mut CollectorTable,
+        name: &Name,
+        instance: u64,
+        push: PushCounts,
+    ) {
+        let PushCounts { gateway_incarnation, mut batches, progress, traffic, health } = push;
+        let start_epoch = self.get_start_epoch();
+        if gateway_incarnation != Some(self.incarnation) {
+            // An earlier process may have saved these counts, and stopped before its response.
+            batches.retain(|(epoch, _)| *epoch > start_epoch);
+        }
+        table.has_records |= batches.iter().any(|(epoch, _)| *epoch >= start_epoch);
+        table.record_message(name, instance).progress = progress;
+        batches.into_iter().for_each(|(epoch, counts)| self.push_batch(epoch, counts));
+        *self.traffic.lock() += traffic;
+        if let Some(health) = health {
+            table.update_health(name.clone(), health);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! What a collector's link shows of the traffic, and what a slow link costs, in virtual time.
+
+use std::time::Duration;
+
+use sodalis_collector::{CountSink, Uplink};
+use sodalis_protocol::LossCause::*;
+use sodalis_protocol::{Epoch, LossCause};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::support::*;
+
+const EPOCH_DURATION: Duration = Duration::from_secs(10);
+/// The gateway's late slot follows the close by a little more.
+const MAX_CLOSE_DURATION: Duration = Duration::from_millis(1100);
+const BATCH_PROBE_COUNT: usize = 5000;
+
+fn push_probes(uplink: &Uplink, epoch: Epoch, probe_count: usize) {
+    for _ in 0..probe_count / BATCH_PROBE_COUNT {
+        uplink.push_counts(epoch, count_probes("11.0.0.7", BATCH_PROBE_COUNT));
+    }
+}
+
+/// Returns the number of probes that voted in epoch `index`, and its losses but for those of the start.
+async fn run_epoch(
+    gateway: &TestGateway,
+    uplink: &Uplink,
+    index: u64,
+    probe_count: usize,
+) -> (usize, Vec<LossCause>) {
+    let epoch = FIRST_EPOCH + index;
+    uplink.advance_watermark(LISTENER, epoch);
+    push_probes(uplink, epoch, probe_count);
+    sleep(EPOCH_DURATION).await;
+    uplink.advance_watermark(LISTENER, epoch + 1);
+    let close = timeout(MAX_CLOSE_DURATION, gateway.list_loss_causes(epoch)).await;
+    let mut causes = close.expect("the close must precede the late slot");
+    causes.retain(|cause| ![WindowGap, GatewayStarted].contains(cause));
+    (gateway.intake.get_status().evidence.probe_count as usize, causes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn sizes_and_times_on_the_link_do_not_depend_on_the_traffic() {
+    for rate in [None, Some(5)] {
+        let mut traces = Vec::new();
+        for probe_count in [0, 5000, 3_000_000] {
+            let (gateway, start_time) = (TestGateway::start_gateway(), Instant::now());
+            *gateway.link.bottleneck.lock() = rate.map(|rate| (rate, start_time));
+            let (uplink, _task) = gateway.connect_uplink().await;
+            uplink.advance_watermark(LISTENER, FIRST_EPOCH);
+            push_probes(&uplink, FIRST_EPOCH, probe_count);
+            if probe_count > 0 {
+                uplink.record_loss(FIRST_EPOCH, SocketFull);
+            }
+            sleep(EPOCH_DURATION).await;
+            uplink.advance_watermark(LISTENER, FIRST_EPOCH + 1);
+            sleep(EPOCH_DURATION + Duration::from_millis(7)).await;
+            let transfers = gateway.link.transfers.lock().clone().into_iter();
+            let mut trace: Vec<_> = transfers.map(|it| (it.0 - start_time, it.1, it.2)).collect();
+            trace.sort_unstable();
+            traces.push(trace);
+        }
+        for trace in &traces {
+            assert_eq!(trace.len(), traces[0].len(), "rate={rate:?}");
+            assert!(trace == &traces[0], "rate={rate:?}: the traces differ");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_on_a_slow_link_names_the_member_for_its_own_epoch_only() {
+    for rate in [1, 5, 20] {
+        let gateway = TestGateway::start_gateway();
+        *gateway.link.bottleneck.lock() = Some((rate, Instant::now()));
+        let (uplink, _task) = gateway.connect_uplink().await;
+        run_epoch(&gateway, &uplink, 0, 0).await;
+        assert_eq!(run_epoch(&gateway, &uplink, 1, 10_000).await, (10_000, vec![]), "rate={rate}");
+        assert_eq!(run_epoch(&gateway, &uplink, 2, 1_500_000).await.1, [SlowLink], "rate={rate}");
+        if rate > 1 {
+            for index in 3..5 {
+                let actual = run_epoch(&gateway, &uplink, index, 10_000).await;
+                assert_eq!(actual, (10_000, vec![]), "rate={rate} index={index}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn traffic_above_the_configured_rate_does_not_name_the_member() {
+    let gateway = TestGateway::start_gateway();
+    let (uplink, _task) = gateway.connect_uplink().await;
+    run_epoch(&gateway, &uplink, 0, 0).await;
+    assert_eq!(run_epoch(&gateway, &uplink, 1, 1_500_000).await, (1_500_000, vec![]));
+    assert_eq!(run_epoch(&gateway, &uplink, 2, 4_000_000).await.1, [QueueFull]);
+    assert_eq!(run_epoch(&gateway, &uplink, 3, 10_000).await, (10_000, vec![]));
+}
