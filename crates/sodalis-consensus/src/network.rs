@@ -15,13 +15,18 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
-use sodalis_base::rpc::Rpc;
+use sodalis_base::rpc::{Rpc, encode_value};
+use sodalis_net::timeouts::compute_transfer_allowance;
 use sodalis_net::{CallError, Client, Peer};
 
 use crate::messages::{Addressed, InstallSnapshot, RequestVote};
 use crate::pacing::{Pacer, Pacing};
 use crate::types::{NodeId, RaftTypes, Snapshot, Vote};
 use crate::{ReplicaConfig, Timeouts};
+
+/// Entries and snapshots get this multiple of the usual time for their bytes, which allows for
+/// 0.6 Mbit/s. A retry sends the same bytes, so a node behind a slower link cannot catch up.
+const SLOW_LINK_FACTOR: u32 = 64;
 
 type AppendOutcome = Result<AppendResult<RaftTypes>, RPCError<RaftTypes>>;
 
@@ -96,6 +101,10 @@ impl NodeClient {
     }
 }
 
+fn compute_transfer_time(byte_count: usize) -> Duration {
+    compute_transfer_allowance(byte_count) * SLOW_LINK_FACTOR
+}
+
 /// Reports every failure as unreachable, which makes Raft back off before it retries.
 fn convert_error<E: From<Unreachable<RaftTypes>>>(error: CallError) -> E {
     Unreachable::new(&error).into()
@@ -113,7 +122,10 @@ impl RaftNetworkV2<RaftTypes> for RaftClient {
         // Raft sends no further heartbeat until this one returns.
         let timeout = match request.entries.is_empty() {
             true => timeouts.election,
-            false => timeouts.get_write_timeout(),
+            false => {
+                timeouts.get_write_timeout()
+                    + compute_transfer_time(encode_value(&request.entries).len())
+            }
         };
         let committed_count = request.leader_commit.next_index();
         let result =
@@ -179,8 +191,11 @@ impl RaftNetworkV2<RaftTypes> for RaftClient {
         option: RPCOption,
     ) -> Result<SnapshotResponse<RaftTypes>, StreamingError<RaftTypes>> {
         let snapshot = Snapshot { meta: snapshot.meta, state: snapshot.snapshot };
-        let request = InstallSnapshot { vote, snapshot };
-        self.node.call_node(request, option.soft_ttl()).await.map_err(convert_error)
+        let timeout = option.soft_ttl() + compute_transfer_time(snapshot.state.len());
+        self.node
+            .call_node(InstallSnapshot { vote, snapshot }, timeout)
+            .await
+            .map_err(convert_error)
     }
 
     async fn transfer_leader(

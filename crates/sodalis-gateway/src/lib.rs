@@ -8,6 +8,7 @@
 mod abstention;
 pub mod blocklist;
 mod clock;
+mod collector_list;
 mod config;
 mod count_baselines;
 mod deadline;

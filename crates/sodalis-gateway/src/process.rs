@@ -114,6 +114,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         served = serve_api(http_listener, frontend.clone(), monitoring, token) => served?,
         never = gateway.renew_heap_reserve() => match never {},
         never = gateway.monitor_health(&intake) => match never {},
+        never = gateway.check_collector_list(&intake) => match never {},
         never = intake.save_collectors_continuously() => match never {},
         never = intake.save_window_periodically() => match never {},
         never = gateway.save_count_baselines_periodically() => match never {},

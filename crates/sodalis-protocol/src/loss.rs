@@ -77,6 +77,8 @@ pub enum LossCause {
     SlowLink,
     #[error("an exporter's data was skipped, because the collector started without its template")]
     TemplateLost,
+    #[error("the gateway has lost its list of collectors; name them in expected_collectors")]
+    CollectorListLost,
 }
 
 impl LossCause {

@@ -25,6 +25,9 @@ impl FileContent for SavedCollectors {
     type Source = CollectorTable;
 
     fn apply_source(&self, table: &CollectorTable) -> Self {
+        if table.is_list_lost {
+            return self.clone();
+        }
         let has_records = self.has_records || table.has_records;
         let removed_collectors = table.removed_names.clone();
         Self { collectors: table.list_remote_names(), removed_collectors, has_records }
@@ -34,11 +37,24 @@ impl FileContent for SavedCollectors {
 impl Intake {
     /// Expects the separate collectors `names`, and at least one. Unlike the file and
     /// the collectors' copies, the configuration survives the loss of all data directories.
+    ///
+    /// Without `names` and a restored file, the list counts as lost until a collector supplies its
+    /// copy, or [`Self::accept_collector_list`] is called.
     pub fn require_collectors(&self, names: BTreeSet<Name>) {
+        let has_file = self.shared.collector_file.get_content() != SavedCollectors::default();
         self.shared.collectors.send_modify(|table| {
-            table.has_listener = true;
+            (table.has_listener, table.is_list_lost) = (true, names.is_empty() && !has_file);
             table.expect_collectors(names);
         });
+    }
+
+    pub fn is_collector_list_lost(&self) -> bool {
+        self.shared.collectors.borrow().is_list_lost
+    }
+
+    /// States that the member is new, so that no earlier process can have known other collectors.
+    pub fn accept_collector_list(&self) {
+        self.shared.collectors.send_modify(|table| table.is_list_lost = false);
     }
 
     /// Expects the collectors of an earlier process. Call it before [`Self::save_collectors`].

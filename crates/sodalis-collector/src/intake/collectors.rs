@@ -122,6 +122,9 @@ pub(super) struct CollectorTable {
     pub has_records: bool,
     /// Whether the gateway listens for separate collectors, so that an empty `remote` lacks one.
     pub has_listener: bool,
+    /// Whether `remote` may lack a collector that an earlier process expected, because neither the
+    /// configuration, nor the file, nor a collector has a list.
+    pub is_list_lost: bool,
 }
 
 impl CollectorTable {
@@ -134,11 +137,13 @@ impl CollectorTable {
 
     /// Expects the `names` of a collector's copy of the list, which may precede a removal.
     pub fn restore_from_collector(&mut self, names: BTreeSet<Name>) {
+        self.is_list_lost &= names.is_empty();
         self.expect_collectors(&names - &self.removed_names);
     }
 
+    /// Returns no name while the list is lost, because a stored copy would pass for a complete one.
     pub fn list_remote_names(&self) -> BTreeSet<Name> {
-        self.remote.keys().cloned().collect()
+        self.remote.keys().filter(|_| !self.is_list_lost).cloned().collect()
     }
 
     pub fn remove_collector(&mut self, name: &Name) -> Result<(), RemovalError> {
@@ -198,6 +203,8 @@ impl CollectorTable {
         }
         if self.remote.is_empty() && (self.has_listener || self.embedded.is_none()) {
             losses.insert(LossCause::NoCollector.into());
+        } else if self.is_list_lost {
+            losses.insert(LossCause::CollectorListLost.into());
         }
         Some(losses)
     }

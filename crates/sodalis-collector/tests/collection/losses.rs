@@ -323,3 +323,22 @@ async fn records_from_before_a_gateways_start_are_no_flows_since_it() {
     sleep(COLLECTOR_TIMEOUT).await;
     assert_eq!(gateway.intake.get_flow_history(), FlowHistory::SinceStart);
 }
+
+#[tokio::test(start_paused = true)]
+async fn gateway_without_any_list_of_collectors_stays_partial_unless_the_member_is_new() {
+    let mut gateway = TestGateway::start_gateway();
+    // Neither the file nor the collector's copy may turn the learned names into a list.
+    for index in [0, 2] {
+        gateway.restart_gateway();
+        gateway.intake.restore_collectors().await;
+        gateway.intake.require_collectors([].into());
+        let (uplink, _task) = gateway.connect_uplink().await;
+        run_epoch(&gateway, index, &[&uplink]).await;
+        assert_eq!(run_epoch(&gateway, index + 1, &[&uplink]).await, [CollectorListLost]);
+        assert!(timeout(COLLECTOR_TIMEOUT, gateway.intake.save_collectors()).await.is_err());
+    }
+    gateway.intake.accept_collector_list();
+    let (uplink, _task) = gateway.connect_uplink().await;
+    run_epoch(&gateway, 4, &[&uplink]).await;
+    assert_eq!(run_epoch(&gateway, 5, &[&uplink]).await, [WindowGap]);
+}

@@ -6,4 +6,5 @@ mod losses;
 mod sockets;
 mod stored_formats;
 mod support;
+mod versions;
 mod window_file;

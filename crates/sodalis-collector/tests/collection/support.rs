@@ -13,7 +13,7 @@ use sodalis_flow::FlowRecord;
 use sodalis_host::{Disk, Host, Job, SystemHost};
 use sodalis_net::{CallError, Caller, Client, Message, Peer, Request, Router, Transport};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{DetectionSettings, Epoch, LossCause, Party};
+use sodalis_protocol::{Consortium, DetectionSettings, Epoch, LossCause, Party};
 use tempfile::TempDir;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -47,6 +47,10 @@ fn get_member_settings() -> MemberSettings {
 
 fn get_party() -> Party {
     Party::Member(TestConsortium::get_member_name(0))
+}
+
+pub fn get_gateway_peer() -> Peer {
+    Peer { party: get_party(), address: "gateway.invalid:1".into() }
 }
 
 /// Returns the counts of `record_count` SYN records of `packets` each.
@@ -151,7 +155,7 @@ pub struct TestGateway {
     pub host: Arc<dyn Host>,
     pub link: Arc<Link>,
     epoch: Arc<AtomicU64>,
-    detection: DetectionSettings,
+    pub consortium: watch::Sender<Arc<Consortium>>,
     _directory: TempDir,
 }
 
@@ -166,12 +170,13 @@ impl TestGateway {
         let host: Arc<dyn Host> =
             Arc::new(TestHost(SystemHost::open_directory(directory.path()).unwrap()));
         let (link, epoch) = (Arc::default(), Arc::new(AtomicU64::new(FIRST_EPOCH.0)));
-        let intake = start_intake(&host, &link, &epoch, &detection);
-        Self { intake, host, link, epoch, detection, _directory: directory }
+        let consortium = watch::Sender::new(create_consortium(detection));
+        let intake = start_intake(&host, &link, &epoch, &consortium);
+        Self { intake, host, link, epoch, consortium, _directory: directory }
     }
 
     pub fn restart_gateway(&mut self) {
-        self.intake = start_intake(&self.host, &self.link, &self.epoch, &self.detection);
+        self.intake = start_intake(&self.host, &self.link, &self.epoch, &self.consortium);
     }
 
     pub fn get_epoch(&self) -> Epoch {
@@ -205,7 +210,7 @@ impl TestGateway {
     pub async fn connect_uplink(&self) -> (Arc<Uplink>, AbortOnDropHandle<()>) {
         let uplink = Uplink::new(self.host.clone(), Default::default());
         let (client, sender) = (Client::new(self.link.clone()), uplink.clone());
-        let gateway = Peer { party: get_party(), address: "gateway.invalid:1".into() };
+        let gateway = get_gateway_peer();
         let task =
             tokio::spawn(async move { match sender.send_counts(&client, &gateway).await {} });
         wait_until("the uplink is connected", || uplink.get_assignment().is_some()).await;
@@ -213,22 +218,26 @@ impl TestGateway {
     }
 }
 
+fn create_consortium(detection: DetectionSettings) -> Arc<Consortium> {
+    let keys = TestConsortium::with_changes(5, |configuration| {
+        configuration.timing.epoch_seconds = EPOCH_SECONDS;
+        configuration.detection = detection;
+        configuration.detection.scan_window_seconds = (WINDOW_EPOCHS * EPOCH_SECONDS) as u32;
+    });
+    keys.consortium
+}
+
 fn start_intake(
     host: &Arc<dyn Host>,
     link: &Link,
     epoch: &Arc<AtomicU64>,
-    detection: &DetectionSettings,
+    consortium: &watch::Sender<Arc<Consortium>>,
 ) -> Intake {
-    let test_consortium = TestConsortium::with_changes(5, |configuration| {
-        configuration.timing.epoch_seconds = EPOCH_SECONDS;
-        configuration.detection = detection.clone();
-        configuration.detection.scan_window_seconds = (WINDOW_EPOCHS * EPOCH_SECONDS) as u32;
-    });
     // The clock stands in the middle of the epoch.
     let (epoch, is_unsynchronized) = (epoch.clone(), link.is_unsynchronized.clone());
     let parameters = IntakeParameters {
         host: host.clone(),
-        consortium: watch::channel(test_consortium.consortium).1,
+        consortium: consortium.subscribe(),
         member: get_member_settings(),
         clock: Arc::new(move || ClockReading {
             unix_millis: (epoch.load(Ordering::SeqCst) * 2 + 1) * EPOCH_SECONDS * 500,

@@ -606,7 +606,7 @@ components:
                 enum: [gateway_started, no_collector, collector_started, collector_unreachable,
                   collector_suspended, socket_full, queue_full, memory_limit, sketch_capacity,
                   missing_template, window_gap, clock_stepped, clock_uncertain, slow_link,
-                  template_lost]
+                  template_lost, collector_list_lost]
               collector: { type: [string, "null"] }
     BlocklistSummary:
       type: object

@@ -1,5 +1,6 @@
 //! Bounds on the calls and bytes of an epoch, so that amplification fails a run.
 
+use sodalis_net::timeouts::COUNT_FRAME_INTERVAL;
 use sodalis_protocol::Party;
 
 use super::Cluster;
@@ -7,6 +8,10 @@ use crate::world::{TRAFFIC_PERIOD, Traffic};
 
 /// The limit for a gateway on schedule, to all three groups together.
 const UPLOAD_BYTES: usize = 7_500_000;
+/// A collector's frames to its own gateway have a constant rate, and so a bound of their own.
+const FRAME_METHOD: &str = "intake.push_frame.v1";
+/// At the default of 40 Mbit/s, with the header and the response.
+const FRAME_BYTES: usize = 100_200;
 
 type Measure = fn(&Traffic) -> usize;
 
@@ -15,7 +20,14 @@ impl Cluster {
     pub fn check_traffic(&self, factor: f64) {
         let epoch_seconds = self.shared.consortium.get_latest().timing.epoch_seconds;
         let epochs_per_period = TRAFFIC_PERIOD.as_secs().div_ceil(epoch_seconds) as usize;
-        for ((period_index, party), by_method) in self.world.get_traffic() {
+        for ((period_index, party), mut by_method) in self.world.get_traffic() {
+            let frames = by_method.remove(FRAME_METHOD).unwrap_or_default();
+            // A restart sends its first frame at once.
+            let max_count = TRAFFIC_PERIOD.div_duration_f32(COUNT_FRAME_INTERVAL) as usize + 5;
+            if frames.call_count > max_count || frames.byte_count > max_count * FRAME_BYTES {
+                let message = format!("{party} sent {frames:?} of frames in period {period_index}");
+                return self.world.report_violation("traffic", message);
+            }
             let healthy = self.compute_healthy_traffic(&party);
             let measures: [(_, Measure); 2] =
                 [("calls", |traffic| traffic.call_count), ("bytes", |traffic| traffic.byte_count)];

@@ -26,14 +26,10 @@ fn wrong_clock_of_the_gateway_or_of_one_group_moves_no_upload() {
                 fixture.sleep_until(FIRST_EPOCH, 5000).await;
                 set_offset(&fixture, -offset_millis);
                 fixture.sleep_until(FIRST_EPOCH + 1, 5000).await;
-                // Until the groups have answered, a gateway assigns records by its own wall clock.
-                match names {
-                    ["m01"] => fixture.assert_abstained_at(FIRST_EPOCH, 0..30),
-                    _ => fixture.assert_uploaded_at(FIRST_EPOCH, ON_TIME_MILLIS),
+                for epoch in [FIRST_EPOCH, FIRST_EPOCH + 1] {
+                    fixture.assert_uploaded_at(epoch, ON_TIME_MILLIS);
+                    assert_eq!(fixture.list_uploads(epoch)[0].gap, None);
                 }
-                fixture.assert_uploaded_at(FIRST_EPOCH + 1, ON_TIME_MILLIS);
-                let expected_gap = (names == ["m01"]).then_some(sodalis_protocol::Gap::Window);
-                assert_eq!(fixture.list_uploads(FIRST_EPOCH + 1)[0].gap, expected_gap);
             });
         }
     }

@@ -62,8 +62,12 @@ const NODE_METHODS: &[(&str, &[&str])] = &[
     ("shares.upload.v2", MEMBERS),
 ];
 /// The same for the gateway of m01.
-const GATEWAY_METHODS: &[(&str, &[&str])] =
-    &[("intake.push_counts.v2", &["m01-c1"]), ("intake.heartbeat.v1", &["m01-c1"])];
+const GATEWAY_METHODS: &[(&str, &[&str])] = &[
+    ("intake.push_frame.v1", &["m01-c1"]),
+    ("intake.heartbeat.v2", &["m01-c1"]),
+    ("intake.assignment.v1", &["m01-c1"]),
+    ("intake.versions.v1", &["m01-c1"]),
+];
 
 /// Returns a transport that trusts the consortium, with a certificate of an unknown authority.
 fn create_stranger(consortium: &Consortium) -> Arc<TlsTransport> {
