@@ -208,6 +208,27 @@ fn empty_node_catches_up_from_a_snapshot() {
 }
 
 #[test]
+fn empty_node_catches_up_over_a_link_that_needs_seconds_for_the_snapshot() {
+    let report = run_simulation(0, async |world| {
+        let group = RaftGroup::new(&world, 3, 0);
+        group.check_recovery().await;
+        let leader = group.find_leader().unwrap();
+        let replica = group.get_replica(leader).unwrap();
+        // The state grows to 1.5 MB, which takes 6 s at 2 Mbit/s.
+        for _ in 0..1500 {
+            replica.propose_records(vec![u64::MAX; 100]).await.unwrap();
+        }
+        let follower = &group.machines[(leader + 1) % 3];
+        follower.conditions.send_modify(|it| it.link_mbit_per_second = Some(2.0));
+        Fault::EmptyDisk.inject_into(follower, ONE_SECOND).await;
+        sleep(30 * ONE_SECOND).await;
+        let state = group.get_replica((leader + 1) % 3).unwrap().get_state();
+        assert_eq!(state.0.len(), replica.get_state().0.len());
+    });
+    assert_eq!(report.violations, [""; 0]);
+}
+
+#[test]
 fn full_disk_on_every_voter_is_survived_without_a_restart() {
     check_group(3, 0, async |group, leader| {
         group.machines.iter().for_each(|machine| machine.file_system.lock().is_full = true);
