@@ -115,7 +115,6 @@ impl Gateway {
     ) -> anyhow::Result<Arc<Self>> {
         let GatewayParameters { host, client, member, keyring, consortium, settings, retention } =
             parameters;
-        // The database's lock also keeps a second gateway out of the data directory.
         let ledger = Ledger::open_on_host(host.clone(), consortium.clone()).await?;
         ledger.enable_write_behind();
         let metrics = Metrics::register_metrics(registry);

@@ -1,6 +1,6 @@
 //! A data directory whose writes become durable only when they are synced.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -104,6 +104,19 @@ pub fn create_directory_durably(directory: &Path) -> io::Result<()> {
     File::open(parent)?.sync_all()
 }
 
+/// Keeps other processes that call this function out of `directory`, until the result is dropped.
+pub fn lock_directory(directory: &Path) -> io::Result<File> {
+    let file = File::open(directory)?;
+    file.try_lock().map_err(|error| {
+        let cause = match &error {
+            TryLockError::WouldBlock => "another process uses it".to_owned(),
+            TryLockError::Error(error) => error.to_string(),
+        };
+        io::Error::other(format!("cannot lock {}: {cause}", directory.display()))
+    })?;
+    Ok(file)
+}
+
 impl Disk for SystemDisk {
     fn create_directory(&self, directory: &str) -> io::Result<()> {
         create_directory_durably(&self.root.join(directory))?;
@@ -150,5 +163,21 @@ impl Disk for SystemDisk {
         let database = builder.create(self.root.join(path))?;
         self.sync_path(path.rsplit_once('/').map_or("", |(directory, _)| directory))?;
         Ok(database)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn directory_with_a_relative_path_is_created_and_has_one_user() {
+        let root = PathBuf::from(format!("test-directory-{}", std::process::id()));
+        let directory = root.join("nested");
+        create_directory_durably(&directory).unwrap();
+        let locks = [lock_directory(&directory), lock_directory(&directory)];
+        fs::remove_dir_all(root).unwrap();
+        let [Ok(_), Err(error)] = locks else { panic!("expected one lock, got {locks:?}") };
+        assert!(error.to_string().contains("another process uses it"), "{error}");
     }
 }

@@ -26,7 +26,7 @@ pub use config_file::{parse_file, parse_private_file, read_toml_file, resolve_pa
 pub use cpu_share::{CPU_MEASUREMENT_TIMEOUT_FACTOR, CpuTicks, read_process_cpu_time};
 pub use disk::{
     Disk, SystemDisk, create_directory_durably, ignore_not_found, is_database_corruption,
-    write_durably,
+    lock_directory, write_durably,
 };
 pub use duration::parse_duration;
 pub use idle_thread::run_at_idle_priority;

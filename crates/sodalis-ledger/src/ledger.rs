@@ -550,15 +550,22 @@ impl Storage {
     }
 
     fn remove_expired(&self) -> Result<(), LedgerError> {
+        let remove_references = |first_epoch| {
+            self.bodies.index.send_modify(|index| index.remove_references_before(first_epoch));
+        };
+        // The bodies go first, because the database needs free space to delete an entry.
+        remove_references(self.get_first_retained_epoch());
+        let collection = self.bodies.collect_garbage();
         self.use_store(|store| {
             let first_epoch = self.get_first_retained_epoch();
+            // Opening the database has added the references of all its entries.
+            remove_references(first_epoch);
             let oldest = store.read_entries(Epoch(0), 1, 0)?.pop();
             if oldest.is_some_and(|entry| entry.epoch < first_epoch) {
                 store.remove_entries_before(first_epoch)?;
-                self.bodies.index.send_modify(|index| index.remove_references_before(first_epoch));
             }
             Ok(())
         })?;
-        Ok(self.bodies.collect_garbage()?)
+        Ok(collection?)
     }
 }

@@ -27,6 +27,8 @@ pub struct Participant {
     versions: VersionStore,
     consortium_path: PathBuf,
     key_directory: PathBuf,
+    /// The databases have locks too, but release them after a write error.
+    _directory_lock: std::fs::File,
 }
 
 impl Participant {
@@ -41,6 +43,7 @@ impl Participant {
         let installed: Consortium = parse_file(consortium_path, str::parse)?;
         let keyring = watch::Sender::new(read_keyring(key_directory)?);
         let host = SystemHost::open_directory(data_directory)?;
+        let _directory_lock = sodalis_host::lock_directory(data_directory)?;
         let versions = VersionStore::open_on_host(host.clone(), party.clone(), installed)
             .with_context(|| {
                 format!(
@@ -56,7 +59,15 @@ impl Participant {
         )?;
         transport.check_party(party)?;
         let (consortium_path, key_directory) = (consortium_path.into(), key_directory.into());
-        Ok(Self { host, transport, keyring, versions, consortium_path, key_directory })
+        Ok(Self {
+            host,
+            transport,
+            keyring,
+            versions,
+            consortium_path,
+            key_directory,
+            _directory_lock,
+        })
     }
 
     pub fn create_client(&self) -> Client {

@@ -13,7 +13,7 @@ use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, GroupId, Party, PerGroup};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::follower::{Follower, GroupClaims};
 use crate::service::MAX_ENTRY_COUNT;
@@ -56,6 +56,18 @@ impl Ledger {
         let restoration = self.run_job(move |storage| storage.restore_results(entries, bodies));
         restoration.await.map_err(CallError::from_unavailability)?;
         Ok((self.get_head().next_epoch, Vec::new()))
+    }
+
+    /// Waits until this ledger has the entries that those of `peers` have that answer.
+    pub async fn wait_until_level(&self, client: &Client, peers: &[Peer]) {
+        let next_epoch = self.get_head().next_epoch;
+        let survey = Survey::query_peers(client, peers, ResultPart::Entry, next_epoch).await;
+        let end_epoch = survey.list_ledger_ends().map(|(epoch, _)| epoch).max().unwrap_or_default();
+        while let next_epoch = self.get_head().next_epoch
+            && next_epoch < end_epoch
+            && timeout(UNDELIVERED_OFFER_TIMEOUT, self.wait_for_epoch(next_epoch)).await.is_ok()
+        {
+        }
     }
 
     /// Waits until this ledger has every entry that a node or a running gateway has. It needs an

@@ -85,8 +85,9 @@ fn restored_consortium_adopts_the_newer_results_of_its_gateways() {
     check_restore(&GroupId::ALL, 3, Duration::ZERO);
 }
 
-#[test]
-fn groups_that_lose_acknowledged_submissions_fail_the_epoch() {
+/// Two voters in each of two groups lose the records of acknowledged submissions, which the third
+/// never had. They start with empty disks, or else with those from before the submissions.
+fn check_lost_acknowledgements(has_empty_disks: bool) {
     run_simulation(0, async |world| {
         let shape = ClusterShape { member_count: 8, ..ClusterShape::SMALLEST };
         let (cluster, epoch) = (Cluster::start_machines(&world, shape), FIRST_EPOCH + 3);
@@ -96,14 +97,63 @@ fn groups_that_lose_acknowledged_submissions_fail_the_epoch() {
         // The seals wait 10 s for three missing members, while the others are acknowledged.
         cluster.sleep_until_offset(-500).await;
         cluster.gateways[5..].iter().for_each(|gateway| gateway.cut_power());
+        let voters = || groups.iter().flat_map(|nodes| &nodes[..2]);
+        let snapshots = Vec::from_iter(voters().map(|node| node.file_system.lock().take_backup()));
         cluster.sleep_until_offset(2000).await;
-        for nodes in groups {
-            nodes[..2].iter().for_each(|node| restore_ledger(node, &Backup::new()));
-            nodes.iter().for_each(Machine::start_process);
+        for (node, snapshot) in voters().zip(snapshots) {
+            node.cut_power();
+            *node.file_system.lock() =
+                if has_empty_disks { FileSystem::default() } else { snapshot };
         }
+        groups.into_iter().flatten().for_each(Machine::start_process);
         sleep(Duration::from_secs(30)).await;
         let results = cluster.list_results(&cluster.gateways[0]);
         let status = results.iter().find(|result| result.epoch == epoch).map(|it| it.status);
-        assert_eq!(status, Some(Status::Failed));
+        assert_eq!(status, Some(Status::Failed), "acknowledged submissions were dropped");
     });
+}
+
+#[test]
+fn groups_that_lose_acknowledged_submissions_fail_the_epoch() {
+    check_lost_acknowledgements(true);
+}
+
+/// A known issue: an old disk looks like a current one.
+#[test]
+#[should_panic(expected = "acknowledged submissions were dropped")]
+fn groups_that_roll_back_acknowledged_submissions_fail_the_epoch() {
+    check_lost_acknowledgements(false);
+}
+
+/// Returns every node of `groups` to a snapshot of its disk, after which the rosters have changed.
+fn check_rollback(groups: &[GroupId]) {
+    run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(FIRST_EPOCH + 2).await;
+        let machines = Vec::from_iter(groups.iter().flat_map(|&group| &cluster.nodes[group]));
+        let snapshots =
+            Vec::from_iter(machines.iter().map(|it| it.file_system.lock().take_backup()));
+        groups.iter().for_each(|&group| cluster.nodes[group][2].cut_power());
+        sleep(Duration::from_secs(3)).await;
+        machines.iter().for_each(|machine| machine.start_process());
+        cluster.wait_for_result(FIRST_EPOCH + 5).await;
+        let expected = cluster.list_results(&cluster.gateways[0]);
+        for (machine, snapshot) in machines.iter().zip(snapshots) {
+            machine.cut_power();
+            *machine.file_system.lock() = snapshot;
+            machine.start_process();
+        }
+        let last_epoch = cluster.get_current_epoch() + 3;
+        cluster.wait_for_result(last_epoch).await;
+        let results = cluster.list_results(&cluster.gateways[0]);
+        assert_eq!(results[..expected.len()], expected);
+        let last = results.last().unwrap();
+        assert_eq!((last.epoch, last.status), (last_epoch, Status::Published));
+    });
+}
+
+#[test]
+fn groups_with_old_disks_rejoin_the_chain_of_the_others() {
+    check_rollback(&[GroupId::A]);
+    check_rollback(&[GroupId::A, GroupId::B]);
 }

@@ -84,6 +84,11 @@ mod tests {
                 assert!(error.to_string().contains("EOF"), "{error}");
             }
         }
+        let (key, signature) =
+            ("\"signatures\":{", serde_json::json!(entry.signatures.values().last()));
+        let repeated = compact.replace(key, &format!("{key}\"a\":{signature},"));
+        let error = read_results(&repeated).unwrap_err();
+        assert!(error.to_string().contains("duplicate field"), "{error}");
         let error = read_results(&format!("[{compact}]")).unwrap_err();
         assert!(error.to_string().contains("not an array"), "{error}");
     }

@@ -22,7 +22,7 @@ use crate::context::NodeContext;
 /// The resolution of deadlines. Everything else reacts to events.
 const TICK: Duration = Duration::from_millis(50);
 /// How often the clock, the keys and the membership are checked while no closed epoch is open.
-pub(super) const IDLE_TICK: Duration = Duration::from_millis(500);
+const IDLE_TICK: Duration = Duration::from_millis(500);
 /// How many final epochs keep their seal, so that a late member still gets a signed answer.
 const RETAINED_FINAL_EPOCH_COUNT: u64 = 16;
 
@@ -33,11 +33,12 @@ pub async fn lead_group(
 ) {
     let mut status = context.replica.watch_status();
     let clock_limit = ClockLimit::default();
+    let process_start_time = Instant::now();
     let leaderships = async {
         while status.wait_for(|status| status.is_leader).await.is_ok() {
             tracing::info!("leading group {}", context.group);
             let statement_set = watch::Sender::new(StatementSet::default());
-            let guard = LogLossGuard::default();
+            let guard = LogLossGuard::new(process_start_time);
             tokio::select! {
                 biased;
                 _ = status.wait_for(|status| !status.is_leader) => {}

@@ -1,4 +1,5 @@
-//! Keeps a leader from contradicting what its group signed before it lost its Raft log.
+//! Keeps a leader from contradicting what its group signed before it lost its Raft log, or returned
+//! to an old one.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -7,36 +8,58 @@ use sodalis_protocol::Epoch;
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::{LocalVote, Record};
 use sodalis_protocol::ledger::{AbortReason, Outcome};
+use tokio::sync::SetOnce;
+use tokio::time::Instant;
 
 use super::ledger_sync::list_other_nodes;
 use crate::context::NodeContext;
 
 /// Lasts for one leadership.
-#[derive(Default)]
 pub struct LogLossGuard {
-    /// The epochs before it closed before the loss, so the group may have signed anything for them.
-    end_epoch: OnceLock<Epoch>,
+    process_start_time: Instant,
+    /// The group's time at the start of this process.
+    start_millis: SetOnce<u64>,
+    /// The epochs before it closed before the loss, so the group may have acknowledged anything.
+    loss_epoch: OnceLock<Epoch>,
     is_ledger_current: AtomicBool,
 }
 
 impl LogLossGuard {
-    /// Waits for the final entries that other processes hold. Never returns.
+    pub fn new(process_start_time: Instant) -> Self {
+        let (start_millis, loss_epoch, is_ledger_current) = Default::default();
+        Self { process_start_time, start_millis, loss_epoch, is_ledger_current }
+    }
+
+    /// Waits for the final entries that other processes hold, if the group may have signed any
+    /// without this node knowing it. Never returns.
     pub async fn collect_final_entries(&self, context: &NodeContext) {
-        if context.replica.get_log_loss_time().is_some() {
-            let head_epoch = || context.ledger.get_head().next_epoch;
-            let finalization = async {
-                while self.end_epoch.get().is_none_or(|&end_epoch| head_epoch() < end_epoch) {
-                    tokio::time::sleep(super::leader::IDLE_TICK).await;
-                }
-            };
-            tokio::select! {
-                biased;
-                () = finalization => {}
-                () = context.ledger.wait_until_current(&context.client, || list_other_nodes(context)) => {}
+        let (ledger, client) = (&context.ledger, &context.client);
+        self.start_millis.wait().await;
+        let finalization = async {
+            if let Some(last_epoch) = self.get_first_observed_epoch(context).get_previous() {
+                ledger.wait_for_epoch(last_epoch).await;
             }
+        };
+        let collection = async {
+            match context.replica.get_log_loss_time() {
+                Some(_) => ledger.wait_until_current(client, || list_other_nodes(context)).await,
+                None => ledger.wait_until_level(client, &list_other_nodes(context)).await,
+            }
+        };
+        tokio::select! {
+            biased;
+            () = finalization => {}
+            () = collection => {}
         }
         self.is_ledger_current.store(true, Ordering::Relaxed);
         std::future::pending().await
+    }
+
+    /// Returns the first epoch that closed after both the start of this process and any loss.
+    fn get_first_observed_epoch(&self, context: &NodeContext) -> Epoch {
+        let start_millis = self.start_millis.get().copied().unwrap_or_default();
+        let loss_epoch = self.loss_epoch.get().copied().unwrap_or_default();
+        context.get_consortium().get_epoch_at(start_millis).max(loss_epoch)
     }
 
     /// Removes or replaces the `planned` records that could contradict a final entry or a receipt.
@@ -47,10 +70,12 @@ impl LogLossGuard {
         planned: Vec<Record>,
         unix_millis: u64,
     ) -> Vec<Record> {
-        let end_epoch = self.find_end_epoch(context, unix_millis).unwrap_or_default();
+        self.observe_time(context, unix_millis);
+        let loss_epoch = self.loss_epoch.get().copied().unwrap_or_default();
+        let end_epoch = self.get_first_observed_epoch(context);
         let is_final = |epoch| epoch < context.ledger.get_head().next_epoch;
         let is_ledger_current = self.is_ledger_current.load(Ordering::Relaxed);
-        let restrict_seal = |epoch, seal| match epoch < end_epoch {
+        let restrict_seal = |epoch, seal| match epoch < loss_epoch {
             // The seal could lack submissions that the group has acknowledged.
             true => Record::Vote { epoch, vote: LocalVote::Abort(AbortReason::LostShares) },
             false => seal,
@@ -70,20 +95,37 @@ impl LogLossGuard {
             }
             record => Some(record),
         };
-        planned.into_iter().filter_map(restrict_record).collect()
+        planned
+            .into_iter()
+            .filter_map(restrict_record)
+            .chain(self.plan_roster(context, unix_millis))
+            .collect()
     }
 
-    fn find_end_epoch(&self, context: &NodeContext, unix_millis: u64) -> Option<Epoch> {
-        let loss_time = context.replica.get_log_loss_time().filter(|_| unix_millis > 0)?;
-        Some(*self.end_epoch.get_or_init(|| {
-            let consortium = context.get_consortium();
-            match consortium.get_latest().timing.clock {
-                ClockKind::System => consortium.get_epoch_at(
-                    unix_millis.saturating_sub(loss_time.elapsed().as_millis() as u64),
-                ),
-                // A logical time is stored in the log, and has restarted with it.
-                ClockKind::Logical => consortium.get_genesis().next_epoch,
-            }
-        }))
+    /// Renews a roster from before the start of this process. The other groups may know a newer
+    /// one, and would ignore the statements that come with this one.
+    fn plan_roster(&self, context: &NodeContext, unix_millis: u64) -> Option<Record> {
+        let (committed, start_millis) = (context.get_own_roster(), *self.start_millis.get()?);
+        let renew = |millis| {
+            let version = committed.get_configuration_version();
+            committed.create_successor(committed.nodes.clone(), version, millis)
+        };
+        let is_old = renew(start_millis.min(unix_millis)).generation > committed.generation + 1;
+        (is_old && !committed.nodes.is_empty())
+            .then(|| Record::SetRoster { group: context.group, roster: renew(unix_millis) })
+    }
+
+    /// Converts the times of the start and the loss once, so that no later jump of a clock moves them.
+    fn observe_time(&self, context: &NodeContext, unix_millis: u64) {
+        let consortium = context.get_consortium();
+        // A logical time is stored in the log, and has no relation to durations.
+        if unix_millis == 0 || consortium.get_latest().timing.clock == ClockKind::Logical {
+            return;
+        }
+        let convert = |time: Instant| unix_millis.saturating_sub(time.elapsed().as_millis() as u64);
+        if let Some(loss_time) = context.replica.get_log_loss_time() {
+            self.loss_epoch.get_or_init(|| consortium.get_epoch_at(convert(loss_time)));
+        }
+        let _ = self.start_millis.set(convert(self.process_start_time));
     }
 }

@@ -38,9 +38,26 @@ pub struct EpochResult {
     pub submission_ids: Vec<Digest>,
     pub previous_hash: Digest,
     pub hash: Digest,
+    #[serde(deserialize_with = "deserialize_signatures")]
     pub signatures: BTreeMap<GroupId, Signature>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub votes: Vec<Signed<Vote>>,
+}
+
+/// Refuses a repeated group, of which a map would keep, and verify, only the last signature.
+fn deserialize_signatures<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<BTreeMap<GroupId, Signature>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Signatures {
+        a: Option<Signature>,
+        b: Option<Signature>,
+        c: Option<Signature>,
+    }
+    let Signatures { a, b, c } = Signatures::deserialize(deserializer)?;
+    let signatures = GroupId::ALL.into_iter().zip([a, b, c]);
+    Ok(signatures.filter_map(|(group, signature)| Some((group, signature?))).collect())
 }
 
 /// A member's shard that failed the density check and counted as no votes.

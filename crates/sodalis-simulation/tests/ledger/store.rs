@@ -121,3 +121,15 @@ fn database_with_a_damaged_version_byte_is_set_aside() {
         assert!(disk.read_file("ledger/entries.redb.corrupt").is_ok());
     });
 }
+
+#[test]
+fn retention_frees_space_on_a_full_disk() {
+    run_simulation(0, async |world| {
+        let machine = add_member_machine(&world);
+        let (process, ledger) = open_ledger(&machine).await;
+        Chain::new(&[10; 5]).store_in(&ledger, 5).await;
+        machine.file_system.lock().is_full = true;
+        let _ = timeout(10 * MINUTE, ledger.enforce_retention(Duration::from_secs(20))).await;
+        assert_eq!(process.get_disk().list_directory("ledger/bodies-v1").unwrap().len(), 2);
+    });
+}

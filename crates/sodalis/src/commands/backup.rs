@@ -1,14 +1,13 @@
 //! `sodalis backup`.
 
-use std::fs::{File, TryLockError};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use futures::future::join_all;
 use sodalis_blocklist::{ALLOWLIST_FILE, AllowlistEntry};
 use sodalis_gateway::GatewayConfig;
-use sodalis_host::{Host, SystemHost, ignore_not_found, write_durably};
+use sodalis_host::{Host, SystemHost, ignore_not_found, lock_directory, write_durably};
 use sodalis_ledger::{Ledger, Omissions, STORED_CONSORTIUM_FILE};
 use sodalis_net::Peer;
 use sodalis_protocol::{Consortium, Epoch, GroupId, Party};
@@ -71,17 +70,6 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }));
     ensure!(errors.is_empty(), "{}", errors.join("\n"));
     Ok(())
-}
-
-fn lock_directory(directory: &Path) -> anyhow::Result<File> {
-    let file = File::open(directory)?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => bail!("another process uses {}", directory.display()),
-        Err(TryLockError::Error(error)) => {
-            Err(error).with_context(|| format!("cannot lock {}", directory.display()))
-        }
-    }
 }
 
 impl Backup {

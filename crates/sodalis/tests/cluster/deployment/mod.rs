@@ -231,6 +231,21 @@ impl Deployment {
         self.wait_for_all_members(first_epoch);
     }
 
+    /// A member's administration machine has neither the data directory nor the later versions.
+    fn back_up_with_outdated_history(&self, outdated: &Consortium) {
+        let directory = self.guide.get_path("m3/gateway");
+        let mut config: toml::Table =
+            fs::read_to_string(directory.join("gateway.toml")).unwrap().parse().unwrap();
+        config["consortium"] = "outdated.toml".into();
+        config["data_directory"] = "absent".into();
+        fs::write(directory.join("outdated.toml"), outdated.encode_file()).unwrap();
+        fs::write(directory.join("remote.toml"), config.to_string()).unwrap();
+        let mut command = create_command("backup --config remote.toml --output backup");
+        assert!(command.current_dir(&directory).status().unwrap().success());
+        let saved = fs::read_to_string(directory.join("backup/consortium.toml")).unwrap();
+        assert_eq!(saved, self.read_consortium().encode_file());
+    }
+
     fn replace_node(&mut self) {
         let operator = self.operators[0];
         self.start_node(operator, 4);
@@ -321,7 +336,9 @@ fn guide_deploys_and_changes_a_consortium_without_losing_an_epoch() {
     assert!(status.contains("group c: leader c"), "{status}");
     assert_eq!(deployment.guide.receive_notification(), "WATCHDOG_USEC=60000000\nWATCHDOG=1\n");
 
+    let first_version = deployment.read_consortium();
     deployment.add_member();
+    deployment.back_up_with_outdated_history(&first_version);
     deployment.replace_node();
     deployment.rotate_key();
     for epoch in (first_epoch.0..deployment.get_current_epoch().0).map(Epoch) {
