@@ -43,9 +43,11 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "This gateway cannot reach group {{ $labels.group }}" }
       - alert: SodalisReceiptContradicted
-        expr: sodalis_gateway_alarms > 0
+        expr: >
+          sodalis_gateway_alarms > 0
+          or ignoring (kind) sodalis_gateway_problem{kind="ledger_contradicted"} == 1
         labels: { severity: critical }
-        annotations: { summary: "A result contradicts this member's signed receipts" }
+        annotations: { summary: "A result contradicts this member's signed receipts or ledger" }
       - alert: SodalisOwnPrefixListed
         expr: sodalis_gateway_own_source_listed > 0
         labels: { severity: critical }
