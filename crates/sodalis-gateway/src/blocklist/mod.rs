@@ -2,6 +2,7 @@
 
 mod impact;
 mod outputs;
+mod resumption;
 mod service;
 mod versions;
 

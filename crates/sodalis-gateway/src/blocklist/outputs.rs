@@ -96,16 +96,18 @@ impl BlocklistService {
         let mut blocklist = output.resolve_policy()?.select_entries(&blocklist, &blocklist.entries);
         let result = self.write_output(output, &blocklist, write_file).await;
         if result.is_err() {
-            let written = state.written.as_ref().filter(|_| !output.format.has_expiries());
-            let Some(written) = written else { return result };
+            if output.format.has_expiries() {
+                return result;
+            }
+            let written = state.written.as_ref();
             blocklist.entries.retain(|entry| {
-                let old = written.find_entry(entry.prefix);
+                let old = written.and_then(|written| written.find_entry(entry.prefix));
                 old.is_some_and(|old| (old.prefix, old.action) == (entry.prefix, entry.action))
             });
-            if blocklist.entries.len() < written.entries.len() {
-                self.write_output(output, &blocklist, overwrite_file).await?;
-            } else {
-                blocklist = written.clone();
+            match written.filter(|written| written.entries.len() == blocklist.entries.len()) {
+                Some(written) => blocklist = written.clone(),
+                None if self.write_output(output, &blocklist, overwrite_file).await.is_ok() => {}
+                None => return result,
             }
         }
         let hash =

@@ -25,6 +25,7 @@ use tokio::time::Instant;
 
 use super::OutputHealth;
 use super::impact::ImpactMeter;
+use super::resumption::Resumption;
 use super::versions::{BlocklistVersion, BlocklistVersions, Readiness};
 use crate::clock::convert_to_timestamp;
 use crate::metrics::add_metric;
@@ -76,6 +77,7 @@ struct State {
     /// The newest epoch whose result was no longer available.
     missing_epoch: Option<Epoch>,
     readiness: Readiness,
+    resumption: Resumption,
     /// The newest configuration version whose protections the list has.
     configuration_version: u32,
     /// The times between which the passing of time leaves the current blocklist unchanged.
@@ -199,7 +201,8 @@ impl BlocklistService {
     pub async fn publish_results(&self, readiness: Readiness) {
         let mut state = self.lock_state().await;
         state.readiness = state.readiness.max(readiness);
-        self.publish_changes(state).await;
+        state.valid_millis = 0..0;
+        self.publish_if_outdated(state).await;
     }
 
     /// Returns the list that `result` alone would give under the current policy.
@@ -220,13 +223,7 @@ impl BlocklistService {
     pub async fn apply_expiries(&self) -> Infallible {
         loop {
             tokio::time::sleep(EXPIRY_CHECK_INTERVAL).await;
-            let state = self.lock_state().await;
-            if !state.valid_millis.contains(&self.gateway.clock.get_unix_millis())
-                || state.configuration_version != self.gateway.get_consortium().get_latest().version
-                || (self.current.borrow().is_none() && Instant::now() >= self.load_deadline)
-            {
-                self.publish_changes(state).await;
-            }
+            self.publish_if_outdated(self.lock_state().await).await;
             self.expiry_checked.notify_waiters();
         }
     }
@@ -325,6 +322,20 @@ impl BlocklistService {
         });
         self.publish_changes(store.await?).await;
         Ok(())
+    }
+
+    async fn publish_if_outdated(&self, mut state: OwnedMutexGuard<State>) {
+        let (consortium, now_millis) =
+            (self.gateway.get_consortium(), self.gateway.clock.get_unix_millis());
+        let has_resumed = state.resumption.observe_time(now_millis);
+        let is_behind =
+            state.newest_epoch.is_some_and(|epoch| epoch + 2 < consortium.get_epoch_at(now_millis));
+        let is_outdated = !state.valid_millis.contains(&now_millis)
+            || state.configuration_version != consortium.get_latest().version
+            || (self.current.borrow().is_none() && Instant::now() >= self.load_deadline);
+        if is_outdated && !(has_resumed && is_behind && self.is_confirmed()) {
+            self.publish_changes(state).await;
+        }
     }
 
     /// Applies the allowlist to the member's reports and to the blocklist.

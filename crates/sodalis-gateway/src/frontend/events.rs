@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::pending;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +30,7 @@ const MAX_UNRECORDED_EPOCH_COUNT: u32 = 3;
 pub struct EventFeed {
     host: Arc<dyn Host>,
     log: Arc<EventLog>,
+    path: PathBuf,
     last_id: watch::Sender<EventId>,
 }
 
@@ -41,8 +43,14 @@ pub struct EventHeader {
 }
 
 impl EventFeed {
-    pub fn new(host: Arc<dyn Host>) -> Self {
-        Self { log: Arc::new(EventLog::new(host.get_disk())), host, last_id: watch::Sender::new(0) }
+    pub fn new(host: Arc<dyn Host>, data_directory: &Path) -> Self {
+        let path = data_directory.join(EventLog::FILE_NAME);
+        Self {
+            log: Arc::new(EventLog::new(host.get_disk())),
+            host,
+            path,
+            last_id: watch::Sender::new(0),
+        }
     }
 
     pub async fn use_log<T: Send + 'static>(
@@ -86,8 +94,14 @@ impl Frontend {
     pub(super) async fn record_events(&self) -> Infallible {
         self.blocklist.follow_versions().wait_for_confirmed().await;
         let (log, gateway) = (self.events.log.clone(), self.gateway.clone());
-        let import = move || log.import_backup(gateway.get_time());
-        self.retry_storage_job("restore the events", import).await;
+        let path = self.events.path.clone();
+        let import = move || {
+            log.import_backup(gateway.get_time())?;
+            // Not every file system stores the creation time.
+            let Ok(creation_time) = path.metadata()?.created() else { return Ok(()) };
+            log.check_creation_time(creation_time.try_into()?, gateway.get_time())
+        };
+        self.retry_storage_job("open the event log", import).await;
         let log = self.events.log.clone();
         let next_epoch =
             self.retry_storage_job("read the event log", move || log.find_next_epoch()).await;

@@ -71,7 +71,7 @@ impl Frontend {
             BlocklistService::open_for_gateway(gateway.clone(), intake.clone(), config, registry);
         Ok(Arc::new(Self {
             blocklist: blocklist.await?,
-            events: EventFeed::new(gateway.host.clone()),
+            events: EventFeed::new(gateway.host.clone(), &config.data_directory),
             next_event_epoch: Mutex::default(),
             history: History::new(&gateway, registry),
             timeline: Timeline::new(registry),

@@ -29,6 +29,8 @@ const PROGRESS_KEY: &str = "progress";
 const EXPIRIES_KEY: &str = "expiries";
 /// The time of the newest deleted event, in Unix milliseconds.
 const COMPACTED_TIME_KEY: &str = "compacted time";
+/// When the file system created the file in which the log was last used.
+const CREATION_TIME_KEY: &str = "creation time";
 /// The last id from a backup, which may lack any of the earlier ones.
 pub(super) const RESTORED_ID_KEY: &str = "restored id";
 
@@ -132,6 +134,21 @@ impl EventLog {
     /// Returns the first epoch that the recorded blocklists do not cover.
     pub fn find_next_listed_epoch(&self) -> Result<Option<Epoch>> {
         self.use_tracker(|tracker| Ok(tracker.progress.next_listed_epoch))
+    }
+
+    /// Takes the time at which the file was created. If the log has stored another one, the file is
+    /// a copy, whose original may have had further events, and it records a loss.
+    pub fn check_creation_time(&self, creation_time: Timestamp, now: Timestamp) -> Result<()> {
+        let stored: Option<Timestamp> =
+            self.database.read_snapshot(|snapshot| read_metadata(snapshot, CREATION_TIME_KEY))?;
+        match stored {
+            Some(time) if time == creation_time => return Ok(()),
+            Some(_) => self.record_loss(now)?,
+            None => {}
+        }
+        self.database.commit_change(|transaction| {
+            write_metadata(transaction, CREATION_TIME_KEY, &creation_time)
+        })
     }
 
     /// Returns the `first_epoch` of each announced entry.

@@ -147,3 +147,46 @@ fn decisions_are_filtered_by_address_scope_origin_and_scenario() {
     assert_eq!(gateway.fetch_text("/v1/decisions?ip=11.0.0.2"), "null");
     assert_eq!(gateway.fetch_response("/v1/decisions?ip=nobody").0, 400);
 }
+
+/// Known issue: the firewall bouncer applies every deletion before any new ban, and reads its whole
+/// set for each 200 of them.
+#[test]
+#[should_panic(expected = "listed sources are unblocked")]
+fn extension_of_a_long_list_unblocks_no_source() {
+    let gateway = TestGateway::start_gateway(ENFORCED);
+    let fetch_deleted_count = || {
+        let headers = [("User-Agent", "crowdsec-firewall-bouncer/v0.0.25")];
+        let mut response = gateway.send_with_token("/v1/decisions/stream", &headers);
+        list_values(&response.body_mut().read_json::<Value>().unwrap()["deleted"]).len()
+    };
+    gateway.publish_sources(create_scanners(5000));
+    assert_eq!(fetch_deleted_count(), 0);
+    (0..20).for_each(|_| _ = gateway.fail_epoch());
+    gateway.publish_sources(create_scanners(5000));
+    assert_eq!(fetch_deleted_count(), 0, "listed sources are unblocked");
+}
+
+/// Known issue: in `nftables` mode, the bouncer's sets cannot hold a range.
+#[test]
+#[should_panic(expected = "only the first address is banned")]
+fn firewall_bouncer_bans_a_whole_range() {
+    let programs = find_program("crowdsec-firewall-bouncer").and(find_program("nft"));
+    let Some(namespace) = programs.and_then(|_| Namespace::create_isolated()) else {
+        panic!("skipped, and assumed: only the first address is banned");
+    };
+    let mut ruleset = String::new();
+    namespace.run_inside(|| {
+        let gateway =
+            TestGateway::start_gateway(&format!("{ENFORCED}\nblocklist.include_prefixes = true"));
+        gateway.publish_sources(vec![create_scanner("11.0.1.1")]);
+        let _bouncer = start_bouncer(&gateway);
+        ruleset = wait_until("the bouncer has a ban", || {
+            Some(namespace.run_command("nft list ruleset ip"))
+                .filter(|text| text.contains("11.0.1.0"))
+        });
+    });
+    assert!(
+        ruleset.contains("11.0.1.0/24") || ruleset.contains("11.0.1.1 "),
+        "only the first address is banned"
+    );
+}

@@ -1,5 +1,7 @@
 //! Output files, their policies and commands, and the data formats.
 
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::symlink;
 use std::sync::Arc;
 
 use serde_json::json;
@@ -176,4 +178,31 @@ fn text_over_http_has_only_comments_in_a_dry_run() {
     let text = gateway.fetch_text("/v1/blocklist?format=text");
     assert!(text.lines().all(|line| line.starts_with('#')), "{text}");
     assert_contains(&text, "# 11.0.0.1/32\n");
+}
+
+/// No file can be created in `/proc/self/fd`, as on a full disk, but its files can be written.
+#[test]
+fn output_that_cannot_be_replaced_still_loses_its_expired_entries() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let [link, path] = ["link", "list"].map(|name| directory.path().join(name));
+    let file = std::fs::File::create(&path).unwrap();
+    let output = link.join(file.as_raw_fd().to_string());
+    symlink(directory.path(), &link).unwrap();
+    let gateway = TestGateway::start_gateway(&format!(
+        "blocklist = {{ enforce = true, outputs = [{{ format = 'text', path = {output:?} }}] }}"
+    ));
+    let epoch = gateway.publish_sources(vec![create_scanner("11.0.0.1")]);
+    (0..30).for_each(|_| _ = gateway.publish_sources(vec![create_scanner("11.0.1.1")]));
+    let text = wait_for_file(&gateway, output.to_str().unwrap(), |text| text.lines().count() == 2);
+    std::fs::write(&path, text).unwrap();
+    symlink("/proc/self/fd", directory.path().join("new")).unwrap();
+    std::fs::rename(directory.path().join("new"), &link).unwrap();
+
+    gateway.set_time(epoch, 600);
+    wait_for_file(&gateway, path.to_str().unwrap(), |text| {
+        !text.contains("11.0.0.1") && text.starts_with("11.0.1.1")
+    });
+    wait_until("the failure is reported", || {
+        gateway.fetch_text("/v1/status").find("cannot write the file")
+    });
 }

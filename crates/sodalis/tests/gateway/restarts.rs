@@ -1,6 +1,7 @@
 //! The blocklist, events and history after a start with a lost or old disk, and while results lag.
 
 use std::fs;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use axum::http::{HeaderMap, StatusCode};
@@ -10,6 +11,7 @@ use sodalis_sketch::Findings;
 
 use crate::events::{fetch_events, wait_for_events};
 use crate::outputs::wait_for_file;
+use crate::requirements::require_or_skip;
 use crate::support::*;
 
 const EVENT_FILE: &str = "events-v1.redb";
@@ -224,4 +226,48 @@ fn slow_download_delays_the_list_and_the_history_but_skips_no_epoch() {
         gateway.fetch_json("/v1/history/11.0.0.1")["total"].as_object()?;
         (!gateway.fetch_text("/v1/status").contains("result_awaited")).then_some(())
     });
+}
+
+/// Restores an old event log with `restore_file`, after a process that served an event and
+/// contributed to no epoch.
+fn check_ids_after_idle_process(restore_file: fn(&Path, Vec<u8>)) {
+    let (gateway, mut old_file) = (TestGateway::start_gateway(""), Vec::new());
+    gateway.publish_sources(create_scanners(2));
+    wait_for_events(&gateway, &LISTINGS[..2]);
+    let gateway = gateway.restart_after_change(
+        "detection.allowlist = ['11.0.0.0/24']",
+        Groups::InStep,
+        |directory| {
+            old_file = fs::read(directory.join(EVENT_FILE)).unwrap();
+        },
+    );
+    let lost = wait_for_events(&gateway, &[LISTINGS[0], LISTINGS[1], "source_expired 11.0.0.1/32"]);
+    let gateway = gateway.restart_after_change(
+        "detection.allowlist = ['11.0.1.0/24']",
+        Groups::InStep,
+        |directory| {
+            restore_file(&directory.join(EVENT_FILE), old_file);
+        },
+    );
+    let new = wait_for_events(&gateway, &[LISTINGS[0], LISTINGS[1], "source_expired 11.0.1.1/32"]);
+    assert_ne!(lost[2]["id"], new[2]["id"], "one id names two events");
+}
+
+#[test]
+fn copy_of_an_old_event_log_reuses_no_id_of_an_idle_process() {
+    let creation_time = tempfile::tempfile().unwrap().metadata().unwrap().created();
+    if require_or_skip(creation_time.ok(), "a file system with creation times").is_some() {
+        check_ids_after_idle_process(|path, contents| {
+            fs::remove_file(path).unwrap();
+            fs::write(path, contents).unwrap();
+        });
+    }
+}
+
+/// Known issue: the disk and the ledger are the same as after a plain stop, after which ids must be
+/// consecutive.
+#[test]
+#[should_panic(expected = "one id names two events")]
+fn rolled_back_event_log_reuses_no_id_of_an_idle_process() {
+    check_ids_after_idle_process(|path, contents| fs::write(path, contents).unwrap());
 }
