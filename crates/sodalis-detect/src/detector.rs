@@ -66,7 +66,8 @@ impl Detector {
         member: &MemberSettings,
         epoch_seconds: u32,
     ) -> Result<Self, SettingsError> {
-        member.validate_fields(consortium)?;
+        consortium.validate_fields()?;
+        member.validate_own_fields()?;
         if epoch_seconds == 0 {
             return Err(SettingsError::ZeroEpochLength);
         }
@@ -83,13 +84,18 @@ impl Detector {
         })
     }
 
-    /// Applies new settings and keeps the window. If the consortium raised a threshold above the
-    /// member's, the consortium's applies.
+    /// Applies new settings to the open epoch and later ones, and keeps the window without its newly
+    /// allowlisted hosts. Of the consortium's and the member's threshold, the higher applies.
     pub fn update_settings(&mut self, consortium: &DetectionSettings, member: &MemberSettings) {
-        self.rules = Rules::new(consortium, &member.detection, self.rules.epoch_seconds);
-        self.ipv4.update_rules(&self.rules);
-        self.ipv6.update_rules(&self.rules);
-        self.lasting_votes.remove_prefixes(&self.rules.allowlist);
+        self.finish_close();
+        let rules = Rules::new(consortium, &member.detection, self.rules.epoch_seconds);
+        let old_rules = mem::replace(&mut self.rules, rules);
+        self.ipv4.update_rules(&old_rules, &self.rules);
+        self.ipv6.update_rules(&old_rules, &self.rules);
+        let old_allowlist = BTreeSet::from_iter(old_rules.allowlist);
+        for entry in self.rules.allowlist.iter().filter(|entry| !old_allowlist.contains(entry)) {
+            self.lasting_votes.remove_prefix(*entry);
+        }
     }
 
     /// Adds `counts` to the open epoch. A call that reaches the memory limit rewrites the epoch's

@@ -114,6 +114,14 @@ impl<F: AddressFamily> OpenEpoch<F> {
         }
     }
 
+    pub fn retain_hosts(&mut self, is_retained: impl Fn(u64) -> bool) {
+        let filter_table = |table: &mut Table<F>| {
+            table.retain_rows(|row| is_retained(row.get_host()));
+            table.count_rows()
+        };
+        self.row_count = self.list_rules().flat_map(|(_, tables)| tables).map(filter_table).sum();
+    }
+
     #[inline]
     pub fn is_full(&self) -> bool {
         self.row_count >= self.max_row_count

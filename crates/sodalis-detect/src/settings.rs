@@ -81,6 +81,12 @@ impl MemberSettings {
     /// Checks these settings by themselves and against the `consortium`'s.
     pub fn validate_fields(&self, consortium: &DetectionSettings) -> Result<(), SettingsError> {
         consortium.validate_fields()?;
+        self.validate_own_fields()?;
+        self.check_minimums(consortium)
+    }
+
+    /// Checks what no version of the consortium can invalidate.
+    pub fn validate_own_fields(&self) -> Result<(), SettingsError> {
         let policy = &self.detection;
         if self.address_space.is_empty() {
             return Err(SettingsError::EmptyAddressSpace);
@@ -91,7 +97,12 @@ impl MemberSettings {
         check_prefixes("address_space", &self.address_space)?;
         check_prefixes("unused_space", &self.unused_space)?;
         check_prefixes("allowlist", &policy.allowlist)?;
-        check_prefixes("overrides", policy.overrides.iter().map(|entry| &entry.prefix))?;
+        check_prefixes("overrides", policy.overrides.iter().map(|entry| &entry.prefix))
+    }
+
+    /// Fails for a threshold that has no effect, because the `consortium`'s is higher.
+    pub fn check_minimums(&self, consortium: &DetectionSettings) -> Result<(), SettingsError> {
+        let policy = &self.detection;
         check_thresholds("scan_min_probes", policy.scan_min_probes, consortium.scan_min_probes)?;
         check_thresholds(
             "flood_min_sampled_packets",

@@ -95,12 +95,31 @@ impl<F: AddressFamily> Tracker<F> {
         }
     }
 
-    pub fn update_rules(&mut self, rules: &Rules) {
-        self.excluded_hosts = list_excluded_hosts::<F>(&rules.allowlist);
+    /// Must follow [`Self::finish_close`].
+    pub fn update_rules(&mut self, old_rules: &Rules, rules: &Rules) {
         self.open_epoch.scan_outcome = None;
         if !rules.scan_used_space {
             self.used_space = UsedSpace::default();
         }
+        if rules.scan_min_destinations > old_rules.scan_min_destinations {
+            self.windows.iter_mut().for_each(Window::forget_scan_verdicts);
+        }
+        if rules.allowlist != old_rules.allowlist {
+            self.excluded_hosts = list_excluded_hosts::<F>(&rules.allowlist);
+            self.remove_excluded_hosts();
+        }
+    }
+
+    /// Without their records, they add to no vote for their subnet or source.
+    fn remove_excluded_hosts(&mut self) {
+        let is_retained = |host: u64| {
+            F::Host::try_from(host).is_ok_and(|host| !self.excluded_hosts.contains_value(host))
+        };
+        for window in &mut self.windows {
+            window.entries.retain(|entry| is_retained(entry.get_host()));
+        }
+        self.open_epoch.retain_hosts(is_retained);
+        self.used_space.retain_hosts(is_retained);
     }
 
     pub fn add_counts(&mut self, counts: &FamilyCounts<F>, rules: &Rules) {
@@ -233,6 +252,7 @@ impl<F: AddressFamily> Tracker<F> {
         (self.baselines, self.peers) = (saved.baselines, saved.peers);
         self.incomplete_epoch_count = count_spread_epochs(rules);
         (self.closed_epoch, self.open_epoch.scan_outcome) = (None, None);
+        self.remove_excluded_hosts();
     }
 
     /// Adds `observation` as a probe if `is_probe`, and the flood packets that belong

@@ -66,11 +66,22 @@ impl LastingVotes {
         }
     }
 
-    /// Forgets the votes for the prefixes that overlap `allowlist`.
-    pub fn remove_prefixes(&mut self, allowlist: &[IpNet]) {
-        self.0.retain(|prefix, _| {
-            let network = prefix.to_network();
-            !allowlist.iter().any(|entry| entry.contains(&network) || network.contains(entry))
-        });
+    /// Forgets the votes within `entry` of an allowlist, and those around it that no other vote explains.
+    pub fn remove_prefix(&mut self, entry: IpNet) {
+        let list_ranges = |network: IpNet| {
+            let bounds = Prefix::list_containing(network.network())
+                .zip(Prefix::list_containing(network.broadcast()));
+            bounds.map(|(first, last)| first..=last)
+        };
+        for range in Vec::from_iter(list_ranges(entry)).into_iter().rev() {
+            let first = *range.start();
+            let child_range =
+                list_ranges(first.to_network()).find(|it| it.start().level > first.level);
+            if entry.contains(&first.to_network())
+                || child_range.is_none_or(|range| self.0.range(range).next().is_none())
+            {
+                self.0.extract_if(range, |_, _| true).for_each(drop);
+            }
+        }
     }
 }

@@ -113,6 +113,13 @@ impl<F: AddressFamily> Window<F> {
         }
     }
 
+    /// Forgets that targets were enough for a lower `scan_min_destinations`.
+    pub fn forget_scan_verdicts(&mut self) {
+        for entry in self.entries.iter_mut().filter(|entry| entry.get_target() == Target::ENOUGH) {
+            entry.bits ^= Target::ENOUGH.0 ^ Target::UNKNOWN.0;
+        }
+    }
+
     pub fn count_entries(windows: &[Self]) -> usize {
         windows.iter().map(|window| window.entries.len()).sum()
     }

@@ -1,12 +1,12 @@
 //! Why a submission lacks records or votes. The causes stay with the member, and only the
 //! [`Gap`] that a fault leaves is public.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Configuration, Epoch, Name};
+use crate::{Configuration, Consortium, Epoch, Name};
 
 /// The records that a member knows it lacks after a fault. A greater value includes the lesser.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -32,6 +32,32 @@ impl Configuration {
         let durations = [self.detection.scan_window_seconds, self.detection.vote_lifetime_seconds];
         let count_epochs = |seconds| u64::from(seconds).div_ceil(self.timing.epoch_seconds);
         Epoch((epoch.0 + 1).saturating_sub(durations.into_iter().map(count_epochs).sum()))
+    }
+
+    /// Returns whether its votes depend on records that a member did not keep under `earlier`.
+    fn needs_discarded_records(&self, earlier: &Self) -> bool {
+        let (new, old) = (&self.detection, &earlier.detection);
+        let allowlist = BTreeSet::from_iter(&new.allowlist);
+        new.scan_window_seconds > old.scan_window_seconds
+            || new.scan_min_probes > old.scan_min_probes
+            || new.scan_min_destinations > old.scan_min_destinations
+            || new.vote_lifetime_seconds > old.vote_lifetime_seconds
+            || (new.scan_used_space && !old.scan_used_space)
+            || old.allowlist.iter().any(|entry| !allowlist.contains(entry))
+    }
+}
+
+impl Consortium {
+    /// Returns whether the votes of `epoch` depend on records that the rules of an earlier version
+    /// discarded. Every member then has a [`LossCause::WindowGap`].
+    pub fn has_rule_gap(&self, epoch: Epoch) -> bool {
+        let configuration = self.get_configuration(epoch);
+        let epochs = configuration.get_first_input_epoch(epoch).0..epoch.0;
+        let mut version = configuration.version;
+        epochs.rev().map(|earlier| self.get_configuration(Epoch(earlier))).any(|earlier| {
+            std::mem::replace(&mut version, earlier.version) != earlier.version
+                && configuration.needs_discarded_records(earlier)
+        })
     }
 }
 

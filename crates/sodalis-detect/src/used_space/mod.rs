@@ -314,6 +314,11 @@ impl<F: AddressFamily> UsedSpace<F> {
         self.early_hosts.clear();
     }
 
+    pub fn retain_hosts(&mut self, is_retained: impl Fn(u64) -> bool) {
+        self.candidates.retain(|&host, _| is_retained(host));
+        self.first_syns.retain(|&host, _| is_retained(host.into()));
+    }
+
     pub fn rebuild_filter(&mut self) {
         self.filter = self.candidates.keys().copied().collect();
     }

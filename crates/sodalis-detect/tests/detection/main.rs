@@ -1,5 +1,6 @@
 //! The detection rules, through the public API.
 
+mod allowlist;
 mod baselines;
 mod flood_rule;
 mod flood_traffic;

@@ -44,6 +44,9 @@ pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result
             &config.get_member_settings(),
             latest.timing.epoch_seconds as u32,
         )?;
+        if let Err(warning) = config.get_member_settings().check_minimums(&latest.detection) {
+            eprintln!("warning: {warning}, which applies instead");
+        }
         config.check_seal_deadline(latest)?;
         config.collector.iter().try_for_each(CollectorSettings::validate_fields)?;
         check_gateway(&config).with_context(|| format!("invalid {}", file.display()))?;
