@@ -29,8 +29,7 @@ impl Shared {
     ) -> Option<EpochReport> {
         let batches = self.queue.lock().take_batches(Epoch(0)..=epoch, usize::MAX);
         merger.add_batches(batches);
-        let (consortium, member) = (self.consortium.borrow().clone(), self.member.lock().clone());
-        merger.close_epoch(epoch, is_whole, &consortium.get_configuration(epoch).detection, &member)
+        merger.close_epoch(epoch, is_whole)
     }
 
     /// Feeds the open epoch's batches to the detector as they arrive, so that little work is left

@@ -1,17 +1,22 @@
 //! Assigns batches to the detector's open epoch.
 
+use std::sync::Arc;
+
 use prometheus_client::metrics::counter::Counter;
 use sodalis_detect::{
     Counts, Detector, EpochLengthMismatch, EpochReport, MemberSettings, Preparation, SavedWindow,
     SettingsError,
 };
-use sodalis_protocol::{Configuration, DetectionSettings, Epoch};
+use sodalis_protocol::{Configuration, Consortium, DetectionSettings, Epoch};
 use sodalis_sketch::Parallelism;
+use tokio::sync::watch;
 
 pub(super) struct Merger {
     detector: Detector,
-    /// The settings that `detector` has.
-    settings: (DetectionSettings, MemberSettings),
+    consortium: watch::Receiver<Arc<Consortium>>,
+    member: watch::Receiver<MemberSettings>,
+    /// The version whose settings `detector` has.
+    applied_version: u32,
     open_epoch: Epoch,
     /// Until it is set, `open_epoch` may be that of a wrong wall clock.
     is_started: bool,
@@ -20,22 +25,44 @@ pub(super) struct Merger {
 
 impl Merger {
     pub fn new(
-        configuration: &Configuration,
-        member: &MemberSettings,
+        consortium: watch::Receiver<Arc<Consortium>>,
+        mut member: watch::Receiver<MemberSettings>,
         open_epoch: Epoch,
         late_batches: &Counter,
         parallelism: Parallelism,
     ) -> Result<Self, SettingsError> {
-        let epoch_seconds = configuration.timing.epoch_seconds as u32;
-        let mut detector = Detector::new(&configuration.detection, member, epoch_seconds)?;
+        let history = consortium.borrow().clone();
+        let configuration = history.get_configuration(open_epoch);
+        let (detection, epoch_seconds) =
+            (&configuration.detection, configuration.timing.epoch_seconds);
+        let mut detector =
+            Detector::new(detection, &member.borrow_and_update(), epoch_seconds as u32)?;
+        warn_about_thresholds(&member.borrow(), detection);
         detector.set_parallelism(parallelism);
         Ok(Self {
             detector,
-            settings: (configuration.detection.clone(), member.clone()),
+            consortium,
+            member,
+            applied_version: configuration.version,
             open_epoch,
             is_started: false,
             late_batches: late_batches.clone(),
         })
+    }
+
+    /// Gives the detector the settings of the open epoch. It filters records as they are added, so
+    /// that must precede each of the epoch's batches.
+    fn apply_settings(&mut self) {
+        let history = self.consortium.borrow().clone();
+        let Configuration { version, detection, .. } = history.get_configuration(self.open_epoch);
+        let is_new_version = std::mem::replace(&mut self.applied_version, *version) != *version;
+        if is_new_version || self.member.has_changed().unwrap_or(false) {
+            let member = self.member.borrow_and_update().clone();
+            self.detector.update_settings(detection, &member);
+            if is_new_version {
+                warn_about_thresholds(&member, detection);
+            }
+        }
     }
 
     pub fn start_at_epoch(&mut self, epoch: Epoch) {
@@ -64,6 +91,7 @@ impl Merger {
     pub fn add_batches(&mut self, batches: Vec<(Epoch, Counts)>) {
         for (epoch, counts) in batches {
             self.skip_to_epoch(epoch);
+            self.apply_settings();
             if epoch < self.open_epoch {
                 self.late_batches.inc();
                 self.detector.add_late_counts(epoch, &counts);
@@ -74,6 +102,7 @@ impl Merger {
     }
 
     pub fn prepare_close(&mut self, step: &Preparation) {
+        self.apply_settings();
         (step.run_step)(&mut self.detector, self.open_epoch);
     }
 
@@ -89,16 +118,10 @@ impl Merger {
         self.detector.save_window()
     }
 
-    /// Closes `epoch` with the given settings. Returns `None` if it precedes the open epoch,
+    /// Closes `epoch`. Returns `None` if it precedes the open epoch,
     /// because the gateway started after it or the clock has stepped back. Only an epoch that
     /// `is_whole` enters the baselines.
-    pub fn close_epoch(
-        &mut self,
-        epoch: Epoch,
-        is_whole: bool,
-        consortium: &DetectionSettings,
-        member: &MemberSettings,
-    ) -> Option<EpochReport> {
+    pub fn close_epoch(&mut self, epoch: Epoch, is_whole: bool) -> Option<EpochReport> {
         if epoch < self.open_epoch {
             if std::mem::replace(&mut self.open_epoch, epoch + 1) != epoch + 1 {
                 self.detector.interrupt_epoch(epoch);
@@ -106,10 +129,7 @@ impl Merger {
             return None;
         }
         self.skip_to_epoch(epoch);
-        if (&self.settings.0, &self.settings.1) != (consortium, member) {
-            self.settings = (consortium.clone(), member.clone());
-            self.detector.update_settings(consortium, member);
-        }
+        self.apply_settings();
         if !is_whole {
             self.detector.exclude_from_baselines();
         }
@@ -123,5 +143,11 @@ impl Merger {
             self.detector.interrupt_epoch(self.open_epoch);
             self.open_epoch = epoch;
         }
+    }
+}
+
+fn warn_about_thresholds(member: &MemberSettings, consortium: &DetectionSettings) {
+    if let Err(error) = member.check_minimums(consortium) {
+        tracing::warn!("{error}, which applies instead");
     }
 }

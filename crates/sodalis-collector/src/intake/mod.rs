@@ -110,7 +110,7 @@ struct Shared {
     timing: Timing,
     assignment: Mutex<Arc<Assignment>>,
     traffic: Mutex<TrafficTotals>,
-    member: Mutex<MemberSettings>,
+    member: watch::Sender<MemberSettings>,
     queue: Mutex<BatchQueue>,
     has_batches: Notify,
     /// The epoch after the one that was closed last. It is the maximum until the merger starts.
@@ -153,25 +153,18 @@ impl Intake {
         let epoch = history.get_epoch_at(reading.unix_millis);
         let late_batches = Counter::default();
         let parallelism = Parallelism::new(host.get_job_thread_count());
-        let mut merger = Merger::new(
-            history.get_configuration(epoch),
-            &member,
-            epoch,
-            &late_batches,
-            parallelism,
-        )?;
+        let (address_space, unused_space) =
+            (member.address_space.clone(), member.unused_space.clone());
+        let member = watch::Sender::new(member);
+        let mut merger =
+            Merger::new(consortium.clone(), member.subscribe(), epoch, &late_batches, parallelism)?;
         let mut open_epoch = Epoch(u64::MAX);
         if reading.accuracy != ClockAccuracy::Unsynchronized {
             open_epoch = epoch;
             merger.start_at_epoch(epoch);
         }
-        let assignment = Assignment {
-            version: 0,
-            watched_sources: None,
-            address_space: member.address_space.clone(),
-            unused_space: member.unused_space.clone(),
-            timing,
-        };
+        let assignment =
+            Assignment { version: 0, watched_sources: None, address_space, unused_space, timing };
         let shared = Arc::new(Shared {
             incarnation: host.generate_public_random(),
             collector_file: SavedFile::new(host.clone()),
@@ -181,7 +174,7 @@ impl Intake {
             timing,
             assignment: Mutex::new(Arc::new(assignment)),
             traffic: Mutex::default(),
-            member: Mutex::new(member),
+            member,
             queue: Mutex::new(BatchQueue::new(MAX_QUEUE_BYTES)),
             has_batches: Notify::new(),
             start_time: Instant::now(),
@@ -273,12 +266,11 @@ impl Intake {
         }
     }
 
-    /// Replaces the member's thresholds and allowlist, from the next close on.
+    /// Replaces the member's thresholds and allowlist, from the open epoch on.
     pub fn update_policy(&self, policy: MemberPolicy) -> Result<(), SettingsError> {
-        let mut member = self.shared.member.lock();
-        let updated = MemberSettings { detection: policy, ..member.clone() };
-        updated.validate_fields(&self.shared.consortium.borrow().get_latest().detection)?;
-        *member = updated;
+        let updated = MemberSettings { detection: policy, ..self.shared.member.borrow().clone() };
+        updated.validate_own_fields()?;
+        self.shared.member.send_if_modified(|member| std::mem::replace(member, updated) != *member);
         Ok(())
     }
 
@@ -370,7 +362,9 @@ impl Shared {
     /// counted them. One epoch ahead allows for the error of a collector's clock.
     fn get_usable_epochs(&self) -> RangeInclusive<Epoch> {
         let current_epoch = self.get_current_epoch();
-        let window_seconds = self.consortium.borrow().get_latest().detection.scan_window_seconds;
+        let consortium = self.consortium.borrow().clone();
+        let window_seconds =
+            consortium.get_configuration(current_epoch).detection.scan_window_seconds;
         let window_count = u64::from(window_seconds) / self.timing.epoch_seconds;
         let window_start = Epoch(current_epoch.0.saturating_sub(window_count));
         window_start.max(self.get_start_epoch()).min(*self.open_epoch.lock())..=current_epoch + 1
@@ -436,8 +430,8 @@ impl Shared {
             *last_fault_epoch = epoch;
             return;
         }
-        let first_epoch =
-            self.consortium.borrow().get_configuration(epoch).get_first_input_epoch(epoch);
+        let consortium = self.consortium.borrow().clone();
+        let first_epoch = consortium.get_configuration(epoch).get_first_input_epoch(epoch);
         let table = self.collectors.borrow();
         let skipped_epochs = (first_unreported.max(first_epoch).0..epoch.0).map(Epoch);
         let skipped_fault_epoch = skipped_epochs
@@ -445,7 +439,8 @@ impl Shared {
             .find(|&skipped| table.list_losses(skipped).as_ref().is_none_or(has_fault));
         *last_fault_epoch = (self.get_start_epoch().max(*last_fault_epoch))
             .max(skipped_fault_epoch.unwrap_or_default());
-        losses.extend((*last_fault_epoch >= first_epoch).then(|| LossCause::WindowGap.into()));
+        let has_gap = *last_fault_epoch >= first_epoch || consortium.has_rule_gap(epoch);
+        losses.extend(has_gap.then(|| LossCause::WindowGap.into()));
     }
 
     async fn measure_silence(self: Arc<Self>) -> Infallible {

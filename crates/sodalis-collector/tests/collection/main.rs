@@ -3,6 +3,7 @@
 mod intake;
 mod link;
 mod losses;
+mod settings;
 mod sockets;
 mod stored_formats;
 mod support;

@@ -1,0 +1,77 @@
+//! The epochs to which the consortium's and the member's detection settings apply.
+
+use std::time::Duration;
+
+use sodalis_collector::CountSink;
+use sodalis_detect::MemberPolicy;
+use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{Consortium, DetectionSettings, Epoch, LossCause};
+
+use crate::support::*;
+
+fn add_version(gateway: &TestGateway, first_epoch: Epoch, change: fn(&mut DetectionSettings)) {
+    let mut history = Consortium::clone(&gateway.consortium.borrow());
+    let mut successor = history.get_latest().create_successor(first_epoch);
+    change(&mut successor.detection);
+    history.append_version(TestConsortium::sign_configuration(successor)).unwrap();
+    gateway.consortium.send_replace(history.into());
+}
+
+/// Sends 20 probes of each of `sources`, lets them merge, and returns the reported prefixes.
+async fn run_epoch(gateway: &TestGateway, epoch: Epoch, sources: &[&str]) -> Vec<String> {
+    sources.iter().for_each(|source| gateway.intake.push_counts(epoch, count_probes(source, 20)));
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    gateway.intake.advance_watermark(LISTENER, epoch + 1);
+    gateway.close_epoch(epoch).await.1
+}
+
+#[tokio::test(start_paused = true)]
+async fn allowlist_of_a_version_applies_to_exactly_its_epochs() {
+    let allowlist = vec!["45.9.0.0/16".parse().unwrap()];
+    let detection = DetectionSettings { allowlist, ..DetectionSettings::create_plain() };
+    let gateway = TestGateway::start_with_detection(detection);
+    add_version(&gateway, FIRST_EPOCH + 2, |it| {
+        it.allowlist = vec!["45.8.0.0/16".parse().unwrap()]
+    });
+    for (index, expected) in [(0, "45.8.1.0/24"), (1, "45.8.1.0/24"), (2, "45.9.1.0/24")] {
+        let prefixes = run_epoch(&gateway, FIRST_EPOCH + index, &["45.8.1.1", "45.9.1.1"]).await;
+        assert_eq!(prefixes, [expected], "index={index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn raised_threshold_of_the_consortium_disables_no_allowlist() {
+    let gateway = TestGateway::start_gateway();
+    add_version(&gateway, FIRST_EPOCH + 1, |detection| detection.scan_min_probes = 10);
+    let allowlist = vec!["45.8.1.1/32".parse().unwrap()];
+    let policy = MemberPolicy { scan_min_probes: Some(8), allowlist, ..MemberPolicy::default() };
+    gateway.intake.update_policy(policy).unwrap();
+    for index in 0..2 {
+        let prefixes = run_epoch(&gateway, FIRST_EPOCH + index, &["45.8.1.1", "45.9.1.1"]).await;
+        assert_eq!(prefixes, ["45.9.1.0/24"], "index={index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_that_needs_discarded_records_is_a_window_gap() {
+    type Change = fn(&mut DetectionSettings);
+    let cases: [(Change, u64); 5] = [
+        (|detection| detection.scan_min_probes = 20, WINDOW_EPOCHS - 1),
+        (|detection| detection.scan_min_destinations = 9, WINDOW_EPOCHS - 1),
+        (|detection| detection.scan_used_space = true, WINDOW_EPOCHS - 1),
+        (|detection| detection.scan_window_seconds *= 2, 2 * WINDOW_EPOCHS - 1),
+        (|detection| detection.scan_min_probes = 4, 0),
+    ];
+    for (change, gap_epoch_count) in cases {
+        let (gateway, first_index) = (TestGateway::start_gateway(), 3 * WINDOW_EPOCHS);
+        add_version(&gateway, FIRST_EPOCH + first_index, change);
+        for index in 0..2 * first_index {
+            tokio::time::sleep(Duration::from_secs(EPOCH_SECONDS)).await;
+            gateway.intake.advance_watermark(LISTENER, FIRST_EPOCH + index + 1);
+            let causes = gateway.list_loss_causes(FIRST_EPOCH + index).await;
+            let has_gap = (first_index..first_index + gap_epoch_count).contains(&index);
+            let expected = Vec::from_iter(has_gap.then_some(LossCause::WindowGap));
+            assert!(index < first_index - 1 || causes == expected, "index={index}: {causes:?}");
+        }
+    }
+}
