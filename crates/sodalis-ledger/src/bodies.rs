@@ -93,8 +93,10 @@ impl BodyIndex {
         self.expired.range(BodyId::get_lower_bound(first_epoch)..).next().copied()
     }
 
-    pub fn list_expired_before(&self, end_epoch: Epoch) -> Vec<Epoch> {
-        self.expired.range(..BodyId::get_lower_bound(end_epoch)).map(|id| id.epoch).collect()
+    /// Returns the epochs before `end_epoch` whose bodies are missing or expired.
+    pub fn list_absent_before(&self, end_epoch: Epoch) -> Vec<Epoch> {
+        let epochs = self.missing.union(&self.expired).map(|id| id.epoch);
+        epochs.take_while(|epoch| *epoch < end_epoch).collect()
     }
 
     /// Returns the first epoch from `first_epoch` on whose body can be served.

@@ -1,9 +1,12 @@
 //! Copies the peers' ledgers up to a fixed epoch, for a backup.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use sodalis_net::{Client, Peer};
 use sodalis_protocol::Epoch;
+use sodalis_protocol::ledger::Entry;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -28,13 +31,13 @@ pub enum DownloadError {
     Stalled { next_epoch: Epoch, missing_count: usize },
 }
 
-/// What a complete download lacks, because no peer has it any more.
+/// What a ledger lacks.
 #[derive(Debug, Default, PartialEq)]
 pub struct Omissions {
     /// The ranges of epochs without an entry.
-    pub gaps: Vec<std::ops::Range<Epoch>>,
-    /// The published epochs that have an entry but no body.
-    pub bodiless_epochs: Vec<Epoch>,
+    pub gaps: Vec<Range<Epoch>>,
+    /// The ranges of published epochs that have an entry but no body.
+    pub bodiless_epochs: Vec<Range<Epoch>>,
 }
 
 impl Ledger {
@@ -58,10 +61,25 @@ impl Ledger {
             result = download => result?,
             never = follower.run_tasks() => match never {},
         }
+        Ok(self.list_omissions(end_epoch).await?)
+    }
+
+    pub async fn list_omissions(&self, end_epoch: Epoch) -> Result<Omissions, LedgerError> {
         let mut gaps = self.run_job(|storage| storage.list_gaps()).await?;
         gaps.retain(|gap| gap.start < end_epoch);
-        let bodiless_epochs = self.storage.bodies.index.borrow().list_expired_before(end_epoch);
+        let epochs = self.storage.bodies.index.borrow().list_absent_before(end_epoch);
+        let runs = epochs.chunk_by(|&previous, &next| previous + 1 == next);
+        let bodiless_epochs = runs.map(|run| run[0]..run[0] + run.len() as u64).collect();
         Ok(Omissions { gaps, bodiless_epochs })
+    }
+
+    /// Verifies and durably stores entries with their bodies. They are in the order of their epochs,
+    /// and may lie before the head, or leave gaps.
+    pub async fn insert_results(
+        &self,
+        results: Vec<(Entry, Option<Bytes>)>,
+    ) -> Result<(), LedgerError> {
+        self.run_job(move |storage| storage.insert_results(results)).await
     }
 
     async fn wait_until_complete(&self, end_epoch: Epoch) -> Result<(), DownloadError> {

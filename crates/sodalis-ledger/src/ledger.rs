@@ -517,6 +517,30 @@ impl Storage {
         })
     }
 
+    /// See [`Ledger::insert_results`]. A stored entry is never replaced.
+    pub fn insert_results(&self, results: Vec<(Entry, Option<Bytes>)>) -> Result<(), LedgerError> {
+        let (consortium, mut new_entries) = (self.consortium.borrow().clone(), Vec::new());
+        for (entry, body) in results {
+            entry.verify_signatures(&consortium)?;
+            if let Some((id, body)) = BodyId::from_entry(&entry).zip(body)
+                && id.matches_body(&body)
+            {
+                self.bodies.write_body(id, &body)?;
+            }
+            if self.read_entries(entry.epoch, 1)?.first().is_none_or(|it| it.epoch != entry.epoch) {
+                new_entries.push(entry);
+            }
+        }
+        for run in new_entries.chunk_by(|previous, next| previous.epoch + 1 == next.epoch) {
+            if run[0].epoch < self.head.borrow().next_epoch {
+                self.insert_earlier_entries(run.to_vec())?;
+            } else {
+                self.append_entries(run.to_vec(), GapPolicy::Allow)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Calls `adopt` if the entries from `first_epoch` on are valid under `consortium`. No entry is
     /// appended in between.
     pub fn adopt_history<T>(

@@ -111,11 +111,19 @@ impl EpochResult {
     /// Rebuilds the entry, with the body hash recomputed from the findings, for
     /// [`Entry::verify_signatures`]. Fails on any content that the entry would not cover.
     pub fn into_entry(self, consortium: &Consortium) -> Result<Entry, ResultError> {
+        Ok(self.into_entry_and_body(consortium)?.0)
+    }
+
+    /// [`Self::into_entry`] that also returns the encoded findings of a published result.
+    pub fn into_entry_and_body(
+        self,
+        consortium: &Consortium,
+    ) -> Result<(Entry, Option<Vec<u8>>), ResultError> {
         let epoch = self.epoch;
         self.rebuild_entry(consortium).map_err(|cause| ResultError { epoch, cause })
     }
 
-    fn rebuild_entry(self, consortium: &Consortium) -> Result<Entry, String> {
+    fn rebuild_entry(self, consortium: &Consortium) -> Result<(Entry, Option<Vec<u8>>), String> {
         let expected_start = get_start_time(self.epoch, consortium);
         if self.start != expected_start {
             return Err(format!("start is {}, expected {expected_start}", self.start));
@@ -163,10 +171,11 @@ impl EpochResult {
             contributors: self.contributors.into_iter().zip(self.submission_ids).collect(),
             gaps,
         });
+        let mut body = None;
         let outcome = match self.status {
             Status::Published => Outcome::Published {
                 manifest,
-                body_hash: compute_body_hash(&findings.encode_bytes()),
+                body_hash: compute_body_hash(body.insert(findings.encode_bytes())),
             },
             status if findings != Findings::default() => {
                 return Err(format!("a {status} result cannot have findings"));
@@ -180,7 +189,7 @@ impl EpochResult {
         if entry.get_failure_reason() != self.reason {
             return Err("reason does not follow from the attached votes".into());
         }
-        Ok(entry)
+        Ok((entry, body))
     }
 }
 

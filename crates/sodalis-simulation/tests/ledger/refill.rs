@@ -140,7 +140,7 @@ fn interrupted_download_names_the_expired_results_and_gets_the_rest() {
         let (ledger, result) = download_chain(&machine, &nodes, 12).await;
         let expected = Omissions {
             gaps: vec![FIRST_EPOCH + 3..FIRST_EPOCH + 7],
-            bodiless_epochs: vec![FIRST_EPOCH + 1, FIRST_EPOCH + 2],
+            bodiless_epochs: vec![FIRST_EPOCH + 1..FIRST_EPOCH + 3],
         };
         assert_eq!(result.unwrap(), expected);
         assert!(ledger.read_body(chain.bodies[0].0).await.is_some());

@@ -3,3 +3,4 @@
 pub mod allowlist;
 pub mod events;
 pub mod records;
+pub mod results;

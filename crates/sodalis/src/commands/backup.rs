@@ -1,5 +1,6 @@
 //! `sodalis backup`.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -19,6 +20,7 @@ use crate::administration::connection::{Connection, ConnectionArguments};
 use crate::backup::allowlist::copy_allowlist;
 use crate::backup::events::{EVENT_FILE, merge_events};
 use crate::backup::records::copy_records;
+use crate::backup::results::import_results;
 use crate::gateway_client::send_request;
 
 #[derive(clap::Args)]
@@ -59,7 +61,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let backup = Backup { config_path, connection, output_directory, host };
     let Backup { connection, output_directory, .. } = &backup;
     let mut outcomes = Vec::new();
-    if matches!(connection.transport.get_identity().party, Party::Member(_)) {
+    if backup.is_member() {
         outcomes.push(("allowlist", backup.save_allowlist()));
         outcomes.push(("receipts", copy_records(&connection.data_directory, output_directory)));
         outcomes.push(("events", backup.save_events()));
@@ -75,6 +77,15 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 impl Backup {
     fn query_gateway(&self, path: &str) -> anyhow::Result<Body> {
         send_request(&GatewayConfig::read_file(&self.config_path)?, Method::GET, path, None::<&()>)
+    }
+
+    fn is_member(&self) -> bool {
+        matches!(self.connection.transport.get_identity().party, Party::Member(_))
+    }
+
+    /// Returns whether a query failed because the gateway is stopped, or on another machine.
+    fn is_gateway_absent(&self, error: &anyhow::Error) -> bool {
+        error.is::<ureq::Error>() || !self.connection.data_directory.exists()
     }
 
     fn save_allowlist(&self) -> anyhow::Result<()> {
@@ -98,8 +109,7 @@ impl Backup {
                 merge_events(feed.into_reader(), &self.output_directory)?;
                 println!("{} has the events in {EVENT_FILE}", self.output_directory.display());
             }
-            // The gateway is stopped, or on another machine.
-            Err(error) if error.is::<ureq::Error>() || !self.connection.data_directory.exists() => {
+            Err(error) if self.is_gateway_absent(&error) => {
                 println!("no events are copied: {error:#}");
             }
             Err(error) => return Err(error),
@@ -114,6 +124,42 @@ impl Backup {
         let history = connection.consortium.encode_file();
         write_durably(&*host.get_disk(), STORED_CONSORTIUM_FILE, &[history.as_bytes()])?;
 
+        let download = self.download_results(&ledger).await;
+        let end_epoch = download.as_ref().map_or(Epoch(u64::MAX), |end_epoch| *end_epoch);
+        if self.is_member() {
+            match self.import_from_gateway(&ledger, end_epoch).await {
+                Err(error) if !self.is_gateway_absent(&error) => return download.and(Err(error)),
+                _ => {}
+            }
+        }
+        let directory = self.output_directory.display();
+        download.with_context(|| {
+            format!("{directory} ends before epoch {}", ledger.get_next_saved_epoch())
+        })?;
+        let Omissions { gaps, bodiless_epochs } = ledger.list_omissions(end_epoch).await?;
+        for (part, ranges) in [("results", gaps), ("findings", bodiless_epochs)] {
+            for Range { start, end } in ranges {
+                println!("no group retains the {part} of epochs {start} to {}", end.0 - 1);
+            }
+        }
+        println!("{directory} has the results before epoch {end_epoch}");
+        Ok(())
+    }
+
+    /// Takes from the gateway whatever `ledger` lacks before `end_epoch`.
+    async fn import_from_gateway(&self, ledger: &Ledger, end_epoch: Epoch) -> anyhow::Result<()> {
+        let Omissions { gaps, bodiless_epochs } = ledger.list_omissions(end_epoch).await?;
+        let later_epochs = ledger.get_head().next_epoch..end_epoch;
+        for epochs in gaps.into_iter().chain(bodiless_epochs).chain([later_epochs]) {
+            let query = |path: &str| Ok(self.query_gateway(path)?.into_reader());
+            import_results(ledger, &self.connection.consortium, epochs, query).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the end of the groups' ledger.
+    async fn download_results(&self, ledger: &Ledger) -> anyhow::Result<Epoch> {
+        let connection = &self.connection;
         let answers = join_all(GroupId::ALL.map(|group| connection.query_group(group))).await;
         let (mut peers, mut heads) = (Vec::new(), Vec::new());
         for (peer, status) in answers.into_iter().flatten() {
@@ -127,20 +173,7 @@ impl Backup {
         // The median, so that no single group decides where the backup ends.
         let end_epoch =
             *heads.get(heads.len().saturating_sub(1) / 2).context("no group answers")?;
-        let omissions = ledger.download_until(end_epoch, connection.client.clone(), peers).await?;
-        print_omissions(&omissions);
-        println!("{} has the results before epoch {end_epoch}", self.output_directory.display());
-        Ok(())
-    }
-}
-
-fn print_omissions(Omissions { gaps, bodiless_epochs }: &Omissions) {
-    for gap in gaps {
-        let last_epoch = Epoch(gap.end.0 - 1);
-        println!("no group retains the results of epochs {} to {last_epoch}", gap.start);
-    }
-    for epochs in bodiless_epochs.chunk_by(|&previous, &next| previous + 1 == next) {
-        let (first_epoch, last_epoch) = (epochs[0], epochs[epochs.len() - 1]);
-        println!("no group retains the findings of epochs {first_epoch} to {last_epoch}");
+        ledger.download_until(end_epoch, connection.client.clone(), peers).await?;
+        Ok(end_epoch)
     }
 }
