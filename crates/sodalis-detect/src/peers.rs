@@ -59,12 +59,15 @@ pub struct Peer {
     usual_count: f32,
     /// Its highest count of initial rows. It may be part of a flood whose other records are yet to come.
     initial_count: f32,
-    /// The regions that it has sent to, modulo 128.
+    /// The regions that it has sent to, modulo 128 and modulo 61. Two regions have both bits in common
+    /// only if they are a multiple of 7,808 apart.
     regions: u128,
+    other_regions: u64,
 }
 
-fn get_region_bit<F: AddressFamily>(row: &Row<F>) -> u128 {
-    1 << ((row.get_destination_prefix() >> F::REGION_BITS) % 128)
+fn get_region_bits<F: AddressFamily>(row: &Row<F>) -> (u128, u64) {
+    let region = row.get_destination_prefix() >> F::REGION_BITS;
+    (1 << (region % 128), 1 << (region % 61))
 }
 
 impl Peer {
@@ -93,7 +96,13 @@ impl Peer {
     }
 
     pub fn is_new_region<F: AddressFamily>(&self, row: &Row<F>) -> bool {
-        self.regions & get_region_bit(row) == 0
+        let (bit, other_bit) = get_region_bits(row);
+        self.regions & bit == 0 || self.other_regions & other_bit == 0
+    }
+
+    fn add_region<F: AddressFamily>(&mut self, row: &Row<F>) {
+        let (bit, other_bit) = get_region_bits(row);
+        (self.regions, self.other_regions) = (self.regions | bit, self.other_regions | other_bit);
     }
 
     fn sum_new_region_counts<F: AddressFamily>(&self, rows: &[Row<F>]) -> u64 {
@@ -131,7 +140,7 @@ impl Peer {
             let class = classify_row(row);
             counts[class as usize] += u64::from(row.count);
             if matches!(class, RowClass::Ordinary | RowClass::Initial) {
-                self.regions |= get_region_bit(row);
+                self.add_region(row);
             }
         }
         let [ordinary, suspicious, initial, initial_flood] = counts.map(|count| count as f32);
@@ -176,6 +185,7 @@ impl From<PeersV2> for Peers {
             usual_count,
             initial_count: 0.0,
             regions,
+            other_regions: u64::MAX,
         };
         Self([saved.0.into_iter().map(convert_peer).collect(), Vec::new(), Vec::new()])
     }
@@ -196,7 +206,7 @@ impl Peers {
                 peers.insert(position, Peer { index, ..Peer::default() });
             }
             peers[position].initial_count += row.count as f32;
-            peers[position].regions |= get_region_bit(row);
+            peers[position].add_region(row);
         }
     }
 

@@ -1,5 +1,6 @@
 //! Tests of the path from datagrams and counts to a member's report.
 
+mod exporters;
 mod intake;
 mod link;
 mod losses;

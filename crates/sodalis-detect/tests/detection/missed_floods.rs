@@ -176,3 +176,16 @@ fn many_destinations_hide_no_carpet_bombing_unmarked() {
     assert_eq!(run_ipv6_carpet(1024), (true, false));
     assert!(run_ipv6_carpet(64).1);
 }
+
+#[test]
+fn usual_traffic_excuses_no_flood_of_a_region_with_the_same_low_bits() {
+    let mut settings = create_settings();
+    settings.address_space.push(parse_prefix("199.18.0.0/16"));
+    let mut member = Member::new(&DetectionSettings::default(), &settings);
+    let usual = create_senders(Vector::Dns, 45, 10, 9000);
+    (0..30).for_each(|_| _ = run_records(&mut member, usual.clone()));
+    let dst_addr = parse_address("199.18.1.1");
+    let flood = create_senders(Vector::Dns, 45, 10, 20_000).into_iter();
+    let records = flood.map(|record| FlowRecord { dst_addr, ..record }).chain(usual);
+    assert_eq!(list_hosts(&run_records(&mut member, records)).len(), 10);
+}

@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use sodalis_flow::FlowRecord;
-use sodalis_sketch::{Report, Vector};
+use sodalis_sketch::{Flag, Report, Vector};
 
 use crate::flood_traffic::*;
 use crate::traffic::*;
@@ -275,4 +275,48 @@ fn sparse_destinations_count_towards_the_baseline_of_their_region() {
     let records =
         create_records(0, "2a05::1", 6000, 25).chain(create_records(0, "2a06::1", 1600, 24));
     assert_no_votes(&run_records(&mut member, records), "beside 150,000 packets a second");
+}
+
+/// Only a baseline for each address would tell the target of light senders from a busy server.
+#[test]
+#[should_panic(expected = "a bystander of a spoofed flood is listed")]
+fn new_sender_to_another_address_of_a_spoofed_flood_is_not_listed() {
+    let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+    run_idle_epochs(&mut member, 5);
+    let (range, victim) = (parse_prefix("64.0.0.0/3"), parse_address("198.18.1.99"));
+    let flood = (0..5000).map(|_| create_syn(draw_address(range, &mut rng), victim, 443));
+    let report = run_records(&mut member, flood.chain(create_senders(Vector::Syn, 46, 1, 2000)));
+    assert_no_votes(&report, "a bystander of a spoofed flood is listed");
+}
+
+#[test]
+fn baselines_and_peers_of_a_version_2_window_are_restored() {
+    let (mut member, empty) = (create_member(), Vec::<u8>::new());
+    let (destination, last_epoch) = (198 << 16 | 18 << 8 | 1u64, Some(member.epoch));
+    let baselines = (
+        vec![((destination, Vector::Gre), [0.0, 4e6, 0.0])],
+        vec![((destination >> 8, Vector::Gre), 4e6)],
+        (100u32, last_epoch, 2u32),
+    );
+    // Each of 4 tunnels has 1,000 samples an epoch, in the partition of its /16.
+    let mut peers = vec![Vec::new(); Vector::ALL.len()];
+    peers[Vector::Gre.get_index()] = vec![Vec::new(); 512];
+    for block in (46u64 << 8..).take(4) {
+        peers[Vector::Gre.get_index()][block as usize % 512].push((
+            block << 8,
+            60_000f32,
+            1u128 << 18,
+        ));
+    }
+    let scans = (last_epoch, None::<u8>, &empty, (&empty, 0u32, 0usize));
+    let ipv4 = (scans, baselines, peers, [1u8; 32]);
+    let ipv6 = (scans, (&empty, &empty, 100u32, last_epoch, 2u32), &empty, [1u8; 32]);
+    let saved = postcard::to_stdvec(&(0u32, 2u32, EPOCH_SECONDS, ipv4, ipv6)).unwrap();
+    member.detector.restore_window(postcard::from_bytes(&saved).unwrap()).unwrap();
+
+    let tunnels = create_senders(Vector::Gre, 46, 4, 100_000);
+    let report = run_records(&mut member, tunnels.clone());
+    assert!(report.activity.flood_rates.is_empty());
+    // In a warm-up, no GRE would be listed.
+    assert_flood_is_listed(&mut member, Vector::Gre, &tunnels);
 }
