@@ -31,6 +31,10 @@ pub const SURGE_FRACTION: f64 = HEAVY_FRACTION / 3.0;
 /// The part of the threshold from which an excess keeps its senders from becoming ordinary. It is above
 /// the quarter by which a baseline lags behind the fastest rise that it follows.
 const SUSPICIOUS_FRACTION: f64 = 1.0 / 3.0;
+/// The part of the threshold from which a burst is averaged: just below what new heavy senders need.
+/// A burst in every other epoch needs the whole threshold. Ordinary fluctuations decide whether smaller
+/// ones recur, which would show their size to a prober.
+const MIN_BURST_EXCESS: f64 = 0.9 * HEAVY_FRACTION;
 /// One or two new flows to a destination are a transfer or a tunnel, and this many a flood.
 const MIN_CONVERGING_FLOW_COUNT: u32 = 3;
 /// Distinguishes a region from a destination prefix in the derivation of the noise.
@@ -200,14 +204,17 @@ impl SurgeFinder<'_> {
         threshold: Threshold,
         burst_keys: &mut Vec<DestinationKey>,
     ) -> Period {
-        if !self.rules.has_baselines()
-            || packets.sum_all() - baseline_packets < SURGE_FRACTION * threshold.noisy
-        {
-            return Period { mean_packets: packets, epoch_count: 1 };
+        let single_epoch = Period { mean_packets: packets, epoch_count: 1 };
+        let excess = (packets.sum_all() - baseline_packets) / threshold.noisy;
+        if !self.rules.has_baselines() || excess < SURGE_FRACTION {
+            return single_epoch;
         }
         burst_keys.push(key);
         let noise_factor = threshold.noisy / threshold.nominal;
-        self.baselines.bursts.find_period(key, packets, baseline_packets, noise_factor)
+        let period =
+            self.baselines.bursts.find_period(key, packets, baseline_packets, noise_factor);
+        let min_excess = if period.epoch_count == 2 { 1.0 } else { MIN_BURST_EXCESS };
+        if excess >= min_excess { period } else { single_epoch }
     }
 
     /// Below `min_excess`, the surge gets no period, and a threshold without noise.
