@@ -30,6 +30,10 @@ impl CountSink for RecordingSink {
         self.counts.lock().merge_counts(counts);
     }
 
+    fn is_time_uncertain(&self) -> bool {
+        false
+    }
+
     fn add_traffic(&self, _: TrafficTotals) {}
 
     fn record_loss(&self, _: Epoch, _: LossCause) {}
