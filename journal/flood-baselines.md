@@ -54,16 +54,20 @@ threshold clear of three standard deviations with a margin.
 ## Details of the rule
 
 The threshold's noise is cut at 60% either way. During a flood, a baseline rises by at most a 64th of the threshold in 300 s.
-Baselines survive a silent feed of up to 30 minutes. Packets of sources that are never reported still count towards a destination's rate.
+After 30 minutes without records, all traffic is initial again, and the usual rates remain. Packets of sources that are never reported still count towards a destination's rate.
 
 A sender of `ack_rst`, `gre`, or UDP to a few ports or addresses looks like a tunnel or a transfer. It
 counts only if 3 such senders converge. A UDP sender that repeats many ports on many addresses is a
 media relay, and never counts.
 
-A gateway without baselines learns them in its first two epochs with records, or in one more than its
-longest flow record lasts, up to 120 s. Until then the light senders' traffic, up to 500,000 packets a
+An exporter's records are *initial* in its first two whole epochs, for `syn_ack`, `ack_rst`, `gre` and UDP streams in its first 20 s,
+and while its age is below a record's duration plus two epochs. A destination is in its warm-up if initial records explain
+half of its excess. Then the light senders' traffic, up to 500,000 packets a
 second, is the baseline, and heavy senders must reach the whole threshold. All `syn_ack`, `ack_rst` and
 `gre` traffic is ordinary then, and so is UDP unless it goes to random ports of a few addresses.
+
+A destination's senders learn no usual rate while it is flooded, or exceeds its baseline by a third of the threshold.
+For 6 epochs after a flood by new heavy senders, a twelfth suffices.
 
 A record that lasted longer than an epoch counts at its mean rate, from its own epoch on, for its
 duration or 60 s if that is shorter.
