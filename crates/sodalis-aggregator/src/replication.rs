@@ -11,16 +11,17 @@ use tokio::time::timeout;
 /// Data survives the loss of any one node.
 pub const DURABLE_COPY_COUNT: usize = 2;
 
-/// Calls `write_copy` for the first two nodes of `ranking`, until two calls have succeeded.
+/// Calls `write_copy` for the first `copy_count` nodes of `ranking`, until that many calls have succeeded.
 ///
 /// The next node is added after a failure, or after `hedge_delay` without progress. That delay then
 /// doubles, because hedging only adds load if all nodes are slow. `write_copy` must time out.
 pub async fn write_copies<F: Future<Output = Result<(), CallError>>>(
     ranking: Vec<&RosterNode>,
+    copy_count: usize,
     mut hedge_delay: Duration,
     write_copy: impl Fn(RosterNode) -> F,
 ) -> Result<(), CallError> {
-    let copy_count = ranking.len().clamp(1, DURABLE_COPY_COUNT);
+    let copy_count = ranking.len().clamp(1, copy_count);
     let mut untried_nodes = ranking.into_iter();
     let mut start_write = || untried_nodes.next().cloned().map(&write_copy);
     let mut writes = FuturesUnordered::from_iter((0..copy_count).filter_map(|_| start_write()));
@@ -34,9 +35,7 @@ pub async fn write_copies<F: Future<Output = Result<(), CallError>>>(
             }
             Ok(Some(Err(error))) => last_error = error,
             Ok(None) => {
-                return Err(CallError::Unavailable(format!(
-                    "too few durable copies: {last_error}"
-                )));
+                return Err(CallError::Unavailable(format!("too few copies: {last_error}")));
             }
             Err(_) => hedge_delay *= 2,
         }
@@ -63,7 +62,7 @@ mod tests {
             sleep(Duration::from_millis(millis)).await;
             outcome.map(drop).map_err(|_| CallError::from_unavailability("disk full"))
         };
-        write_copies(roster.nodes.iter().collect(), Duration::from_millis(100), &write_copy)
+        write_copies(roster.nodes.iter().collect(), 2, Duration::from_millis(100), &write_copy)
             .await?;
         Ok((call_count.get(), start.elapsed().as_millis()))
     }

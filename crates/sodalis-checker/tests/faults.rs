@@ -341,11 +341,13 @@ fn check_detects_partial_contributor_without_fault() {
 }
 
 #[test]
-fn check_excuses_lost_shares_only_before_acknowledgement() {
+fn check_excuses_lost_shares_only_in_an_outage_before_acknowledgement() {
     // The reason, when m01 is killed, whether it was acknowledged, and the killed nodes.
     for (reason, offset_ms, is_acknowledged, nodes, is_excused) in [
-        ("lost_shares", 700, false, &["a1", "b1"][..], true),
-        ("lost_shares", 300, false, &["a1"], true),
+        ("lost_shares", 700, false, &["a1", "a2", "b1", "b2"][..], true),
+        ("lost_shares", 300, false, &["a1", "a2"], true),
+        ("lost_shares", 700, false, &["a1", "b1"], false),
+        ("lost_shares", 300, false, &["a1"], false),
         ("lost_shares", 700, false, &["a1"], false),
         ("lost_shares", 300, false, &[], false),
         ("lost_shares", 700, true, &["a1", "b1"], false),

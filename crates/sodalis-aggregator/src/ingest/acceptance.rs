@@ -1,7 +1,7 @@
 //! One submission's way from its header to a committed `Accept`, and if necessary to two disks.
 //!
-//! The seal needs one copy of each shard, in its evaluator's memory. Further copies would double the
-//! group's intake, so they start only once the epoch has stalled; see `journal/second-copy.md`.
+//! The `Accept` needs each shard in the memory of its evaluator and its standby. The disks are written
+//! only once the epoch has stalled; see `journal/second-copy.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;

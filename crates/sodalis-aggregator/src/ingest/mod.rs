@@ -8,6 +8,7 @@ mod acceptance;
 mod milestones;
 mod receipts;
 mod shards;
+mod standby;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

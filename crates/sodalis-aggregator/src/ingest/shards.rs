@@ -18,9 +18,10 @@ use super::Ingest;
 use crate::context::create_peer;
 use crate::store::{Origin, ShardMetadata};
 
-/// Passes a shard that a gateway sent under an outdated roster to its evaluator.
+/// Passes a shard that a gateway sent under an outdated roster to its evaluator, or any shard to
+/// its standby.
 #[derive(Serialize, Deserialize)]
-pub struct ForwardShard(ShardMetadata);
+pub struct ForwardShard(pub(super) ShardMetadata);
 
 impl Rpc for ForwardShard {
     const METHOD: &'static str = "shares.forward.v2";
@@ -36,7 +37,7 @@ pub struct CheckShards {
     pub header: Arc<SubmissionHeader>,
     pub submission_id: Digest,
     pub shards: Vec<usize>,
-    /// Whether an empty response also confirms that the shards are durable on two nodes.
+    /// Whether an empty response confirms that two nodes have the shards on disk, not just in memory.
     pub must_be_durable: bool,
 }
 
@@ -78,6 +79,7 @@ impl Ingest {
                 return Ok(node.name.clone());
             }
         }
+        self.start_standby_copy(checked);
         Ok(context.name.clone())
     }
 
@@ -108,6 +110,8 @@ impl Ingest {
         if must_be_durable {
             let copies = arrived.into_iter().map(|shard| self.store.clone().replicate_shard(shard));
             try_join_all(copies).await?;
+        } else {
+            self.supply_standbys(&shares, submission_id, &arrived).await?;
         }
         Ok(Vec::new())
     }

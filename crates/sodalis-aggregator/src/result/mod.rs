@@ -204,7 +204,13 @@ impl ResultCollector {
                 .await?;
             Ok(())
         };
-        write_copies(nodes.iter().collect(), compute_transfer_time(body), &write_copy).await
+        write_copies(
+            nodes.iter().collect(),
+            DURABLE_COPY_COUNT,
+            compute_transfer_time(body),
+            &write_copy,
+        )
+        .await
     }
 }
 

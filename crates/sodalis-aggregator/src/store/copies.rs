@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{EpochShares, ShardRecord, ShareStore, SubmittedShard};
 use crate::context::{NodeContext, create_peer};
-use crate::replication::write_copies;
+use crate::replication::{DURABLE_COPY_COUNT, write_copies};
 
 /// The shards that one node copies at a time. The others wait if the stall ends.
 pub(super) const MAX_CONCURRENT_COPY_COUNT: usize = 32;
@@ -97,7 +97,9 @@ impl ShareStore {
             Ok(())
         };
         let ranking = placement.rank_nodes(shard.metadata.shard);
-        write_copies(ranking, SHARE_COPY_HEDGE_DELAY, &write_copy).await.map(drop)
+        write_copies(ranking, DURABLE_COPY_COUNT, SHARE_COPY_HEDGE_DELAY, &write_copy)
+            .await
+            .map(drop)
     }
 
     pub(super) async fn serve_copy(

@@ -1,8 +1,8 @@
 //! A node's shares, outside the Raft log.
 //!
-//! A shard normally exists only in its evaluator's memory, because the result is durable within a
-//! second. If the epoch stalls, [`copies`] puts it on two disks. [`recovery`] replaces one that a
-//! new evaluator lacks.
+//! A shard normally exists only in the memory of its evaluator and its standby, because the result
+//! is durable within about a second. If the epoch stalls, [`copies`] puts it on two disks.
+//! [`recovery`] replaces one that a new evaluator lacks.
 
 mod copies;
 mod epoch_shares;

@@ -5,10 +5,11 @@ use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use sodalis_protocol::epoch::RosterNode;
 use sodalis_protocol::submission::{SubmissionHeader, compute_share_context};
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Name};
 use sodalis_sketch::{ShardDescriptor, ShardInput, ShardPosition, ShareError};
-use tokio::sync::OnceCell;
+use tokio::sync::{Mutex, OnceCell};
 
 use super::EpochShares;
 
@@ -34,6 +35,8 @@ pub struct ShardRecord {
 pub struct CheckedShard {
     pub metadata: ShardMetadata,
     pub input: ShardInput,
+    /// The other node that has the shard in memory, as the roster had it then.
+    pub standby: Mutex<Option<RosterNode>>,
     /// Never set for a file from before a restart, which may not have been synced.
     pub(super) is_synced: AtomicBool,
     /// Initialized once the shard is durable on two nodes.
@@ -70,8 +73,8 @@ impl ShardMetadata {
         let position =
             ShardPosition { layout: &epoch_shares.layout, context, shard, explicit_component };
         let input = self.descriptor.check_shares(&position, group.get_index(), shares)?;
-        let (is_synced, replication) = Default::default();
-        Ok(Arc::new(CheckedShard { metadata: self, input, is_synced, replication }))
+        let (standby, is_synced, replication) = Default::default();
+        Ok(Arc::new(CheckedShard { metadata: self, input, standby, is_synced, replication }))
     }
 }
 

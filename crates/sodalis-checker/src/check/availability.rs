@@ -1,7 +1,6 @@
 //! P8, the tolerance of one lost node in each group, and recovery.
 
 use super::run::Run;
-use super::unacknowledged::is_unacknowledged_loss;
 use super::{Promise, Report};
 use crate::history::Status;
 
@@ -22,9 +21,6 @@ pub fn check_tolerance(run: &Run, report: &mut Report) {
                 !entry.contributors.contains(member) && run.is_member_healthy(member, entry.epoch)
             })
             .collect();
-        if is_unacknowledged_loss(run, entry.epoch) {
-            continue;
-        }
         if entry.status == Status::Failed {
             let reason = entry.reason.clone().unwrap_or_default();
             report.add_violation(Promise::Tolerance, entry.epoch, format!("failed: {reason}"));

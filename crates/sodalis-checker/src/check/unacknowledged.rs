@@ -1,10 +1,11 @@
-//! The one case in which an epoch may fail although no group had an outage.
+//! The case in which an outage may lose shares although no disk is lost.
 //!
-//! Until its receipts, a submission is only in the memory of its evaluators, and its gateway sends
-//! it again if one is lost. Any two groups can repair the third.
+//! Until its receipts, a submission is only in the memory of two nodes of each group, and its gateway
+//! sends it again if both are lost. Any two groups can repair the third.
 
 use std::collections::BTreeSet;
 
+use super::availability::is_epoch_protected;
 use super::run::Run;
 use super::schedule::get_end_ms;
 use crate::history::{Fault, FaultKind};
@@ -14,8 +15,8 @@ const UPLOAD_END_MS: u64 = 500;
 /// The time after the close by which a timely upload is acknowledged.
 const ACKNOWLEDGEMENT_MS: u64 = 1250;
 
-/// Whether `epoch` failed as `lost_shares` after a gateway became unavailable between its upload and
-/// its acknowledgement, while two groups lost or lacked its shares.
+/// Whether `epoch` failed as `lost_shares` in an outage, after a gateway became unavailable between
+/// its upload and its acknowledgement, while two groups lost or lacked its shares.
 pub fn is_unacknowledged_loss(run: &Run, epoch: u64) -> bool {
     let close_ms = run.get_close_ms(epoch);
     let window_ms = run.get_upload_ms(epoch)..=close_ms + ACKNOWLEDGEMENT_MS;
@@ -35,6 +36,7 @@ pub fn is_unacknowledged_loss(run: &Run, epoch: u64) -> bool {
             && losing_groups.len() + lacking_group_count >= 2
     };
     run.entries.get(&epoch).is_some_and(|variants| variants[0].1.has_lost_shares())
+        && !is_epoch_protected(run, epoch)
         && run.schedule.gateway_faults.iter().any(is_cause)
 }
 

@@ -234,9 +234,6 @@ pub fn check_completeness(history: &History, epochs: Range<Epoch>) -> Result<(),
     for entry in results.filter(|entry| epochs.contains(&entry.epoch)) {
         let epoch = entry.epoch;
         let Some(manifest) = entry.outcome.get_manifest() else {
-            if history.share_losses.get(&epoch).is_some_and(|loss| loss.is_permitted) {
-                continue;
-            }
             return Err(format!("epoch {epoch} failed: {:?}", entry.get_failure_reason()));
         };
         for member in history.list_working_members() {

@@ -296,8 +296,8 @@ impl Cluster {
         self.run_checker("progress", |history, _| check_progress(history, epochs, window_length));
     }
 
-    /// Until its acknowledgement, a submission's second copy is its gateway's. Its loss is therefore
-    /// permitted only if both a node and that gateway had a fault between the close and the loss.
+    /// Until its acknowledgement, a submission is only in memory and at its gateway. Its loss breaks P1
+    /// unless both a node and that gateway had a fault. It never excuses a failed healthy epoch.
     fn classify_share_losses(&self) {
         let History { share_losses, seals, .. } = &mut *self.shared.history.lock();
         for (&epoch, loss) in share_losses {

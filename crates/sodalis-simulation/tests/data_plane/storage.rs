@@ -139,9 +139,25 @@ fn other_groups_supply_a_lost_shard_whose_gateways_are_gone() {
 }
 
 #[test]
+fn accepted_shard_survives_its_gateways_and_its_three_evaluators() {
+    // With 9 nodes, a standby evaluates no shard.
+    for node_count in [3, 9] {
+        run_cluster_test(0, node_count, async |cluster| {
+            lose_evaluators(&cluster, &GroupId::ALL, true).await;
+            cluster.expect_correct_result().await;
+        });
+    }
+}
+
+#[test]
 fn shard_without_any_holder_fails_the_epoch_and_never_changes_the_manifest() {
     run_cluster_test(0, 3, async |cluster| {
+        let holders = [A, B].map(|group| cluster.rank_nodes(group, 0)).map(|it| it[..2].to_vec());
         lose_evaluators(&cluster, &[A, B], true).await;
+        for machine in holders.iter().flatten().map(|name| cluster.get_machine(name)) {
+            machine.kill_process();
+            machine.start_process();
+        }
         let reason = cluster.wait_for_entry().await.get_failure_reason();
         assert_eq!(reason, Some(AbortReason::LostShares));
     });
