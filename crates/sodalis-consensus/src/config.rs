@@ -27,7 +27,8 @@ pub struct ReplicaConfig {
     /// The name and address of each voter of a new group. Any other node joins as a learner.
     ///
     /// Once the group exists, its replicated membership decides who votes. These addresses then
-    /// serve to find the group, and take precedence over the addresses in the membership.
+    /// serve to find the group, and take precedence over the addresses in the membership. A voter
+    /// that starts with another address for itself replaces that one, until this node restarts.
     pub voters: BTreeMap<Name, String>,
     pub timeouts: Timeouts,
 }
@@ -108,6 +109,10 @@ impl ReplicaConfig {
 
     pub(crate) fn get_node_id(&self) -> NodeId {
         NodeId(self.name.clone())
+    }
+
+    pub(crate) fn find_own_voter(&self) -> Option<(NodeId, String)> {
+        Some((self.get_node_id(), self.voters.get(&self.name)?.clone()))
     }
 
     pub(crate) fn get_peer(&self, node_id: &NodeId, membership_address: &str) -> Peer {

@@ -56,6 +56,8 @@ pub struct InstallSnapshot {
 pub struct QueryLog {
     /// Tells the recipient that a majority of the voters has no log.
     pub is_log_lost: bool,
+    /// The caller, and its address among its own configured voters.
+    pub voter: Option<(NodeId, String)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

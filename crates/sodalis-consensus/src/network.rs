@@ -1,5 +1,6 @@
 //! The calling side of the procedures.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
 use sodalis_base::rpc::{Rpc, encode_value};
 use sodalis_net::timeouts::compute_transfer_allowance;
 use sodalis_net::{CallError, Client, Peer};
@@ -35,6 +37,8 @@ pub struct Network {
     pub client: Client,
     pub config: Arc<ReplicaConfig>,
     pub pacing: Arc<Pacing>,
+    /// The address that each configured voter had for itself at its last start.
+    pub announced_addresses: Arc<Mutex<BTreeMap<NodeId, String>>>,
 }
 
 /// Calls one node of the group.
@@ -42,6 +46,7 @@ pub struct NodeClient {
     client: Client,
     node_id: NodeId,
     peer: Peer,
+    announced_addresses: Arc<Mutex<BTreeMap<NodeId, String>>>,
     timeouts: Timeouts,
 }
 
@@ -59,6 +64,7 @@ impl Network {
             client: self.client.clone(),
             node_id: node_id.clone(),
             peer: self.config.get_peer(node_id, address),
+            announced_addresses: self.announced_addresses.clone(),
             timeouts: self.config.timeouts,
         }
     }
@@ -88,7 +94,9 @@ impl NodeClient {
         Addressed<R>: Rpc,
     {
         let request = Addressed { recipient: self.node_id.clone(), request };
-        self.client.call_rpc(&self.peer, &request, timeout).await
+        let address = self.announced_addresses.lock().get(&self.node_id).cloned();
+        let peer = address.map(|address| Peer { party: self.peer.party.clone(), address });
+        self.client.call_rpc(peer.as_ref().unwrap_or(&self.peer), &request, timeout).await
     }
 
     async fn request_vote(

@@ -193,7 +193,10 @@ async fn survey_voters<S: StateMachine>(
                 Some((
                     node_id,
                     client
-                        .call_node(QueryLog { is_log_lost }, config.timeouts.election)
+                        .call_node(
+                            QueryLog { is_log_lost, voter: config.find_own_voter() },
+                            config.timeouts.election,
+                        )
                         .await
                         .ok()?,
                 ))

@@ -61,7 +61,12 @@ impl<S: StateMachine> Replica<S> {
         let pacing = Pacing::new(status.subscribe(), applied.urgent_entry_count.subscribe());
         let node = Arc::new(Node {
             host,
-            network: Network { client, config: config.clone(), pacing: Arc::new(pacing) },
+            network: Network {
+                client,
+                config: config.clone(),
+                pacing: Arc::new(pacing),
+                announced_addresses: Arc::default(),
+            },
             config,
             applied,
             initial_state,

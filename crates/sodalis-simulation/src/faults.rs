@@ -32,6 +32,12 @@ pub enum Fault {
     LossyNetwork,
     /// The wall clock jumps by an hour, either way, and later back.
     ClockJump,
+    /// The same by 3 or 800 days, which is beyond the validity of a certificate.
+    DistantClock,
+    /// Each job that starts during the fault takes 20 s.
+    HungDisk,
+    /// Only the listening port is slow, from mild to nearly dead.
+    SlowPort,
     /// With a value in the unit of its kind.
     Slow(Slowness, f64),
 }
@@ -215,6 +221,14 @@ impl Fault {
             }
             Self::ClockJump => {
                 conditions.clock_offset_millis += world.draw_item(&[HOUR_MILLIS, -HOUR_MILLIS]);
+            }
+            Self::DistantClock => {
+                conditions.clock_offset_millis += world.draw_item(&[-3, 800]) * 24 * HOUR_MILLIS;
+            }
+            Self::HungDisk => conditions.disk_delay = Duration::from_secs(20),
+            Self::SlowPort => {
+                let rate = Slowness::LinkRate.interpolate_value(world.draw_number(0.0..=1.0));
+                conditions.port_mbit_per_second = Some(rate);
             }
             _ => {}
         }

@@ -36,6 +36,9 @@ pub enum Scenario {
     /// One node of each group has a slow link, CPU or disk, from mild to nearly dead; every epoch
     /// must be complete.
     SlowNodes,
+    /// One node of each group has a slow listening port, a hung disk or a clock that is days wrong;
+    /// every epoch must be complete.
+    HiddenFaults,
     /// Two groups, or some members and a group, lose packets or cannot reach each other; every epoch
     /// must be complete.
     Partitions,
@@ -108,6 +111,7 @@ impl Scenario {
             Self::SlowNodes => {
                 scenarios::run_node_faults(world.clone(), &Fault::draw_slow_faults(&world)).await
             }
+            Self::HiddenFaults => scenarios::run_node_faults(world, scenarios::HIDDEN_FAULTS).await,
             Self::Partitions => scenarios::run_partitions(world).await,
             Self::GatewayFaults => scenarios::run_gateway_faults(world).await,
             Self::ConfigurationChange => run_configuration_change(world).await,

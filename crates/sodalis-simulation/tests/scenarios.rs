@@ -44,6 +44,11 @@ fn slow_node_in_each_group_fails_no_epoch() {
 }
 
 #[test]
+fn node_in_each_group_that_answers_but_cannot_work_fails_no_epoch() {
+    check_scenario(Scenario::HiddenFaults, 1);
+}
+
+#[test]
 fn partition_between_two_parties_fails_no_epoch() {
     check_scenario(Scenario::Partitions, 1);
 }

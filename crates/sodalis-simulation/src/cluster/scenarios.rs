@@ -36,6 +36,9 @@ pub const NODE_DEGRADATIONS: &[Fault] =
 /// The faults that a node's own group may not notice, so that it keeps its shards.
 pub const BAD_LINKS: &[Fault] = &[Fault::PartialPartition, Fault::LossyNetwork];
 
+/// The faults under which a node answers its leader, but cannot do its work.
+pub const HIDDEN_FAULTS: &[Fault] = &[Fault::DistantClock, Fault::HungDisk, Fault::SlowPort];
+
 /// Starts a cluster of a random shape, and waits until it is healthy.
 async fn start_cluster(world: &World) -> Cluster {
     start_with_options(world, ClusterShape::draw_shape(world), ClusterOptions::default()).await

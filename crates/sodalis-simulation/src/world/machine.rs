@@ -60,6 +60,8 @@ pub struct Conditions {
     pub steal_ratio: f64,
     /// As a forwarder, the machine passes on probes, but no request of these lanes.
     pub withheld_tunnel_lanes: Vec<Lane>,
+    /// The bulk requests to these servers wait, as for a retransmission, while probes pass.
+    pub stalled_bulk_addresses: Vec<String>,
     pub clock_offset_millis: i64,
     /// A node that starts has only its group's first signing key.
     pub lacks_rotated_key: bool,

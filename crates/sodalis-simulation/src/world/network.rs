@@ -16,7 +16,7 @@ use tracing::Instrument;
 
 use super::message_size::compute_message_size;
 use super::transmission::{Departure, Failure, Hops};
-use super::{Machine, Process};
+use super::{Conditions, Machine, Process};
 
 /// A request that a server has answered, whether or not the answer arrives.
 pub struct Exchange<'a> {
@@ -311,6 +311,13 @@ impl Connection {
                 }
             };
             if direction_index == 0 {
+                let is_stalled = |it: &Conditions| {
+                    self.lane == Lane::Bulk
+                        && it.stalled_bulk_addresses.contains(&recipient.address)
+                };
+                if is_stalled(&sender.conditions.borrow()) {
+                    let _ = sender.conditions.subscribe().wait_for(|it| !is_stalled(it)).await;
+                }
                 recipient.pass_port(byte_count).await;
             }
             hops.send_bytes(exclusive_use, byte_count, on_sent).await

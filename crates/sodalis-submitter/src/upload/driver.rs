@@ -13,11 +13,11 @@ use sodalis_net::timeouts::{
 };
 use sodalis_net::{CallError, Peer, RateLimiter};
 use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShard};
-use sodalis_protocol::submission::{Receipt, SubmissionHeader};
+use sodalis_protocol::submission::{Receipt, SubmissionHeader, find_explicit_component};
 use sodalis_protocol::{Epoch, GroupId, Name, Party, Signed, Statement};
 use sodalis_sketch::{Layout, SplitShard};
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Uploader;
 use super::state::{Action, GroupUpload};
@@ -49,10 +49,18 @@ pub struct UploadDriver {
     /// Whether the group has reported that its `Accept` is committed.
     is_accepted: bool,
     failure_count: u32,
+    /// Whether a group that gets more than seeds has all shards. The three drivers share it.
+    delivery: watch::Sender<bool>,
 }
 
 impl UploadDriver {
-    pub fn new(uploader: Uploader, group: GroupId, epoch: Epoch, layout: Arc<Layout>) -> Self {
+    pub fn new(
+        uploader: Uploader,
+        group: GroupId,
+        epoch: Epoch,
+        layout: Arc<Layout>,
+        delivery: watch::Sender<bool>,
+    ) -> Self {
         let endpoints = uploader.consortium.get_latest().groups[group].endpoints.clone();
         let backoff = uploader.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         let state = GroupUpload::new(group, epoch, layout, endpoints, backoff);
@@ -66,6 +74,7 @@ impl UploadDriver {
             poll_limiter: RateLimiter::new(MAX_POLLS_PER_SECOND, MAX_POLLS_PER_SECOND),
             is_accepted: false,
             failure_count: 0,
+            delivery,
         }
     }
 
@@ -92,9 +101,14 @@ impl UploadDriver {
                     Ok(CallResult::Shard(shard, result)) => {
                         result.as_ref().err().inspect(|error| self.log_failure(error));
                         self.state.handle_shard_result(shard, result);
+                        self.report_delivery(self.state.are_shards_delivered());
                     }
                     Ok(CallResult::Header(result)) => {
-                        if let Some(receipt) = self.handle_response(result) {
+                        let outcome = self.handle_response(result);
+                        self.report_delivery(
+                            outcome.is_some() || self.is_accepted || self.state.are_shards_delivered(),
+                        );
+                        if let Some(receipt) = outcome {
                             return receipt;
                         }
                     }
@@ -126,6 +140,37 @@ impl UploadDriver {
         }
     }
 
+    /// Returns whether this group has no part of the explicit component. It is unknown until the header.
+    fn find_seeds_only(&self) -> Option<bool> {
+        let member = &self.header.as_ref()?.member;
+        let component = find_explicit_component(&self.uploader.consortium, self.epoch, member)?;
+        Some(GroupId::ALL[component].get_next() == self.group)
+    }
+
+    fn report_delivery(&self, is_delivered: bool) {
+        if is_delivered && !*self.delivery.borrow() && self.find_seeds_only() == Some(false) {
+            self.delivery.send_replace(true);
+        }
+    }
+
+    /// Seeds arrive in time on a link that is too slow for the other two groups. The group that gets
+    /// them would then await, in every epoch, a member that is never counted. So its header waits until
+    /// either of the others has its shards, or the seal deadline has passed.
+    fn wait_for_other_delivery(&self) -> impl Future<Output = ()> + use<> {
+        let (delivery, is_seeds_only) =
+            (self.delivery.clone(), self.find_seeds_only() == Some(true));
+        // Without a roster, the shards wait for the poll.
+        let has_roster = self.state.get_roster().generation > 0;
+        let timing = self.uploader.consortium.get_configuration(self.epoch).timing;
+        async move {
+            if is_seeds_only && has_roster {
+                let duration = Duration::from_millis(timing.seal_deadline_ms);
+                let _ = timeout(duration, delivery.subscribe().wait_for(|is_done| *is_done)).await;
+                delivery.send_replace(true);
+            }
+        }
+    }
+
     /// Returns how long a node may hold a poll, and when the poll times out.
     ///
     /// A larger consortium is polled less often, so a group's poll rate is bounded. A timeout moves
@@ -144,13 +189,14 @@ impl UploadDriver {
         let (client, roster_generation) =
             (self.uploader.client.clone(), self.state.get_roster().generation);
         let call = match *action {
-            Action::SendShard { shard, .. } => {
+            Action::SendShard { shard, is_relayed, .. } => {
                 let request = UploadShard {
                     epoch: self.epoch,
                     configuration_hash: self.uploader.consortium.get_configuration_hash(self.epoch),
                     shard,
                     descriptor: self.shards[&shard].descriptor,
-                    roster_generation,
+                    // A node forwards a shard that was routed by an older roster.
+                    roster_generation: if is_relayed { 0 } else { roster_generation },
                 };
                 let blobs = self.shards[&shard].select_shares(self.group.get_index()).into();
                 async move {
@@ -164,8 +210,12 @@ impl UploadDriver {
                 let (wait_duration, timeout) = self.compute_poll_times(response_timeout);
                 let wait_millis = wait_duration.as_millis() as u64;
                 let request = Submit { header, roster_generation, wait_millis };
-                async move { CallResult::Header(client.call_rpc(&peer, &request, timeout).await) }
-                    .boxed()
+                let other_delivery = self.wait_for_other_delivery();
+                async move {
+                    other_delivery.await;
+                    CallResult::Header(client.call_rpc(&peer, &request, timeout).await)
+                }
+                .boxed()
             }
         };
         if delay.is_zero() { call } else { sleep(*delay).then(|()| call).boxed() }

@@ -1,6 +1,6 @@
 //! Delivers a submission to the three groups, shard by shard, and collects their receipts.
 //!
-//! The groups are independent: a slow one delays neither the gateway nor another group.
+//! The groups are independent: one slow group delays neither the gateway nor another group.
 
 mod driver;
 mod state;
@@ -17,7 +17,7 @@ use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::{Receipt, SubmissionHeader};
 use sodalis_protocol::{Consortium, Epoch, GroupId, Party, PerGroup, Signed};
 use sodalis_sketch::SplitShard;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::{Submission, SubmissionRecord};
 use driver::{Input, UploadDriver};
@@ -98,9 +98,11 @@ impl Uploader {
         groups: &[GroupId],
     ) -> (UploadSender, impl Stream<Item = Signed<Receipt>> + Send + use<>) {
         let layout = Arc::new(self.consortium.get_configuration(epoch).create_layout(epoch));
+        let delivery = watch::Sender::new(groups.len() < GroupId::ALL.len());
         let start_driver = |&group| {
             let (sender, inputs) = mpsc::unbounded_channel();
-            let driver = UploadDriver::new(self.clone(), group, epoch, layout.clone());
+            let driver =
+                UploadDriver::new(self.clone(), group, epoch, layout.clone(), delivery.clone());
             (sender, driver.run_upload(inputs))
         };
         let (senders, uploads): (_, FuturesUnordered<_>) = groups.iter().map(start_driver).unzip();

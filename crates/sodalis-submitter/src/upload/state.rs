@@ -2,7 +2,8 @@
 //!
 //! Each shard goes to its evaluator, once. The header goes to one node as a long poll, whose
 //! responses bring a newer roster or name the shards that an evaluator has lost. Only then is a
-//! shard sent again, so a slow group never gets additional bytes.
+//! shard sent again, so a slow group never gets additional bytes. If just one connection has stalled,
+//! another node relays its shards.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -26,20 +27,22 @@ const BURST_TRANSMISSION_COUNT: u32 = 4;
 /// keeps answering, but never with a newer roster or a receipt.
 const MAX_POLLS_PER_NODE: u64 = 5;
 
+/// A connection counts as stalled once its group's other evaluators have had all their shards, and it
+/// has delivered none, for this long. On a slow link, the connections take turns.
+const CONNECTION_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// A call to make after `delay`. It cancels the previous call for the same shard or header.
 #[derive(Debug, PartialEq)]
 pub enum Action {
     SendShard {
         shard: usize,
         address: String,
+        /// Whether the node at `address` is to forward the shard to its evaluator.
+        is_relayed: bool,
         delay: Duration,
     },
     /// `response_timeout` is in addition to the time for which the node may hold the poll.
-    SendHeader {
-        address: String,
-        delay: Duration,
-        response_timeout: Duration,
-    },
+    SendHeader { address: String, delay: Duration, response_timeout: Duration },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -91,6 +94,9 @@ pub struct GroupUpload {
     /// Spreads the members' headers over the evaluators.
     member_index: usize,
     shards: Vec<ShardUpload>,
+    /// When a node last acknowledged a shard.
+    acknowledgement_time: Option<Instant>,
+    has_relayed: bool,
     poll_index: u64,
     /// The node that gets the header, once there is one.
     header_address: Option<String>,
@@ -128,6 +134,8 @@ impl GroupUpload {
             roster: Arc::default(),
             endpoints,
             member_index: 0,
+            acknowledgement_time: None,
+            has_relayed: false,
             poll_index: 0,
             header_address: None,
             tried_addresses: BTreeSet::new(),
@@ -184,7 +192,10 @@ impl GroupUpload {
         }
         upload.is_disconnected = is_disconnected;
         match result {
-            Ok(node) => upload.state = ShardState::Sent { node, poll_index: self.poll_index },
+            Ok(node) => {
+                upload.state = ShardState::Sent { node, poll_index: self.poll_index };
+                self.acknowledgement_time = Some(Instant::now());
+            }
             Err(error) if !error.is_retryable() => upload.state = ShardState::Refused,
             Err(_) if upload.transmission_count >= BURST_TRANSMISSION_COUNT => {
                 if let ShardState::InFlight { node, .. } = upload.state.clone() {
@@ -221,10 +232,43 @@ impl GroupUpload {
                 self.send_shard(shard);
             }
         }
+        self.relay_stalled_shards();
         if self.poll_index.is_multiple_of(MAX_POLLS_PER_NODE) {
             self.tried_addresses.extend(self.header_address.take());
         }
         self.send_header(delay);
+    }
+
+    pub fn are_shards_delivered(&self) -> bool {
+        self.shards.iter().all(|upload| matches!(upload.state, ShardState::Sent { .. }))
+    }
+
+    /// Sends the shards of a stalled connection to a node that has acknowledged its own, once.
+    fn relay_stalled_shards(&mut self) {
+        let is_overdue = |time: Instant| time.elapsed() >= CONNECTION_STALL_TIMEOUT;
+        if self.has_relayed || !self.acknowledgement_time.is_some_and(is_overdue) {
+            return;
+        }
+        let (mut stalled_nodes, mut stalled_shards) = (BTreeSet::new(), Vec::new());
+        for (shard, upload) in self.shards.iter().enumerate() {
+            match &upload.state {
+                ShardState::InFlight { node, send_time } if is_overdue(*send_time) => {
+                    stalled_nodes.insert(node);
+                    stalled_shards.push(shard);
+                }
+                ShardState::Sent { .. } => {}
+                _ => return,
+            }
+        }
+        let mut evaluators = self.shards.iter().filter_map(|upload| upload.evaluator.as_ref());
+        let relay = evaluators.find(|node| !stalled_nodes.contains(&node.name));
+        let Some(relay) = relay.filter(|_| stalled_nodes.len() == 1).cloned() else { return };
+        self.has_relayed = true;
+        for shard in stalled_shards {
+            self.shards[shard].count_transmission();
+            let (address, delay) = (relay.address.clone(), Duration::ZERO);
+            self.actions.push_back(Action::SendShard { shard, address, is_relayed: true, delay });
+        }
     }
 
     /// Moves the header to another node. Returns `false` if no node will accept it.
@@ -262,7 +306,12 @@ impl GroupUpload {
         let resume_time = upload.transmission_limiter.find_resume_time(now);
         let send_time = resume_time.unwrap_or(now).max(now + delay);
         upload.state = ShardState::InFlight { node: name, send_time };
-        self.actions.push_back(Action::SendShard { shard, address, delay: send_time - now });
+        self.actions.push_back(Action::SendShard {
+            shard,
+            address,
+            is_relayed: false,
+            delay: send_time - now,
+        });
     }
 
     /// Prefers evaluators, which are neither dead nor demoted, and stays with one that answers.

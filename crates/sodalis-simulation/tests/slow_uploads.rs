@@ -1,0 +1,65 @@
+//! Uploads that reach only some groups in time.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use sodalis_protocol::GroupId;
+use sodalis_protocol::submission::compute_explicit_component;
+use sodalis_protocol::testing::TestConsortium;
+use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
+use sodalis_simulation::world::run_simulation;
+
+/// Runs `test` after two healthy epochs. No epoch may fail or leave out a healthy member.
+fn check_cluster(test: impl AsyncFnOnce(&Cluster)) {
+    let report = run_simulation(0, async |world| {
+        let shape = ClusterShape { member_count: 7, ..ClusterShape::SMALLEST };
+        let options = ClusterOptions { layout_size: LayoutSize::Small, has_collectors: false };
+        let cluster = Cluster::start_with_capacity(&world, shape, options);
+        cluster.wait_for_result(TestConsortium::FIRST_EPOCH + 1).await;
+        test(&cluster).await;
+        cluster.check_promises(TestConsortium::FIRST_EPOCH..cluster.get_current_epoch()).await;
+    });
+    assert_eq!(report.violations, [""; 0]);
+}
+
+/// One group gets only seeds, which arrive late but in time on a link that is too slow for the other two.
+#[test]
+fn member_that_is_never_counted_is_not_awaited() {
+    (0..3).into_par_iter().for_each(|index| {
+        check_cluster(async |cluster| {
+            let (gateway, epoch) = (&cluster.gateways[index], cluster.get_current_epoch());
+            let seed_group = GroupId::ALL[compute_explicit_component(index)].get_next();
+            let stall_groups = |groups: &[GroupId]| {
+                let nodes = groups.iter().flat_map(|&group| &cluster.nodes[group]);
+                let addresses = nodes.map(|node| node.address.clone()).collect();
+                gateway.conditions.send_modify(|it| it.stalled_bulk_addresses = addresses);
+            };
+            cluster.exempt_gateway_permanently(gateway);
+            for _ in 0..4 {
+                cluster.sleep_until_offset(-100).await;
+                stall_groups(&GroupId::ALL);
+                cluster.sleep_until_offset(2_000).await;
+                stall_groups(&seed_group.get_others());
+            }
+            cluster.wait_for_result(epoch + 3).await;
+            let latencies = cluster.list_latencies(epoch + 2..epoch + 4);
+            let is_prompt = |latency: &Duration| *latency < Duration::from_millis(1_200);
+            assert!(latencies.iter().all(is_prompt), "member {index}: {latencies:?}");
+        });
+    });
+}
+
+#[test]
+fn stall_of_one_connection_to_each_of_two_groups_leaves_out_no_member() {
+    (0..3).into_par_iter().for_each(|index| {
+        check_cluster(async |cluster| {
+            let gateway = &cluster.gateways[index];
+            let addresses =
+                [&cluster.nodes.a, &cluster.nodes.b].map(|it| it[index].address.clone());
+            cluster.sleep_until_offset(-100).await;
+            gateway.conditions.send_modify(|it| it.stalled_bulk_addresses = addresses.into());
+            tokio::time::sleep(Duration::from_millis(3_600)).await;
+            gateway.conditions.send_modify(|it| it.stalled_bulk_addresses.clear());
+        });
+    });
+}
