@@ -1,5 +1,6 @@
 //! Makes data durable on two nodes of a group, without waiting for a slow, dead or full one.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -22,7 +23,9 @@ pub async fn write_copies<F: Future<Output = Result<(), CallError>>>(
     write_copy: impl Fn(RosterNode) -> F,
 ) -> Result<(), CallError> {
     let copy_count = ranking.len().clamp(1, copy_count);
-    let mut untried_nodes = ranking.into_iter();
+    // A node may have taken over a dead one's address, and must not count twice.
+    let mut addresses = BTreeSet::new();
+    let mut untried_nodes = ranking.into_iter().filter(|node| addresses.insert(&node.address));
     let mut start_write = || untried_nodes.next().cloned().map(&write_copy);
     let mut writes = FuturesUnordered::from_iter((0..copy_count).filter_map(|_| start_write()));
     let mut written_count = 0;
@@ -77,6 +80,15 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn uniformly_slow_nodes_get_logarithmically_many_hedges() {
         assert_eq!(write_item(&[Ok(1000); 20]).await, Ok((5, 1000)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn two_nodes_at_one_address_are_one_copy() {
+        let mut nodes = create_roster(2, &[]).nodes;
+        nodes[1].address = nodes[0].address.clone();
+        let written =
+            write_copies(nodes.iter().collect(), 2, Duration::from_secs(1), async |_| Ok(()));
+        assert!(written.await.is_err());
     }
 
     #[tokio::test(start_paused = true)]

@@ -132,6 +132,21 @@ fn node_with_an_empty_disk_withdraws_a_version_that_was_refused() {
 }
 
 #[test]
+fn node_at_the_address_of_a_dead_one_does_not_answer_for_it() {
+    check_cluster(start_small_cluster, async |cluster| {
+        let machine = &cluster.nodes.a[0];
+        machine.conditions.send_modify(|it| it.node_name = Some("a4".parse().unwrap()));
+        Fault::EmptyDisk.inject_into(machine, Duration::from_secs(1)).await;
+        cluster.wait_for_group(GroupId::A).await;
+        let epochs = run_epochs(cluster, 2).await;
+        // The replacement of stalled evaluators would take over 4 s.
+        let latencies = cluster.list_latencies(epochs.clone());
+        assert!(latencies.iter().all(|it| *it < Duration::from_secs(2)), "{latencies:?}");
+        epochs
+    });
+}
+
+#[test]
 fn node_with_a_slow_listening_port_is_demoted() {
     let cases = [(2.0, false), (10.0, false), (10.0, true), (50.0, false)];
     cases.into_par_iter().for_each(|(mbit_per_second, is_leader)| {

@@ -48,6 +48,8 @@ struct LeaderView {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ProbeResponse {
+    /// Another node may have taken over the address of the probed one.
+    name: Name,
     unix_millis: u64,
     /// How long the node held the probe before it read `unix_millis`.
     hold_duration: Duration,
@@ -239,6 +241,7 @@ async fn create_response(
         }
     }
     ProbeResponse {
+        name: context.name.clone(),
         hold_duration: start_time.elapsed(),
         unix_millis: context.host.get_unix_millis(),
         is_caught_up: context.replica.get_status().is_caught_up,
@@ -346,7 +349,7 @@ async fn probe_node(
             if matches!(response, Err(CallError::Connection(_))) {
                 context.replica.report_crash(&node.name).await;
             }
-            response.ok()
+            response.ok().filter(|response| response.name == node.name)
         };
         timeout = PROBE_TIMEOUT;
         failure_time = response.is_none().then(Instant::now).or(failure_time);
@@ -390,6 +393,7 @@ mod tests {
         let (name, sent_at) = ("a1".parse().unwrap(), Instant::now());
         advance(IDLE_PROBE_INTERVAL + delay).await;
         let response = ProbeResponse {
+            name: "a1".parse().unwrap(),
             is_ready: true,
             configuration_version: 1,
             evaluation_step_count: 0,

@@ -40,13 +40,15 @@ pub async fn run_node(
         false => TestConsortium::get_keyring(&identity.party),
     });
     let versions = open_versions(&process, &shared);
+    let mut replica = create_replica_config(&process.machine, voters);
+    replica.name = process.machine.conditions.borrow().node_name.clone().unwrap_or(replica.name);
     let node = loop {
         let parameters = NodeParameters {
             host: process.clone(),
             client: process.create_client(),
             keyring: keyring.subscribe(),
             consortium: versions.watch_consortium(),
-            replica: create_replica_config(&process.machine, voters.clone()),
+            replica: replica.clone(),
             retention: RETENTION,
         };
         let mut router = process.create_router();

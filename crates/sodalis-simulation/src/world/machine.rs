@@ -13,8 +13,8 @@ use sodalis_host::{CPU_MEASUREMENT_TIMEOUT_FACTOR, CpuTicks, Disk, Host, Job, Ta
 use sodalis_net::limits::{Quota, ServerLimits};
 use sodalis_net::paths::PathSelector;
 use sodalis_net::{Caller, Client, Router};
-use sodalis_protocol::Party;
 use sodalis_protocol::rpc::Lane;
+use sodalis_protocol::{Name, Party};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -67,6 +67,8 @@ pub struct Conditions {
     pub lacks_rotated_key: bool,
     /// A node that starts takes no further configuration version.
     pub ignores_versions: bool,
+    /// A node that starts has this name instead of its machine's.
+    pub node_name: Option<Name>,
 }
 
 pub struct Machine {
