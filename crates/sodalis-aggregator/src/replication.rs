@@ -1,4 +1,4 @@
-//! Makes data durable on two nodes of a group, without waiting for a slow, dead or full one.
+//! Copies data to several nodes of a group, without waiting for a slow, dead or full one.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -6,11 +6,14 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sodalis_net::CallError;
-use sodalis_protocol::epoch::RosterNode;
+use sodalis_protocol::epoch::{Roster, RosterNode};
 use tokio::time::timeout;
 
-/// Data survives the loss of any one node.
-pub const DURABLE_COPY_COUNT: usize = 2;
+/// Returns how many copies survive the loss of as many nodes as the group's majority does: 2 with
+/// three voters, and 3 with five.
+pub fn count_durable_copies(roster: &Roster) -> usize {
+    roster.nodes.iter().filter(|node| node.is_voter).count().div_ceil(2).max(2)
+}
 
 /// Calls `write_copy` for the first `copy_count` nodes of `ranking`, until that many calls have succeeded.
 ///

@@ -25,7 +25,7 @@ use tokio::time::timeout;
 
 use crate::context::{NodeContext, create_peer};
 use crate::evaluation::ShardId;
-use crate::replication::{DURABLE_COPY_COUNT, write_copies};
+use crate::replication::{count_durable_copies, write_copies};
 use crate::stages::StageMetrics;
 use broadcast::{broadcast_body, compute_transfer_time, receive_body};
 
@@ -167,7 +167,7 @@ impl ResultCollector {
         let others = self
             .rank_body_holders()
             .into_iter()
-            .skip(DURABLE_COPY_COUNT)
+            .skip(count_durable_copies(&context.get_own_roster()))
             .filter(RosterNode::is_usable);
         let addresses = others.rev().map(|node| node.address).collect();
         let broadcast = broadcast_body(context.clone(), epoch, body.clone(), addresses);
@@ -187,7 +187,7 @@ impl ResultCollector {
         nodes
     }
 
-    /// Returns once `body` is durable on two nodes.
+    /// Returns once `body` has its durable copies.
     async fn replicate_body(&self, epoch: Epoch, body: &Bytes) -> Result<(), CallError> {
         let (context, nodes) = (&self.context, self.rank_body_holders());
         let write_copy = async |node: RosterNode| {
@@ -206,7 +206,7 @@ impl ResultCollector {
         };
         write_copies(
             nodes.iter().collect(),
-            DURABLE_COPY_COUNT,
+            count_durable_copies(&context.get_own_roster()),
             compute_transfer_time(body),
             &write_copy,
         )

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{EpochShares, ShardRecord, ShareStore, SubmittedShard};
 use crate::context::{NodeContext, create_peer};
-use crate::replication::{DURABLE_COPY_COUNT, write_copies};
+use crate::replication::{count_durable_copies, write_copies};
 
 /// The shards that one node copies at a time. The others wait if the stall ends.
 pub(super) const MAX_CONCURRENT_COPY_COUNT: usize = 32;
@@ -53,7 +53,7 @@ pub async fn wait_until_stalled(context: &NodeContext, shares: &EpochShares) {
 }
 
 impl ShareStore {
-    /// Returns once `submitted` is durable on two nodes. A repeated call sends no second copy, so
+    /// Returns once `submitted` has its durable copies. A repeated call sends no further one, so
     /// the work continues if the caller is cancelled.
     pub async fn replicate_shard(
         self: Arc<Self>,
@@ -97,7 +97,7 @@ impl ShareStore {
             Ok(())
         };
         let ranking = placement.rank_nodes(shard.metadata.shard);
-        write_copies(ranking, DURABLE_COPY_COUNT, SHARE_COPY_HEDGE_DELAY, &write_copy)
+        write_copies(ranking, count_durable_copies(&roster), SHARE_COPY_HEDGE_DELAY, &write_copy)
             .await
             .map(drop)
     }

@@ -65,6 +65,15 @@ impl Transport for InterceptedTransport {
 /// Runs `test` on groups of `node_count` nodes named `a1`, `a2` and so on, from the upload offset
 /// of [`EPOCH`].
 pub fn run_cluster_test(seed: u64, node_count: usize, test: impl AsyncFnOnce(Cluster)) {
+    run_test_with_voters(seed, node_count, 3, test);
+}
+
+pub fn run_test_with_voters(
+    seed: u64,
+    node_count: usize,
+    voter_count: usize,
+    test: impl AsyncFnOnce(Cluster),
+) {
     run_simulation(seed, async |world| {
         let cluster = Cluster {
             world: world.clone(),
@@ -76,7 +85,7 @@ pub fn run_cluster_test(seed: u64, node_count: usize, test: impl AsyncFnOnce(Clu
         for group in GroupId::ALL {
             for number in 1..=node_count {
                 let (name, cluster) = (get_node_name(group, number), cluster.clone());
-                let program = move |process| cluster.clone().run_node(process);
+                let program = move |process| cluster.clone().run_node(process, voter_count);
                 world.add_machine(Party::Group(group), name, program).start_process();
             }
         }
@@ -93,10 +102,10 @@ pub fn get_node_name(group: GroupId, number: usize) -> Name {
 }
 
 impl Cluster {
-    async fn run_node(self, process: Arc<Process>) {
+    async fn run_node(self, process: Arc<Process>, voter_count: usize) {
         let identity = process.machine.identity.clone();
         let Party::Group(group) = identity.party else { unreachable!() };
-        let voters = (1..=3).map(|number| get_node_name(group, number));
+        let voters = (1..=voter_count).map(|number| get_node_name(group, number));
         let parameters = NodeParameters {
             host: process.clone(),
             client: Client::new(Arc::new(InterceptedTransport(process.clone(), self.clone()))),

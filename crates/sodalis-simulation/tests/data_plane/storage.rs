@@ -16,7 +16,9 @@ use sodalis_simulation::faults::Fault;
 use sodalis_submitter::Submission;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::cluster::{Cluster, EPOCH, MEMBER_COUNT, assert_error_contains, run_cluster_test};
+use crate::cluster::{
+    Cluster, EPOCH, MEMBER_COUNT, assert_error_contains, run_cluster_test, run_test_with_voters,
+};
 
 const GROUP_A: [&str; 3] = ["a1", "a2", "a3"];
 
@@ -203,6 +205,19 @@ fn acknowledged_shares_survive_their_gateways_and_one_node_of_every_group() {
         cluster.submit_all(&cluster.create_submissions(), &GroupId::ALL).await;
         for group in GroupId::ALL {
             cluster.get_machine(&cluster.rank_nodes(group, 0)[0]).cut_power();
+        }
+        cluster.set_interceptor(|_, _, _| Ok(()));
+        cluster.expect_correct_result().await;
+    });
+}
+
+#[test]
+fn acknowledged_shares_survive_two_of_five_voters_of_every_group() {
+    run_test_with_voters(0, 5, 5, async |cluster| {
+        block_method(&cluster, DeliverMessages::METHOD);
+        cluster.submit_all(&cluster.create_submissions(), &GroupId::ALL).await;
+        for nodes in GroupId::ALL.map(|group| cluster.rank_nodes(group, 0)) {
+            nodes[..2].iter().for_each(|node| cluster.get_machine(node).cut_power());
         }
         cluster.set_interceptor(|_, _, _| Ok(()));
         cluster.expect_correct_result().await;
