@@ -35,14 +35,14 @@ fn member_that_is_never_counted_is_not_awaited() {
                 gateway.conditions.send_modify(|it| it.stalled_bulk_addresses = addresses);
             };
             cluster.exempt_gateway_permanently(gateway);
-            for _ in 0..4 {
+            for _ in 0..5 {
                 cluster.sleep_until_offset(-100).await;
                 stall_groups(&GroupId::ALL);
                 cluster.sleep_until_offset(2_000).await;
                 stall_groups(&seed_group.get_others());
             }
-            cluster.wait_for_result(epoch + 3).await;
-            let latencies = cluster.list_latencies(epoch + 2..epoch + 4);
+            cluster.wait_for_result(epoch + 4).await;
+            let latencies = cluster.list_latencies(epoch + 3..epoch + 5);
             let is_prompt = |latency: &Duration| *latency < Duration::from_millis(1_200);
             assert!(latencies.iter().all(is_prompt), "member {index}: {latencies:?}");
         });

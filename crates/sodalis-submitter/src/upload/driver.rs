@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{AbortHandle, BoxFuture, abortable};
@@ -17,7 +18,7 @@ use sodalis_protocol::submission::{Receipt, SubmissionHeader, find_explicit_comp
 use sodalis_protocol::{Epoch, GroupId, Name, Party, Signed, Statement};
 use sodalis_sketch::{Layout, SplitShard};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Uploader;
 use super::state::{Action, GroupUpload};
@@ -51,6 +52,8 @@ pub struct UploadDriver {
     failure_count: u32,
     /// Whether a group that gets more than seeds has all shards. The three drivers share it.
     delivery: watch::Sender<bool>,
+    header_time: Instant,
+    is_header_held: bool,
 }
 
 impl UploadDriver {
@@ -75,6 +78,8 @@ impl UploadDriver {
             is_accepted: false,
             failure_count: 0,
             delivery,
+            header_time: Instant::now(),
+            is_header_held: false,
         }
     }
 
@@ -136,7 +141,10 @@ impl UploadDriver {
         if let Some(header) = new_header {
             let members = &self.uploader.consortium.get_configuration(self.epoch).members;
             self.state.handle_header(members.range(..header.member.clone()).count());
-            self.header = Some(header);
+            (self.header, self.header_time) = (Some(header), Instant::now());
+            self.is_header_held = self.find_seeds_only() == Some(true)
+                && !*self.delivery.borrow()
+                && self.uploader.was_slow.swap(true, Ordering::Relaxed);
         }
     }
 
@@ -150,23 +158,27 @@ impl UploadDriver {
     fn report_delivery(&self, is_delivered: bool) {
         if is_delivered && !*self.delivery.borrow() && self.find_seeds_only() == Some(false) {
             self.delivery.send_replace(true);
+            let is_slow = self.header_time.elapsed() > self.get_seal_deadline() / 2;
+            self.uploader.was_slow.store(is_slow, Ordering::Relaxed);
         }
     }
 
-    /// Seeds arrive in time on a link that is too slow for the other two groups. The group that gets
-    /// them would then await, in every epoch, a member that is never counted. So its header waits until
-    /// either of the others has its shards, or the seal deadline has passed.
-    fn wait_for_other_delivery(&self) -> impl Future<Output = ()> + use<> {
-        let (delivery, is_seeds_only) =
-            (self.delivery.clone(), self.find_seeds_only() == Some(true));
-        // Without a roster, the shards wait for the poll.
-        let has_roster = self.state.get_roster().generation > 0;
+    fn get_seal_deadline(&self) -> Duration {
         let timing = self.uploader.consortium.get_configuration(self.epoch).timing;
+        Duration::from_millis(timing.seal_deadline_ms)
+    }
+
+    /// Seeds arrive in time on a link that is too slow for the other two groups. The group that gets
+    /// them would then await, in every epoch, a member that is never counted. So after a slow upload,
+    /// its header waits until either of the others has its shards, or the seal deadline has passed.
+    fn wait_for_other_delivery(&self) -> impl Future<Output = ()> + use<> {
+        let deadline = self.header_time + self.get_seal_deadline();
+        // Without a roster, the shards wait for the poll.
+        let is_held = self.is_header_held && self.state.get_roster().generation > 0;
+        let mut delivery = self.delivery.subscribe();
         async move {
-            if is_seeds_only && has_roster {
-                let duration = Duration::from_millis(timing.seal_deadline_ms);
-                let _ = timeout(duration, delivery.subscribe().wait_for(|is_done| *is_done)).await;
-                delivery.send_replace(true);
+            if is_held {
+                let _ = timeout_at(deadline, delivery.wait_for(|is_done| *is_done)).await;
             }
         }
     }

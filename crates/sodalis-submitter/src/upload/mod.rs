@@ -6,6 +6,7 @@ mod driver;
 mod state;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
@@ -38,6 +39,8 @@ pub struct Uploader {
     pub consortium: Arc<Consortium>,
     /// The roster that each group reported last. Without one, shards wait for the header's poll.
     rosters: Arc<Mutex<PerGroup<Arc<Roster>>>>,
+    /// Whether no group that gets more than seeds had the last submission's shards in good time.
+    was_slow: Arc<AtomicBool>,
 }
 
 /// Hands the parts of one submission to its upload. No method blocks.
@@ -69,7 +72,7 @@ impl UploadSender {
 
 impl Uploader {
     pub fn new(client: Client, consortium: Arc<Consortium>) -> Self {
-        Self { client, consortium, rosters: Arc::default() }
+        Self { client, consortium, rosters: Arc::default(), was_slow: Arc::default() }
     }
 
     /// Routes later shards by `roster`, which must be well formed, and connects to its live nodes.
