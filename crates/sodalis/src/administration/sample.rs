@@ -3,7 +3,7 @@
 //! Whoever sends probes and reads the results can test whether an address is monitored. With a
 //! sample of the same size at every member, that says little about how much space a member uses.
 
-use std::collections::BinaryHeap;
+use std::net::IpAddr;
 
 use anyhow::ensure;
 use ipnet::IpNet;
@@ -35,42 +35,67 @@ pub fn check_sample_size(unused_space: &[IpNet], count: usize) -> anyhow::Result
     Ok(())
 }
 
-/// Returns `count` IPv4 /24s and `count` IPv6 /48s of `unused_space`, or all if it has fewer.
-///
-/// They are those with the lowest hashes under `seed`, so a repeated call returns the same sample,
-/// and a change of `unused_space` moves as few as possible.
+/// Returns `count` IPv4 /24s and `count` IPv6 /48s of `unused_space`, or all if it has fewer. They
+/// follow from the lowest hashes under `seed`, so a repeated call returns the same sample.
 pub fn draw_sample(
     unused_space: &[IpNet],
     count: usize,
     seed: Digest,
 ) -> anyhow::Result<Vec<IpNet>> {
-    let mut samples = [BinaryHeap::new(), BinaryHeap::new()];
-    for prefix in IpNet::aggregate(&unused_space.to_vec()) {
-        let is_ipv6 = prefix.addr().is_ipv6();
-        let length = get_sample_length(&prefix);
+    let prefixes = IpNet::aggregate(&unused_space.to_vec());
+    for prefix in &prefixes {
+        let min_length = get_sample_length(prefix).saturating_sub(MAX_SPLIT_BITS);
         ensure!(
-            length - prefix.prefix_len() <= MAX_SPLIT_BITS,
-            "{prefix} is too large; the shortest IPv6 prefix is /{}",
-            length - MAX_SPLIT_BITS
+            prefix.prefix_len() >= min_length,
+            "{prefix} is too large; the shortest IPv6 prefix is /{min_length}"
         );
-        let sample = &mut samples[usize::from(is_ipv6)];
-        for candidate in prefix.subnets(length)? {
-            sample.push((
-                Digest::hash_value("sodalis monitored sample v1", &(seed, candidate)),
-                candidate,
-            ));
-            if sample.len() > count {
-                sample.pop();
-            }
-        }
     }
-    let mut prefixes: Vec<_> = samples.into_iter().flatten().map(|(_, prefix)| prefix).collect();
-    prefixes.sort();
-    Ok(prefixes)
+    let families = prefixes.chunk_by(|a, b| a.addr().is_ipv6() == b.addr().is_ipv6());
+    let mut sample = Vec::from_iter(families.flat_map(|it| draw_from_family(it, count, seed)));
+    sample.sort();
+    Ok(sample)
+}
+
+/// Several independent draws from one contiguous range show its extent, and neighbours in scattered
+/// space show its density. So the sample has the shape of the space.
+fn draw_from_family(prefixes: &[IpNet], count: usize, seed: Digest) -> Vec<IpNet> {
+    let get_hash =
+        |candidate| Digest::hash_value("sodalis monitored sample v1", &(seed, candidate));
+    let mut ranges = Vec::from_iter(prefixes.chunk_by(is_adjacent));
+    let blocks = ranges.iter().flat_map(|&range| {
+        let start_count = (list_candidates(range).count() + 1).saturating_sub(count);
+        let starts = list_candidates(range).take(start_count).enumerate();
+        starts.map(move |(index, start)| (get_hash(start), index, range))
+    });
+    if let Some((_, index, range)) = blocks.min() {
+        return list_candidates(range).skip(index).take(count).collect();
+    }
+    if ranges.len() < count {
+        ranges.sort_by_cached_key(|range| list_candidates(range).map(get_hash).min());
+        return ranges.into_iter().flat_map(list_candidates).take(count).collect();
+    }
+    let mut candidates = Vec::from_iter(list_candidates(prefixes));
+    candidates.sort_by_cached_key(|&candidate| get_hash(candidate));
+    candidates.truncate(count);
+    candidates
+}
+
+fn list_candidates(prefixes: &[IpNet]) -> impl Iterator<Item = IpNet> {
+    prefixes.iter().flat_map(|prefix| prefix.subnets(get_sample_length(prefix))).flatten()
+}
+
+fn is_adjacent(first: &IpNet, second: &IpNet) -> bool {
+    let get_bits = |address| match address {
+        IpAddr::V4(address) => address.to_bits().into(),
+        IpAddr::V6(address) => address.to_bits(),
+    };
+    get_bits(second.network()) - get_bits(first.broadcast()) == 1
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::Ipv4Addr;
+
     use super::*;
 
     fn draw_with_seed(unused_space: &[&str], seed: u8) -> Vec<IpNet> {
@@ -92,15 +117,40 @@ mod tests {
         assert_eq!(draw_with_seed(&["198.18.0.0/23", "198.18.9.0/26"], 1).len(), 3);
     }
 
+    /// Returns the indices in 198.16.0.0/14 of the 8 /24s that are drawn from those at `indices`.
+    fn draw_indices(indices: impl Iterator<Item = u32>, seed: u8) -> Vec<u32> {
+        let create_prefix = |index: u32| {
+            IpNet::new_assert(Ipv4Addr::from_bits(0xc610_0000 + (index << 8)).into(), 24)
+        };
+        let sample =
+            draw_sample(&Vec::from_iter(indices.map(create_prefix)), 8, Digest([seed; 32]));
+        let get_index = |prefix| (0..1024).find(|&index| create_prefix(index) == prefix).unwrap();
+        sample.unwrap().into_iter().map(get_index).collect()
+    }
+
     #[test]
-    fn shrinking_the_space_keeps_the_rest_of_the_sample() {
-        let half: IpNet = "198.18.0.0/17".parse().unwrap();
-        let shrunk = draw_with_seed(&["198.18.0.0/17"], 1);
-        let mut kept = draw_with_seed(&["198.18.0.0/16"], 1)
-            .into_iter()
-            .filter(|prefix| half.contains(prefix))
-            .peekable();
-        assert!(kept.peek().is_some());
-        assert!(kept.all(|prefix| shrunk.contains(&prefix)));
+    fn sample_of_a_range_has_the_same_extent_whatever_its_size() {
+        for (seed, length) in (1..).zip([8, 9, 177, 359, 582]) {
+            let indices = (301..301 + length).chain((0..20).map(|index| 3 * index));
+            let sample = draw_indices(indices, seed);
+            assert_eq!(sample, Vec::from_iter(sample[0]..sample[0] + 8), "length={length}");
+        }
+    }
+
+    #[test]
+    fn sample_of_a_few_short_ranges_shows_no_more_ranges_than_it_needs() {
+        for range_count in 2..8 {
+            let sample = draw_indices((0..range_count * 100).filter(|index| index % 100 < 5), 1);
+            assert_eq!((sample.len(), sample.chunk_by(|a, b| a + 1 == *b).count()), (8, 2));
+        }
+    }
+
+    #[test]
+    fn sample_of_scattered_space_is_spread_and_keeps_its_prefixes_when_the_space_shrinks() {
+        let list_indices = |end| (0..end).filter(|index| index % 3 > 0);
+        let (whole, shrunk) =
+            (draw_indices(list_indices(1024), 1), draw_indices(list_indices(512), 1));
+        assert!(whole[0] < 512 && whole[7] >= 512, "{whole:?}");
+        assert!(whole.iter().all(|index| *index >= 512 || shrunk.contains(index)));
     }
 }
