@@ -149,6 +149,8 @@ the exact set.
 
 ## Outputs while the list is stale and empty
 
+Since `bug-stale-nftables-ignores-dry-run.md`, all files are rewritten.
+
 | Output | While the list is unknown |
 |---|---|
 | `/v1/blocklist` | 503, as also while a restarted gateway reads its ledger |

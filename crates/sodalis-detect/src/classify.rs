@@ -187,7 +187,8 @@ pub fn is_connection_boundary(record: &FlowRecord) -> bool {
 /// Returns the flood vector that `record` would belong to if its destination were flooded.
 #[inline(always)]
 pub fn get_vector(record: &FlowRecord) -> Option<Vector> {
-    if record.is_fragment() {
+    // `Fragment` is reflected traffic, so it would exempt a sender of large pings from its block.
+    if record.is_fragment() && !matches!(record.protocol, Some(ICMP | ICMPV6)) {
         return Some(Vector::Fragment);
     }
     match record.protocol? {

@@ -7,7 +7,9 @@ use std::time::Duration;
 use serde::Serialize;
 use sodalis_collector::intake::{FlowHistory, Intake};
 use sodalis_protocol::Epoch;
+use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::ledger::{Entry, Status};
+use tokio::time::Instant;
 
 use super::Gateway;
 
@@ -39,6 +41,8 @@ pub(super) struct ResultHealth {
     /// The first and the last epoch that were withheld since the last published one.
     withheld_epochs: Option<(Epoch, Epoch)>,
     is_absent: bool,
+    /// The first epoch without an entry, and since when it has been that one.
+    head: Option<(Epoch, Instant)>,
     /// By consumer, the epoch whose findings it has awaited for longer than one download may take.
     pub awaited_epochs: BTreeMap<&'static str, Epoch>,
 }
@@ -68,6 +72,7 @@ impl Gateway {
             {
                 self.update_result_health(&entry);
             }
+            self.observe_head();
             let current = self.run_checks(intake);
             for ((kind, finding), (_, previous_finding)) in current.iter().zip(&previous) {
                 self.metrics.set_problem(kind, finding.is_some());
@@ -94,12 +99,13 @@ impl Gateway {
         health.withheld_epochs = is_withheld.then_some((first_epoch, entry.epoch));
     }
 
-    fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 10] {
+    fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 11] {
         let is_absent = self.result_health.lock().is_absent;
         let absence = "the newest result lacks this member; /v1/submissions/{epoch} has the cause";
         [
             ("groups_unreachable", self.check_groups()),
             ("catching_up", self.check_catch_up().err().map(|message| (message, true))),
+            ("ledger_stalled", self.check_ledger_time()),
             ("result_awaited", self.check_awaited_results()),
             ("collector_unreachable", check_collectors(intake)),
             ("no_flows", self.check_flows(intake)),
@@ -109,6 +115,34 @@ impl Gateway {
             ("disk_failing", self.check_disk()),
             ("ledger_contradicted", self.ledger.get_contradiction().map(|message| (message, true))),
         ]
+    }
+
+    fn observe_head(&self) {
+        let (epoch, head) =
+            (self.ledger.get_head().next_epoch, &mut self.result_health.lock().head);
+        *head = head.filter(|head| head.0 == epoch).or(Some((epoch, Instant::now())));
+    }
+
+    /// A ledger that advances or has no entry yet passes, as does any while the time is unknown.
+    fn check_ledger_time(&self) -> Finding {
+        let (epoch, since) = self.result_health.lock().head?;
+        let (consortium, now_millis) = (self.get_consortium(), self.clock.get_unix_millis());
+        let timing = consortium.get_configuration(epoch).timing;
+        // 30 s by default, within which a result is promised.
+        let limit_millis = timing.vote_deadline_ms / 2 * 3;
+        let has_stopped = since.elapsed() > Duration::from_millis(limit_millis);
+        if timing.clock == ClockKind::Logical
+            || !self.clock.is_synchronized()
+            || epoch == consortium.get_genesis().next_epoch
+        {
+            None
+        } else if has_stopped && now_millis > timing.get_close_millis(epoch) + limit_millis {
+            Some((format!("the result of epoch {epoch} is overdue"), true))
+        } else if timing.get_start_millis(epoch) > now_millis.saturating_add(limit_millis) {
+            Some((format!("the ledger continues at epoch {epoch}, which is in the future"), true))
+        } else {
+            None
+        }
     }
 
     fn check_awaited_results(&self) -> Finding {

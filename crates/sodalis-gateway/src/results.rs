@@ -21,6 +21,7 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Each API client's cursor buffers this many entries.
 const READ_BATCH_COUNT: usize = 16;
 pub(super) const LEDGER_RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(super) const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) type ResultSlot = tokio::sync::Mutex<Option<Arc<EpochResult>>>;
 
@@ -111,6 +112,12 @@ impl Gateway {
             if let Err(error) = self.load_summary(&entry).await {
                 tracing::warn!("{error}");
             }
+        }
+    }
+
+    pub(super) async fn wait_for_catch_up(&self) {
+        while self.check_catch_up().is_err() {
+            sleep(CATCH_UP_CHECK_INTERVAL).await;
         }
     }
 

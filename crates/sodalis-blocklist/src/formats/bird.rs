@@ -51,7 +51,7 @@ pub fn write_flowspec_routes(
                 ReflectedTraffic::UdpSourcePort(port) => {
                     format!("{protocol} = 17; sport = {port};")
                 }
-                ReflectedTraffic::Fragments => format!("{protocol} = 17; fragment is_fragment;"),
+                ReflectedTraffic::Fragments => "fragment is_fragment;".to_owned(),
                 ReflectedTraffic::TcpSynAck => format!("{protocol} = 6; tcp flags 0x12/0x12;"),
             };
             for entry in version.list_reflectors(blocklist, vector) {

@@ -81,7 +81,7 @@ impl IpVersion {
 #[derive(Clone, Copy)]
 enum ReflectedTraffic {
     UdpSourcePort(u16),
-    /// UDP fragments other than the first.
+    /// Fragments other than the first, of any protocol.
     Fragments,
     TcpSynAck,
 }
@@ -92,6 +92,8 @@ static REFLECTED_TRAFFIC: LazyLock<Vec<(Vector, ReflectedTraffic)>> = LazyLock::
     });
     let others = [
         (Vector::Fragment, ReflectedTraffic::Fragments),
+        // Most exporters report a fragment as UDP with both ports 0, so such packets count as one.
+        (Vector::Fragment, ReflectedTraffic::UdpSourcePort(0)),
         (Vector::SynAck, ReflectedTraffic::TcpSynAck),
     ];
     by_port.chain(others).collect()

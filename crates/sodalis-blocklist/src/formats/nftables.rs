@@ -28,8 +28,8 @@ pub fn write_script(
     let limit = format!("limit rate over {} bytes/second", settings.reflector_bytes_per_second);
     for version in IpVersion::ALL {
         let (header, fragment_match) = match version {
-            IpVersion::V4 => ("ip", "ip protocol udp ip frag-off & 0x1fff != 0"),
-            IpVersion::V6 => ("ip6", "frag nexthdr udp frag frag-off != 0"),
+            IpVersion::V4 => ("ip", "ip frag-off & 0x1fff != 0"),
+            IpVersion::V6 => ("ip6", "frag frag-off != 0"),
         };
         let format_rule = |name: &str, condition: &str| {
             format!(

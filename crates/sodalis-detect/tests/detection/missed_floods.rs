@@ -189,3 +189,14 @@ fn usual_traffic_excuses_no_flood_of_a_region_with_the_same_low_bits() {
     let records = flood.map(|record| FlowRecord { dst_addr, ..record }).chain(usual);
     assert_eq!(list_hosts(&run_records(&mut member, records)).len(), 10);
 }
+
+#[test]
+fn fragments_of_a_ping_flood_do_not_count_as_reflected_traffic() {
+    let mut member = create_member();
+    run_idle_epochs(&mut member, 4);
+    let flood = create_senders(Vector::Udp, 45, 10, 100_000).into_iter();
+    let flood = flood.map(|it| FlowRecord { protocol: Some(1), is_later_fragment: true, ..it });
+    let report = run_records(&mut member, flood);
+    assert_eq!(list_hosts(&report).len(), 10);
+    assert_eq!(Vec::from_iter(report.activity.flood_rates.keys()), [&Vector::Icmp]);
+}

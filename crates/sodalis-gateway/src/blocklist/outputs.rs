@@ -12,17 +12,20 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures::future::join_all;
 use jiff::Timestamp;
-use serde::Serialize;
-use sodalis_blocklist::{Blocklist, BlocklistSummary, Format, FormatContext, OutputSettings};
-use sodalis_protocol::Digest;
+use serde::{Deserialize, Serialize};
+use sodalis_blocklist::{
+    Blocklist, BlocklistSettings, BlocklistSummary, Format, FormatContext, OutputSettings,
+};
+use sodalis_protocol::{Digest, Name};
 use tokio::process::Command;
 use tokio::time::timeout;
 
 use super::BlocklistService;
-use crate::GatewayConfig;
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// An output that a start has made a dry run waits this long for the list, and is then emptied.
+const DRY_RUN_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_ERROR_LENGTH: usize = 500;
 /// A routing daemon or firewall helper runs as another user.
 const FILE_MODE: u32 = 0o644;
@@ -64,12 +67,17 @@ impl BlocklistService {
         let failing_gauge =
             self.failing_output_gauges.get_or_create_owned(&[("output", index + 1)]);
         let (mut versions, mut state) = (self.follow_versions(), OutputState::default());
-        let mut blocklist = versions.wait_for_next().await;
+        let mut blocklist = match timeout(DRY_RUN_TIMEOUT, versions.wait_for_next()).await {
+            Ok(blocklist) => blocklist,
+            Err(_) if output.policy.enforce.unwrap_or(self.settings.enforce) => {
+                versions.wait_for_next().await
+            }
+            Err(_) => Arc::new(create_unknown_list(&self.settings)),
+        };
         loop {
-            // While the state is unknown, a file keeps its last list only if that expires by itself.
-            if !(blocklist.is_unknown() && output.format.has_expiries()) {
-                let result = self.update_output(output, blocklist.clone(), &mut state).await;
-                failing_gauge.set(result.is_err().into());
+            let result = self.update_output(output, blocklist.clone(), &mut state).await;
+            failing_gauge.set(result.is_err().into());
+            {
                 let health = &mut self.output_health.lock()[index];
                 health.error = result.as_ref().err().map(|error| format!("{error:#}"));
                 if let Ok(summary) = result {
@@ -137,13 +145,28 @@ impl BlocklistService {
     }
 }
 
-/// Empties and reloads the outputs whose entries cannot expire while the gateway is not
-/// running. An output that fails does not stop the others.
-pub async fn withdraw_entries(config: &GatewayConfig) -> anyhow::Result<()> {
+/// The part of `gateway.toml` that a withdrawal needs. No error in the rest may prevent it.
+#[derive(Deserialize)]
+struct WithdrawalConfig {
+    member: Name,
+    #[serde(default)]
+    blocklist: BlocklistSettings,
+}
+
+fn create_unknown_list(settings: &BlocklistSettings) -> Blocklist {
+    let summary = BlocklistSummary { stale: true, enforce: settings.enforce, ..Default::default() };
+    Blocklist { summary, entries: Vec::new() }
+}
+
+/// Empties and reloads the outputs in the file `config_path` whose entries cannot expire while the
+/// gateway is not running. An output that fails does not stop the others.
+pub async fn withdraw_entries(config_path: &Path) -> anyhow::Result<()> {
+    let mut config: WithdrawalConfig = sodalis_host::read_toml_file(config_path)?;
+    let paths = config.blocklist.outputs.iter_mut().map(|output| &mut output.path);
+    sodalis_host::resolve_paths(config_path, paths);
     let settings = &config.blocklist;
     let context = FormatContext { member: &config.member, settings, now: Timestamp::now() };
-    let summary = BlocklistSummary { stale: true, enforce: settings.enforce, ..Default::default() };
-    let blocklist = Blocklist { summary, entries: Vec::new() };
+    let blocklist = create_unknown_list(settings);
     let withdraw_output = async |output: &OutputSettings| {
         let blocklist = output.policy.select_entries(&blocklist, &[]);
         let contents = output.format.render_file(&blocklist, context);

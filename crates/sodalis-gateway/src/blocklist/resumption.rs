@@ -12,10 +12,13 @@ pub(super) struct Resumption {
 }
 
 impl Resumption {
-    /// Takes the present time, and returns whether the process has just resumed.
-    pub fn observe_time(&mut self, now_millis: u64) -> bool {
+    /// Takes the present time, and returns whether expiries wait. `is_behind` is whether the list
+    /// lacks results that should have arrived.
+    pub fn observe_time(&mut self, now_millis: u64, is_behind: bool) -> bool {
         let previous_millis = self.previous_millis.replace(now_millis).unwrap_or(now_millis);
-        if now_millis.saturating_sub(previous_millis) > MAX_ADVANCE_MILLIS
+        if !is_behind {
+            self.resumed_millis = None;
+        } else if now_millis.saturating_sub(previous_millis) > MAX_ADVANCE_MILLIS
             && !self.is_recent(previous_millis)
         {
             self.resumed_millis = Some(now_millis);
@@ -34,11 +37,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn second_suspension_right_after_a_catch_up_has_its_own_delay() {
+        let mut resumption = Resumption::default();
+        for (second, is_behind) in [(100, false), (170, true), (171, false), (240, true)] {
+            assert_eq!(resumption.observe_time(second * 1000, is_behind), is_behind);
+        }
+    }
+
+    #[test]
     fn delay_follows_a_suspension_and_ends_even_if_every_check_is_late() {
         let mut resumption = Resumption::default();
         let seconds = [100, 101, 170, 174, 175, 176, 186, 196];
         assert_eq!(
-            seconds.map(|second| resumption.observe_time(second * 1000)),
+            seconds.map(|second| resumption.observe_time(second * 1000, true)),
             [false, false, true, true, false, false, true, false]
         );
     }

@@ -77,6 +77,8 @@ struct State {
     /// The newest epoch whose result was no longer available.
     missing_epoch: Option<Epoch>,
     readiness: Readiness,
+    /// Whether the operator has changed the allowlist since the start.
+    has_new_allowlist: bool,
     resumption: Resumption,
     /// The newest configuration version whose protections the list has.
     configuration_version: u32,
@@ -318,6 +320,7 @@ impl BlocklistService {
             write_allowlist(&*disk, &entries)?;
             // If the caller has been cancelled, `apply_expiries` publishes the change.
             (state.allowlist, state.valid_millis) = (entries, 0..0);
+            state.has_new_allowlist = true;
             std::io::Result::Ok(state)
         });
         self.publish_changes(store.await?).await;
@@ -327,13 +330,14 @@ impl BlocklistService {
     async fn publish_if_outdated(&self, mut state: OwnedMutexGuard<State>) {
         let (consortium, now_millis) =
             (self.gateway.get_consortium(), self.gateway.clock.get_unix_millis());
-        let has_resumed = state.resumption.observe_time(now_millis);
         let is_behind =
             state.newest_epoch.is_some_and(|epoch| epoch + 2 < consortium.get_epoch_at(now_millis));
+        let is_delayed =
+            state.resumption.observe_time(now_millis, is_behind) && self.is_confirmed();
         let is_outdated = !state.valid_millis.contains(&now_millis)
             || state.configuration_version != consortium.get_latest().version
             || (self.current.borrow().is_none() && Instant::now() >= self.load_deadline);
-        if is_outdated && !(has_resumed && is_behind && self.is_confirmed()) {
+        if is_outdated && !is_delayed {
             self.publish_changes(state).await;
         }
     }
@@ -385,11 +389,15 @@ impl BlocklistService {
             (state, blocklist, first_unexpired_epoch.min(end_epoch)..end_epoch)
         };
         let (state, blocklist, epochs) = self.gateway.host.run_blocking(build).await;
-        // An unknown list empties the outputs without expiries, so it is not the first one unless
-        // the groups confirm it, or the entries in those outputs have expired.
+        // An unknown list empties the outputs. So it is not the first one, unless the groups confirm
+        // it, the entries in the outputs have expired, or one of them may have to be removed.
         let is_servable = match state.readiness {
             Readiness::Loading => false,
-            Readiness::Local => !blocklist.is_unknown() || self.current.borrow().is_some(),
+            Readiness::Local => {
+                !blocklist.is_unknown()
+                    || state.has_new_allowlist
+                    || self.current.borrow().is_some()
+            }
             Readiness::Confirmed => true,
         };
         if is_servable || Instant::now() >= self.load_deadline {

@@ -136,6 +136,8 @@ impl Frontend {
         let first_epoch = next_epoch.unwrap_or(gateway.get_consortium().get_genesis().next_epoch);
         let (mut cursor, mut unrecorded_count) =
             (EntryCursor::new(&gateway.ledger, first_epoch), 0);
+        // A log without any result is a new one, although the member has contributed.
+        let max_count = next_epoch.map_or(0, |_| MAX_UNRECORDED_EPOCH_COUNT);
         while let expected_epoch = cursor.get_next_epoch()
             && expected_epoch < gateway.get_start_epoch()
             && let Some(entry) = cursor.read_next().await?
@@ -147,7 +149,7 @@ impl Frontend {
             if manifest.is_some_and(|manifest| manifest.contributors.contains_key(&gateway.member))
             {
                 unrecorded_count += u32::from(entry.outcome.get_status() == Status::Published);
-                if unrecorded_count > MAX_UNRECORDED_EPOCH_COUNT
+                if unrecorded_count > max_count
                     || !matches!(gateway.find_submission(entry.epoch).await, Ok(Some(_)))
                 {
                     return Ok(true);

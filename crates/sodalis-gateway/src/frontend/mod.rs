@@ -21,7 +21,7 @@ use prometheus_client::registry::Registry;
 use sodalis_collector::intake::Intake;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{Entry, EpochResult, Status};
-use tokio::time::{Instant, sleep};
+use tokio::time::{sleep, timeout};
 
 pub(crate) use self::events::{EventFeed, EventHeader};
 use self::history::History;
@@ -33,7 +33,7 @@ pub use self::webhook::WebhookSettings;
 pub(crate) use self::webhook::{Webhook, WebhookHealth};
 use crate::blocklist::{BlocklistService, Readiness};
 use crate::metrics::add_metric;
-use crate::results::{EntryCursor, ResultError};
+use crate::results::{CATCH_UP_CHECK_INTERVAL, EntryCursor, ResultError};
 use crate::{Gateway, GatewayConfig};
 
 const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -42,7 +42,6 @@ const MAX_BACKLOG_EPOCHS: u64 = 8;
 /// After a start, the groups have this long to answer before the stored results are served without
 /// them. It is less than the time for which a request waits for the list.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
-const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The state behind the HTTP API.
 pub struct Frontend {
@@ -151,10 +150,8 @@ impl Frontend {
     }
 
     async fn follow_recent_results(&self) -> Infallible {
-        let (ledger, deadline) = (self.gateway.get_ledger(), Instant::now() + CATCH_UP_TIMEOUT);
-        while self.gateway.check_catch_up().is_err() && Instant::now() < deadline {
-            sleep(CATCH_UP_CHECK_INTERVAL).await;
-        }
+        let _ = timeout(CATCH_UP_TIMEOUT, self.gateway.wait_for_catch_up()).await;
+        let ledger = self.gateway.get_ledger();
         let mut cursor = EntryCursor::new(ledger, self.get_window_start());
         let mut first_unlisted_epoch = cursor.get_next_epoch();
         loop {

@@ -22,7 +22,7 @@ use crate::Frontend;
 use crate::blocklist::AllowlistError;
 
 /// How long a request waits for a restarted gateway's list. A bouncer exits if its first one fails.
-const LOAD_TIMEOUT: Duration = Duration::from_secs(4);
+pub const LOAD_TIMEOUT: Duration = Duration::from_secs(4);
 
 const LOADING_MESSAGE: &str = "the gateway is still reading its ledger, or catching up";
 

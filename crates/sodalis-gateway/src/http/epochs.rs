@@ -10,9 +10,10 @@ use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{Entry, EpochResult};
 use sodalis_sketch::Findings;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Api;
+use super::blocklist::LOAD_TIMEOUT;
 use super::budget::{Charged, SharedValues};
 use super::error::{ApiError, ApiResult};
 use super::server::STALL_TIMEOUT;
@@ -176,11 +177,22 @@ pub async fn get_epoch(
     }))
 }
 
-pub async fn list_epochs(State(api): State<Api>, Query(query): Query<RangeQuery>) -> Response {
-    let ledger = api.frontend.gateway.get_ledger();
-    let mut cursor = EntryCursor::new(ledger, query.after.map_or(Epoch(0), |after| after + 1));
+pub async fn list_epochs(
+    State(api): State<Api>,
+    Query(query): Query<RangeQuery>,
+) -> ApiResult<Response> {
+    let (gateway, first_epoch) =
+        (&api.frontend.gateway, query.after.map_or(Epoch(0), |after| after + 1));
+    let ledger = gateway.get_ledger();
+    let is_stored =
+        |limit| first_epoch.0.saturating_add(limit as u64) <= ledger.get_head().next_epoch.0;
+    if query.after.is_none() || !query.limit.is_some_and(is_stored) {
+        let _ = timeout(LOAD_TIMEOUT, gateway.wait_for_catch_up()).await;
+        gateway.check_catch_up().map_err(ApiError::from_unavailability)?;
+    }
+    let mut cursor = EntryCursor::new(ledger, first_epoch);
     let end_epoch = ledger.get_head().next_epoch;
-    stream_response(JSON_LINES, |body| async move {
+    Ok(stream_response(JSON_LINES, |body| async move {
         let mut remaining_count = query.limit.unwrap_or(usize::MAX);
         while remaining_count > 0
             && cursor.get_next_epoch() < end_epoch
@@ -192,7 +204,7 @@ pub async fn list_epochs(State(api): State<Api>, Query(query): Query<RangeQuery>
             }
         }
         Ok(())
-    })
+    }))
 }
 
 pub async fn stream_epochs(
@@ -200,13 +212,25 @@ pub async fn stream_epochs(
     Query(query): Query<RangeQuery>,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
-    let ledger = api.frontend.gateway.get_ledger();
+    let (gateway, request_time) = (api.frontend.gateway.clone(), Instant::now());
     let after = parse_last_event_id(&headers)?.map(Epoch).or(query.after);
-    let mut cursor =
-        EntryCursor::new(ledger, after.map_or(ledger.get_head().next_epoch, |after| after + 1));
+    let (is_caught_up, head_epoch) =
+        (gateway.check_catch_up().is_ok(), gateway.get_ledger().get_head().next_epoch);
     let permit = api.budget.admit_stream()?;
     Ok(stream_response(SERVER_SENT_EVENTS, |body| async move {
         let _permit = permit;
+        let first_epoch = match after {
+            Some(after) => after + 1,
+            None if is_caught_up => head_epoch,
+            None => {
+                body.keep_alive_until(gateway.wait_for_catch_up()).await?;
+                let elapsed_millis = request_time.elapsed().as_millis() as u64;
+                let request_millis = gateway.clock.get_unix_millis().saturating_sub(elapsed_millis);
+                let request_epoch = gateway.get_consortium().get_epoch_at(request_millis);
+                request_epoch.min(gateway.get_ledger().get_head().next_epoch).max(head_epoch)
+            }
+        };
+        let mut cursor = EntryCursor::new(gateway.get_ledger(), first_epoch);
         for _ in 0..query.limit.unwrap_or(usize::MAX) {
             let (entry, document) = loop {
                 let entry = body.keep_alive_until(cursor.wait_for_next()).await?;

@@ -84,3 +84,20 @@ fn full_disk_is_critical_until_writes_succeed_again() {
         assert_eq!(list_problems(&fixture, &intake), []);
     });
 }
+
+#[test]
+fn ledger_that_stops_at_an_overdue_epoch_is_critical() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        let intake = start_monitor(&fixture, false).await;
+        fixture.sleep_until(FIRST_EPOCH, 2000).await;
+        fixture.finalize_epoch(Some(fixture.get_record(FIRST_EPOCH).await.submission_id)).await;
+        for (epoch, expected) in [(FIRST_EPOCH + 3, false), (FIRST_EPOCH + 4, true)] {
+            fixture.sleep_until(epoch, 2000).await;
+            assert_eq!(
+                list_problems(&fixture, &intake).contains(&("ledger_stalled", true)),
+                expected
+            );
+        }
+    });
+}

@@ -17,10 +17,9 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     crate::allocator::retain_freed_pages();
-    let config = GatewayConfig::read_file(&arguments.config)?;
     let runtime = create_gateway_runtime()?;
     if arguments.withdraw {
-        return runtime.block_on(withdraw_entries(&config));
+        return runtime.block_on(withdraw_entries(&arguments.config));
     }
-    runtime.block_on(run_gateway(config))
+    runtime.block_on(run_gateway(GatewayConfig::read_file(&arguments.config)?))
 }

@@ -206,7 +206,7 @@ fn bird_announces_and_withdraws_routes() {
 
     let gateway =
         gateway.restart_gateway(&format!("blocklist.enforce = true\n{}", settings.concat()));
-    let routes = wait_for_routes(10);
+    let routes = wait_for_routes(12);
     for expected in [
         "\n11.0.1.1/32 ",
         "\n2a00:1::/64 ",
@@ -214,6 +214,8 @@ fn bird_announces_and_withdraws_routes() {
         "flow4 { src 11.0.1.1/32; }",
         "(generic, 0x80060000, 0x0)",
         "flow4 { src 11.0.2.1/32; proto 17; sport 123; }",
+        "flow4 { src 11.0.2.1/32; proto 17; sport 0; }",
+        "flow4 { src 11.0.2.1/32; fragment is_fragment; }",
         "flow4 { src 11.0.2.1/32; proto 6; tcp flags 0x12/0x12; }",
         "flow6 { src 2a00:2::/64; next header 17; sport 53; }",
         // 1,250,000 as an IEEE float.
@@ -246,13 +248,13 @@ fn bird_announces_and_withdraws_routes() {
     assert_contains(&run_birdc("disable device1"), "already disabled");
 
     gateway.run_command(&format!("allowlist add {SCANNER} --reason customer")).unwrap();
-    assert!(!wait_for_routes(8).contains(SCANNER));
+    assert!(!wait_for_routes(10).contains(SCANNER));
     gateway.set_time(FIRST_EPOCH + 2, 600);
     wait_for_routes(0);
 
     let gateway =
         gateway.restart_gateway(&format!("blocklist.enforce = true\n{}", settings.concat()));
-    wait_for_routes(8);
+    wait_for_routes(10);
     let config_path = gateway.get_path("gateway.toml");
     drop(gateway);
     let mut command = Command::new(env!("CARGO_BIN_EXE_sodalis"));

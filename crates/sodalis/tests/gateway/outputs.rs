@@ -206,3 +206,17 @@ fn output_that_cannot_be_replaced_still_loses_its_expired_entries() {
         gateway.fetch_text("/v1/status").find("cannot write the file")
     });
 }
+
+#[test]
+fn withdrawal_ignores_errors_outside_the_blocklist_table() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let [config_path, output_path] =
+        ["gateway.toml", "list"].map(|name| directory.path().join(name));
+    let config = "member = 'm01'\naddress_space = { file = 'missing' }\nretentoin = '1d'
+        blocklist.outputs = [{ format = 'bird', path = 'list' }]";
+    std::fs::write(&config_path, config).unwrap();
+    std::fs::write(&output_path, "route 11.0.0.1/32 blackhole;").unwrap();
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_sodalis"));
+    capture_output(command.args(["gateway", "--withdraw", "--config"]).arg(config_path)).unwrap();
+    assert!(!std::fs::read_to_string(output_path).unwrap().contains("11.0.0.1"));
+}

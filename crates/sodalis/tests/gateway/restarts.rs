@@ -271,3 +271,39 @@ fn copy_of_an_old_event_log_reuses_no_id_of_an_idle_process() {
 fn rolled_back_event_log_reuses_no_id_of_an_idle_process() {
     check_ids_after_idle_process(|path, contents| fs::write(path, contents).unwrap());
 }
+
+#[test]
+fn result_lists_and_streams_wait_for_the_catch_up() {
+    let gateway = TestGateway::start_gateway("");
+    let epoch = gateway.publish_sources(Vec::new());
+    let gateway = gateway.restart_after_change("", Groups::Ahead(epoch + 4), |_| {});
+    gateway.set_time(epoch + 3, 1);
+    let mut stream = gateway.send_with_token("/v1/stream?summary=true&limit=1", &[]);
+    assert_eq!(gateway.fetch_response(&format!("/v1/epochs?after={epoch}")).0, 503);
+    gateway.fetch_text(&format!("/v1/epochs?after={}&limit=1", epoch.0 - 1));
+    // The time stays after the request, as in a real catch-up.
+    gateway.append_failed_epochs(3);
+    wait_until("the ledger has caught up", || {
+        (gateway.fetch_response("/v1/epochs/latest").0 == 200).then_some(())
+    });
+    gateway.append_failed_epochs(1);
+    assert_contains(&stream.body_mut().read_to_string().unwrap(), &format!("id: {}\n", epoch + 4));
+}
+
+#[test]
+fn dry_run_or_exemption_reaches_nftables_although_the_list_is_unknown() {
+    let output = "blocklist.outputs = [{ format = 'nftables', path = 'rules' }]";
+    for is_enforced in [false, true] {
+        let gateway = TestGateway::start_gateway(&format!("blocklist.enforce = true\n{output}"));
+        gateway.publish_sources(create_scanners(1));
+        wait_for_file(&gateway, "rules", |text| text.contains("11.0.0.1"));
+        let settings = format!("blocklist.enforce = {is_enforced}\n{output}");
+        let gateway = gateway.restart_after_change(&settings, Groups::Silent, |directory| {
+            fs::remove_dir_all(directory.join("ledger")).unwrap();
+        });
+        if is_enforced {
+            gateway.run_command("allowlist add 11.0.0.1 --reason customer").unwrap();
+        }
+        wait_for_file(&gateway, "rules", |text| !text.contains("11.0.0.1"));
+    }
+}

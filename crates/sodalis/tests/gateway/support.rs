@@ -278,6 +278,15 @@ impl TestGateway {
         self.wait_for_blocklist(self.append_outcome(Outcome::Failed), "stale", true.into())
     }
 
+    /// Leaves the time unchanged.
+    pub fn append_failed_epochs(&self, count: usize) {
+        let ledger = self.gateway.get_ledger();
+        for _ in 0..count {
+            let entry = self.keys.create_entry(ledger.get_head(), Outcome::Failed);
+            self.runtime.block_on(ledger.append_entries(vec![entry])).unwrap();
+        }
+    }
+
     /// Appends the next entry just after its close.
     fn append_outcome(&self, outcome: Outcome) -> Epoch {
         let ledger = self.gateway.get_ledger();
