@@ -511,7 +511,7 @@ components:
         application/json: { schema: { $ref: "#/components/schemas/Error" } }
         text/plain: { schema: { type: string } }
     eventsDeleted:
-      description: Events after that id have been deleted. Read from the beginning again.
+      description: Events after that id have been deleted, or the gateway has lost it. Read from the beginning again.
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     allowlistEntry:
       description: The entry. The change is durable, and the blocklist reflects it.
