@@ -186,6 +186,8 @@ impl Detector {
     /// an epoch that lacks records: the next whole one would exceed such a baseline like a flood.
     pub fn exclude_from_baselines(&mut self) {
         self.coverage = self.coverage.min(Coverage::Partial);
+        self.ipv4.record_loss(&self.rules);
+        self.ipv6.record_loss(&self.rules);
     }
 
     /// Adds the open epoch's probes so far to the window, and lowers no baseline. A detector

@@ -45,7 +45,7 @@ pub struct Tracker<F: AddressFamily> {
     /// What [`Self::finish_close`] has yet to handle of `last_epoch`.
     closed_epoch: Option<ClosedEpoch<F>>,
     long_flows: LongFlows<F>,
-    /// The next epochs that lack the shares of the long flows from before a restart.
+    /// The next epochs that lack the shares of long flows that a restart or a fault has lost.
     incomplete_epoch_count: u64,
     /// One window for each partition.
     windows: Vec<Window<F>>,
@@ -240,6 +240,11 @@ impl<F: AddressFamily> Tracker<F> {
         }
     }
 
+    /// States that records of the open epoch, or of earlier ones, are lost.
+    pub fn record_loss(&mut self, rules: &Rules) {
+        self.incomplete_epoch_count = count_spread_epochs(rules);
+    }
+
     pub fn restore_window(&mut self, saved: SavedFamily<F>, rules: &Rules) {
         Window::restore_entries(
             &mut self.windows,
@@ -250,7 +255,7 @@ impl<F: AddressFamily> Tracker<F> {
         (self.used_space, self.noise_key) = (saved.used_space, saved.noise_key);
         self.used_space.rebuild_filter();
         (self.baselines, self.peers) = (saved.baselines, saved.peers);
-        self.incomplete_epoch_count = count_spread_epochs(rules);
+        self.record_loss(rules);
         (self.closed_epoch, self.open_epoch.scan_outcome) = (None, None);
         self.remove_excluded_hosts();
     }

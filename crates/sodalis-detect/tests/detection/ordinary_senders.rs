@@ -320,3 +320,33 @@ fn baselines_and_peers_of_a_version_2_window_are_restored() {
     // In a warm-up, no GRE would be listed.
     assert_flood_is_listed(&mut member, Vector::Gre, &tunnels);
 }
+
+#[test]
+fn lost_long_flows_lower_no_baseline() {
+    // Light clients send 3M packets a second, and each is exported once a minute.
+    let create_clients = |epoch_index: u32| {
+        (epoch_index % 6..22_500).step_by(6).map(|index| {
+            let source = std::net::Ipv4Addr::from_bits((80 << 24) + (index << 11)).into();
+            let record = create_traffic(Vector::Udp, source, parse_address("198.18.1.1"), 800);
+            FlowRecord { duration_millis: Some(60_000), ..record }
+        })
+    };
+    for is_restart in [true, false] {
+        let mut member = create_member();
+        (0..60).for_each(|index| _ = run_records(&mut member, create_clients(index)));
+        if is_restart {
+            restart_member(&mut member, 6);
+        }
+        for _ in 0..if is_restart { 0 } else { 6 } {
+            member.detector.exclude_from_baselines();
+            member.run_epoch([]);
+        }
+        for index in 66..90 {
+            let new_clients = create_senders(Vector::Udp, 46, 4 * u8::from(index >= 72), 8000);
+            let report = run_records(&mut member, create_clients(index).chain(new_clients));
+            let context = format!("is_restart={is_restart} index={index}");
+            assert_no_votes(&report, &context);
+            assert!(report.activity.flood_rates.is_empty(), "{context}");
+        }
+    }
+}
