@@ -122,11 +122,12 @@ impl NodeContext {
         self.replica.propose_records(vec![record]).await.map_err(CallError::from_unavailability)
     }
 
-    /// Returns the Unix time in milliseconds that a majority of the voters' clocks has passed.
+    /// Returns the Unix time in milliseconds that a majority of the voters' clocks has passed, or
+    /// both other groups' if that is far later.
     pub fn get_group_millis(&self) -> Result<u64, CallError> {
         let consortium = self.get_consortium();
         match consortium.get_latest().timing.clock {
-            ClockKind::System => (self.probes.compute_majority_millis(&self.replica.get_status()))
+            ClockKind::System => (self.probes.compute_corrected_millis(&self.replica.get_status()))
                 .ok_or_else(|| {
                     CallError::from_unavailability("a majority of voters has not answered")
                 }),

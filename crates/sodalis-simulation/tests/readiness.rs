@@ -223,6 +223,53 @@ fn clock_jump_of_two_groups_spends_no_future_epoch() {
 }
 
 #[test]
+fn group_whose_clocks_are_behind_fails_no_epoch() {
+    [-5_000, -30_000, -3_600_000].into_par_iter().for_each(|offset_millis| {
+        let shape = ClusterShape { learner_count: 1, ..ClusterShape::SMALLEST };
+        check_cluster(
+            |world| Cluster::start_machines(world, shape),
+            async |cluster| {
+                for node in &cluster.nodes.b {
+                    node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
+                }
+                for node in &cluster.nodes.b {
+                    Fault::Kill.inject_into(node, Duration::from_secs(1)).await;
+                    run_epochs(cluster, 1).await;
+                }
+                FIRST_EPOCH..run_epochs(cluster, 1).await.end
+            },
+        );
+    });
+}
+
+/// Known issue: each group guesses which of its nodes is at fault, and all must be right at once.
+#[test]
+#[should_panic(expected = "failed: Some(")]
+fn evaluators_without_progress_in_all_three_groups_fail_no_epoch() {
+    for indices in [[0, 1, 2], [2, 0, 1], [1, 2, 0], [2, 1, 0]] {
+        check_cluster(start_small_cluster, async |cluster| {
+            for (group, index) in GroupId::ALL.into_iter().zip(indices) {
+                cluster.nodes[group][index]
+                    .conditions
+                    .send_modify(|it| it.compute_time = WHOLE_RUN);
+            }
+            run_epochs(cluster, 3).await
+        });
+    }
+}
+
+/// Known issue: the restarted voter cannot tell its disk from an old one.
+#[test]
+#[should_panic(expected = "failed: Some(Timeout)")]
+fn voter_that_restarts_while_another_is_down_fails_no_epoch() {
+    check_cluster(start_small_cluster, async |cluster| {
+        cluster.nodes.a[2].kill_process();
+        Fault::Kill.inject_into(&cluster.nodes.a[1], Duration::from_secs(1)).await;
+        run_epochs(cluster, 1).await
+    });
+}
+
+#[test]
 fn node_is_unhealthy_while_its_ledger_is_overdue() {
     check_cluster(start_small_cluster, async |cluster| {
         let others = cluster.nodes.b.iter().chain(&cluster.nodes.c);

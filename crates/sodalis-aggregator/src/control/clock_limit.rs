@@ -4,6 +4,9 @@
 //! they do when they share a bad time server, the group would otherwise abort every epoch up to the
 //! false time. One group alone finalizes nothing, so waiting for a second one costs no progress.
 //! Two groups may share that server too, so a large step is also checked on the monotonic clock.
+//!
+//! A voter whose clock is far behind both other groups takes the earlier of their times, which one
+//! faulty group cannot advance. Its group would otherwise seal too late, and fail every epoch.
 
 use std::time::Duration;
 
@@ -91,6 +94,29 @@ impl ClockLimit {
             timing.get_close_millis(epoch),
             timing.vote_deadline_ms,
         )
+    }
+
+    /// Returns the earlier and the later of the other groups' times, once both have answered.
+    pub fn find_other_millis(&self, own_group: GroupId) -> Option<[u64; 2]> {
+        let samples = self.0.lock().samples;
+        let [first, second] = own_group.get_others().map(|it| samples[it].map(Sample::get_millis));
+        Some([first?.min(second?), first?.max(second?)])
+    }
+
+    /// Returns what a voter adds to `own_millis` of its wall clock. It is 0 for ordinary skew, and if
+    /// the ledger does not bear out the other groups' time.
+    pub fn compute_lag_millis(&self, context: &NodeContext, own_millis: u64) -> u64 {
+        let epoch = context.replica.get_state().get_head().next_epoch;
+        let timing = context.get_consortium().get_configuration(epoch).timing;
+        match self.find_other_millis(context.group) {
+            Some([millis, _])
+                if millis > own_millis.saturating_add(MAX_LEAD_MILLIS)
+                    && millis <= timing.get_close_millis(epoch) + timing.vote_deadline_ms =>
+            {
+                millis - own_millis
+            }
+            _ => 0,
+        }
     }
 
     /// Every voter polls, so that a new leader has samples, and open connections to the other groups.

@@ -12,7 +12,6 @@ use sodalis_protocol::{Epoch, Name};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::clock_limit::ClockLimit;
 use super::ledger_sync::{adopt_stored_entries, publish_adopted_entries};
 use super::log_loss::LogLossGuard;
 use super::progress::{compute_stall_timeout, detect_stalls};
@@ -32,7 +31,6 @@ pub async fn lead_group(
     last_timeline: watch::Sender<Option<Timeline>>,
 ) {
     let mut status = context.replica.watch_status();
-    let clock_limit = ClockLimit::default();
     let process_start_time = Instant::now();
     let leaderships = async {
         while status.wait_for(|status| status.is_leader).await.is_ok() {
@@ -46,11 +44,11 @@ pub async fn lead_group(
                 () = send_statement_sets(&context, statement_set.subscribe()) => {}
                 () = adopt_stored_entries(&context) => {}
                 () = guard.collect_final_entries(&context) => {}
-                () = propose_records(&context, &store, &statement_set, &clock_limit, &guard, &last_timeline) => {}
+                () = propose_records(&context, &store, &statement_set, &guard, &last_timeline) => {}
             }
         }
     };
-    tokio::join!(biased; leaderships, clock_limit.poll_other_groups(&context));
+    tokio::join!(biased; leaderships, context.probes.clock_limit.poll_other_groups(&context));
 }
 
 /// Asks another voter to take over whenever this node is demoted or not ready. It waits for no
@@ -83,7 +81,6 @@ async fn propose_records(
     context: &NodeContext,
     store: &watch::Sender<StatementStore>,
     statement_set: &watch::Sender<StatementSet>,
-    clock_limit: &ClockLimit,
     guard: &LogLossGuard,
     last_timeline: &watch::Sender<Option<Timeline>>,
 ) {
@@ -120,7 +117,7 @@ async fn propose_records(
             && context.check_past_versions().is_ok()
         {
             let status = context.replica.get_status();
-            let limited_millis = clock_limit.limit_millis(context, unix_millis);
+            let limited_millis = context.probes.clock_limit.limit_millis(context, unix_millis);
             // The first roster precedes any contact with another group.
             let roster_millis = if limited_millis == 0 { unix_millis } else { limited_millis };
             let (mut observations, now) =

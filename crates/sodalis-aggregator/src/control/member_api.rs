@@ -17,13 +17,14 @@ pub async fn get_group_status(
 ) -> Result<GroupStatus, CallError> {
     let (state, consortium) = (context.get_current_state()?, context.get_consortium());
     context.check_freshness()?;
-    let unix_millis = context.get_group_millis()?;
-    let [min_millis, max_millis] = (context.probes)
-        .compute_majority_range(&context.replica.get_status())
+    let (group_millis, status) = (context.get_group_millis()?, context.replica.get_status());
+    // Only the voters' own clocks are evidence for the callers, who compare the three groups.
+    let (unix_millis, [min_millis, max_millis]) = (context.probes.compute_majority_millis(&status))
+        .zip(context.probes.compute_majority_range(&status))
         .filter(|_| consortium.get_latest().timing.clock == ClockKind::System)
-        .unwrap_or([unix_millis; 2]);
+        .unwrap_or((group_millis, [group_millis; 2]));
     let epoch_to_announce = match &caller.party {
-        Party::Member(member) => find_epoch_to_announce(&state, &consortium, member, unix_millis),
+        Party::Member(member) => find_epoch_to_announce(&state, &consortium, member, group_millis),
         Party::Group(_) => None,
     };
     Ok(GroupStatus {

@@ -33,6 +33,9 @@ impl Collector for ControlMetrics {
                 .unwrap_or(f64::NAN)
         };
         let group_millis = context.get_group_millis();
+        let other_millis = context.probes.clock_limit.find_other_millis(context.group);
+        let median_millis = (group_millis.clone())
+            .map(|own| other_millis.map_or(own, |[earlier, later]| own.clamp(earlier, later)));
         let weight = roster.weights.values().next_back().and_then(|last| last.get(&context.name));
         let gauges = [
             ("raft_is_leader", "Whether this node leads its group", f64::from(status.is_leader)),
@@ -58,8 +61,8 @@ impl Collector for ControlMetrics {
             ),
             (
                 "clock_skew_seconds",
-                "How far this node's clock is ahead of its group's",
-                compute_seconds_since(Ok(context.host.get_unix_millis()), group_millis),
+                "How far this node's clock is ahead of the median of the groups'",
+                compute_seconds_since(Ok(context.host.get_unix_millis()), median_millis),
             ),
             (
                 "ledger_missing_bodies",

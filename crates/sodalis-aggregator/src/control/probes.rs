@@ -24,6 +24,7 @@ use sodalis_protocol::{Epoch, Name};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use super::clock_limit::ClockLimit;
 use super::progress::EvaluationProgress;
 use super::readiness::DiskProbe;
 use crate::context::{NodeContext, create_peer};
@@ -51,6 +52,8 @@ pub struct ProbeResponse {
     /// Another node may have taken over the address of the probed one.
     name: Name,
     unix_millis: u64,
+    /// How far `unix_millis` is behind both other groups, if that is far.
+    clock_lag_millis: u64,
     /// How long the node held the probe before it read `unix_millis`.
     hold_duration: Duration,
     is_caught_up: bool,
@@ -91,6 +94,7 @@ pub struct Probes {
     /// The generation of a roster that this node has had at least `PROBE_INTERVAL` to apply.
     pub min_roster_generation: AtomicU64,
     pub own_speed: watch::Sender<SpeedHistory>,
+    pub clock_limit: ClockLimit,
     pub disk: DiskProbe,
     pub progress: EvaluationProgress,
     /// When this node's ledger last grew, or the node started.
@@ -144,6 +148,13 @@ impl Probes {
     /// Returns the latest time that the clocks of a majority of the voters have passed.
     pub fn compute_majority_millis(&self, status: &ReplicaStatus) -> Option<u64> {
         self.compute_majority_value(status, |_, clock| clock.get_passed_millis())
+    }
+
+    /// Like [`Self::compute_majority_millis`], with each clock's lag behind the other groups added.
+    pub fn compute_corrected_millis(&self, status: &ReplicaStatus) -> Option<u64> {
+        self.compute_majority_value(status, |response, clock| {
+            clock.get_passed_millis().saturating_add(response.clock_lag_millis)
+        })
     }
 
     /// Returns the least and the greatest value that [`Self::compute_majority_millis`] would have
@@ -240,10 +251,12 @@ async fn create_response(
             },
         }
     }
+    let unix_millis = context.host.get_unix_millis();
     ProbeResponse {
         name: context.name.clone(),
         hold_duration: start_time.elapsed(),
-        unix_millis: context.host.get_unix_millis(),
+        unix_millis,
+        clock_lag_millis: context.probes.clock_limit.compute_lag_millis(context, unix_millis),
         is_caught_up: context.replica.get_status().is_caught_up,
         is_ready: context.check_readiness().is_ok(),
         configuration_version: context.get_consortium().get_latest().version,
@@ -394,6 +407,7 @@ mod tests {
         advance(IDLE_PROBE_INTERVAL + delay).await;
         let response = ProbeResponse {
             name: "a1".parse().unwrap(),
+            clock_lag_millis: 0,
             is_ready: true,
             configuration_version: 1,
             evaluation_step_count: 0,

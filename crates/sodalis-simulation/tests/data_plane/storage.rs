@@ -339,6 +339,23 @@ fn node_without_a_majority_deletes_the_shares_of_an_epoch_that_has_ended() {
     }
 }
 
+/// Known issue: a group that has committed never aborts, and two commits justify no entry.
+#[test]
+#[should_panic(expected = "the epoch is not final")]
+fn epoch_ends_although_a_group_stops_after_the_other_two_have_committed() {
+    run_cluster_test(0, 3, async |cluster| {
+        cluster.set_interceptor(|machine, method, _| {
+            let is_blocked =
+                method == StoreBody::METHOD && machine.identity.party == Party::Group(C);
+            if is_blocked { Err(CallError::Connection("blocked".to_owned())) } else { Ok(()) }
+        });
+        let _uploads = cluster.start_all_uploads();
+        sleep(Duration::from_secs(2)).await;
+        ["c1", "c2"].iter().for_each(|node| cluster.get_machine(node).kill_process());
+        cluster.wait_for_entry().await;
+    });
+}
+
 #[test]
 fn epoch_that_waits_behind_a_stalled_one_is_published() {
     run_cluster_test(0, 3, async |cluster| {
