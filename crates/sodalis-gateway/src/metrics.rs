@@ -111,15 +111,32 @@ impl Metrics {
             ),
         };
         GroupId::ALL.into_iter().for_each(|group| metrics.set_group_reachable(group, false));
+        // Without a sample of 0, Prometheus's `increase` misses the first increments of a series.
+        for status in [Status::Published, Status::Withheld, Status::Failed] {
+            metrics.get_result_counter(status);
+        }
+        for state in
+            [SubmissionState::Pending, SubmissionState::Acknowledged, SubmissionState::Refused]
+        {
+            metrics.get_submission_counter(state);
+        }
         metrics
     }
 
+    fn get_submission_counter(&self, state: SubmissionState) -> Counter {
+        self.submissions.get_or_create_owned(&[("state", format!("{state:?}").to_lowercase())])
+    }
+
+    fn get_result_counter(&self, status: Status) -> Counter {
+        self.results.get_or_create_owned(&[("status", status.to_string())])
+    }
+
     pub fn count_submission(&self, state: SubmissionState) {
-        self.submissions.get_or_create(&[("state", format!("{state:?}").to_lowercase())]).inc();
+        self.get_submission_counter(state).inc();
     }
 
     pub fn count_result(&self, status: Status) {
-        self.results.get_or_create(&[("status", status.to_string())]).inc();
+        self.get_result_counter(status).inc();
     }
 
     pub fn set_group_reachable(&self, group: GroupId, is_reachable: bool) {

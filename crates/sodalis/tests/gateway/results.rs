@@ -169,3 +169,10 @@ fn api_without_a_token_is_for_loopback_only() {
         assert_contains(&format!("{:#}", GatewayConfig::read_file(&path).unwrap_err()), expected);
     }
 }
+
+#[test]
+fn labelled_counters_start_at_zero() {
+    let metrics = TestGateway::start_gateway("").fetch_text("/metrics");
+    assert_contains(&metrics, "sodalis_gateway_results_total{status=\"failed\"} 0\n");
+    assert_contains(&metrics, "sodalis_gateway_submissions_total{state=\"refused\"} 0\n");
+}
