@@ -1,5 +1,7 @@
 //! A listener on a simulated machine, in epochs of 10 s.
 
+mod known_leaks;
+
 use parking_lot::Mutex;
 use sodalis_detect::Counts;
 use sodalis_protocol::LossCause::*;

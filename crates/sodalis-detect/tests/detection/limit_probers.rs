@@ -86,7 +86,6 @@ pub const DEFEATED_PROBERS: [LimitProber; 8] = [
 ];
 
 /// The probers of the limits in `docs/concepts/privacy.md`, and one that is too slow for a test.
-#[allow(dead_code, reason = "only the example measures them")]
 pub const REMAINING_PROBERS: [LimitProber; 5] = [
     LimitProber::new(
         "SYN records an epoch, by the limit on rows",

@@ -1,5 +1,7 @@
 //! Root gates start as shards arrive, and nothing is verified or opened without an agreed manifest.
 
+mod known_bugs;
+
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 

@@ -336,6 +336,8 @@ impl GroupUpload {
 
 #[cfg(test)]
 mod tests {
+    mod known_bugs;
+
     use sodalis_net::timeouts::{MAX_RETRY_DELAY, MIN_RETRY_DELAY};
     use sodalis_protocol::testing::{TestConsortium, create_roster};
 

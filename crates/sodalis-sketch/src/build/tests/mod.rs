@@ -6,6 +6,7 @@
 mod capacities;
 mod counts;
 mod instruction_sets;
+mod known_leaks;
 mod long_runs;
 mod member;
 mod table_seeds;

@@ -1,0 +1,141 @@
+//! What results disclose against the privacy promise. Each test asserts the promise, and is expected
+//! to fail. They run the default detector, sketch and merge in this process.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZeroU32;
+
+use sodalis_detect::{Counter, Detector, MemberSettings};
+use sodalis_flow::{FlowRecord, protocol};
+use sodalis_mpc::merge_plaintext;
+use sodalis_protocol::{DetectionSettings, Epoch};
+use sodalis_sketch::{
+    Attributes, Findings, Layout, LayoutParameters, Report, SplitShard, build_sketch,
+    open_component, split_sketch,
+};
+
+const SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::new(11, 7, 93, 1));
+const MIN_REPORTERS: usize = 3;
+
+/// Returns the report of a member whose unused space got 10,000 packets from each of `sources`,
+/// sampled at 1 in 1,000. A forged packet and a real one have the same record.
+fn detect_probes(sources: &[IpAddr]) -> Report {
+    let settings = MemberSettings {
+        address_space: vec!["198.18.0.0/16".parse().unwrap()],
+        unused_space: vec!["198.18.128.0/18".parse().unwrap()],
+        ..MemberSettings::default()
+    };
+    let create_probe = |src_addr, index| FlowRecord {
+        src_addr,
+        dst_addr: [198, 18, 128, index].into(),
+        protocol: Some(protocol::TCP),
+        src_port: Some(40_000),
+        dst_port: Some(23),
+        tcp_flags: Some(0x02),
+        packets: Some(1),
+        sampling_interval: NonZeroU32::new(1000),
+        ..FlowRecord::EMPTY
+    };
+    let mut counter = Counter::new(&settings.address_space, &settings.unused_space);
+    for &source in sources {
+        counter.add_records(&Vec::from_iter((0..10).map(|index| create_probe(source, index))));
+    }
+    let mut detector = Detector::new(&DetectionSettings::default(), &settings, 10).unwrap();
+    detector.set_noise_key([1; 32]);
+    detector.add_counts(&counter.take_counts());
+    detector.close_epoch(Epoch(1)).report
+}
+
+/// Returns the reports of six members, of which those at `reporter_indices` saw [`SOURCE`].
+fn create_reports(reporter_indices: &[usize]) -> Vec<Report> {
+    let list_sources = |index| Vec::from_iter(reporter_indices.contains(&index).then_some(SOURCE));
+    (0..6).map(|index| detect_probes(&list_sources(index))).collect()
+}
+
+fn merge_reports(reports: &[Report]) -> Findings {
+    let layout = Layout::new(&LayoutParameters::default(), &[1; 32], 1);
+    let sketches = Vec::from_iter(reports.iter().map(|report| build_sketch(&layout, report).0));
+    merge_plaintext(&layout, &sketches, MIN_REPORTERS)
+}
+
+fn list_sources(reports: &[Report]) -> Vec<String> {
+    merge_reports(reports).sources.iter().map(|source| source.prefix.to_string()).collect()
+}
+
+/// Returns a report with a vote for every /24 of 11.0.0.0/12.
+fn create_sweep() -> Report {
+    let mut report = Report::default();
+    for index in 0..1 << 12 {
+        let address = Ipv4Addr::from_bits((11 << 24) + (index << 8));
+        report.add_host(address.into(), 1, Attributes::default());
+    }
+    report
+}
+
+#[test]
+#[should_panic(expected = "forged probes show whether member 1 reported the source")]
+fn forged_probes_do_not_show_who_reported_a_source() {
+    // Member 0 is the prober. The secret is whether the other reporter is member 1 or member 2.
+    let mut cases = [1, 2].map(|reporter_index| create_reports(&[0, reporter_index]));
+    assert_eq!(merge_reports(&cases[0]), merge_reports(&cases[1]), "without probes");
+    cases[0][1] = detect_probes(&[SOURCE, SOURCE]);
+    cases[1][1] = detect_probes(&[SOURCE]);
+    let [first, second] = cases.map(|reports| list_sources(&reports));
+    assert_eq!(first, second, "forged probes show whether member 1 reported the source");
+}
+
+#[test]
+#[should_panic(expected = "the absence of member 5 shows whether it reported the source")]
+fn absence_does_not_show_what_a_member_reported() {
+    let cases = [4, 5].map(|reporter_index| create_reports(&[0, 1, reporter_index]));
+    assert_eq!(merge_reports(&cases[0]), merge_reports(&cases[1]), "with all members");
+    let [first, second] = cases.map(|reports| list_sources(&reports[..5]));
+    assert_eq!(first, second, "the absence of member 5 shows whether it reported the source");
+}
+
+/// Returns the sources that are released only because the first `sweeper_count` members sweep.
+fn expose_sources(sweeper_count: usize, reporter_indices: &[usize]) -> Vec<String> {
+    let mut reports = create_reports(reporter_indices);
+    assert!(list_sources(&reports).is_empty(), "released without a sweep");
+    reports[..sweeper_count].fill_with(create_sweep);
+    list_sources(&reports)
+}
+
+#[test]
+#[should_panic(expected = r#"one sweep exposes ["11.7.93.0/24"]"#)]
+fn sweep_of_one_member_exposes_no_source_with_two_reporters() {
+    let sources = expose_sources(1, &[4, 5]);
+    assert!(sources.is_empty(), "one sweep exposes {sources:?}");
+}
+
+#[test]
+#[should_panic(expected = r#""11.7.93.0/24" has one reporter, and is exposed"#)]
+fn sweeps_of_two_members_expose_no_source_with_one_reporter() {
+    let sources = expose_sources(2, &[5]);
+    assert!(sources.is_empty(), "{:?} has one reporter, and is exposed", sources[0]);
+}
+
+#[test]
+#[should_panic(expected = "two groups read the whole report")]
+fn two_groups_cannot_read_a_report() {
+    let layout = Layout::new(&LayoutParameters::new_minimal(), &[1; 32], 1);
+    let sketch = build_sketch(&layout, &detect_probes(&[SOURCE])).0;
+    let is_readable = |(shard, split): (usize, &SplitShard)| {
+        let ([first, second], [_, third]) = (split.select_shares(0), split.select_shares(1));
+        let mut sum = vec![0; layout.get_shard_size(shard)];
+        for blob in [first, second, third] {
+            let mut component = vec![0; sum.len()];
+            open_component(&layout, shard, &blob).unwrap().read_bytes(0, &mut component);
+            sum.iter_mut().zip(component).for_each(|(sum, byte)| *sum ^= byte);
+        }
+        sum == sketch.get_shard(shard)
+    };
+    let shards = split_sketch(&sketch, 0, &[0; 32]);
+    assert!(!shards.iter().enumerate().all(is_readable), "two groups read the whole report");
+}
+
+#[test]
+#[should_panic(expected = r#"30,000 forged packets list ["11.7.93.0/24"]"#)]
+fn forged_packets_list_no_address() {
+    let sources = list_sources(&create_reports(&[0, 1, 2]));
+    assert!(sources.is_empty(), "30,000 forged packets list {sources:?}");
+}
