@@ -5,7 +5,7 @@ use std::sync::Arc;
 use prometheus_client::registry::Registry;
 use sodalis_host::{get_compute_thread_count, wait_for_termination};
 use sodalis_ledger::Participant;
-use sodalis_net::http::create_monitoring_router;
+use sodalis_net::http::{accept_connections, create_monitoring_router};
 use sodalis_net::tls::ServerLimits;
 use sodalis_net::{Router, bind_listener, raise_descriptor_limit};
 use sodalis_protocol::Party;
@@ -65,6 +65,6 @@ pub async fn run_node(config: NodeConfig, prefault_heap: fn(usize)) -> anyhow::R
         terminated = terminate => terminated,
         never = participant.transport.serve_router(listener, router, ServerLimits::default()) => match never {},
         never = participant.follow_changes(node.get_ledger()) => match never {},
-        served = axum::serve(http_listener, monitoring) => Ok(served?),
+        never = accept_connections(http_listener, monitoring) => match never {},
     }
 }

@@ -1,9 +1,9 @@
 //! A collector as its own process.
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use prometheus_client::registry::Registry;
 use sodalis_host::SystemHost;
-use sodalis_net::http::create_monitoring_router;
+use sodalis_net::http::{accept_connections, create_monitoring_router};
 use sodalis_net::tls::TlsTransport;
 use sodalis_net::{Caller, Client, Peer, bind_listener};
 use sodalis_protocol::Party;
@@ -44,6 +44,6 @@ pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
         never = uplink.send_counts(&client, &gateway) => match never {},
         never = uplink.fetch_versions(&client, &gateway, &versions) => match never {},
         never = versions.follow_files() => match never {},
-        result = axum::serve(http_listener, monitoring) => result.context("cannot serve HTTP"),
+        never = accept_connections(http_listener, monitoring) => match never {},
     }
 }

@@ -11,7 +11,7 @@ use sodalis_host::{Host, shorten_time_slice, start_compute_threads, wait_for_ter
 use sodalis_ledger::Participant;
 use sodalis_net::http::create_monitoring_router;
 use sodalis_net::tls::ServerLimits;
-use sodalis_net::{Router, bind_listener};
+use sodalis_net::{Router, bind_listener, raise_descriptor_limit};
 use sodalis_protocol::{Consortium, Epoch, Party};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
@@ -48,6 +48,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         Some(config.upload_mbit_per_second),
     )?;
     config.check_seal_deadline(participant.watch_consortium().borrow().get_latest())?;
+    raise_descriptor_limit()?;
     let http_listener = bind_listener("http_listen", config.http_listen).await?;
     let collector_listener = match config.collector_listen {
         Some(address) => Some(bind_listener("collector_listen", address).await?),

@@ -49,11 +49,19 @@ pub fn issue_certificate(
     authority_key_pem: &str,
     name: &Name,
 ) -> Result<CertificateAndKey, CertificateError> {
+    issue_with_validity(authority_key_pem, name, CERTIFICATE_VALIDITY)
+}
+
+pub(crate) fn issue_with_validity(
+    authority_key_pem: &str,
+    name: &Name,
+    validity: Duration,
+) -> Result<CertificateAndKey, CertificateError> {
     let authority_key =
         KeyPair::from_pem(authority_key_pem).map_err(CertificateError::AuthorityKey)?;
     let issuer = Issuer::new(describe_authority(&authority_key), authority_key);
 
-    let mut parameters = describe_subject(name.as_str(), CERTIFICATE_VALIDITY);
+    let mut parameters = describe_subject(name.as_str(), validity);
     parameters.subject_alt_names =
         vec![SanType::URI(format!("{NAME_URI_PREFIX}{name}").try_into()?)];
     parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];

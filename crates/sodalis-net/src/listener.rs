@@ -44,6 +44,11 @@ pub fn raise_descriptor_limit() -> std::io::Result<u64> {
         .map_or(soft_limit, |()| hard_limit))
 }
 
+/// Returns the soft limit on open files.
+pub(crate) fn get_descriptor_limit() -> usize {
+    getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(soft_limit, _)| soft_limit as usize)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

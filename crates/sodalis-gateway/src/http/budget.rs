@@ -1,21 +1,26 @@
-//! Bounds the memory that unfinished responses hold, however many clients read slowly.
+//! Bounds the memory that unfinished requests and responses hold, however many clients are slow.
 
 use std::sync::{Arc, Weak};
 
 use axum::body::{Body, HttpBody};
-use axum::extract::State;
+use axum::extract::{Request, State};
+use axum::http::header;
+use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
+use futures::TryStreamExt;
 use parking_lot::Mutex;
+use sodalis_net::http::MAX_CONNECTION_COUNT;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::error::{ApiError, ApiResult};
-use super::server::MAX_CONNECTION_COUNT;
 
 /// Holds two decoded results of 1.1M sources, and three blocklists in JSON.
 const BUDGET_BYTES: usize = 256 << 20;
 /// Smaller values are bounded by [`MAX_CONNECTION_COUNT`] instead, so they are never refused.
 const MAX_UNCHARGED_BYTES: usize = 64 << 10;
+/// The limit of axum's extractors.
+const MAX_REQUEST_BODY_BYTES: usize = 2 << 20;
 /// Leaves connections for requests that end.
 const MAX_STREAM_COUNT: usize = MAX_CONNECTION_COUNT * 3 / 4;
 
@@ -52,7 +57,7 @@ impl Budget {
         let permit = self.bytes.clone().try_acquire_many_owned(charge as u32).map_err(|_| {
             let mib = BUDGET_BYTES >> 20;
             ApiError::from_unavailability(format!(
-                "unfinished responses hold the limit of {mib} MiB"
+                "unfinished requests and responses hold the limit of {mib} MiB"
             ))
         })?;
         Ok(Arc::new(Charged { value, _permit: permit }))
@@ -112,6 +117,29 @@ impl<K: PartialEq, T> SharedValues<K, T> {
     }
 }
 
+/// Middleware that charges a request's body before the handler buffers it.
+pub async fn charge_request(
+    State(budget): State<Budget>,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    let length = request.headers().get(header::CONTENT_LENGTH);
+    let byte_count = match length.and_then(|value| value.to_str().ok()?.parse().ok()) {
+        Some(length) => MAX_REQUEST_BODY_BYTES.min(length),
+        None if request.body().is_end_stream() => 0,
+        None => MAX_REQUEST_BODY_BYTES,
+    };
+    match budget.charge_value((), byte_count) {
+        Ok(_charge) => Ok(next.run(request).await),
+        Err(error) => {
+            // A client that is still sending would otherwise get a reset instead of the error.
+            let chunks = request.into_body().into_data_stream();
+            let _ = chunks.try_for_each(async |_| Ok(())).await;
+            Err(error)
+        }
+    }
+}
+
 /// Middleware that charges each body which is in memory as a whole.
 pub async fn charge_response(
     State(budget): State<Budget>,
@@ -128,7 +156,42 @@ pub async fn charge_response(
 
 #[cfg(test)]
 mod tests {
+    use axum::middleware::from_fn_with_state;
+    use axum::routing::post;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+
     use super::*;
+
+    #[tokio::test]
+    async fn request_body_beyond_the_budget_is_refused() {
+        let budget = Budget::default();
+        let handler = post(async |_: Bytes| ());
+        let handler = handler.route_layer(from_fn_with_state(budget.clone(), charge_request));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let router = axum::Router::new().route("/", handler);
+        tokio::spawn(sodalis_net::http::accept_connections(listener, router));
+        let fetch_status = async |rest: &str| {
+            let mut socket = TcpStream::connect(address).await.unwrap();
+            let request = format!("POST / HTTP/1.1\r\nConnection: close\r\n{rest}");
+            socket.write_all(request.as_bytes()).await.unwrap();
+            let mut response = String::new();
+            socket.read_to_string(&mut response).await.unwrap();
+            response.split(' ').nth(1).unwrap().to_owned()
+        };
+        let format_body =
+            |length| format!("Content-Length: {length}\r\n\r\n{}", " ".repeat(length));
+        let chunked = "Transfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n";
+
+        let charge = budget.charge_value((), BUDGET_BYTES - 1_000_000).unwrap();
+        assert_eq!(fetch_status(&format_body(2_000_000)).await, "503");
+        assert_eq!(fetch_status(chunked).await, "503");
+        assert_eq!(fetch_status(&format_body(1_000_000)).await, "200");
+        assert_eq!(fetch_status("\r\n").await, "200");
+        drop(charge);
+        assert_eq!(fetch_status(&format_body(2_000_000)).await, "200");
+    }
 
     #[test]
     fn equal_requests_share_one_charge_and_others_are_refused_until_it_ends() {

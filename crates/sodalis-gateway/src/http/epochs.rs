@@ -7,6 +7,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
+use sodalis_net::http::STALL_TIMEOUT;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{Entry, EpochResult};
 use sodalis_sketch::Findings;
@@ -16,7 +17,6 @@ use super::Api;
 use super::blocklist::LOAD_TIMEOUT;
 use super::budget::{Charged, SharedValues};
 use super::error::{ApiError, ApiResult};
-use super::server::STALL_TIMEOUT;
 use super::streaming::{
     BodySender, JSON_LINES, SERVER_SENT_EVENTS, parse_last_event_id, stream_response,
 };

@@ -1,7 +1,7 @@
 //! The HTTP API and dashboard for the member's own operators. `openapi.yaml` describes the API.
 //!
-//! One idle-priority thread serves all clients, so they cannot delay a submission. `server` and
-//! `budget` bound their memory.
+//! One idle-priority thread serves all clients, so they cannot delay a submission. The limits of
+//! [`accept_connections`] and `budget` bound their memory.
 
 mod access;
 mod assets;
@@ -14,7 +14,6 @@ mod error;
 mod events;
 mod explain;
 mod search;
-mod server;
 mod sources;
 mod status;
 mod streaming;
@@ -28,6 +27,7 @@ use axum::http::header;
 use axum::middleware::{from_fn_with_state, map_response, map_response_with_state};
 use axum::response::Response;
 use axum::routing::{delete, get};
+use sodalis_net::http::accept_connections;
 use tokio::net::TcpListener;
 
 pub use access::{ApiToken, ApiTokens};
@@ -93,7 +93,8 @@ pub async fn serve_api(
             "/v1/allowlist",
             get(blocklist::list_allowlist)
                 .post(blocklist::add_to_allowlist)
-                .patch(blocklist::extend_allowlist),
+                .patch(blocklist::extend_allowlist)
+                .route_layer(from_fn_with_state(api.budget.clone(), budget::charge_request)),
         )
         .route("/v1/allowlist/{*prefix}", delete(blocklist::remove_from_allowlist))
         .route("/v1/collectors/{name}", delete(collectors::remove_collector))
@@ -110,8 +111,7 @@ pub async fn serve_api(
         .route_layer(map_response(forbid_caching))
         .merge(assets::create_asset_router());
     let listener = listener.into_std()?;
-    let serve = async {
-        match server::accept_connections(TcpListener::from_std(listener)?, router).await {}
-    };
+    let serve =
+        async { match accept_connections(TcpListener::from_std(listener)?, router).await {} };
     sodalis_host::run_at_idle_priority("api", serve).await
 }

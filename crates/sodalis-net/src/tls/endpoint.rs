@@ -63,7 +63,7 @@ impl Endpoint {
         trust: TrustStore,
         pacing_mbit_per_second: Option<NonZeroU32>,
     ) -> Self {
-        let (client, server) = create_configs(credentials, &trust);
+        let (client, server) = create_configs(credentials, &own_party, &trust);
         Self {
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),

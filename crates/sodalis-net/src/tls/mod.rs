@@ -70,9 +70,7 @@ impl TlsTransport {
         pacing_mbit_per_second: Option<NonZeroU32>,
     ) -> Result<Arc<Self>, TrustError> {
         let identity = trust.identify_certificate(&credentials.0.cert[0], UnixTime::now())?;
-        let (_, certificate) = x509_parser::parse_x509_certificate(&credentials.0.cert[0])
-            .map_err(|_| TrustError::InvalidCertificate(webpki::Error::BadDer))?;
-        let expiry_seconds = certificate.validity().not_after.timestamp();
+        let expiry_seconds = trust::parse_expiry_seconds(&credentials.0.cert[0])?;
         let party = identity.party.clone();
         let endpoint = Arc::new(Endpoint::new(credentials, party, trust, pacing_mbit_per_second));
         let links = Arc::new(TlsLinks { endpoint: endpoint.clone(), links: Mutex::default() });

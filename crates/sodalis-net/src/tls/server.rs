@@ -20,6 +20,7 @@ use super::links::TlsLinks;
 use super::threads::Workload;
 use crate::Router;
 use crate::limits::{Quota, Reservation, ServerLimits};
+use crate::listener::get_descriptor_limit;
 use crate::paths::PathSelector;
 use crate::time_budget::run_within_budget;
 use crate::timeouts::{HANDSHAKE_TIMEOUT, MAX_RETRY_DELAY};
@@ -37,7 +38,9 @@ pub struct Server {
 
 impl Server {
     pub async fn serve_listener(self: Arc<Self>, listener: TcpListener) -> Infallible {
-        let mut handshakes = HandshakeTable::new(self.limits.max_handshakes);
+        // Unauthenticated clients must leave descriptors for files and for other connections.
+        let capacity = self.limits.max_handshakes.min(get_descriptor_limit() / 4);
+        let mut handshakes = HandshakeTable::new(capacity);
         let mut connections = JoinSet::new();
         loop {
             let accepted = listener.accept().await;

@@ -213,6 +213,26 @@ async fn certificates_of_unknown_authorities_are_refused_by_both_ends() {
 }
 
 #[tokio::test]
+async fn server_of_a_member_completes_only_its_own_handshakes() {
+    let fixture = Fixture::start_servers(|_| {}).await;
+    let server = fixture.create_transport(&get_member(0));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let peer = Peer { party: get_member(0), address: listener.local_addr().unwrap().to_string() };
+    let route = Route::create_direct(&peer);
+    for party in [get_member(0), get_member(1), SERVER] {
+        let client = fixture.create_transport(&party);
+        let accept = async { server.endpoint.accept_client(listener.accept().await?.0).await };
+        let (accepted, _) =
+            tokio::join!(accept, client.endpoint.connect_on_route(&route, Lane::Control));
+        if party == peer.party {
+            assert_eq!(accepted.unwrap().0.remote.party, party);
+        } else {
+            assert_error_contains(accepted, "OtherParty");
+        }
+    }
+}
+
+#[tokio::test]
 async fn method_is_refused_to_a_party_without_access() {
     let fixture = Fixture::start_servers(|_| {}).await;
     let client = Client::new(fixture.create_transport(&SERVER));
@@ -404,6 +424,7 @@ async fn peer_with_the_previous_wire_protocol_is_refused_with_the_cause() {
     let endpoint = fixture.create_transport(&SERVER).endpoint.clone();
     let (mut old_client, mut old_server) = verifier::create_configs(
         &issue_credentials(&fixture.authorities[&SERVER]),
+        &SERVER,
         &endpoint.trust,
     );
     old_client.alpn_protocols = vec![b"sodalis/1".to_vec()];

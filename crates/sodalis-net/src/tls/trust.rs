@@ -13,12 +13,15 @@ use sodalis_base::trust::{TrustSet, TrustSource};
 use sodalis_base::{GroupId, Party};
 use sodalis_host::get_unix_millis;
 use tokio::sync::watch;
+use tokio::time::timeout;
 use webpki::{EndEntityCert, KeyUsage};
 
 use crate::Caller;
 use crate::certificates::NAME_URI_PREFIX;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// Bounds how long an expired certificate keeps a connection after a clock step or a suspension.
+const MAX_VERIFICATION_INTERVAL: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum TrustError {
@@ -32,6 +35,8 @@ pub enum TrustError {
     InvalidCertificate(webpki::Error),
     #[error("the certificate has no subject alternative name URI:{NAME_URI_PREFIX}<name>")]
     MissingName,
+    #[error("the client's certificate belongs to {party}, expected {expected}")]
+    OtherParty { party: Party, expected: Party },
 }
 
 /// The certificate authorities of the consortium. Clones share their contents.
@@ -124,17 +129,31 @@ impl TrustStore {
         })
     }
 
-    /// Returns once `certificate` no longer identifies `owner`.
+    /// Returns once `certificate` no longer identifies `owner`: it expired, or its authority left.
     pub(super) async fn wait_for_revocation(
         &self,
         certificate: &CertificateDer<'_>,
         owner: &Caller,
     ) {
         let mut changes = self.authorities.subscribe();
-        while self.identify_certificate(certificate, UnixTime::now()).as_ref() == Ok(owner) {
-            changes.changed().await.expect("self holds the sender");
+        let Ok(expiry_seconds) = parse_expiry_seconds(certificate) else { return };
+        loop {
+            let now = UnixTime::now();
+            if self.identify_certificate(certificate, now).as_ref() != Ok(owner) {
+                return;
+            }
+            // The certificate is valid throughout the second `expiry_seconds`.
+            let validity = Duration::from_secs(expiry_seconds.abs_diff(now.as_secs() as i64) + 1);
+            let _ = timeout(validity.min(MAX_VERIFICATION_INTERVAL), changes.changed()).await;
         }
     }
+}
+
+/// Returns the Unix time at which `certificate` expires.
+pub(super) fn parse_expiry_seconds(certificate: &CertificateDer<'_>) -> Result<i64, TrustError> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(certificate)
+        .map_err(|_| TrustError::InvalidCertificate(webpki::Error::BadDer))?;
+    Ok(certificate.validity().not_after.timestamp())
 }
 
 impl Authorities {
@@ -187,7 +206,7 @@ mod tests {
 
     use super::*;
     use crate::Peer;
-    use crate::certificates::{create_authority, issue_certificate};
+    use crate::certificates::{create_authority, issue_certificate, issue_with_validity};
     use crate::paths::Route;
     use crate::tls::{Credentials, Endpoint};
 
@@ -216,6 +235,22 @@ mod tests {
             identify_with_offset(3 * 365 * 24),
             Err(TrustError::InvalidCertificate(webpki::Error::CertExpired { .. }))
         ));
+    }
+
+    #[tokio::test]
+    async fn expiry_revokes_a_certificate_without_a_change_of_authorities() {
+        let authority = create_authority().unwrap();
+        let owner = Caller { party: PARTY, name: "node".parse().unwrap() };
+        let trust = TrustStore::new([(PARTY, &authority.certificate_pem)]).unwrap();
+        let issued =
+            issue_with_validity(&authority.key_pem, &owner.name, Duration::from_secs(1)).unwrap();
+        let certificate =
+            CertificateDer::from_pem_slice(issued.certificate_pem.as_bytes()).unwrap();
+        let revocation = trust.wait_for_revocation(&certificate, &owner);
+        timeout(Duration::from_secs(30), revocation)
+            .await
+            .expect("the certificate is still in use");
+        assert!(UnixTime::now().as_secs() as i64 > parse_expiry_seconds(&certificate).unwrap());
     }
 
     #[test]

@@ -13,6 +13,7 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, OtherError,
     ServerConfig, SignatureScheme,
 };
+use sodalis_base::Party;
 
 use super::{Credentials, TrustError, TrustStore};
 
@@ -30,11 +31,13 @@ pub fn create_provider() -> CryptoProvider {
 /// Session resumption is off, because a resumed handshake skips certificate verification.
 pub fn create_configs(
     credentials: &Credentials,
+    own_party: &Party,
     trust: &TrustStore,
 ) -> (ClientConfig, ServerConfig) {
     let provider = Arc::new(create_provider());
     let algorithms = provider.signature_verification_algorithms;
-    let verifier = Arc::new(Verifier { trust: trust.clone(), algorithms });
+    let verifier =
+        Arc::new(Verifier { trust: trust.clone(), own_party: own_party.clone(), algorithms });
     let resolver = Arc::new(SingleCertAndKey::from(credentials.0.clone()));
 
     let mut client = ClientConfig::builder_with_provider(provider.clone())
@@ -56,10 +59,12 @@ pub fn create_configs(
     (client, server)
 }
 
-/// Accepts any party's certificate. A client checks the server's party before it sends a request.
+/// Accepts any party's certificate, except that a member's server accepts only that member's. A
+/// client checks the server's party before it sends a request.
 #[derive(Debug)]
 struct Verifier {
     trust: TrustStore,
+    own_party: Party,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
@@ -68,9 +73,9 @@ impl Verifier {
         &self,
         certificate: &CertificateDer<'_>,
         now: UnixTime,
-    ) -> Result<(), Error> {
+    ) -> Result<Party, Error> {
         match self.trust.identify_certificate(certificate, now) {
-            Ok(_) => Ok(()),
+            Ok(owner) => Ok(owner.party),
             Err(TrustError::UnknownAuthority) => Err(CertificateError::UnknownIssuer.into()),
             Err(error) => Err(CertificateError::Other(OtherError(Arc::new(error))).into()),
         }
@@ -118,7 +123,7 @@ impl ServerCertVerifier for Verifier {
         _ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.verify_certificate(certificate, now).map(|()| ServerCertVerified::assertion())
+        self.verify_certificate(certificate, now).map(|_| ServerCertVerified::assertion())
     }
 
     implement_signature_verification!();
@@ -136,7 +141,12 @@ impl ClientCertVerifier for Verifier {
         _intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.verify_certificate(certificate, now).map(|()| ClientCertVerified::assertion())
+        let party = self.verify_certificate(certificate, now)?;
+        if matches!(self.own_party, Party::Member(_)) && party != self.own_party {
+            let error = TrustError::OtherParty { party, expected: self.own_party.clone() };
+            return Err(CertificateError::Other(OtherError(Arc::new(error))).into());
+        }
+        Ok(ClientCertVerified::assertion())
     }
 
     implement_signature_verification!();

@@ -108,6 +108,12 @@ fn each_method_admits_exactly_its_callers() {
     for (peer, served_methods) in [(&node, NODE_METHODS), (&gateway, GATEWAY_METHODS)] {
         for &(method, admitted_names) in NODE_METHODS.iter().chain(GATEWAY_METHODS) {
             for (name, transport) in &callers {
+                // `m01-c1` precedes `m02` in `CALLERS`, and shows that the gateway is up.
+                if peer.party == gateway.party && *name != "m01-c1" {
+                    let error = call_method(transport, peer, method);
+                    assert!(matches!(error, CallError::Connection(_)), "{name} connected: {error}");
+                    continue;
+                }
                 let error = wait_until("the server answers", || {
                     Some(call_method(transport, peer, method))
                         .filter(|error| !matches!(error, CallError::Connection(_)))

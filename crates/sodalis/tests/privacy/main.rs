@@ -7,10 +7,14 @@ mod authorization;
 #[allow(dead_code, reason = "other targets use the rest")]
 #[path = "../common/mod.rs"]
 mod common;
+#[path = "../common/daemon.rs"]
+mod daemon;
 mod faulty_evaluation;
 mod faulty_members;
 mod faulty_statements;
 mod fixtures;
+mod known_leaks;
+mod port_limits;
 mod secrets;
 #[allow(dead_code, unused_imports, reason = "the `cluster` target uses the rest")]
 #[path = "../cluster/support/mod.rs"]

@@ -1,4 +1,6 @@
-//! The `/metrics` and `/healthz` endpoints of every role.
+//! The HTTP server and the `/metrics` and `/healthz` endpoints of every role.
+
+mod server;
 
 use std::sync::Arc;
 
@@ -6,6 +8,8 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use prometheus_client::registry::Registry;
+
+pub use server::{MAX_CONNECTION_COUNT, STALL_TIMEOUT, accept_connections};
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
