@@ -12,11 +12,18 @@ pub(crate) struct BoundedMap<K, V> {
     last_index: usize,
     capacity: usize,
     use_count: u64,
+    pub evicted_count: u64,
 }
 
 impl<K: Hash + Eq, V> BoundedMap<K, V> {
     pub fn new(capacity: usize) -> Self {
-        Self { entries: Default::default(), last_index: 0, capacity, use_count: 0 }
+        Self {
+            entries: Default::default(),
+            last_index: 0,
+            capacity,
+            use_count: 0,
+            evicted_count: 0,
+        }
     }
 
     #[inline]
@@ -76,17 +83,31 @@ impl<K: Hash + Eq, V> BoundedMap<K, V> {
     }
 
     fn add_entry(&mut self, key: K, value: V) -> usize {
-        if self.entries.len() >= self.capacity {
-            self.evict_entries();
+        if self.is_full() {
+            self.evict_lowest(|_| 0, |_, _| {});
         }
         self.entries.insert_full(key, (0, value)).0
     }
 
+    pub fn is_full(&self) -> bool {
+        self.entries.len() >= self.capacity
+    }
+
+    /// Evicts the quarter of a full map with the lowest `get_rank`, and of equal ranks the least
+    /// recently used. Passes each evicted entry to `visit`.
     #[cold]
-    fn evict_entries(&mut self) {
-        let mut last_uses: Vec<u64> = self.entries.values().map(|entry| entry.0).collect();
-        let newest_evicted = *last_uses.select_nth_unstable(self.capacity / 4).1;
-        self.entries.retain(|_, (last_use, _)| *last_use > newest_evicted);
+    pub fn evict_lowest(&mut self, get_rank: impl Fn(&V) -> u32, mut visit: impl FnMut(&K, &V)) {
+        let get_order = |(last_use, value): &(u64, V)| (get_rank(value), *last_use);
+        let mut orders: Vec<_> = self.entries.values().map(get_order).collect();
+        let highest_evicted = *orders.select_nth_unstable(self.capacity / 4).1;
+        self.entries.retain(|key, entry| {
+            let is_kept = get_order(entry) > highest_evicted;
+            if !is_kept {
+                visit(key, &entry.1);
+                self.evicted_count += 1;
+            }
+            is_kept
+        });
     }
 }
 

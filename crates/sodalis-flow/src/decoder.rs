@@ -6,6 +6,7 @@ use ipnet::IpNet;
 
 use crate::address_space::AddressSpace;
 use crate::bounded_map::BoundedMap;
+use crate::durations::DurationTable;
 use crate::exporter::Exporter;
 use crate::health::SkipReason;
 use crate::selection::Selection;
@@ -98,6 +99,7 @@ pub struct Decoder {
     table: ExporterTable,
     address_space: Option<AddressSpace>,
     templated: TemplatedDecoder,
+    durations: DurationTable,
     expected_sequence_numbers: BoundedMap<(AddressKey, u16, ExportProtocol, u32), Option<u32>>,
     rejections: Rejections,
     pub(crate) last_arrival_unix_millis: u64,
@@ -112,6 +114,7 @@ impl Decoder {
             address_space: policy.address_space.take(),
             table: ExporterTable { policy, exporters: BoundedMap::new(MAX_EXPORTERS) },
             templated,
+            durations: DurationTable::new(),
             expected_sequence_numbers: BoundedMap::new(MAX_STREAMS),
             rejections: Rejections::default(),
             last_arrival_unix_millis: 0,
@@ -222,7 +225,8 @@ impl Decoder {
             Ok((protocol, summary?))
         });
         exporter.sends_sflow = protocol == Some(ExportProtocol::Sflow);
-        exporter.admit_records(records, first_index, address_space);
+        let arrival = (port, arrival_unix_millis);
+        exporter.admit_records(records, first_index, arrival, &mut self.durations, address_space);
 
         let health = &mut exporter.health;
         health.counters.datagrams += 1;
@@ -260,7 +264,9 @@ impl Decoder {
         match record {
             Ok(record) => {
                 records.push(record);
-                exporter.admit_records(records, records.len() - 1, self.address_space.as_ref());
+                let (index, arrival) = (records.len() - 1, (0, record.end_unix_millis));
+                let space = self.address_space.as_ref();
+                exporter.admit_records(records, index, arrival, &mut self.durations, space);
             }
             Err(reason) => exporter.health.counters.count_skipped(reason),
         }
@@ -291,7 +297,13 @@ impl Decoder {
         self.templated.save_templates()
     }
 
+    /// Continues after the process that saved `saved`.
     pub fn restore_templates(&mut self, saved: SavedTemplates) {
+        self.templated.restore_after_restart(saved);
+    }
+
+    /// Adopts the result of a lookahead.
+    pub(crate) fn add_first_definitions(&mut self, saved: SavedTemplates) {
         self.templated.restore_templates(saved);
     }
 }

@@ -5,6 +5,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use crate::address_space::AddressSpace;
+use crate::durations::DurationTable;
 use crate::health::MAX_USUAL_INTERVAL;
 use crate::packet::Tunnel;
 use crate::selection::SelectionState;
@@ -32,6 +33,8 @@ pub(crate) struct Exporter {
     pub health: ExporterHealth,
     pub sends_sflow: bool,
     pub selection_state: SelectionState,
+    /// The time between the records of a stream, if they have no times.
+    pub active_timeout_millis: Option<u32>,
     allows_inference: bool,
     first_arrival_unix_millis: Option<u64>,
     /// The datagrams and rows so far.
@@ -46,6 +49,7 @@ impl Exporter {
             health,
             sends_sflow: false,
             selection_state: SelectionState::default(),
+            active_timeout_millis: None,
             allows_inference,
             first_arrival_unix_millis: None,
             unit_count: 0,
@@ -66,18 +70,20 @@ impl Exporter {
     }
 
     /// Returns for how many records each one of the next datagram stands, if that is inspected.
-    fn find_inspection_weight(&self) -> Option<u64> {
+    pub fn find_inspection_weight(&self) -> Option<u64> {
         if self.health.counters.records < FULLY_INSPECTED_RECORD_COUNT {
             return Some(1);
         }
         (self.unit_count + 1).is_multiple_of(INSPECTION_INTERVAL).then_some(INSPECTION_INTERVAL)
     }
 
-    /// Filters, corrects and counts `records[first_index..]`.
+    /// Filters, corrects and counts `records[first_index..]`, which arrived from source port `port`.
     pub fn admit_records(
         &mut self,
         records: &mut Vec<FlowRecord>,
         first_index: usize,
+        (port, arrival_unix_millis): (u16, u64),
+        durations: &mut DurationTable,
         address_space: Option<&AddressSpace>,
     ) {
         if self.settings.filters_records() {
@@ -92,6 +98,9 @@ impl Exporter {
             records.extract_if(first_index.., |new| !self.validate_record(new)).for_each(drop);
         }
         let new_records = &mut records[first_index..];
+        if self.allows_inference {
+            durations.correct_durations(self, port, arrival_unix_millis, new_records);
+        }
         if self.settings.corrects_records() {
             for record in &mut *new_records {
                 record.sampling_interval = self.settings.correct_interval(record.sampling_interval);

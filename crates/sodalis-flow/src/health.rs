@@ -10,6 +10,8 @@ use crate::{Direction, FlowRecord, protocol};
 /// Above this interval, a few samples stand for a flood.
 pub(crate) const MAX_USUAL_INTERVAL: u32 = 65_536;
 const MAX_CLOCK_SKEW_SECONDS: u64 = 60;
+/// An exporter with this many ICMP records of type 0, and no others, does not export the type.
+const MIN_ZERO_TYPE_COUNT: u64 = 16;
 const LONG_FLOW_MILLIS: u32 = 65_000;
 
 /// Totals since the decoder first saw an exporter. After about a million records, those that describe
@@ -35,6 +37,15 @@ pub struct ExporterCounters {
     /// TCP and UDP records, except for fragments.
     pub records_without_ports: u64,
     pub icmp_records_without_type: u64,
+    /// Those with type 0 in the destination port, which may be echo replies or lack the type.
+    pub icmp_records_with_zero_port: u64,
+    pub icmp_records_with_type: u64,
+    /// Records of several packets.
+    pub records_without_times: u64,
+    /// Unfinished flows of any exporter that this one's records have displaced.
+    pub evicted_flows: u64,
+    /// Templates, domains and sampling options of any exporter that this one's have displaced.
+    pub evicted_definitions: u64,
     /// First running totals of flows whose age is unknown.
     pub totals_without_start: u64,
     pub ingress_records: u64,
@@ -90,6 +101,11 @@ impl ExporterCounters {
                 count_if((is_tcp || is_udp) && record.src_port.and(record.dst_port).is_none());
             self.icmp_records_without_type +=
                 count_if(record.is_icmp() && record.get_icmp_type().is_none());
+            if let Some(icmp_type) = record.get_icmp_type() {
+                let is_stated = icmp_type != 0 || record.icmp_type.is_some();
+                self.icmp_records_with_type += count_if(is_stated);
+                self.icmp_records_with_zero_port += count_if(!is_stated);
+            }
         }
     }
 }
@@ -145,6 +161,8 @@ impl ExporterHealth {
         let malformed = format!("malformed datagrams; the last error was: {last_error}");
         // Single TCP packets without flags occur in normal traffic.
         let lacks_flags = counters.tcp_records_without_flags > counters.tcp_records / 2;
+        let lacks_icmp_types = counters.icmp_records_with_type == 0
+            && counters.icmp_records_with_zero_port >= MIN_ZERO_TYPE_COUNT;
         let implausible = format!(
             "records with the implausible sampling interval {}, which detection ignores; set \
              `sampling_interval`",
@@ -191,9 +209,25 @@ impl ExporterHealth {
                  add ports to the flow record, or sample longer headers",
             ),
             (
-                counters.icmp_records_without_type,
+                counters.icmp_records_without_type
+                    + count_if(lacks_icmp_types, counters.icmp_records_with_zero_port),
                 "ICMP records without a type cannot show ping scans; add the type to the flow \
                  record, or fill in the dp column",
+            ),
+            (
+                counters.records_without_times,
+                "records without start and end times show floods late and inexactly; add both \
+                 times to the flow record",
+            ),
+            (
+                counters.evicted_flows,
+                "unfinished flows evicted from a full flow table, so the rates of small flows are \
+                 too low; spread the exporters over more listeners",
+            ),
+            (
+                counters.evicted_definitions,
+                "templates or sampling options evicted from a full table; behind a proxy set \
+                 `ignore_source_port`, or else spread the exporters over more listeners",
             ),
             (
                 counters.totals_without_start,

@@ -8,6 +8,7 @@ mod address_space;
 mod bounded_map;
 mod cursor;
 mod decoder;
+mod durations;
 mod error;
 mod exporter;
 mod file;

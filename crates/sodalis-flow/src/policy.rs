@@ -143,6 +143,11 @@ impl ExporterPolicy {
         let is_accepted = self.accepts_unlisted
             || find(source).is_some()
             || (self.exporters.is_empty() && source.is_loopback());
-        is_accepted.then(|| find(exporter).or(find(source)).cloned().unwrap_or_default())
+        // Of two equally long prefixes, the agent's applies.
+        let matches = [find(source), find(exporter)].into_iter().flatten();
+        let longest = matches.max_by_key(|entry| {
+            std::cmp::Reverse(entry.address.max_prefix_len() - entry.address.prefix_len())
+        });
+        is_accepted.then(|| longest.cloned().unwrap_or_default())
     }
 }

@@ -136,10 +136,15 @@ impl FlowRecord {
     }
 
     /// Returns the type of an ICMP or ICMPv6 record. Without a field for it, exporters store
-    /// `type * 256 + code` in the destination port.
+    /// `type * 256 + code` in the destination port, or that or the type in the source port.
     #[inline]
     pub fn get_icmp_type(&self) -> Option<u8> {
-        let port_type = self.dst_port.map(|port| (port >> 8) as u8);
+        // Other values of the source port may be an echo identifier.
+        let port_type = match (self.protocol, self.src_port, self.dst_port) {
+            (Some(protocol::ICMP), Some(8 | 0x0800), Some(0)) => Some(8),
+            (Some(protocol::ICMPV6), Some(128 | 0x8000), Some(0)) => Some(128),
+            (_, _, port) => port.map(|port| (port >> 8) as u8),
+        };
         self.icmp_type.or(port_type).filter(|_| self.is_icmp() && !self.is_later_fragment)
     }
 }

@@ -135,6 +135,9 @@ fn read_flow_sample(mut cursor: Cursor, is_expanded: bool, output: &mut Output) 
         let (format, body) = ip_fields.ok_or(reason)?;
         read_sampled_ip(body, format == SAMPLED_IPV6, record).ok_or(SkipReason::Truncated)
     });
+    if let Some((format, body)) = ip_fields.filter(|_| result.is_ok()) {
+        fill_transport_fields(body, format == SAMPLED_IPV6, record);
+    }
     if let Err(reason) = result {
         output.records.pop();
         output.counters.count_skipped(reason);
@@ -160,6 +163,21 @@ fn read_sampled_header(
     };
     record.bytes = Some(frame_length.into());
     packet?.fill_record(space, record)
+}
+
+/// Supplies the ports and flags that a short sampled header lacks, unless the two records describe
+/// different layers of a tunnel.
+fn fill_transport_fields(cursor: Cursor, is_ipv6: bool, record: &mut FlowRecord) {
+    let get_key = |record: &FlowRecord| (record.src_addr, record.dst_addr, record.protocol);
+    let mut stated = FlowRecord::EMPTY;
+    if read_sampled_ip(cursor, is_ipv6, &mut stated).is_some()
+        && get_key(&stated) == get_key(record)
+        && !record.is_later_fragment
+    {
+        record.src_port = record.src_port.or(stated.src_port);
+        record.dst_port = record.dst_port.or(stated.dst_port);
+        record.tcp_flags = record.tcp_flags.or(stated.tcp_flags);
+    }
 }
 
 fn read_sampled_ip(mut cursor: Cursor, is_ipv6: bool, record: &mut FlowRecord) -> Option<()> {

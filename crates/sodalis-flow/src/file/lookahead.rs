@@ -40,7 +40,7 @@ impl Lookahead {
                 break;
             }
         }
-        reopened.decoder.restore_templates(scanned.decoder.save_templates());
+        reopened.decoder.add_first_definitions(scanned.decoder.save_templates());
         while reopened.unit_count < unit_index && skip_unit(&mut reopened) {}
         Ok(reopened)
     }

@@ -142,7 +142,9 @@ impl<'a> IpPacket<'a> {
     fn copy_fields(&self, record: &mut FlowRecord) {
         let packets = record.packets.unwrap_or(1).max(1);
         let stated_bytes = packets.checked_mul(self.length.into()).filter(|&bytes| bytes > 0);
-        record.bytes = record.bytes.filter(|&bytes| bytes > 0).or(stated_bytes);
+        // Some agents state the length of the sampled header as that of the frame.
+        let min_bytes = if packets == 1 { u64::from(self.length).max(1) } else { 1 };
+        record.bytes = record.bytes.filter(|&bytes| bytes >= min_bytes).or(stated_bytes);
         record.packets = Some(packets);
         (record.src_addr, record.dst_addr) = (self.src_addr, self.dst_addr);
         record.protocol = Some(self.protocol);

@@ -138,6 +138,13 @@ where
     for ((source, destination), record) in sources.zip(destinations).zip(records) {
         if !skips_zeros || source != [0; N] || destination != [0; N] {
             (record.src_addr, record.dst_addr) = (source.into(), destination.into());
+            // Some exporters use one template for both families, with IPv4-mapped addresses.
+            if N == 16 && source[..4] == [0; 4] {
+                let pair = (record.src_addr.to_canonical(), record.dst_addr.to_canonical());
+                if pair.0.is_ipv4() && pair.1.is_ipv4() {
+                    (record.src_addr, record.dst_addr) = pair;
+                }
+            }
         }
     }
     true

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use super::element::Field;
 use super::options::{DomainOptions, Precedence};
+use super::refresh::ActivityClock;
 use super::template::Template;
 
 const MAX_PORTS: usize = 256;
@@ -19,6 +20,7 @@ pub(super) struct Port {
     /// Whether one of its flow templates has a sampler ID.
     pub names_samplers: bool,
     sends_flows: bool,
+    /// The arrival of its latest options or data.
     refresh_unix_millis: u64,
 }
 
@@ -27,6 +29,16 @@ pub(super) struct Domain {
     pub ports: BTreeMap<u16, Port>,
     /// Applies where the options of a record's own port state nothing.
     pub fallback: DomainOptions,
+    clock: ActivityClock,
+}
+
+/// The options of one port, or the fallback. The least useful table is the lowest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct OptionsTable {
+    last_use_unix_millis: u64,
+    is_fallback: bool,
+    port: u16,
+    pub entry_count: usize,
 }
 
 /// How and when an options record arrived.
@@ -52,15 +64,58 @@ impl Domain {
     }
 
     pub fn learn_options(&mut self, options: &DomainOptions, announcement: Announcement) {
-        let port = self.get_or_insert_port(announcement.port, announcement.unix_millis);
-        port.options.merge_options(options, announcement.precedence);
+        let Announcement { port, unix_millis, precedence } = announcement;
+        let now_millis = self.clock.millis;
+        let port = self.get_or_insert_port(port, unix_millis);
+        port.options.merge_options(options, precedence, now_millis);
         if !port.sends_flows {
-            self.fallback.merge_options(options, announcement.precedence);
-            self.resolve_conflicts(options, announcement.unix_millis);
+            self.fallback.merge_options(options, precedence, now_millis);
+            self.resolve_conflicts(options, unix_millis);
         }
     }
 
-    /// Records that port `number` has defined the flow template `template`.
+    /// Records the arrival of a set, and removes the intervals that are no longer announced.
+    pub fn advance_clock(&mut self, now_unix_millis: u64, max_lifetime_millis: u64) {
+        if self.clock.add_arrival(now_unix_millis) {
+            let port_options = self.ports.values_mut().map(|port| &mut port.options);
+            for options in port_options.chain([&mut self.fallback]) {
+                options.expire_intervals(self.clock.millis, max_lifetime_millis);
+            }
+        }
+    }
+
+    pub fn list_tables(&self) -> impl Iterator<Item = OptionsTable> {
+        let fallback = OptionsTable {
+            last_use_unix_millis: self.clock.last_arrival_unix_millis,
+            is_fallback: true,
+            port: 0,
+            entry_count: self.fallback.count_scopes(),
+        };
+        let ports = self.ports.iter().map(|(&number, port)| OptionsTable {
+            last_use_unix_millis: port.refresh_unix_millis,
+            is_fallback: false,
+            port: number,
+            entry_count: 1 + port.options.count_scopes(),
+        });
+        ports.chain([fallback])
+    }
+
+    pub fn remove_table(&mut self, table: OptionsTable) {
+        if table.is_fallback {
+            self.fallback = DomainOptions::default();
+        } else {
+            self.ports.remove(&table.port);
+        }
+    }
+
+    /// Removes from the fallback what the ports with flows state.
+    pub fn restrict_fallback(&mut self) {
+        for port in self.ports.values().filter(|port| port.sends_flows) {
+            self.fallback.remove_options(&port.options);
+        }
+    }
+
+    /// Records that port `number` has defined or used the flow template `template`.
     pub fn learn_template(&mut self, number: u16, template: &Template, now_unix_millis: u64) {
         let port = self.get_or_insert_port(number, now_unix_millis);
         port.names_samplers |= template.has_field(Field::SamplerId);

@@ -3,10 +3,12 @@
 
 use std::hash::{BuildHasher, Hash};
 
+use super::MAX_IDLE_SECONDS;
+use super::flow_history::{FlowHistory, RecordTimes};
 use crate::FlowRecord;
 use crate::bounded_map::BoundedMap;
 
-/// About 32 MiB. An evicted flow's next total is spread over the flow's whole duration.
+/// About 32 MiB. Ended flows are evicted first, and then those with the fewest packets.
 const MAX_FLOWS: usize = 1 << 18;
 /// Cisco ASA exports a flow's last update and its deletion together, with the same packets.
 const MAX_DUPLICATE_DELAY_MILLIS: u64 = 1000;
@@ -35,6 +37,8 @@ pub(super) struct Semantics {
 pub(super) enum Reduction {
     /// The flow's first record, which is unchanged.
     First,
+    /// The flow's first record in this decoder, whose total an earlier one may have counted in part.
+    Resumed,
     /// The record now holds the packets since the previous one.
     Increment,
     /// The record has no new packet.
@@ -48,6 +52,7 @@ struct Flow {
     bytes: u64,
     last_packets: u64,
     end_unix_millis: u64,
+    arrival_unix_seconds: u32,
     is_counted: bool,
     is_created: bool,
     is_ended: bool,
@@ -57,11 +62,35 @@ pub(super) struct FlowTable {
     /// Keyed by a randomly seeded hash, which takes a tenth of the memory of a flow's key.
     flows: BoundedMap<u64, Flow>,
     hasher: foldhash::quality::RandomState,
+    pub history: FlowHistory,
+    /// The evicted flows that had not ended.
+    pub evicted_count: u64,
 }
 
 impl FlowTable {
     pub fn new() -> Self {
-        Self { flows: BoundedMap::new(MAX_FLOWS), hasher: Default::default() }
+        Self {
+            flows: BoundedMap::new(MAX_FLOWS),
+            hasher: Default::default(),
+            history: FlowHistory::default(),
+            evicted_count: 0,
+        }
+    }
+
+    fn evict_flows(&mut self, now_unix_seconds: u32) {
+        let is_live = |flow: &Flow| {
+            !flow.is_ended
+                && now_unix_seconds.abs_diff(flow.arrival_unix_seconds) <= MAX_IDLE_SECONDS
+        };
+        self.flows.evict_lowest(
+            |flow| if is_live(flow) { 1 + flow.packets.max(1).ilog2() } else { 0 },
+            |&hash, flow| {
+                if is_live(flow) {
+                    self.history.add_evicted_flow(hash, flow.arrival_unix_seconds, flow.packets);
+                    self.evicted_count += 1;
+                }
+            },
+        );
     }
 
     /// Subtracts from `record` what the earlier records of the flow `key` have counted.
@@ -69,10 +98,51 @@ impl FlowTable {
         &mut self,
         key: impl Hash,
         semantics: Semantics,
+        times: RecordTimes,
         record: &mut FlowRecord,
     ) -> Reduction {
+        let hash = self.hasher.hash_one(key);
+        let arrival_unix_seconds = (times.arrival_unix_millis / 1000) as u32;
+        let is_known = self.flows.get_mut(&hash).is_some();
+        if !is_known && self.flows.is_full() {
+            self.evict_flows(arrival_unix_seconds);
+        }
+        let flow = self.flows.get_or_insert_with(hash, Flow::default);
+        flow.arrival_unix_seconds = arrival_unix_seconds;
+        let has_no_packets = record.packets.unwrap_or(0) == 0;
+        let reduction = flow.reduce_record(semantics, record);
+        if is_known || reduction != Reduction::First || semantics.stage == Stage::Created {
+            return reduction;
+        }
+
+        // The flow may have had records that the table lacks, so only a lower bound counts.
+        let is_event = !matches!(semantics.stage, Stage::Active | Stage::Expired);
+        let is_cumulative = semantics.has_total_packets || (is_event && has_no_packets);
+        if !is_cumulative {
+            return reduction;
+        }
+        let is_expired = matches!(semantics.stage, Stage::Expired | Stage::Deleted);
+        if self.history.may_precede_start(times, is_expired) {
+            let has_ended = self.history.has_ended_before_restart(times);
+            return if has_ended { Reduction::Repetition } else { Reduction::Resumed };
+        }
+        let Some(counted) = self.history.find_evicted_packets(hash, times) else {
+            return reduction;
+        };
+        match record.packets.unwrap_or(1).saturating_sub(counted.max(1)) {
+            0 => Reduction::Repetition,
+            new_packets => {
+                record.scale_to_packets(new_packets);
+                Reduction::Increment
+            }
+        }
+    }
+}
+
+impl Flow {
+    fn reduce_record(&mut self, semantics: Semantics, record: &mut FlowRecord) -> Reduction {
         let Semantics { stage, has_total_packets, has_total_bytes } = semantics;
-        let flow = self.flows.get_or_insert_with(self.hasher.hash_one(key), Flow::default);
+        let (arrival_unix_seconds, flow) = (self.arrival_unix_seconds, self);
         let has_decreased = has_total_packets && record.packets.is_some_and(|n| n < flow.packets)
             || has_total_bytes && record.bytes.is_some_and(|bytes| bytes < flow.bytes);
         if has_decreased && record.end_unix_millis < flow.end_unix_millis {
@@ -101,6 +171,7 @@ impl FlowTable {
             bytes: previous.bytes.saturating_add(bytes),
             last_packets: packets,
             end_unix_millis: record.end_unix_millis,
+            arrival_unix_seconds,
             is_counted: previous.is_counted || is_event || !record.is_empty(),
             is_created: previous.is_created || stage == Stage::Created,
             is_ended: previous.is_ended || matches!(stage, Stage::Deleted | Stage::Expired),

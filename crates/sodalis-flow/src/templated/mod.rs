@@ -3,10 +3,13 @@
 mod data;
 mod domain;
 mod element;
+mod flow_history;
 mod flow_table;
 mod normalize;
 mod omission;
 mod options;
+mod options_limit;
+mod refresh;
 mod run;
 mod sampling;
 mod saved;
@@ -36,6 +39,8 @@ const MAX_DOMAINS: usize = 4096;
 /// RFC 3954 section 9 requires templates to expire. This is three times the longest usual default
 /// of the refresh interval. For IPFIX, expiry is optional.
 const NETFLOW9_LIFETIME_MILLIS: u64 = 90 * 60_000;
+/// The longest usual active timeout, within which an exporter reports each of its flows.
+const MAX_IDLE_SECONDS: u32 = 30 * 60;
 const SET_HEADER_LENGTH: usize = 4;
 const FIRST_TEMPLATE_ID: u16 = 256;
 
@@ -93,6 +98,7 @@ struct CachedTemplate {
 }
 
 pub(crate) struct TemplatedDecoder {
+    /// Also the longest lifetime of a sampling interval, in either version.
     pub netflow9_lifetime_millis: u64,
     /// RFC 7011 section 8.1 applies template withdrawals, and section 8.4 ignores those over UDP.
     pub applies_withdrawals: bool,
@@ -102,6 +108,8 @@ pub(crate) struct TemplatedDecoder {
     domains: BoundedMap<DomainKey, Domain>,
     /// The samplers of all domains of each exporter. The keys have no `domain_id`.
     shared_samplers: BoundedMap<DomainKey, Domain>,
+    /// The options records and templates since [`Self::limit_options`] last counted.
+    unchecked_entry_count: usize,
     flows: FlowTable,
     /// Present in a lookahead, which skips flow records, and keeps the first definition of each
     /// template and the first options of each scope.
@@ -115,6 +123,7 @@ impl TemplatedDecoder {
             applies_withdrawals: false,
             allows_inference: false,
             shared_samplers: BoundedMap::new(MAX_DOMAINS),
+            unchecked_entry_count: 0,
             flows: FlowTable::new(),
             templates: BoundedMap::new(MAX_TEMPLATES),
             domains: BoundedMap::new(MAX_DOMAINS),
@@ -137,7 +146,12 @@ impl TemplatedDecoder {
         let first_index = output.records.len();
         let omitted = output.selection.as_ref().map(|selection| &selection.omitted);
         let first_omitted = omitted.map(|omitted| (omitted.totals, omitted.tcp_sources.len()));
-        self.decode_sets(version, session, datagram, output).inspect_err(|error| {
+        self.flows.history.start_unix_millis.get_or_insert(output.arrival_unix_millis);
+        let result = self.decode_sets(version, session, datagram, output);
+        output.counters.evicted_definitions += self.limit_options()
+            + std::mem::take(&mut self.templates.evicted_count)
+            + std::mem::take(&mut self.domains.evicted_count);
+        result.inspect_err(|error| {
             if version == Version::Ipfix && !matches!(error, DatagramError::InvalidTemplate { .. })
             {
                 output.records.truncate(first_index);
@@ -258,8 +272,14 @@ impl TemplatedDecoder {
     ) -> Result<(), DatagramError> {
         let template = Template::compile_definition(key, definition)?;
         if self.allows_inference && !template.definition.is_options() {
-            let domain = self.domains.get_or_insert_with(key.domain, Domain::default);
-            domain.learn_template(key.port, &template, refresh_unix_millis.unwrap_or(0));
+            let shared_key = DomainKey { domain_id: None, ..key.domain };
+            for domain in [
+                self.domains.get_or_insert_with(key.domain, Domain::default),
+                self.shared_samplers.get_or_insert_with(shared_key, Domain::default),
+            ] {
+                domain.learn_template(key.port, &template, refresh_unix_millis.unwrap_or(0));
+            }
+            self.unchecked_entry_count += 1;
         }
         self.templates.insert_entry(key, CachedTemplate { template, refresh_unix_millis });
         Ok(())
@@ -295,29 +315,48 @@ impl TemplatedDecoder {
             return Ok(None);
         };
         let is_lookahead = self.first_definitions.is_some();
+        // Without inference, and in a lookahead, the clocks of the domains stand still.
+        let lifetime_millis =
+            (self.allows_inference && !is_lookahead).then_some(self.netflow9_lifetime_millis);
+        let advance_clock = |domain: &mut Domain| {
+            if let Some(lifetime_millis) = lifetime_millis {
+                domain.advance_clock(now_millis, lifetime_millis);
+            }
+        };
         let record_count = if template.definition.is_options() {
             let precedence = if is_lookahead { Precedence::First } else { Precedence::Latest };
             let announcement = Announcement { port: key.port, unix_millis: now_millis, precedence };
             template.visit_runs(body, |run| {
                 for (domain_id, options) in list_options(run) {
+                    self.unchecked_entry_count += 1;
                     if let Some(samplers) = options.extract_shared() {
                         let key = DomainKey { domain_id: None, ..key.domain };
                         let shared = self.shared_samplers.get_or_insert_with(key, Domain::default);
+                        advance_clock(shared);
                         shared.learn_options(&samplers, announcement);
                     }
                     let key =
                         DomainKey { domain_id: domain_id.or(key.domain.domain_id), ..key.domain };
                     let domain = self.domains.get_or_insert_with(key, Domain::default);
+                    advance_clock(domain);
                     domain.learn_options(&options, announcement);
                 }
             })
         } else if is_lookahead {
             return Ok(None);
         } else {
-            let domain = self.domains.get_mut(&key.domain).map(|domain| &*domain);
+            let domain = self.domains.get_mut(&key.domain);
             let shared = (self.allows_inference && template.has_field(Field::SamplerId))
                 .then(|| self.shared_samplers.get_mut(&DomainKey { domain_id: None, ..key.domain }))
-                .and_then(|shared| shared.map(|shared| &*shared));
+                .flatten();
+            let [domain, shared] = [domain, shared].map(|domain| {
+                let domain = domain?;
+                advance_clock(domain);
+                if self.allows_inference {
+                    domain.learn_template(key.port, template, now_millis);
+                }
+                Some(&*domain)
+            });
             let [port, shared_port] = [domain, shared].map(|domain| domain?.ports.get(&key.port));
             let options = [
                 port.map(|port| &port.options),
@@ -346,10 +385,13 @@ impl TemplatedDecoder {
 fn list_options(run: &RecordRun) -> impl Iterator<Item = (Option<u32>, DomainOptions)> {
     let mut stated = vec![FlowRecord::EMPTY; run.rows.len()];
     sampling::read_stated_intervals(run, true, &mut stated);
-    run.list_records().zip(stated).map(|(record, stated)| {
+    let mut announced = Vec::from_iter(run.list_records().zip(stated).map(|(record, stated)| {
         let options = DomainOptions::read_options(record, stated.sampling_interval);
         (options::read_domain_id(record), options)
-    })
+    }));
+    // An unused row of a table must not withdraw the interval of another row.
+    announced.sort_by_key(|(_, options)| !options.is_withdrawal());
+    announced.into_iter()
 }
 
 /// Returns the identifier and the end of the set at `offset`, or `None` if only padding remains.

@@ -4,6 +4,7 @@
 use super::data::SetContext;
 use super::element::Field::{self, *};
 use super::element::Format;
+use super::flow_history::RecordTimes;
 use super::flow_table::{FlowTable, Reduction, Semantics, Stage};
 use super::run::RecordView;
 use crate::decoder::Output;
@@ -60,7 +61,14 @@ impl SetContext<'_> {
                     (record.protocol, view.get_integer(FlowId)),
                 );
                 let semantics = Semantics { stage, has_total_packets, has_total_bytes };
-                match flows.reduce_record(key, semantics, &mut record) {
+                let times = self.convert_times(&record, output.arrival_unix_millis);
+                let reduction = flows.reduce_record(key, semantics, times, &mut record);
+                output.counters.evicted_flows += std::mem::take(&mut flows.evicted_count);
+                match reduction {
+                    Reduction::Resumed if record.packets > Some(MAX_UNTIMED_TOTAL) => {
+                        record.scale_to_packets(MAX_UNTIMED_TOTAL);
+                        record.duration_millis = Some(0);
+                    }
                     Reduction::Repetition => {
                         output.counters.records_without_traffic += 1;
                         continue;
@@ -68,19 +76,29 @@ impl SetContext<'_> {
                     // The total may have accumulated for days before the decoder started.
                     Reduction::First
                         if has_total_packets
-                            && stage == Stage::Active
+                            && (stage == Stage::Active
+                                || flows.history.is_restarted && stage == Stage::Updated)
                             && output.is_new_exporter
                             && record.duration_millis.is_none()
                             && record.packets > Some(MAX_UNTIMED_TOTAL) =>
                     {
                         output.counters.totals_without_start += 1;
                         record.scale_to_packets(MAX_UNTIMED_TOTAL);
+                        record.duration_millis = Some(0);
                     }
                     _ => {}
                 }
             }
             output.records.push(record);
         }
+    }
+
+    fn convert_times(&self, record: &FlowRecord, arrival_unix_millis: u64) -> RecordTimes {
+        let age_millis = self.clock.export_unix_millis.saturating_sub(record.end_unix_millis);
+        let end_unix_millis = arrival_unix_millis.saturating_sub(age_millis);
+        let start_unix_millis =
+            record.duration_millis.map(|millis| end_unix_millis.saturating_sub(millis.into()));
+        RecordTimes { start_unix_millis, end_unix_millis, arrival_unix_millis }
     }
 
     /// Returns the reverse direction of a biflow (RFC 5103) or connection, if it has traffic.
@@ -118,7 +136,7 @@ impl SetContext<'_> {
     }
 }
 
-/// The packets that count of a first total without a start time: enough for the scan rule, and for
+/// The packets that count of a first total whose increase is unknown: enough for the scan rule, and for
 /// the flood rule to take the flow for a stream.
 const MAX_UNTIMED_TOTAL: u64 = 8;
 

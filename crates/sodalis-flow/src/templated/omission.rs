@@ -115,6 +115,12 @@ impl SetContext<'_> {
         settings: &ExporterSettings,
     ) -> u64 {
         let mut bits = test_field(run, FragmentOffset, |offset| offset & 0x1fff != 0);
+        if layout.is_ipv6 {
+            // The source may be an IPv4-mapped address.
+            for (index, row) in run.rows.clone().enumerate() {
+                bits |= u64::from(read_bytes(row, layout.offsets[3].into()) == [0; 4]) << index;
+            }
+        }
         if layout.has_long_counter {
             bits |= test_field(run, Packets, |count| count > u32::MAX.into())
                 | test_field(run, Bytes, |count| count > u32::MAX.into());

@@ -6,11 +6,10 @@ use std::num::NonZeroU32;
 use serde::{Deserialize, Serialize};
 
 use super::element::Field;
+use super::refresh::RefreshHistory;
 use super::run::{RecordRun, RecordView};
-use super::sampling::read_measured_interval;
+use super::sampling::{read_measured_interval, states_zero_interval};
 use crate::{Direction, FlowRecord};
-
-const MAX_SCOPES: usize = 1024;
 
 /// What an options record's sampling interval applies to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,6 +35,12 @@ pub(super) struct DomainOptions {
     pub system_init_unix_millis: Option<u64>,
     /// Set while `intervals` date from before an outage, and may have changed.
     expiry_unix_millis: Option<u64>,
+    /// Outlasts an expired interval, so that a longer period is learned.
+    #[serde(skip)]
+    histories: BTreeMap<Scope, RefreshHistory>,
+    /// In an announcement, the scopes whose interval is 0.
+    #[serde(skip)]
+    withdrawn_scopes: Vec<Scope>,
 }
 
 /// Which of several announcements for one scope is kept.
@@ -50,11 +55,11 @@ impl DomainOptions {
     pub fn read_options(record: RecordView, interval: Option<NonZeroU32>) -> Self {
         let system_init_unix_millis = record.get_integer(Field::SystemInitTime);
         let mut options = Self { system_init_unix_millis, ..Self::default() };
-        let Some(interval) = interval else {
+        if interval.is_none() && !states_zero_interval(record) {
             let scope = record.get_integer(Field::SamplerId).map(Scope::MeasuredSampler);
             options.intervals.extend(scope.zip(read_measured_interval(record)));
             return options;
-        };
+        }
         let sampler = record.get_integer(Field::SamplerId).map(Scope::Sampler);
         // Software exporters scope their only interval to interface 0.
         let [interface, output_interface] = [Field::InputInterface, Field::OutputInterface]
@@ -66,39 +71,73 @@ impl DomainOptions {
             (template, _) => template.map(Scope::Template).or(interface.map(Scope::Interface)),
         });
         let scope = scope.or(output_interface.map(Scope::OutputInterface));
-        if scope.is_none() {
-            // Few data records name these, so the interval also serves the rest of the domain.
-            let line_card = record.get_integer(Field::LineCardId).map(Scope::LineCard);
-            let process = record.get_integer(Field::MeteringProcessId).map(Scope::MeteringProcess);
-            options.intervals.extend(process.or(line_card).map(|scope| (scope, interval)));
+        // Few data records name these, so the interval also serves the rest of the domain.
+        let line_card = record.get_integer(Field::LineCardId).map(Scope::LineCard);
+        let process = record.get_integer(Field::MeteringProcessId).map(Scope::MeteringProcess);
+        let scopes = scope.or(process).or(line_card).into_iter();
+        let scopes = scopes.chain(scope.is_none().then_some(Scope::Domain));
+        match interval {
+            Some(interval) => options.intervals.extend(scopes.map(|scope| (scope, interval))),
+            None => options.withdrawn_scopes.extend(scopes),
         }
-        options.intervals.insert(scope.unwrap_or(Scope::Domain), interval);
         options
+    }
+
+    pub fn is_withdrawal(&self) -> bool {
+        !self.withdrawn_scopes.is_empty()
     }
 
     /// Returns the interval of a sampler, which also serves the exporter's other domains. A record
     /// that names no sampler may be unsampled, so no other scope is shared.
     pub fn extract_shared(&self) -> Option<Self> {
-        matches!(self.intervals.first_key_value(), Some((Scope::Sampler(_), _)))
-            .then(|| Self { intervals: self.intervals.clone(), ..Self::default() })
+        let scope = self.intervals.keys().chain(&self.withdrawn_scopes).next();
+        matches!(scope, Some(Scope::Sampler(_)))
+            .then(|| Self { system_init_unix_millis: None, ..self.clone() })
     }
 
-    pub fn merge_options(&mut self, announced: &Self, precedence: Precedence) {
+    /// Returns the part that is stored in a file.
+    pub fn copy_persistent(&self) -> Self {
+        Self {
+            intervals: self.intervals.clone(),
+            histories: BTreeMap::new(),
+            withdrawn_scopes: Vec::new(),
+            ..*self
+        }
+    }
+
+    pub fn count_scopes(&self) -> usize {
+        self.intervals.len().max(self.histories.len())
+    }
+
+    /// Removes the intervals that are no longer announced. `now_millis` is the domain's activity time.
+    pub fn expire_intervals(&mut self, now_millis: u64, max_lifetime_millis: u64) {
+        self.intervals.retain(|&scope, _| {
+            let history = self.histories.entry(scope).or_insert(RefreshHistory::new(now_millis));
+            !history.is_expired(now_millis, max_lifetime_millis)
+        });
+    }
+
+    /// `now_millis` is the domain's activity time.
+    pub fn merge_options(&mut self, announced: &Self, precedence: Precedence, now_millis: u64) {
         let replaces = precedence == Precedence::Latest;
         if replaces || self.system_init_unix_millis.is_none() {
             self.system_init_unix_millis =
                 announced.system_init_unix_millis.or(self.system_init_unix_millis);
         }
-        if !announced.intervals.is_empty() && self.expiry_unix_millis.take().is_some() {
+        if (!announced.intervals.is_empty() || announced.is_withdrawal())
+            && self.expiry_unix_millis.take().is_some()
+        {
             self.intervals.clear();
         }
         for (&scope, &interval) in &announced.intervals {
             if replaces || !self.intervals.contains_key(&scope) {
                 self.intervals.insert(scope, interval);
             }
+            let history = self.histories.entry(scope).or_insert(RefreshHistory::new(now_millis));
+            history.add_announcement(now_millis);
         }
-        while self.intervals.len() > MAX_SCOPES {
-            self.intervals.pop_first();
+        for scope in announced.withdrawn_scopes.iter().filter(|_| replaces) {
+            self.intervals.remove(scope);
         }
     }
 

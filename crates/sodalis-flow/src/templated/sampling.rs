@@ -56,6 +56,20 @@ fn compute_interval(view: RecordView, plain_interval: Option<NonZeroU32>) -> Opt
         })
 }
 
+/// Returns whether a record without an interval has a field for one, with the value 0.
+pub(super) fn states_zero_interval(view: RecordView) -> bool {
+    [
+        SamplingInterval,
+        RandomInterval,
+        PacketInterval,
+        SamplingPopulation,
+        SamplingSize,
+        Probability,
+    ]
+    .into_iter()
+    .any(|field| view.get_integer(field) == Some(0))
+}
+
 /// Returns the interval that a selector's statistics imply (RFC 5476 section 6.5.3).
 pub(super) fn read_measured_interval(view: RecordView) -> Option<NonZeroU32> {
     read_ratio(view, ObservedPackets, SelectedPackets)

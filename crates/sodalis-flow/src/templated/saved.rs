@@ -47,9 +47,11 @@ impl TemplatedDecoder {
         let mut saved = SavedTemplates { templates, ..Default::default() };
         for (&key, domain) in self.domains.iter_entries().chain(self.shared_samplers.iter_entries())
         {
-            saved.domains.push((key, domain.fallback.clone()));
+            saved.domains.push((key, domain.fallback.copy_persistent()));
             let ports = domain.ports.iter();
-            saved.ports.extend(ports.map(|(&number, port)| ((key, number), port.options.clone())));
+            saved.ports.extend(
+                ports.map(|(&number, port)| ((key, number), port.options.copy_persistent())),
+            );
         }
         saved.ports.sort_by_key(|(key, _)| *key);
         saved.templates.sort_by_key(|(key, _)| *key);
@@ -57,16 +59,28 @@ impl TemplatedDecoder {
         saved
     }
 
+    /// Restores what an earlier process has saved, which has also counted the flows so far.
+    pub fn restore_after_restart(&mut self, saved: SavedTemplates) {
+        self.flows.history.is_restarted = saved != SavedTemplates::default();
+        self.restore_templates(saved);
+    }
+
     pub fn restore_templates(&mut self, saved: SavedTemplates) {
         for (key, definition) in saved.templates {
             // An invalid template is reported when its exporter sends it again.
             let _ = self.insert_template(key, definition, None);
         }
+        let shared_keys = saved.domains.iter().map(|(key, _)| *key);
+        let shared_keys = Vec::from_iter(shared_keys.filter(|key| key.domain_id.is_none()));
         for (key, options) in saved.domains {
             self.get_or_insert_domain(key).fallback = options;
         }
         for ((key, port), options) in saved.ports {
             self.get_or_insert_domain(key).get_or_insert_port(port, 0).options = options;
+        }
+        // Files of 0.2.0 share the samplers of ports with flows.
+        for key in shared_keys {
+            self.get_or_insert_domain(key).restrict_fallback();
         }
     }
 

@@ -1,11 +1,14 @@
 //! Tests of the public API, on exports that the tests encode themselves.
 
 mod captures;
+mod continued_flows;
 mod exporters;
 mod files;
 mod inference;
 mod nfdump_intervals;
 mod normalization;
+mod options_lifetime;
+mod partial_fields;
 mod properties;
 mod samples;
 mod selection;

@@ -139,6 +139,15 @@ impl TestDecoder {
         self.decode_from(ROUTER, &encode_ipfix(&encode_flow(fields)))
     }
 
+    /// Decodes `sets` from [`ROUTER`], which exports them `seconds` after [`EXPORT_SECONDS`].
+    pub fn decode_at(&mut self, seconds: u64, sets: &[u8]) -> Vec<FlowRecord> {
+        let (mut message, mut records) = (encode_ipfix(sets), Vec::new());
+        message[4..8].copy_from_slice(&(EXPORT_SECONDS + seconds as u32).to_be_bytes());
+        let millis = EXPORT_MILLIS + 1000 * seconds;
+        self.0.decode_datagram(ROUTER.parse().unwrap(), millis, &message, &mut records).unwrap();
+        records
+    }
+
     pub fn join_warnings(&self) -> String {
         self.0.get_exporter_health()[0].list_warnings().join("\n")
     }

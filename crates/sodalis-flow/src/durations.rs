@@ -1,0 +1,134 @@
+//! The time over which a record's packets arrived, where the record does not state it. RFC 5102
+//! leaves the start of a delta at its flow's first packet, and some exports have no times.
+
+use std::hash::BuildHasher;
+
+use crate::FlowRecord;
+use crate::bounded_map::BoundedMap;
+use crate::exporter::Exporter;
+
+/// About 20 MiB.
+const MAX_FLOWS: usize = 1 << 18;
+/// A shorter record lies within about one epoch, wherever it starts.
+const MIN_TRACKED_DURATION_MILLIS: u32 = 4000;
+/// Times that are converted from uptimes vary by this much, and one export lasts this long.
+const TOLERANCE_MILLIS: u64 = 1000;
+/// The longest documented active timeout.
+const MAX_ACTIVE_TIMEOUT_MILLIS: u32 = 60_000;
+/// A flow without a record for longer has probably ended.
+const MAX_RECORD_GAP_MILLIS: u64 = 125_000;
+/// A flow with fewer packets may have paused between its records.
+const MIN_STREAM_PACKETS: u64 = 8;
+
+/// The latest record of a flow.
+#[derive(Clone, Copy)]
+struct Flow {
+    start_unix_millis: Option<u64>,
+    end_unix_millis: u64,
+    arrival_unix_millis: u64,
+    duration_millis: u32,
+    packets: u32,
+}
+
+pub(crate) struct DurationTable {
+    /// Keyed by a randomly seeded hash.
+    flows: BoundedMap<u64, Flow>,
+    hasher: foldhash::quality::RandomState,
+}
+
+impl DurationTable {
+    pub fn new() -> Self {
+        Self { flows: BoundedMap::new(MAX_FLOWS), hasher: Default::default() }
+    }
+
+    /// Gives each of `records` that continues a flow the time since the flow's previous record.
+    #[inline]
+    pub fn correct_durations(
+        &mut self,
+        exporter: &mut Exporter,
+        port: u16,
+        arrival_unix_millis: u64,
+        records: &mut [FlowRecord],
+    ) {
+        for record in records {
+            let is_tracked = match record.duration_millis {
+                Some(millis) => millis >= MIN_TRACKED_DURATION_MILLIS,
+                None => record.packets > Some(1),
+            };
+            if is_tracked {
+                self.correct_duration(exporter, port, arrival_unix_millis, record);
+            }
+        }
+    }
+
+    fn correct_duration(
+        &mut self,
+        exporter: &mut Exporter,
+        port: u16,
+        arrival_unix_millis: u64,
+        record: &mut FlowRecord,
+    ) {
+        let hash = self.hasher.hash_one((
+            (exporter.health.address, port, record.input_interface, record.direction),
+            (record.src_addr, record.dst_addr, record.src_port, record.dst_port),
+            (record.protocol, record.icmp_type),
+        ));
+        let previous = self.flows.get_mut(&hash).copied();
+        let (end_unix_millis, packets) = (record.end_unix_millis, record.packets.unwrap_or(1));
+        let start_unix_millis =
+            record.duration_millis.map(|millis| end_unix_millis.saturating_sub(millis.into()));
+        let continued = previous.filter(|flow| match (flow.start_unix_millis, start_unix_millis) {
+            (Some(first), Some(second)) => first.abs_diff(second) <= TOLERANCE_MILLIS,
+            (first, second) => first == second,
+        });
+        let gap_millis = continued.map(|flow| {
+            let end_gap = end_unix_millis.saturating_sub(flow.end_unix_millis);
+            end_gap.max(arrival_unix_millis.saturating_sub(flow.arrival_unix_millis))
+        });
+        // Records of one export differ in a field that is not read, such as the class of service.
+        let elapsed_millis = continued.zip(gap_millis).map(|(flow, gap)| match gap {
+            ..TOLERANCE_MILLIS => flow.duration_millis,
+            _ => gap.try_into().unwrap_or(u32::MAX),
+        });
+        let duration_millis = if let Some(stated) = record.duration_millis {
+            elapsed_millis.map_or(stated, |elapsed| elapsed.min(stated))
+        } else {
+            // Only an inspected datagram is sure to be decoded whole.
+            let weight = exporter.find_inspection_weight().unwrap_or(0);
+            exporter.health.counters.records_without_times += weight;
+            let elapsed_millis = elapsed_millis.map(|millis| millis.min(MAX_ACTIVE_TIMEOUT_MILLIS));
+            let is_stream = continued.is_some_and(|flow| {
+                packets.min(flow.packets.into()) >= MIN_STREAM_PACKETS
+                    && gap_millis.is_some_and(|gap| {
+                        (TOLERANCE_MILLIS..=MAX_RECORD_GAP_MILLIS).contains(&gap)
+                    })
+            });
+            if is_stream {
+                exporter.active_timeout_millis = elapsed_millis;
+            }
+            (elapsed_millis.filter(|_| gap_millis <= Some(MAX_RECORD_GAP_MILLIS)))
+                .or(exporter.active_timeout_millis)
+                .unwrap_or(0)
+        };
+        record.duration_millis = Some(duration_millis).filter(|&millis| millis > 0);
+
+        if previous.is_none() && self.flows.is_full() {
+            let is_live = |flow: &Flow| {
+                arrival_unix_millis.abs_diff(flow.arrival_unix_millis) <= MAX_RECORD_GAP_MILLIS
+            };
+            self.flows.evict_lowest(
+                |flow| if is_live(flow) { 1 + flow.packets.max(1).ilog2() } else { 0 },
+                |_, flow| exporter.health.counters.evicted_flows += u64::from(is_live(flow)),
+            );
+        }
+        let packets = packets.try_into().unwrap_or(u32::MAX);
+        let flow = Flow {
+            start_unix_millis,
+            end_unix_millis,
+            arrival_unix_millis,
+            duration_millis,
+            packets,
+        };
+        *self.flows.get_or_insert_with(hash, || flow) = flow;
+    }
+}

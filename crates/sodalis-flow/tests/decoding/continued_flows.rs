@@ -1,0 +1,107 @@
+//! Flows with several records: their rates, also after an eviction or a restart.
+
+use sodalis_flow::FlowRecord;
+
+use crate::support::*;
+
+const DELTA: u16 = 2;
+const TOTAL: u16 = 86;
+
+fn create_fields(counter: u16, packets: u64, start_seconds: u64, end_seconds: u64) -> [Field; 3] {
+    let [start, end] = [start_seconds, end_seconds].map(|seconds| EXPORT_MILLIS + 1000 * seconds);
+    [(counter, 8, packets), (152, 8, start), (153, 8, end)]
+}
+
+/// Returns the packets and seconds of each record.
+fn list_rates(records: &[FlowRecord]) -> Vec<(u64, u32)> {
+    let get_rate = |it: &FlowRecord| (it.packets.unwrap(), it.duration_millis.unwrap_or(0) / 1000);
+    records.iter().map(get_rate).collect()
+}
+
+/// Decodes more flows than a table holds, each with `fields`.
+fn overflow_table(decoder: &mut TestDecoder, seconds: u64, fields: &[Field]) {
+    for block in 0..300u64 {
+        let encode_row = |index: u64| {
+            let source = (8, 4, (60 << 24) + 1000 * block + index);
+            encode_values(&[&[source, ADDRESSES[1]], fields].concat())
+        };
+        let rows: Vec<u8> = (0..1000).flat_map(encode_row).collect();
+        let template = encode_template(2, 256, &[&ADDRESSES, fields].concat());
+        decoder.decode_at(seconds, &[template, encode_set(256, &rows)].concat());
+    }
+}
+
+#[test]
+fn delta_that_keeps_the_start_of_its_flow_covers_the_time_since_the_previous_record() {
+    for timeout in [5, 10, 60] {
+        let mut decoder = TestDecoder::create_for_member();
+        for end in (1..200).map(|index| index * timeout) {
+            let records = decoder.decode_at(end, &encode_flow(&create_fields(DELTA, 300, 0, end)));
+            assert_eq!(list_rates(&records), [(300, timeout as u32)], "end={end}");
+        }
+        assert!(!decoder.join_warnings().contains("active timeout"));
+    }
+}
+
+#[test]
+fn large_flow_keeps_its_rate_while_small_ones_overflow_the_table() {
+    for (counter, second_count) in [(DELTA, 1000), (TOTAL, 2000)] {
+        let mut decoder = TestDecoder::create_for_member();
+        decoder.decode_at(10, &encode_flow(&create_fields(counter, 1000, 0, 10)));
+        overflow_table(&mut decoder, 15, &create_fields(counter, 2, 10, 15));
+        let second = encode_flow(&create_fields(counter, second_count, 0, 20));
+        assert_eq!(list_rates(&decoder.decode_at(20, &second)), [(1000, 10)], "{counter}");
+        assert!(decoder.join_warnings().contains("flows evicted"));
+    }
+}
+
+#[test]
+fn evicted_total_counts_at_most_its_increase() {
+    let mut decoder = TestDecoder::create_for_member();
+    decoder.decode_at(10, &encode_flow(&create_fields(TOTAL, 1000, 0, 10)));
+    overflow_table(&mut decoder, 15, &create_fields(TOTAL, 1000, 10, 15));
+    let records = decoder.decode_at(20, &encode_flow(&create_fields(TOTAL, 1100, 0, 20)));
+    assert_eq!(records[0].packets, Some(100));
+    let new_flow = encode_flow(&create_fields(TOTAL, 7, 18, 20));
+    assert_eq!(list_rates(&decoder.decode_at(20, &new_flow)), [(7, 2)]);
+}
+
+#[test]
+fn total_from_before_a_restart_does_not_count_again() {
+    // The start, end and total after the restart at 70 s, and the packets that count.
+    for (start, end, total, expected) in
+        [(0, 30, 9000, None), (0, 70, 9010, Some(8)), (69, 70, 500, Some(500))]
+    {
+        let [mut decoder, mut restarted] = [(); 2].map(|()| TestDecoder::create_for_member());
+        decoder.decode_at(30, &encode_flow(&create_fields(TOTAL, 9000, 0, 30)));
+        restarted.0.restore_templates(decoder.0.save_templates());
+        let mut records =
+            restarted.decode_at(70, &encode_flow(&create_fields(TOTAL, total, start, end)));
+        assert_eq!(records.pop().and_then(|record| record.packets), expected, "end={end}");
+        let next = encode_flow(&create_fields(TOTAL, total + 100, start, 80));
+        assert_eq!(restarted.decode_at(80, &next)[0].packets, Some(100));
+    }
+}
+
+#[test]
+fn record_without_times_covers_the_active_timeout() {
+    for timeout in [10, 60] {
+        let mut decoder = TestDecoder::create_for_member();
+        let mut decode_flow = |seconds, port| {
+            list_rates(&decoder.decode_at(seconds, &encode_flow(&[(2, 4, 600), (7, 2, port)])))
+        };
+        decode_flow(0, 1);
+        assert_eq!(decode_flow(timeout, 1), [(600, timeout as u32)]);
+        assert_eq!(decode_flow(timeout, 2), [(600, timeout as u32)]);
+        assert!(decoder.join_warnings().contains("3 records without start and end times"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a minute of packets counts at once")]
+fn first_record_without_times_is_no_burst() {
+    let mut decoder = TestDecoder::create_for_member();
+    decoder.decode_at(0, &encode_flow(&[(2, 4, 1), (7, 2, 1)]));
+    let records = decoder.decode_at(50, &encode_flow(&[(2, 4, 600), (7, 2, 2)]));
+    assert!(records[0].duration_millis >= Some(50_000), "a minute of packets counts at once");
+}

@@ -1,0 +1,98 @@
+//! For how long, and for whom, an announced sampling interval applies.
+
+use crate::support::*;
+
+const SCOPES: [Field; 5] = [(149, 4, 1), (48, 1, 5), (10, 4, 3), (145, 2, 256), (141, 4, 2)];
+
+fn decode_interval(decoder: &mut TestDecoder, seconds: u64) -> Option<u32> {
+    let flow = encode_flow(&[(48, 1, 5), (10, 4, 3)]);
+    decoder.decode_at(seconds, &flow)[0].sampling_interval.map(u32::from)
+}
+
+/// Returns a decoder that has had flows for 120 s, and the interval 400 every 30 s.
+fn create_sampling_decoder(scope: Field) -> TestDecoder {
+    let mut decoder = TestDecoder::create_for_member();
+    for seconds in 0..=120 {
+        if seconds % 30 == 0 {
+            decoder.decode_at(seconds, &encode_options(&[scope, (34, 4, 400)]));
+        }
+        assert_eq!(decode_interval(&mut decoder, seconds), Some(400), "{scope:?}");
+    }
+    decoder
+}
+
+#[test]
+fn interval_0_ends_sampling_at_once() {
+    for scope in SCOPES {
+        let mut decoder = create_sampling_decoder(scope);
+        decoder.decode_at(121, &encode_options(&[scope, (34, 4, 0)]));
+        assert_eq!(decode_interval(&mut decoder, 121), None, "{scope:?}");
+        assert!(decoder.join_warnings().contains("without a sampling interval"));
+    }
+}
+
+#[test]
+fn interval_expires_after_three_missing_announcements() {
+    for scope in SCOPES {
+        let mut decoder = create_sampling_decoder(scope);
+        for seconds in 121..300 {
+            let expected = (seconds <= 225).then_some(400);
+            assert_eq!(decode_interval(&mut decoder, seconds), expected, "{scope:?} {seconds}");
+        }
+    }
+}
+
+#[test]
+fn interval_survives_an_outage_of_its_exporter() {
+    assert_eq!(decode_interval(&mut create_sampling_decoder(SCOPES[0]), 3600), Some(400));
+}
+
+#[test]
+#[should_panic(expected = "the old interval applies")]
+fn exporter_that_silently_stops_sampling_is_unsampled_at_its_next_refresh() {
+    let mut decoder = create_sampling_decoder(SCOPES[0]);
+    let intervals =
+        Vec::from_iter((121..160).map(|seconds| decode_interval(&mut decoder, seconds)));
+    assert_eq!(intervals.last(), Some(&None), "the old interval applies");
+}
+
+#[test]
+fn routers_behind_one_relay_share_no_sampler() {
+    let [flow, options] =
+        [encode_flow(&[(48, 1, 1)]), encode_options(&[(48, 1, 1), (34, 4, 9000)])];
+    for sets in [[&flow[..], &options].concat(), [&options[..], &flow].concat()] {
+        let [mut decoder, mut restored] = [(); 2].map(|()| TestDecoder::create_for_member());
+        decoder.decode_from("192.0.2.1:1", &encode_ipfix(&sets));
+        restored.0.restore_templates(decoder.0.save_templates());
+        for mut decoder in [decoder, restored] {
+            assert_eq!(decoder.decode_record(&encode_ipfix(&flow)).sampling_interval, None);
+        }
+    }
+}
+
+/// Returns the interval 100 for interfaces 1 to `count`.
+fn encode_interface_table(count: u64) -> Vec<u8> {
+    let encode_row = |index| encode_values(&[(10, 4, index), (34, 4, 100)]);
+    let rows: Vec<u8> = (2..=count).flat_map(encode_row).collect();
+    [encode_options(&[(10, 4, 1), (34, 4, 100)]), encode_set(900, &rows)].concat()
+}
+
+#[test]
+fn each_of_5000_interfaces_keeps_its_interval() {
+    let mut decoder = TestDecoder::create_for_member();
+    decoder.decode_at(0, &encode_interface_table(5000));
+    assert_eq!(decode_interval(&mut decoder, 0), Some(100));
+}
+
+#[test]
+fn options_of_all_ports_and_domains_share_one_limit() {
+    let (mut decoder, table) = (TestDecoder::create_for_member(), encode_interface_table(1000));
+    for index in 0..400 {
+        let source = format!("192.0.2.1:{}", 1 + index / 20);
+        decoder.decode_from(&source, &encode_ipfix_message(index % 20, 0, &table));
+    }
+    let scope_count = format!("{:?}", decoder.0.save_templates()).matches("Interface(").count();
+    assert!(scope_count <= 140_000, "{scope_count}");
+    assert!(decoder.join_warnings().contains("sampling options evicted"));
+    assert_eq!(decode_interval(&mut decoder, 0), Some(100));
+}
