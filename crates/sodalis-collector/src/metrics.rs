@@ -26,7 +26,7 @@ const LISTENER_COUNTERS: [Definition<ListenerHealth>; 3] = [
     ("forward_failures", "Datagrams that could not be forwarded", |l| l.forward_failures),
 ];
 
-const EXPORTER_COUNTERS: [Definition<ExporterCounters>; 13] = [
+const EXPORTER_COUNTERS: [Definition<ExporterCounters>; 16] = [
     ("datagrams", "Accepted datagrams", |e| e.datagrams),
     ("malformed_datagrams", "Datagrams not decoded to their end", |e| e.malformed_datagrams),
     ("sequence_gaps", "Forward jumps of the sequence number", |e| e.sequence_gaps),
@@ -36,6 +36,9 @@ const EXPORTER_COUNTERS: [Definition<ExporterCounters>; 13] = [
     ("filtered_records", "Records removed by exporter settings", |e| e.filtered_records),
     ("records_without_interval", "Unknown sampling interval", |e| e.records_without_interval),
     ("records_without_packets", "Unknown packet count", |e| e.records_without_packets),
+    ("records_without_times", "Unknown duration", |e| e.records_without_times),
+    ("evicted_flows", "Unfinished flows evicted from a full table", |e| e.evicted_flows),
+    ("evicted_definitions", "Evicted templates and sampling options", |e| e.evicted_definitions),
     ("tcp_records_without_flags", "Unknown TCP flags", |e| e.tcp_records_without_flags),
     ("skipped_not_ip", "Records without IP addresses", |e| e.skipped_not_ip),
     ("skipped_truncated", "Samples with a short header", |e| e.skipped_truncated),
