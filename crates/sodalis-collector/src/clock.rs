@@ -7,8 +7,8 @@ use tokio::time::Instant;
 /// A member whose time can be off by more, or has been corrected by more, is partial.
 pub const MAX_TIME_ERROR_MILLIS: u64 = 100;
 /// Replaces that limit for a wall clock that lies within the bounds, and so is a second source of
-/// the same time. It allows for a round trip of 500 ms.
-const MAX_WALL_ERROR_MILLIS: u64 = 250;
+/// the same time. An error then needs both a wrong wall clock and a delay of that size.
+const MAX_WALL_ERROR_MILLIS: u64 = 500;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ClockAccuracy {
@@ -97,13 +97,13 @@ mod tests {
     async fn delay_of_the_link_causes_no_unmarked_error() {
         for (delays_millis, wall_error, expected_error, expected_accuracy) in [
             ([20, 20], 0, 0, Accurate),
-            ([200, 200], 0, 0, Accurate),
-            ([0, 200], 0, 0, Accurate),
-            ([0, 400], 0, 0, Uncertain),
+            ([250, 250], 0, 0, Accurate),
+            ([0, 400], 0, 0, Accurate),
+            ([0, 600], 0, 0, Uncertain),
             ([80, 80], 60_000, 0, Accurate),
             ([0, 80], 60_000, 40, Accurate),
             ([0, 400], 60_000, 200, Uncertain),
-            ([0, 400], -300, 300, Uncertain),
+            ([0, 600], -550, 550, Uncertain),
         ] {
             let (sent_at, round_trip_millis) = (Instant::now(), delays_millis.iter().sum());
             tokio::time::advance(Duration::from_millis(round_trip_millis)).await;

@@ -48,8 +48,8 @@ pub(crate) struct LossMonitor {
     /// The end of the last start, pause or starvation, until its backlog has been read. The kernel
     /// frees a buffer in quarters, so drops can start after the thread has resumed.
     resume_time: Option<Instant>,
-    /// The consortium's time at the last arrival.
-    arrival_millis: Option<u64>,
+    /// Whether any datagram has arrived.
+    has_traffic: bool,
 }
 
 impl LossMonitor {
@@ -98,17 +98,16 @@ impl LossMonitor {
             .then(|| (current.get_past_millis(interval)..=current.unix_millis, cause))
     }
 
-    /// States that nothing arrived from `start_millis` to `end_millis`. Returns that period if the
-    /// traffic ceased in a pause, because a stopped machine receives nothing and counts no drops.
+    /// States that nothing arrived from `start_millis` to `end_millis`. Returns that period if it
+    /// lies in a pause, because a stopped machine receives nothing and counts no drops.
     pub fn find_silence(&self, start_millis: u64, end_millis: u64) -> Option<LossPeriod> {
-        let is_long = |millis| Duration::from_millis(millis) >= COLLECTOR_TIMEOUT;
-        let was_active = !is_long(start_millis.saturating_sub(self.arrival_millis?));
-        (self.resume_time.is_some() && was_active && is_long(end_millis - start_millis))
+        let is_long = Duration::from_millis(end_millis - start_millis) >= COLLECTOR_TIMEOUT;
+        (self.resume_time.is_some() && self.has_traffic && is_long)
             .then_some((start_millis..=end_millis, LossCause::CollectorSuspended))
     }
 
-    pub fn record_arrival(&mut self, unix_millis: u64) {
-        self.arrival_millis = Some(unix_millis);
+    pub fn record_arrival(&mut self) {
+        self.has_traffic = true;
     }
 }
 

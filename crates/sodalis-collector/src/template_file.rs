@@ -7,11 +7,15 @@ use std::sync::Arc;
 use anyhow::Context;
 use sodalis_flow::SavedTemplates;
 use sodalis_host::{Host, write_durably};
+use sodalis_protocol::Digest;
 use sodalis_protocol::rpc::{decode_value, encode_value};
 
-/// Precedes the encoded time of writing and the templates.
-const FORMAT_TAG: &[u8] = b"sodalis templates 2\n";
-/// Format 1 lacks the last list, the options of each source port.
+/// Precedes a hash with `HASH_CONTEXT` of the rest: the encoded time of writing and the templates.
+const FORMAT_TAG: &[u8] = b"sodalis templates 3\n";
+const HASH_CONTEXT: &str = "sodalis templates v3";
+/// Format 2 lacks the hash.
+const FORMAT_2_TAG: &[u8] = b"sodalis templates 2\n";
+/// Format 1 also lacks the last list, the options of each source port.
 const FORMAT_1_TAG: &[u8] = b"sodalis templates 1\n";
 /// During a longer outage an exporter may have redefined its templates.
 const MAX_AGE_MILLIS: u64 = 30 * 60_000;
@@ -57,20 +61,31 @@ impl TemplateFile {
             return;
         }
         self.saved = (now, templates);
-        let (disk, path, body) =
-            (self.host.get_disk(), self.path.clone(), encode_value(&self.saved));
-        let write = move || write_durably(&*disk, &path, &[FORMAT_TAG, &body]);
+        let (disk, path, bytes) =
+            (self.host.get_disk(), self.path.clone(), encode_file(&self.saved));
+        let write = move || write_durably(&*disk, &path, &[&bytes]);
         if let Err(error) = self.host.run_blocking(write).await {
             tracing::warn!(%error, "cannot save templates");
         }
     }
 }
 
+fn encode_file(saved: &(u64, SavedTemplates)) -> Vec<u8> {
+    let body = encode_value(saved);
+    [FORMAT_TAG, &Digest::hash_bytes(HASH_CONTEXT, &body).0, &body].concat()
+}
+
 fn decode_file(bytes: &[u8]) -> anyhow::Result<(u64, SavedTemplates)> {
     if let Some(body) = bytes.strip_prefix(FORMAT_1_TAG) {
         return Ok(decode_value(&[body, &encode_value::<[()]>(&[])].concat())?);
     }
-    Ok(decode_value(bytes.strip_prefix(FORMAT_TAG).context("unknown format")?)?)
+    if let Some(body) = bytes.strip_prefix(FORMAT_2_TAG) {
+        return Ok(decode_value(body)?);
+    }
+    let content = bytes.strip_prefix(FORMAT_TAG).context("unknown format")?;
+    let (hash, body) = content.split_first_chunk().context("the file is truncated")?;
+    anyhow::ensure!(Digest::hash_bytes(HASH_CONTEXT, body).0 == *hash, "the file is corrupt");
+    Ok(decode_value(body)?)
 }
 
 #[cfg(test)]
@@ -121,8 +136,8 @@ mod tests {
         let mut decoder = Decoder::new(ExporterPolicy::default());
         decode_sets(&mut decoder, &[TEMPLATE_SET, OPTIONS_SETS].concat());
         let directory = tempfile::tempdir().unwrap();
-        let body = encode_value(&(0u64, decoder.save_templates()));
-        fs::write(directory.path().join(FILE_NAME), [FORMAT_TAG, &body].concat()).unwrap();
+        fs::write(directory.path().join(FILE_NAME), encode_file(&(0, decoder.save_templates())))
+            .unwrap();
 
         let host = SystemHost::open_directory(directory.path()).unwrap();
         let mut decoder = Decoder::new(ExporterPolicy::default());
@@ -131,6 +146,19 @@ mod tests {
         assert_eq!(decode_sets(&mut decoder, DATA_SET), []);
         let records = decode_sets(&mut decoder, &[TEMPLATE_SET, DATA_SET].concat());
         assert_eq!(records[0].sampling_interval.map(u32::from), Some(100));
+    }
+
+    #[test]
+    fn file_with_any_flipped_bit_is_refused() {
+        let mut decoder = Decoder::new(ExporterPolicy::default());
+        decode_sets(&mut decoder, &[TEMPLATE_SET, OPTIONS_SETS].concat());
+        let bytes = encode_file(&(0, decoder.save_templates()));
+        assert!(decode_file(&bytes).is_ok());
+        for index in 0..8 * bytes.len() {
+            let mut corrupt = bytes.clone();
+            corrupt[index / 8] ^= 1 << (index % 8);
+            assert!(decode_file(&corrupt).is_err(), "bit {index}");
+        }
     }
 
     #[tokio::test]

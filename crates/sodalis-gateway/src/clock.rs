@@ -305,9 +305,9 @@ mod tests {
         use ClockAccuracy::*;
         for (wall_error, delay_millis, expected) in [
             (0, 40, (0, Accurate)),
-            (0, 200, (0, Accurate)),
-            (0, 400, (0, Uncertain)),
-            (-300, 400, (300, Uncertain)),
+            (0, 400, (0, Accurate)),
+            (0, 600, (0, Uncertain)),
+            (-550, 600, (550, Uncertain)),
             (3_600_000, 40, (20, Accurate)),
             (3_600_000, 400, (200, Uncertain)),
         ] {
@@ -331,7 +331,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn group_that_confirms_a_wrong_wall_clock_moves_no_time_unmarked() {
-        for wall_millis in [NOW_MILLIS - 700, NOW_MILLIS + 1000] {
+        for wall_millis in [NOW_MILLIS - 550, NOW_MILLIS + 1000] {
             let clock = synchronize_clock(wall_millis as i64 - NOW_MILLIS as i64, 0).await;
             assert_eq!(clock.take_reading(), NOW_MILLIS.into());
             clock.add_sample(GroupId::C, [wall_millis; 2], Instant::now(), wall_millis);

@@ -166,12 +166,11 @@ impl EpochCounter {
     pub fn add_arrival(&mut self, arrival: SystemTime, earlier_records: &mut DecodedRecords) {
         let Some(pending) = &self.pending else { return };
         let age = pending.reading.wall_time.duration_since(arrival).unwrap_or_default();
-        let arrival_millis = pending.reading.get_past_millis(age.min(self.max_age));
         if let Some(epoch) = self.limit_age(age) {
             self.count_records(earlier_records);
             self.switch_epoch(epoch);
         }
-        self.losses.record_arrival(arrival_millis);
+        self.losses.record_arrival();
     }
 
     /// States that the following records are from `exporter`. If `earlier_records` are from another

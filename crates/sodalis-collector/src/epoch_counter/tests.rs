@@ -340,3 +340,33 @@ fn arrival_time_of_a_wrong_wall_clock_is_converted_to_consortium_time() {
     listener.read_batch(&[], true);
     assert_eq!(listener.counter.convert_wall_millis(1_811_000), 11_000);
 }
+
+#[test]
+fn machine_that_stops_between_the_bursts_of_an_exporter_has_a_loss() {
+    let mut listener = TestListener::create_idle();
+    listener.read_batch(&[15_000], true);
+    for _ in 0..120 {
+        listener.change_state(|state| state.millis += 25);
+        listener.read_batch(&[], true);
+    }
+    assert_eq!(listener.take_losses(), []);
+    listener.change_state(|state| state.millis = 19_900);
+    listener.read_batch(&[], true);
+    assert_eq!(listener.take_losses(), [Loss(1, CollectorSuspended)]);
+}
+
+/// Nothing tells a slow core from traffic above the stated capacity.
+#[test]
+#[should_panic(expected = "expected a loss that names the member")]
+fn drops_on_a_core_that_is_too_slow_for_the_stated_capacity_name_the_member() {
+    let mut listener = TestListener::create_idle();
+    for step in 1..=20 {
+        listener.change_state(|state| {
+            (state.millis, state.cpu_millis) = (15_000 + 100 * step, 100 * step);
+            state.drop_count = step / 20;
+        });
+        listener.read_batch(&[15_000 + 50 * step], false);
+    }
+    let expected = [Loss(1, CollectorSuspended)];
+    assert_eq!(listener.take_losses(), expected, "expected a loss that names the member");
+}

@@ -342,3 +342,17 @@ async fn gateway_without_any_list_of_collectors_stays_partial_unless_the_member_
     run_epoch(&gateway, 4, &[&uplink]).await;
     assert_eq!(run_epoch(&gateway, 5, &[&uplink]).await, [WindowGap]);
 }
+
+/// A second process under one name is taken for the first one's successor.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "expected the stopped process to be missed")]
+async fn one_of_two_collectors_with_the_same_name_is_missed_until_it_returns() {
+    let gateway = TestGateway::start_gateway();
+    let (first, _task) = gateway.connect_uplink().await;
+    let (second, task) = gateway.connect_uplink().await;
+    run_epoch(&gateway, 0, &[&first, &second]).await;
+    drop(task);
+    run_epoch(&gateway, 1, &[&first]).await;
+    let causes = run_epoch(&gateway, 2, &[&first]).await;
+    assert_eq!(causes, [CollectorUnreachable], "expected the stopped process to be missed");
+}
