@@ -12,8 +12,7 @@ use sodalis_flow::ExporterSettings;
 use sodalis_protocol::is_network_address;
 
 use crate::LinkSettings;
-
-const MAX_LINK_MBIT_PER_SECOND: u16 = 10_000;
+use crate::link_rate::MAX_LINK_MBIT_PER_SECOND;
 
 /// The configuration file of a collector process. Relative paths are relative to the file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,7 +27,7 @@ pub struct CollectorConfig {
     /// The socket for `/metrics` and `/healthz`. It must be on loopback, because the metrics
     /// have no access control.
     pub http_listen: SocketAddr,
-    /// The constant rate at which the collector sends to its gateway.
+    /// The rate at which the collector sends to its gateway, unless a flood needs more.
     pub link_mbit_per_second: Option<NonZeroU16>,
     /// If false, only the counts are sent, and an observer of the link learns their number.
     pub pad_link: Option<bool>,

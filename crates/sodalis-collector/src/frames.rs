@@ -1,7 +1,7 @@
 //! Cuts a collector's messages into frames whose sizes and times do not depend on them. No I/O.
 //!
 //! One frame leaves in each `COUNT_FRAME_INTERVAL`, padded if there is too little to send. Its size
-//! follows only the configured rate and the delay of earlier frames, so that it fits a slow link.
+//! follows only the [`LinkRate`] and the delay of earlier frames, so that it fits a slow link.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU16;
@@ -12,11 +12,18 @@ use sodalis_net::timeouts::{COUNT_FRAME_INTERVAL, MAX_FRAME_QUEUE_DELAY};
 use tokio::time::Instant;
 
 use crate::intake::PushFrame;
+use crate::link_rate::LinkRate;
 
 const MIN_FRAME_BYTES: usize = 512;
-/// Each timely frame adds this fraction to the size, until the first late one.
-const START_GROWTH_DIVISOR: usize = 8;
+/// Each frame that is not late adds this fraction to the size.
 const GROWTH_DIVISOR: usize = 64;
+/// One that crossed the link within its interval adds this fraction, or doubles it until one is late.
+const FAST_GROWTH_DIVISOR: usize = 4;
+/// A link is slow if it carries less than this share of the configured rate, in any one period.
+const MIN_RATE_PERCENT: usize = 80;
+const RATE_PERIOD: Duration = Duration::from_secs(1);
+/// Bounds the time for which the gateway decodes one message.
+const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// A message takes this many frames and round trips. The link idles for one of each between two.
 const MESSAGE_FRAME_COUNT: usize = 10;
 const MESSAGE_ROUND_TRIP_COUNT: u32 = 4;
@@ -39,14 +46,20 @@ impl Default for LinkSettings {
 pub(crate) struct FrameId {
     sent_at: Instant,
     index: u64,
+    /// With the padding, whether or not that was sent.
+    byte_count: usize,
 }
 
 pub(crate) struct FrameSender {
     instance: u64,
     is_padded: bool,
     frame_bytes: usize,
-    max_frame_bytes: usize,
-    growth_divisor: usize,
+    rate: LinkRate,
+    /// Whether no frame has been late since the start, a failure or a raise of `rate`.
+    is_probing: bool,
+    /// The start of the current `RATE_PERIOD`, and the bytes of the frames that were answered in it.
+    period: (Instant, usize),
+    was_period_slow: bool,
     min_round_trip: Option<Duration>,
     /// Frames from before it do not reduce the size again.
     reduction_time: Instant,
@@ -63,14 +76,14 @@ pub(crate) struct FrameSender {
 
 impl FrameSender {
     pub fn new(instance: u64, settings: LinkSettings) -> Self {
-        let bit_count =
-            usize::from(settings.mbit_per_second.get()) * COUNT_FRAME_INTERVAL.as_micros() as usize;
         Self {
             instance,
             is_padded: settings.is_padded,
             frame_bytes: MIN_FRAME_BYTES,
-            max_frame_bytes: bit_count / 8,
-            growth_divisor: START_GROWTH_DIVISOR,
+            rate: LinkRate::new(settings.mbit_per_second),
+            is_probing: true,
+            period: (Instant::now(), 0),
+            was_period_slow: false,
             min_round_trip: None,
             reduction_time: Instant::now(),
             frame_count: 0,
@@ -84,7 +97,25 @@ impl FrameSender {
 
     /// Returns whether the link carries less than the configured rate.
     pub fn is_link_slow(&self) -> bool {
-        self.frame_bytes < self.max_frame_bytes || self.has_late_frame()
+        self.was_period_slow
+    }
+
+    /// Call it in each interval, with the size of what waits for the next message.
+    pub fn update_rate(&mut self, queued_bytes: usize) {
+        let backlog_bytes = queued_bytes + self.message.len() - self.next_offset;
+        // A higher rate is of no use to a link that does not carry the present one.
+        if self.frame_bytes == self.rate.get_frame_bytes() {
+            self.is_probing |= self.rate.raise_for_backlog(backlog_bytes);
+        }
+        self.rate.lower_if_due();
+        self.frame_bytes = self.frame_bytes.min(self.rate.get_frame_bytes());
+        let (duration, byte_count) = (self.period.0.elapsed(), self.period.1);
+        if duration >= RATE_PERIOD {
+            let frame_count = duration.div_duration_f32(COUNT_FRAME_INTERVAL) as usize;
+            let expected_bytes = frame_count * self.rate.get_configured_frame_bytes();
+            self.was_period_slow = 100 * byte_count < MIN_RATE_PERCENT * expected_bytes;
+            self.period = (Instant::now(), 0);
+        }
     }
 
     /// Returns the size that the next message should have, once the last one has been delivered.
@@ -92,7 +123,7 @@ impl FrameSender {
         let duration = self.min_round_trip.unwrap_or_default() * MESSAGE_ROUND_TRIP_COUNT;
         let frame_count =
             MESSAGE_FRAME_COUNT + duration.div_duration_f32(COUNT_FRAME_INTERVAL) as usize;
-        self.message.is_empty().then_some(frame_count * self.frame_bytes)
+        self.message.is_empty().then_some(MAX_MESSAGE_BYTES.min(frame_count * self.frame_bytes))
     }
 
     pub fn start_message(&mut self, message: Vec<u8>) {
@@ -114,7 +145,11 @@ impl FrameSender {
         let offset = self.next_offset;
         self.next_offset = length.min(offset + self.frame_bytes);
         let mut payload = self.message[offset..self.next_offset].to_vec();
-        let id = FrameId { sent_at: Instant::now(), index: self.frame_count };
+        let id = FrameId {
+            sent_at: Instant::now(),
+            index: self.frame_count,
+            byte_count: self.frame_bytes,
+        };
         self.frame_count += 1;
         self.unanswered_frames.insert(id, (!payload.is_empty()).then_some(sequence_number));
         if self.is_padded {
@@ -134,7 +169,7 @@ impl FrameSender {
     pub fn handle_response(&mut self, id: FrameId, response: Option<[u8; 4]>) {
         let has_part = self.unanswered_frames.remove(&id) == Some(Some(self.sequence_number));
         let Some(received_length) = response.map(u32::from_le_bytes) else {
-            (self.frame_bytes, self.growth_divisor) = (MIN_FRAME_BYTES, START_GROWTH_DIVISOR);
+            (self.frame_bytes, self.is_probing) = (MIN_FRAME_BYTES, true);
             return;
         };
         if has_part && !self.message.is_empty() {
@@ -143,20 +178,25 @@ impl FrameSender {
                 (self.message, self.next_offset) = (Bytes::new(), 0);
             }
         }
-        self.adapt_size(id.sent_at);
+        self.period.1 += id.byte_count;
+        self.adapt_size(id);
     }
 
-    fn adapt_size(&mut self, sent_at: Instant) {
+    fn adapt_size(&mut self, FrameId { sent_at, byte_count, .. }: FrameId) {
         let round_trip = sent_at.elapsed();
         // The smallest frames build no queue, so their delay is that of the path, which can change.
         let earlier = self.min_round_trip.filter(|_| self.frame_bytes > MIN_FRAME_BYTES);
         self.min_round_trip = Some(earlier.map_or(round_trip, |it| it.min(round_trip)));
         if round_trip <= self.get_max_round_trip() {
-            let grown_bytes = self.frame_bytes + self.frame_bytes / self.growth_divisor;
-            self.frame_bytes = grown_bytes.min(self.max_frame_bytes);
+            self.frame_bytes += self.frame_bytes / GROWTH_DIVISOR;
+            if round_trip <= self.min_round_trip.unwrap_or_default() + COUNT_FRAME_INTERVAL {
+                let divisor = if self.is_probing { 1 } else { FAST_GROWTH_DIVISOR };
+                self.frame_bytes = self.frame_bytes.max(byte_count + byte_count / divisor);
+            }
+            self.frame_bytes = self.frame_bytes.min(self.rate.get_frame_bytes());
         } else if sent_at >= self.reduction_time {
             self.frame_bytes = MIN_FRAME_BYTES.max(self.frame_bytes / 2);
-            (self.growth_divisor, self.reduction_time) = (GROWTH_DIVISOR, Instant::now());
+            (self.is_probing, self.reduction_time) = (false, Instant::now());
         }
     }
 

@@ -11,6 +11,7 @@ mod forwarder;
 mod frames;
 mod health;
 pub mod intake;
+mod link_rate;
 mod listener;
 mod loss_monitor;
 mod meter;

@@ -82,10 +82,17 @@ impl State {
         self.progress.watermark.get_previous().unwrap_or_default()
     }
 
+    /// The overdue counts of an outage are no reason to raise the link's rate.
+    fn count_awaited_bytes(&self) -> usize {
+        self.queue.count_bytes(self.get_closed_epoch())
+    }
+
     /// Returns about `max_byte_count` of batches, and the progress that holds once they are delivered.
     /// Counts that have missed their close go last, so that a backlog costs no later epoch.
     fn take_batches(&mut self, max_byte_count: usize) -> (Vec<(Epoch, Counts)>, Progress) {
-        let first_epoch = match self.watermark_time.elapsed() < COUNT_PRIORITY_DURATION {
+        let is_awaited = self.watermark_time.elapsed() < COUNT_PRIORITY_DURATION
+            || self.get_backlog_cause(self.get_closed_epoch()).depends_on_traffic();
+        let first_epoch = match is_awaited {
             true => self.get_closed_epoch(),
             false => self.progress.watermark,
         };
@@ -285,6 +292,7 @@ impl Uplink {
                 }
                 _ = ticks.tick() => {}
             }
+            sender.update_rate(self.state.lock().count_awaited_bytes());
             if sender.is_link_slow() {
                 let state = &mut *self.state.lock();
                 state.last_slow_epoch = Some(state.progress.watermark);

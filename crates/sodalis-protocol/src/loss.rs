@@ -85,7 +85,7 @@ pub enum LossCause {
     CollectorSuspended,
     #[error("the kernel dropped datagrams at a full socket")]
     SocketFull,
-    #[error("counts exceeded a queue or link_mbit_per_second")]
+    #[error("counts were discarded from a full queue")]
     QueueFull,
     #[error("the detector reached its memory limit")]
     MemoryLimit,

@@ -72,8 +72,8 @@ impl Instance {
         self.state = Some((state, same.map_or(Duration::ZERO, |(_, age)| age)));
     }
 
-    /// Returns `None` until `epoch` is delivered, or has been counted and is overdue. Otherwise a
-    /// backlog on one link would keep all of the member's votes out.
+    /// Returns `None` until `epoch` is delivered, or has been counted and a fault delays it.
+    /// Otherwise one slow link would keep all of the member's votes out.
     fn list_losses(&self, epoch: Epoch) -> Option<Vec<LossCause>> {
         if self.progress.watermark > epoch {
             return Some(self.progress.list_losses(epoch).collect());
@@ -82,7 +82,8 @@ impl Instance {
         let is_alive = self.silence < COLLECTOR_TIMEOUT;
         let cause = if is_alive { *backlog_cause } else { LossCause::CollectorUnreachable };
         // Only a heartbeat after the deadline shows that the collector has not stopped instead.
-        (progress.watermark > epoch && age.saturating_sub(self.silence) >= MAX_COUNT_DELAY)
+        let is_overdue = age.saturating_sub(self.silence) >= MAX_COUNT_DELAY;
+        (progress.watermark > epoch && is_overdue && !cause.depends_on_traffic())
             .then(|| progress.list_losses(epoch).chain([cause]).collect())
     }
 }

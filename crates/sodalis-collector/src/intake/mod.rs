@@ -204,7 +204,7 @@ impl Intake {
     /// Returns the report of `epoch`. Call it at the epoch's close.
     ///
     /// It waits until each collector has delivered the epoch or is unreachable, and then merges
-    /// all counts. A backlog on a link is a loss. With one in a socket, the report is not ready.
+    /// all counts. A backlog on a slow link is a loss. With any other, the report is not ready.
     pub async fn close_epoch(&self, epoch: Epoch) -> ClosedEpoch {
         let shared = &self.shared;
         let mut losses = shared.wait_for_collectors(epoch).await;

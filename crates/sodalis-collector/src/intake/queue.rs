@@ -51,6 +51,11 @@ impl BatchQueue {
         std::iter::from_fn(take_next).collect()
     }
 
+    /// Returns the size of the counts from `min_epoch` on.
+    pub fn count_bytes(&self, min_epoch: Epoch) -> usize {
+        self.batches.range((min_epoch, 0)..).map(|(_, counts)| counts.get_byte_count()).sum()
+    }
+
     /// Returns the first epoch from `min_epoch` on that has a batch.
     pub fn find_first_epoch(&self, min_epoch: Epoch) -> Option<Epoch> {
         self.batches.range((min_epoch, 0)..).next().map(|((epoch, _), _)| *epoch)

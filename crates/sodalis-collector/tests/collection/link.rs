@@ -39,10 +39,10 @@ async fn run_epoch(
 }
 
 #[tokio::test(start_paused = true)]
-async fn sizes_and_times_on_the_link_do_not_depend_on_the_traffic() {
-    for rate in [None, Some(5)] {
+async fn sizes_and_times_on_the_link_do_not_depend_on_traffic_within_its_rate() {
+    for (rate, max_probe_count) in [(None, 15_000), (Some(5), 3_000_000)] {
         let mut traces = Vec::new();
-        for probe_count in [0, 5000, 3_000_000] {
+        for probe_count in [0, 5000, max_probe_count] {
             let (gateway, start_time) = (TestGateway::start_gateway(), Instant::now());
             *gateway.link.bottleneck.lock() = rate.map(|rate| (rate, start_time));
             let (uplink, _task) = gateway.connect_uplink().await;
@@ -85,11 +85,35 @@ async fn backlog_on_a_slow_link_names_the_member_for_its_own_epoch_only() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn traffic_above_the_configured_rate_does_not_name_the_member() {
+async fn flood_above_the_configured_rate_loses_nothing_and_shows_only_a_coarse_step() {
     let gateway = TestGateway::start_gateway();
     let (uplink, _task) = gateway.connect_uplink().await;
+    let measure_frame = async || {
+        gateway.link.transfers.lock().clear();
+        sleep(Duration::from_secs(1)).await;
+        gateway.link.transfers.lock().iter().map(|it| it.1).max().unwrap() / 100_000
+    };
     run_epoch(&gateway, &uplink, 0, 0).await;
-    assert_eq!(run_epoch(&gateway, &uplink, 1, 1_500_000).await, (1_500_000, vec![]));
-    assert_eq!(run_epoch(&gateway, &uplink, 2, 4_000_000).await.1, [QueueFull]);
-    assert_eq!(run_epoch(&gateway, &uplink, 3, 10_000).await, (10_000, vec![]));
+    assert_eq!(measure_frame().await, 1);
+    assert_eq!(run_epoch(&gateway, &uplink, 1, 70_000).await, (70_000, vec![]));
+    assert_eq!(measure_frame().await, 4);
+    sleep(Duration::from_secs(300)).await;
+    assert_eq!(measure_frame().await, 1);
+
+    // All of it arrives in the last instant of its epoch.
+    push_probes(&uplink, FIRST_EPOCH + 2, 3_000_000);
+    uplink.advance_watermark(LISTENER, FIRST_EPOCH + 3);
+    let closed = timeout(MAX_CLOSE_DURATION, gateway.close_epoch(FIRST_EPOCH + 2)).await;
+    assert_eq!(closed.expect("the close must precede the late slot").0, 3_000_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn flood_that_fills_a_link_of_the_configured_rate_is_awaited() {
+    let gateway = TestGateway::start_gateway();
+    *gateway.link.bottleneck.lock() = Some((60, Instant::now()));
+    let (uplink, _task) = gateway.connect_uplink().await;
+    run_epoch(&gateway, &uplink, 0, 0).await;
+    push_probes(&uplink, FIRST_EPOCH + 1, 1_500_000);
+    uplink.advance_watermark(LISTENER, FIRST_EPOCH + 2);
+    assert_eq!(gateway.close_epoch(FIRST_EPOCH + 1).await.0, 1_500_000);
 }

@@ -181,8 +181,9 @@ async fn full_queue_names_the_member_only_after_a_fault_of_the_link() {
             uplink.push_counts(FIRST_EPOCH + 1, Counts::default());
         }
         (*link.is_congested.lock(), *link.loses_responses.lock()) = (false, false);
-        let mut causes = run_epoch(&gateway, 1, &[&uplink]).await;
-        causes.retain(|cause| *cause != WindowGap);
+        uplink.advance_watermark(LISTENER, FIRST_EPOCH + 2);
+        let mut causes = gateway.list_loss_causes(FIRST_EPOCH + 1).await;
+        causes.retain(|cause| ![WindowGap, GatewayStarted].contains(cause));
         assert_eq!(causes, [expected]);
     }
 }
