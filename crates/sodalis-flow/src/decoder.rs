@@ -1,6 +1,7 @@
 //! The entry point for datagrams: admission, protocol dispatch and accounting.
 
 use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU32;
 
 use ipnet::IpNet;
 
@@ -136,8 +137,7 @@ impl Decoder {
         decoder
     }
 
-    /// Makes the decoder skip NetFlow v9 and IPFIX flow records, and [`Self::save_templates`]
-    /// return the first definitions instead of the latest.
+    /// Makes the decoder skip NetFlow v9 and IPFIX flow records, and keep the first definitions.
     pub(crate) fn start_lookahead(&mut self) {
         self.templated.start_lookahead();
     }
@@ -257,10 +257,12 @@ impl Decoder {
     pub(crate) fn admit_record(
         &mut self,
         address: IpAddr,
+        is_sflow: bool,
         record: Result<FlowRecord, SkipReason>,
         records: &mut Vec<FlowRecord>,
     ) {
         let Some(exporter) = self.table.find_exporter(address, address) else { return };
+        exporter.sends_sflow = is_sflow;
         match record {
             Ok(record) => {
                 records.push(record);
@@ -272,13 +274,17 @@ impl Decoder {
         }
     }
 
-    /// Returns `None` if the settings of the exporter at `address` replace its sampling interval.
-    pub(crate) fn find_counters_unless_overridden(
+    /// Returns the `sampling_interval` in the settings of the exporter at `address`, and its counters.
+    pub(crate) fn find_override_and_counters(
         &mut self,
         address: IpAddr,
-    ) -> Option<&mut ExporterCounters> {
+    ) -> Option<(Option<NonZeroU32>, &mut ExporterCounters)> {
         let Exporter { settings, health, .. } = self.table.find_exporter(address, address)?;
-        settings.sampling_interval.is_none().then_some(&mut health.counters)
+        Some((settings.sampling_interval, &mut health.counters))
+    }
+
+    pub(crate) fn allows_inference(&self) -> bool {
+        self.table.policy.allows_inference
     }
 
     /// Returns the accepted exporters, ordered by address.
@@ -299,11 +305,11 @@ impl Decoder {
 
     /// Continues after the process that saved `saved`.
     pub fn restore_templates(&mut self, saved: SavedTemplates) {
-        self.templated.restore_after_restart(saved);
+        self.templated.restore_templates(saved);
     }
 
-    /// Adopts the result of a lookahead.
-    pub(crate) fn add_first_definitions(&mut self, saved: SavedTemplates) {
-        self.templated.restore_templates(saved);
+    /// Takes the definitions of `lookahead` that apply at `now_unix_millis`.
+    pub(crate) fn adopt_definitions(&mut self, lookahead: &mut Self, now_unix_millis: u64) {
+        self.templated.adopt_definitions(&mut lookahead.templated, now_unix_millis);
     }
 }

@@ -12,7 +12,7 @@ use crate::selection::SelectionState;
 use crate::{Coverage, ExporterHealth, ExporterSettings, FlowRecord};
 
 /// The highest default of a known device, that of Arista's sFlow agent.
-const MAX_PLAUSIBLE_INTERVAL: u32 = 1 << 20;
+pub(crate) const MAX_PLAUSIBLE_INTERVAL: u32 = 1 << 20;
 /// The longest usual active timeout, within which an exporter reports each of its flows.
 const MAX_ACTIVE_TIMEOUT_MILLIS: u64 = 30 * 60_000;
 /// After this many records, only one datagram in [`INSPECTION_INTERVAL`] is inspected for warnings.
@@ -22,7 +22,7 @@ const INSPECTION_INTERVAL: u64 = 31;
 
 /// Returns whether `interval` is more probably an exporter's fault than its setting. NetFlow and
 /// IPFIX exporters that write a usual interval in little-endian order give a multiple of 65,536.
-pub(crate) fn is_implausible(interval: NonZeroU32, is_sflow: bool) -> bool {
+fn is_implausible(interval: NonZeroU32, is_sflow: bool) -> bool {
     let interval = interval.get();
     interval > MAX_PLAUSIBLE_INTERVAL
         || interval > MAX_USUAL_INTERVAL && interval.is_multiple_of(1 << 16) && !is_sflow

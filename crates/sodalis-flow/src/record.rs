@@ -100,6 +100,24 @@ impl FlowRecord {
         self.packets == Some(0) && self.bytes.unwrap_or(0) == 0
     }
 
+    /// Returns the opposite direction of a connection, with its counters. Its packets are replies.
+    pub(crate) fn create_reply(&self, packets: Option<u64>, bytes: Option<u64>) -> Self {
+        const TCP_ACK: u8 = 0x10;
+        let echo_reply = if self.protocol == Some(protocol::ICMP) { 0 } else { 129 };
+        Self {
+            src_addr: self.dst_addr,
+            dst_addr: self.src_addr,
+            src_port: self.dst_port,
+            dst_port: self.src_port,
+            tcp_flags: self.get_tcp_flags().map(|_| TCP_ACK),
+            icmp_type: self.is_icmp().then_some(echo_reply),
+            packets,
+            bytes,
+            direction: None,
+            ..*self
+        }
+    }
+
     /// Lowers the packet count to `packets`, and keeps the mean packet size.
     pub(crate) fn scale_to_packets(&mut self, packets: u64) {
         let old_packets = u128::from(self.packets.replace(packets).unwrap_or(1).max(1));

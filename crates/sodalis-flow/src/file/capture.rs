@@ -3,7 +3,8 @@
 use std::error::Error;
 use std::net::{IpAddr, SocketAddr};
 
-use super::framing::has_export_framing;
+use super::duplicates::{DuplicateFilter, Transmission};
+use super::framing::{has_export_framing, split_datagrams};
 use super::pcap::{Frame, FrameReader};
 use super::reassembly::Reassembler;
 use super::{Input, RecordSource};
@@ -16,6 +17,8 @@ use crate::{Decoder, FlowRecord, protocol};
 const UDP_HEADER_LENGTH: usize = 8;
 const USUAL_COLLECTOR_PORTS: [u16; 5] = [2055, 4739, 6343, 9995, 9996];
 const DNS_PORT: u16 = 53;
+const LINUX_COOKED: u16 = 113;
+const LINUX_COOKED_V2: u16 = 276;
 
 pub(super) struct CaptureSource {
     reader: FrameReader,
@@ -23,6 +26,7 @@ pub(super) struct CaptureSource {
     packet_count: u64,
     has_export_datagram: bool,
     collectors: Collectors,
+    duplicates: DuplicateFilter,
 }
 
 impl CaptureSource {
@@ -33,6 +37,7 @@ impl CaptureSource {
             packet_count: 0,
             has_export_datagram: false,
             collectors: Collectors(BoundedMap::new(MAX_EXPORTERS)),
+            duplicates: DuplicateFilter::new(),
         })
     }
 
@@ -51,29 +56,44 @@ impl CaptureSource {
             reassembled = self.reassembler.add_fragment(&packet).unwrap_or_default();
             udp = &reassembled;
         }
-        if let Some((port, datagram)) =
+        if let Some(([src_port, dst_port], payload)) =
             self.collectors.parse_export_datagram(packet.dst_addr, udp)?
         {
             self.has_export_datagram = true;
-            let source = SocketAddr::new(packet.src_addr, port);
-            // As on a socket, a malformed datagram is counted in its exporter's health.
-            let _ = decoder.decode_datagram(source, frame.unix_millis, datagram, records);
+            let (source, millis) = (SocketAddr::new(packet.src_addr, src_port), frame.unix_millis);
+            let transmission = Transmission {
+                source,
+                destination: SocketAddr::new(packet.dst_addr, dst_port),
+                packet_id: packet.fragment.identification,
+                unix_millis: millis,
+                has_all_interfaces: matches!(frame.link_type, LINUX_COOKED | LINUX_COOKED_V2),
+            };
+            for datagram in split_datagrams(payload) {
+                self.duplicates.decode_once(transmission, datagram, || {
+                    let record_count = records.len();
+                    // As on a socket, a malformed datagram is counted in its exporter's health.
+                    let _ = decoder.decode_datagram(source, millis, datagram, records);
+                    records.len() > record_count
+                });
+            }
         }
         Ok(true)
     }
 }
 
+type PortsAndPayload<'a> = ([u16; 2], &'a [u8]);
+
 /// The destinations of the well-formed export datagrams so far.
 struct Collectors(BoundedMap<SocketAddr, ()>);
 
 impl Collectors {
-    /// Returns the source port and the payload of an export datagram. Other protocols can start with
+    /// Returns the ports and the payload of an export datagram. Other protocols can start with
     /// the same bytes, so a malformed one counts only if it is addressed to a collector.
     fn parse_export_datagram<'a>(
         &mut self,
         dst_addr: IpAddr,
         udp: &'a [u8],
-    ) -> Result<Option<(u16, &'a [u8])>, String> {
+    ) -> Result<Option<PortsAndPayload<'a>>, String> {
         let Some((header, payload)) = udp.split_first_chunk::<UDP_HEADER_LENGTH>() else {
             return Ok(None);
         };
@@ -84,7 +104,9 @@ impl Collectors {
         let destination = SocketAddr::new(dst_addr, dst_port);
         let has_usual_ports = USUAL_COLLECTOR_PORTS.contains(&dst_port) && src_port != DNS_PORT;
         if !has_usual_ports && self.0.get_mut(&destination).is_none() {
-            if !has_export_framing(protocol, payload, length) {
+            let first = split_datagrams(payload).next().unwrap_or(payload);
+            let first_length = if first.len() < payload.len() { first.len() } else { length };
+            if !has_export_framing(protocol, first, first_length) {
                 return Ok(None);
             }
             self.0.insert_entry(destination, ());
@@ -92,7 +114,7 @@ impl Collectors {
         let datagram = payload.get(..length).ok_or_else(|| {
             format!("only {} of {length} bytes were captured; use snapshot length 0", payload.len())
         })?;
-        Ok(Some((src_port, datagram)))
+        Ok(Some(([src_port, dst_port], datagram)))
     }
 }
 
@@ -123,10 +145,8 @@ fn parse_frame<'a>(frame: &Frame<'a>) -> Result<Option<IpPacket<'a>>, String> {
     const ETHERNET: u16 = 1;
     const RAW_IP: u16 = 101;
     const OPENBSD_LOOPBACK: u16 = 108;
-    const LINUX_COOKED: u16 = 113;
     const RAW_IPV4: u16 = 228;
     const RAW_IPV6: u16 = 229;
-    const LINUX_COOKED_V2: u16 = 276;
 
     let bytes = frame.bytes;
     let parse_ip = |header_length| IpPacket::parse_ip(bytes.get(header_length..)?).ok();

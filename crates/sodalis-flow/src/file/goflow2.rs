@@ -15,6 +15,9 @@ use crate::{Decoder, FlowRecord};
 #[derive(Deserialize)]
 #[serde(expecting = "a goflow2 JSON object")]
 struct Message {
+    /// A name, or its number in goflow2's schema.
+    #[serde(rename = "type", alias = "Type", default)]
+    flow_type: Value,
     #[serde(alias = "SrcAddr")]
     src_addr: String,
     #[serde(alias = "DstAddr")]
@@ -78,6 +81,7 @@ impl RecordSource for Goflow2Source {
             let exporter = exporter.unwrap_or(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
             decoder.admit_record(
                 exporter,
+                message.flow_type == "SFLOW_5" || message.flow_type == 1,
                 message.convert_to_record()?.ok_or(SkipReason::NotIp),
                 records,
             );
@@ -111,7 +115,8 @@ impl Message {
             tcp_flags: self.tcp_flags.map(|flags| flags as u8),
             // For NetFlow v5 the type stays in the destination port.
             icmp_type: self.icmp_type.filter(|&icmp_type| icmp_type != 0),
-            is_later_fragment: self.fragment_offset.is_some_and(|offset| offset != 0),
+            // Up to version 1.3.4, the field includes the IP flags.
+            is_later_fragment: self.fragment_offset.is_some_and(|offset| offset & 0x1fff != 0),
             packets: self.packets.filter(|&packets| packets != 0),
             bytes: self.bytes.filter(|&bytes| bytes != 0),
             sampling_interval: self.sampling_rate.and_then(NonZeroU32::new),

@@ -1,47 +1,65 @@
-//! A capture usually starts between two refreshes of the templates and sampling options. The data
-//! before the first refresh is decoded with the definitions of that refresh.
+//! A capture usually starts between two refreshes of the templates and sampling options, and so may
+//! each exporter in it. The data before the first refresh is decoded with the definitions of that
+//! refresh.
+
+use std::collections::VecDeque;
 
 use super::{FileError, FlowFile};
-use crate::ExporterPolicy;
+use crate::templated::MAX_LOOKAHEAD_MILLIS;
+use crate::{Decoder, ExporterPolicy};
 
-/// Twice the longest usual default of the refresh interval. A later definition may follow a change
-/// of the exporter's configuration.
-const MAX_LOOKAHEAD_MILLIS: u64 = 60 * 60_000;
+/// The excess shows the refresh period of a definition before that applies.
+const SCANNED_MILLIS: u64 = MAX_LOOKAHEAD_MILLIS * 3 / 2;
 
-/// Runs at most once for a file, when data lacks its template or its sampling interval.
+/// A second reader of a file, which stays ahead of the first once data has lacked its template or
+/// its sampling interval.
 pub(super) struct Lookahead {
-    pub policy: ExporterPolicy,
+    scanned: FlowFile,
+    /// The index and arrival of each scanned unit that starts another second.
+    arrivals: VecDeque<(u64, u64)>,
 }
 
 impl Lookahead {
-    /// Returns a reader of `file` that knows the first definitions, and is at unit `unit_index`.
-    pub fn reopen_file(self, file: &FlowFile, unit_index: u64) -> Result<FlowFile, FileError> {
+    /// Returns a reader of `file` that has a lookahead, and is at unit `unit_index`.
+    pub fn reopen_file(
+        file: &FlowFile,
+        policy: &ExporterPolicy,
+        unit_index: u64,
+    ) -> Result<FlowFile, FileError> {
         let open_file = || {
-            let reopened = FlowFile::open_path(&file.path, self.policy.clone())?;
-            Ok(FlowFile { lookahead: None, ..reopened })
+            let reopened = FlowFile::open_path(&file.path, policy.clone())?;
+            Ok(FlowFile { lookahead_policy: None, ..reopened })
         };
         let (mut scanned, mut reopened) = (open_file()?, open_file()?);
-        let mut records = Vec::new();
-        let mut skip_unit = |file: &mut FlowFile| {
-            records.clear();
-            file.read_unit(&mut records)
-        };
-
-        // An error only ends the lookahead: `reopened` reports it at its position.
         scanned.decoder.start_lookahead();
-        let mut end_millis = None;
-        while skip_unit(&mut scanned) {
-            let arrival_millis = scanned.decoder.last_arrival_unix_millis;
-            let limit_millis = arrival_millis.saturating_add(MAX_LOOKAHEAD_MILLIS);
-            if scanned.unit_count > unit_index
-                && arrival_millis > 0
-                && arrival_millis > *end_millis.get_or_insert(limit_millis)
-            {
-                break;
-            }
+        reopened.lookahead = Some(Box::new(Self { scanned, arrivals: VecDeque::new() }));
+        let mut records = Vec::new();
+        while reopened.unit_count < unit_index && reopened.read_unit(&mut records) {
+            records.clear();
         }
-        reopened.decoder.add_first_definitions(scanned.decoder.save_templates());
-        while reopened.unit_count < unit_index && skip_unit(&mut reopened) {}
         Ok(reopened)
+    }
+
+    /// Gives `decoder` the definitions that apply to unit `unit_index`.
+    pub fn supply_definitions(&mut self, decoder: &mut Decoder, unit_index: u64) {
+        while self.scanned.unit_count <= unit_index && self.scan_unit() {}
+        while self.arrivals.get(1).is_some_and(|&(index, _)| index <= unit_index) {
+            self.arrivals.pop_front();
+        }
+        let now_millis = self.arrivals.front().map_or(0, |&(_, millis)| millis);
+        let end_millis = now_millis.saturating_add(SCANNED_MILLIS);
+        while self.scanned.decoder.last_arrival_unix_millis <= end_millis && self.scan_unit() {}
+        decoder.adopt_definitions(&mut self.scanned.decoder, now_millis);
+    }
+
+    /// An error only ends the lookahead: the first reader reports it at its position.
+    fn scan_unit(&mut self) -> bool {
+        let index = self.scanned.unit_count;
+        let has_unit = self.scanned.read_unit(&mut Vec::new());
+        let millis = self.scanned.decoder.last_arrival_unix_millis;
+        if self.arrivals.back().is_none_or(|&(_, last)| last / 1000 != millis / 1000) {
+            self.arrivals.push_back((index, millis));
+        }
+        has_unit
     }
 }

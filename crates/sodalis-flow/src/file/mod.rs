@@ -1,6 +1,7 @@
 //! Flow files, streamed in bounded memory.
 
 mod capture;
+mod duplicates;
 mod framing;
 mod goflow2;
 mod ipfix;
@@ -98,8 +99,9 @@ pub struct FlowFile {
     decoder: Decoder,
     /// The units that have been read from `source`.
     unit_count: u64,
-    /// Present until it has run, if the file can be read again and may hold templates.
-    lookahead: Option<Lookahead>,
+    /// Present until `lookahead` starts, if the file can be read again and may hold templates.
+    lookahead_policy: Option<ExporterPolicy>,
+    lookahead: Option<Box<Lookahead>>,
     /// An error that is returned once the records before it have been.
     deferred_cause: Option<String>,
     unread_records: std::vec::IntoIter<FlowRecord>,
@@ -123,10 +125,10 @@ impl FlowFile {
             )
         })?;
         let has_templates = matches!(format, FileFormat::Ipfix | FileFormat::Capture);
-        let lookahead = (policy.allows_inference && has_templates && metadata.is_file())
-            .then(|| Lookahead { policy: policy.clone() });
+        let lookahead_policy = (policy.allows_inference && has_templates && metadata.is_file())
+            .then(|| policy.clone());
         let flow_file = Self::from_reader(path, format, file, policy)?;
-        Ok(Self { total_byte_count: metadata.len(), lookahead, ..flow_file })
+        Ok(Self { total_byte_count: metadata.len(), lookahead_policy, ..flow_file })
     }
 
     /// Reads from `reader`. Errors name `path`.
@@ -154,6 +156,7 @@ impl FlowFile {
             source: Some(source),
             decoder: Decoder::create_for_file(policy, format),
             unit_count: 0,
+            lookahead_policy: None,
             lookahead: None,
             deferred_cause: None,
             unread_records: Vec::new().into_iter(),
@@ -168,8 +171,8 @@ impl FlowFile {
         records.extend(&mut self.unread_records);
         let (first_index, first_unit) = (records.len(), self.unit_count);
         while records.len() < BATCH_RECORD_COUNT && self.read_unit(records) {}
-        if let Some(lookahead) = self.lookahead.take_if(|_| self.decoder.lacks_definitions()) {
-            *self = lookahead.reopen_file(self, first_unit)?;
+        if let Some(policy) = self.lookahead_policy.take_if(|_| self.decoder.lacks_definitions()) {
+            *self = Lookahead::reopen_file(self, &policy, first_unit)?;
             records.truncate(first_index);
             while records.len() < BATCH_RECORD_COUNT && self.read_unit(records) {}
         }
@@ -182,6 +185,9 @@ impl FlowFile {
     /// Appends the records of one unit. Returns `false` at the end of the input or an error.
     fn read_unit(&mut self, records: &mut Vec<FlowRecord>) -> bool {
         let Some(source) = &mut self.source else { return false };
+        if let Some(lookahead) = &mut self.lookahead {
+            lookahead.supply_definitions(&mut self.decoder, self.unit_count);
+        }
         let result = source.read_unit(&mut self.decoder, records);
         self.unit_count += 1;
         if result != Ok(true) {

@@ -7,7 +7,6 @@ use std::str::FromStr;
 use super::scaling::{IntervalInference, ObservationPoint, undo_scaling};
 use super::text::{LineReader, parse_address, parse_integer, parse_protocol, parse_time};
 use super::{Input, RecordSource};
-use crate::exporter::is_implausible;
 use crate::{Decoder, Direction, FlowRecord};
 
 const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
@@ -30,6 +29,8 @@ enum Column {
     Flags,
     Packets,
     Bytes,
+    ReversePackets,
+    ReverseBytes,
     InputInterface,
     OutputInterface,
     Direction,
@@ -37,7 +38,7 @@ enum Column {
 }
 
 /// Indexed by `Column`.
-const COLUMN_NAMES: [(Column, &[&str]); 16] = [
+const COLUMN_NAMES: [(Column, &[&str]); 18] = [
     (Column::Start, &["ts", "firstSeen"]),
     (Column::End, &["te", "lastSeen"]),
     (Column::Received, &["tr", "received"]),
@@ -50,6 +51,8 @@ const COLUMN_NAMES: [(Column, &[&str]); 16] = [
     (Column::Flags, &["flg", "flags"]),
     (Column::Packets, &["ipkt", "packets", "inPackets"]),
     (Column::Bytes, &["ibyt", "bytes", "inBytes"]),
+    (Column::ReversePackets, &["opkt", "outPackets"]),
+    (Column::ReverseBytes, &["obyt", "outBytes"]),
     (Column::InputInterface, &["in", "input"]),
     (Column::OutputInterface, &["out", "output"]),
     (Column::Direction, &["dir", "direction"]),
@@ -104,6 +107,39 @@ struct ParsedRow {
     exporter: IpAddr,
     point: ObservationPoint,
     record: FlowRecord,
+    /// The packets and bytes of a biflow's other direction.
+    reverse_counters: (Option<u64>, Option<u64>),
+    output_interface: Option<u32>,
+}
+
+impl ParsedRow {
+    /// Returns the row of a biflow's other direction, if that has traffic.
+    fn split_biflow(&mut self) -> Option<Self> {
+        let (forward, (packets, bytes)) = (&mut self.record, self.reverse_counters);
+        // nfdump prints a flow's counters after the router in the same columns.
+        if packets.max(bytes) <= Some(0) || (packets, bytes) == (forward.packets, forward.bytes) {
+            return None;
+        }
+        if forward.is_empty() && self.point.is_egress {
+            (forward.packets, forward.bytes) = (packets, bytes);
+            return None;
+        }
+        let mut record = forward.create_reply(packets, bytes);
+        if forward.is_empty() {
+            (record.tcp_flags, record.icmp_type) = (forward.tcp_flags, forward.get_icmp_type());
+        }
+        record.input_interface =
+            self.output_interface.filter(|&index| index != 0).or(forward.input_interface);
+        Some(Self { point: ObservationPoint { is_reverse: true, ..self.point }, record, ..*self })
+    }
+
+    /// Returns whether the row describes one moment and has no counters, as a firewall's event does.
+    fn is_event(&self) -> bool {
+        let (packets, bytes) = self.reverse_counters;
+        self.record.is_empty()
+            && packets.max(bytes) <= Some(0)
+            && self.record.duration_millis <= Some(0)
+    }
 }
 
 /// The cells of one row, indexed by `Column`. An absent cell is empty.
@@ -167,9 +203,15 @@ impl<'a> Row<'a> {
         let point = ObservationPoint {
             interface: if is_egress { output_interface } else { record.input_interface },
             is_egress,
+            is_reverse: false,
             is_ipv6: record.dst_addr.is_ipv6(),
         };
-        Ok(ParsedRow { exporter: exporter.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), point, record })
+        let reverse_counters = (
+            self.parse_integer(Column::ReversePackets)?,
+            self.parse_integer(Column::ReverseBytes)?,
+        );
+        let exporter = exporter.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+        Ok(ParsedRow { exporter, point, record, reverse_counters, output_interface })
     }
 
     fn convert_to_record(&self) -> Result<FlowRecord, String> {
@@ -189,7 +231,7 @@ impl<'a> Row<'a> {
             tcp_flags: self.parse_cell(Column::Flags, "TCP flags such as ...AP.S.", parse_flags)?,
             packets: self.parse_integer(Column::Packets)?,
             bytes: self.parse_integer(Column::Bytes)?,
-            duration_millis: duration,
+            duration_millis: duration.filter(|_| received.is_none()),
             end_unix_millis: received.or(end).ok_or("the row has no te or ts time")?,
             input_interface: self.parse_integer(Column::InputInterface)?,
             direction: match self.0[Column::Direction as usize] {
@@ -320,26 +362,39 @@ impl RecordSource for NfdumpSource {
         decoder: &mut Decoder,
         records: &mut Vec<FlowRecord>,
     ) -> Result<bool, String> {
-        let (mut rows, first_index) = (Vec::new(), records.len());
+        let mut rows = Vec::new();
         let result = self.read_rows(&mut rows);
+        let allows_inference = decoder.allows_inference();
+        if allows_inference {
+            let split_row = |mut row: ParsedRow| {
+                let reverse = row.split_biflow();
+                std::iter::once(row).chain(reverse)
+            };
+            rows = rows.into_iter().flat_map(split_row).collect();
+        }
         let mut exporters = BTreeMap::<IpAddr, Vec<_>>::new();
-        for ParsedRow { exporter, point, record } in &mut rows {
+        for ParsedRow { exporter, point, record, .. } in &mut rows {
             exporters.entry(*exporter).or_default().push((*point, record));
         }
         for (exporter, mut rows) in exporters {
-            if let Some(counters) = decoder.find_counters_unless_overridden(exporter) {
+            if let Some((configured, counters)) = decoder.find_override_and_counters(exporter) {
                 counters.records_with_uncertain_interval +=
-                    self.inference.infer_intervals(exporter, &mut rows)?;
+                    self.inference.infer_intervals(exporter, configured, &mut rows)?;
             }
         }
-        for ParsedRow { exporter, mut record, .. } in rows {
-            // The decoder discards such an interval, by which nfdump has multiplied the counters.
-            if record.sampling_interval.is_some_and(|interval| is_implausible(interval, false)) {
-                undo_scaling(&mut record);
+        for mut row in rows {
+            // The settings may replace the interval by which nfdump has multiplied the counters.
+            let (is_inferred, first_index) =
+                (row.record.sampling_interval.is_some(), records.len());
+            undo_scaling(&mut row.record);
+            if allows_inference && row.is_event() {
+                row.record.packets = Some(1);
             }
-            decoder.admit_record(exporter, Ok(record), records);
+            decoder.admit_record(row.exporter, false, Ok(row.record), records);
+            if !is_inferred {
+                records[first_index..].iter_mut().for_each(undo_scaling);
+            }
         }
-        records[first_index..].iter_mut().for_each(undo_scaling);
         result
     }
 }

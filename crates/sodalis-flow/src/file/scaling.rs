@@ -9,6 +9,7 @@ use std::num::NonZeroU32;
 use crate::FlowRecord;
 use crate::bounded_map::BoundedMap;
 use crate::decoder::MAX_EXPORTERS;
+use crate::exporter::MAX_PLAUSIBLE_INTERVAL;
 
 /// This many distinct pairs of unscaled counters share a divisor with a probability of about
 /// 4^-8, and never if one record has a single packet. Equal flows are no evidence.
@@ -17,6 +18,8 @@ const MIN_DISTINCT_COUNTERS: usize = 8;
 const MAX_INTERVAL_COUNT: usize = 16;
 /// Beyond this ratio of two intervals, [`find_second_sampler`] tells their rows apart.
 const MAX_INTERVAL_RATIO: u64 = 16;
+/// A common divisor of this size is nfdump's factor, even in a few rows of a sampling exporter.
+const MIN_EVIDENT_FACTOR: u64 = 100;
 const MAX_POINTS: usize = 65_536;
 
 /// The number of rows with each pair of packet and byte counts.
@@ -42,6 +45,7 @@ pub(super) struct ObservationPoint {
     /// The output interface on egress, and otherwise the input interface.
     pub interface: Option<u32>,
     pub is_egress: bool,
+    pub is_reverse: bool,
     pub is_ipv6: bool,
 }
 
@@ -67,10 +71,11 @@ impl IntervalInference {
 
     /// Sets the intervals of `rows`, which are those of `exporter` in one block, and returns the
     /// number of rows whose interval is uncertain. It fails if the rows of one observation point
-    /// evidently have several.
+    /// evidently have several. With a `configured` interval, it finds only nfdump's factors.
     pub fn infer_intervals(
         &mut self,
         exporter: IpAddr,
+        configured: Option<NonZeroU32>,
         rows: &mut [(ObservationPoint, &mut FlowRecord)],
     ) -> Result<u64, String> {
         let mut points = BTreeMap::<ObservationPoint, Counters>::new();
@@ -90,9 +95,9 @@ impl IntervalInference {
             known.insert(0, interval);
             known.truncate(MAX_INTERVAL_COUNT);
         }
-        let is_scaled = is_sampled
-            || all_counters.len() >= MIN_DISTINCT_COUNTERS
-                && compute_common_divisor(&all_counters) > 1;
+        let common_divisor = compute_common_divisor(&all_counters);
+        let is_scaled =
+            is_sampled || all_counters.len() >= MIN_DISTINCT_COUNTERS && common_divisor > 1;
 
         let (mut intervals, mut sampled_counters) = (BTreeMap::new(), Counters::new());
         let mut uncertain_count = 0;
@@ -112,7 +117,13 @@ impl IntervalInference {
             };
             let is_known = interval.is_some();
             // The divisor gives the right estimate, and the fewest sampled packets that it can.
-            let interval = interval.unwrap_or(if is_scaled { divisor } else { 1 });
+            let interval = interval.unwrap_or(match configured {
+                Some(n) if is_divisor(&n.get().into()) && n.get() > 1 => n.get().into(),
+                // Unscaled rows of a sampling exporter have few packets.
+                Some(n) if n.get() > 1 && common_divisor >= MIN_EVIDENT_FACTOR => divisor,
+                _ if is_scaled || divisor > MAX_PLAUSIBLE_INTERVAL.into() => divisor,
+                _ => 1,
+            });
             let sampled: Counters = (counters.iter())
                 .map(|((packets, bytes), &count)| ((packets / interval, bytes / interval), count))
                 .collect();
@@ -123,7 +134,10 @@ impl IntervalInference {
             intervals.insert(point, u32::try_from(interval).ok().filter(|&n| n > 1));
         }
         let second_sampler = find_second_sampler(&sampled_counters);
-        if second_sampler.is_some_and(|size_count| size_count >= MIN_DISTINCT_COUNTERS) {
+        let second_factor = second_sampler
+            .filter(|&(_, size_count)| size_count >= MIN_DISTINCT_COUNTERS)
+            .map(|(factor, _)| factor);
+        if second_factor.is_some() && configured.is_none() {
             return Err(format!(
                 "exporter {exporter} has several sampling intervals, and nfdump's CSV does not say \
                  which a row has; add the `in`, `out` and `dir` columns if they differ by \
@@ -133,7 +147,15 @@ impl IntervalInference {
         }
         for (point, record) in &mut *rows {
             let interval = intervals.get(point).copied().flatten();
-            record.sampling_interval = interval.and_then(NonZeroU32::new);
+            // The other rows date from before nfdump learned the interval.
+            let factor = second_factor.and_then(|factor| {
+                let factor = factor.checked_mul(interval.unwrap_or(1).into())?;
+                u32::try_from(factor).ok().filter(|_| is_multiple(record, factor))
+            });
+            record.sampling_interval = factor.or(interval).and_then(NonZeroU32::new);
+        }
+        if configured.is_some() {
+            return Ok(0);
         }
         Ok(if second_sampler.is_some() { rows.len() as u64 } else { uncertain_count })
     }
@@ -159,9 +181,9 @@ fn has_excess_multiples(counters: &Counters) -> bool {
 }
 
 /// Tests whether some of `counters` are still multiplied by an interval: many are multiples of a
-/// frequent packet count, and few have one packet more than such a multiple. Returns the number of
-/// packet sizes at that count. With only a few, the rows may be the equal flows of one attack.
-fn find_second_sampler(counters: &Counters) -> Option<usize> {
+/// frequent packet count, and few have one packet more than such a multiple. Returns that count, and
+/// its number of packet sizes. With only a few, the rows may be the equal flows of one attack.
+fn find_second_sampler(counters: &Counters) -> Option<(u64, usize)> {
     let mut frequencies = BTreeMap::<u64, usize>::new();
     for &(packets, _) in
         counters.keys().filter(|(packets, bytes)| *packets > 1 && bytes % packets == 0)
@@ -179,7 +201,14 @@ fn find_second_sampler(counters: &Counters) -> Option<usize> {
                 _ => {}
             }
         }
-        (scaled_count >= MIN_DISTINCT_COUNTERS * (1 + unscaled_count)).then_some(size_count)
+        (scaled_count >= MIN_DISTINCT_COUNTERS * (1 + unscaled_count))
+            .then_some((factor, size_count))
+    })
+}
+
+fn is_multiple(record: &FlowRecord, factor: u64) -> bool {
+    get_counters(record).is_some_and(|(packets, bytes)| {
+        packets.is_multiple_of(factor) && bytes.is_multiple_of(factor)
     })
 }
 
@@ -187,7 +216,7 @@ fn find_second_sampler(counters: &Counters) -> Option<usize> {
 /// exactly once. Rows from before nfdump learned the interval are not multiples of it.
 pub(super) fn undo_scaling(record: &mut FlowRecord) {
     let interval = record.sampling_interval.map_or(1, |interval| interval.get().into());
-    if record.packets.is_some_and(|packets| packets.is_multiple_of(interval)) {
+    if is_multiple(record, interval) {
         record.packets = record.packets.map(|packets| packets / interval);
         record.bytes = record.bytes.map(|bytes| bytes / interval);
     }

@@ -3,6 +3,7 @@
 mod data;
 mod domain;
 mod element;
+mod first_definitions;
 mod flow_history;
 mod flow_table;
 mod normalize;
@@ -23,6 +24,8 @@ use serde::{Deserialize, Serialize};
 use self::data::SetContext;
 use self::domain::{Announcement, Domain};
 use self::element::Field;
+use self::first_definitions::FirstDefinitions;
+pub(crate) use self::first_definitions::MAX_LOOKAHEAD_MILLIS;
 use self::flow_table::FlowTable;
 use self::options::{DomainOptions, Precedence};
 use self::run::RecordRun;
@@ -41,6 +44,7 @@ const MAX_DOMAINS: usize = 4096;
 const NETFLOW9_LIFETIME_MILLIS: u64 = 90 * 60_000;
 /// The longest usual active timeout, within which an exporter reports each of its flows.
 const MAX_IDLE_SECONDS: u32 = 30 * 60;
+const TRUNCATED_RECORD: DatagramError = DatagramError::Truncated("variable-length data record");
 const SET_HEADER_LENGTH: usize = 4;
 const FIRST_TEMPLATE_ID: u16 = 256;
 
@@ -113,7 +117,7 @@ pub(crate) struct TemplatedDecoder {
     flows: FlowTable,
     /// Present in a lookahead, which skips flow records, and keeps the first definition of each
     /// template and the first options of each scope.
-    first_definitions: Option<BoundedMap<TemplateKey, Definition>>,
+    first_definitions: Option<FirstDefinitions>,
 }
 
 impl TemplatedDecoder {
@@ -132,7 +136,7 @@ impl TemplatedDecoder {
     }
 
     pub fn start_lookahead(&mut self) {
-        self.first_definitions = Some(BoundedMap::new(MAX_TEMPLATES));
+        self.first_definitions = Some(FirstDefinitions::new());
     }
 
     /// Decodes a message. RFC 7011 section 9.1 discards an IPFIX message with inconsistent lengths.
@@ -257,7 +261,7 @@ impl TemplatedDecoder {
             self.templates.remove_entry(&key);
             let definition = definition.ok_or(DatagramError::Truncated("template record"))?;
             if let Some(first_definitions) = &mut self.first_definitions {
-                first_definitions.get_or_insert_with(key, || definition.clone());
+                first_definitions.add_template(key, &definition, arrival_unix_millis);
             }
             result = result.and(self.insert_template(key, definition, refresh_unix_millis));
         }
@@ -314,35 +318,24 @@ impl TemplatedDecoder {
             output.counters.sets_without_template += 1;
             return Ok(None);
         };
-        let is_lookahead = self.first_definitions.is_some();
-        // Without inference, and in a lookahead, the clocks of the domains stand still.
-        let lifetime_millis =
-            (self.allows_inference && !is_lookahead).then_some(self.netflow9_lifetime_millis);
-        let advance_clock = |domain: &mut Domain| {
-            if let Some(lifetime_millis) = lifetime_millis {
-                domain.advance_clock(now_millis, lifetime_millis);
-            }
-        };
-        let record_count = if template.definition.is_options() {
-            let precedence = if is_lookahead { Precedence::First } else { Precedence::Latest };
+        if template.definition.is_options() {
+            let mut announced = Vec::new();
+            let count = template.visit_runs(body, |run| announced.extend(list_options(run)));
+            // An unused row of a table must not withdraw the interval of another row.
+            announced.sort_by_key(|(_, options)| !options.is_withdrawal());
+            let precedence = Precedence::Latest;
             let announcement = Announcement { port: key.port, unix_millis: now_millis, precedence };
-            template.visit_runs(body, |run| {
-                for (domain_id, options) in list_options(run) {
-                    self.unchecked_entry_count += 1;
-                    if let Some(samplers) = options.extract_shared() {
-                        let key = DomainKey { domain_id: None, ..key.domain };
-                        let shared = self.shared_samplers.get_or_insert_with(key, Domain::default);
-                        advance_clock(shared);
-                        shared.learn_options(&samplers, announcement);
-                    }
-                    let key =
-                        DomainKey { domain_id: domain_id.or(key.domain.domain_id), ..key.domain };
-                    let domain = self.domains.get_or_insert_with(key, Domain::default);
-                    advance_clock(domain);
-                    domain.learn_options(&options, announcement);
+            for (domain_id, options) in announced {
+                let domain =
+                    DomainKey { domain_id: domain_id.or(key.domain.domain_id), ..key.domain };
+                match &mut self.first_definitions {
+                    Some(first) => first.add_options(domain, options, announcement),
+                    None => self.learn_options(domain, &options, announcement),
                 }
-            })
-        } else if is_lookahead {
+            }
+            return count.map(Some).ok_or(TRUNCATED_RECORD);
+        }
+        let record_count = if self.first_definitions.is_some() {
             return Ok(None);
         } else {
             let domain = self.domains.get_mut(&key.domain);
@@ -351,8 +344,8 @@ impl TemplatedDecoder {
                 .flatten();
             let [domain, shared] = [domain, shared].map(|domain| {
                 let domain = domain?;
-                advance_clock(domain);
                 if self.allows_inference {
+                    domain.advance_clock(now_millis, self.netflow9_lifetime_millis);
                     domain.learn_template(key.port, template, now_millis);
                 }
                 Some(&*domain)
@@ -377,7 +370,28 @@ impl TemplatedDecoder {
             };
             context.decode_set(body, self.allows_inference.then_some(&mut self.flows), output)
         };
-        record_count.map(Some).ok_or(DatagramError::Truncated("variable-length data record"))
+        record_count.map(Some).ok_or(TRUNCATED_RECORD)
+    }
+
+    fn learn_options(
+        &mut self,
+        key: DomainKey,
+        options: &DomainOptions,
+        announcement: Announcement,
+    ) {
+        self.unchecked_entry_count += 1;
+        let samplers = options.extract_shared();
+        let shared = samplers.as_ref().map(|samplers| {
+            let key = DomainKey { domain_id: None, ..key };
+            (self.shared_samplers.get_or_insert_with(key, Domain::default), samplers)
+        });
+        let own = (self.domains.get_or_insert_with(key, Domain::default), options);
+        for (domain, options) in shared.into_iter().chain([own]) {
+            if self.allows_inference {
+                domain.advance_clock(announcement.unix_millis, self.netflow9_lifetime_millis);
+            }
+            domain.learn_options(options, announcement);
+        }
     }
 }
 
@@ -385,13 +399,10 @@ impl TemplatedDecoder {
 fn list_options(run: &RecordRun) -> impl Iterator<Item = (Option<u32>, DomainOptions)> {
     let mut stated = vec![FlowRecord::EMPTY; run.rows.len()];
     sampling::read_stated_intervals(run, true, &mut stated);
-    let mut announced = Vec::from_iter(run.list_records().zip(stated).map(|(record, stated)| {
+    run.list_records().zip(stated).map(|(record, stated)| {
         let options = DomainOptions::read_options(record, stated.sampling_interval);
         (options::read_domain_id(record), options)
-    }));
-    // An unused row of a table must not withdraw the interval of another row.
-    announced.sort_by_key(|(_, options)| !options.is_withdrawal());
-    announced.into_iter()
+    })
 }
 
 /// Returns the identifier and the end of the set at `offset`, or `None` if only padding remains.

@@ -7,8 +7,8 @@ use super::element::Format;
 use super::flow_history::RecordTimes;
 use super::flow_table::{FlowTable, Reduction, Semantics, Stage};
 use super::run::RecordView;
+use crate::FlowRecord;
 use crate::decoder::Output;
-use crate::{FlowRecord, protocol};
 
 /// A template with one of these fields, or with running totals, is normalized.
 pub(super) const NORMALIZED_FIELDS: [Field; 7] =
@@ -117,21 +117,14 @@ impl SetContext<'_> {
         let (packets, bytes) = counters;
         let tcp_flags = view.get_integer(ReverseTcpFlags).map(|flags| flags as u8);
         let type_code = view.get_integer(ReverseIcmpTypeCode).filter(|&type_code| type_code != 0);
-        let echo_reply = if forward.protocol == Some(protocol::ICMP) { 0 } else { 129 };
+        let reply = forward.create_reply(packets, bytes);
         let output_interface = view.get_integer(OutputInterface).filter(|&index| index != 0);
         (packets.max(bytes) > Some(0)).then(|| FlowRecord {
-            src_addr: forward.dst_addr,
-            dst_addr: forward.src_addr,
-            src_port: forward.dst_port,
-            dst_port: forward.src_port,
-            tcp_flags: tcp_flags.or(forward.get_tcp_flags().map(|_| TCP_ACK)),
-            icmp_type: (forward.is_icmp())
-                .then(|| type_code.map_or(echo_reply, |type_code| (type_code >> 8) as u8)),
-            packets,
-            bytes,
+            tcp_flags: tcp_flags.or(reply.tcp_flags),
+            icmp_type: (reply.icmp_type)
+                .map(|echo_reply| type_code.map_or(echo_reply, |type_code| (type_code >> 8) as u8)),
             input_interface: output_interface.map(|index| index as u32).or(forward.input_interface),
-            direction: None,
-            ..*forward
+            ..reply
         })
     }
 }

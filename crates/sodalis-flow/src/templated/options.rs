@@ -12,8 +12,8 @@ use super::sampling::{read_measured_interval, states_zero_interval};
 use crate::{Direction, FlowRecord};
 
 /// What an options record's sampling interval applies to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Scope {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) enum Scope {
     /// The interface at which a flow is metered.
     Interface(u64),
     Sampler(u64),
@@ -83,6 +83,10 @@ impl DomainOptions {
         options
     }
 
+    pub fn get_first_scope(&self) -> Option<Scope> {
+        self.intervals.keys().rev().chain(&self.withdrawn_scopes).next().copied()
+    }
+
     pub fn is_withdrawal(&self) -> bool {
         !self.withdrawn_scopes.is_empty()
     }
@@ -90,8 +94,7 @@ impl DomainOptions {
     /// Returns the interval of a sampler, which also serves the exporter's other domains. A record
     /// that names no sampler may be unsampled, so no other scope is shared.
     pub fn extract_shared(&self) -> Option<Self> {
-        let scope = self.intervals.keys().chain(&self.withdrawn_scopes).next();
-        matches!(scope, Some(Scope::Sampler(_)))
+        matches!(self.get_first_scope(), Some(Scope::Sampler(_)))
             .then(|| Self { system_init_unix_millis: None, ..self.clone() })
     }
 

@@ -8,6 +8,11 @@ const MIN_HISTORY_MILLIS: u64 = 60_000;
 const LIFETIME_PERIODS: f64 = 3.5;
 const MIN_LIFETIME_MILLIS: u64 = 15_000;
 
+/// Returns for how long an interval applies that is announced every `period_millis`.
+pub(super) fn compute_lifetime(period_millis: u64) -> u64 {
+    ((period_millis as f64 * LIFETIME_PERIODS) as u64).max(MIN_LIFETIME_MILLIS)
+}
+
 /// Measures the time for which an exporter has been sending.
 #[derive(Default)]
 pub(super) struct ActivityClock {
@@ -46,9 +51,8 @@ impl RefreshHistory {
     /// `max_lifetime_millis` also applies while the period is unknown.
     pub fn is_expired(&self, now_millis: u64, max_lifetime_millis: u64) -> bool {
         let age_millis = now_millis - self.last_millis;
-        let lifetime_millis = (self.max_period_millis as f64 * LIFETIME_PERIODS) as u64;
         age_millis > max_lifetime_millis
             || self.last_millis - self.first_millis >= MIN_HISTORY_MILLIS
-                && age_millis > lifetime_millis.max(MIN_LIFETIME_MILLIS)
+                && age_millis > compute_lifetime(self.max_period_millis)
     }
 }

@@ -1,4 +1,4 @@
-//! Templates and options outside a decoder: on disk, or from a lookahead in a file.
+//! Templates and options outside a decoder, on disk.
 
 use serde::{Deserialize, Serialize};
 
@@ -34,16 +34,11 @@ impl SavedTemplates {
 }
 
 impl TemplatedDecoder {
-    /// Returns the latest templates and options, or in a lookahead the first.
+    /// Returns the latest templates and options.
     pub fn save_templates(&self) -> SavedTemplates {
-        let templates = match &self.first_definitions {
-            Some(definitions) => (definitions.iter_entries())
-                .map(|(key, definition)| (*key, definition.clone()))
-                .collect(),
-            None => (self.templates.iter_entries())
-                .map(|(key, cached)| (*key, cached.template.definition.clone()))
-                .collect(),
-        };
+        let templates = (self.templates.iter_entries())
+            .map(|(key, cached)| (*key, cached.template.definition.clone()))
+            .collect();
         let mut saved = SavedTemplates { templates, ..Default::default() };
         for (&key, domain) in self.domains.iter_entries().chain(self.shared_samplers.iter_entries())
         {
@@ -60,12 +55,8 @@ impl TemplatedDecoder {
     }
 
     /// Restores what an earlier process has saved, which has also counted the flows so far.
-    pub fn restore_after_restart(&mut self, saved: SavedTemplates) {
-        self.flows.history.is_restarted = saved != SavedTemplates::default();
-        self.restore_templates(saved);
-    }
-
     pub fn restore_templates(&mut self, saved: SavedTemplates) {
+        self.flows.history.is_restarted = saved != SavedTemplates::default();
         for (key, definition) in saved.templates {
             // An invalid template is reported when its exporter sends it again.
             let _ = self.insert_template(key, definition, None);

@@ -3,6 +3,7 @@
 mod captures;
 mod continued_flows;
 mod exporters;
+mod file_variants;
 mod files;
 mod inference;
 mod nfdump_intervals;

@@ -19,7 +19,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     if io_error.is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
         return Ok(());
     }
-    for exporter in file.get_exporter_health() {
+    let exporters = file.get_exporter_health();
+    if result.is_ok() && exporters.iter().all(|exporter| exporter.counters.records == 0) {
+        eprintln!(
+            "warning: {}: no flow record; templates, options and sFlow counter samples are not printed",
+            arguments.file.display()
+        );
+    }
+    for exporter in exporters {
         let name = match exporter.address {
             address if address.is_unspecified() => arguments.file.display().to_string(),
             address => format!("exporter {address}"),

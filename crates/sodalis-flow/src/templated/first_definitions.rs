@@ -1,0 +1,112 @@
+//! The first definition of each template and of each scope's options, which a lookahead in a file
+//! passes to the decoder that follows it.
+
+use std::collections::BTreeMap;
+
+use super::domain::Announcement;
+use super::options::{DomainOptions, Precedence, Scope};
+use super::refresh::compute_lifetime;
+use super::template::Definition;
+use super::{DomainKey, TemplateKey, TemplatedDecoder};
+use crate::bounded_map::BoundedMap;
+
+/// Twice the longest usual default of the refresh interval. A later definition may follow a change
+/// of the exporter's configuration.
+pub(crate) const MAX_LOOKAHEAD_MILLIS: u64 = 60 * 60_000;
+const MAX_DEFINITIONS: usize = 1 << 17;
+/// Announcements within this time belong to one refresh.
+const MIN_PERIOD_MILLIS: u64 = 1000;
+
+/// The domain, the source port and the narrowest scope.
+type OptionsKey = (DomainKey, u16, Option<Scope>);
+
+enum FirstDefinition {
+    Template(TemplateKey, Definition),
+    Options(OptionsKey, DomainOptions),
+}
+
+pub(super) struct FirstDefinitions {
+    templates: BoundedMap<TemplateKey, ()>,
+    /// The arrival of the first announcement, and the time to the second.
+    options: BoundedMap<OptionsKey, (u64, Option<u64>)>,
+    /// Keyed by the Unix milliseconds from which each may apply, and by its number.
+    pending: BTreeMap<(u64, u64), FirstDefinition>,
+    definition_count: u64,
+}
+
+impl FirstDefinitions {
+    pub fn new() -> Self {
+        Self {
+            templates: BoundedMap::new(MAX_DEFINITIONS),
+            options: BoundedMap::new(MAX_DEFINITIONS),
+            pending: BTreeMap::new(),
+            definition_count: 0,
+        }
+    }
+
+    pub fn add_template(&mut self, key: TemplateKey, definition: &Definition, unix_millis: u64) {
+        if self.templates.get_mut(&key).is_none() {
+            self.templates.insert_entry(key, ());
+            self.add_pending(FirstDefinition::Template(key, definition.clone()), unix_millis);
+        }
+    }
+
+    pub fn add_options(&mut self, domain: DomainKey, options: DomainOptions, at: Announcement) {
+        let key = (domain, at.port, options.get_first_scope());
+        if let Some((first_millis, period_millis)) = self.options.get_mut(&key) {
+            let gap_millis = at.unix_millis.saturating_sub(*first_millis);
+            *period_millis = period_millis.or(Some(gap_millis).filter(|&n| n >= MIN_PERIOD_MILLIS));
+        } else if options != DomainOptions::default() {
+            self.options.insert_entry(key, (at.unix_millis, None));
+            self.add_pending(FirstDefinition::Options(key, options), at.unix_millis);
+        }
+    }
+
+    fn add_pending(&mut self, definition: FirstDefinition, unix_millis: u64) {
+        if self.pending.len() < MAX_DEFINITIONS {
+            self.definition_count += 1;
+            let start_millis = unix_millis.saturating_sub(MAX_LOOKAHEAD_MILLIS);
+            self.pending.insert((start_millis, self.definition_count), definition);
+        }
+    }
+
+    fn take_due(&mut self, now_unix_millis: u64) -> Option<FirstDefinition> {
+        loop {
+            let entry = self.pending.first_entry().filter(|it| it.key().0 <= now_unix_millis)?;
+            let ((_, number), definition) = entry.remove_entry();
+            // An exporter that was sampling several periods earlier would have announced it then.
+            if let FirstDefinition::Options(key @ (_, _, Some(_)), _) = &definition
+                && let Some(&mut (first_millis, Some(period_millis))) = self.options.get_mut(key)
+                && let start_millis = first_millis.saturating_sub(compute_lifetime(period_millis))
+                && start_millis > now_unix_millis
+            {
+                self.pending.insert((start_millis, number), definition);
+            } else {
+                return Some(definition);
+            }
+        }
+    }
+}
+
+impl TemplatedDecoder {
+    /// Takes the definitions of `lookahead` that apply at `now_unix_millis`, unless it has its own.
+    pub fn adopt_definitions(&mut self, lookahead: &mut Self, now_unix_millis: u64) {
+        let Some(definitions) = &mut lookahead.first_definitions else { return };
+        while let Some(definition) = definitions.take_due(now_unix_millis) {
+            match definition {
+                FirstDefinition::Template(key, definition) => {
+                    if self.templates.get_mut(&key).is_none() {
+                        // An invalid template is reported at its position.
+                        let _ = self.insert_template(key, definition, None);
+                    }
+                }
+                FirstDefinition::Options((domain, port, _), options) => {
+                    let precedence = Precedence::First;
+                    let announcement =
+                        Announcement { port, unix_millis: now_unix_millis, precedence };
+                    self.learn_options(domain, &options, announcement);
+                }
+            }
+        }
+    }
+}
