@@ -107,6 +107,7 @@ impl UploadDriver {
                         result.as_ref().err().inspect(|error| self.log_failure(error));
                         self.state.handle_shard_result(shard, result);
                         self.report_delivery(self.state.are_shards_delivered());
+                        self.record_seed_delay();
                     }
                     Ok(CallResult::Header(result)) => {
                         let outcome = self.handle_response(result);
@@ -144,7 +145,8 @@ impl UploadDriver {
             (self.header, self.header_time) = (Some(header), Instant::now());
             self.is_header_held = self.find_seeds_only() == Some(true)
                 && !*self.delivery.borrow()
-                && self.uploader.was_slow.swap(true, Ordering::Relaxed);
+                && self.uploader.was_slow.swap(true, Ordering::Relaxed)
+                && self.uploader.were_seeds_slow.load(Ordering::Relaxed);
         }
     }
 
@@ -163,13 +165,20 @@ impl UploadDriver {
         }
     }
 
+    fn record_seed_delay(&self) {
+        if self.state.are_shards_delivered() && self.find_seeds_only() == Some(true) {
+            let is_slow = self.header_time.elapsed() > self.get_seal_deadline() / 6;
+            self.uploader.were_seeds_slow.store(is_slow, Ordering::Relaxed);
+        }
+    }
+
     fn get_seal_deadline(&self) -> Duration {
         let timing = self.uploader.consortium.get_configuration(self.epoch).timing;
         Duration::from_millis(timing.seal_deadline_ms)
     }
 
     /// Seeds arrive in time on a link that is too slow for the other two groups. The group that gets
-    /// them would then await, in every epoch, a member that is never counted. So after a slow upload,
+    /// them would then await, in every epoch, a member that is never counted. So after slow seeds,
     /// its header waits until either of the others has its shards, or the seal deadline has passed.
     fn wait_for_other_delivery(&self) -> impl Future<Output = ()> + use<> {
         let deadline = self.header_time + self.get_seal_deadline();

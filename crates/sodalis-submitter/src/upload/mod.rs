@@ -41,6 +41,8 @@ pub struct Uploader {
     rosters: Arc<Mutex<PerGroup<Arc<Roster>>>>,
     /// Whether no group that gets more than seeds had the last submission's shards in good time.
     was_slow: Arc<AtomicBool>,
+    /// Whether the other group had to wait for its seeds.
+    were_seeds_slow: Arc<AtomicBool>,
 }
 
 /// Hands the parts of one submission to its upload. No method blocks.
@@ -72,7 +74,13 @@ impl UploadSender {
 
 impl Uploader {
     pub fn new(client: Client, consortium: Arc<Consortium>) -> Self {
-        Self { client, consortium, rosters: Arc::default(), was_slow: Arc::default() }
+        Self {
+            client,
+            consortium,
+            rosters: Arc::default(),
+            was_slow: Arc::default(),
+            were_seeds_slow: Arc::default(),
+        }
     }
 
     /// Routes later shards by `roster`, which must be well formed, and connects to its live nodes.
