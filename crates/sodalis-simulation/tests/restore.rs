@@ -9,7 +9,7 @@ use sodalis_protocol::ledger::Status;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Epoch, GroupId};
 use sodalis_simulation::cluster::{Cluster, ClusterShape};
-use sodalis_simulation::world::{FileSystem, Machine, run_simulation};
+use sodalis_simulation::world::{Conditions, FileSystem, Machine, run_simulation};
 use tokio::time::sleep;
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
@@ -126,8 +126,8 @@ fn groups_that_roll_back_acknowledged_submissions_fail_the_epoch() {
 }
 
 /// Returns every node of `groups` to a snapshot of its disk, after which the rosters have changed.
-fn check_rollback(groups: &[GroupId]) {
-    run_simulation(0, async |world| {
+fn check_rollback(groups: &[GroupId], seed: u64) {
+    run_simulation(seed, async |world| {
         let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
         cluster.wait_for_result(FIRST_EPOCH + 2).await;
         let machines = Vec::from_iter(groups.iter().flat_map(|&group| &cluster.nodes[group]));
@@ -141,8 +141,17 @@ fn check_rollback(groups: &[GroupId]) {
         for (machine, snapshot) in machines.iter().zip(snapshots) {
             machine.cut_power();
             *machine.file_system.lock() = snapshot;
-            machine.start_process();
         }
+        sleep(Duration::from_secs(30)).await;
+        // The intact group's entries take longer to arrive than the others' signatures.
+        let set_delay = |delay| {
+            let set = |it: &mut Conditions| it.network_delay = delay;
+            cluster.nodes.c.iter().for_each(|node| node.conditions.send_modify(set));
+        };
+        set_delay(Duration::from_millis(700));
+        machines.iter().for_each(|machine| machine.start_process());
+        sleep(Duration::from_secs(5)).await;
+        set_delay(Duration::ZERO);
         let last_epoch = cluster.get_current_epoch() + 3;
         cluster.wait_for_result(last_epoch).await;
         let results = cluster.list_results(&cluster.gateways[0]);
@@ -154,6 +163,8 @@ fn check_rollback(groups: &[GroupId]) {
 
 #[test]
 fn groups_with_old_disks_rejoin_the_chain_of_the_others() {
-    check_rollback(&[GroupId::A]);
-    check_rollback(&[GroupId::A, GroupId::B]);
+    for seed in 0..3 {
+        check_rollback(&[GroupId::A], seed);
+        check_rollback(&[GroupId::A, GroupId::B], seed);
+    }
 }
