@@ -10,8 +10,10 @@ stored ledger only 60 ms later.
 
 **Fix.** A leader never aborts or signs as failed an epoch that its ledger has. For an epoch that closed before its
 process started, it signs a failure only after it has fetched what the other nodes have, which also covers groups with
-old disks. It renews a roster from before its start, because the other groups ignore a group whose roster is older than
-one that they know.
+old disks.
+
+The test of old disks also passes without that fetch, whose race it does not win. A renewal of the roster after a
+restart was tried, since the other groups ignore an older one, and removed: no run needed it.
 
 **Cost.** After a restart of a whole group, a silent node delays the first failed entry by up to 3 s.
 

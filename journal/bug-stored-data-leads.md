@@ -12,7 +12,9 @@ Found by independent models, by reading or in single runs.
 - `verify` accepted a second, unverified signature of one group.
 
 **Fix.** Bodies are deleted before entries. Gateways, nodes and backups lock the directory itself. A backup extends its
-saved history. The abstention is forgotten if the entry lists the member. A repeated group is refused.
+saved history. The answer says only that there is no record, and names no abstention if the entry lists the member. The
+same holds after a crash between the upload and the first write, whose receipts and losses remain unknown. A repeated
+group is refused.
 
 **Cost.** None.
 

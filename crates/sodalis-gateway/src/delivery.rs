@@ -23,12 +23,36 @@ use super::results::LEDGER_RETRY_DELAY;
 
 /// How long uploads continue after finalization, to collect outstanding receipts and refusals.
 const RECEIPT_GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// How long a reader waits for the record of a final epoch. It must exceed `RECEIPT_GRACE_PERIOD`.
+const FINAL_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
+const FINAL_RECORD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const OUTBOX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Polling it drives an upload. It may be polled after its end.
 pub(super) type ReceiptStream = BoxStream<'static, Signed<Receipt>>;
 
 impl Gateway {
+    /// [`Self::find_submission`] that, for a final epoch, waits until the state is fixed. Receipts
+    /// arrive just after the result.
+    pub async fn find_settled_submission(
+        &self,
+        epoch: Epoch,
+    ) -> io::Result<Option<SubmissionRecord>> {
+        let settlement = async {
+            while epoch < self.ledger.get_head().next_epoch
+                && self.open_records.lock().contains_key(&epoch)
+            {
+                sleep(FINAL_RECORD_POLL_INTERVAL).await;
+            }
+        };
+        if timeout(FINAL_RECORD_TIMEOUT, settlement).await.is_err() {
+            return Err(io::Error::other(format!(
+                "the record of epoch {epoch} is still being stored"
+            )));
+        }
+        self.find_submission(epoch).await
+    }
+
     pub(super) fn start_upload(&self, epoch: Epoch) -> (UploadSender, ReceiptStream) {
         let mut uploader = self.uploader.clone();
         uploader.consortium = self.get_consortium();

@@ -90,8 +90,16 @@ impl Follower {
         Some((id, verify_body(&self.client, &peer.party, id, body).await.ok()?))
     }
 
-    /// Returns whether `body` is durable.
+    /// Returns `false` if writing `body` has failed.
     pub(crate) async fn store_download(&self, id: BodyId, body: Bytes) -> bool {
+        let storage = &self.ledger.storage;
+        // An older body would be evicted from the cache before it is written.
+        if storage.is_write_behind()
+            && id.epoch >= get_first_recent_epoch(&storage.bodies.index.borrow())
+        {
+            storage.save_later(vec![(id, body)]);
+            return true;
+        }
         let write = self.ledger.run_job(move |storage| storage.write_bodies(&[(id, body)]));
         let log_error =
             |error: &_| tracing::warn!(epoch = id.epoch.0, %error, "cannot store a result body");

@@ -128,7 +128,7 @@ impl Follower {
             biased;
             (never, ..) = select_all(polls) => never,
             never = self.fetch_missing_bodies() => never,
-            never = self.ledger.retry_failed_writes() => never,
+            never = self.ledger.save_continuously() => never,
             never = self.backfill_periodically() => never,
             never = self.restore_lost_results(), if self.member.is_some() => never,
         }

@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use sodalis_host::Host;
 use sodalis_protocol::ledger::{ChainHead, Entry, EntryError};
 use sodalis_protocol::{Consortium, Epoch};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 
 use crate::bodies::BodyStore;
 use crate::compression::{decompress_body, hash_content};
@@ -22,6 +23,8 @@ use crate::{BodyId, LedgerError};
 const MAX_BATCH_BYTES: usize = 1 << 20;
 const RETENTION_INTERVAL: Duration = Duration::from_secs(60);
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// A write that lasts longer counts as failed until it ends.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Three days of default epochs. Beyond it, the head waits for the disk.
 const MAX_UNSAVED_ENTRY_COUNT: usize = 25_920;
 
@@ -49,6 +52,8 @@ pub(crate) struct Storage {
     next_saved_epoch: Mutex<Epoch>,
     /// Is set until every entry and cached body is on the disk.
     write_error: watch::Sender<Option<String>>,
+    /// Wakes [`Ledger::save_continuously`].
+    save_request: Notify,
     /// See [`Ledger::get_contradiction`].
     contradiction: Mutex<Option<String>>,
     /// The argument of [`Ledger::enforce_retention`].
@@ -131,6 +136,10 @@ impl Ledger {
         first_epoch: Epoch,
         max_count: usize,
     ) -> Result<Vec<Entry>, LedgerError> {
+        // A reader at the head must not wait for the disk.
+        if first_epoch >= self.get_head().next_epoch {
+            return Ok(Vec::new());
+        }
         if let Some(entry) = &*self.storage.last_entry.lock()
             && entry.epoch == first_epoch
         {
@@ -208,13 +217,26 @@ impl Ledger {
         }
     }
 
-    /// Repeats failed writes, so that they do not wait for the next result.
-    pub(crate) async fn retry_failed_writes(&self) -> Infallible {
+    /// Writes what is in memory only, and repeats failed writes. No download waits for it, so results
+    /// continue while the disk hangs.
+    pub(crate) async fn save_continuously(&self) -> Infallible {
         let mut write_error = self.storage.write_error.subscribe();
         loop {
-            drop(write_error.wait_for(Option::is_some).await);
-            tokio::time::sleep(SAVE_RETRY_DELAY).await;
-            self.run_job(Storage::save_results).await;
+            let retry = async {
+                drop(write_error.wait_for(Option::is_some).await);
+                tokio::time::sleep(SAVE_RETRY_DELAY).await;
+            };
+            tokio::select! {
+                biased;
+                () = self.storage.save_request.notified() => {}
+                () = retry => {}
+            }
+            let mut save = std::pin::pin!(self.run_job(Storage::save_results));
+            if timeout(SAVE_TIMEOUT, &mut save).await.is_err() {
+                let message = format!("a write has not ended after {SAVE_TIMEOUT:?}");
+                self.storage.write_error.send_replace(Some(message));
+                save.await;
+            }
         }
     }
 
@@ -248,6 +270,7 @@ impl Storage {
             unsaved_entries: Mutex::default(),
             next_saved_epoch: Mutex::default(),
             write_error: watch::Sender::default(),
+            save_request: Notify::new(),
             contradiction: Mutex::default(),
             retention: Mutex::default(),
             bodies,
@@ -344,9 +367,7 @@ impl Storage {
             let is_missing = self.bodies.index.borrow().missing.contains(id);
             is_missing && id.matches_body(body)
         };
-        if !self.is_write_behind.load(Ordering::Relaxed)
-            || self.unsaved_entries.lock().len() >= MAX_UNSAVED_ENTRY_COUNT
-        {
+        if !self.is_write_behind() || self.unsaved_entries.lock().len() >= MAX_UNSAVED_ENTRY_COUNT {
             self.append_entries(entries, gap_policy)?;
             bodies.retain(is_needed);
             return self.write_bodies(&bodies);
@@ -355,9 +376,7 @@ impl Storage {
         let verification = self.append_unsaved_entries(entries, gap_policy);
         bodies.retain(is_needed);
         if *self.head.borrow() != previous_head || !bodies.is_empty() {
-            // A failure is recorded in `write_error`.
-            let _ = self.write_bodies(&bodies);
-            self.save_results();
+            self.save_later(bodies);
         }
         verification
     }
@@ -379,6 +398,18 @@ impl Storage {
             }
         }
         self.append_entries(valid_entries, GapPolicy::Reject).and(verification)
+    }
+
+    pub fn is_write_behind(&self) -> bool {
+        self.is_write_behind.load(Ordering::Relaxed)
+    }
+
+    /// Caches `bodies`, and leaves them and the unsaved entries to [`Ledger::save_continuously`].
+    pub fn save_later(&self, bodies: Vec<(BodyId, Bytes)>) {
+        for (id, body) in bodies {
+            self.bodies.index.send_modify(|index| index.cache_body(id, body));
+        }
+        self.save_request.notify_one();
     }
 
     /// Caches every body, even after an error.

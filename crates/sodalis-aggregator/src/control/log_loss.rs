@@ -95,24 +95,7 @@ impl LogLossGuard {
             }
             record => Some(record),
         };
-        planned
-            .into_iter()
-            .filter_map(restrict_record)
-            .chain(self.plan_roster(context, unix_millis))
-            .collect()
-    }
-
-    /// Renews a roster from before the start of this process. The other groups may know a newer
-    /// one, and would ignore the statements that come with this one.
-    fn plan_roster(&self, context: &NodeContext, unix_millis: u64) -> Option<Record> {
-        let (committed, start_millis) = (context.get_own_roster(), *self.start_millis.get()?);
-        let renew = |millis| {
-            let version = committed.get_configuration_version();
-            committed.create_successor(committed.nodes.clone(), version, millis)
-        };
-        let is_old = renew(start_millis.min(unix_millis)).generation > committed.generation + 1;
-        (is_old && !committed.nodes.is_empty())
-            .then(|| Record::SetRoster { group: context.group, roster: renew(unix_millis) })
+        planned.into_iter().filter_map(restrict_record).collect()
     }
 
     /// Converts the times of the start and the loss once, so that no later jump of a clock moves them.

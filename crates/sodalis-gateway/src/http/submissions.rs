@@ -1,7 +1,6 @@
 //! `/v1/submissions` and `/v1/alarms`.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -10,11 +9,7 @@ use sodalis_protocol::Epoch;
 use sodalis_submitter::{SubmissionRecord, SubmissionState};
 
 use super::error::{ApiError, ApiResult};
-use crate::{Alarm, Gateway};
-
-/// Receipts arrive just after the result, so a client that has seen the result waits for them.
-const RECEIPT_TIMEOUT: Duration = Duration::from_millis(500);
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+use crate::{AbstentionCause, Alarm, Gateway};
 
 #[derive(Serialize)]
 pub struct SubmissionView {
@@ -27,17 +22,14 @@ pub async fn get_submission(
     State(gateway): State<Arc<Gateway>>,
     Path(epoch): Path<Epoch>,
 ) -> ApiResult<Json<SubmissionView>> {
-    if epoch < gateway.ledger.get_head().next_epoch {
-        let wait_for_receipts = async {
-            while gateway.open_records.lock().contains_key(&epoch) {
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-        };
-        let _ = tokio::time::timeout(RECEIPT_TIMEOUT, wait_for_receipts).await;
-    }
-    let record = gateway.find_submission(epoch).await.map_err(ApiError::from_unavailability)?;
+    let record =
+        gateway.find_settled_submission(epoch).await.map_err(ApiError::from_unavailability)?;
     let record = record.ok_or_else(|| {
         ApiError::from_missing_resource(match gateway.find_abstention(epoch) {
+            // An earlier process may have ended between its upload and the write of its record.
+            Some(cause @ AbstentionCause::ClosedBeforeStart) => {
+                format!("this gateway has no record for epoch {epoch}: {cause}")
+            }
             Some(cause) => format!("this gateway did not submit for epoch {epoch}: {cause}"),
             None => format!("this gateway has no record for epoch {epoch}"),
         })

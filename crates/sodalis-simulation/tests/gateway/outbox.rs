@@ -87,3 +87,19 @@ fn gateway_with_an_empty_disk_denies_no_submission_that_the_result_lists() {
         assert_eq!(fixture.get_gateway().find_abstention(FIRST_EPOCH), None);
     });
 }
+
+#[test]
+fn first_answer_after_the_result_has_the_final_state() {
+    run_simulation(0, async |world| {
+        let delay = [("c", Behavior::Delay(Duration::from_secs(2)))];
+        let fixture = Fixture::start_servers(&world, |f| f.state.lock().behaviors.extend(delay));
+        fixture.sleep_until(FIRST_EPOCH, 1000).await;
+        fixture.finalize_epoch(Some(fixture.get_record(FIRST_EPOCH).await.submission_id)).await;
+        let gateway = fixture.get_gateway();
+        gateway.get_ledger().wait_for_epoch(FIRST_EPOCH).await;
+        assert_eq!(fixture.get_record(FIRST_EPOCH).await.inclusion, None);
+        let first_answer = gateway.find_settled_submission(FIRST_EPOCH).await.unwrap();
+        fixture.sleep_until(FIRST_EPOCH, 9000).await;
+        assert_eq!(first_answer, Some(fixture.get_record(FIRST_EPOCH).await));
+    });
+}

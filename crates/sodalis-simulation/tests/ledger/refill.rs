@@ -202,3 +202,22 @@ fn valid_entry_of_another_chain_is_reported() {
         assert!(ledger.get_contradiction().unwrap().contains("two histories"));
     });
 }
+
+#[test]
+fn write_that_does_not_end_is_reported_until_it_does() {
+    let chain = Chain::new(&[10]);
+    run_simulation(0, async |world| {
+        let (nodes, machine) = (start_nodes(&world).await, add_member_machine(&world));
+        let follower = start_follower(&machine, &nodes).await;
+        follower.enable_write_behind();
+        machine.conditions.send_modify(|conditions| conditions.disk_delay = 20 * SECOND);
+        publish_entries(&chain, &nodes, 1).await;
+        follower.wait_for_epoch(FIRST_EPOCH).await;
+        sleep(15 * SECOND).await;
+        assert!(follower.get_write_error().unwrap().contains("has not ended"));
+
+        machine.conditions.send_modify(|conditions| conditions.disk_delay = Duration::ZERO);
+        sleep(10 * SECOND).await;
+        assert_eq!(follower.get_write_error(), None);
+    });
+}

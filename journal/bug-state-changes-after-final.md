@@ -1,0 +1,15 @@
+# A submission's state changed after its epoch was final
+
+Found by an independent model that checked the core.
+
+**Symptom.** With one group cut off for 2 s, the first answer after the result was `pending`, and a later one
+`acknowledged`.
+
+**Cause.** Receipts are collected for 2 s after the entry, but the API waited only 0.5 s and then served the open
+record.
+
+**Fix.** It waits until the record is final, and answers 503 after 10 s.
+
+**Cost.** Such a request takes up to 2 s.
+
+**Test.** `first_answer_after_the_result_has_the_final_state` in `crates/sodalis-simulation/tests/gateway/outbox.rs`.
