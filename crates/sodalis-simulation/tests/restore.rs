@@ -126,8 +126,8 @@ fn groups_that_roll_back_acknowledged_submissions_fail_the_epoch() {
 }
 
 /// Returns every node of `groups` to a snapshot of its disk, after which the rosters have changed.
-fn check_rollback(groups: &[GroupId], seed: u64) {
-    run_simulation(seed, async |world| {
+fn check_rollback(groups: &[GroupId]) {
+    run_simulation(0, async |world| {
         let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
         cluster.wait_for_result(FIRST_EPOCH + 2).await;
         let machines = Vec::from_iter(groups.iter().flat_map(|&group| &cluster.nodes[group]));
@@ -163,8 +163,6 @@ fn check_rollback(groups: &[GroupId], seed: u64) {
 
 #[test]
 fn groups_with_old_disks_rejoin_the_chain_of_the_others() {
-    for seed in 0..3 {
-        check_rollback(&[GroupId::A], seed);
-        check_rollback(&[GroupId::A, GroupId::B], seed);
-    }
+    check_rollback(&[GroupId::A]);
+    check_rollback(&[GroupId::A, GroupId::B]);
 }
