@@ -49,14 +49,16 @@ fn copy_fixture(source: &Path, destination: &str) -> TempDir {
     directory
 }
 
-/// The certificates are issued again, because the stored ones expire.
+/// The certificates are issued again, because the stored ones expire. The scattered space holds the
+/// sample of every release: 0.1.0 and 0.2.0 drew theirs from 10.0.0.0/8 as from scattered space.
 const CHECK_DEPLOYMENT: &str = r#"
     for process in a/aggregator m1/gateway m1/collector; do
         sodalis keys issue "${process#*/}" --keys "${process%/*}/keys" --output renewed
         cp renewed/tls.* "$process/keys"
         sodalis config check "$process/${process#*/}.toml"
     done
-    sodalis sample 10.0.0.0/8 --keys m1/keys | grep -F -f - m1/gateway/gateway.toml
+    sodalis sample 10.{0..255}.{12,63,111,203}.0/24 --keys m1/keys |
+        grep -F -f - m1/gateway/gateway.toml
     sodalis consortium --consortium version-1.toml assemble proposal.toml ./*.signature \
         --output assembled.toml
     fingerprint=$(sodalis consortium --consortium version-1.toml compare proposal.toml | tail -n 1)
