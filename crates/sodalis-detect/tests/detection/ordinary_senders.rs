@@ -2,6 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use sodalis_flow::FlowRecord;
+use sodalis_protocol::DetectionSettings;
 use sodalis_sketch::{Flag, Report, Vector};
 
 use crate::flood_traffic::*;
@@ -258,7 +259,8 @@ fn new_sender_to_another_address_of_a_flooded_prefix_is_not_listed() {
 fn sparse_destinations_count_towards_the_baseline_of_their_region() {
     let mut settings = create_settings();
     settings.address_space.push(parse_prefix("2a0f::/32"));
-    let mut member = Member::new(&Default::default(), &settings);
+    let consortium = DetectionSettings { flood_noise_packets_per_second: 0, ..Default::default() };
+    let mut member = Member::new(&consortium, &settings);
     // Each /48 gets one record in 10 epochs, too little for a baseline of its own.
     let create_records = |epoch_index: u16, source: &str, count: u16, packets| {
         let source = parse_address(source);
@@ -269,12 +271,12 @@ fn sparse_destinations_count_towards_the_baseline_of_their_region() {
         })
     };
     for index in 0..150 {
-        run_records(&mut member, create_records(index, "2a05::1", 6000, 25));
+        run_records(&mut member, create_records(index, "2a05::1", 6500, 9));
     }
-    // New senders of 40,000 packets a second make a carpet bombing only with an excess of 100,000.
+    // New senders of 60,000 packets a second make a carpet bombing only with an excess of 100,000.
     let records =
-        create_records(0, "2a05::1", 6000, 25).chain(create_records(0, "2a06::1", 1600, 24));
-    assert_no_votes(&run_records(&mut member, records), "beside 150,000 packets a second");
+        create_records(0, "2a05::1", 6500, 9).chain(create_records(0, "2a06::1", 6000, 10));
+    assert_no_votes(&run_records(&mut member, records), "beside 58,500 packets a second");
 }
 
 /// Only a baseline for each address would tell the target of light senders from a busy server.
