@@ -76,8 +76,13 @@ impl NodeContext {
         self.consortium.borrow().clone()
     }
 
+    /// Returns the epoch by this node's own clock, which is available without a leader.
+    pub fn get_wall_epoch(&self) -> Epoch {
+        self.get_consortium().get_epoch_at(self.host.get_unix_millis())
+    }
+
     pub fn compute_load_allowance(&self) -> Duration {
-        compute_load_allowance(self.get_consortium().get_latest().members.len())
+        compute_load_allowance(self.get_consortium().get_max_member_count(self.get_wall_epoch()))
     }
 
     pub fn get_keyring(&self) -> Keyring {
@@ -171,7 +176,7 @@ impl NodeContext {
         let nodes = state.get_roster(group).list_live_nodes();
         let mut addresses: Vec<_> = nodes.map(|node| node.address.clone()).collect();
         if addresses.is_empty() {
-            addresses.clone_from(&self.get_consortium().get_latest().groups[group].endpoints);
+            addresses = self.get_consortium().list_endpoints(group, self.get_wall_epoch());
         }
         addresses.into_iter().map(|address| create_peer(group, address)).collect()
     }

@@ -1,8 +1,8 @@
 //! Refuses settings with which every upload would miss the seal.
 
 use anyhow::ensure;
-use sodalis_protocol::Configuration;
 use sodalis_protocol::config::ClockKind;
+use sodalis_protocol::{Configuration, Consortium, Epoch};
 use sodalis_submitter::count_upload_bytes;
 
 use super::{GatewayConfig, SubmissionSettings};
@@ -15,6 +15,20 @@ impl GatewayConfig {
     pub fn get_submission_settings(&self) -> SubmissionSettings {
         let upload_mbit_per_second = Some(self.upload_mbit_per_second);
         SubmissionSettings { upload_mbit_per_second, ..self.submission }
+    }
+
+    /// Returns why uploads miss the seal deadline in `epoch` or later. Fails only if no version of
+    /// `consortium` allows the settings, so a new version never prevents a start.
+    pub fn check_seal_deadlines(
+        &self,
+        consortium: &Consortium,
+        epoch: Epoch,
+    ) -> anyhow::Result<Vec<anyhow::Error>> {
+        let check = |configuration| self.check_seal_deadline(configuration);
+        if consortium.get_versions().iter().all(|signed| check(&signed.configuration).is_err()) {
+            check(consortium.get_configuration(epoch))?;
+        }
+        Ok(consortium.list_versions_from(epoch).filter_map(|it| check(it).err()).collect())
     }
 
     /// Fails if the upload's offset and rate cannot meet the seal deadline of `configuration`.
@@ -59,6 +73,23 @@ mod tests {
         data_directory = "data"
         address_space = ["198.18.0.0/16"]
     "#;
+
+    #[test]
+    fn new_version_with_a_shorter_deadline_causes_only_a_warning() {
+        let mut history = (*TestConsortium::new(5).consortium).clone();
+        let first_epoch = TestConsortium::FIRST_EPOCH + 10;
+        let mut successor = history.get_latest().create_successor(first_epoch);
+        successor.timing.seal_deadline_ms = 1000;
+        history.append_version(TestConsortium::sign_configuration(successor)).unwrap();
+        for epoch in [TestConsortium::FIRST_EPOCH, first_epoch] {
+            for (offset_ms, expected) in [(150, Some(0)), (1200, Some(1)), (3000, None)] {
+                let text = format!("{BASE_CONFIG}submission.upload_offset_ms = {offset_ms}");
+                let config: GatewayConfig = toml::from_str(&text).unwrap();
+                let warnings = config.check_seal_deadlines(&history, epoch).ok();
+                assert_eq!(warnings.map(|it| it.len()), expected, "offset_ms={offset_ms}");
+            }
+        }
+    }
 
     #[test]
     fn settings_that_miss_the_default_deadline_are_refused_with_their_limit() {

@@ -8,7 +8,7 @@ use sodalis_collector::{ClockAccuracy, MAX_TIME_ERROR_MILLIS};
 use sodalis_net::{CallError, Peer};
 use sodalis_protocol::member_api::{Announce, GetGroupStatus};
 use sodalis_protocol::{GroupId, Party};
-use sodalis_submitter::list_configured_peers;
+use sodalis_submitter::list_current_peers;
 use tokio::time::{Instant, sleep};
 
 use super::Gateway;
@@ -43,6 +43,7 @@ impl Gateway {
         sodalis_ledger::register_group_nodes(
             &self.client,
             &self.get_consortium(),
+            self.get_current_epoch(),
             group,
             &Default::default(),
             None,
@@ -56,7 +57,7 @@ impl Gateway {
             let mut candidates = self.peers.borrow().clone();
             if failure_count > 0 {
                 // Every node of the last roster may have been replaced.
-                candidates.extend(list_configured_peers(&consortium));
+                candidates.extend(list_current_peers(&consortium, self.get_current_epoch()));
                 candidates.sort();
                 candidates.dedup();
             }
@@ -125,6 +126,7 @@ impl Gateway {
         sodalis_ledger::register_group_nodes(
             &self.client,
             &self.get_consortium(),
+            self.get_current_epoch(),
             group,
             &status.roster,
             None,

@@ -39,7 +39,7 @@ use sodalis_ledger::Ledger;
 use sodalis_net::{Client, Peer};
 use sodalis_protocol::{Consortium, Epoch, GroupId, Keyring, Name, PerGroup};
 use sodalis_sketch::CountBaselines;
-use sodalis_submitter::{SubmissionRecord, Uploader, list_configured_peers};
+use sodalis_submitter::{SubmissionRecord, Uploader, list_current_peers};
 use tokio::sync::watch;
 
 pub use abstention::AbstentionCause;
@@ -125,7 +125,8 @@ impl Gateway {
         };
         let (open_epochs, alarms, outbox) = host.run_blocking(open_outbox).await?;
         metrics.alarms.set(alarms.len() as i64);
-        let peers = watch::Sender::new(list_configured_peers(&consortium.borrow()));
+        let epoch = consortium.borrow().get_epoch_at(host.get_unix_millis());
+        let peers = watch::Sender::new(list_current_peers(&consortium.borrow(), epoch));
         let uploader = Uploader::new(client.clone(), consortium.borrow().clone());
         Ok(Arc::new(Self {
             first_reported_heads: Mutex::default(),

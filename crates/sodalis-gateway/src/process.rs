@@ -47,8 +47,8 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         &config.data_directory,
         Some(config.upload_mbit_per_second),
     )?;
-    config.check_seal_deadline(participant.watch_consortium().borrow().get_latest())?;
     raise_descriptor_limit()?;
+    log_missed_deadlines(&config, &participant.watch_consortium().borrow())?;
     let http_listener = bind_listener("http_listen", config.http_listen).await?;
     let collector_listener = match config.collector_listen {
         Some(address) => Some(bind_listener("collector_listen", address).await?),
@@ -148,13 +148,21 @@ pub async fn start_embedded_collector(
     host.run_compute(start).await
 }
 
+fn log_missed_deadlines(config: &GatewayConfig, consortium: &Consortium) -> anyhow::Result<()> {
+    let epoch = consortium.get_epoch_at(sodalis_host::get_unix_millis());
+    for error in config.check_seal_deadlines(consortium, epoch)? {
+        tracing::error!("uploads will be refused: {error}");
+    }
+    Ok(())
+}
+
 /// Logs each new configuration version whose seal deadline the gateway cannot meet.
 async fn check_new_versions(
     config: &GatewayConfig,
     mut consortium: watch::Receiver<Arc<Consortium>>,
 ) -> Infallible {
     while consortium.changed().await.is_ok() {
-        if let Err(error) = config.check_seal_deadline(consortium.borrow().get_latest()) {
+        if let Err(error) = log_missed_deadlines(config, &consortium.borrow()) {
             tracing::error!("uploads will be refused: {error}");
         }
     }

@@ -54,7 +54,7 @@ impl Participant {
             })?;
         let transport = TlsTransport::open_with_keys(
             key_directory,
-            versions.watch_consortium(),
+            versions.watch_trusted_histories(),
             pacing_mbit_per_second,
         )?;
         transport.check_party(party)?;

@@ -4,6 +4,8 @@
 //! aggregator nodes. The stored copy pins the history: nothing that contradicts it is accepted.
 
 mod admission;
+#[cfg(test)]
+mod outage_tests;
 mod service;
 #[cfg(test)]
 mod tests;
@@ -14,7 +16,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use futures::FutureExt;
 use futures::future::select_all;
 use parking_lot::Mutex;
@@ -24,7 +26,7 @@ use sodalis_host::{Disk, Host, write_durably};
 use sodalis_net::{Client, Peer, Router};
 use sodalis_protocol::config::SignedConfiguration;
 use sodalis_protocol::ledger::EntryError;
-use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Party, PerGroup};
+use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Party, PerGroup, TrustedHistories};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -43,6 +45,7 @@ pub struct VersionStore {
     host: Arc<dyn Host>,
     party: Party,
     consortium: watch::Sender<Arc<Consortium>>,
+    trusted: watch::Sender<Arc<TrustedHistories>>,
     append_lock: tokio::sync::Mutex<()>,
     /// Why the history is in memory only.
     write_error: watch::Sender<Option<String>>,
@@ -73,14 +76,15 @@ impl VersionStore {
             }
         };
         let write_error = watch::Sender::new(None);
+        let installed = Arc::new(installed);
         let consortium = match stored {
             Some(stored) => {
                 stored.check_consistency(&installed)?;
-                stored
+                Arc::new(stored)
             }
             None => {
                 write_history(&*disk, &installed, &write_error);
-                installed
+                installed.clone()
             }
         };
         let version = Gauge::default();
@@ -88,7 +92,11 @@ impl VersionStore {
         Ok(Self {
             host,
             party,
-            consortium: watch::Sender::new(Arc::new(consortium)),
+            consortium: watch::Sender::new(consortium.clone()),
+            trusted: watch::Sender::new(Arc::new(TrustedHistories {
+                accepted: consortium,
+                installed,
+            })),
             append_lock: tokio::sync::Mutex::default(),
             write_error,
             served_hashes: Mutex::default(),
@@ -100,6 +108,19 @@ impl VersionStore {
 
     pub fn watch_consortium(&self) -> watch::Receiver<Arc<Consortium>> {
         self.consortium.subscribe()
+    }
+
+    pub fn watch_trusted_histories(&self) -> watch::Receiver<Arc<TrustedHistories>> {
+        self.trusted.subscribe()
+    }
+
+    /// Records the history that the administrator has approved, without accepting its versions.
+    pub fn set_installed(&self, installed: Arc<Consortium>) {
+        self.trusted.send_if_modified(|trusted| {
+            let is_changed = trusted.installed != installed;
+            Arc::make_mut(trusted).installed = installed;
+            is_changed
+        });
     }
 
     pub fn register_metrics(&self, registry: &mut Registry) {
@@ -123,6 +144,7 @@ impl VersionStore {
         if let Err(error) = stored.check_consistency(installed) {
             return self.report_refusal(installed.get_latest().version, &error.into());
         }
+        self.set_installed(Arc::new(installed.clone()));
         let mut known_version = stored.get_latest().version;
         while let versions @ [.., last] = installed.get_next_versions(known_version) {
             known_version = last.configuration.version;
@@ -148,12 +170,16 @@ impl VersionStore {
         let mut tasks = vec![self.retry_failed_writes().boxed()];
         if let Party::Group(group) = self.party {
             tasks.push(self.withdraw_refused_versions(client, ledger).boxed());
-            let endpoint_count =
-                self.consortium.borrow().get_latest().groups[group].endpoints.len();
+            let endpoint_count = self.list_endpoints(group).len();
             targets.extend((0..endpoint_count).map(|index| (group, Some(index))));
         }
         let follow = |(group, index)| self.follow_group(group, index, client, ledger).boxed();
         select_all(targets.into_iter().map(follow).chain(tasks)).await.0
+    }
+
+    fn list_endpoints(&self, group: GroupId) -> Vec<String> {
+        let trusted = self.trusted.borrow().clone();
+        trusted.list_endpoints(group, trusted.accepted.get_epoch_at(self.host.get_unix_millis()))
     }
 
     async fn retry_failed_writes(&self) -> Infallible {
@@ -177,14 +203,16 @@ impl VersionStore {
         ledger: &Ledger,
     ) -> Infallible {
         let mut endpoint_index = self.host.generate_public_random() as usize;
-        let mut changes = self.watch_consortium();
+        let mut changes = self.watch_trusted_histories();
         loop {
-            let consortium = changes.borrow_and_update().clone();
-            let endpoints = &consortium.get_latest().groups[group].endpoints;
+            let consortium = changes.borrow_and_update().accepted.clone();
+            let endpoints = self.list_endpoints(group);
             let address =
                 endpoints[fixed_index.unwrap_or(endpoint_index) % endpoints.len()].clone();
             let peer = Peer { party: Party::Group(group), address };
-            let request = GetNextVersions { known_version: consortium.get_latest().version };
+            let known_version = consortium.get_latest().version;
+            let known_hash = consortium.find_hash(known_version);
+            let request = GetNextVersions { known_version, known_hash };
             let response = tokio::select! {
                 biased;
                 // The next poll tells the group which version this process has.
@@ -252,6 +280,19 @@ impl VersionStore {
         let known = self.consortium.borrow().clone();
         let mut extended = (*known).clone();
         for signed in versions.iter().filter(|signed| !known.get_versions().contains(signed)) {
+            let version = signed.configuration.version;
+            // Anybody can sign a version without a known base.
+            if let Some(known_hash) = known.find_hash(version)
+                && known.find_base(&signed.configuration).is_some()
+                && let hash = known.verify_signatures(signed)?
+                && hash != known_hash
+            {
+                bail!(
+                    "the history has forked: the operators have signed both {hash} and \
+                     {known_hash}, which this process uses; on the side that the ledger does not \
+                     follow, replace the installed and the stored {STORED_CONSORTIUM_FILE}, and restart"
+                );
+            }
             extended.append_version(signed.clone())?;
         }
         let Some(changed_epoch) = extended.find_first_changed_epoch(known.get_latest().version)
@@ -259,6 +300,13 @@ impl VersionStore {
             return Ok(());
         };
         let current_epoch = known.get_epoch_at(self.host.get_unix_millis());
+        let installed = self.trusted.borrow().installed.clone();
+        // Installing a version is a member's approval of it, whoever then offers it.
+        let is_installed = installed.get_versions().starts_with(extended.get_versions());
+        let source = match self.party {
+            Party::Member(_) if is_installed => Source::InstalledFile,
+            _ => source,
+        };
         let change = admission::Change {
             known: &known,
             extended: &extended,
@@ -291,10 +339,12 @@ impl VersionStore {
         let (disk, history) = (self.host.get_disk(), Arc::new(history));
         let (sender, write_error, version) =
             (self.consortium.clone(), self.write_error.clone(), self.version.clone());
+        let trusted = self.trusted.clone();
         let adoption = ledger.run_job(move |storage| {
             storage.adopt_history(&history, changed_epoch, || {
                 write_history(&*disk, &history, &write_error);
                 version.set(history.get_latest().version.into());
+                trusted.send_modify(|trusted| Arc::make_mut(trusted).accepted = history.clone());
                 sender.send_replace(history.clone());
             })
         });

@@ -23,3 +23,4 @@ pub use signing::{
 };
 use sodalis_base::ids;
 pub use sodalis_base::rpc;
+pub use trust::TrustedHistories;

@@ -1,8 +1,11 @@
 //! Derives the network layer's trust from the configuration history.
 
+use std::sync::Arc;
+
 use sodalis_base::trust::{TrustSet, TrustSource};
 
-use crate::{Consortium, Party};
+use crate::config::deduplicate_addresses;
+use crate::{Consortium, Epoch, GroupId, Party};
 
 /// How long a superseded configuration stays trusted, so that its last epochs can finish.
 const GRACE_MILLIS: u64 = 60_000;
@@ -12,10 +15,8 @@ impl TrustSource for Consortium {
     /// `GRACE_MILLIS` those of its predecessor, but none of a replaced group.
     fn get_trust_set(&self, unix_millis: u64) -> TrustSet {
         let oldest_epoch = self.get_epoch_at(unix_millis.saturating_sub(GRACE_MILLIS));
-        let oldest_version = self.get_configuration(oldest_epoch).version;
         let mut trusted = TrustSet::default();
-        for configuration in self.list_effective_versions().filter(|c| c.version >= oldest_version)
-        {
+        for configuration in self.list_versions_from(oldest_epoch) {
             let is_replaced = |party: &Party| {
                 matches!(party, Party::Group(group)
                     if self.list_later_handovers(*group, configuration.first_epoch).next().is_some())
@@ -30,6 +31,45 @@ impl TrustSource for Consortium {
             trusted.upload_bytes = trusted.upload_bytes.max(sketch_bytes);
             let listed = configuration.list_authorities().filter(|(party, _)| !is_replaced(party));
             trusted.authorities.extend(listed.map(|(party, pem)| (party, pem.to_owned())));
+        }
+        trusted
+    }
+}
+
+/// The histories whose parties a process connects to.
+///
+/// A process that was down may reach nobody under the history that it has accepted. So it also
+/// connects to the parties of its installed file, which can then tell it what the consortium uses.
+#[derive(Clone)]
+pub struct TrustedHistories {
+    pub accepted: Arc<Consortium>,
+    /// Counts only while it extends `accepted`. An older one may have revoked authorities.
+    pub installed: Arc<Consortium>,
+}
+
+impl TrustedHistories {
+    /// Returns `installed` if it extends `accepted`.
+    pub fn find_extension(&self) -> Option<&Arc<Consortium>> {
+        let Self { accepted, installed } = self;
+        let is_longer = installed.get_latest().version > accepted.get_latest().version;
+        (is_longer && accepted.check_consistency(installed).is_ok()).then_some(installed)
+    }
+
+    pub fn list_endpoints(&self, group: GroupId, epoch: Epoch) -> Vec<String> {
+        let histories = [&self.accepted].into_iter().chain(self.find_extension());
+        deduplicate_addresses(histories.flat_map(|history| history.list_endpoints(group, epoch)))
+    }
+}
+
+impl TrustSource for TrustedHistories {
+    fn get_trust_set(&self, unix_millis: u64) -> TrustSet {
+        let mut trusted = self.accepted.get_trust_set(unix_millis);
+        if let Some(installed) = self.find_extension() {
+            let added = installed.get_trust_set(unix_millis);
+            trusted.authorities.extend(added.authorities);
+            for (group, networks) in added.networks {
+                trusted.networks.entry(group).or_default().extend(networks);
+            }
         }
         trusted
     }

@@ -25,7 +25,7 @@ pub use builder::{BuiltSubmission, PartSink, SubmissionBuilder, UploadPart};
 pub use record::{Inclusion, SubmissionRecord, SubmissionState, Violation};
 pub use schedule::{DEFAULT_NODE_MBIT_PER_SECOND, UploadSchedule, count_upload_bytes};
 pub use scheduled_upload::{ScheduledUpload, UploadAction};
-pub use upload::{UploadSender, Uploader, list_configured_peers};
+pub use upload::{UploadSender, Uploader, list_configured_peers, list_current_peers};
 
 /// A signed header and all three components of every shard, which together disclose the sketch.
 pub struct Submission {

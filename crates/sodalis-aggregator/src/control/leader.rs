@@ -99,7 +99,8 @@ async fn propose_records(
         let consortium = context.get_consortium();
         let keyring = context.get_keyring();
         let written = writer.sign_state(&state, &consortium, &keyring).map(|mut own| {
-            own.add_inherited_epochs(context.group, &store.borrow(), &consortium, &keyring);
+            let epoch = context.get_wall_epoch();
+            own.add_inherited_epochs(context.group, &store.borrow(), &consortium, &keyring, epoch);
             own
         });
         match written {

@@ -154,6 +154,7 @@ fn register_nodes(context: &NodeContext) {
         sodalis_ledger::register_group_nodes(
             &context.client,
             &consortium,
+            context.get_wall_epoch(),
             group,
             roster,
             own_address,

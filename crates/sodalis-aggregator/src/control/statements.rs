@@ -73,7 +73,7 @@ fn list_recipients(
 pub fn list_voters(context: &NodeContext, group: GroupId) -> BTreeSet<Peer> {
     let state = context.replica.get_state();
     let voters = state.get_roster(group).nodes.iter().filter(|node| node.is_voter);
-    let endpoints = context.get_consortium().get_latest().groups[group].endpoints.clone();
+    let endpoints = context.get_consortium().list_endpoints(group, context.get_wall_epoch());
     let addresses = voters.map(|node| node.address.clone()).chain(endpoints);
     addresses.map(|address| create_peer(group, address)).collect()
 }

@@ -69,11 +69,17 @@ impl Change<'_> {
         for added in
             extended.list_effective_versions().filter(|new| !known.is_effective(new.version))
         {
-            let approved = [known.get_latest(), known.get_configuration(self.current_epoch)];
+            let approved = [
+                known.get_latest(),
+                known.get_configuration(self.current_epoch),
+                // A cancellation returns to this one.
+                known.get_configuration(self.changed_epoch.get_previous().unwrap_or(Epoch(0))),
+            ];
             for party in GroupId::ALL.map(Party::Group).iter().chain([member]) {
                 ensure!(
                     approved.iter().any(|approved| !added.has_new_keys(party, approved)),
-                    "it has new keys for {party}; approve it with `sodalis consortium install`"
+                    "it has new keys for {party}, or a wider network; approve it with `sodalis \
+                     consortium install`"
                 );
             }
         }

@@ -9,16 +9,18 @@ use serde::{Deserialize, Serialize};
 use sodalis_net::Router;
 use sodalis_protocol::config::SignedConfiguration;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::{Consortium, Epoch, Name, Party};
+use sodalis_protocol::{Consortium, Digest, Epoch, Name, Party};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 pub(super) const POLL_DURATION: Duration = Duration::from_secs(20);
 
-/// Returns [`Consortium::get_next_versions`], after waiting up to [`POLL_DURATION`] for one.
+/// Returns [`Consortium::get_next_versions`], after waiting up to [`POLL_DURATION`] for one. If the
+/// node's own version `known_version` has another hash, returns that version as proof of a fork.
 #[derive(Serialize, Deserialize)]
 pub(super) struct GetNextVersions {
     pub known_version: u32,
+    pub known_hash: Option<Digest>,
 }
 
 impl Rpc for GetNextVersions {
@@ -56,12 +58,19 @@ pub(super) fn add_routes(
 ) {
     let state = (consortium, report);
     router.add_route(&state, async |(mut consortium, report), caller, request| {
-        let GetNextVersions { known_version } = request;
+        let GetNextVersions { known_version, known_hash } = request;
         if let Party::Member(member) = caller.party {
             report.lock().member_versions.insert(member, known_version);
         }
-        let known = consortium.wait_for(|known| known.get_latest().version > known_version);
+        let is_forked = |known: &Consortium| {
+            known.find_hash(known_version).is_some_and(|hash| Some(hash) != known_hash)
+        };
+        let known = consortium
+            .wait_for(|known| known.get_latest().version > known_version || is_forked(known));
         let Ok(Ok(known)) = timeout(POLL_DURATION, known).await else { return Ok(Vec::new()) };
+        if is_forked(&known) {
+            return Ok(vec![known.get_versions()[known_version as usize - 1].clone()]);
+        }
         Ok(known.get_next_versions(known_version).to_vec())
     });
     router.add_route(&state, async |(consortium, report), _, GetVersionReport| {

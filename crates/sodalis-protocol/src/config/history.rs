@@ -3,6 +3,7 @@
 //! The chain only grows, so two valid copies never fork. A version replaces others by naming an
 //! earlier `base_version`. The newest version and its bases are *effective*, the rest *cancelled*.
 
+use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -65,8 +66,22 @@ impl Consortium {
     ) -> Result<(), ConfigurationError> {
         let configuration = &version.configuration;
         configuration.check_successor_of((!self.versions.is_empty()).then_some(self))?;
-        let base = self.find_base(configuration);
-        let hash = configuration.compute_hash();
+        let hash = self.verify_signatures(&version)?;
+        self.versions.push(version);
+        self.hashes.push(hash);
+        let bases = self.list_bases(self.get_latest().version);
+        self.effective = bases.map(|base| base.version as usize - 1).collect();
+        self.effective.reverse();
+        Ok(())
+    }
+
+    /// Verifies `version` under the keys of its base in this history, and returns its hash.
+    pub fn verify_signatures(
+        &self,
+        version: &SignedConfiguration,
+    ) -> Result<Digest, ConfigurationError> {
+        let configuration = &version.configuration;
+        let (base, hash) = (self.find_base(configuration), configuration.compute_hash());
         for (id, signature) in version.signatures.iter_by_group() {
             if !configuration.get_approving_key(id, base).is_valid_signature(hash, signature) {
                 return Err(configuration.create_error(format!(
@@ -74,12 +89,11 @@ impl Consortium {
                 )));
             }
         }
-        self.versions.push(version);
-        self.hashes.push(hash);
-        let bases = self.list_bases(self.get_latest().version);
-        self.effective = bases.map(|base| base.version as usize - 1).collect();
-        self.effective.reverse();
-        Ok(())
+        Ok(hash)
+    }
+
+    pub fn find_hash(&self, version: u32) -> Option<Digest> {
+        self.hashes.get((version as usize).checked_sub(1)?).copied()
     }
 
     pub fn find_version(&self, version: u32) -> Option<&Configuration> {
@@ -99,6 +113,33 @@ impl Consortium {
     /// Returns the versions that are not cancelled, oldest first.
     pub fn list_effective_versions(&self) -> impl DoubleEndedIterator<Item = &Configuration> {
         self.effective.iter().map(|&index| &self.versions[index].configuration)
+    }
+
+    /// Returns the version that governs `epoch`, and the later ones.
+    pub fn list_versions_from(&self, epoch: Epoch) -> impl Iterator<Item = &Configuration> {
+        let first_version = self.get_configuration(epoch).version;
+        self.list_effective_versions().skip_while(move |old| old.version < first_version)
+    }
+
+    /// Returns the versions from `epoch` on, except those before a later handover of `group`.
+    pub fn list_group_versions(
+        &self,
+        group: GroupId,
+        epoch: Epoch,
+    ) -> impl Iterator<Item = &Configuration> {
+        let handover = self.list_later_handovers(group, epoch).last();
+        self.list_versions_from(handover.map_or(epoch, |handover| handover.first_epoch))
+    }
+
+    /// Returns the endpoints of `group` in `epoch`, followed by those that later versions add.
+    pub fn list_endpoints(&self, group: GroupId, epoch: Epoch) -> Vec<String> {
+        let versions = self.list_group_versions(group, epoch);
+        deduplicate_addresses(versions.flat_map(|version| version.groups[group].endpoints.clone()))
+    }
+
+    /// Returns the largest number of members in `epoch` or later.
+    pub fn get_max_member_count(&self, epoch: Epoch) -> usize {
+        self.list_versions_from(epoch).map(|version| version.members.len()).fold(0, usize::max)
     }
 
     pub fn is_effective(&self, version: u32) -> bool {
@@ -231,6 +272,12 @@ impl Consortium {
     pub fn get_close_millis(&self, epoch: Epoch) -> u64 {
         self.get_latest().timing.get_close_millis(epoch)
     }
+}
+
+/// Keeps the first occurrence of each address.
+pub(crate) fn deduplicate_addresses(addresses: impl Iterator<Item = String>) -> Vec<String> {
+    let mut seen = BTreeSet::new();
+    addresses.filter(|address| seen.insert(address.clone())).collect()
 }
 
 impl FromStr for Consortium {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_sketch::{Layout, LayoutParameters};
 
 pub use detection::{DetectionSettings, DetectionSettingsError, deserialize_prefixes};
+pub(crate) use history::deduplicate_addresses;
 pub use history::{Consortium, SignedConfiguration};
 pub use timing::{ClockKind, Timing};
 
@@ -157,14 +158,19 @@ impl Configuration {
         }
     }
 
-    /// Returns whether `party` has a signing key or an authority that it lacks in `previous`, or
-    /// other networks.
+    /// Returns whether `party` has a signing key, an authority or an address in its networks that
+    /// it lacks in `previous`.
     pub fn has_new_keys(&self, party: &Party, previous: &Self) -> bool {
         let known_authorities = previous.get_authorities(party);
         self.find_signing_key(party)
             .is_some_and(|key| Some(key) != previous.find_signing_key(party))
             || self.get_authorities(party).iter().any(|pem| !known_authorities.contains(pem))
-            || matches!(*party, Party::Group(id) if self.groups[id].networks != previous.groups[id].networks)
+            || matches!(*party, Party::Group(id) if self.has_new_addresses(id, previous))
+    }
+
+    fn has_new_addresses(&self, group: GroupId, previous: &Self) -> bool {
+        let known = IpNet::aggregate(&previous.groups[group].networks);
+        (self.groups[group].networks.iter()).any(|new| !known.iter().any(|old| old.contains(new)))
     }
 
     /// Returns the key with which `group` signs this version: its key in `base`, unless this

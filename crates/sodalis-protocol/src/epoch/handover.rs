@@ -9,22 +9,27 @@ use std::sync::Arc;
 
 use super::{EPOCH_WINDOW, EpochStatements, StatementSet, StatementStore};
 use crate::ledger::{AbortReason, Decision, EntryApproval, Vote, find_failure_votes};
-use crate::{Consortium, Digest, GroupId, Keyring, Signed, Statement};
+use crate::{Consortium, Digest, Epoch, GroupId, Keyring, Signed, Statement};
 
 impl StatementSet {
     /// Adds the statements of `group` about the epochs before its handover that are still open.
     ///
     /// Only a successor's key signs them. The predecessor may still be running, and an abort vote
     /// under its key would be the evidence for failing an epoch whose result it has signed.
+    ///
+    /// Until the handover starts, members may lack it, and cannot verify an entry with the
+    /// successor's signature. So the successor then signs only where the ledger waits for it.
     pub fn add_inherited_epochs(
         &mut self,
         group: GroupId,
         store: &StatementStore,
         consortium: &Consortium,
         keyring: &Keyring,
+        current_epoch: Epoch,
     ) {
         let inherited = store.list_epochs_open_elsewhere(group).filter_map(|(epoch, others)| {
             let key = (consortium.list_later_handovers(group, epoch))
+                .filter(|handover| handover.first_epoch <= current_epoch || is_awaited(others))
                 .find_map(|handover| keyring.find_key(handover.groups[group].signing_key))?;
             Some((epoch, others, key))
         });
@@ -45,6 +50,15 @@ impl StatementSet {
             self.epochs.insert(epoch, Arc::new(statements));
         }
     }
+}
+
+/// Returns whether the two groups can no longer fail the epoch by a timeout of their own.
+fn is_awaited(others: [&EpochStatements; 2]) -> bool {
+    let has_committed = |other: &EpochStatements| {
+        other.vote.as_ref().is_some_and(|vote| !matches!(vote.decision, Decision::Abort(_)))
+    };
+    others.into_iter().all(has_committed)
+        || others.into_iter().any(|other| find_approved_commit(other).is_some())
 }
 
 /// Returns the entry that both groups signed, since it may already be valid somewhere. If one

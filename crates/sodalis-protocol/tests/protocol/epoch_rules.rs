@@ -174,6 +174,25 @@ fn handover_keeps_the_entry_that_both_groups_signed_and_otherwise_fails_the_epoc
     assert_eq!(hand_over_open_epoch(false), Status::Failed);
 }
 
+/// Members that have not installed a pending handover cannot verify the successor's signature.
+#[test]
+fn successor_votes_before_its_start_only_if_the_ledger_waits_for_it() {
+    for (round_count, is_awaited) in [(2, false), (3, true)] {
+        let mut groups = GroupId::ALL.map(Group::new);
+        let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
+        exchange_statement_sets(&mut groups, round_count, unix_millis);
+        replace_group_c(&mut groups);
+        for sender in [GroupId::A, GroupId::B] {
+            let statement_set = groups[sender.get_index()].sign_state();
+            assert_eq!(statement_set.epochs[&FIRST].vote.is_some(), is_awaited);
+            groups[2].receive_statement_set(sender, &statement_set).unwrap();
+        }
+        let has_voted = |epoch| groups[2].sign_state_at(epoch).epochs.contains_key(&FIRST);
+        assert_eq!(has_voted(FIRST + 4), is_awaited);
+        assert!(has_voted(FIRST + 5));
+    }
+}
+
 /// Group a signs the result of the first epoch, and group b a failure that an abort vote of
 /// `aborting_group` justifies. Returns whether the successor of group c countersigns the failure.
 fn hand_over_disputed_epoch(aborting_group: GroupId, is_signed_by_successor: bool) -> bool {

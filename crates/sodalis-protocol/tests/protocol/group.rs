@@ -62,11 +62,16 @@ impl Group {
         self.create_planner(unix_millis, leadership_millis).plan_records()
     }
 
+    /// Signs at a time at which every version has started.
     pub fn sign_state(&self) -> StatementSet {
+        self.sign_state_at(self.consortium.get_latest().first_epoch)
+    }
+
+    pub fn sign_state_at(&self, current_epoch: sodalis_protocol::Epoch) -> StatementSet {
         let Self { id, consortium, state, store, keyring, .. } = self;
         let mut statement_set =
             StatementSigner::new(*id).sign_state(state, consortium, keyring).unwrap();
-        statement_set.add_inherited_epochs(*id, store, consortium, keyring);
+        statement_set.add_inherited_epochs(*id, store, consortium, keyring, current_epoch);
         statement_set
     }
 

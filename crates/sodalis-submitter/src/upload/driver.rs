@@ -64,7 +64,7 @@ impl UploadDriver {
         layout: Arc<Layout>,
         delivery: watch::Sender<bool>,
     ) -> Self {
-        let endpoints = uploader.consortium.get_latest().groups[group].endpoints.clone();
+        let endpoints = uploader.consortium.list_endpoints(group, epoch);
         let backoff = uploader.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         let state = GroupUpload::new(group, epoch, layout, endpoints, backoff);
         Self {

@@ -23,13 +23,18 @@ use tokio::sync::{mpsc, watch};
 use crate::{Submission, SubmissionRecord};
 use driver::{Input, UploadDriver};
 
-/// Returns the endpoints that the newest configuration lists for the three groups.
+/// Returns the three groups' endpoints in every version that is not cancelled.
 pub fn list_configured_peers(consortium: &Consortium) -> Vec<Peer> {
-    let groups = consortium.get_latest().groups.iter_by_group();
-    let endpoints = groups.flat_map(|(id, group)| group.endpoints.iter().map(move |e| (id, e)));
-    endpoints
-        .map(|(id, address)| Peer { party: Party::Group(id), address: address.clone() })
-        .collect()
+    list_current_peers(consortium, consortium.get_genesis().next_epoch)
+}
+
+/// Returns the three groups' endpoints in `epoch` and later.
+pub fn list_current_peers(consortium: &Consortium, epoch: Epoch) -> Vec<Peer> {
+    let list_peers = |group| {
+        let endpoints = consortium.list_endpoints(group, epoch).into_iter();
+        endpoints.map(move |address| Peer { party: Party::Group(group), address })
+    };
+    GroupId::ALL.into_iter().flat_map(list_peers).collect()
 }
 
 #[derive(Clone)]

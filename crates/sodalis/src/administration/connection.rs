@@ -9,12 +9,12 @@ use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::Deserialize;
-use sodalis_host::{SystemHost, parse_file, read_toml_file};
+use sodalis_host::{SystemHost, get_unix_millis, parse_file, read_toml_file};
 use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE, VersionStore};
 use sodalis_net::tls::TlsTransport;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::member_api::{GetGroupStatus, GroupStatus};
-use sodalis_protocol::{Consortium, GroupId, Party};
+use sodalis_protocol::{Consortium, GroupId, Party, TrustedHistories};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -68,35 +68,54 @@ pub struct Connection {
     pub transport: Arc<TlsTransport>,
     pub client: Client,
     /// Keeps `transport` level with `consortium`.
-    trusted_history: watch::Sender<Arc<Consortium>>,
+    trusted_history: watch::Sender<Arc<TrustedHistories>>,
 }
 
 impl Connection {
-    /// Uses the process's installed history, or the one in its data directory if that is longer.
+    /// Uses the history in the process's data directory, or else its installed one, which may end
+    /// in a version that the consortium has refused.
     pub fn open_with_config(config_path: &Path) -> anyhow::Result<Self> {
         let config: CommonConfig = read_toml_file(config_path)?;
         let installed = parse_file(&config_path.with_file_name(config.consortium), str::parse)?;
-        let consortium: Arc<Consortium> = Arc::new(installed);
-        let trusted_history = watch::Sender::new(consortium.clone());
+        let installed: Arc<Consortium> = Arc::new(installed);
+        let mut consortium = installed.clone();
         let data_directory = config_path.with_file_name(config.data_directory);
         let stored_path = data_directory.join(STORED_CONSORTIUM_FILE);
         if stored_path.exists() {
-            extend_history(&trusted_history, parse_file(&stored_path, str::parse)?)
+            consortium = Arc::new(parse_file(&stored_path, str::parse)?);
+            (consortium.check_consistency(&installed))
                 .with_context(|| stored_path.display().to_string())?;
         }
+        let trusted_history = watch::Sender::new(Arc::new(TrustedHistories {
+            accepted: consortium.clone(),
+            installed,
+        }));
         let key_directory = config_path.with_file_name(config.key_directory);
         let transport =
             TlsTransport::open_with_keys(&key_directory, trusted_history.subscribe(), None)?;
-        let (consortium, client) =
-            (trusted_history.borrow().clone(), Client::new(transport.clone()));
+        let client = Client::new(transport.clone());
         Ok(Self { consortium, data_directory, transport, client, trusted_history })
     }
 
     /// Uses `history` if it is longer. Fails if it contradicts the known one.
     pub fn extend_history(&mut self, history: Consortium) -> anyhow::Result<()> {
-        extend_history(&self.trusted_history, history)?;
-        self.consortium = self.trusted_history.borrow().clone();
+        history.check_consistency(&self.consortium)?;
+        if history.get_latest().version > self.consortium.get_latest().version {
+            self.consortium = Arc::new(history);
+            let accepted = self.consortium.clone();
+            self.trusted_history.send_modify(|trusted| Arc::make_mut(trusted).accepted = accepted);
+        }
         Ok(())
+    }
+
+    pub fn get_histories(&self) -> Arc<TrustedHistories> {
+        self.trusted_history.borrow().clone()
+    }
+
+    pub fn list_endpoints(&self, group: GroupId) -> Vec<Peer> {
+        let epoch = self.consortium.get_epoch_at(get_unix_millis());
+        let endpoints = self.get_histories().list_endpoints(group, epoch).into_iter();
+        endpoints.map(|address| Peer { party: Party::Group(group), address }).collect()
     }
 
     /// Takes the versions that two groups serve, by the same rules as the process itself.
@@ -120,6 +139,7 @@ impl Connection {
         let host = SystemHost::open_directory(directory.path())?;
         let party = self.transport.get_identity().party.clone();
         let versions = VersionStore::open_on_host(host.clone(), party, (*self.consortium).clone())?;
+        versions.set_installed(self.get_histories().installed.clone());
         let mut history = versions.watch_consortium();
         let ledger = Ledger::open_on_host(host, history.clone()).await?;
         let client = self.client.clone();
@@ -144,8 +164,7 @@ impl Connection {
 
     /// Returns the first answer from any of the group's endpoints.
     pub async fn query_group(&self, group: GroupId) -> Result<(Peer, GroupStatus), CallError> {
-        let queries = self.consortium.get_latest().groups[group].endpoints.iter().map(|address| {
-            let peer = Peer { party: Party::Group(group), address: address.clone() };
+        let queries = self.list_endpoints(group).into_iter().map(|peer| {
             async move {
                 let status = self.client.call_rpc(&peer, &GetGroupStatus, CALL_TIMEOUT).await?;
                 Ok((peer, status))
@@ -156,10 +175,34 @@ impl Connection {
     }
 }
 
-fn extend_history(known: &watch::Sender<Arc<Consortium>>, other: Consortium) -> anyhow::Result<()> {
-    other.check_consistency(&known.borrow())?;
-    if other.get_latest().version > known.borrow().get_latest().version {
-        known.send_replace(Arc::new(other));
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use sodalis_protocol::testing::TestConsortium;
+
+    use super::*;
+    use crate::administration::keys::KeyDirectory;
+
+    #[tokio::test]
+    async fn tool_uses_the_accepted_history_without_a_version_that_is_only_installed() {
+        let directory = tempfile::tempdir().unwrap();
+        let get_path = |name| directory.path().join(name);
+        let keys = KeyDirectory(get_path("keys"));
+        keys.create_keys(Party::Group(GroupId::A), Vec::new(), Vec::new()).unwrap();
+        keys.issue_certificate(&"a1".parse().unwrap(), &keys.0).unwrap();
+        let authorities = keys.read_public_file().unwrap().authorities;
+        let accepted =
+            TestConsortium::with_changes(5, |it| it.groups.a.authorities = authorities).consortium;
+        let mut installed = (*accepted).clone();
+        let refused = accepted.get_latest().create_successor(TestConsortium::FIRST_EPOCH + 1);
+        installed.append_version(TestConsortium::sign_configuration(refused)).unwrap();
+        fs::write(get_path("installed.toml"), installed.encode_file()).unwrap();
+        fs::write(get_path(STORED_CONSORTIUM_FILE), accepted.encode_file()).unwrap();
+        let config = "consortium = 'installed.toml'\nkey_directory = 'keys'\ndata_directory = '.'";
+        fs::write(get_path("aggregator.toml"), config).unwrap();
+
+        let connection = Connection::open_with_config(&get_path("aggregator.toml")).unwrap();
+        assert_eq!(connection.consortium, accepted);
     }
-    Ok(())
 }

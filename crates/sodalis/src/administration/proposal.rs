@@ -49,7 +49,58 @@ pub fn create_proposal(
     }
     proposal.check_successor_of(history)?;
     check_authorities(&proposal)?;
+    if let Some(history) = history.filter(|_| changes.base_version.is_none())
+        && let Some(party) = list_parties_losing_authorities(&proposal, history)
+            .find(|party| !changes.parties.iter().any(|file| file.party == *party))
+    {
+        bail!(
+            "the proposal cancels a version with a new authority of {party}, whose certificates may \
+             be in use already; name the public file of {party} to keep it, or drop it with \
+             `--base-version {}`",
+            proposal.base_version.unwrap_or_default()
+        );
+    }
     Ok(proposal)
+}
+
+/// Returns the parties of `proposal` with an authority that only the versions have which it
+/// cancels. A pending version's authorities are trusted, and a cancelled one's are not.
+fn list_parties_losing_authorities(
+    proposal: &Configuration,
+    history: &Consortium,
+) -> impl Iterator<Item = Party> {
+    let base = history.find_base(proposal);
+    let is_lost = move |(party, pem): &(Party, &str)| {
+        let has_authority =
+            |version: &Configuration| version.get_authorities(party).iter().any(|it| it == pem);
+        let is_successor = matches!(*party, Party::Group(group) if base.is_some_and(|base| {
+            history.list_later_handovers(group, base.first_epoch).next().is_some()
+        }));
+        proposal.find_signing_key(party).is_some()
+            && !(is_successor || has_authority(proposal) || base.is_some_and(has_authority))
+    };
+    history.get_latest().list_authorities().filter(is_lost).map(|(party, _)| party)
+}
+
+/// Fails if `proposal` cancels the authority with which the party of `own` issues certificates.
+pub fn check_issuing_authority(
+    proposal: &Configuration,
+    history: &Consortium,
+    own: &PublicFile,
+) -> anyhow::Result<()> {
+    let party = &own.party;
+    let is_dropped = own.authorities.last().is_some_and(|pem| {
+        history.get_latest().get_authorities(party).contains(pem)
+            && !proposal.get_authorities(party).contains(pem)
+    });
+    ensure!(
+        !is_dropped || list_parties_losing_authorities(proposal, history).all(|it| it != *party),
+        "version {} cancels the newest authority of {party}, whose certificates would stop working \
+         at once; have public.toml proposed with it, or first remove that authority from \
+         public.toml, delete its authority-N.key and renew its certificates",
+        proposal.version
+    );
+    Ok(())
 }
 
 fn compute_first_epoch(configuration: &Configuration, start: Timestamp) -> anyhow::Result<Epoch> {
@@ -194,6 +245,19 @@ pub fn print_differences(
             (Some(old), Some(new)) => println!("  ~ {key} = {new} (was {old})"),
             (Some(old), None) => println!("  - {key} = {old}"),
             (None, new) => println!("  + {key} = {}", new.map_or("", String::as_str)),
+        }
+    }
+    if let Some(history) = history {
+        for party in list_parties_losing_authorities(proposal, history) {
+            println!(
+                "warning: certificates of the cancelled authority of {party} stop working at once"
+            );
+        }
+        let has_new_keys = |base: &Configuration| {
+            GroupId::ALL.into_iter().any(|group| proposal.has_new_keys(&Party::Group(group), base))
+        };
+        if history.find_base(proposal).is_some_and(has_new_keys) {
+            println!("every member must install this version: a group has new keys or networks");
         }
     }
     println!("fingerprint {}", proposal.compute_hash());

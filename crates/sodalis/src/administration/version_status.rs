@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use jiff::Timestamp;
 use sodalis_ledger::{GetVersionReport, VersionReport};
-use sodalis_net::Peer;
 use sodalis_protocol::{Consortium, Epoch, GroupId, Party};
 
 use super::connection::Connection;
@@ -14,11 +13,10 @@ use super::connection::Connection;
 /// A dead endpoint delays `sodalis status` by this time.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub async fn print_versions(Connection { consortium, client, .. }: &Connection) {
-    let groups = consortium.get_latest().groups.iter_by_group();
-    let queries = groups.flat_map(|(group, configuration)| {
-        configuration.endpoints.iter().map(move |address| async move {
-            let peer = Peer { party: Party::Group(group), address: address.clone() };
+pub async fn print_versions(connection: &Connection) {
+    let Connection { consortium, client, .. } = connection;
+    let queries = GroupId::ALL.into_iter().flat_map(|group| {
+        connection.list_endpoints(group).into_iter().map(move |peer| async move {
             Some((group, client.call_rpc(&peer, &GetVersionReport, REPORT_TIMEOUT).await.ok()?))
         })
     });

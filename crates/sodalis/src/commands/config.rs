@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf, absolute};
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
@@ -10,8 +11,9 @@ use sodalis_aggregator::NodeConfig;
 use sodalis_collector::{CollectorConfig, CollectorSettings};
 use sodalis_detect::Detector;
 use sodalis_gateway::GatewayConfig;
+use sodalis_gateway::http::ApiToken;
 use sodalis_ledger::read_keyring;
-use sodalis_protocol::Party;
+use sodalis_protocol::{Consortium, Epoch, Party};
 
 use crate::administration::connection::Connection;
 
@@ -38,25 +40,40 @@ pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result
         let config = GatewayConfig::read_file(&file)?;
         let connection =
             check_keys(&file, Party::Member(config.member.clone()), &config.key_directory)?;
-        let latest = connection.consortium.get_latest();
-        Detector::new(
-            &latest.detection,
-            &config.get_member_settings(),
-            latest.timing.epoch_seconds as u32,
-        )?;
-        if let Err(warning) = config.get_member_settings().check_minimums(&latest.detection) {
-            eprintln!("warning: {warning}, which applies instead");
+        let (history, epoch) = get_history(&connection);
+        let member_settings = config.get_member_settings();
+        for version in history.list_versions_from(epoch) {
+            Detector::new(
+                &version.detection,
+                &member_settings,
+                version.timing.epoch_seconds as u32,
+            )?;
+            if let Err(warning) = member_settings.check_minimums(&version.detection) {
+                eprintln!("warning: {warning}, which applies instead");
+            }
         }
-        config.check_seal_deadline(latest)?;
+        for warning in config.check_seal_deadlines(&history, epoch)? {
+            eprintln!("warning: uploads will be refused: {warning}");
+        }
         config.collector.iter().try_for_each(CollectorSettings::validate_fields)?;
         check_gateway(&config).with_context(|| format!("invalid {}", file.display()))?;
-        if let Some(warning) = config.blocklist.check_member_bands(latest)? {
-            eprintln!("warning: {warning}");
+        for version in history.list_versions_from(epoch) {
+            let warning = config.blocklist.check_member_bands_at(&history, version.first_epoch)?;
+            warning.inspect(|warning| eprintln!("warning: {warning}"));
         }
         config.blocklist.read_root_zone()?;
         ("gateway", connection)
     };
-    let latest = connection.consortium.get_latest();
+    let (history, _) = get_history(&connection);
+    let latest = history.get_latest();
+    let installed_version = connection.get_histories().installed.get_latest().version;
+    if installed_version < latest.version {
+        eprintln!(
+            "warning: the installed history ends at version {installed_version}; install version \
+             {}, without which an empty data directory may not be refilled",
+            latest.version
+        );
+    }
     println!("{}: a valid {role} of {}", file.display(), connection.transport.get_identity().party);
     println!("configuration version {}, fingerprint {}", latest.version, latest.compute_hash());
     println!(
@@ -64,6 +81,13 @@ pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result
         Timestamp::from_second(connection.transport.get_expiry_seconds())?
     );
     Ok(())
+}
+
+/// Returns the longer of the installed and the accepted history, and the current epoch.
+fn get_history(connection: &Connection) -> (Arc<Consortium>, Epoch) {
+    let histories = connection.get_histories();
+    let history = histories.find_extension().unwrap_or(&histories.accepted);
+    (history.clone(), history.get_epoch_at(sodalis_host::get_unix_millis()))
 }
 
 /// Finds the settings with which a gateway starts, but cannot do its job.
@@ -81,6 +105,11 @@ fn check_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
          collector_listen for separate collectors"
     );
     config.collector.iter().try_for_each(check_exporters)?;
+    if !config.allow_unauthenticated_api {
+        for path in [&config.api_token_file, &config.api_read_token_file].into_iter().flatten() {
+            ApiToken::read_file(path)?;
+        }
+    }
     ensure!(
         config.collector_listen != Some(config.http_listen),
         "collector_listen and http_listen are both {}",
@@ -114,15 +143,22 @@ fn check_keys(
 ) -> anyhow::Result<Connection> {
     let connection = Connection::open_with_config(config_path)?;
     connection.transport.check_party(&party)?;
-    let latest = connection.consortium.get_latest();
-    let public_key = latest.find_signing_key(&party);
-    let public_key =
-        public_key.with_context(|| format!("version {} omits {party}", latest.version))?;
-    ensure!(
-        read_keyring(key_directory)?.find_key(public_key).is_some(),
-        "{} lacks the signing key {public_key} of version {}",
-        key_directory.display(),
-        latest.version
-    );
+    let (history, epoch) = get_history(&connection);
+    let latest = history.get_latest();
+    ensure!(latest.find_signing_key(&party).is_some(), "version {} omits {party}", latest.version);
+    let versions: Vec<_> = match party {
+        Party::Group(group) => history.list_group_versions(group, epoch).collect(),
+        Party::Member(_) => history.list_versions_from(epoch).collect(),
+    };
+    let keyring = read_keyring(key_directory)?;
+    for version in versions {
+        let public_key = version.find_signing_key(&party);
+        let Some(key) = public_key.filter(|&key| keyring.find_key(key).is_none()) else { continue };
+        let (directory, number) = (key_directory.display(), version.version);
+        let cause = format!("{directory} lacks the signing key {key} of version {number}");
+        // A member that has lost its keys prepares its gateway for the version with the new ones.
+        ensure!(matches!(party, Party::Member(_)) && number < latest.version, cause);
+        eprintln!("warning: {cause}");
+    }
     Ok(connection)
 }

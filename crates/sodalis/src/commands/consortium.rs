@@ -16,7 +16,7 @@ use sodalis_protocol::{
 
 use crate::administration::keys::{KeyDirectory, PublicFile};
 use crate::administration::proposal::{
-    Changes, create_proposal, find_base, print_differences, read_proposal,
+    Changes, check_issuing_authority, create_proposal, find_base, print_differences, read_proposal,
 };
 
 #[derive(clap::Args)]
@@ -123,7 +123,11 @@ pub fn run_command(Arguments { consortium: path, action }: Arguments) -> anyhow:
             let proposal = read_proposal(&proposal, history)?;
             print_differences(&proposal, history)?;
             let file = sign_proposal(&proposal, find_base(history, &proposal), keys.clone())?;
-            KeyDirectory(keys).record_signed_proposal(&proposal, abandon)?;
+            let keys = KeyDirectory(keys);
+            if let Some(history) = history {
+                check_issuing_authority(&proposal, history, &keys.read_public_file()?)?;
+            }
+            keys.record_signed_proposal(&proposal, abandon)?;
             write_private_file(&output, &toml::to_string(&file)?, IfExists::Replace)
         }
         Action::Assemble { proposal, signatures, output } => {

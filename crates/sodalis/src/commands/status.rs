@@ -56,7 +56,11 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 print_entry(entry, consortium)?;
                 is_healthy &= entry.outcome.get_status() == Status::Published;
             }
-            None => println!("no epoch is final yet"),
+            None if status.head == consortium.get_genesis() => println!("no epoch is final yet"),
+            None => {
+                println!("{} has not stored the newest entry yet", peer.address);
+                is_healthy = false;
+            }
         }
     }
     ensure!(is_healthy, "the consortium is not healthy");

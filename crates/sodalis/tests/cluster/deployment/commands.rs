@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use sodalis_ledger::Participant;
+use sodalis_protocol::Party;
+
 use super::{Guide, INSTALL};
 
 /// Returns a guide in which member `m1` has set up its gateway, and the output of `compare`.
@@ -63,6 +66,69 @@ fn operator_signs_only_one_proposal_for_a_version_unless_it_abandons_the_first()
     assert!(run_command("sign 2h --output first").unwrap_err().contains(&second));
 }
 
+/// Lets the operators sign the proposal of `arguments`, and installs it for them and member `m1`.
+fn agree_on_version(guide: &Guide, arguments: &str) {
+    let run_command = |party, arguments: &str| {
+        guide.try_script(party, &format!("sodalis consortium {arguments}"), &[]).unwrap()
+    };
+    let output = run_command("a", &format!("propose {arguments} --output ../proposal"));
+    for group in ["a", "b", "c"] {
+        run_command(group, &format!("sign ../proposal --output ../{group}.signature"));
+    }
+    run_command("a", "assemble ../proposal ../?.signature --output ../history");
+    let fingerprint = output.split_whitespace().last().unwrap();
+    for party in ["a", "b", "c", "m1"] {
+        run_command(party, &format!("install ../history --fingerprint {fingerprint}"));
+    }
+}
+
+fn set_up_operators() -> Guide {
+    let (mut guide, comparison) = set_up_member();
+    let fingerprint = comparison.split_whitespace().last().unwrap();
+    for group in ["a", "b", "c"] {
+        guide.run_block(group, INSTALL, &[("FINGERPRINT", fingerprint)]);
+    }
+    guide
+}
+
+#[test]
+fn pending_authority_is_cancelled_only_on_purpose() {
+    let guide = set_up_operators();
+    guide.try_script("b", "sodalis keys rotate --authority", &[]).unwrap();
+    agree_on_version(&guide, "../b/keys/public.toml --start-in 200d");
+    let run_command = |party, arguments: &str| {
+        guide.try_script(party, &format!("sodalis consortium {arguments}"), &[])
+    };
+    let propose = "propose --start-in 100d --output ../urgent";
+    let error = run_command("a", propose).unwrap_err();
+    assert!(error.contains("name the public file of group b"), "{error}");
+
+    let output = run_command("a", &format!("{propose} --base-version 1")).unwrap();
+    assert!(output.contains("cancelled authority of group b"), "{output}");
+    let error = run_command("b", "sign ../urgent --output signature").unwrap_err();
+    assert!(error.contains("cancels the newest authority of group b"), "{error}");
+
+    agree_on_version(&guide, "../b/keys/public.toml --start-in 100d");
+}
+
+#[tokio::test]
+async fn process_starts_with_a_certificate_that_only_its_installed_history_knows() {
+    let guide = set_up_operators();
+    let directory = guide.get_path("m1/gateway");
+    let open_participant = || {
+        let [history, keys, data] =
+            ["consortium.toml", "keys", "data"].map(|it| directory.join(it));
+        let party = Party::Member("m1".parse().unwrap());
+        Participant::open_for_party(&party, &history, &keys, &data, None).map(drop)
+    };
+    open_participant().unwrap();
+    guide.try_script("m1", "sodalis keys rotate --authority", &[]).unwrap();
+    agree_on_version(&guide, "../m1/keys/public.toml --start-in 200d");
+    let renew = "sodalis keys issue gateway --output gateway/keys; cp consortium.toml gateway/";
+    guide.try_script("m1", renew, &[]).unwrap();
+    open_participant().unwrap();
+}
+
 #[test]
 fn sample_reads_saved_lists_and_refuses_typos_and_small_space() {
     let (guide, _) = set_up_member();
@@ -102,6 +168,7 @@ fn config_check_names_what_would_keep_a_gateway_from_its_job() {
             valid.replace("[\"198.18.0.0/16\"]", "{ file = 'typo.txt' }"),
             "cannot read gateway/typo.txt",
         ),
+        (format!("api_token_file = 'absent-token'\n{valid}"), "absent-token"),
         (valid.replace("198.18.0.0/16", "198.19.0.0/16"), "outside address_space"),
         (valid.split("[collector]").next().unwrap().to_owned(), "has no collector"),
         (
