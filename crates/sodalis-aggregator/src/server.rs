@@ -63,6 +63,7 @@ pub async fn run_node(config: NodeConfig, prefault_heap: fn(usize)) -> anyhow::R
     };
     tokio::select! {
         terminated = terminate => terminated,
+        Err(error) = participant.check_certificate() => Err(error),
         never = participant.transport.serve_router(listener, router, ServerLimits::default()) => match never {},
         never = participant.follow_changes(node.get_ledger()) => match never {},
         never = accept_connections(http_listener, monitoring) => match never {},

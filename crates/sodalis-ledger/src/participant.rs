@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use prometheus_client::registry::Registry;
 use sodalis_host::{Host, SystemHost, parse_file};
-use sodalis_net::tls::TlsTransport;
+use sodalis_net::tls::{Credentials, TlsTransport, TrustError, TrustStore};
 use sodalis_net::{Client, Router};
 use sodalis_protocol::{Consortium, Keyring, Party};
 use tokio::sync::watch;
@@ -18,6 +18,8 @@ use crate::versions::VersionStore;
 use crate::{Ledger, read_keyring};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the other groups have to serve the version with a node's own authority.
+const AUTHORITY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// One process of a group or member, with its data directory, keys and configuration history.
 pub struct Participant {
@@ -32,7 +34,8 @@ pub struct Participant {
 }
 
 impl Participant {
-    /// Fails unless the certificate in `key_directory` belongs to `party`.
+    /// Fails unless the certificate in `key_directory` belongs to `party`. A node may have an
+    /// authority that it has yet to learn of; see [`Self::check_certificate`].
     pub fn open_for_party(
         party: &Party,
         consortium_path: &Path,
@@ -56,7 +59,19 @@ impl Participant {
             key_directory,
             versions.watch_trusted_histories(),
             pacing_mbit_per_second,
-        )?;
+        );
+        let transport = match transport {
+            Err(error)
+                if matches!(party, Party::Group(_))
+                    && error.downcast_ref() == Some(&TrustError::UnknownAuthority) =>
+            {
+                tracing::warn!("{error:#}; asking the other groups for newer versions");
+                let credentials = Credentials::load_directory(key_directory)?;
+                let trust = TrustStore::follow_consortium(versions.watch_trusted_histories());
+                TlsTransport::with_assumed_party(&credentials, party.clone(), trust)?
+            }
+            opened => opened?,
+        };
         transport.check_party(party)?;
         let (consortium_path, key_directory) = (consortium_path.into(), key_directory.into());
         Ok(Self {
@@ -68,6 +83,30 @@ impl Participant {
             key_directory,
             _directory_lock,
         })
+    }
+
+    /// Fails unless a version confirms the certificate within `AUTHORITY_TIMEOUT`. A node with an
+    /// empty disk may have an installed file from before its authority.
+    pub async fn check_certificate(&self) -> anyhow::Result<()> {
+        let deadline = tokio::time::Instant::now() + AUTHORITY_TIMEOUT;
+        while self.transport.identify_own_certificate().is_err()
+            && tokio::time::Instant::now() < deadline
+        {
+            tokio::time::sleep(RELOAD_INTERVAL).await;
+        }
+        let path = self.key_directory.join(Credentials::CERTIFICATE_FILE);
+        let owner = self.transport.identify_own_certificate().with_context(|| {
+            let history = self.consortium_path.display();
+            format!("cannot use {}; is {history} the current history?", path.display())
+        })?;
+        let party = &self.transport.get_identity().party;
+        ensure!(
+            owner.party == *party,
+            "{} belongs to {}, not {party}",
+            path.display(),
+            owner.party
+        );
+        Ok(())
     }
 
     pub fn create_client(&self) -> Client {

@@ -21,7 +21,7 @@ fn extend_history(history: &Consortium, change: impl FnOnce(&mut Configuration))
 }
 
 fn create_history() -> Consortium {
-    (*TestConsortium::new(5).consortium).clone()
+    (*TestConsortium::with_changes(5, |it| it.first_epoch = Epoch(1000)).consortium).clone()
 }
 
 /// Opens the store of a process that has accepted `stored`, and restarts with `installed`.

@@ -58,6 +58,7 @@ pub struct TlsTransport {
     links: Arc<TlsLinks>,
     paths: Arc<PathSelector>,
     identity: Caller,
+    credentials: Credentials,
     expiry_seconds: i64,
 }
 
@@ -70,12 +71,40 @@ impl TlsTransport {
         pacing_mbit_per_second: Option<NonZeroU32>,
     ) -> Result<Arc<Self>, TrustError> {
         let identity = trust.identify_certificate(&credentials.0.cert[0], UnixTime::now())?;
+        Self::with_identity(credentials, identity, trust, pacing_mbit_per_second)
+    }
+
+    /// Assumes that the certificate belongs to `party`, for a process whose `trust` does not have
+    /// its own authority yet. Peers verify the certificate as usual.
+    pub fn with_assumed_party(
+        credentials: &Credentials,
+        party: Party,
+        trust: TrustStore,
+    ) -> Result<Arc<Self>, TrustError> {
+        let certificate = webpki::EndEntityCert::try_from(&credentials.0.cert[0])
+            .map_err(TrustError::InvalidCertificate)?;
+        let identity = Caller { party, name: trust::parse_name(&certificate)? };
+        Self::with_identity(credentials, identity, trust, None)
+    }
+
+    /// Returns the owner of this process's certificate by the authorities that are trusted now.
+    pub fn identify_own_certificate(&self) -> Result<Caller, TrustError> {
+        self.endpoint.trust.identify_certificate(&self.credentials.0.cert[0], UnixTime::now())
+    }
+
+    fn with_identity(
+        credentials: &Credentials,
+        identity: Caller,
+        trust: TrustStore,
+        pacing_mbit_per_second: Option<NonZeroU32>,
+    ) -> Result<Arc<Self>, TrustError> {
         let expiry_seconds = trust::parse_expiry_seconds(&credentials.0.cert[0])?;
         let party = identity.party.clone();
         let endpoint = Arc::new(Endpoint::new(credentials, party, trust, pacing_mbit_per_second));
         let links = Arc::new(TlsLinks { endpoint: endpoint.clone(), links: Mutex::default() });
         let paths = PathSelector::new(links.clone());
-        Ok(Arc::new(Self { endpoint, links, paths, identity, expiry_seconds }))
+        let credentials = credentials.clone();
+        Ok(Arc::new(Self { endpoint, links, paths, identity, credentials, expiry_seconds }))
     }
 
     /// Runs handshakes, tunnels, and the bulk and long-poll lanes with their handlers on

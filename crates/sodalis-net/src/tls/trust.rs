@@ -10,7 +10,7 @@ use ipnet::IpNet;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
 use sodalis_base::trust::{TrustSet, TrustSource};
-use sodalis_base::{GroupId, Party};
+use sodalis_base::{GroupId, Name, Party};
 use sodalis_host::get_unix_millis;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -114,11 +114,7 @@ impl TrustStore {
                 error => TrustError::InvalidCertificate(error),
             })?;
         let party = authorities.find_party(path.anchor()).ok_or(TrustError::UnknownAuthority)?;
-        let name = certificate
-            .valid_uri_names()
-            .find_map(|uri| uri.strip_prefix(NAME_URI_PREFIX)?.parse().ok())
-            .ok_or(TrustError::MissingName)?;
-        Ok(Caller { party: party.clone(), name })
+        Ok(Caller { party: party.clone(), name: parse_name(&certificate)? })
     }
 
     /// Returns whether the configuration allows a server of `party` at `address`.
@@ -154,6 +150,12 @@ pub(super) fn parse_expiry_seconds(certificate: &CertificateDer<'_>) -> Result<i
     let (_, certificate) = x509_parser::parse_x509_certificate(certificate)
         .map_err(|_| TrustError::InvalidCertificate(webpki::Error::BadDer))?;
     Ok(certificate.validity().not_after.timestamp())
+}
+
+pub(super) fn parse_name(certificate: &EndEntityCert<'_>) -> Result<Name, TrustError> {
+    (certificate.valid_uri_names())
+        .find_map(|uri| uri.strip_prefix(NAME_URI_PREFIX)?.parse().ok())
+        .ok_or(TrustError::MissingName)
 }
 
 impl Authorities {

@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use sodalis_ledger::Participant;
-use sodalis_protocol::Party;
+use sodalis_ledger::{Ledger, Participant};
+use sodalis_protocol::{GroupId, Party};
 
 use super::{Guide, INSTALL};
 
@@ -127,6 +127,27 @@ async fn process_starts_with_a_certificate_that_only_its_installed_history_knows
     let renew = "sodalis keys issue gateway --output gateway/keys; cp consortium.toml gateway/";
     guide.try_script("m1", renew, &[]).unwrap();
     open_participant().unwrap();
+}
+
+#[tokio::test]
+async fn node_with_an_outdated_file_starts_and_accepts_its_certificate_with_the_next_version() {
+    let guide = set_up_operators();
+    let set_up_node = "sodalis keys rotate --authority; sodalis keys issue a1 --output a1/keys; \
+        cp consortium.toml a1/";
+    guide.try_script("a", set_up_node, &[]).unwrap();
+    agree_on_version(&guide, "keys/public.toml --start-in 200d");
+    let [history, keys, data] =
+        ["a/a1/consortium.toml", "a/a1/keys", "a/a1/data"].map(|path| guide.get_path(path));
+    let party = Party::Group(GroupId::A);
+    let node = Participant::open_for_party(&party, &history, &keys, &data, None).unwrap();
+    assert!(node.transport.identify_own_certificate().is_err());
+
+    let ledger = Ledger::open_on_host(node.host.clone(), node.watch_consortium()).await.unwrap();
+    fs::copy(guide.get_path("history"), history).unwrap();
+    tokio::select! {
+        never = node.follow_changes(&ledger) => match never {},
+        checked = node.check_certificate() => checked.unwrap(),
+    }
 }
 
 #[test]
