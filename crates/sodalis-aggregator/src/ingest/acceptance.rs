@@ -33,7 +33,7 @@ pub enum Phase {
     Receiving,
     /// Every shard has arrived, and the `Accept` is committed. After the seal it accepts nothing.
     Committed,
-    /// Every shard is also durable on two nodes.
+    /// Every shard also has its durable copies.
     Durable,
 }
 

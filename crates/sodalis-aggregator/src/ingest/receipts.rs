@@ -111,7 +111,7 @@ impl Ingest {
     }
 
     /// An acceptance is signed only once the loss of any one node cannot lose the submission: its
-    /// shards are durable on two nodes, or a final entry counts it.
+    /// shards have their durable copies, or a final entry counts it.
     fn find_answer(
         &self,
         state: &GroupState,

@@ -37,7 +37,7 @@ pub struct CheckShards {
     pub header: Arc<SubmissionHeader>,
     pub submission_id: Digest,
     pub shards: Vec<usize>,
-    /// Whether an empty response confirms that two nodes have the shards on disk, not just in memory.
+    /// Whether an empty response confirms the durable copies, not just those in memory.
     pub must_be_durable: bool,
 }
 

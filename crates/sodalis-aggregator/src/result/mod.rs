@@ -1,7 +1,7 @@
 //! From the shards' findings to the group's vote.
 //!
 //! Evaluators report to the leader. It merges their findings into the result body, makes that
-//! durable on two nodes, and commits the vote. Meanwhile the body spreads to all other nodes.
+//! durable on several nodes, and commits the vote. Meanwhile the body spreads to all other nodes.
 
 mod broadcast;
 

@@ -39,7 +39,7 @@ pub struct CheckedShard {
     pub standby: Mutex<Option<RosterNode>>,
     /// Never set for a file from before a restart, which may not have been synced.
     pub(super) is_synced: AtomicBool,
-    /// Initialized once the shard is durable on two nodes.
+    /// Initialized once the shard has its durable copies.
     pub(super) replication: OnceCell<()>,
 }
 
