@@ -98,8 +98,12 @@ impl Baseline {
         weight: f64,
         coverage: Coverage,
     ) {
+        let is_flooded = surge.is_some_and(Surge::is_flooded);
+        // In a flood no epoch lowers the mean, so the saved rise would follow the peaks of the ordinary
+        // traffic, and show its variance to a prober.
+        let withheld_rise = if is_flooded { MAX_SAVED_RISE * threshold } else { 0.0 };
         let max_rise = threshold
-            * if surge.is_some_and(Surge::is_flooded) { MAX_FLOODED_RISE } else { MAX_RISE }
+            * if is_flooded { MAX_FLOODED_RISE } else { MAX_RISE }
             * surge.map_or(1.0, |surge| surge.period_epochs.into());
         // The epochs between two bursts lower the mean only if they are whole.
         let packets = match surge {
@@ -110,7 +114,8 @@ impl Baseline {
         for class in 0..packets.0.len() {
             let (mean, ceiling) = (&mut self.mean.0[class], &mut self.ceiling.0[class]);
             let limited = *mean + weight * (packets.0[class] - *mean).min(max_rise);
-            let recovered = ceiling.min(*mean + weight * (ordinary.0[class] - *mean));
+            let recovered =
+                (*ceiling - withheld_rise).min(*mean + weight * (ordinary.0[class] - *mean));
             let lower_bound = if coverage == Coverage::Whole { 0.0 } else { *mean };
             *mean = limited.max(recovered).max(lower_bound);
             let target = *mean + MAX_SAVED_RISE * threshold;
