@@ -18,7 +18,7 @@ use sodalis_base::Party;
 use super::{Credentials, TrustError, TrustStore};
 
 /// The version of the framing in [`super::frame`], negotiated by ALPN.
-pub const PROTOCOL_NAME: &[u8] = b"sodalis/2";
+pub const PROTOCOL_NAME: &[u8] = b"sodalis/3";
 
 pub fn create_provider() -> CryptoProvider {
     CryptoProvider {
