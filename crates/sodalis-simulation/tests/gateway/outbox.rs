@@ -103,3 +103,24 @@ fn first_answer_after_the_result_has_the_final_state() {
         assert_eq!(first_answer, Some(fixture.get_record(FIRST_EPOCH).await));
     });
 }
+
+/// A known issue: the upload does not wait for the disk, whose latency may depend on traffic.
+#[test]
+#[should_panic(expected = "a counted submission has no record")]
+fn submission_has_a_record_after_a_crash_before_its_first_write() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        let machine = fixture.get_machine("m01");
+        fixture.sleep_until(FIRST_EPOCH, 0).await;
+        machine.conditions.send_modify(|conditions| conditions.disk_delay = Duration::from_secs(5));
+        fixture.sleep_until(FIRST_EPOCH, 2000).await;
+        let submission_id = fixture.list_uploads(FIRST_EPOCH)[0].submission_id;
+        machine.kill_process();
+        machine.conditions.send_modify(|conditions| conditions.disk_delay = Duration::ZERO);
+        machine.start_process();
+        fixture.finalize_epoch(Some(submission_id)).await;
+        fixture.sleep_until(FIRST_EPOCH, 6000).await;
+        let record = fixture.get_gateway().find_submission(FIRST_EPOCH).await.unwrap();
+        assert!(record.is_some(), "a counted submission has no record");
+    });
+}
