@@ -67,17 +67,18 @@ impl FlowHistory {
         };
         let duration_millis = times.end_unix_millis - flow_millis;
         if self.is_restarted {
-            flow_millis + TOLERANCE_MILLIS < decoder_millis
+            flow_millis.saturating_add(TOLERANCE_MILLIS) < decoder_millis
                 && !(is_expired && duration_millis < MIN_ACTIVE_TIMEOUT_MILLIS)
         } else {
             !is_expired
                 && duration_millis > MAX_FIRST_RECORD_DELAY_MILLIS
-                && flow_millis + MAX_FIRST_RECORD_DELAY_MILLIS < decoder_millis
+                && flow_millis.saturating_add(MAX_FIRST_RECORD_DELAY_MILLIS) < decoder_millis
         }
     }
 
     /// Returns whether the flow has had no packet since an earlier process ended.
     pub fn has_ended_before_restart(&self, times: RecordTimes) -> bool {
-        self.is_restarted && Some(times.end_unix_millis + TOLERANCE_MILLIS) < self.start_unix_millis
+        self.is_restarted
+            && Some(times.end_unix_millis.saturating_add(TOLERANCE_MILLIS)) < self.start_unix_millis
     }
 }

@@ -6,6 +6,7 @@ mod exporters;
 mod file_variants;
 mod files;
 mod inference;
+mod misread_feeds;
 mod nfdump_intervals;
 mod normalization;
 mod options_lifetime;
