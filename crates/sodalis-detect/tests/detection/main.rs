@@ -1,5 +1,6 @@
 //! The detection rules, through the public API.
 
+mod active_timeouts;
 mod allowlist;
 mod baselines;
 mod flood_rule;
