@@ -65,11 +65,11 @@ impl Domain {
 
     pub fn learn_options(&mut self, options: &DomainOptions, announcement: Announcement) {
         let Announcement { port, unix_millis, precedence } = announcement;
-        let now_millis = self.clock.millis;
+        let now = self.clock;
         let port = self.get_or_insert_port(port, unix_millis);
-        port.options.merge_options(options, precedence, now_millis);
+        port.options.merge_options(options, precedence, now);
         if !port.sends_flows {
-            self.fallback.merge_options(options, precedence, now_millis);
+            self.fallback.merge_options(options, precedence, now);
             self.resolve_conflicts(options, unix_millis);
         }
     }
@@ -79,7 +79,7 @@ impl Domain {
         if self.clock.add_arrival(now_unix_millis) {
             let port_options = self.ports.values_mut().map(|port| &mut port.options);
             for options in port_options.chain([&mut self.fallback]) {
-                options.expire_intervals(self.clock.millis, max_lifetime_millis);
+                options.expire_intervals(self.clock, max_lifetime_millis);
             }
         }
     }

@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 use serde::{Deserialize, Serialize};
 
 use super::element::Field;
-use super::refresh::RefreshHistory;
+use super::refresh::{ActivityClock, RefreshHistory};
 use super::run::{RecordRun, RecordView};
 use super::sampling::{read_measured_interval, states_zero_interval};
 use crate::{Direction, FlowRecord};
@@ -112,16 +112,15 @@ impl DomainOptions {
         self.intervals.len().max(self.histories.len())
     }
 
-    /// Removes the intervals that are no longer announced. `now_millis` is the domain's activity time.
-    pub fn expire_intervals(&mut self, now_millis: u64, max_lifetime_millis: u64) {
+    /// Removes the intervals that are no longer announced.
+    pub fn expire_intervals(&mut self, now: ActivityClock, max_lifetime_millis: u64) {
         self.intervals.retain(|&scope, _| {
-            let history = self.histories.entry(scope).or_insert(RefreshHistory::new(now_millis));
-            !history.is_expired(now_millis, max_lifetime_millis)
+            let history = self.histories.entry(scope).or_insert(RefreshHistory::new(now));
+            !history.is_expired(now, max_lifetime_millis)
         });
     }
 
-    /// `now_millis` is the domain's activity time.
-    pub fn merge_options(&mut self, announced: &Self, precedence: Precedence, now_millis: u64) {
+    pub fn merge_options(&mut self, announced: &Self, precedence: Precedence, now: ActivityClock) {
         let replaces = precedence == Precedence::Latest;
         if replaces || self.system_init_unix_millis.is_none() {
             self.system_init_unix_millis =
@@ -136,8 +135,8 @@ impl DomainOptions {
             if replaces || !self.intervals.contains_key(&scope) {
                 self.intervals.insert(scope, interval);
             }
-            let history = self.histories.entry(scope).or_insert(RefreshHistory::new(now_millis));
-            history.add_announcement(now_millis);
+            let history = self.histories.entry(scope).or_insert(RefreshHistory::new(now));
+            history.add_announcement(now);
         }
         for scope in announced.withdrawn_scopes.iter().filter(|_| replaces) {
             self.intervals.remove(scope);

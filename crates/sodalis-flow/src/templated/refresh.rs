@@ -7,6 +7,8 @@ const MIN_HISTORY_MILLIS: u64 = 60_000;
 /// Two announcements in a row may be lost, and the third may be late.
 const LIFETIME_PERIODS: f64 = 3.5;
 const MIN_LIFETIME_MILLIS: u64 = 15_000;
+/// A long gap between announcements, such as an outage, is forgotten after two such windows.
+const WINDOW_MILLIS: u64 = 60 * 60_000;
 
 /// Returns for how long an interval applies that is announced every `period_millis`.
 pub(super) fn compute_lifetime(period_millis: u64) -> u64 {
@@ -14,7 +16,7 @@ pub(super) fn compute_lifetime(period_millis: u64) -> u64 {
 }
 
 /// Measures the time for which an exporter has been sending.
-#[derive(Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct ActivityClock {
     pub millis: u64,
     pub last_arrival_unix_millis: u64,
@@ -30,29 +32,45 @@ impl ActivityClock {
     }
 }
 
-/// The announcements of one scope, by an [`ActivityClock`].
+/// The announcements of one scope. Their period is measured in Unix time, because the activity time
+/// of a quiet exporter is shorter.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct RefreshHistory {
     first_millis: u64,
-    last_millis: u64,
-    max_period_millis: u64,
+    last: ActivityClock,
+    window_start_millis: u64,
+    /// The longest gap in the previous and in the current window.
+    max_periods_millis: [u32; 2],
 }
 
 impl RefreshHistory {
-    pub fn new(now_millis: u64) -> Self {
-        Self { first_millis: now_millis, last_millis: now_millis, max_period_millis: 0 }
+    pub fn new(now: ActivityClock) -> Self {
+        let millis = now.millis;
+        Self {
+            first_millis: millis,
+            last: now,
+            window_start_millis: millis,
+            max_periods_millis: [0; 2],
+        }
     }
 
-    pub fn add_announcement(&mut self, now_millis: u64) {
-        self.max_period_millis = self.max_period_millis.max(now_millis - self.last_millis);
-        self.last_millis = now_millis;
+    pub fn add_announcement(&mut self, now: ActivityClock) {
+        let gap_millis =
+            now.last_arrival_unix_millis.saturating_sub(self.last.last_arrival_unix_millis);
+        let [previous, current] = &mut self.max_periods_millis;
+        *current = gap_millis.try_into().unwrap_or(u32::MAX).max(*current);
+        if now.millis - self.window_start_millis >= WINDOW_MILLIS {
+            (*previous, *current, self.window_start_millis) = (*current, 0, now.millis);
+        }
+        self.last = now;
     }
 
     /// `max_lifetime_millis` also applies while the period is unknown.
-    pub fn is_expired(&self, now_millis: u64, max_lifetime_millis: u64) -> bool {
-        let age_millis = now_millis - self.last_millis;
+    pub fn is_expired(&self, now: ActivityClock, max_lifetime_millis: u64) -> bool {
+        let age_millis = now.millis - self.last.millis;
+        let [previous, current] = self.max_periods_millis;
         age_millis > max_lifetime_millis
-            || self.last_millis - self.first_millis >= MIN_HISTORY_MILLIS
-                && age_millis > compute_lifetime(self.max_period_millis)
+            || self.last.millis - self.first_millis >= MIN_HISTORY_MILLIS
+                && age_millis > compute_lifetime(previous.max(current).into())
     }
 }

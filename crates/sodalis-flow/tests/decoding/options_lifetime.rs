@@ -48,6 +48,15 @@ fn interval_survives_an_outage_of_its_exporter() {
 }
 
 #[test]
+fn interval_of_a_quiet_exporter_lasts_through_a_flood() {
+    let mut decoder = TestDecoder::create_for_member();
+    for seconds in (0..=3000).step_by(300) {
+        decoder.decode_at(seconds, &encode_options(&[SCOPES[0], (34, 4, 400)]));
+    }
+    assert!((3000..3300).all(|seconds| decode_interval(&mut decoder, seconds) == Some(400)));
+}
+
+#[test]
 #[should_panic(expected = "the old interval applies")]
 fn exporter_that_silently_stops_sampling_is_unsampled_at_its_next_refresh() {
     let mut decoder = create_sampling_decoder(SCOPES[0]);
