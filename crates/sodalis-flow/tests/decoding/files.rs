@@ -311,7 +311,7 @@ fn nfdump_interval_is_inferred_for_each_exporter() {
 }
 
 #[test]
-fn nfdump_interval_is_not_inferred_from_equal_flows_or_against_the_settings() {
+fn nfdump_interval_is_not_inferred_from_equal_flows_and_is_replaced_by_the_settings() {
     let equal_flows = read_nfdump_counters(&[(1, 100, 6000); 50], ExporterPolicy::default());
     assert_eq!(equal_flows, [(100, 6000, 1); 50]);
 
