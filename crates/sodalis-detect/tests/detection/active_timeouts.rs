@@ -4,19 +4,30 @@ use sodalis_flow::FlowRecord;
 use sodalis_sketch::Vector;
 
 use crate::flood_traffic::*;
+use crate::traffic::Member;
+
+/// Returns the epochs with votes for 80,000 packets/s that are exported every `timeout_seconds`.
+fn count_voting_epochs(timeout_seconds: u32) -> usize {
+    let mut member = Member::create_plain();
+    run_idle_epochs(&mut member, 20);
+    let senders = create_senders(Vector::Syn, 45, 10, 800 * u64::from(timeout_seconds));
+    let duration_millis = Some(1000 * timeout_seconds);
+    let has_votes = |index: &u32| {
+        let has_export = (10 * index).next_multiple_of(timeout_seconds) < 10 * (index + 1);
+        let records = senders.iter().map(|record| FlowRecord { duration_millis, ..*record });
+        !list_hosts(&run_records(&mut member, records.filter(|_| has_export))).is_empty()
+    };
+    (0..12).filter(has_votes).count()
+}
 
 #[test]
-#[should_panic(expected = "80,000 packets/s are a flood")]
-fn traffic_below_the_threshold_with_an_active_timeout_of_15_seconds_is_no_flood() {
-    let mut member = create_member();
-    run_idle_epochs(&mut member, 20);
-    // 15 s of 80,000 packets/s, exported at 0 s, 15 s, 30 s and so on.
-    let senders = create_senders(Vector::Dns, 45, 10, 12_000);
-    let set_duration =
-        |record: &FlowRecord| FlowRecord { duration_millis: Some(15_000), ..*record };
-    for index in 0..12 {
-        let records = senders.iter().map(set_duration).filter(|_| index % 3 != 2);
-        let host_count = list_hosts(&run_records(&mut member, records)).len();
-        assert_eq!(host_count, 0, "80,000 packets/s are a flood in epoch {index}");
+#[should_panic(expected = "a flood at a timeout of 15 s")]
+fn traffic_below_the_threshold_is_no_flood_at_any_active_timeout() {
+    for timeout_seconds in [10, 20, 15] {
+        assert_eq!(
+            count_voting_epochs(timeout_seconds),
+            0,
+            "a flood at a timeout of {timeout_seconds} s"
+        );
     }
 }
