@@ -36,12 +36,12 @@ impl Gateway {
     /// for `resumed_epochs`, which are in the outbox.
     pub(super) async fn abstain_before_start(self: Arc<Self>, resumed_epochs: Vec<Epoch>) {
         self.clock.wait_until_synchronized().await;
-        let (timing, start_epoch) =
-            (self.get_consortium().get_latest().timing, self.get_start_epoch());
-        let unsealed_millis =
-            self.clock.get_unix_millis().saturating_sub(timing.max_seal_deadline_ms);
+        let (consortium, start_epoch) = (self.get_consortium(), self.get_start_epoch());
+        let versions = consortium.list_versions_from(self.ledger.get_head().next_epoch);
+        let deadline_ms = versions.map(|it| it.timing.max_seal_deadline_ms).fold(0, u64::max);
+        let unsealed_millis = self.clock.get_unix_millis().saturating_sub(deadline_ms);
         let first_epoch =
-            timing.get_epoch_at(unsealed_millis).max(self.ledger.get_head().next_epoch);
+            consortium.get_epoch_at(unsealed_millis).max(self.ledger.get_head().next_epoch);
         let epochs = (first_epoch.0..start_epoch.0).map(Epoch);
         let epochs = epochs.filter(|epoch| !resumed_epochs.contains(epoch));
         let abstain = async |epoch| {

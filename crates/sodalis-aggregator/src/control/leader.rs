@@ -125,7 +125,7 @@ async fn propose_records(
                 (context.probes.list_observations(&status), elected_at.elapsed());
             detect_stalls(context, &state, &mut stalls, &mut observations, now);
             // Epochs that wait behind a stalled one, on idle nodes, are no overload.
-            if stalls.compute_idle_duration(now) > compute_stall_timeout(&consortium) / 2 {
+            if stalls.compute_idle_duration(now) > compute_stall_timeout(context) / 2 {
                 queue.clear();
             }
             let roster = state.get_roster(context.group).plan_successor(

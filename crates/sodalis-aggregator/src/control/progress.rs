@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sodalis_net::timeouts::{COUNTERPART_TIMEOUT, STALLED_EVALUATION_DELAY_PER_MEMBER};
-use sodalis_protocol::Consortium;
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::{GroupState, NodeObservation, StallDetector};
 
@@ -38,8 +37,9 @@ impl EvaluationProgress {
 }
 
 /// Returns how long an evaluator may make no progress before it loses its shards.
-pub fn compute_stall_timeout(consortium: &Consortium) -> Duration {
-    let member_count = consortium.get_latest().members.len() as u32;
+pub fn compute_stall_timeout(context: &NodeContext) -> Duration {
+    let member_count =
+        context.get_consortium().get_max_member_count(context.get_wall_epoch()) as u32;
     COUNTERPART_TIMEOUT + STALLED_EVALUATION_DELAY_PER_MEMBER * member_count
 }
 
@@ -59,8 +59,7 @@ pub fn detect_stalls(
     detector.record_progress(context.probes.list_step_counts(), now);
     let shards = &context.probes.progress.reported_shards;
     let is_reported = |epoch, shard| shards.lock().contains(&ShardId { epoch, shard });
-    let (view, timeout) =
-        ((context.group, state, &*consortium), compute_stall_timeout(&consortium));
+    let (view, timeout) = ((context.group, state, &*consortium), compute_stall_timeout(context));
     for name in detector.replace_stalled_nodes(view, is_reported, timeout, now) {
         tracing::warn!("the shards of node {name} make no progress; moving them");
     }

@@ -32,7 +32,8 @@ impl Change<'_> {
             // node that missed it gets it from them.
             (Party::Group(_), Source::InstalledFile) => ensure!(
                 current_epoch + 1 < changed_epoch,
-                "it changes epoch {changed_epoch}, which is less than one epoch away; {}",
+                "it changes epoch {changed_epoch}, which is less than one epoch away; this node \
+                 takes it once both other groups serve it; if they lack it too, {}",
                 self.describe_remedy()
             ),
             // Retired keys can sign on top of an old base, and a node with an empty ledger has no
