@@ -256,7 +256,10 @@ pub fn print_differences(
         let has_new_keys = |base: &Configuration| {
             GroupId::ALL.into_iter().any(|group| proposal.has_new_keys(&Party::Group(group), base))
         };
-        if history.find_base(proposal).is_some_and(has_new_keys) {
+        // A gateway also takes the keys of its newest version without approval.
+        if history.find_base(proposal).is_some_and(has_new_keys)
+            && has_new_keys(history.get_latest())
+        {
             println!("every member must install this version: a group has new keys or networks");
         }
     }
