@@ -443,7 +443,7 @@ paths:
   /healthz:
     get:
       operationId: getHealth
-      summary: Whether the ledger has caught up and at least two groups are reachable
+      summary: Whether the gateway can submit, store and serve results
       security: []
       responses:
         "200": { description: Healthy., content: { text/plain: { schema: { type: string } } } }
@@ -597,7 +597,10 @@ components:
         inclusion: { enum: [included, excluded, replaced, epoch_failed, null] }
         losses:
           type: array
-          description: Why the submission may lack votes. The first five causes make it partial.
+          description: >-
+            Why the submission may lack votes. `socket_full`, `queue_full`, `memory_limit` and
+            `sketch_capacity` make it incomplete, `missing_template` and `window_gap` give it a window
+            gap, and every other cause makes it partial.
           items:
             type: object
             required: [cause, collector]
