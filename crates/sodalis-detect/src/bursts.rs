@@ -12,6 +12,8 @@ use crate::settings::{Rules, Structure};
 
 /// A burst can straddle the end of an epoch.
 const MAX_BURST_EPOCHS: usize = 2;
+/// The bursts of several exporters can follow each other. Traffic that lasts longer is sustained.
+pub const MAX_CONSECUTIVE_BURST_EPOCHS: usize = 3;
 /// An epoch between two bursts has less than this part of the later one's excess.
 const MAX_IDLE_FRACTION: f64 = 1.0 / 4.0;
 /// The earlier burst has at least this part of it.
@@ -34,6 +36,10 @@ struct Totals {
     epochs_since_surge: usize,
 }
 
+fn count_max_period_epochs(rules: &Rules) -> usize {
+    MAX_EXPORT_INTERVAL_SECONDS.div_ceil(rules.epoch_seconds) as usize + MAX_BURST_EPOCHS
+}
+
 impl BurstHistory {
     /// Returns the period that ends with the `packets` of the open epoch. `noise_factor` scales the
     /// limits, so that they do not measure the ordinary traffic's variance.
@@ -43,6 +49,7 @@ impl BurstHistory {
         packets: Packets,
         baseline_packets: f64,
         noise_factor: f64,
+        rules: &Rules,
     ) -> Period {
         let find_recurrence = |Totals { packets: history, .. }: &Totals| {
             let excess = (packets.sum_all() - baseline_packets) * noise_factor;
@@ -51,8 +58,13 @@ impl BurstHistory {
                 .clone()
                 .take(MAX_BURST_EPOCHS)
                 .position(|it| it < MAX_IDLE_FRACTION * excess)?;
-            let burst_index = idle_index
-                + excesses.skip(idle_index).position(|it| it >= MIN_BURST_FRACTION * excess)?;
+            let is_burst = |it: f64| it >= MIN_BURST_FRACTION * excess;
+            let candidates = excesses.clone().take(count_max_period_epochs(rules));
+            let burst_index = idle_index + candidates.skip(idle_index).position(is_burst)?;
+            let burst_length = excesses.skip(burst_index).take_while(|&it| is_burst(it)).count();
+            if burst_length > MAX_CONSECUTIVE_BURST_EPOCHS {
+                return None;
+            }
             let sum = history.range(..burst_index).fold(packets, |sum, &it| sum.add_packets(it));
             let epoch_count = burst_index as u32 + 1;
             Some(Period { mean_packets: sum.scale_by(1.0 / f64::from(epoch_count)), epoch_count })
@@ -70,8 +82,8 @@ impl BurstHistory {
         get_packets: impl Fn(DestinationKey) -> Packets,
         rules: &Rules,
     ) {
-        let max_length =
-            MAX_EXPORT_INTERVAL_SECONDS.div_ceil(rules.epoch_seconds) as usize + MAX_BURST_EPOCHS;
+        let max_period_epochs = count_max_period_epochs(rules);
+        let max_length = max_period_epochs + MAX_CONSECUTIVE_BURST_EPOCHS;
         let max_key_count =
             rules.get_budget_bytes(Structure::Peers) / (max_length * size_of::<Packets>());
         for key in surging_keys {
@@ -83,7 +95,7 @@ impl BurstHistory {
             totals.packets.truncate(max_length - 1);
             totals.packets.push_front(get_packets(key));
             totals.epochs_since_surge += 1;
-            totals.epochs_since_surge <= max_length
+            totals.epochs_since_surge <= max_period_epochs
         });
     }
 }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::address::AddressFamily;
 use crate::baselines::MEMORY_TIME_CONSTANTS;
+use crate::bursts::MAX_CONSECUTIVE_BURST_EPOCHS;
 use crate::feeds::Coverage;
 use crate::rotation::{ROTATION_EPOCHS, Rotation};
 use crate::row::{COUNT_SCALE, Row, sum_counts, sum_estimated_packets};
@@ -41,6 +42,8 @@ fn is_within_growth(count: f64, mean_count: f64, max_growth: f64) -> bool {
 #[derive(Clone, Copy)]
 pub enum RowClass {
     Ordinary,
+    /// It is ordinary as a part of a recurring burst, at its mean rate.
+    Burst,
     /// The destination may be flooded.
     Suspicious,
     /// The destination's traffic is initial, and no flood so far.
@@ -63,6 +66,9 @@ pub struct Peer {
     /// only if they are a multiple of 7,808 apart.
     regions: u128,
     other_regions: u64,
+    /// If recurring bursts have raised `usual_count`, the consecutive epochs with at least half of it.
+    #[serde(skip)]
+    burst_epoch_count: Option<u8>,
 }
 
 fn get_region_bits<F: AddressFamily>(row: &Row<F>) -> (u128, u64) {
@@ -135,15 +141,16 @@ impl Peer {
         weight: f32,
         coverage: Coverage,
     ) {
-        let mut counts = [0; 4];
+        let mut counts = [0; 5];
         for row in rows {
             let class = classify_row(row);
             counts[class as usize] += u64::from(row.count);
-            if matches!(class, RowClass::Ordinary | RowClass::Initial) {
+            if matches!(class, RowClass::Ordinary | RowClass::Burst | RowClass::Initial) {
                 self.add_region(row);
             }
         }
-        let [ordinary, suspicious, initial, initial_flood] = counts.map(|count| count as f32);
+        let [steady, burst, suspicious, initial, initial_flood] = counts.map(|count| count as f32);
+        let ordinary = steady + burst;
         let total = ordinary + suspicious + initial + initial_flood;
         // A suspicious row keeps the mean from falling, but does not raise it.
         let change = (ordinary + initial).max(self.mean_count.min(total)) - self.mean_count;
@@ -166,6 +173,21 @@ impl Peer {
         } else {
             self.usual_count * retained_fraction
         };
+        if burst > MAX_STEADY_GROWTH as f32 * usual_count {
+            self.burst_epoch_count.get_or_insert(0);
+        }
+        self.track_burst_length(total);
+    }
+
+    /// A usual count that was learned from bursts falls to their mean once the peer sustains it.
+    /// Otherwise the pulses of a flood would excuse any later flood at their peak rate.
+    fn track_burst_length(&mut self, count: f32) {
+        let Some(epoch_count) = &mut self.burst_epoch_count else { return };
+        *epoch_count = if count >= self.usual_count / 2.0 { *epoch_count + 1 } else { 0 };
+        if usize::from(*epoch_count) > MAX_CONSECUTIVE_BURST_EPOCHS {
+            self.usual_count = self.usual_count.min(self.mean_count);
+            self.burst_epoch_count = None;
+        }
     }
 }
 
@@ -186,6 +208,7 @@ impl From<PeersV2> for Peers {
             initial_count: 0.0,
             regions,
             other_regions: u64::MAX,
+            burst_epoch_count: None,
         };
         Self([saved.0.into_iter().map(convert_peer).collect(), Vec::new(), Vec::new()])
     }

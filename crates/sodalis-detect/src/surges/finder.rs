@@ -132,8 +132,13 @@ impl SurgeFinder<'_> {
         }
         burst_keys.push(key);
         let noise_factor = threshold.noisy / threshold.nominal;
-        let period =
-            self.baselines.bursts.find_period(key, packets, baseline_packets, noise_factor);
+        let period = self.baselines.bursts.find_period(
+            key,
+            packets,
+            baseline_packets,
+            noise_factor,
+            self.rules,
+        );
         let min_excess = if period.epoch_count == 2 { 1.0 } else { MIN_BURST_EXCESS };
         if excess >= min_excess { period } else { single_epoch }
     }

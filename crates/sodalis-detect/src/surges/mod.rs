@@ -129,6 +129,7 @@ impl Surges {
             true if surge.is_some_and(Surge::is_flooded) => RowClass::InitialFlood,
             true => RowClass::Initial,
             false if surge.is_some_and(Surge::is_suspicious) => RowClass::Suspicious,
+            false if surge.is_some_and(|surge| surge.period_epochs > 1) => RowClass::Burst,
             false => RowClass::Ordinary,
         }
     }

@@ -44,6 +44,42 @@ fn running_flood_of_long_records_is_listed_once_they_have_arrived() {
 }
 
 #[test]
+fn flood_that_pauses_repeatedly_is_listed_in_each_of_its_epochs() {
+    for (vector, rate) in [(Vector::Syn, 10_000), (Vector::Dns, 12_000), (Vector::Udp, 25_000)] {
+        for (flood_epochs, pause_epochs) in [(6, 6), (4, 8), (6, 12), (10, 1)] {
+            let (mut member, flood) = (create_member(), create_senders(vector, 45, 10, rate));
+            run_idle_epochs(&mut member, 30);
+            for round in 0..10 {
+                for index in 0..flood_epochs {
+                    assert_eq!(
+                        list_hosts(&run_records(&mut member, flood.clone())).len(),
+                        10,
+                        "{vector} pause_epochs={pause_epochs} round={round} index={index}"
+                    );
+                }
+                run_idle_epochs(&mut member, pause_epochs);
+            }
+        }
+    }
+}
+
+#[test]
+fn pulses_excuse_no_sustained_flood_at_their_peak_rate() {
+    for (vector, rate) in [(Vector::Syn, 20_000), (Vector::Gre, 30_000)] {
+        let (mut member, flood) = (create_member(), create_senders(vector, 45, 10, rate));
+        run_idle_epochs(&mut member, 30);
+        for _ in 0..60 {
+            run_records(&mut member, flood.clone());
+            run_idle_epochs(&mut member, 11);
+        }
+        for index in 0..30 {
+            let host_count = list_hosts(&run_records(&mut member, flood.clone())).len();
+            assert!(index < 4 || host_count == 10, "{vector} index={index} hosts={host_count}");
+        }
+    }
+}
+
+#[test]
 fn udp_flood_is_listed_from_any_port_but_a_session_port() {
     for (src_port, expected_count) in [(80, 10), (1023, 10), (161, 10), (443, 0), (4500, 0)] {
         let mut member = create_member();
