@@ -458,3 +458,6 @@ impl<F: AddressFamily> Tracker<F> {
         }
     }
 }
+
+#[cfg(test)]
+mod known_issues;

@@ -85,6 +85,32 @@ fn restored_consortium_adopts_the_newer_results_of_its_gateways() {
     check_restore(&GroupId::ALL, 3, Duration::ZERO);
 }
 
+/// A known issue: groups that are all restored cannot tell that their backup is not the newest ledger.
+#[test]
+#[should_panic(expected = "the restored groups signed an epoch again")]
+fn restored_consortium_changes_no_result_while_its_gateways_are_down() {
+    let report = run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(FIRST_EPOCH + 3).await;
+        sleep(Duration::from_secs(1)).await;
+        let backup = back_up_ledger(&cluster.nodes.a[0]);
+        cluster.wait_for_result(FIRST_EPOCH + 6).await;
+        let results = cluster.list_results(&cluster.gateways[0]);
+        assert_eq!(results.last().map(|it| it.status), Some(Status::Published));
+        cluster.gateways.iter().for_each(|gateway| gateway.cut_power());
+        let nodes = Vec::from_iter(GroupId::ALL.iter().flat_map(|&group| &cluster.nodes[group]));
+        nodes.iter().for_each(|node| restore_ledger(node, &backup));
+        sleep(Duration::from_secs(30)).await;
+        nodes.into_iter().for_each(Machine::start_process);
+        sleep(Duration::from_secs(30)).await;
+        cluster.gateways.iter().for_each(Machine::start_process);
+        sleep(Duration::from_secs(10)).await;
+        cluster.check_promises(FIRST_EPOCH + 6..FIRST_EPOCH + 7).await;
+    });
+    let violation = report.violations.iter().find(|violation| violation.starts_with("P5"));
+    assert_eq!(violation, None, "the restored groups signed an epoch again");
+}
+
 /// Two voters in each of two groups lose the records of acknowledged submissions, which the third
 /// never had. They start with empty disks, or else with those from before the submissions.
 fn check_lost_acknowledgements(has_empty_disks: bool) {

@@ -2,6 +2,7 @@
 
 mod exporters;
 mod intake;
+mod known_issues;
 mod link;
 mod losses;
 mod settings;

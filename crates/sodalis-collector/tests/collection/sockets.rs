@@ -17,34 +17,37 @@ use sodalis_protocol::{Epoch, Gap, LossCause};
 
 use crate::support::*;
 
-fn create_settings() -> CollectorSettings {
+pub fn create_settings() -> CollectorSettings {
     CollectorSettings { listen: vec!["127.0.0.1:0".parse().unwrap()], ..Default::default() }
 }
 
-fn start_embedded(gateway: &TestGateway, settings: &CollectorSettings) -> (Collector, SocketAddr) {
+pub fn start_embedded(
+    gateway: &TestGateway,
+    settings: &CollectorSettings,
+) -> (Collector, SocketAddr) {
     let sink = Arc::new(gateway.intake.clone());
     let collector = Collector::start_listeners(settings, gateway.host.clone(), sink).unwrap();
     let address = collector.get_addresses()[0];
     (collector, address)
 }
 
-fn create_exporter(address: SocketAddr, format: Format) -> Exporter<UdpSink> {
+pub fn create_exporter(address: SocketAddr, format: Format) -> Exporter<UdpSink> {
     Exporter::new(UdpSink::open_socket(address).unwrap(), format, 100)
 }
 
 /// With a constant time, an exporter sends its templates only once.
-fn send_probes(exporter: &mut Exporter<UdpSink>, source: &str, probe_count: usize) {
+pub fn send_probes(exporter: &mut Exporter<UdpSink>, source: &str, probe_count: usize) {
     let probe =
         FlowRecord::new_tcp_syn(source.parse().unwrap(), UNUSED_ADDRESS.parse().unwrap(), 23);
     exporter.export_records(&vec![probe; probe_count], 1_800_000_000_000).unwrap();
 }
 
-fn list_listeners(gateway: &TestGateway) -> Vec<ListenerHealth> {
+pub fn list_listeners(gateway: &TestGateway) -> Vec<ListenerHealth> {
     let collectors = gateway.intake.get_status().collectors;
     collectors.into_iter().flat_map(|collector| collector.health.listeners).collect()
 }
 
-async fn wait_for_records(gateway: &TestGateway, expected: u64) {
+pub async fn wait_for_records(gateway: &TestGateway, expected: u64) {
     let count_records = || {
         let exporters = list_listeners(gateway).into_iter().flat_map(|listener| listener.exporters);
         exporters.map(|exporter| exporter.counters.records).sum::<u64>()

@@ -7,6 +7,7 @@ mod flood_rule;
 mod flood_traffic;
 mod innocents;
 mod intent;
+mod known_issues;
 mod known_leaks;
 mod limit_probers;
 mod memory_limit;

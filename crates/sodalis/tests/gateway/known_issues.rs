@@ -1,0 +1,47 @@
+//! An output on a disk that hangs. The test asserts the promise, and is expected to fail.
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::symlink;
+use std::time::Duration;
+
+use nix::fcntl::{OFlag, open};
+use nix::sys::stat::Mode;
+
+use crate::outputs::wait_for_file;
+use crate::support::*;
+
+#[test]
+#[should_panic(expected = "the expired route stays loaded")]
+fn routes_expire_while_the_disk_of_their_output_hangs() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let [link, new_link, fifo, loaded] =
+        ["link", "new", "fifo", "loaded"].map(|name| directory.path().join(name));
+    nix::unistd::mkfifo(&fifo, Mode::S_IRWXU).unwrap();
+    let descriptor = open(&fifo, OFlag::O_PATH | OFlag::O_CLOEXEC, Mode::empty()).unwrap();
+    let output = link.join(descriptor.as_raw_fd().to_string());
+    symlink(directory.path(), &link).unwrap();
+    let gateway = TestGateway::start_gateway(&format!(
+        "blocklist = {{ enforce = true, outputs = [
+            {{ format = 'bird', path = {output:?}, command = ['cp', {output:?}, {loaded:?}] }},
+            {{ format = 'bird', path = 'healthy' }},
+        ] }}"
+    ));
+    let epoch = gateway.publish_sources(vec![create_scanner("11.0.0.1")]);
+    for path in ["healthy", loaded.to_str().unwrap()] {
+        wait_for_file(&gateway, path, |text| text.contains("11.0.0.1"));
+    }
+    // The output's path now names the FIFO, so a write blocks until that has a reader.
+    symlink("/proc/self/fd", &new_link).unwrap();
+    std::fs::rename(&new_link, &link).unwrap();
+
+    gateway.set_time(epoch, 600);
+    wait_for_file(&gateway, "healthy", |text| !text.contains("11.0.0.1"));
+    std::thread::sleep(Duration::from_secs(2));
+    let routes = std::fs::read_to_string(&loaded).unwrap();
+    // The gateway's runtime waits for the blocked write when it is dropped.
+    let reader = File::options().read(true).write(true).open(&fifo).unwrap();
+    std::fs::remove_file(&link).unwrap();
+    drop((gateway, reader));
+    assert!(!routes.contains("11.0.0.1"), "the expired route stays loaded");
+}
