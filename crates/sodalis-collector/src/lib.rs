@@ -80,11 +80,10 @@ impl Collector {
             let health = ListenerHealth::new(&socket, settings.get_receive_buffer_bytes());
             addresses.push(health.address);
 
-            let template_file = TemplateFile::new(host.clone(), health.address);
+            let mut template_file = TemplateFile::new(host.clone(), health.address);
             let mut decoder = Decoder::new(ExporterPolicy::new(settings.exporters.clone()));
-            let templates = template_file.load_templates();
-            let has_templates = templates.has_templates();
-            decoder.restore_templates(templates);
+            decoder.restore_templates(template_file.load_templates());
+            let has_templates = template_file.is_complete();
 
             let (snapshots, receiver) = watch::channel(Snapshot::default());
             supervisors.spawn(supervise_listener(
@@ -139,6 +138,8 @@ async fn supervise_listener(
         health.rejections = snapshot.rejections;
         health.forward_failures = snapshot.forward_failures;
         health.kernel_drops = drop_counter.read_count();
+        let mut counters = health.exporters.iter().map(|exporter| &exporter.counters);
+        template_file.update_completeness(counters.any(|it| it.sets_without_template > 0));
         template_file.save_templates(snapshot.templates).await;
     }
 }

@@ -19,8 +19,11 @@ const REQUIRED_CPU_PERCENT: u32 = 75;
 /// Traffic at the stated capacity fills this much of a socket's buffer in a second.
 const BUFFER_BYTES_PER_SECOND: f64 = (160 << 20) as f64;
 /// The limits of the starvation that counts as a fault, which is half of the time for which the
-/// buffer holds such traffic. A healthy listener's own waits reach half of the lower one.
+/// buffer holds such traffic. The lower one exceeds `MAX_IDLE_WAIT`.
 const STARVATION_LIMITS: [Duration; 2] = [Duration::from_millis(60), Duration::from_millis(500)];
+/// A healthy listener waits this long between two batches: its batching delay, and the receive timeout
+/// as the kernel rounds it.
+const MAX_IDLE_WAIT: Duration = Duration::from_millis(50);
 /// A smaller step of the wall clock, or a shorter backlog, misdates records by less than the error
 /// that the consortium's time may have.
 const ARRIVAL_TOLERANCE: Duration = Duration::from_millis(MAX_TIME_ERROR_MILLIS);
@@ -31,7 +34,7 @@ pub(crate) const MAX_TEMPLATE_DELAY: Duration = Duration::from_secs(30 * 60);
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ListenerStart {
     pub buffer_bytes: usize,
-    /// Whether it has restored an earlier process's templates.
+    /// Whether it has restored an earlier process's templates, or knows that there were none.
     pub has_templates: bool,
 }
 
@@ -104,6 +107,11 @@ impl LossMonitor {
         let is_long = Duration::from_millis(end_millis - start_millis) >= COLLECTOR_TIMEOUT;
         (self.resume_time.is_some() && self.has_traffic && is_long)
             .then_some((start_millis..=end_millis, LossCause::CollectorSuspended))
+    }
+
+    /// States that the last batch drained the socket, so the wait before it has left no backlog.
+    pub fn record_drain(&mut self) {
+        self.starvation = self.starvation.saturating_sub(MAX_IDLE_WAIT);
     }
 
     pub fn record_arrival(&mut self) {

@@ -3,12 +3,14 @@
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use sodalis_flow::SavedTemplates;
 use sodalis_host::{Host, write_durably};
 use sodalis_protocol::Digest;
 use sodalis_protocol::rpc::{decode_value, encode_value};
+use tokio::time::Instant;
 
 /// Precedes a hash with `HASH_CONTEXT` of the rest: the encoded time of writing and the templates.
 const FORMAT_TAG: &[u8] = b"sodalis templates 3\n";
@@ -20,23 +22,43 @@ const FORMAT_1_TAG: &[u8] = b"sodalis templates 1\n";
 /// During a longer outage an exporter may have redefined its templates.
 const MAX_AGE_MILLIS: u64 = 30 * 60_000;
 const REWRITE_INTERVAL_MILLIS: u64 = 60_000;
+/// An exporter that uses templates sends data or a template within this time of a listener's start.
+const MAX_EXPORT_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) struct TemplateFile {
     host: Arc<dyn Host>,
     path: String,
     /// The time and content of the last write.
     saved: (u64, SavedTemplates),
+    start_time: Instant,
+    is_complete: bool,
 }
 
 impl TemplateFile {
     pub fn new(host: Arc<dyn Host>, listener: SocketAddr) -> Self {
         let path = format!("templates-{}-{}", listener.ip(), listener.port());
-        Self { host, path, saved: Default::default() }
+        Self {
+            host,
+            path,
+            saved: Default::default(),
+            start_time: Instant::now(),
+            is_complete: false,
+        }
+    }
+
+    /// Returns whether the listener has the templates that its exporters use, which may be none.
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    /// `has_skipped_data` states whether any data has lacked its template since the start.
+    pub fn update_completeness(&mut self, has_skipped_data: bool) {
+        self.is_complete |= !has_skipped_data && self.start_time.elapsed() >= MAX_EXPORT_INTERVAL;
     }
 
     /// Returns nothing if the file is absent or unreadable, and only the sampling intervals if it is
     /// old: exporters resend the rest.
-    pub fn load_templates(&self) -> SavedTemplates {
+    pub fn load_templates(&mut self) -> SavedTemplates {
         let bytes = match self.host.get_disk().read_file(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return SavedTemplates::default(),
             result => result.map_err(anyhow::Error::from),
@@ -48,15 +70,19 @@ impl TemplateFile {
         let now = self.host.get_unix_millis();
         if saved_millis.abs_diff(now) > MAX_AGE_MILLIS {
             templates.mark_stale(now);
+        } else {
+            // Sampling intervals alone remain of an old file.
+            self.is_complete = templates.has_templates() || templates == SavedTemplates::default();
         }
         templates
     }
 
-    /// Writes `templates` if they changed, or to renew the time of the file.
+    /// Writes `templates` if they changed, or to renew the time of the file. An empty file tells the
+    /// next process that it lacks no template.
     pub async fn save_templates(&mut self, templates: SavedTemplates) {
         let now = self.host.get_unix_millis();
         let is_renewal_due = self.saved.0.abs_diff(now) >= REWRITE_INTERVAL_MILLIS
-            && templates != SavedTemplates::default();
+            && (self.is_complete || templates != SavedTemplates::default());
         if templates == self.saved.1 && !is_renewal_due {
             return;
         }
@@ -141,11 +167,37 @@ mod tests {
 
         let host = SystemHost::open_directory(directory.path()).unwrap();
         let mut decoder = Decoder::new(ExporterPolicy::default());
-        let file = TemplateFile::new(host, ([127, 0, 0, 1], 2055).into());
+        let mut file = TemplateFile::new(host, ([127, 0, 0, 1], 2055).into());
         decoder.restore_templates(file.load_templates());
+        assert!(!file.is_complete());
         assert_eq!(decode_sets(&mut decoder, DATA_SET), []);
         let records = decode_sets(&mut decoder, &[TEMPLATE_SET, DATA_SET].concat());
         assert_eq!(records[0].sampling_interval.map(u32::from), Some(100));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn listener_whose_exporters_use_no_templates_lacks_none_after_a_restart() {
+        for (uptime_seconds, has_skipped_data, expected) in
+            [(60, false, true), (60, true, false), (5, false, false)]
+        {
+            let directory = tempfile::tempdir().unwrap();
+            let host = SystemHost::open_directory(directory.path()).unwrap();
+            let open_file = || {
+                let mut file = TemplateFile::new(host.clone(), ([127, 0, 0, 1], 2055).into());
+                file.load_templates();
+                file
+            };
+            let mut file = open_file();
+            assert!(!file.is_complete());
+            tokio::time::advance(Duration::from_secs(uptime_seconds)).await;
+            file.update_completeness(has_skipped_data);
+            file.save_templates(SavedTemplates::default()).await;
+            assert_eq!(
+                open_file().is_complete(),
+                expected,
+                "uptime_seconds={uptime_seconds} has_skipped_data={has_skipped_data}"
+            );
+        }
     }
 
     #[test]

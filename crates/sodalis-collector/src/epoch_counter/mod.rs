@@ -205,6 +205,9 @@ impl EpochCounter {
         if pending.is_flush_due() {
             pending.flush_counts(&*self.sink);
         }
+        if drain_time.is_some() {
+            self.losses.record_drain();
+        }
         if let Some(epoch) = drain_time.and_then(|time| self.limit_age(now - time)) {
             self.switch_epoch(epoch);
         }

@@ -317,6 +317,22 @@ fn short_pause_that_overflows_a_small_buffer_names_the_member() {
 }
 
 #[test]
+fn burst_that_overflows_the_small_buffer_of_an_idle_listener_names_no_member() {
+    // The kernel rounds the receive timeout of 25 ms up.
+    for wait_millis in [28, 32, 40, 48] {
+        let start = ListenerStart { buffer_bytes: 1 << 20, has_templates: true };
+        let mut listener = TestListener::read_until_idle(TestListener::from_start(start));
+        for index in 1..=4 {
+            let (instant, millis) = (listener.machine.read_instant(), 15_000 + index * wait_millis);
+            listener.change_state(|state| (state.millis, state.drop_count) = (millis, index / 4));
+            listener.counter.start_batch();
+            listener.counter.finish_batch(Some(instant));
+        }
+        assert_eq!(listener.take_losses(), [Loss(1, SocketFull)], "wait_millis={wait_millis}");
+    }
+}
+
+#[test]
 fn missing_template_names_the_member_only_after_a_start_without_templates() {
     for (has_templates, millis, expected) in [
         (false, 15_000, TemplateLost),
@@ -331,6 +347,17 @@ fn missing_template_names_the_member_only_after_a_start_without_templates() {
         listener.counter.report_missing_template();
         assert_eq!(listener.take_losses(), [Loss(millis / 10_000, expected)]);
     }
+}
+
+/// Known issue: the data of a real exporter whose template was lost looks the same.
+#[test]
+#[should_panic(expected = "a forged datagram makes the member partial")]
+fn forged_datagram_after_a_start_with_an_empty_disk_makes_no_member_partial() {
+    let start = ListenerStart { buffer_bytes: 160 << 20, has_templates: false };
+    let mut listener = TestListener::read_until_idle(TestListener::from_start(start));
+    listener.counter.report_missing_template();
+    let losses = listener.take_losses();
+    assert_eq!(losses, [Loss(1, MissingTemplate)], "a forged datagram makes the member partial");
 }
 
 #[test]
