@@ -242,6 +242,33 @@ fn group_whose_clocks_are_behind_fails_no_epoch() {
     });
 }
 
+/// Stops every node for a minute, and starts group b with clocks that are off by `offset_millis`.
+fn check_restart_with_clock_offset(offset_millis: i64) {
+    check_cluster(start_small_cluster, async |cluster| {
+        let list_nodes = || GroupId::ALL.into_iter().flat_map(|group| &cluster.nodes[group]);
+        list_nodes().for_each(|node| node.kill_process());
+        for node in &cluster.nodes.b {
+            node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
+        }
+        sleep(Duration::from_secs(60)).await;
+        list_nodes().for_each(|node| node.start_process());
+        sleep(Duration::from_secs(40)).await;
+        run_epochs(cluster, 2).await
+    });
+}
+
+#[test]
+fn results_resume_after_a_power_loss_that_leaves_one_groups_clocks_an_hour_behind() {
+    check_restart_with_clock_offset(-3_600_000);
+}
+
+/// Known issue: a starting voter cannot tell that from two groups whose clocks are ahead.
+#[test]
+#[should_panic(expected = "assertion")]
+fn results_resume_after_a_power_loss_that_leaves_one_groups_clocks_within_the_outage() {
+    check_restart_with_clock_offset(-45_000);
+}
+
 /// Known issue: each group guesses which of its nodes is at fault, and all must be right at once.
 #[test]
 #[should_panic(expected = "failed: Some(")]

@@ -55,14 +55,21 @@ struct ClockState {
 
 impl ClockState {
     /// A step of at most `max_step_millis`, the vote deadline, fails no epoch that has not closed.
-    /// `close_millis` is the close of the first epoch that is not final.
-    fn limit_millis(&mut self, own_millis: u64, close_millis: u64, max_step_millis: u64) -> u64 {
+    /// `final_millis` is the close of the last final epoch, or 0, and `close_millis` that of the next.
+    fn limit_millis(
+        &mut self,
+        own_millis: u64,
+        [final_millis, close_millis]: [u64; 2],
+        max_step_millis: u64,
+    ) -> u64 {
         let others = self.samples.iter_by_group().filter_map(|(_, it)| Some((*it)?.get_millis()));
         let others = Vec::from_iter(others);
         let Some(latest_millis) = others.iter().max() else { return 0 };
         let millis = own_millis.min(latest_millis.saturating_add(MAX_LEAD_MILLIS));
         let is_small_step = |earlier: u64| millis <= earlier.saturating_add(max_step_millis);
-        let is_undisputed = others.iter().all(|other| is_small_step(*other));
+        // The ledger proves such a time wrong, so it disputes nothing.
+        let is_refuted = |other: u64| other.saturating_add(max_step_millis) < final_millis;
+        let is_undisputed = others.iter().all(|&other| is_small_step(other) || is_refuted(other));
         let expected_millis = self.accepted.map(Sample::get_millis);
         self.confirmation_time = (is_undisputed && others.len() == 2)
             .then(|| self.confirmation_time.unwrap_or_else(Instant::now));
@@ -89,9 +96,11 @@ impl ClockLimit {
         if timing.clock == ClockKind::Logical {
             return own_millis;
         }
+        let has_entry = epoch > context.get_consortium().get_genesis().next_epoch;
+        let final_millis = if has_entry { timing.get_start_millis(epoch) } else { 0 };
         self.0.lock().limit_millis(
             own_millis,
-            timing.get_close_millis(epoch),
+            [final_millis, timing.get_close_millis(epoch)],
             timing.vote_deadline_ms,
         )
     }
@@ -179,7 +188,9 @@ mod tests {
             state.has_polled = true;
             let own_millis = true_millis.strict_add_signed(own_offset);
             lead_millis =
-                state.limit_millis(own_millis, START_MILLIS, 20_000) as i64 - true_millis as i64;
+                state.limit_millis(own_millis, [START_MILLIS - 10_000, START_MILLIS], 20_000)
+                    as i64
+                    - true_millis as i64;
         }
         lead_millis
     }
@@ -210,6 +221,13 @@ mod tests {
         let mut clocks = (ClockState::default(), Instant::now());
         assert!(run_clocks(&mut clocks, (DAY, [Some(DAY), Some(0)]), 100).await < 0);
         assert_eq!(run_clocks(&mut clocks, CORRECT, 1).await, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn time_before_the_last_final_epoch_disputes_nothing() {
+        let mut clocks = (ClockState::default(), Instant::now());
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(run_clocks(&mut clocks, (0, [Some(0), Some(-DAY)]), 1).await, 0);
     }
 
     #[tokio::test(start_paused = true)]
