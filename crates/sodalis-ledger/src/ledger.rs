@@ -581,6 +581,16 @@ impl Storage {
         adopt: impl FnOnce() -> T,
     ) -> Result<Result<T, EntryError>, LedgerError> {
         let verify = |entry: &Entry| entry.verify_signatures(consortium);
+        let adopt_if_unsaved_are_valid = || {
+            let unsaved_entries = self.unsaved_entries.lock();
+            Ok(unsaved_entries.iter().try_for_each(verify).map(|()| adopt()))
+        };
+        // After a failed write, the database does not open until the disk has space.
+        let slot = self.entries.lock();
+        if self.is_write_behind() && *self.next_saved_epoch.lock() <= first_epoch {
+            return adopt_if_unsaved_are_valid();
+        }
+        drop(slot);
         self.use_store(|store| {
             while let entries = store.read_entries(first_epoch, usize::MAX, MAX_BATCH_BYTES)?
                 && let Some(last) = entries.last()
@@ -590,8 +600,7 @@ impl Storage {
                 }
                 first_epoch = last.epoch + 1;
             }
-            let unsaved_entries = self.unsaved_entries.lock();
-            Ok(unsaved_entries.iter().try_for_each(verify).map(|()| adopt()))
+            adopt_if_unsaved_are_valid()
         })
     }
 

@@ -264,7 +264,7 @@ fn results_resume_after_a_power_loss_that_leaves_one_groups_clocks_an_hour_behin
 
 /// Known issue: a starting voter cannot tell that from two groups whose clocks are ahead.
 #[test]
-#[should_panic(expected = "assertion")]
+#[should_panic(expected = "never showed epoch")]
 fn results_resume_after_a_power_loss_that_leaves_one_groups_clocks_within_the_outage() {
     check_restart_with_clock_offset(-45_000);
 }
