@@ -11,8 +11,7 @@ failed at another. The first got no more results, and stayed healthy.
 log signs no failure for an earlier epoch until every group has answered and its ledger has not grown for 6 s. A process
 that is offered a valid entry of another chain logs an alarm, and is unhealthy.
 
-No fix is possible if every holder of the newer entries is down during the restore, or has deleted the first of them;
-the alarm remains for that.
+No fix is possible if every holder of the newer entries is down during the restore; the alarm remains for that.
 
 **Cost.** A new procedure, `ledger.restore_results.v1`. A group that is created after the close of an open epoch delays
 that epoch's failure by 6 s, and a restored one until all three groups answer.

@@ -382,13 +382,17 @@ impl Storage {
     }
 
     /// Appends `entries` after storing their `bodies`, so that no peer finds one of them absent.
+    /// They may leave a gap only if this ledger still ends before `next_epoch`.
     pub fn restore_results(
         &self,
+        next_epoch: Epoch,
         entries: Vec<Entry>,
         bodies: Vec<Bytes>,
     ) -> Result<(), LedgerError> {
+        let is_unchanged = self.head.borrow().next_epoch == next_epoch;
+        let gap_policy = if is_unchanged { GapPolicy::Allow } else { GapPolicy::Reject };
         let mut valid_entries = entries.clone();
-        let verification = self.retain_valid_entries(&mut valid_entries, GapPolicy::Reject);
+        let verification = self.retain_valid_entries(&mut valid_entries, gap_policy);
         for (entry, body) in entries.iter().zip(bodies) {
             if let Some(id) = BodyId::from_entry(entry)
                 && valid_entries.contains(entry)
@@ -397,7 +401,7 @@ impl Storage {
                 self.bodies.write_body(id, &body)?;
             }
         }
-        self.append_entries(valid_entries, GapPolicy::Reject).and(verification)
+        self.append_entries(valid_entries, gap_policy).and(verification)
     }
 
     pub fn is_write_behind(&self) -> bool {

@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use sodalis_net::timeouts::OLD_BODY_TIMEOUT;
 use sodalis_net::{CallError, Client, Peer};
@@ -22,8 +23,10 @@ use crate::{BodyId, Ledger};
 
 /// How often a gateway looks for its last entry while no group is known to have it.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a gateway that lacks a node's next entry leaves the upload to one that has it.
+const GAP_UPLOAD_DELAY: Duration = Duration::from_millis(1500);
 /// How long a node waits for the next upload. It covers `SEARCH_INTERVAL`, a survey with a silent
-/// peer, and the transfer of `MAX_UPLOAD_BYTES`.
+/// peer, `GAP_UPLOAD_DELAY`, and the transfer of `MAX_UPLOAD_BYTES`.
 const UPLOAD_WAIT_DURATION: Duration = Duration::from_secs(6);
 /// The size of the bodies at which an upload ends.
 const MAX_UPLOAD_BYTES: usize = 1 << 20;
@@ -31,7 +34,11 @@ const MAX_UPLOAD_BYTES: usize = 1 << 20;
 /// Appends final entries. Each has one attachment, which is its body or empty. Returns the server's
 /// first epoch without an entry.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct RestoreResults(Vec<Entry>);
+pub(crate) struct RestoreResults {
+    /// The end of the server's ledger, as the caller knows it.
+    next_epoch: Epoch,
+    entries: Vec<Entry>,
+}
 
 impl Rpc for RestoreResults {
     const METHOD: &'static str = "ledger.restore_results.v1";
@@ -43,7 +50,7 @@ impl Rpc for RestoreResults {
 impl Ledger {
     pub(crate) async fn receive_results(
         self,
-        RestoreResults(entries): RestoreResults,
+        RestoreResults { next_epoch, entries }: RestoreResults,
         bodies: Vec<Bytes>,
     ) -> Result<(Epoch, Vec<Bytes>), CallError> {
         if entries.len() > MAX_ENTRY_COUNT || entries.len() != bodies.len() {
@@ -53,7 +60,8 @@ impl Ledger {
                 bodies.len()
             )));
         }
-        let restoration = self.run_job(move |storage| storage.restore_results(entries, bodies));
+        let restoration =
+            self.run_job(move |storage| storage.restore_results(next_epoch, entries, bodies));
         restoration.await.map_err(CallError::from_unavailability)?;
         Ok((self.get_head().next_epoch, Vec::new()))
     }
@@ -126,26 +134,45 @@ impl Follower {
         }
         survey.list_ledger_ends().find(|(_, other)| other.party != peer.party)?;
         while next_epoch < end_epoch {
-            let mut entries = self.ledger.read_entries(next_epoch, MAX_ENTRY_COUNT).await.ok()?;
-            entries.first().filter(|entry| entry.epoch == next_epoch)?;
-            let (mut bodies, mut total_bytes) = (Vec::new(), 0);
-            while total_bytes < MAX_UPLOAD_BYTES
-                && let Some(entry) = entries.get(bodies.len())
-            {
-                let body = match BodyId::from_entry(entry) {
-                    Some(id) => self.ledger.read_body(id).await.unwrap_or_default(),
-                    None => Bytes::new(),
-                };
-                total_bytes += body.len();
-                bodies.push(body);
+            let (entries, bodies) = self.read_upload(next_epoch).await?;
+            let upload = async |peer: &Peer, next_epoch| {
+                let request = RestoreResults { next_epoch, entries: entries.clone() };
+                let (client, bodies) = (&self.client, bodies.clone());
+                client.call_with_attachments(peer, &request, bodies, OLD_BODY_TIMEOUT).await.ok()
+            };
+            let has_gap = entries.first()?.epoch > next_epoch;
+            if has_gap {
+                sleep(GAP_UPLOAD_DELAY).await;
             }
-            entries.truncate(bodies.len());
-            let request = RestoreResults(entries);
-            let call = self.client.call_with_attachments(peer, &request, bodies, OLD_BODY_TIMEOUT);
-            let new_end = Some(call.await.ok()?.0).filter(|new_end| *new_end > next_epoch)?;
+            let (new_end, _) = upload(peer, next_epoch).await.filter(|it| it.0 > next_epoch)?;
+            if has_gap {
+                // The other nodes would pass the gap only after a timeout.
+                let others = survey.list_ledger_ends().filter(|(_, other)| *other != peer);
+                let uploads = others.map(|(other_end, other)| upload(other, other_end));
+                join_all(uploads).await;
+            }
             tracing::warn!("the groups had lost the epochs from {next_epoch} until {new_end}");
             next_epoch = new_end;
         }
         Some(())
+    }
+
+    /// Returns the first consecutive entries from `first_epoch` on, and an attachment for each.
+    async fn read_upload(&self, first_epoch: Epoch) -> Option<(Vec<Entry>, Vec<Bytes>)> {
+        let mut entries = self.ledger.read_entries(first_epoch, MAX_ENTRY_COUNT).await.ok()?;
+        let (mut bodies, mut total_bytes) = (Vec::new(), 0);
+        while total_bytes < MAX_UPLOAD_BYTES
+            && let Some(entry) = entries.get(bodies.len())
+            && entry.epoch == entries[0].epoch + bodies.len() as u64
+        {
+            let body = match BodyId::from_entry(entry) {
+                Some(id) => self.ledger.read_body(id).await.unwrap_or_default(),
+                None => Bytes::new(),
+            };
+            total_bytes += body.len();
+            bodies.push(body);
+        }
+        entries.truncate(bodies.len());
+        Some((entries, bodies))
     }
 }

@@ -11,7 +11,8 @@ use sodalis_protocol::{Epoch, GroupId, Party};
 use crate::follower::Follower;
 use crate::service::{GetInventory, Inventory};
 
-/// A peer that does not answer may have any result, until a download has stalled for this long.
+/// A peer that does not answer may have any result, and one whose ledger ends earlier may still get
+/// it, until a download has stalled for this long.
 const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(20);
 /// The same for a peer that offers a result without delivering it. It must exceed
 /// `SILENT_PEER_TIMEOUT`, so that an offer is taken up before a silent peer causes it to be ignored.
@@ -25,6 +26,7 @@ pub(crate) enum ResultPart {
 
 /// What the peers say that they have of one [`ResultPart`], from `first_epoch` on.
 pub(crate) struct Survey {
+    part: ResultPart,
     first_epoch: Epoch,
     answers: Vec<Answer>,
     has_silent_peer: bool,
@@ -65,7 +67,8 @@ impl Survey {
         };
         let answers = join_all(peers.iter().cloned().map(query)).await;
         let has_silent_peer = answers.iter().any(Option::is_none);
-        Self { first_epoch, answers: answers.into_iter().flatten().collect(), has_silent_peer }
+        let answers = answers.into_iter().flatten().collect();
+        Self { part, first_epoch, answers, has_silent_peer }
     }
 
     /// Returns each peer that has answered, with the end of its ledger.
@@ -87,10 +90,15 @@ impl Survey {
         if self.has_silent_peer && stall_duration < SILENT_PEER_TIMEOUT {
             return self.first_epoch;
         }
+        // A group that was restored with a short ledger waits at the same gap, so it never passes it.
+        let ignores_ledger_ends =
+            matches!(self.part, ResultPart::Entry) && stall_duration >= SILENT_PEER_TIMEOUT;
         let mut group_ends = GroupId::ALL.map(|group| {
             let answers = || self.answers.iter().filter(|it| it.peer.party == Party::Group(group));
             let first_offer = answers().filter_map(|answer| answer.offered_epoch).min();
             let ledger_end = answers().map(|answer| answer.next_epoch).max();
+            let ledger_end =
+                ledger_end.map(|end| if ignores_ledger_ends { Epoch(u64::MAX) } else { end });
             first_offer.or(ledger_end).unwrap_or(self.first_epoch).max(self.first_epoch)
         });
         group_ends.sort();

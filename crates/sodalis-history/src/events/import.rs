@@ -1,6 +1,6 @@
 //! Restores the events that `sodalis backup` has saved.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use jiff::Timestamp;
 use sodalis_host::ignore_not_found;
 
@@ -16,7 +16,7 @@ impl EventLog {
     pub const BACKUP_FILE_NAME: &str = "events.jsonl";
 
     /// Fills a log that has never had an event from [`Self::BACKUP_FILE_NAME`], if that exists.
-    /// Later events count as lost. It has no effect if it fails.
+    /// Later events, and those of damaged lines, count as lost. It has no effect if it fails.
     pub fn import_backup(&self, now: Timestamp) -> Result<()> {
         self.use_tracker(|tracker| {
             if tracker.progress.last_id > 0 {
@@ -26,9 +26,14 @@ impl EventLog {
                 return Ok(());
             };
             self.database.commit_change(|transaction| {
-                for event in serde_json::Deserializer::from_slice(&bytes).into_iter::<Event>() {
-                    let describe_failure = || format!("{} is damaged", Self::BACKUP_FILE_NAME);
-                    tracker.import_event(event.with_context(describe_failure)?);
+                for (index, line) in bytes.split_inclusive(|byte| *byte == b'\n').enumerate() {
+                    match serde_json::from_slice::<Event>(line) {
+                        Ok(event) => tracker.import_event(event),
+                        Err(error) => {
+                            let (number, name) = (index + 1, Self::BACKUP_FILE_NAME);
+                            tracing::warn!(%error, "line {number} of {name} is damaged");
+                        }
+                    }
                     if tracker.update.events.len() == CHUNK_LENGTH {
                         write_update(transaction, tracker)?;
                     }

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use sodalis_host::Host;
 use sodalis_ledger::{DownloadError, Ledger, Omissions};
-use sodalis_protocol::GroupId;
-use sodalis_simulation::world::{Machine, run_simulation};
+use sodalis_protocol::{GroupId, Party};
+use sodalis_simulation::world::{Machine, World, run_simulation};
 use tokio::time::{sleep, timeout};
 
 use crate::follower::{Node, get_peer, publish_entries, start_follower, start_nodes};
-use crate::{Chain, FIRST_EPOCH, MINUTE, add_member_machine, open_ledger};
+use crate::{Chain, FIRST_EPOCH, MINUTE, add_machine, add_member_machine, open_ledger};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -219,5 +219,63 @@ fn write_that_does_not_end_is_reported_until_it_does() {
         machine.conditions.send_modify(|conditions| conditions.disk_delay = Duration::ZERO);
         sleep(10 * SECOND).await;
         assert_eq!(follower.get_write_error(), None);
+    });
+}
+
+#[test]
+fn gap_is_skipped_if_the_other_groups_have_lost_their_ledgers() {
+    let chain = Chain::new(&[10; 8]);
+    run_simulation(0, async |world| {
+        let nodes = start_nodes(&world).await;
+        publish_entries(&chain, &nodes[4..], 8).await;
+        retain_epochs(&nodes[4..], 4).await;
+        let follower = start_follower(&add_member_machine(&world), &nodes).await;
+        // A restored group waits 40 s for its ledger to grow.
+        let refill = timeout(30 * SECOND, follower.wait_for_epoch(FIRST_EPOCH + 7));
+        refill.await.expect("the follower has not skipped the gap");
+        chain.wait_until_copied(&follower, 4).await;
+    });
+}
+
+/// Starts a gateway that has the last `retained_count` results of `chain`.
+async fn start_gateway_with_results(
+    world: &World,
+    chain: &Chain,
+    nodes: &[Node],
+    retained_count: u32,
+) {
+    let name = format!("gateway{retained_count}");
+    let machine = add_machine(world, Party::Member(name.parse().unwrap()), &name);
+    let (_, ledger) = open_ledger(&machine).await;
+    chain.store_in(&ledger, chain.entries.len()).await;
+    let _ = timeout(SECOND / 2, ledger.enforce_retention(retained_count * 10 * SECOND)).await;
+    machine.cut_power();
+    start_follower(&machine, nodes).await;
+}
+
+#[test]
+fn gateway_returns_its_results_to_groups_that_end_before_its_retention() {
+    let chain = Chain::new(&[10; 8]);
+    run_simulation(0, async |world| {
+        let nodes = start_nodes(&world).await;
+        publish_entries(&chain, &nodes, 1).await;
+        start_gateway_with_results(&world, &chain, &nodes, 4).await;
+        sleep(5 * SECOND).await;
+        for node in &nodes {
+            assert_eq!(node.ledger.get_head().next_epoch, FIRST_EPOCH + 8);
+            assert!(node.ledger.read_body(chain.bodies[4].0).await.is_some());
+        }
+    });
+}
+
+#[test]
+fn gateway_with_the_next_result_of_the_groups_uploads_first() {
+    let chain = Chain::new(&[10; 8]);
+    run_simulation(0, async |world| {
+        let nodes = start_nodes(&world).await;
+        start_gateway_with_results(&world, &chain, &nodes, 4).await;
+        start_gateway_with_results(&world, &chain, &nodes, 8).await;
+        sleep(5 * SECOND).await;
+        assert_eq!(nodes[5].ledger.read_entries(FIRST_EPOCH, 8).await.unwrap(), chain.entries);
     });
 }

@@ -164,6 +164,20 @@ fn events_of_a_backup_are_restored() {
 }
 
 #[test]
+fn damaged_line_of_a_backup_stops_no_events() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.publish_sources(create_scanners(2));
+    let (events, text) =
+        (wait_for_events(&gateway, &LISTINGS[..2]), gateway.fetch_text("/v1/events"));
+    let gateway = gateway.restart_after_change("", Groups::InStep, |directory| {
+        fs::remove_file(directory.join(EVENT_FILE)).unwrap();
+        fs::write(directory.join("events.jsonl"), text.replacen('\n', "\n{\"id\0\n", 1)).unwrap();
+    });
+    gateway.publish_sources(create_scanners(3));
+    assert_eq!(wait_for_events(&gateway, &LISTINGS)[..2], events);
+}
+
+#[test]
 fn source_that_expired_while_the_gateway_was_stopped_has_its_events() {
     let settings = "blocklist.expiry_seconds = 30";
     let gateway = TestGateway::start_gateway(settings);
