@@ -382,13 +382,17 @@ impl Storage {
     }
 
     /// Appends `entries` after storing their `bodies`, so that no peer finds one of them absent.
+    /// They may leave a gap only if this ledger still ends before `next_epoch`.
     pub fn restore_results(
         &self,
+        next_epoch: Epoch,
         entries: Vec<Entry>,
         bodies: Vec<Bytes>,
     ) -> Result<(), LedgerError> {
+        let is_unchanged = self.head.borrow().next_epoch == next_epoch;
+        let gap_policy = if is_unchanged { GapPolicy::Allow } else { GapPolicy::Reject };
         let mut valid_entries = entries.clone();
-        let verification = self.retain_valid_entries(&mut valid_entries, GapPolicy::Reject);
+        let verification = self.retain_valid_entries(&mut valid_entries, gap_policy);
         for (entry, body) in entries.iter().zip(bodies) {
             if let Some(id) = BodyId::from_entry(entry)
                 && valid_entries.contains(entry)
@@ -397,7 +401,7 @@ impl Storage {
                 self.bodies.write_body(id, &body)?;
             }
         }
-        self.append_entries(valid_entries, GapPolicy::Reject).and(verification)
+        self.append_entries(valid_entries, gap_policy).and(verification)
     }
 
     pub fn is_write_behind(&self) -> bool {
@@ -581,6 +585,16 @@ impl Storage {
         adopt: impl FnOnce() -> T,
     ) -> Result<Result<T, EntryError>, LedgerError> {
         let verify = |entry: &Entry| entry.verify_signatures(consortium);
+        let adopt_if_unsaved_are_valid = || {
+            let unsaved_entries = self.unsaved_entries.lock();
+            Ok(unsaved_entries.iter().try_for_each(verify).map(|()| adopt()))
+        };
+        // After a failed write, the database does not open until the disk has space.
+        let slot = self.entries.lock();
+        if self.is_write_behind() && *self.next_saved_epoch.lock() <= first_epoch {
+            return adopt_if_unsaved_are_valid();
+        }
+        drop(slot);
         self.use_store(|store| {
             while let entries = store.read_entries(first_epoch, usize::MAX, MAX_BATCH_BYTES)?
                 && let Some(last) = entries.last()
@@ -590,8 +604,7 @@ impl Storage {
                 }
                 first_epoch = last.epoch + 1;
             }
-            let unsaved_entries = self.unsaved_entries.lock();
-            Ok(unsaved_entries.iter().try_for_each(verify).map(|()| adopt()))
+            adopt_if_unsaved_are_valid()
         })
     }
 
