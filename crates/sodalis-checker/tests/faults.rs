@@ -145,6 +145,18 @@ impl Mutation {
         }));
     }
 
+    /// Lets no gateway show the epoch's result earlier than `offset_ms` after the close.
+    fn delay_result(&mut self, offset_ms: u64) {
+        let min_time_ms = (self.epoch + 1) * self.get_workload().epoch_ms + offset_ms;
+        for event in &mut self.events {
+            if let Event::Observation(observation) = event
+                && observation.epoch == self.epoch
+            {
+                observation.time_ms = observation.time_ms.max(min_time_ms);
+            }
+        }
+    }
+
     fn has_violation(&self, promise: Promise) -> bool {
         let mut violations = check_history(&self.events).unwrap().violations.into_iter();
         violations.any(|violation| (violation.promise, violation.epoch) == (promise, self.epoch))
@@ -358,6 +370,8 @@ fn check_excuses_lost_shares_only_in_an_outage_before_acknowledgement() {
         let mut mutation = Mutation::new();
         mutation.get_entry().status = Status::Failed;
         mutation.get_entry().reason = Some(reason.into());
+        // The recorded result may have arrived before the faults, which could then not explain it.
+        mutation.delay_result(1000);
         mutation.add_fault(FaultKind::Kill, "m01", offset_ms);
         nodes.iter().for_each(|node| mutation.add_fault(FaultKind::Kill, node, 400));
         mutation.events.retain(|event| {
