@@ -231,9 +231,8 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         tables: &mut [Table<F>],
         earlier: Option<ScanOutcome<F>>,
     ) -> Option<ScanOutcome<F>> {
-        let mut outcome = earlier.filter(|earlier| earlier.epoch == self.epoch)?;
+        let mut outcome = self.update_outcome(tables, earlier)?;
         self.update_partitions(tables, &mut outcome, |table, window, partition, task| {
-            self.update_partition(table, window, partition, task);
             let deferred_blocks = partition.blocks.iter().filter(|(_, state)| state.is_deferred);
             let mut blocks = Vec::from_iter(deferred_blocks.map(|(&block, _)| block));
             if !blocks.is_empty() {
