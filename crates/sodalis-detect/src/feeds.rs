@@ -11,6 +11,7 @@ use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
+use sodalis_sketch::Vector;
 
 use crate::counter::Observation;
 use crate::settings::Rules;
@@ -102,6 +103,10 @@ pub struct Feed {
     /// The last closed epoch with a record of it.
     last_epoch: Option<Epoch>,
     has_open_records: bool,
+    /// Whether its traffic is in baselines of a version 2 window. Those lack the UDP streams from low
+    /// ports, and the records to unused space that need a baseline.
+    #[serde(skip)]
+    is_migrated: bool,
 }
 
 fn count_warm_up_epochs(duration_millis: u32, rules: &Rules) -> u32 {
@@ -115,6 +120,12 @@ impl Feed {
         observation: &Observation<Host, Address>,
         rules: &Rules,
     ) -> bool {
+        let may_be_unlearned = observation.needs_baseline()
+            && (observation.get_vector() == Some(Vector::Udp)
+                || observation.has_unused_destination());
+        if self.is_migrated && !may_be_unlearned {
+            return false;
+        }
         let duration_millis = observation.duration_millis;
         self.age < MIN_WARM_UP_EPOCHS
             || (observation.needs_baseline()
@@ -134,7 +145,7 @@ pub struct Feeds {
     feeds: HashMap<u64, Feed>,
     last_epoch: Option<Epoch>,
     /// The last epoch of restored baselines whose feeds are not known. Until those would be stale,
-    /// no feed gets a warm-up.
+    /// each new feed [`Feed::is_migrated`].
     unknown_feeds_epoch: Option<Epoch>,
 }
 
@@ -154,12 +165,12 @@ impl Feeds {
             if self.feeds.len() >= MAX_FEED_COUNT && !self.feeds.contains_key(&key) {
                 continue;
             }
-            let age = if self.unknown_feeds_epoch.is_some() { u32::MAX } else { 0 };
-            let feed =
-                self.feeds.entry(key).or_insert(Feed { age, has_interval, ..Feed::default() });
+            let is_migrated = self.unknown_feeds_epoch.is_some();
+            let new_feed = Feed { has_interval, is_migrated, ..Feed::default() };
+            let feed = self.feeds.entry(key).or_insert(new_feed);
             // Until now its rates were too low by the interval.
             if has_interval && !feed.has_interval {
-                *feed = Feed { age, has_interval, ..Feed::default() };
+                *feed = new_feed;
             }
             feed.has_open_records = true;
             if feed.is_warming_up(rules) {

@@ -291,8 +291,8 @@ fn new_sender_to_another_address_of_a_spoofed_flood_is_not_listed() {
     assert_no_votes(&report, "a bystander of a spoofed flood is listed");
 }
 
-#[test]
-fn baselines_and_peers_of_a_version_2_window_are_restored() {
+/// Returns a member whose window of version 2 has the baseline and the peers of 4 GRE tunnels.
+fn restore_version_2_window() -> Member {
     let (mut member, empty) = (create_member(), Vec::<u8>::new());
     let (destination, last_epoch) = (198 << 16 | 18 << 8 | 1u64, Some(member.epoch));
     let baselines = (
@@ -315,7 +315,27 @@ fn baselines_and_peers_of_a_version_2_window_are_restored() {
     let ipv6 = (scans, (&empty, &empty, 100u32, last_epoch, 2u32), &empty, [1u8; 32]);
     let saved = postcard::to_stdvec(&(0u32, 2u32, EPOCH_SECONDS, ipv4, ipv6)).unwrap();
     member.detector.restore_window(postcard::from_bytes(&saved).unwrap()).unwrap();
+    member
+}
 
+#[test]
+fn traffic_that_a_version_2_window_lacks_is_learned() {
+    let udp = create_senders(Vector::Udp, 46, 10, 30_000).into_iter();
+    let gre = create_senders(Vector::Gre, 47, 10, 30_000).into_iter();
+    let records = Vec::from_iter(
+        (udp.map(|it| FlowRecord { src_port: Some(514), ..it }))
+            .chain(gre.map(|it| FlowRecord { dst_addr: parse_address("198.18.128.1"), ..it })),
+    );
+    let mut member = restore_version_2_window();
+    for index in 0..30 {
+        assert_no_votes(&run_records(&mut member, records.clone()), &format!("index={index}"));
+    }
+    assert_flood_is_listed(&mut member, Vector::Udp, &records);
+}
+
+#[test]
+fn baselines_and_peers_of_a_version_2_window_are_restored() {
+    let mut member = restore_version_2_window();
     let tunnels = create_senders(Vector::Gre, 46, 4, 100_000);
     let report = run_records(&mut member, tunnels.clone());
     assert!(report.activity.flood_rates.is_empty());
