@@ -19,6 +19,8 @@ const MAX_ACTIVE_TIMEOUT_MILLIS: u32 = 60_000;
 const MAX_RECORD_GAP_MILLIS: u64 = 125_000;
 /// A flow with fewer packets may have paused between its records.
 const MIN_STREAM_PACKETS: u64 = 8;
+/// A record with over this many times the packets of the previous one may not be its continuation.
+const MAX_PACKET_RATIO: u64 = 8;
 
 /// The latest record of a flow.
 #[derive(Clone, Copy)]
@@ -27,6 +29,8 @@ struct Flow {
     end_unix_millis: u64,
     arrival_unix_millis: u64,
     duration_millis: u32,
+    /// The time since the flow's previous export, or else the stated duration.
+    period_millis: u32,
     packets: u32,
 }
 
@@ -90,8 +94,15 @@ impl DurationTable {
             ..TOLERANCE_MILLIS => flow.duration_millis,
             _ => gap.try_into().unwrap_or(u32::MAX),
         });
+        let period_millis = match continued.zip(gap_millis) {
+            Some((flow, ..TOLERANCE_MILLIS)) => flow.period_millis,
+            _ => elapsed_millis.or(record.duration_millis).unwrap_or(0),
+        };
         let duration_millis = if let Some(stated) = record.duration_millis {
-            elapsed_millis.map_or(stated, |elapsed| elapsed.min(stated))
+            // Such records may also end at different times. A flow's own are a period apart.
+            (continued.zip(elapsed_millis))
+                .filter(|(flow, _)| packets <= MAX_PACKET_RATIO * u64::from(flow.packets))
+                .map_or(stated, |(flow, elapsed)| elapsed.max(flow.period_millis).min(stated))
         } else {
             // Only an inspected datagram is sure to be decoded whole.
             let weight = exporter.find_inspection_weight().unwrap_or(0);
@@ -127,6 +138,7 @@ impl DurationTable {
             end_unix_millis,
             arrival_unix_millis,
             duration_millis,
+            period_millis,
             packets,
         };
         *self.flows.get_or_insert_with(hash, || flow) = flow;

@@ -1,7 +1,7 @@
 //! Bounds on what was counted of the flows that the flow table does not hold: those that it has
 //! evicted, and those that an earlier decoder has seen.
 
-/// 8 MiB, allocated at the first eviction.
+/// 12 MiB, allocated at the first eviction.
 const SLOT_COUNT: usize = 1 << 20;
 /// Export times are whole seconds.
 const TOLERANCE_MILLIS: u64 = 2000;
@@ -23,6 +23,8 @@ pub(super) struct RecordTimes {
 struct Slot {
     arrival_unix_seconds: u32,
     packets: u32,
+    /// The upper half of the hash of the flow that was evicted last.
+    fingerprint: u32,
 }
 
 #[derive(Default)]
@@ -44,6 +46,13 @@ impl FlowHistory {
         }
         slot.arrival_unix_seconds = slot.arrival_unix_seconds.max(arrival_unix_seconds);
         slot.packets = slot.packets.max(packets.try_into().unwrap_or(u32::MAX));
+        slot.fingerprint = (hash >> 32) as u32;
+    }
+
+    /// Returns whether the flow `hash` is the last one that was evicted to its slot.
+    pub fn has_fingerprint(&self, hash: u64) -> bool {
+        let slot = self.slots.get(hash as usize % SLOT_COUNT);
+        slot.is_some_and(|slot| slot.fingerprint == (hash >> 32) as u32)
     }
 
     /// Returns the most packets that were counted of the flow `hash`, if it may have been evicted.

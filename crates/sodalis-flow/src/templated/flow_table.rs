@@ -5,6 +5,7 @@ use std::hash::{BuildHasher, Hash};
 
 use super::MAX_IDLE_SECONDS;
 use super::flow_history::{FlowHistory, RecordTimes};
+use super::normalize::MAX_UNTIMED_TOTAL;
 use crate::FlowRecord;
 use crate::bounded_map::BoundedMap;
 
@@ -125,6 +126,11 @@ impl FlowTable {
         if self.history.may_precede_start(times, is_expired) {
             let has_ended = self.history.has_ended_before_restart(times);
             return if has_ended { Reduction::Repetition } else { Reduction::Resumed };
+        }
+        // On a busy exporter every slot has an evicted flow, whose total would erase each probe.
+        let is_small = !is_event && record.packets <= Some(MAX_UNTIMED_TOTAL);
+        if is_small && !self.history.has_fingerprint(hash) {
+            return reduction;
         }
         let Some(counted) = self.history.find_evicted_packets(hash, times) else {
             return reduction;

@@ -131,7 +131,7 @@ impl SetContext<'_> {
 
 /// The packets that count of a first total whose increase is unknown: enough for the scan rule, and for
 /// the flood rule to take the flow for a stream.
-const MAX_UNTIMED_TOTAL: u64 = 8;
+pub(super) const MAX_UNTIMED_TOTAL: u64 = 8;
 
 /// Returns `None` for an event that describes no packet, such as an alert or a NAT's port block.
 fn read_stage(view: RecordView, record: &FlowRecord) -> Option<Stage> {

@@ -136,7 +136,9 @@ impl DomainOptions {
                 self.intervals.insert(scope, interval);
             }
             let history = self.histories.entry(scope).or_insert(RefreshHistory::new(now));
-            history.add_announcement(now);
+            if replaces {
+                history.add_announcement(now);
+            }
         }
         for scope in announced.withdrawn_scopes.iter().filter(|_| replaces) {
             self.intervals.remove(scope);

@@ -36,7 +36,8 @@ impl ActivityClock {
 /// of a quiet exporter is shorter.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct RefreshHistory {
-    first_millis: u64,
+    /// `None` while the interval is only known from a saved file or a lookahead.
+    first_millis: Option<u64>,
     last: ActivityClock,
     window_start_millis: u64,
     /// The longest gap in the previous and in the current window.
@@ -45,16 +46,18 @@ pub(super) struct RefreshHistory {
 
 impl RefreshHistory {
     pub fn new(now: ActivityClock) -> Self {
-        let millis = now.millis;
         Self {
-            first_millis: millis,
+            first_millis: None,
             last: now,
-            window_start_millis: millis,
+            window_start_millis: now.millis,
             max_periods_millis: [0; 2],
         }
     }
 
     pub fn add_announcement(&mut self, now: ActivityClock) {
+        if self.first_millis.is_none() {
+            *self = Self { first_millis: Some(now.millis), ..Self::new(now) };
+        }
         let gap_millis =
             now.last_arrival_unix_millis.saturating_sub(self.last.last_arrival_unix_millis);
         let [previous, current] = &mut self.max_periods_millis;
@@ -69,8 +72,12 @@ impl RefreshHistory {
     pub fn is_expired(&self, now: ActivityClock, max_lifetime_millis: u64) -> bool {
         let age_millis = now.millis - self.last.millis;
         let [previous, current] = self.max_periods_millis;
+        let period_millis = u64::from(previous.max(current));
+        // A single gap may end in an extra announcement, as after a change of the configuration.
+        let min_history_millis = MIN_HISTORY_MILLIS.max(period_millis * 3 / 2);
+        let is_period_known =
+            self.first_millis.is_some_and(|first| self.last.millis - first >= min_history_millis);
         age_millis > max_lifetime_millis
-            || self.last.millis - self.first_millis >= MIN_HISTORY_MILLIS
-                && age_millis > compute_lifetime(previous.max(current).into())
+            || is_period_known && age_millis > compute_lifetime(period_millis)
     }
 }

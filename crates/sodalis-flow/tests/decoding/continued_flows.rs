@@ -44,6 +44,38 @@ fn delta_that_keeps_the_start_of_its_flow_covers_the_time_since_the_previous_rec
 }
 
 #[test]
+fn parallel_record_of_another_class_of_service_is_no_continuation() {
+    // The packets, end and arrival of the first of two flows with one key and one start.
+    for (packets, end, arrival) in [(20, 57, 60), (20, 30, 45), (30_000, 60, 60), (30_000, 59, 59)]
+    {
+        let mut decoder = TestDecoder::create_for_member();
+        decoder.decode_at(arrival, &encode_flow(&create_fields(DELTA, packets, 0, end)));
+        let records = decoder.decode_at(62, &encode_flow(&create_fields(DELTA, 30_000, 0, 60)));
+        let (_, seconds) = list_rates(&records)[0];
+        assert!(seconds >= 59, "{seconds} s after {packets} packets until {end} s");
+    }
+}
+
+#[test]
+fn delta_of_an_old_flow_covers_its_period_from_the_third_record() {
+    let mut decoder = TestDecoder::create_for_member();
+    for end in [900, 910, 920, 930] {
+        let records = decoder.decode_at(end, &encode_flow(&create_fields(DELTA, 300, 0, end)));
+        assert!(end < 920 || list_rates(&records) == [(300, 10)], "end={end}");
+    }
+}
+
+#[test]
+fn new_probes_count_after_other_totals_were_evicted() {
+    let mut decoder = TestDecoder::create_for_member();
+    overflow_table(&mut decoder, 15, &create_fields(TOTAL, 5, 10, 15));
+    for port in 1..=1000 {
+        let probe = encode_flow(&[&create_fields(TOTAL, 1, 5, 5)[..], &[(11, 2, port)]].concat());
+        assert_eq!(list_rates(&decoder.decode_at(20, &probe)), [(1, 0)], "port={port}");
+    }
+}
+
+#[test]
 fn large_flow_keeps_its_rate_while_small_ones_overflow_the_table() {
     for (counter, second_count) in [(DELTA, 1000), (TOTAL, 2000)] {
         let mut decoder = TestDecoder::create_for_member();

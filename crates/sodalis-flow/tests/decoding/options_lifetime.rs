@@ -43,6 +43,25 @@ fn interval_expires_after_three_missing_announcements() {
 }
 
 #[test]
+fn time_from_a_restart_or_to_an_extra_announcement_is_no_period() {
+    let options = encode_options(&[SCOPES[0], (34, 4, 400)]);
+    // The times of the announcements before the one at 680 s.
+    for (is_restarted, announcements) in [(true, &[80][..]), (true, &[40, 80]), (false, &[0, 80])] {
+        let mut decoder = TestDecoder::create_for_member();
+        if is_restarted {
+            decoder.0.restore_templates(create_sampling_decoder(SCOPES[0]).0.save_templates());
+        }
+        for seconds in 0..680 {
+            if announcements.contains(&seconds) {
+                decoder.decode_at(seconds, &options);
+            }
+            let interval = decode_interval(&mut decoder, seconds);
+            assert_eq!(interval, Some(400), "{announcements:?} {seconds}");
+        }
+    }
+}
+
+#[test]
 fn interval_survives_an_outage_of_its_exporter() {
     assert_eq!(decode_interval(&mut create_sampling_decoder(SCOPES[0]), 3600), Some(400));
 }
