@@ -164,10 +164,11 @@ impl VersionStore {
     /// A node also waits at every endpoint of its own group. A version that is installed on one
     /// endpoint thus reaches all of them at once, and so every other process's current poll.
     ///
-    /// Also stores a history whose write has failed, and withdraws a node's refused versions.
+    /// Also stores a history whose write has failed, and withdraws refused versions.
     pub async fn follow_groups(&self, client: &Client, ledger: &Ledger) -> Infallible {
         let mut targets = Vec::from(GroupId::ALL.map(|group| (group, None)));
-        let mut tasks = vec![self.retry_failed_writes().boxed()];
+        let mut tasks =
+            vec![self.retry_failed_writes().boxed(), self.distrust_refused_file(ledger).boxed()];
         if let Party::Group(group) = self.party {
             tasks.push(self.withdraw_refused_versions(client, ledger).boxed());
             let endpoint_count = self.list_endpoints(group).len();

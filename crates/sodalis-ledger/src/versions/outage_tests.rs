@@ -4,6 +4,7 @@ use sodalis_base::trust::TrustSource;
 use sodalis_host::{SystemHost, get_unix_millis};
 use sodalis_net::{CallError, Message, Request, Transport};
 use sodalis_protocol::Configuration;
+use sodalis_protocol::ledger::Outcome;
 use sodalis_protocol::rpc::encode_value;
 use sodalis_protocol::testing::TestConsortium;
 use tempfile::TempDir;
@@ -91,6 +92,29 @@ async fn installed_file_adds_authorities_only_if_it_extends_the_accepted_history
         assert_eq!(trusted.authorities.iter().any(|(_, pem)| pem == "added"), expected);
         assert_eq!(**store.watch_consortium().borrow(), *stored);
     }
+}
+
+#[tokio::test]
+async fn installed_file_adds_no_authority_once_the_ledger_contradicts_it() {
+    let first = create_history();
+    let second = extend_history(&first, |it| it.groups.a.authorities.push("added".to_owned()));
+    let process = restart_process(Party::Group(GroupId::A), &first, &second).await;
+    let has_authority = |store: &VersionStore| {
+        let trusted = store.watch_trusted_histories().borrow().get_trust_set(get_unix_millis());
+        trusted.authorities.iter().any(|(_, pem)| pem == "added")
+    };
+    let (store, ledger, _) = &process;
+    let signer = TestConsortium { consortium: Arc::new(first.clone()) };
+    while ledger.get_head().next_epoch <= second.get_latest().first_epoch {
+        // The first check precedes the first sleep.
+        store.distrust_refused_file(ledger).now_or_never();
+        assert!(has_authority(store));
+        let head = ledger.get_head();
+        let outcome = Outcome::Withheld { manifest: signer.create_manifest(head.next_epoch) };
+        ledger.append_entries(vec![signer.create_entry(head, outcome)]).await.unwrap();
+    }
+    let groups = MockGroups { history: first, groups: &[] };
+    follow_until(&process, groups, |store| !has_authority(store)).await;
 }
 
 #[tokio::test]

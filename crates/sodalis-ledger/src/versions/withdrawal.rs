@@ -52,6 +52,24 @@ impl VersionStore {
         }
     }
 
+    /// Stops trusting the parties of the installed file once the last entry of `ledger` contradicts
+    /// that file. It may cancel the version that has revoked an authority.
+    pub(super) async fn distrust_refused_file(&self, ledger: &Ledger) -> Infallible {
+        loop {
+            let last_epoch = ledger.get_head().next_epoch.get_previous();
+            let has_extension = self.trusted.borrow().find_extension().is_some();
+            if let Some(epoch) = last_epoch.filter(|_| has_extension)
+                && let Ok(Some(entry)) = ledger.read_entry(epoch).await
+            {
+                let trusted = self.trusted.borrow().clone();
+                if trusted.find_extension().is_some_and(|file| is_contradicted(file, &entry)) {
+                    self.set_installed(trusted.accepted.clone());
+                }
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
     /// Does nothing unless `entry` is valid under an earlier state of the history only.
     async fn withdraw_versions(&self, entry: &Entry, ledger: &Ledger) -> anyhow::Result<()> {
         let _guard = self.append_lock.lock().await;
