@@ -117,3 +117,22 @@ async fn flood_that_fills_a_link_of_the_configured_rate_is_awaited() {
     uplink.advance_watermark(LISTENER, FIRST_EPOCH + 2);
     assert_eq!(gateway.close_epoch(FIRST_EPOCH + 1).await.0, 1_500_000);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the delay made the member partial")]
+async fn delay_of_a_slow_link_without_a_backlog_names_no_member() {
+    let gateway = TestGateway::start_gateway();
+    *gateway.link.bottleneck.lock() = Some((20, Instant::now()));
+    *gateway.link.delay.lock() = Duration::from_millis(250);
+    let (uplink, _task) = gateway.connect_uplink().await;
+    for index in 0..40 {
+        // Each close meets the messages and the heartbeats in another phase.
+        let epoch = FIRST_EPOCH + index;
+        uplink.advance_watermark(LISTENER, epoch);
+        push_probes(&uplink, epoch, 5000);
+        sleep(EPOCH_DURATION + Duration::from_millis(37 * index)).await;
+        uplink.advance_watermark(LISTENER, epoch + 1);
+        let causes = gateway.list_loss_causes(epoch).await;
+        assert!(index < 2 || !causes.contains(&SlowLink), "the delay made the member partial");
+    }
+}

@@ -88,8 +88,19 @@ pub struct Link {
     pub is_unsynchronized: Arc<Mutex<bool>>,
     /// The rate at which requests leave, in Mbit/s, and when the last one will have left.
     pub bottleneck: Mutex<Option<(u32, Instant)>>,
+    /// In each direction.
+    pub delay: Mutex<Duration>,
     /// The time and size of each request that was answered, and the size of its response.
     pub transfers: Mutex<Vec<(Instant, usize, usize)>>,
+}
+
+impl Link {
+    async fn wait_for_delay(&self) {
+        let delay = *self.delay.lock();
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+    }
 }
 
 #[async_trait::async_trait]
@@ -111,9 +122,11 @@ impl Transport for Link {
         if let Some(time) = departure_time {
             tokio::time::sleep_until(time).await;
         }
+        self.wait_for_delay().await;
         let router = self.router.lock().clone().unwrap();
         let caller = Caller { party: get_party(), name: "edge".parse().unwrap() };
         let response = router.handle_request(caller, method, request).await;
+        self.wait_for_delay().await;
         if *self.loses_responses.lock() {
             self.lost_response_count.fetch_add(1, Ordering::SeqCst);
             return Err(CallError::Timeout(0));

@@ -236,3 +236,15 @@ fn fragments_of_a_ping_flood_do_not_count_as_reflected_traffic() {
     assert_eq!(list_hosts(&report).len(), 10);
     assert_eq!(Vec::from_iter(report.activity.flood_rates.keys()), [&Vector::Icmp]);
 }
+
+#[test]
+#[should_panic(expected = "a pulse was missed")]
+fn flood_in_short_pulses_is_listed_in_each_of_them() {
+    let (mut member, flood) = (create_member(), create_senders(Vector::Syn, 45, 10, 15_000));
+    run_idle_epochs(&mut member, 30);
+    for _ in 0..120 {
+        let hosts = list_hosts(&run_records(&mut member, flood.clone()));
+        assert_eq!(hosts.len(), 10, "a pulse was missed");
+        run_idle_epochs(&mut member, 11);
+    }
+}

@@ -86,3 +86,21 @@ fn known_scanner_stays_reported_in_a_densely_spoofed_range() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "a scanner was taken for noise")]
+fn slow_scanners_that_fill_a_range_are_reported_at_their_fifth_probe() {
+    let (mut member, host_count) = (Member::default(), 1024_u16);
+    let get_host = |index: u16| std::net::Ipv4Addr::from_bits(0x2d10_0000 + 4 * u32::from(index));
+    for epoch_index in 0..50 {
+        let indices = (0..host_count).filter(|index| index % 10 == epoch_index % 10);
+        let probes =
+            Vec::from_iter(indices.map(|it| create_probe(get_host(it).into(), epoch_index as u8)));
+        let votes = list_votes(&member.run_epoch(probes.clone()).report);
+        let reported_count = votes.iter().filter(|prefix| prefix.level.is_host()).count();
+        assert!(
+            epoch_index < 40 || reported_count == probes.len(),
+            "a scanner was taken for noise"
+        );
+    }
+}
