@@ -6,5 +6,4 @@
   after the heartbeat that announced the close.
 - **Failed attempt:** Reporting a slow link only after one more round trip marked 7 of 40 simulated epochs instead of 14, but 8 closes instead of 1
   then missed the late slot. Several messages in flight, and a slower growth of the frames on a long path, are left to try.
-- **Workaround:** A `link_mbit_per_second` that the link carries.
 - **Test:** `delay_of_a_slow_link_without_a_backlog_names_no_member` in the collector's `link.rs`, which is expected to fail.
