@@ -57,6 +57,19 @@ fn parallel_record_of_another_class_of_service_is_no_continuation() {
 }
 
 #[test]
+#[should_panic(expected = "a parallel record was taken for a continuation")]
+fn parallel_record_of_a_similar_size_is_no_continuation() {
+    let mut decoder = TestDecoder::create_for_member();
+    decoder.decode_at(45, &encode_flow(&create_fields(DELTA, 15_000, 0, 30)));
+    let records = decoder.decode_at(62, &encode_flow(&create_fields(DELTA, 30_000, 0, 60)));
+    assert_eq!(
+        list_rates(&records),
+        [(30_000, 60)],
+        "a parallel record was taken for a continuation"
+    );
+}
+
+#[test]
 fn delta_of_an_old_flow_covers_its_period_from_the_third_record() {
     let mut decoder = TestDecoder::create_for_member();
     for end in [900, 910, 920, 930] {
