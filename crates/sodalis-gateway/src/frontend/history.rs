@@ -9,6 +9,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use sodalis_history::{AddressIndex, ListValue, OwnReports};
 use sodalis_protocol::Epoch;
+use tokio::sync::watch;
 
 use super::Frontend;
 use crate::Gateway;
@@ -21,6 +22,8 @@ const REPORT_DELAY_DIVISOR: u32 = 16;
 
 pub struct History {
     pub addresses: Arc<AddressIndex>,
+    /// Whether `addresses` has reached the newest epoch of this process's first blocklist.
+    pub is_loaded: watch::Sender<bool>,
     pub value: Mutex<ListValue>,
     unreported_gauge: Gauge,
     listed_first_gauge: Gauge,
@@ -36,6 +39,7 @@ impl History {
                 timing,
                 gateway.retention.as_secs(),
             )),
+            is_loaded: watch::Sender::new(false),
             value: Mutex::default(),
             unreported_gauge: add_metric(
                 registry,
@@ -53,14 +57,15 @@ impl History {
 
 impl Frontend {
     pub(super) async fn index_results(&self) -> Infallible {
-        // After a start, both decode old results, one at a time. Enforcement goes first.
-        self.blocklist.wait_for_blocklist().await;
         let index = self.history.addresses.clone();
         let next_epoch = self
             .retry_storage_job("read the address history", move || index.read_next_epoch())
             .await;
+        // After a start, both decode old results, one at a time. Enforcement goes first.
+        let listed_epoch = self.blocklist.wait_for_blocklist().await.summary.epoch;
         let mut cursor = EntryCursor::new(self.gateway.get_ledger(), next_epoch);
         loop {
+            self.history.is_loaded.send_replace(listed_epoch < Some(cursor.get_next_epoch()));
             let (result, skipped) =
                 self.wait_for_published(&mut cursor, "the address history").await;
             let index = self.history.addresses.clone();

@@ -13,8 +13,10 @@ use sodalis_blocklist::{
 use sodalis_history::AddressHistory;
 use sodalis_protocol::{Digest, Epoch, GroupId};
 use sodalis_sketch::{Findings, Kind, Source, Vector};
+use tokio::time::timeout;
 
 use super::Api;
+use super::blocklist::LOAD_TIMEOUT;
 use super::error::{ApiError, ApiResult};
 use crate::clock::convert_to_timestamp;
 use crate::results::ResultError;
@@ -93,6 +95,12 @@ pub async fn get_history(
     Path(text): Path<String>,
 ) -> ApiResult<Json<AddressHistory>> {
     let prefix = parse_prefix(&text).map_err(ApiError::from_invalid_request)?;
+    let mut is_loaded = api.frontend.history.is_loaded.subscribe();
+    if timeout(LOAD_TIMEOUT, is_loaded.wait_for(|is_loaded| *is_loaded)).await.is_err() {
+        return Err(ApiError::from_unavailability(
+            "the history is still being read from the ledger",
+        ));
+    }
     let _guard = api.lookup_lock.lock().await;
     read_history(&api.frontend, prefix).await.map(Json)
 }

@@ -242,6 +242,24 @@ fn slow_download_delays_the_list_and_the_history_but_skips_no_epoch() {
     });
 }
 
+#[test]
+fn history_answers_only_once_it_has_caught_up() {
+    let (gateway, findings) = (TestGateway::start_gateway(""), create_findings("11.0.0.1"));
+    let epoch = gateway.publish_findings(&findings);
+    let gateway = gateway.restart_after_change("", Groups::Ahead(epoch + 1), |directory| {
+        for body in fs::read_dir(directory.join("ledger/bodies-v1")).unwrap() {
+            fs::remove_file(body.unwrap().path()).unwrap();
+        }
+    });
+    assert_eq!(gateway.fetch_response("/v1/history/11.0.0.1").0, 503);
+    gateway.store_findings(epoch, &findings);
+    let history = wait_until("the history answers", || {
+        let (status, body) = gateway.fetch_response("/v1/history/11.0.0.1");
+        (status == 200).then_some(body)
+    });
+    assert_contains(&history, "11.0.0.1/32");
+}
+
 /// Restores an old event log with `restore_file`, after a process that served an event and
 /// contributed to no epoch.
 fn check_ids_after_idle_process(restore_file: fn(&Path, Vec<u8>)) {
