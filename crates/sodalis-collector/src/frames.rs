@@ -2,12 +2,16 @@
 //!
 //! One frame leaves in each `COUNT_FRAME_INTERVAL`, padded if there is too little to send. Its size
 //! follows only the [`LinkRate`] and the delay of earlier frames, so that it fits a slow link.
+//!
+//! The messages form one stream, in which each follows its length. None waits for the response to
+//! the previous one, so a round trip does not delay a close.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU16;
+use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes, BytesMut};
 use sodalis_net::timeouts::{COUNT_FRAME_INTERVAL, MAX_FRAME_QUEUE_DELAY};
 use tokio::time::Instant;
 
@@ -15,18 +19,20 @@ use crate::intake::PushFrame;
 use crate::link_rate::LinkRate;
 
 const MIN_FRAME_BYTES: usize = 512;
-/// Each frame that is not late adds this fraction to the size.
+/// Each round trip without a late frame adds this fraction to the size.
 const GROWTH_DIVISOR: usize = 64;
-/// One that crossed the link within its interval adds this fraction, or doubles it until one is late.
+/// One without a queue adds up to this fraction, or doubles the size until a frame is late.
 const FAST_GROWTH_DIVISOR: usize = 4;
+/// A size that exceeds the link shows only after a round trip, in which it may build this queue.
+const MAX_GROWTH_DELAY: Duration = Duration::from_millis(50);
 /// A link is slow if it carries less than this share of the configured rate, in any one period.
 const MIN_RATE_PERCENT: usize = 80;
 const RATE_PERIOD: Duration = Duration::from_secs(1);
 /// Bounds the time for which the gateway decodes one message.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
-/// A message takes this many frames and round trips. The link idles for one of each between two.
+/// A message takes up to this many frames, for which the counts of a close can wait behind it.
 const MESSAGE_FRAME_COUNT: usize = 10;
-const MESSAGE_ROUND_TRIP_COUNT: u32 = 4;
+const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// How a collector process uses the link to its gateway.
 #[derive(Clone, Copy, Debug)]
@@ -55,23 +61,28 @@ pub(crate) struct FrameSender {
     is_padded: bool,
     frame_bytes: usize,
     rate: LinkRate,
-    /// Whether no frame has been late since the start, a failure or a raise of `rate`.
+    /// Whether no frame has been late since the size was the minimum, or `rate` was raised.
     is_probing: bool,
     /// The start of the current `RATE_PERIOD`, and the bytes of the frames that were answered in it.
     period: (Instant, usize),
     was_period_slow: bool,
     min_round_trip: Option<Duration>,
-    /// Frames from before it do not reduce the size again.
+    /// Frames from before it do not change the size again.
     reduction_time: Instant,
     frame_count: u64,
-    /// With the sequence number of the message of which each has a part.
-    unanswered_frames: BTreeMap<FrameId, Option<u64>>,
-    sequence_number: u64,
-    /// Empty once the gateway has all of it.
-    message: Bytes,
+    /// With the part of the stream that each has.
+    unanswered_frames: BTreeMap<FrameId, Range<usize>>,
+    /// The stream from `start_offset` on: the messages that the gateway may lack.
+    stream: BytesMut,
+    start_offset: usize,
+    /// The offset at which each of those messages ends.
+    end_offsets: VecDeque<usize>,
     next_offset: usize,
-    /// How much of `message` the gateway had at its last response.
-    received_length: usize,
+    /// The first byte that the gateway lacks, and `frame_count` when that became known.
+    received: (usize, u64),
+    has_failed: bool,
+    /// Whether a frame has been answered since the last one left.
+    has_new_response: bool,
 }
 
 impl FrameSender {
@@ -88,10 +99,13 @@ impl FrameSender {
             reduction_time: Instant::now(),
             frame_count: 0,
             unanswered_frames: BTreeMap::new(),
-            sequence_number: 0,
-            message: Bytes::new(),
+            stream: BytesMut::new(),
+            start_offset: 0,
+            end_offsets: VecDeque::new(),
             next_offset: 0,
-            received_length: 0,
+            received: (0, 0),
+            has_failed: false,
+            has_new_response: false,
         }
     }
 
@@ -102,7 +116,7 @@ impl FrameSender {
 
     /// Call it in each interval, with the size of what waits for the next message.
     pub fn update_rate(&mut self, queued_bytes: usize) {
-        let backlog_bytes = queued_bytes + self.message.len() - self.next_offset;
+        let backlog_bytes = queued_bytes + self.get_end_offset() - self.next_offset;
         // A higher rate is of no use to a link that does not carry the present one.
         if self.frame_bytes == self.rate.get_frame_bytes() {
             self.is_probing |= self.rate.raise_for_backlog(backlog_bytes);
@@ -118,85 +132,100 @@ impl FrameSender {
         }
     }
 
-    /// Returns the size that the next message should have, once the last one has been delivered.
+    /// Returns the size that the next message should have, if the next frame has room for it. During
+    /// a fault the counts stay with the caller, which can still discard or reorder them.
     pub fn find_message_budget(&self) -> Option<usize> {
-        let duration = self.min_round_trip.unwrap_or_default() * MESSAGE_ROUND_TRIP_COUNT;
-        let frame_count =
-            MESSAGE_FRAME_COUNT + duration.div_duration_f32(COUNT_FRAME_INTERVAL) as usize;
-        self.message.is_empty().then_some(MAX_MESSAGE_BYTES.min(frame_count * self.frame_bytes))
+        let has_room = self.get_end_offset() - self.next_offset < self.frame_bytes;
+        (self.stream.is_empty() || has_room && !self.has_failed && !self.is_blocked())
+            .then_some(MAX_MESSAGE_BYTES.min(MESSAGE_FRAME_COUNT * self.frame_bytes))
     }
 
-    pub fn start_message(&mut self, message: Vec<u8>) {
-        self.sequence_number += 1;
-        (self.message, self.next_offset, self.received_length) = (message.into(), 0, 0);
+    pub fn start_message(&mut self, message: &[u8]) {
+        self.stream.extend_from_slice(&(message.len() as u32).to_le_bytes());
+        self.stream.extend_from_slice(message);
+        self.end_offsets.push_back(self.get_end_offset());
     }
 
-    /// Returns the frame of this interval, unless an earlier one is late.
+    /// Returns the frame of this interval, unless the link has a queue that does not move.
     pub fn take_frame(&mut self) -> Option<(FrameId, PushFrame)> {
-        if self.has_late_frame() {
+        if self.is_blocked() {
             return None;
         }
-        let (sequence_number, length) = (self.sequence_number, self.message.len());
-        let is_awaited = self.unanswered_frames.values().any(|it| *it == Some(sequence_number));
-        if self.next_offset == length && !is_awaited {
-            // A frame was lost, or the gateway has restarted.
-            self.next_offset = self.received_length.min(length);
+        self.has_new_response = false;
+        let (received_offset, _) = self.received;
+        if !self.unanswered_frames.values().any(|part| part.contains(&received_offset)) {
+            // All has arrived, or a frame was lost, or the gateway has restarted.
+            self.next_offset = received_offset;
         }
-        let offset = self.next_offset;
-        self.next_offset = length.min(offset + self.frame_bytes);
-        let mut payload = self.message[offset..self.next_offset].to_vec();
-        let id = FrameId {
-            sent_at: Instant::now(),
-            index: self.frame_count,
-            byte_count: self.frame_bytes,
-        };
-        self.frame_count += 1;
-        self.unanswered_frames.insert(id, (!payload.is_empty()).then_some(sequence_number));
+        let part = self.next_offset..self.get_end_offset().min(self.next_offset + self.frame_bytes);
+        let mut payload = self.stream[part.start - self.start_offset..][..part.len()].to_vec();
         if self.is_padded {
             payload.resize(self.frame_bytes, 0);
         }
         let frame = PushFrame {
             instance: self.instance,
-            sequence_number: sequence_number.to_le_bytes(),
-            message_length: (length as u32).to_le_bytes(),
-            offset: (offset as u32).to_le_bytes(),
+            start_offset: (self.start_offset as u64).to_le_bytes(),
+            offset: (part.start as u64).to_le_bytes(),
+            length: (part.len() as u32).to_le_bytes(),
             payload: payload.into(),
         };
+        let id = FrameId {
+            sent_at: Instant::now(),
+            index: self.frame_count,
+            byte_count: self.frame_bytes,
+        };
+        (self.frame_count, self.next_offset) = (self.frame_count + 1, part.end);
+        self.unanswered_frames.insert(id, part);
         Some((id, frame))
     }
 
     /// `response` is `None` if the call failed.
-    pub fn handle_response(&mut self, id: FrameId, response: Option<[u8; 4]>) {
-        let has_part = self.unanswered_frames.remove(&id) == Some(Some(self.sequence_number));
-        let Some(received_length) = response.map(u32::from_le_bytes) else {
+    pub fn handle_response(&mut self, id: FrameId, response: Option<[u8; 8]>) {
+        self.unanswered_frames.remove(&id);
+        (self.has_failed, self.has_new_response) = (response.is_none(), response.is_some());
+        let Some(offset) = response.map(|bytes| u64::from_le_bytes(bytes) as usize) else {
             (self.frame_bytes, self.is_probing) = (MIN_FRAME_BYTES, true);
             return;
         };
-        if has_part && !self.message.is_empty() {
-            self.received_length = received_length as usize;
-            if self.received_length >= self.message.len() {
-                (self.message, self.next_offset) = (Bytes::new(), 0);
-            }
+        let offset = offset.clamp(self.start_offset, self.get_end_offset());
+        // Responses can be reordered. Only that to a later frame shows that the gateway has lost bytes.
+        if offset > self.received.0 || offset < self.received.0 && id.index >= self.received.1 {
+            self.received = (offset, self.frame_count);
+            self.next_offset = self.next_offset.max(offset);
+        }
+        while let Some(end_offset) = self.end_offsets.pop_front_if(|end| *end <= offset) {
+            self.stream.advance(end_offset - std::mem::replace(&mut self.start_offset, end_offset));
         }
         self.period.1 += id.byte_count;
         self.adapt_size(id);
+    }
+
+    fn get_end_offset(&self) -> usize {
+        self.start_offset + self.stream.len()
     }
 
     fn adapt_size(&mut self, FrameId { sent_at, byte_count, .. }: FrameId) {
         let round_trip = sent_at.elapsed();
         // The smallest frames build no queue, so their delay is that of the path, which can change.
         let earlier = self.min_round_trip.filter(|_| self.frame_bytes > MIN_FRAME_BYTES);
-        self.min_round_trip = Some(earlier.map_or(round_trip, |it| it.min(round_trip)));
+        let min_round_trip = earlier.map_or(round_trip, |it| it.min(round_trip));
+        self.min_round_trip = Some(min_round_trip);
         if round_trip <= self.get_max_round_trip() {
-            self.frame_bytes += self.frame_bytes / GROWTH_DIVISOR;
-            if round_trip <= self.min_round_trip.unwrap_or_default() + COUNT_FRAME_INTERVAL {
-                let divisor = if self.is_probing { 1 } else { FAST_GROWTH_DIVISOR };
-                self.frame_bytes = self.frame_bytes.max(byte_count + byte_count / divisor);
+            let divisor = if round_trip > min_round_trip + COUNT_FRAME_INTERVAL {
+                GROWTH_DIVISOR
+            } else if self.is_probing {
+                1
+            } else {
+                FAST_GROWTH_DIVISOR.max(round_trip.div_duration_f32(MAX_GROWTH_DELAY) as usize)
+            };
+            let frame_bytes = self.frame_bytes.max(byte_count + byte_count / divisor);
+            if sent_at >= self.reduction_time {
+                self.frame_bytes = frame_bytes.min(self.rate.get_frame_bytes());
             }
-            self.frame_bytes = self.frame_bytes.min(self.rate.get_frame_bytes());
         } else if sent_at >= self.reduction_time {
             self.frame_bytes = MIN_FRAME_BYTES.max(self.frame_bytes / 2);
-            (self.is_probing, self.reduction_time) = (false, Instant::now());
+            self.is_probing = self.frame_bytes == MIN_FRAME_BYTES;
+            self.reduction_time = Instant::now();
         }
     }
 
@@ -204,45 +233,53 @@ impl FrameSender {
         self.min_round_trip.unwrap_or_default() + MAX_FRAME_QUEUE_DELAY
     }
 
-    fn has_late_frame(&self) -> bool {
+    /// While a frame is late, each response admits one. To wait for all would take a round trip.
+    fn is_blocked(&self) -> bool {
         let oldest = self.unanswered_frames.keys().next();
-        oldest.is_some_and(|id| id.sent_at.elapsed() > self.get_max_round_trip())
+        !self.has_new_response
+            && oldest.is_some_and(|id| id.sent_at.elapsed() > self.get_max_round_trip())
     }
 }
 
 /// Joins the frames of one collector process, which can arrive twice and in any order.
 #[derive(Default)]
 pub(crate) struct FrameAssembler {
-    sequence_number: u64,
-    /// The leading bytes of that message, or `None` once it has been returned.
-    message: Option<Vec<u8>>,
-    /// By offset, the parts that follow a gap.
-    parts: BTreeMap<usize, Bytes>,
+    /// The stream from `start_offset` to its first gap, which is less than a message.
+    stream: BytesMut,
+    start_offset: u64,
+    /// By offset, the parts that follow that gap.
+    parts: BTreeMap<u64, Bytes>,
 }
 
 impl FrameAssembler {
-    /// Returns how many leading bytes of the frame's message have arrived, and once that message.
-    pub fn add_frame(&mut self, frame: &PushFrame) -> (u32, Option<Vec<u8>>) {
-        let sequence_number = u64::from_le_bytes(frame.sequence_number);
-        let [length, offset] = [frame.message_length, frame.offset].map(u32::from_le_bytes);
-        if offset >= length {
-            return (0, None);
+    /// Returns the offset of the first byte that is missing, and the messages that `frame` completes.
+    pub fn add_frame(&mut self, frame: &PushFrame) -> (u64, Vec<BytesMut>) {
+        let [start_offset, offset] = [frame.start_offset, frame.offset].map(u64::from_le_bytes);
+        if start_offset > self.start_offset {
+            // An earlier process of the gateway has received the messages before it.
+            (self.start_offset, self.stream) = (start_offset, BytesMut::new());
         }
-        if sequence_number > self.sequence_number {
-            *self = Self { sequence_number, message: Some(Vec::new()), parts: BTreeMap::new() };
+        let length = frame.payload.len().min(u32::from_le_bytes(frame.length) as usize);
+        if length > self.parts.get(&offset).map_or(0, Bytes::len) {
+            self.parts.insert(offset, frame.payload.slice(..length));
         }
-        let is_current = sequence_number == self.sequence_number;
-        let Some(message) = self.message.as_mut().filter(|_| is_current) else {
-            return (length, None);
-        };
-        let part_length = frame.payload.len().min((length - offset) as usize);
-        self.parts.insert(offset as usize, frame.payload.slice(..part_length));
-        while let Some(entry) = self.parts.first_entry().filter(|it| *it.key() <= message.len()) {
+        let mut end_offset = self.start_offset.saturating_add(self.stream.len() as u64);
+        while let Some(entry) = self.parts.first_entry().filter(|it| *it.key() <= end_offset) {
             let (offset, part) = entry.remove_entry();
-            message.extend_from_slice(part.get(message.len() - offset..).unwrap_or_default());
+            let new_bytes = part.get((end_offset - offset) as usize..).unwrap_or_default();
+            self.stream.extend_from_slice(new_bytes);
+            end_offset = end_offset.saturating_add(new_bytes.len() as u64);
         }
-        let received_length = message.len() as u32;
-        (received_length, self.message.take_if(|_| received_length >= length))
+        let messages = std::iter::from_fn(|| self.take_message()).collect();
+        self.start_offset = end_offset - self.stream.len() as u64;
+        (end_offset, messages)
+    }
+
+    fn take_message(&mut self) -> Option<BytesMut> {
+        let (length, rest) = self.stream.split_first_chunk()?;
+        let length = rest.get(..u32::from_le_bytes(*length) as usize)?.len();
+        self.stream.advance(LENGTH_BYTES);
+        Some(self.stream.split_to(length))
     }
 }
 
@@ -251,28 +288,48 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn message_arrives_once_despite_lost_and_reordered_frames_and_a_restart() {
-        let message: Vec<u8> = (0..50_000_u32).map(|index| (index % 251) as u8).collect();
-        let mut sender = FrameSender::new(1, LinkSettings::default());
-        let (mut assembler, mut received) = (FrameAssembler::default(), Vec::new());
-        sender.start_message(message.clone());
-        for round in 0..400 {
-            if round == 10 {
-                assembler = FrameAssembler::default();
+    async fn messages_arrive_once_and_in_order_despite_lost_and_reordered_frames_and_a_restart() {
+        let create_message = |index: usize| -> Vec<u8> {
+            let length = [50_000, 3, 700, 0, 9000][index % 5];
+            (0..length).map(|offset| ((index + offset) % 251) as u8).collect()
+        };
+        for restart_round in 0..100 {
+            let mut sender = FrameSender::new(1, LinkSettings::default());
+            let (mut assembler, mut received) = (FrameAssembler::default(), Vec::new());
+            let mut messages = (0..15).map(create_message);
+            for round in 0..1000 {
+                if round == restart_round {
+                    // The new process gets the messages again whose responses were lost.
+                    received.truncate(15 - messages.len() - sender.end_offsets.len());
+                    assembler = FrameAssembler::default();
+                }
+                let take_frame = |_| {
+                    if let Some(message) =
+                        sender.find_message_budget().and_then(|_| messages.next())
+                    {
+                        sender.start_message(&message);
+                    }
+                    sender.take_frame()
+                };
+                let frames: Vec<_> = (0..3).filter_map(take_frame).collect();
+                for (id, frame) in frames.into_iter().rev() {
+                    let (is_request_lost, is_response_lost) =
+                        (id.index % 17 == 5, id.index % 7 == 3);
+                    let result = (!is_request_lost).then(|| assembler.add_frame(&frame));
+                    let (offset, completed) = result.unzip();
+                    received.extend(completed.into_iter().flatten());
+                    sender.handle_response(
+                        id,
+                        offset.filter(|_| !is_response_lost).map(u64::to_le_bytes),
+                    );
+                }
             }
-            let frames: Vec<_> = (0..3).filter_map(|_| sender.take_frame()).collect();
-            for (id, frame) in frames.into_iter().rev() {
-                let (is_request_lost, is_response_lost) = (id.index % 17 == 5, id.index % 7 == 3);
-                let result = (!is_request_lost).then(|| assembler.add_frame(&frame));
-                let (length, message) = result.unzip();
-                received.extend(message.flatten());
-                sender.handle_response(
-                    id,
-                    length.filter(|_| !is_response_lost).map(u32::to_le_bytes),
-                );
-            }
+            assert!(
+                received.iter().map(|it| it.to_vec()).eq((0..15).map(create_message)),
+                "restart_round={restart_round}: received {} messages",
+                received.len()
+            );
+            assert!(sender.stream.is_empty(), "restart_round={restart_round}");
         }
-        assert!(received == [message], "received {} messages", received.len());
-        assert!(sender.find_message_budget().is_some());
     }
 }

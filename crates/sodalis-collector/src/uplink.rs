@@ -274,7 +274,7 @@ impl Uplink {
         }
     }
 
-    /// Delivers one message at a time, and repeats its frames until the gateway has them all.
+    /// Sends one frame in each interval, and repeats those that the gateway lacks.
     async fn send_frames(&self, client: &Client, gateway: &Peer) -> Infallible {
         let mut sender = FrameSender::new(self.instance, self.settings);
         let (mut ticks, mut calls) = (create_ticks(COUNT_FRAME_INTERVAL), FuturesUnordered::new());
@@ -287,7 +287,7 @@ impl Uplink {
                     self.record_result(gateway, &result);
                     let receipt = result.ok();
                     gateway_incarnation = receipt.as_ref().map(|it| it.incarnation).or(gateway_incarnation);
-                    sender.handle_response(id, receipt.map(|it| it.received_length));
+                    sender.handle_response(id, receipt.map(|it| it.received_offset));
                     continue;
                 }
                 _ = ticks.tick() => {}
@@ -308,7 +308,7 @@ impl Uplink {
                     let traffic = std::mem::take(&mut self.state.lock().traffic);
                     let push =
                         PushCounts { gateway_incarnation, batches, progress, traffic, health };
-                    sender.start_message(encode_value(&push));
+                    sender.start_message(&encode_value(&push));
                 }
             }
             if let Some((id, frame)) = sender.take_frame() {

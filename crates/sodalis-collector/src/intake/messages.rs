@@ -32,17 +32,18 @@ pub(crate) struct PushCounts {
     pub health: Option<CollectorHealth>,
 }
 
-/// A part of an encoded [`PushCounts`], or only padding. Numbers are little-endian arrays, whose
-/// encoding has a fixed size.
+/// A part of the stream of encoded [`PushCounts`], or only padding. Numbers are little-endian arrays,
+/// whose encoding has a fixed size.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PushFrame {
     /// Drawn at the collector's start.
     pub instance: u64,
-    /// Increases with each message of `instance`.
-    pub sequence_number: [u8; 8],
-    pub message_length: [u8; 4],
-    /// The position of `payload` in the message. What lies beyond the message's end is padding.
-    pub offset: [u8; 4],
+    /// The start of the first message that no gateway process has confirmed.
+    pub start_offset: [u8; 8],
+    /// The position of `payload` in the stream of `instance`.
+    pub offset: [u8; 8],
+    /// What lies beyond this many bytes of `payload` is padding.
+    pub length: [u8; 4],
     pub payload: Bytes,
 }
 
@@ -56,8 +57,8 @@ impl Rpc for PushFrame {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FrameReceipt {
     pub incarnation: u64,
-    /// How many leading bytes of the message the gateway has.
-    pub received_length: [u8; 4],
+    /// The position of the first byte of the stream that the gateway lacks.
+    pub received_offset: [u8; 8],
 }
 
 /// Shows that a collector is running. It never queues behind a [`PushFrame`], so the gateway can

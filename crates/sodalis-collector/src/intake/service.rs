@@ -52,21 +52,22 @@ impl Shared {
         if !self.is_synchronized() {
             return Err(CallError::from_unavailability("no two groups have reported their time"));
         }
-        let mut result = Ok([0; 4]);
+        let mut result = Ok([0; 8]);
         // The lock keeps a later message from advancing the watermark before these counts are queued.
         self.collectors.send_if_modified(|table| {
             let assembler = &mut table.record_message(&caller.name, frame.instance).assembler;
-            let (length, message) = assembler.add_frame(&frame);
-            result = Ok(length.to_le_bytes());
-            match message.as_deref().map(decode_value) {
-                Some(Ok(push)) => self.accept_counts(table, &caller.name, frame.instance, push),
-                Some(Err(error)) => result = Err(CallError::from_invalid_request(error)),
-                None => {}
+            let (offset, messages) = assembler.add_frame(&frame);
+            result = Ok(offset.to_le_bytes());
+            for message in &messages {
+                match decode_value(message) {
+                    Ok(push) => self.accept_counts(table, &caller.name, frame.instance, push),
+                    Err(error) => result = Err(CallError::from_invalid_request(error)),
+                }
             }
-            message.is_some()
+            !messages.is_empty()
         });
         result
-            .map(|received_length| FrameReceipt { incarnation: self.incarnation, received_length })
+            .map(|received_offset| FrameReceipt { incarnation: self.incarnation, received_offset })
     }
 
     fn accept_counts(

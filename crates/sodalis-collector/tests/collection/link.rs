@@ -119,20 +119,50 @@ async fn flood_that_fills_a_link_of_the_configured_rate_is_awaited() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the delay made the member partial")]
 async fn delay_of_a_slow_link_without_a_backlog_names_no_member() {
+    for (rate, delay_millis) in [(20, 250), (2, 250), (5, 100), (30, 400), (1000, 250)] {
+        let gateway = TestGateway::start_gateway();
+        *gateway.link.bottleneck.lock() = Some((rate, Instant::now()));
+        *gateway.link.delay.lock() = Duration::from_millis(delay_millis);
+        let (uplink, _task) = gateway.connect_uplink().await;
+        check_closes(&gateway, &uplink, &format!("rate={rate} delay_millis={delay_millis}")).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn link_regains_its_rate_after_its_delay_has_risen() {
     let gateway = TestGateway::start_gateway();
-    *gateway.link.bottleneck.lock() = Some((20, Instant::now()));
-    *gateway.link.delay.lock() = Duration::from_millis(250);
     let (uplink, _task) = gateway.connect_uplink().await;
+    run_epoch(&gateway, &uplink, 0, 0).await;
+    *gateway.link.delay.lock() = Duration::from_millis(250);
+    run_epoch(&gateway, &uplink, 1, 0).await;
+    assert_eq!(run_epoch(&gateway, &uplink, 2, 1_000_000).await, (1_000_000, vec![]));
+}
+
+/// Asserts that all but the first two of 40 epochs close whole, and before the late slot.
+async fn check_closes(gateway: &TestGateway, uplink: &Uplink, link: &str) {
     for index in 0..40 {
         // Each close meets the messages and the heartbeats in another phase.
         let epoch = FIRST_EPOCH + index;
         uplink.advance_watermark(LISTENER, epoch);
-        push_probes(&uplink, epoch, 5000);
+        push_probes(uplink, epoch, 5000);
         sleep(EPOCH_DURATION + Duration::from_millis(37 * index)).await;
+        uplink.push_counts(epoch, count_probes("11.0.0.7", 5));
         uplink.advance_watermark(LISTENER, epoch + 1);
+        let close_time = Instant::now();
         let causes = gateway.list_loss_causes(epoch).await;
-        assert!(index < 2 || !causes.contains(&SlowLink), "the delay made the member partial");
+        if index >= 2 {
+            assert!(
+                !causes.contains(&SlowLink),
+                "{link} index={index}: the delay made the member partial"
+            );
+            assert_eq!(
+                gateway.intake.get_status().evidence.probe_count,
+                5005,
+                "{link} index={index}"
+            );
+            let duration = close_time.elapsed();
+            assert!(duration < MAX_CLOSE_DURATION, "{link} index={index} duration={duration:?}");
+        }
     }
 }
