@@ -3,8 +3,15 @@
 - **Found by** an independent model that checked the new loss marks.
 - **Symptom:** after a plain restart of a NetFlow v5 member, one IPFIX datagram of 24 bytes caused `template_lost`, and withheld an epoch of 5 members.
 - **Cause:** a listener without templates wrote no file, so each start looked like [a lost disk](bug-lost-templates.md).
-- **Fix:** a listener that has skipped no data in its first minute writes an empty file, and a current empty file means that no template was lost.
-- **Open:** for 30 minutes after a start with an empty disk or a long downtime, a forged datagram cannot be told from a real exporter's.
-- **Cost:** one write a minute. The format is unchanged.
-- **Tests:** `listener_whose_exporters_use_no_templates_lacks_none_after_a_restart` in the collector's `template_file.rs`, and for the open part
-  `forged_datagram_after_a_start_with_an_empty_disk_makes_no_member_partial` in `epoch_counter/tests.rs`.
+- **Fix:** a listener that has skipped no data in its first minute writes an empty file, and an empty file of any age means that no template was lost.
+  Without a file, `template_lost` needs skipped data at least every 90 s since the start, so a later datagram cannot raise the mark.
+- **Open:** a sender can raise it in those first 90 s and prolong it, and can cause a window gap at any time, as in 0.2.0. No rule avoids that and
+  marks every real loss: a forger can send exactly the datagrams of an exporter whose template was lost, on the disk or on the path, and the
+  listener then has the same input and state in both cases.
+- **Rejected:** only the secret vote for skipped data, which hides the loss of a whole exporter for up to 30 minutes. A mark for 30 minutes after
+  every start with an empty disk, which withholds a new consortium's results for that long. A copy of the templates at the gateway would cover a
+  separate collector's disk, but not an embedded one's.
+- **Cost:** one write a minute. Data that lacks its template less often than every 90 s has only a window gap.
+- **Tests:** `listener_whose_exporters_use_no_templates_lacks_none_after_a_restart` and `old_empty_file_shows_that_no_template_was_lost_and_a_corrupt_one_does_not`
+  in the collector's `template_file.rs`; `missing_template_names_the_member_only_while_a_loss_at_its_start_lasts` in `epoch_counter/tests.rs`, and there for the
+  open part `forged_datagram_after_a_start_with_an_empty_disk_makes_no_member_partial`.

@@ -7,6 +7,7 @@ mod clock;
 mod collector_list;
 mod config;
 mod epoch_counter;
+mod exporter_file;
 mod forwarder;
 mod frames;
 mod health;
@@ -50,6 +51,7 @@ pub use uplink::Uplink;
 pub use versions::VersionFollower;
 
 use self::epoch_counter::EpochCounter;
+use self::exporter_file::ExporterFile;
 use self::forwarder::Forwarder;
 use self::listener::{Listener, Snapshot};
 use self::loss_monitor::ListenerStart;
@@ -86,11 +88,13 @@ impl Collector {
             let has_templates = template_file.is_complete();
 
             let (snapshots, receiver) = watch::channel(Snapshot::default());
+            let exporter_file = ExporterFile::load_exporters(host.clone(), health.address);
             supervisors.spawn(supervise_listener(
                 receiver,
                 health,
                 socket.create_drop_counter(),
                 template_file,
+                exporter_file,
                 sink.clone(),
             ));
             let forwarder = Forwarder::new(settings.forward.clone());
@@ -124,12 +128,15 @@ async fn supervise_listener(
     mut health: ListenerHealth,
     drop_counter: socket::DropCounter,
     mut template_file: TemplateFile,
+    mut exporter_file: ExporterFile,
     sink: Arc<dyn CountSink>,
 ) {
     let mut warnings = health::WarningLog::default();
     loop {
         warnings.log_changes(&health);
+        exporter_file.add_silent_exporters(&mut health.exporters);
         sink.update_health(health.clone());
+        exporter_file.save_exporters(&health.exporters).await;
         if snapshots.changed().await.is_err() {
             return;
         }

@@ -142,6 +142,9 @@ impl Listener {
                 if self.decoder.take_has_skipped_data() {
                     self.counter.report_missing_template();
                 }
+                if let Some(millis) = self.decoder.take_loss_start() {
+                    self.counter.report_sequence_gap(UNIX_EPOCH + Duration::from_millis(millis));
+                }
                 if self.records.records.len() >= CLASSIFY_RECORD_COUNT {
                     self.counter.count_records(&mut self.records);
                 }

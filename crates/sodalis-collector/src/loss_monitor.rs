@@ -4,7 +4,7 @@
 //! time for which an unread datagram can have waited.
 
 use std::ops::RangeInclusive;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
 use sodalis_protocol::LossCause;
@@ -21,6 +21,9 @@ const BUFFER_BYTES_PER_SECOND: f64 = (160 << 20) as f64;
 /// The limits of the starvation that counts as a fault, which is half of the time for which the
 /// buffer holds such traffic. The lower one exceeds `MAX_IDLE_WAIT`.
 const STARVATION_LIMITS: [Duration; 2] = [Duration::from_millis(60), Duration::from_millis(500)];
+/// A pause of this length is a loss even without drops. A stopped machine counts none, and a mark
+/// that followed them would show whether the traffic filled the socket.
+const MIN_PAUSE: Duration = STARVATION_LIMITS[1];
 /// A healthy listener waits this long between two batches: its batching delay, and the receive timeout
 /// as the kernel rounds it.
 const MAX_IDLE_WAIT: Duration = Duration::from_millis(50);
@@ -29,6 +32,9 @@ const MAX_IDLE_WAIT: Duration = Duration::from_millis(50);
 const ARRIVAL_TOLERANCE: Duration = Duration::from_millis(MAX_TIME_ERROR_MILLIS);
 /// The longest usual interval at which an exporter repeats its templates.
 pub(crate) const MAX_TEMPLATE_DELAY: Duration = Duration::from_secs(30 * 60);
+/// An exporter whose template was lost sends more data within this time: an active timeout of a
+/// minute, and a margin.
+const MAX_SKIPPED_DATA_INTERVAL: Duration = Duration::from_secs(90);
 
 /// What a listener had when it started.
 #[derive(Clone, Copy, Default)]
@@ -46,13 +52,14 @@ pub(crate) struct LossMonitor {
     /// The backlog that traffic at the stated capacity would have built for lack of CPU time.
     starvation: Duration,
     max_starvation: Duration,
-    /// Until then, the listener can lack a template that was sent before its start.
-    template_deadline: Option<Instant>,
+    /// After a start without templates: when data was last skipped, or else that start, and when
+    /// every exporter will have repeated its templates.
+    template_loss: Option<(Instant, Instant)>,
     /// The end of the last start, pause or starvation, until its backlog has been read. The kernel
     /// frees a buffer in quarters, so drops can start after the thread has resumed.
     resume_time: Option<Instant>,
-    /// Whether any datagram has arrived.
-    has_traffic: bool,
+    /// The wall clock at the last reading that showed drops or a pause.
+    loss_time: Option<SystemTime>,
 }
 
 impl LossMonitor {
@@ -61,22 +68,26 @@ impl LossMonitor {
             Duration::from_secs_f64(start.buffer_bytes as f64 / BUFFER_BYTES_PER_SECOND);
         Self {
             max_starvation: (fill_time / 2).clamp(STARVATION_LIMITS[0], STARVATION_LIMITS[1]),
-            template_deadline: (!start.has_templates).then(|| first.instant + MAX_TEMPLATE_DELAY),
+            template_loss: (!start.has_templates)
+                .then(|| (first.instant, first.instant + MAX_TEMPLATE_DELAY)),
             resume_time: Some(first.instant),
             ..Self::default()
         }
     }
 
-    /// Returns why data that is read at `instant` lacks its template. Only a start without templates
-    /// is a fault, because a forged datagram can lack one at any time.
-    pub fn classify_missing_template(&self, instant: Instant) -> LossCause {
-        match Some(instant) < self.template_deadline {
-            true => LossCause::TemplateLost,
-            false => LossCause::MissingTemplate,
+    /// Returns why data that is read at `instant` lacks its template. A forged datagram can lack one
+    /// at any time, so only a loss that has lasted since a start without templates is a fault.
+    pub fn classify_missing_template(&mut self, instant: Instant) -> LossCause {
+        match &mut self.template_loss {
+            Some((last, end)) if instant < (*last + MAX_SKIPPED_DATA_INTERVAL).min(*end) => {
+                *last = instant;
+                LossCause::TemplateLost
+            }
+            _ => LossCause::MissingTemplate,
         }
     }
 
-    /// Returns the period and cause of the drops between two consecutive readings.
+    /// Returns the period and cause of the drops or the pause between two consecutive readings.
     pub fn find_drops(
         &mut self,
         previous: &Reading,
@@ -89,7 +100,8 @@ impl LossMonitor {
         let starvation = (self.starvation + interval).saturating_sub(served).min(max_age);
         self.starvation = starvation.min(self.max_starvation);
         // The CPU time also advances while only this thread, or a whole virtual machine, is stopped.
-        if starvation >= self.max_starvation || interval >= COLLECTOR_TIMEOUT {
+        let has_paused = interval >= served + MIN_PAUSE || interval >= COLLECTOR_TIMEOUT;
+        if starvation >= self.max_starvation || has_paused {
             self.resume_time = Some(current.instant);
         }
         let cause = match self.resume_time {
@@ -97,25 +109,20 @@ impl LossMonitor {
             None => LossCause::SocketFull,
         };
         self.resume_time.take_if(|time| max_age < current.instant - *time);
-        (current.drop_count != previous.drop_count)
-            .then(|| (current.get_past_millis(interval)..=current.unix_millis, cause))
+        (has_paused || current.drop_count != previous.drop_count).then(|| {
+            self.loss_time = Some(current.wall_time);
+            (current.get_past_millis(interval)..=current.unix_millis, cause)
+        })
     }
 
-    /// States that nothing arrived from `start_millis` to `end_millis`. Returns that period if it
-    /// lies in a pause, because a stopped machine receives nothing and counts no drops.
-    pub fn find_silence(&self, start_millis: u64, end_millis: u64) -> Option<LossPeriod> {
-        let is_long = Duration::from_millis(end_millis - start_millis) >= COLLECTOR_TIMEOUT;
-        (self.resume_time.is_some() && self.has_traffic && is_long)
-            .then_some((start_millis..=end_millis, LossCause::CollectorSuspended))
+    /// Returns whether [`Self::find_drops`] accounts for datagrams that are missing after `time`.
+    pub fn has_loss_since(&self, time: SystemTime) -> bool {
+        self.loss_time >= Some(time)
     }
 
     /// States that the last batch drained the socket, so the wait before it has left no backlog.
     pub fn record_drain(&mut self) {
         self.starvation = self.starvation.saturating_sub(MAX_IDLE_WAIT);
-    }
-
-    pub fn record_arrival(&mut self) {
-        self.has_traffic = true;
     }
 }
 

@@ -64,16 +64,18 @@ impl TemplateFile {
             result => result.map_err(anyhow::Error::from),
         };
         let saved = bytes.and_then(|bytes| decode_file(&bytes));
-        let (saved_millis, mut templates) = saved
-            .inspect_err(|error| tracing::warn!(path = self.path, %error, "ignoring templates"))
-            .unwrap_or_default();
+        let log_error = |error: &_| tracing::warn!(path = self.path, %error, "ignoring templates");
+        let Ok((saved_millis, mut templates)) = saved.inspect_err(log_error) else {
+            return SavedTemplates::default();
+        };
         let now = self.host.get_unix_millis();
-        if saved_millis.abs_diff(now) > MAX_AGE_MILLIS {
+        let (is_stale, is_empty) =
+            (saved_millis.abs_diff(now) > MAX_AGE_MILLIS, templates == SavedTemplates::default());
+        if is_stale {
             templates.mark_stale(now);
-        } else {
-            // Sampling intervals alone remain of an old file.
-            self.is_complete = templates.has_templates() || templates == SavedTemplates::default();
         }
+        // Sampling intervals alone remain of an old file.
+        self.is_complete = templates.has_templates() || is_empty;
         templates
     }
 
@@ -197,6 +199,19 @@ mod tests {
                 expected,
                 "uptime_seconds={uptime_seconds} has_skipped_data={has_skipped_data}"
             );
+        }
+    }
+
+    #[test]
+    fn old_empty_file_shows_that_no_template_was_lost_and_a_corrupt_one_does_not() {
+        let directory = tempfile::tempdir().unwrap();
+        let host = SystemHost::open_directory(directory.path()).unwrap();
+        let bytes = encode_file(&Default::default());
+        for (content, expected) in [(&bytes[..], true), (&bytes[1..], false)] {
+            fs::write(directory.path().join(FILE_NAME), content).unwrap();
+            let mut file = TemplateFile::new(host.clone(), ([127, 0, 0, 1], 2055).into());
+            file.load_templates();
+            assert_eq!(file.is_complete(), expected);
         }
     }
 

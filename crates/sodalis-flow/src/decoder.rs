@@ -11,6 +11,7 @@ use crate::durations::DurationTable;
 use crate::exporter::Exporter;
 use crate::health::SkipReason;
 use crate::selection::Selection;
+use crate::sequence::Sequence;
 use crate::templated::{TemplatedDecoder, Version};
 use crate::{
     DatagramError, ExporterCounters, ExporterHealth, ExporterPolicy, FileFormat, FlowRecord,
@@ -101,10 +102,11 @@ pub struct Decoder {
     address_space: Option<AddressSpace>,
     templated: TemplatedDecoder,
     durations: DurationTable,
-    expected_sequence_numbers: BoundedMap<(AddressKey, u16, ExportProtocol, u32), Option<u32>>,
+    expected_sequence_numbers: BoundedMap<(AddressKey, u16, ExportProtocol, u32), Sequence>,
     rejections: Rejections,
     pub(crate) last_arrival_unix_millis: u64,
     has_skipped_data: bool,
+    loss_start_unix_millis: Option<u64>,
 }
 
 impl Decoder {
@@ -120,6 +122,7 @@ impl Decoder {
             rejections: Rejections::default(),
             last_arrival_unix_millis: 0,
             has_skipped_data: false,
+            loss_start_unix_millis: None,
         }
     }
 
@@ -152,6 +155,12 @@ impl Decoder {
     /// Returns whether a data set has lacked its template since the previous call.
     pub fn take_has_skipped_data(&mut self) -> bool {
         std::mem::take(&mut self.has_skipped_data)
+    }
+
+    /// If a sequence number has shown lost datagrams since the previous call, returns the arrival
+    /// time of the datagram before them.
+    pub fn take_loss_start(&mut self) -> Option<u64> {
+        self.loss_start_unix_millis.take()
     }
 
     /// Appends the datagram's records to `records`. After an error, which is also counted, the
@@ -244,12 +253,13 @@ impl Decoder {
             health.clock_skew_seconds = Some(i64::from(export_seconds) - arrival_seconds);
         }
         let stream = (address.into(), port, protocol, summary.stream_id);
-        let expected = self.expected_sequence_numbers.get_or_insert_with(stream, || None);
-        let number = summary.sequence_number;
-        // A step backwards is a restart or reordering, not a loss.
-        let is_gap = expected.is_some_and(|expected| number.wrapping_sub(expected) as i32 > 0);
-        health.counters.sequence_gaps += u64::from(is_gap);
-        *expected = summary.sequence_increment.map(|increment| number.wrapping_add(increment));
+        let sequence = self.expected_sequence_numbers.get_or_insert_with(stream, Sequence::default);
+        let (number, increment) = (summary.sequence_number, summary.sequence_increment);
+        if let Some(gap) = sequence.add_datagram(number, increment, arrival_unix_millis) {
+            health.counters.sequence_gaps += 1;
+            self.loss_start_unix_millis =
+                self.loss_start_unix_millis.max(gap.loss_start_unix_millis);
+        }
         Ok(())
     }
 

@@ -141,7 +141,7 @@ pub struct ExporterHealth {
 }
 
 impl ExporterHealth {
-    pub(crate) fn new(address: IpAddr) -> Self {
+    pub fn new(address: IpAddr) -> Self {
         Self {
             address,
             counters: ExporterCounters::default(),

@@ -18,6 +18,7 @@ mod packet;
 mod policy;
 mod record;
 mod selection;
+mod sequence;
 mod sflow;
 mod templated;
 mod uptime;

@@ -81,7 +81,7 @@ pub enum LossCause {
     CollectorStarted,
     #[error("the collector was down or unreachable")]
     CollectorUnreachable,
-    #[error("datagrams were lost while the process was suspended or starved of CPU time")]
+    #[error("the process was suspended, or lost datagrams while it was starved of CPU time")]
     CollectorSuspended,
     #[error("the kernel dropped datagrams at a full socket")]
     SocketFull,
@@ -105,6 +105,8 @@ pub enum LossCause {
     TemplateLost,
     #[error("the gateway has lost its list of collectors; name them in expected_collectors")]
     CollectorListLost,
+    #[error("an exporter's sequence numbers show that datagrams did not arrive")]
+    SequenceGap,
 }
 
 impl LossCause {
@@ -117,11 +119,16 @@ impl LossCause {
         }
     }
 
-    /// Returns whether the loss adds a secret vote for `incomplete_reports` instead of a [`Gap`].
+    /// Returns whether the loss adds a secret vote for `incomplete_reports` instead of a [`Gap`],
+    /// because a sender can cause or forge it.
     pub fn depends_on_traffic(self) -> bool {
         matches!(
             self,
-            Self::SocketFull | Self::QueueFull | Self::MemoryLimit | Self::SketchCapacity
+            Self::SocketFull
+                | Self::SequenceGap
+                | Self::QueueFull
+                | Self::MemoryLimit
+                | Self::SketchCapacity
         )
     }
 }

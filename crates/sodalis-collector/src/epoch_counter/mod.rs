@@ -170,7 +170,6 @@ impl EpochCounter {
             self.count_records(earlier_records);
             self.switch_epoch(epoch);
         }
-        self.losses.record_arrival();
     }
 
     /// States that the following records are from `exporter`. If `earlier_records` are from another
@@ -216,7 +215,17 @@ impl EpochCounter {
     /// Reports that the last arrival had data without a template.
     pub fn report_missing_template(&mut self) {
         if let Some(PendingCounts { epoch, reading, .. }) = self.pending {
-            self.record_loss(epoch, self.losses.classify_missing_template(reading.instant));
+            let cause = self.losses.classify_missing_template(reading.instant);
+            self.record_loss(epoch, cause);
+        }
+    }
+
+    /// Reports that datagrams are missing between the last arrival and one at `start_time`.
+    pub fn report_sequence_gap(&mut self, start_time: SystemTime) {
+        if let Some(PendingCounts { epoch, .. }) = self.pending
+            && !self.losses.has_loss_since(start_time)
+        {
+            self.record_loss(epoch, LossCause::SequenceGap);
         }
     }
 
@@ -230,19 +239,15 @@ impl EpochCounter {
     fn limit_age(&mut self, age: Duration) -> Option<Epoch> {
         let pending = self.pending.as_ref()?;
         let (reading, is_first) = (&pending.reading, self.max_age == Duration::MAX);
-        let start_millis = reading.get_past_millis(self.max_age);
         self.max_age = self.max_age.min(age);
         let end_millis = reading.get_past_millis(self.max_age);
         let epoch = pending.get_past_epoch(self.max_age);
         // Rounding or a small correction of the clock must not reopen a confirmed epoch.
         let is_confirmed = epoch + 1 == pending.epoch && !is_first;
         let next_epoch = (epoch != pending.epoch && !is_confirmed).then_some(epoch);
-        let loss = match is_first {
-            // The backlog from before the first reading can lack drops and other listeners' records.
-            true => Some((end_millis..=reading.unix_millis, LossCause::CollectorStarted)),
-            false => self.losses.find_silence(start_millis, end_millis),
-        };
-        self.report_loss(loss);
+        // The backlog from before the first reading can lack drops and other listeners' records.
+        let backlog = (end_millis..=reading.unix_millis, LossCause::CollectorStarted);
+        self.report_loss(is_first.then_some(backlog));
         next_epoch
     }
 

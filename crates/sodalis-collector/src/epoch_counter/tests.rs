@@ -1,7 +1,5 @@
 //! A listener on a simulated machine, in epochs of 10 s.
 
-mod known_leaks;
-
 use parking_lot::Mutex;
 use sodalis_detect::Counts;
 use sodalis_protocol::LossCause::*;
@@ -163,6 +161,14 @@ impl TestListener {
         self.counter.finish_batch(is_drained.then_some(start));
     }
 
+    /// Reads an empty socket every 25 ms, until `end_millis`.
+    fn idle_until(&mut self, end_millis: u64) {
+        while self.machine.read_state(|state| state.millis) < end_millis {
+            self.change_state(|state| state.millis += 25);
+            self.read_batch(&[], true);
+        }
+    }
+
     fn take_events(&self) -> Vec<Event> {
         std::mem::take(&mut self.machine.state.lock().events)
     }
@@ -178,8 +184,9 @@ fn records_that_arrived_during_a_pause_keep_their_epoch() {
     listener.change_state(|state| state.millis = 35_000);
     let arrival_millis: Vec<_> = (17_000..35_000).step_by(500).collect();
     listener.read_batch(&arrival_millis, true);
-    let expected = [Pushed(1), Watermark(2), Pushed(2), Watermark(3)];
-    assert_eq!(listener.take_events(), expected);
+    let events = listener.take_events();
+    assert_eq!(events[..3], [3, 2, 1].map(|epoch| Loss(epoch, CollectorSuspended)));
+    assert_eq!(events[3..], [Pushed(1), Watermark(2), Pushed(2), Watermark(3)]);
 }
 
 #[test]
@@ -206,7 +213,9 @@ fn drops_are_caused_by_a_pause_until_its_backlog_is_read() {
     let mut listener = TestListener::create_idle();
     listener.change_state(|state| state.millis = 17_000);
     listener.read_batch(&[15_100], false);
-    assert_eq!(listener.take_losses(), []);
+    assert_eq!(listener.take_losses(), [Loss(1, CollectorSuspended)]);
+    // The sink gets no repetition of a loss.
+    listener.counter.last_loss = None;
 
     // The socket never drains.
     for (millis, arrival_millis, expected) in [
@@ -243,16 +252,34 @@ fn drops_name_the_member_if_the_process_had_under_three_quarters_of_a_core() {
 }
 
 #[test]
-fn traffic_that_ceases_during_a_pause_is_a_loss() {
-    let lost = [Loss(2, CollectorSuspended), Loss(1, CollectorSuspended)];
-    for (earlier_millis, expected) in [(&[15_000][..], &lost[..]), (&[], &[])] {
-        let mut listener = TestListener::create_idle();
-        listener.read_batch(earlier_millis, true);
-        // The whole machine stops, so the kernel receives nothing until it resumes.
-        listener.change_state(|state| state.millis = 22_000);
-        listener.read_batch(&[22_000], true);
-        assert_eq!(listener.take_losses(), expected);
+fn partial_mark_after_a_pause_does_not_depend_on_traffic() {
+    for (end_millis, epochs) in [(15_500, &[1][..]), (15_900, &[1]), (22_000, &[2, 1])] {
+        // No traffic, as on a stopped machine; traffic that fits into the socket's buffer; and more.
+        for (arrival_millis, drop_count) in [(&[][..], 0), (&[15_001], 0), (&[15_001], 7)] {
+            let mut listener = TestListener::create_idle();
+            listener.change_state(|it| (it.millis, it.drop_count) = (end_millis, drop_count));
+            listener.read_batch(arrival_millis, true);
+            let expected = Vec::from_iter(epochs.iter().map(|&it| Loss(it, CollectorSuspended)));
+            assert_eq!(
+                listener.take_losses(),
+                expected,
+                "end_millis={end_millis} drop_count={drop_count}"
+            );
+        }
     }
+}
+
+#[test]
+fn sequence_gap_is_no_further_loss_if_the_socket_dropped_the_datagrams() {
+    let mut listener = TestListener::create_idle();
+    listener.change_state(|state| (state.millis, state.drop_count) = (15_025, 7));
+    listener.read_batch(&[15_020], true);
+    listener.counter.report_sequence_gap(convert_to_wall_time(15_010));
+    assert_eq!(listener.take_losses(), [Loss(1, SocketFull)]);
+    listener.change_state(|state| state.millis = 15_050);
+    listener.read_batch(&[15_030, 15_040], true);
+    listener.counter.report_sequence_gap(convert_to_wall_time(15_030));
+    assert_eq!(listener.take_losses(), [Loss(1, SequenceGap)]);
 }
 
 #[test]
@@ -271,7 +298,9 @@ fn step_of_the_wall_clock_is_a_loss_only_during_a_backlog_near_a_close() {
             let mut listener = TestListener::create_idle();
             listener.change_state(|it| (it.millis, it.wall_step_millis) = (millis, step_millis));
             listener.read_batch(&[], true);
-            assert_eq!(listener.take_losses(), expected, "step_millis={step_millis}");
+            let mut losses = listener.take_losses();
+            losses.retain(|loss| !matches!(loss, Loss(_, CollectorSuspended)));
+            assert_eq!(losses, expected, "step_millis={step_millis}");
         }
     }
 }
@@ -292,6 +321,7 @@ fn step_of_the_consortium_time_is_a_loss_of_every_epoch_that_it_skips() {
 #[test]
 fn uncertain_time_is_a_loss_of_each_epoch_that_it_touches() {
     let mut listener = TestListener::create_idle();
+    listener.idle_until(19_900);
     let (first, second) = (Loss(1, ClockUncertain), Loss(2, ClockUncertain));
     for (millis, is_uncertain, expected) in
         [(19_950, true, Some(first)), (20_050, false, Some(second)), (20_100, false, None)]
@@ -333,19 +363,26 @@ fn burst_that_overflows_the_small_buffer_of_an_idle_listener_names_no_member() {
 }
 
 #[test]
-fn missing_template_names_the_member_only_after_a_start_without_templates() {
-    for (has_templates, millis, expected) in [
-        (false, 15_000, TemplateLost),
-        (false, 1_800_000, TemplateLost),
-        (false, 1_820_000, MissingTemplate),
-        (true, 15_000, MissingTemplate),
+fn missing_template_names_the_member_only_while_a_loss_at_its_start_lasts() {
+    let each_minute = Vec::from_iter((0..=30).map(|minute| 15 + 60 * minute));
+    for (has_templates, seconds, lost_count) in [
+        (false, &each_minute[..], 30),
+        (false, &[15, 100, 200, 210], 2),
+        (false, &[110, 120], 0),
+        (true, &[15], 0),
     ] {
         let start = ListenerStart { buffer_bytes: 160 << 20, has_templates };
         let mut listener = TestListener::read_until_idle(TestListener::from_start(start));
-        listener.change_state(|state| state.millis = millis);
-        listener.read_batch(&[], true);
-        listener.counter.report_missing_template();
-        assert_eq!(listener.take_losses(), [Loss(millis / 10_000, expected)]);
+        for (index, &second) in seconds.iter().enumerate() {
+            listener.idle_until(1000 * second);
+            listener.counter.report_missing_template();
+            let expected = if index < lost_count { TemplateLost } else { MissingTemplate };
+            assert_eq!(
+                listener.take_losses(),
+                [Loss(second / 10, expected)],
+                "seconds={seconds:?}"
+            );
+        }
     }
 }
 
@@ -372,10 +409,7 @@ fn arrival_time_of_a_wrong_wall_clock_is_converted_to_consortium_time() {
 fn machine_that_stops_between_the_bursts_of_an_exporter_has_a_loss() {
     let mut listener = TestListener::create_idle();
     listener.read_batch(&[15_000], true);
-    for _ in 0..120 {
-        listener.change_state(|state| state.millis += 25);
-        listener.read_batch(&[], true);
-    }
+    listener.idle_until(18_000);
     assert_eq!(listener.take_losses(), []);
     listener.change_state(|state| state.millis = 19_900);
     listener.read_batch(&[], true);

@@ -1,6 +1,6 @@
 //! Keeps the expected collectors across a restart, so that one that does not return is missed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 
@@ -16,6 +16,9 @@ pub(super) struct SavedCollectors {
     collectors: BTreeSet<Name>,
     #[serde(default)]
     removed_collectors: BTreeSet<Name>,
+    /// Of each name that several processes share.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    process_counts: BTreeMap<Name, usize>,
     /// Whether any process of this gateway has received a flow record.
     pub has_records: bool,
 }
@@ -30,7 +33,8 @@ impl FileContent for SavedCollectors {
         }
         let has_records = self.has_records || table.has_records;
         let removed_collectors = table.removed_names.clone();
-        Self { collectors: table.list_remote_names(), removed_collectors, has_records }
+        let (collectors, process_counts) = (table.list_remote_names(), table.list_process_counts());
+        Self { collectors, removed_collectors, process_counts, has_records }
     }
 }
 
@@ -62,6 +66,7 @@ impl Intake {
         let saved = self.shared.collector_file.load_content().await;
         self.shared.collectors.send_modify(|table| {
             table.expect_collectors(saved.collectors);
+            table.expect_processes(saved.process_counts);
             table.removed_names = saved.removed_collectors;
         });
     }

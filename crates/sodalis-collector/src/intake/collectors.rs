@@ -25,7 +25,7 @@ pub struct CollectorStatus {
     pub name: Name,
     /// Whether `silent_millis` is less than [`COLLECTOR_TIMEOUT`].
     pub is_reachable: bool,
-    /// The time since its last message, or since the gateway's start.
+    /// The time since its last message, or since the gateway's start. Of several processes, the longest.
     pub silent_millis: u64,
     pub warnings: Vec<String>,
     pub health: CollectorHealth,
@@ -91,22 +91,45 @@ impl Instance {
 #[derive(Default)]
 struct Collector {
     instances: BTreeMap<u64, Instance>,
-    silence: Duration,
+    /// The time for which this process of the gateway has expected it.
+    age: Duration,
+    /// The most processes that have run together at a close, under this one name.
+    process_count: usize,
     health: Arc<CollectorHealth>,
 }
 
 impl Collector {
+    /// Returns the time since all of the expected processes were last heard.
+    fn get_silence(&self) -> Duration {
+        let mut silences: Vec<_> = self.instances.values().map(|it| it.silence).collect();
+        silences.sort_unstable();
+        silences.get(self.process_count.saturating_sub(1)).copied().unwrap_or(self.age)
+    }
+
+    fn iter_running_instances(&self) -> impl Iterator<Item = &Instance> {
+        self.instances.values().filter(|instance| instance.silence < COLLECTOR_TIMEOUT)
+    }
+
+    /// A process and its successor can both seem to run, but never count on both sides of one close.
+    fn count_concurrent_processes(&self) -> usize {
+        let watermark = self.iter_running_instances().map(|it| it.progress.watermark).max();
+        let progresses = self.iter_running_instances().map(|instance| &instance.progress);
+        progresses
+            .filter(|it| Some(it.watermark) == watermark && it.start_epoch < it.watermark)
+            .count()
+    }
+
     /// Returns `None` while a process that may be running has not confirmed the close of `epoch`.
     fn list_losses(&self, epoch: Epoch) -> Option<Vec<LossCause>> {
         let (confirmed, unconfirmed): (Vec<_>, Vec<_>) =
             self.instances.values().partition(|instance| instance.list_losses(epoch).is_some());
+        let is_missing = confirmed.len() < self.process_count.max(1);
         if unconfirmed.iter().any(|instance| instance.silence < COLLECTOR_TIMEOUT)
-            || confirmed.is_empty() && self.silence < COLLECTOR_TIMEOUT
+            || is_missing && self.get_silence() < COLLECTOR_TIMEOUT
         {
             return None;
         }
-        let is_lost =
-            confirmed.is_empty() || unconfirmed.iter().any(|lost| lost.progress.watermark == epoch);
+        let is_lost = is_missing || unconfirmed.iter().any(|lost| lost.progress.watermark == epoch);
         let causes = confirmed.iter().filter_map(|instance| instance.list_losses(epoch)).flatten();
         Some(causes.chain(is_lost.then_some(LossCause::CollectorUnreachable)).collect())
     }
@@ -147,13 +170,30 @@ impl CollectorTable {
         self.remote.keys().filter(|_| !self.is_list_lost).cloned().collect()
     }
 
+    /// Returns the number of processes of each name that has more than one.
+    pub fn list_process_counts(&self) -> BTreeMap<Name, usize> {
+        let shared = self.remote.iter().filter(|(_, collector)| collector.process_count > 1);
+        shared.map(|(name, collector)| (name.clone(), collector.process_count)).collect()
+    }
+
+    pub fn expect_processes(&mut self, process_counts: BTreeMap<Name, usize>) {
+        for (name, process_count) in process_counts {
+            self.remote.entry(name).or_default().process_count = process_count;
+        }
+    }
+
+    /// Of several processes with this name, it removes only those that have stopped.
     pub fn remove_collector(&mut self, name: &Name) -> Result<(), RemovalError> {
-        let collector = self.remote.get(name).ok_or_else(|| RemovalError::Unknown(name.clone()))?;
-        if collector.silence < COLLECTOR_TIMEOUT {
+        let collector =
+            self.remote.get_mut(name).ok_or_else(|| RemovalError::Unknown(name.clone()))?;
+        if collector.get_silence() < COLLECTOR_TIMEOUT {
             return Err(RemovalError::Running(name.clone()));
         }
-        self.remote.remove(name);
-        self.removed_names.insert(name.clone());
+        collector.process_count = collector.iter_running_instances().count();
+        if collector.process_count == 0 {
+            self.remote.remove(name);
+            self.removed_names.insert(name.clone());
+        }
         Ok(())
     }
 
@@ -161,8 +201,7 @@ impl CollectorTable {
     pub fn record_message(&mut self, name: &Name, instance: u64) -> &mut Instance {
         self.removed_names.remove(name);
         let collector = self.remote.entry(name.clone()).or_default();
-        let was_unreachable = std::mem::take(&mut collector.silence) >= COLLECTOR_TIMEOUT;
-        if was_unreachable || !collector.instances.contains_key(&instance) {
+        if collector.instances.get(&instance).is_none_or(|it| it.silence >= COLLECTOR_TIMEOUT) {
             tracing::info!(collector = %name, "collector connected");
         }
         let instance = collector.instances.entry(instance).or_default();
@@ -185,8 +224,13 @@ impl CollectorTable {
 
     /// Adds `duration`, during which the gateway was running, to the silence of each collector.
     pub fn add_silence(&mut self, duration: Duration) {
-        for collector in self.remote.values_mut() {
-            collector.silence += duration;
+        for (name, collector) in &mut self.remote {
+            let process_count = collector.count_concurrent_processes();
+            if process_count > collector.process_count.max(1) {
+                tracing::warn!(collector = %name, process_count, "several processes share this name; all are expected");
+                collector.process_count = process_count;
+            }
+            collector.age += duration;
             collector.instances.retain(|_, instance| {
                 instance.silence += duration;
                 instance.state.iter_mut().for_each(|(_, age)| *age += duration);
@@ -212,7 +256,7 @@ impl CollectorTable {
 
     pub fn list_snapshots(&self) -> Vec<CollectorSnapshot> {
         self.iter_collectors()
-            .map(|(name, c)| (name.clone(), c.silence, c.health.clone()))
+            .map(|(name, c)| (name.clone(), c.get_silence(), c.health.clone()))
             .collect()
     }
 

@@ -344,16 +344,46 @@ async fn gateway_without_any_list_of_collectors_stays_partial_unless_the_member_
     assert_eq!(run_epoch(&gateway, 5, &[&uplink]).await, [WindowGap]);
 }
 
-/// A second process under one name is taken for the first one's successor.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "expected the stopped process to be missed")]
 async fn one_of_two_collectors_with_the_same_name_is_missed_until_it_returns() {
-    let gateway = TestGateway::start_gateway();
-    let (first, _task) = gateway.connect_uplink().await;
+    let mut gateway = TestGateway::start_gateway();
+    let (first, first_task) = gateway.connect_uplink().await;
     let (second, task) = gateway.connect_uplink().await;
     run_epoch(&gateway, 0, &[&first, &second]).await;
     drop(task);
     run_epoch(&gateway, 1, &[&first]).await;
     let causes = run_epoch(&gateway, 2, &[&first]).await;
     assert_eq!(causes, [CollectorUnreachable], "expected the stopped process to be missed");
+    let name: Name = "edge".parse().unwrap();
+    assert_eq!(gateway.intake.list_unreachable_collectors(), std::slice::from_ref(&name));
+
+    let (second, task) = gateway.connect_uplink().await;
+    assert_eq!(run_epoch(&gateway, 3, &[&first, &second]).await, [CollectorStarted]);
+    assert_eq!(run_epoch(&gateway, 4, &[&first, &second]).await, [WindowGap]);
+    assert_eq!(gateway.intake.remove_collector(&name), Err(RemovalError::Running(name.clone())));
+
+    // A restarted gateway misses it too, until it is removed.
+    drop(task);
+    gateway.intake.save_collectors().await.unwrap();
+    gateway.restart_gateway();
+    gateway.intake.restore_collectors().await;
+    run_epoch(&gateway, 5, &[&first]).await;
+    assert_eq!(run_epoch(&gateway, 6, &[&first]).await, [CollectorUnreachable]);
+    gateway.intake.remove_collector(&name).unwrap();
+    assert_eq!(run_epoch(&gateway, 7, &[&first]).await, [WindowGap]);
+    drop(first_task);
+    assert_eq!(run_epoch(&gateway, 8, &[]).await, [CollectorUnreachable]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_that_starts_at_once_is_no_second_process() {
+    let gateway = TestGateway::start_gateway();
+    let (uplink, task) = gateway.connect_uplink().await;
+    for index in 0..3 {
+        run_epoch(&gateway, index, &[&uplink]).await;
+    }
+    drop(task);
+    let (uplink, _task) = gateway.connect_uplink().await;
+    run_epoch(&gateway, 3, &[&uplink]).await;
+    assert_eq!(run_epoch(&gateway, 4, &[&uplink]).await, [WindowGap]);
 }

@@ -2,9 +2,9 @@
 
 mod exporters;
 mod intake;
-mod known_issues;
 mod link;
 mod losses;
+mod missing_flows;
 mod settings;
 mod sockets;
 mod stored_formats;
