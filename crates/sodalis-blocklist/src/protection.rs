@@ -2,8 +2,9 @@
 
 use std::fmt;
 
-use ipnet::{IpNet, Ipv4Net};
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+pub use sodalis_detect::canonicalize_prefix;
 use sodalis_detect::{MemberSettings, list_reserved_prefixes};
 use sodalis_protocol::{Consortium, Epoch};
 
@@ -74,16 +75,6 @@ pub fn find_overlapping<T>(items: &[T], range: IpNet, get_prefix: impl Fn(&T) ->
             let inside = items[start..].iter().take_while(|item| range.contains(&get_prefix(item)));
             &items[start..start + inside.count()]
         }
-    }
-}
-
-/// Returns the IPv4 prefix that an IPv4-mapped `prefix` stands for, and any other one unchanged.
-pub fn canonicalize_prefix(prefix: IpNet) -> IpNet {
-    match prefix {
-        IpNet::V6(mapped) => (mapped.addr().to_ipv4_mapped())
-            .zip(mapped.prefix_len().checked_sub(96))
-            .map_or(prefix, |(address, length)| Ipv4Net::new_assert(address, length).into()),
-        IpNet::V4(_) => prefix,
     }
 }
 

@@ -4,7 +4,7 @@ use std::hash::Hash;
 use std::net::IpAddr;
 
 use bytemuck::Pod;
-use ipnet::IpNet;
+use ipnet::{IpNet, Ipv4Net};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sodalis_sketch::{Family, Level};
@@ -195,6 +195,16 @@ impl<T: Copy + Ord + Into<u128>> RangeSet<T> {
 pub fn list_reserved_prefixes() -> impl Iterator<Item = IpNet> {
     let texts = Ipv4::RESERVED_PREFIXES.iter().chain(Ipv6::RESERVED_PREFIXES);
     texts.map(|text| text.parse().expect("a valid constant"))
+}
+
+/// Returns the IPv4 prefix that an IPv4-mapped `prefix` stands for, and any other one unchanged.
+pub fn canonicalize_prefix(prefix: IpNet) -> IpNet {
+    match prefix {
+        IpNet::V6(mapped) => (mapped.addr().to_ipv4_mapped())
+            .zip(mapped.prefix_len().checked_sub(96))
+            .map_or(prefix, |(address, length)| Ipv4Net::new_assert(address, length).into()),
+        IpNet::V4(_) => prefix,
+    }
 }
 
 /// Returns the hosts that are never reported: the reserved ones and those in `allowlist`.

@@ -27,7 +27,7 @@ const MAX_SMALL_PACKET_BYTES: u64 = 600;
 const MIN_AMPLIFIED_DNS_BYTES: u64 = 512;
 /// The packets that a client sends in one connection with a few failed logins. A check of the
 /// banner has fewer, and a session more.
-const LOGIN_PACKETS: RangeInclusive<u64> = 11..=60;
+pub const LOGIN_PACKETS: RangeInclusive<u64> = 11..=60;
 
 /// Returns the sampled packets of `record`. A record without a packet count stands for one packet.
 #[inline]
@@ -182,6 +182,11 @@ pub fn is_login_port(port: u16) -> bool {
 #[inline]
 pub fn is_connection_boundary(record: &FlowRecord) -> bool {
     record.tcp_flags.unwrap_or(0) & (SYN | FIN | RST) != 0
+}
+
+#[inline]
+pub fn has_pushed_data(record: &FlowRecord) -> bool {
+    record.tcp_flags.unwrap_or(0) & PSH != 0
 }
 
 /// Returns the flood vector that `record` would belong to if its destination were flooded.

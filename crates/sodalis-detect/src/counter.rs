@@ -17,8 +17,8 @@ use sodalis_sketch::{Flag, Vector};
 
 use crate::address::{AddressFamily, Ipv4, Ipv6, RangeSet};
 use crate::classify::{
-    count_packets, get_baseline_vector, get_vector, is_connection_boundary, is_established,
-    is_login, is_probe, is_server_data, is_syn, is_used_space_probe,
+    count_packets, get_baseline_vector, get_vector, has_pushed_data, is_connection_boundary,
+    is_established, is_login, is_probe, is_server_data, is_syn, is_used_space_probe,
 };
 use crate::feeds::{FeedRecorder, FeedRun};
 
@@ -28,6 +28,8 @@ const IS_PROBE: u8 = 0x80;
 /// Takes the place of [`IS_PROBE`] in a [`Login`].
 const IS_BOUNDARY: u8 = IS_PROBE;
 const IS_UNUSED: u8 = 0x40;
+/// Takes the place of [`IS_UNUSED`] in a [`Login`].
+const HAS_DATA: u8 = IS_UNUSED;
 const NEEDS_BASELINE: u8 = 0x20;
 /// The index of the vector, or this whole mask for none.
 const VECTOR_INDEX_MASK: u8 = 0x1f;
@@ -41,8 +43,6 @@ const ICMP_CODE: u8 = 3;
 /// Single TCP segments of a feed with a lower interval are sampled down to about this one. A source
 /// at the default `flood_min_source_packets_per_second` keeps three times the samples that it needs.
 const MIN_SEGMENT_SAMPLING_INTERVAL: u32 = 32;
-/// Servers send most records, so one in this many shows that their connections succeed.
-const SERVER_RECORD_STRIDE: usize = OmittedRecords::SAMPLE_STRIDE;
 
 /// After this many calls, only one in [`INSPECTION_INTERVAL`] looks for servers in unused space,
 /// which only a warning needs.
@@ -131,6 +131,10 @@ impl<Host: Copy, Address: Copy> Login<Observation<Host, Address>> {
     /// Returns whether [`is_connection_boundary`] holds for the record.
     pub fn is_boundary(self) -> bool {
         self.observation.class & IS_BOUNDARY != 0
+    }
+
+    pub fn is_sampled_ack(self) -> bool {
+        self.observation.class & HAS_DATA == 0 && self.observation.sampling_interval > 1
     }
 }
 
@@ -315,11 +319,16 @@ impl Counter {
             let added_counts = [0, 1].map(|family| (counts[family] - old_counts[family]) as u32);
             self.feed_recorder.add_run(feed_runs, has_interval, added_counts);
         }
-        for record in records.iter().step_by(SERVER_RECORD_STRIDE) {
+        // Servers send most records, so a sample shows that their connections succeed.
+        let is_sampled = |record: &FlowRecord| {
+            let bytes = record.bytes.unwrap_or(0) as u32;
+            OmittedRecords::is_sampled(record.dst_port.unwrap_or(0), bytes)
+        };
+        visit_matching_records(records, is_sampled, |record| {
             if is_established(record) & is_server_data(record) {
                 self.counts.add_established_host(record.src_addr);
             }
-        }
+        });
     }
 
     /// Returns the size of the counts that [`Self::take_counts`] would return. It grows until then.
@@ -422,6 +431,7 @@ impl<F: AddressFamily> Space<F> {
             counts.add_established_host(source);
             if is_login(record) {
                 let class = class | if is_connection_boundary(record) { IS_BOUNDARY } else { 0 };
+                let class = class | if has_pushed_data(record) { HAS_DATA } else { 0 };
                 counts.logins.push(Login {
                     observation: create_observation::<F>(record, (source, destination), class),
                     source_port: record.src_port.unwrap_or(0),

@@ -6,6 +6,7 @@
 //! [`Evidence`]. `docs/concepts/detection.md` specifies the rules.
 
 mod address;
+mod ancestors;
 mod baselines;
 mod bursts;
 mod bystanders;
@@ -43,7 +44,7 @@ mod voter;
 mod window;
 mod window_update;
 
-pub use address::list_reserved_prefixes;
+pub use address::{canonicalize_prefix, list_reserved_prefixes};
 pub use classify::{get_amplification_vector, get_service, is_omittable};
 pub use counter::{Counter, Counts};
 pub use detector::{Detector, EpochReport, PREPARATIONS, Preparation};

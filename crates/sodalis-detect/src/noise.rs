@@ -29,6 +29,8 @@ const LIGHT_RECORD_LIMIT: u64 = 3;
 const MAX_SPOOFED_RECORD_WEIGHT: u8 = 4;
 /// The probability that noise gets a given source reported by one member.
 const FALSE_VOTE_PROBABILITY: f64 = 1e-6;
+/// The standard deviations by which noise makes the halves of a zone differ with a probability of 10^-4.
+const MAX_HALF_DEVIATION: f32 = 4.0;
 /// The mean noise records for each host up to which a known scanner's probes are attributed to it.
 const MAX_KNOWN_HOST_NOISE: f64 = 0.05;
 /// In denser noise, the probability that it keeps a known scanner reported in an epoch without a probe.
@@ -101,6 +103,25 @@ pub fn compute_recurrence_floor<F: AddressFamily>(host_count: usize) -> u64 {
         return u64::MAX;
     }
     compute_host_floor::<F>(-(-fraction).ln_1p())
+}
+
+/// Returns the epochs from which a host is not noise, in a zone of which `host_count` hosts have probes,
+/// `single_count` of them in only one epoch. Noise cannot hit some hosts often without hitting
+/// others once, so this holds however many recurring hosts the zone has.
+pub fn compute_epoch_count_floor<F: AddressFamily>(host_count: usize, single_count: usize) -> u64 {
+    let hosts_per_source = 1 << (2 * F::LEVEL_BITS);
+    let silent_count = (SOURCES_PER_ZONE * hosts_per_source).saturating_sub(host_count);
+    if silent_count < hosts_per_source {
+        return u64::MAX;
+    }
+    // The mean of a Poisson distribution is P(X = 1) / P(X = 0).
+    let max_single_count = single_count as f64 + 3.0 * (1.0 + (single_count as f64).sqrt());
+    compute_host_floor::<F>(max_single_count / silent_count as f64)
+}
+
+/// Returns the probes from which a source is not noise, if that gives each source `mean` of them.
+pub fn compute_source_floor(mean: f64) -> u64 {
+    compute_poisson_quantile(mean, FALSE_VOTE_PROBABILITY)
 }
 
 /// Returns the records from which a host is not noise, if that gives each host `mean` of them.
@@ -187,6 +208,28 @@ impl Noise {
     /// Estimates the noise among the `tallies` of one block, which are sorted by host. Hosts and
     /// sources that stand out from their neighbours are left out, so real sources do not add to it.
     pub fn estimate_from_tallies<F: AddressFamily>(tallies: &[Tally]) -> Option<Self> {
+        Self::estimate_zones::<F>(tallies, |counts, _| select_median(counts))
+    }
+
+    /// The same for the scan rule, to which the probes of only one half of a zone are real.
+    pub fn estimate_from_probes<F: AddressFamily>(tallies: &[Tally]) -> Option<Self> {
+        Self::estimate_zones::<F>(tallies, |counts, record_weight| {
+            let (first, second) = counts.split_at(SOURCES_PER_ZONE / 2);
+            let [first, second] = [first, second].map(|half| half.iter().sum::<f32>());
+            let standard_deviation = ((first + second) * record_weight).sqrt();
+            let median = select_median(counts);
+            match (first - second).abs() < MAX_HALF_DEVIATION * standard_deviation {
+                true => median,
+                false => median.min(first.min(second) / (SOURCES_PER_ZONE / 2) as f32),
+            }
+        })
+    }
+
+    /// `estimate_mean` takes the light counts of a zone's sources and the weight of a record.
+    fn estimate_zones<F: AddressFamily>(
+        tallies: &[Tally],
+        estimate_mean: impl Fn(&mut [f32], f32) -> f32,
+    ) -> Option<Self> {
         if tallies.len() < MIN_BLOCK_HOST_COUNT {
             return None;
         }
@@ -219,7 +262,7 @@ impl Noise {
         for (zone_index, counts) in light_counts.chunks_mut(SOURCES_PER_ZONE).enumerate() {
             if zones[zone_index].len() >= MIN_BLOCK_HOST_COUNT {
                 // The standard error of this median is a third of the standard deviation.
-                let median = select_median(counts);
+                let median = estimate_mean(counts, record_weight);
                 if median > block_mean + (block_mean * record_weight).sqrt() {
                     means[zone_index] = median + (median * record_weight).sqrt() / 2.0;
                 }

@@ -4,6 +4,7 @@
 //! which is enough to learn its usual count. A limit within the epoch would show a prober the time at
 //! which it is reached, and so the member's record rate, whether it is secret or not.
 
+use crate::noise::SOURCES_PER_BLOCK;
 use crate::secret::{NoiseKey, SecretLimit};
 
 /// A prime, so that the period of no sender aligns with it.
@@ -46,8 +47,10 @@ impl Rotation {
         self.record_count > self.limit
     }
 
+    /// Selects whole blocks, because a noise floor follows from a source's neighbours.
     #[inline(always)]
     pub fn is_selected(&self, source: u64) -> bool {
-        ((source.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * ROTATION_EPOCHS) >> 32 == self.phase
+        let block = source / SOURCES_PER_BLOCK as u64;
+        ((block.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * ROTATION_EPOCHS) >> 32 == self.phase
     }
 }

@@ -33,6 +33,7 @@ pub struct SavedWindow {
 pub(crate) struct SavedFamily<F: AddressFamily> {
     pub last_epoch: Option<Epoch>,
     pub last_noisy_epoch: Option<Epoch>,
+    pub last_evicted_epoch: Option<Epoch>,
     pub entries: Vec<SavedEntry>,
     pub used_space: UsedSpace<F>,
     pub baselines: Baselines,
@@ -69,6 +70,7 @@ impl<F: AddressFamily> From<SavedFamilyV2<F>> for SavedFamily<F> {
         Self {
             last_epoch: saved.last_epoch,
             last_noisy_epoch: saved.last_noisy_epoch,
+            last_evicted_epoch: None,
             entries: saved.entries,
             used_space: saved.used_space.into(),
             baselines: saved.baselines.into(),
@@ -98,6 +100,7 @@ impl<F: AddressFamily> From<SavedFamilyV1> for SavedFamily<F> {
         Self {
             last_epoch: Some(Epoch(saved.last_epoch.into())),
             last_noisy_epoch: saved.last_noisy_epoch,
+            last_evicted_epoch: None,
             entries: saved.entries.into_iter().map(convert_entry).collect(),
             used_space: UsedSpace::default(),
             baselines: Baselines::default(),

@@ -13,6 +13,7 @@ use sodalis_protocol::Epoch;
 use sodalis_sketch::{Family, Parallelism};
 
 use crate::address::AddressFamily;
+use crate::ancestors::add_ancestor_votes;
 use crate::noise::{
     History, MIN_BLOCK_HOST_COUNT, MIN_NOISE_RECORD_COUNT, Noise, RaisedZones, SOURCES_PER_BLOCK,
     count_noise_candidates, get_block,
@@ -39,6 +40,15 @@ pub struct ScanRule<'a, F: AddressFamily> {
     /// The latest epoch in which the probes of the epoch or of the window were noisy.
     pub last_noisy_epoch: Option<Epoch>,
     pub parallelism: Parallelism,
+}
+
+/// The window that ends with a closed epoch.
+pub struct ClosedWindow<F: AddressFamily> {
+    pub windows: Vec<Window<F>>,
+    /// Whether the probes of the epoch or of the window are noisy.
+    pub is_noisy: bool,
+    /// Whether a probe of the epoch had no room in the tables or in the window.
+    pub has_lost_probes: bool,
 }
 
 /// The outcome of the rule for the rows that the tables had at some time.
@@ -88,6 +98,8 @@ struct TaskOutput {
     window_zones: RaisedZones,
     /// Whether a floor applies to a block with [`PreparedBlock::has_votes`].
     has_invalid_votes: bool,
+    /// Whether noise had no room in the window.
+    has_lost_probes: bool,
 }
 
 impl TaskOutput {
@@ -97,6 +109,7 @@ impl TaskOutput {
         self.epoch_zones.merge_zones(other.epoch_zones);
         self.window_zones.merge_zones(other.window_zones);
         self.has_invalid_votes |= other.has_invalid_votes;
+        self.has_lost_probes |= other.has_lost_probes;
     }
 }
 
@@ -119,15 +132,14 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         (!is_noisy).then(|| self.compute_outcome(tables, Pass::Preparation))
     }
 
-    /// Adds the epoch's votes to `output`. Returns the window that ends with the epoch, and whether
-    /// that is noisy. In a block whose epoch is noisy, only the hosts that stand out count in the
-    /// window, and the threshold is also applied to the epoch alone.
+    /// Adds the epoch's votes to `output`. In a block whose epoch is noisy, only the hosts that stand
+    /// out count in the window, and the threshold is also applied to the epoch alone.
     pub fn apply_to_tables(
         &self,
         tables: &mut [Table<F>],
         earlier: Option<ScanOutcome<F>>,
         output: &mut Output,
-    ) -> (Vec<Window<F>>, bool) {
+    ) -> ClosedWindow<F> {
         let ScanOutcome { partitions, mut total, .. } =
             self.complete_outcome(tables, earlier).unwrap_or_else(|| {
                 self.drop_last_noise(tables);
@@ -140,12 +152,15 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         output.evidence.add_noise_floor(None, total.epoch_zones);
         let windows = partitions.into_iter().map(|partition| partition.window).collect();
         let noise_record_count = total.noise_record_count.max(total.window_zones.record_count);
-        (windows, noise_record_count >= MIN_NOISE_RECORD_COUNT)
+        ClosedWindow {
+            windows,
+            is_noisy: noise_record_count >= MIN_NOISE_RECORD_COUNT,
+            has_lost_probes: total.has_lost_probes || has_dropped_rows(tables),
+        }
     }
 
     fn was_noisy(&self) -> bool {
-        (self.last_noisy_epoch)
-            .is_some_and(|last| self.epoch.0.wrapping_sub(last.0) < self.rules.window_epochs.into())
+        (self.last_noisy_epoch).is_some_and(|last| self.epoch.0.wrapping_sub(last.0) <= 1)
     }
 
     fn get_threshold(&self) -> u64 {
@@ -158,9 +173,16 @@ impl<F: AddressFamily> ScanRule<'_, F> {
 
     /// Returns whether `tables` have all the epoch's noise, and the window has room for it.
     fn has_all_noise(&self, tables: &[Table<F>], noise_record_count: f64) -> bool {
-        let max_row_count = Window::<F>::get_max_entry_count(self.rules) / PROVISIONAL_DIVISOR;
+        let max_count = Window::<F>::get_max_entry_count(self.rules) / PROVISIONAL_DIVISOR;
+        // Noise takes one entry for each host.
+        let count_hosts = || {
+            let parallelism = self.limit_parallelism(tables);
+            parallelism.map_tasks(tables.iter(), |table| table.count_hosts_and_sources()[0])
+        };
         !has_dropped_rows(tables)
-            && (noise_record_count < MIN_NOISE_RECORD_COUNT || count_rows(tables) <= max_row_count)
+            && (noise_record_count < MIN_NOISE_RECORD_COUNT
+                || count_rows(tables) <= max_count
+                || count_hosts().iter().sum::<usize>() <= max_count)
     }
 
     /// If spoofed probes were dropped during the epoch, drops those since then too, which is quicker
@@ -290,10 +312,10 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         for &block in &blocks {
             // No pass has seen the window's hosts in a block that had no rows.
             partition.blocks.entry(block).or_insert_with(|| {
-                let entries = window.get_block_entries(block);
-                let is_deferred = entries.len() >= MIN_BLOCK_HOST_COUNT
-                    || entries.iter().any(Entry::is_provisional);
-                PreparedBlock { candidate_count: entries.len(), is_deferred, has_votes: false }
+                let entries = window.get_block_entries(block).iter();
+                let candidate_count = entries.filter(|entry| !entry.is_provisional()).count();
+                let is_deferred = candidate_count >= MIN_BLOCK_HOST_COUNT;
+                PreparedBlock { candidate_count, is_deferred, has_votes: false }
             });
         }
         let pass = Pass::Preparation;
@@ -362,11 +384,12 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         table.visit_blocks(|rows, epoch_tallies| {
             let block = get_block::<F>(rows[0].get_host());
             update.skip_to_block(block, |tally| window_voter.add_inactive_host(&tally));
-            let (position, had_noise) = (update.get_position(), update.has_noise_entries(block));
-            let mut epoch_noise = table.estimate_noise(epoch_tallies);
+            let (position, had_noise) =
+                (update.get_position(), update.has_noise_entries(epoch_tallies));
+            let mut epoch_noise = table.estimate_probe_noise(epoch_tallies);
             let mut add_all_hosts = || {
                 update.add_block(rows, epoch_tallies, false, &mut tallies);
-                Noise::estimate_from_tallies::<F>(&tallies)
+                Noise::estimate_from_probes::<F>(&tallies)
             };
             match pass {
                 Pass::Preparation => {
@@ -386,17 +409,19 @@ impl<F: AddressFamily> ScanRule<'_, F> {
                         || zones.source_count > 0
                         || measure_zones(add_all_hosts()).source_count > 0
                     {
-                        task.has_invalid_votes |= blocks.get(&block).is_some_and(|it| it.has_votes);
+                        let has_votes = blocks.get(&block).is_some_and(|it| it.has_votes);
                         update.restore_position(position);
                         update.mark_history(epoch_tallies, has_all_noise);
                         if epoch_tallies.iter().any(|tally| tally.history != History::New) {
-                            epoch_noise = table.estimate_noise(epoch_tallies);
+                            epoch_noise = table.estimate_probe_noise(epoch_tallies);
                         }
                         let zones = epoch_noise.map_or_else(RaisedZones::default, |noise| {
                             noise.mark_active_scanners::<F>(epoch_tallies);
                             noise.mark_noise::<F>(epoch_tallies, threshold)
                         });
                         if zones.source_count > 0 {
+                            task.has_invalid_votes |= has_votes;
+                            task.has_lost_probes |= !has_all_noise;
                             task.epoch_zones.merge_zones(zones);
                             epoch_voter.add_block(epoch_tallies, rows, &mut task.output, |group| {
                                 targets.clear_targets();
@@ -407,8 +432,9 @@ impl<F: AddressFamily> ScanRule<'_, F> {
                             });
                         }
                         update.add_block(rows, epoch_tallies, has_all_noise, &mut tallies);
-                        if let Some(noise) = Noise::estimate_from_tallies::<F>(&tallies) {
+                        if let Some(noise) = Noise::estimate_from_probes::<F>(&tallies) {
                             let zones = noise.mark_noise::<F>(&mut tallies, threshold);
+                            task.has_invalid_votes |= has_votes && zones.source_count > 0;
                             task.window_zones.merge_zones(zones);
                         }
                     }
@@ -421,7 +447,11 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         update.skip_to_block(u64::MAX, |tally| window_voter.add_inactive_host(&tally));
         let mut votes = window_voter.finish_votes();
         votes.extend(epoch_voter.finish_votes());
-        (votes, update.finish_window())
+        let window = update.finish_window();
+        if F::FAMILY == Family::Ipv6 {
+            add_ancestor_votes(&window.entries, self.epoch, self.rules, &mut votes);
+        }
+        (votes, window)
     }
 }
 

@@ -6,7 +6,7 @@ use sodalis_protocol::config::deserialize_prefixes;
 use sodalis_protocol::{DetectionSettings, DetectionSettingsError, Epoch};
 use sodalis_sketch::Prefix;
 
-use crate::address::AddressFamily;
+use crate::address::{AddressFamily, canonicalize_prefix};
 use crate::row::{COUNT_SCALE, Row};
 
 const MIN_MEMORY_LIMIT_MIB: u32 = 4;
@@ -173,6 +173,7 @@ impl Rules {
             minimum.max(value.unwrap_or_default())
         }
         let min_rate = consortium.flood_min_packets_per_second;
+        let allowlist = consortium.allowlist.iter().chain(&policy.allowlist);
         let mut overrides = policy.overrides.clone();
         for entry in &mut overrides {
             entry.flood_min_packets_per_second = entry.flood_min_packets_per_second.max(min_rate);
@@ -194,7 +195,7 @@ impl Rules {
                 .saturating_mul(epoch_seconds.into()),
             vote_lifetime_epochs: consortium.vote_lifetime_seconds.div_ceil(epoch_seconds),
             vote_repeat_percent: consortium.vote_repeat_percent,
-            allowlist: [&consortium.allowlist[..], &policy.allowlist].concat(),
+            allowlist: allowlist.copied().map(canonicalize_prefix).collect(),
             memory_limit_bytes: (policy.memory_limit_mib as usize) << 20,
             flood_min_packets_per_second: raise_to_minimum(
                 min_rate,

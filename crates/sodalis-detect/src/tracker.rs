@@ -21,7 +21,7 @@ use crate::peers::Peers;
 use crate::rotation::Rotation;
 use crate::row::Row;
 use crate::saved_window::SavedFamily;
-use crate::scan_rule::ScanRule;
+use crate::scan_rule::{ClosedWindow, ScanRule};
 use crate::secret::NoiseKey;
 use crate::senders::carries_streams;
 use crate::settings::Rules;
@@ -232,6 +232,7 @@ impl<F: AddressFamily> Tracker<F> {
         SavedFamily {
             last_epoch: self.last_epoch,
             last_noisy_epoch: self.last_noisy_epoch,
+            last_evicted_epoch: self.last_evicted_epoch,
             entries: Window::save_entries(&self.windows, self.last_epoch.unwrap_or(Epoch(0))),
             used_space: self.used_space.save_hosts(),
             baselines: self.baselines.clone(),
@@ -252,6 +253,7 @@ impl<F: AddressFamily> Tracker<F> {
             saved.last_epoch.unwrap_or(Epoch(0)),
         );
         (self.last_epoch, self.last_noisy_epoch) = (saved.last_epoch, saved.last_noisy_epoch);
+        self.last_evicted_epoch = saved.last_evicted_epoch;
         (self.used_space, self.noise_key) = (saved.used_space, saved.noise_key);
         self.used_space.rebuild_filter();
         (self.baselines, self.peers) = (saved.baselines, saved.peers);
@@ -369,19 +371,22 @@ impl<F: AddressFamily> Tracker<F> {
         );
         let mut closed = mem::replace(&mut self.open_epoch, OpenEpoch::new(rotation, rules));
         output.report.activity.is_incomplete |= closed.has_dropped_votes;
-        output.report.activity.is_incomplete |= (self.last_evicted_epoch)
-            .is_some_and(|last| epoch.0.wrapping_sub(last.0) < rules.window_epochs.into());
         output.evidence.probe_count += closed.probe_count;
         self.add_initial_peers(&closed, &surges, rules);
 
         let &mut Self { ref windows, ref noise_key, last_noisy_epoch, parallelism, .. } = self;
         let scan_rule = ScanRule { epoch, rules, windows, last_noisy_epoch, parallelism };
-        let is_noisy;
-        (self.windows, is_noisy) =
+        let ClosedWindow { windows, is_noisy, has_lost_probes } =
             scan_rule.apply_to_tables(&mut closed.probes, closed.scan_outcome.take(), output);
+        self.windows = windows;
         if is_noisy {
             self.last_noisy_epoch = Some(epoch);
         }
+        if has_lost_probes {
+            self.last_evicted_epoch = Some(epoch);
+        }
+        output.report.activity.is_incomplete |= (self.last_evicted_epoch)
+            .is_some_and(|last| epoch.0.wrapping_sub(last.0) < rules.window_epochs.into());
         for ((&vector, tables), surges) in
             Vector::ALL.iter().zip(&mut closed.floods).zip(&mut surges.vectors)
         {

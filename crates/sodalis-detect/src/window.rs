@@ -183,6 +183,23 @@ impl<F: AddressFamily> Window<F> {
         self.entries.chunk_by(|a, b| a.get_host() == b.get_host())
     }
 
+    /// Returns the entries that are evicted together, with their rank: the probes short of the
+    /// threshold in the high byte, and the age in the low byte. Each entry of a host that is taken for
+    /// noise has its own age, or the hosts that noise hit lately would seem to recur.
+    fn rank_entries(
+        &self,
+        epoch: Epoch,
+        rules: &Rules,
+    ) -> impl Iterator<Item = (usize, &[Entry<F>])> {
+        self.list_hosts().flat_map(move |entries| {
+            let probe_count = sum_probes(entries);
+            let deficit = u64::from(rules.scan_min_probes).saturating_sub(probe_count).min(255);
+            entries.chunks(if probe_count == 0 { 1 } else { entries.len() }).map(move |entries| {
+                ((deficit as usize) << 8 | entries[0].get_age(epoch).min(255) as usize, entries)
+            })
+        })
+    }
+
     /// Enforces the memory limit on all `windows`, which end with `epoch`. Returns the number of
     /// dropped entries, and the latest epoch among them.
     ///
@@ -198,14 +215,9 @@ impl<F: AddressFamily> Window<F> {
         if old_entry_count <= max_entry_count {
             return (0, None);
         }
-        // The probes short of the threshold in the high byte, and the age in the low byte.
-        let get_rank = |entries: &[Entry<F>]| {
-            let deficit = u64::from(rules.scan_min_probes).saturating_sub(sum_probes(entries));
-            (deficit.min(255) as usize) << 8 | entries[0].get_age(epoch).min(255) as usize
-        };
         let mut entry_counts = vec![0; 1 << 16];
-        for entries in windows.iter().flat_map(Self::list_hosts) {
-            entry_counts[get_rank(entries)] += entries.len();
+        for (rank, entries) in windows.iter().flat_map(|window| window.rank_entries(epoch, rules)) {
+            entry_counts[rank] += entries.len();
         }
         let mut retained_count = 0;
         let fitting_ranks = entry_counts.into_iter().take_while(|entry_count| {
@@ -217,8 +229,8 @@ impl<F: AddressFamily> Window<F> {
         let (mut remaining_count, mut min_dropped_age) = (max_entry_count, u32::MAX);
         for window in &mut *windows {
             let mut retained_entries = Vec::new();
-            for entries in window.list_hosts() {
-                let quota = if get_rank(entries) < rank_limit { remaining_count } else { 0 };
+            for (rank, entries) in window.rank_entries(epoch, rules) {
+                let quota = if rank < rank_limit { remaining_count } else { 0 };
                 let (retained, dropped) = entries.split_at(entries.len().min(quota));
                 retained_entries.extend_from_slice(retained);
                 remaining_count -= retained.len();

@@ -3,7 +3,9 @@
 use sodalis_protocol::Epoch;
 
 use crate::address::AddressFamily;
-use crate::noise::{Depth, History, Tally, compute_recurrence_floor, get_block, get_zone};
+use crate::noise::{
+    Depth, History, Tally, compute_epoch_count_floor, compute_recurrence_floor, get_block, get_zone,
+};
 use crate::row::{COUNT_SCALE, ENOUGH_FOLDED_TARGETS, Row};
 use crate::settings::Rules;
 use crate::sorting::take_group;
@@ -15,6 +17,8 @@ use crate::window::{Entry, Window};
 const MIN_RETAINED_PROBE_COUNT: u32 = 8;
 /// The same for provisional entries. It is above every finite [`compute_recurrence_floor`].
 const MIN_RETAINED_PROVISIONAL_COUNT: u64 = 12;
+/// The fewest probes with which a host below the threshold is taken to recur.
+const MIN_RECURRENCE_COUNT: u64 = 3;
 
 /// Builds the window that ends with `epoch`, one block at a time in ascending order.
 pub struct WindowUpdate<'a, F: AddressFamily> {
@@ -69,10 +73,13 @@ impl<'a, F: AddressFamily> WindowUpdate<'a, F> {
         self.new_entries.truncate(new_count);
     }
 
-    /// Returns whether `block`, which is the next one, has provisional entries.
-    pub fn has_noise_entries(&self, block: u64) -> bool {
-        let is_in_block = |entry: &&Entry<F>| get_block::<F>(entry.get_host()) == block;
-        self.old_entries.iter().take_while(is_in_block).any(Entry::is_provisional)
+    /// Returns whether a host of `tallies`, which are of the next block, has provisional entries.
+    pub fn has_noise_entries(&self, tallies: &[Tally]) -> bool {
+        let last_host = tallies.last().map_or(0, |tally| tally.host);
+        let entries = self.old_entries.iter().take_while(|entry| entry.get_host() <= last_host);
+        entries.filter(|entry| entry.is_provisional()).any(|entry| {
+            tallies.binary_search_by_key(&entry.get_host(), |tally| tally.host).is_ok()
+        })
     }
 
     /// Sets the history of the `tallies` of the next block. Recurrence can be judged only if
@@ -88,11 +95,19 @@ impl<'a, F: AddressFamily> WindowUpdate<'a, F> {
             if entries.is_empty() {
                 continue;
             }
-            let mut host_count = entries.chunk_by(|a, b| a.get_host() == b.get_host()).count();
+            let (mut host_count, mut single_count) = (0, 0);
+            for entries in entries.chunk_by(|a, b| a.get_host() == b.get_host()) {
+                let epoch_count = self.count_epochs(entries);
+                host_count += usize::from(epoch_count > 0);
+                single_count += usize::from(epoch_count == 1);
+            }
             totals.clear();
             for (index, tally) in tallies.iter_mut().enumerate() {
                 let entries = take_group(&mut entries, tally.host, Entry::get_host);
-                host_count += usize::from(entries.is_empty());
+                let epoch_count = self.count_epochs(entries) + 1;
+                host_count += usize::from(epoch_count == 1);
+                single_count += usize::from(epoch_count == 1);
+                single_count -= usize::from(epoch_count == 2);
                 let mut counts = [0; 2];
                 for entry in entries.iter().filter(|entry| self.is_unexpired(entry)) {
                     counts[usize::from(entry.is_provisional())] += entry.count_probes();
@@ -100,18 +115,30 @@ impl<'a, F: AddressFamily> WindowUpdate<'a, F> {
                 if counts[0] >= min_probes {
                     tally.history = History::Known;
                 }
+                // Below the threshold only epochs count, because an exporter may repeat a record.
                 let total = counts[0] + counts[1] + tally.count / COUNT_SCALE;
-                if has_all_noise && !entries.is_empty() && total >= min_probes {
-                    totals.push((index, total));
+                let total = if total >= min_probes { total } else { epoch_count };
+                if has_all_noise && epoch_count > 1 && total >= min_probes.min(MIN_RECURRENCE_COUNT)
+                {
+                    totals.push((index, total, epoch_count));
                 }
             }
             if !totals.is_empty() {
                 let floor = compute_recurrence_floor::<F>(host_count);
-                for &(index, _) in totals.iter().filter(|(_, total)| *total >= floor) {
-                    tallies[index].history = History::Recurring;
+                let epoch_count_floor = compute_epoch_count_floor::<F>(host_count, single_count);
+                for &(index, total, epoch_count) in &totals {
+                    if total >= floor || epoch_count >= epoch_count_floor {
+                        tallies[index].history = History::Recurring;
+                    }
                 }
             }
         }
+    }
+
+    /// Returns the number of unexpired epochs among the `entries` of one host.
+    fn count_epochs(&self, entries: &[Entry<F>]) -> u64 {
+        let epochs = entries.chunk_by(|a, b| a.get_age(self.epoch) == b.get_age(self.epoch));
+        epochs.filter(|entries| self.is_unexpired(&entries[0])).count() as u64
     }
 
     /// Adds the hosts of `epoch_tallies` that are not noise, and the others provisionally if

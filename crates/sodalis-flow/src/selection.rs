@@ -76,12 +76,16 @@ pub(crate) fn read_bytes<const N: usize>(row: &[u8], offset: usize) -> [u8; N] {
 #[derive(Debug, Default)]
 pub struct OmittedRecords {
     pub totals: OmittedTotals,
-    /// The sources of the TCP records among one in [`Self::SAMPLE_STRIDE`].
+    /// The sources of the TCP records that meet [`Self::is_sampled`].
     pub tcp_sources: Vec<IpAddr>,
 }
 
 impl OmittedRecords {
-    pub const SAMPLE_STRIDE: usize = 16;
+    /// Selects one record in 16 by its own fields, so that the order of the records has no effect.
+    #[inline(always)]
+    pub fn is_sampled(dst_port: u16, bytes: u32) -> bool {
+        (bytes << 16 | u32::from(dst_port)).wrapping_mul(0x9e37_79b1) >> 28 == 0
+    }
 
     pub fn clear_records(&mut self) {
         self.totals = OmittedTotals::default();
@@ -108,8 +112,6 @@ impl OmittedTotals {
 /// What a decoder keeps of an exporter's selection between datagrams.
 #[derive(Default)]
 pub(crate) struct SelectionState {
-    /// The rows before the next one of the sample.
-    pub sample_offset: usize,
     /// The datagrams to decode whole, because selection has saved little.
     pub bypass_count: u32,
     /// The selected rows of a set.

@@ -94,8 +94,16 @@ impl<F: AddressFamily> Table<F> {
 
     /// Returns the noise in the block of `tallies` over the whole epoch.
     pub fn estimate_noise(&self, tallies: &[Tally]) -> Option<Noise> {
+        self.add_dropped_noise(tallies, Noise::estimate_from_tallies::<F>(tallies))
+    }
+
+    /// The same for the scan rule.
+    pub fn estimate_probe_noise(&self, tallies: &[Tally]) -> Option<Noise> {
+        self.add_dropped_noise(tallies, Noise::estimate_from_probes::<F>(tallies))
+    }
+
+    fn add_dropped_noise(&self, tallies: &[Tally], mut noise: Option<Noise>) -> Option<Noise> {
         let dropped_noise = self.dropped_noise.get(&get_block::<F>(tallies.first()?.host));
-        let mut noise = Noise::estimate_from_tallies::<F>(tallies);
         if let Some(&dropped_noise) = dropped_noise {
             *noise.get_or_insert_default() += dropped_noise;
         }

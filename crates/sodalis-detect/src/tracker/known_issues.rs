@@ -1,4 +1,4 @@
-//! Work that an attacker can move to the close. The test is expected to fail.
+//! The work that precedes the close.
 
 use std::net::Ipv4Addr;
 
@@ -38,7 +38,6 @@ fn run_epoch(
 }
 
 #[test]
-#[should_panic(expected = "no votes are prepared after the spoofed flood")]
 fn votes_are_prepared_once_a_spoofed_flood_has_ended() {
     let rules = Rules::new(&DetectionSettings::default(), &MemberPolicy::default(), 10);
     let (mut tracker, epoch) = (Tracker::new(&rules), Epoch(180_000_000));
@@ -48,7 +47,7 @@ fn votes_are_prepared_once_a_spoofed_flood_has_ended() {
     let spoof_source =
         |index: u32| Ipv4Addr::from_bits(45 << 24 | index.wrapping_mul(0x9e37_79b1) >> 8);
     run_epoch(&mut tracker, &rules, epoch + 1, (0..200_000).map(spoof_source));
-    // Half of the scan window passes.
-    let is_prepared = (2..32).any(|index| run_epoch(&mut tracker, &rules, epoch + index, scan()));
+    run_epoch(&mut tracker, &rules, epoch + 2, scan());
+    let is_prepared = (3..32).all(|index| run_epoch(&mut tracker, &rules, epoch + index, scan()));
     assert!(is_prepared, "no votes are prepared after the spoofed flood");
 }

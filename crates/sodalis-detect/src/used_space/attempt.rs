@@ -56,6 +56,10 @@ impl RecordTimes {
         self.latest = time;
     }
 
+    pub fn has_one_record(self) -> bool {
+        self.earlier_ages[0] == u16::MAX
+    }
+
     pub fn is_unexpired(self, window: TrailingWindow) -> bool {
         window.clock - self.latest < window.epoch_count
     }
@@ -83,6 +87,10 @@ pub struct Attempt<F: AddressFamily> {
     /// The source port of a login, and otherwise 0.
     login_port: u16,
     pub kind: AttemptKind,
+    /// Whether a record of the login has SYN, FIN or RST.
+    pub has_boundary: bool,
+    /// Whether a record of the login is a sampled ACK without PSH.
+    pub has_sampled_ack: bool,
 }
 
 impl<F: AddressFamily> Attempt<F> {
@@ -94,7 +102,8 @@ impl<F: AddressFamily> Attempt<F> {
             None if is_service_port(TCP, row.port) => AttemptKind::ServiceSyn,
             None => AttemptKind::OtherSyn,
         };
-        Self { row, times: RecordTimes::new(time), login_port: login_port.unwrap_or(0), kind }
+        let (times, login_port) = (RecordTimes::new(time), login_port.unwrap_or(0));
+        Self { row, times, login_port, kind, has_boundary: false, has_sampled_ack: false }
     }
 
     pub fn is_syn(&self) -> bool {

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::MIN_USED_SPACE_TARGETS;
 use super::attempt::{Attempt, AttemptKind, TrailingWindow};
+use super::login_credit::LoginCredit;
 use crate::address::AddressFamily;
 use crate::settings::Rules;
 
@@ -13,8 +14,8 @@ const AMBIGUOUS_FACTOR: usize = 3;
 pub const CAPACITY_FACTOR: usize = AMBIGUOUS_FACTOR + 1;
 /// An ordinary client has at least one established record for this many SYNs.
 const MAX_SYNS_PER_ESTABLISHED_RECORD: u32 = 2;
-/// A connection of up to 60 packets has a SYN or a FIN in every 30. Long sessions have fewer.
-const MAX_LOGIN_RECORDS_PER_BOUNDARY: i32 = 32;
+/// About half of a short connection's packets are ACKs without data.
+const MAX_SAMPLES_PER_ACK: usize = 5;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
@@ -24,14 +25,10 @@ pub struct Candidate<F: AddressFamily> {
     /// These two counts are halved twice in a window.
     pub syn_count: u32,
     pub established_count: u32,
-    /// Positive while its records to login services have the SYNs and FINs of short connections.
-    pub login_credit: i32,
+    pub login_credit: LoginCredit,
     /// The value of the clock at which the host is forgotten.
     pub expiry: u32,
     pub is_queued: bool,
-    /// The value of the clock at its second SYN, from which established records are counted.
-    #[serde(skip)]
-    pub counting_time: Option<u32>,
 }
 
 pub fn get_min_attempt_count(rules: &Rules) -> usize {
@@ -42,17 +39,6 @@ impl<F: AddressFamily> Candidate<F> {
     pub fn is_client(&self) -> bool {
         self.established_count > 0
             && self.syn_count / MAX_SYNS_PER_ESTABLISHED_RECORD <= self.established_count
-    }
-
-    /// Counts a record to a login service. One with SYN or FIN `is_boundary`.
-    pub fn count_login_record(&mut self, is_boundary: bool) {
-        let credit = if is_boundary { MAX_LOGIN_RECORDS_PER_BOUNDARY } else { -1 };
-        self.login_credit = self.login_credit.saturating_add(credit);
-    }
-
-    /// Limits what a closed epoch adds to later ones.
-    pub fn limit_login_credit(&mut self) {
-        self.login_credit = self.login_credit.clamp(0, 2 * MAX_LOGIN_RECORDS_PER_BOUNDARY);
     }
 
     /// With `capacity` attempts of its kind, or if `is_full`, a new one replaces the oldest of that
@@ -70,6 +56,8 @@ impl<F: AddressFamily> Candidate<F> {
             if { earlier.times.latest } == time {
                 attempt.row.add_counts(&earlier.row);
             }
+            attempt.has_boundary |= earlier.has_boundary;
+            attempt.has_sampled_ack |= earlier.has_sampled_ack;
             attempt.times = earlier.times;
             attempt.times.add_record(time);
         } else if is_full || self.list_kind(attempt.kind).nth(capacity - 1).is_some() {
@@ -112,10 +100,16 @@ impl<F: AddressFamily> Candidate<F> {
             return true;
         }
         let ambiguous_count = AMBIGUOUS_FACTOR * min_count;
-        let has_many_servers = count_values(logins.clone().map(get_address)).distinct
-            >= rules.scan_min_destinations as usize;
-        let min_login_count = if has_many_servers { min_count } else { ambiguous_count };
-        (self.login_credit > 0 && logins.count() >= min_login_count)
+        let min_server_count = rules.scan_min_destinations as usize;
+        let has_short_connections = self.login_credit.has_short_connections(|| {
+            let ack_count = logins.clone().filter(|login| login.has_sampled_ack).count();
+            MAX_SAMPLES_PER_ACK * ack_count >= logins.clone().count()
+                && count_values(logins.clone().map(get_address)).distinct >= 2 * min_server_count
+        });
+        let logins = logins.filter(|login| has_short_connections || login.has_boundary);
+        let has_many_servers =
+            count_values(logins.clone().map(get_address)).distinct >= min_server_count;
+        logins.count() >= if has_many_servers { min_count } else { ambiguous_count }
             || list_targets(AttemptKind::Request, ambiguous_count).count() >= ambiguous_count
     }
 }

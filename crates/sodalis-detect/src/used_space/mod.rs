@@ -6,6 +6,7 @@
 
 mod attempt;
 mod candidate;
+mod login_credit;
 mod spoofed_range;
 mod target_sample;
 mod version2;
@@ -22,7 +23,7 @@ use sodalis_sketch::Vector;
 
 use crate::address::AddressFamily;
 use crate::classify::{is_login_port, is_peer_to_peer_port};
-use crate::counter::{FamilyObservation, Login, Unaligned};
+use crate::counter::{FamilyObservation, Login, Observation, Unaligned};
 use crate::destinations::DestinationSet;
 use crate::host_filter::HostFilter;
 use crate::noise::get_zone;
@@ -46,9 +47,9 @@ const CLIENT_LIFETIME_SECONDS: u32 = 30;
 const MAX_HTTPS_LIFETIME_SECONDS: u32 = 120;
 /// The part of the budget that `evicted_rows` may take in addition.
 const EVICTED_ROW_DIVISOR: usize = 4;
-/// One in this many of the established records that precede their host's second SYN is kept until
-/// the close. A stride or a batch that followed the load would show the load to a prober.
-const EARLY_RECORD_STRIDE: u32 = 4;
+/// The factor on the budget for `early_hosts`. By default it holds 67M IPv4 records, which is above a
+/// member's capacity. A sample would make a vote depend on the order of the records.
+const EARLY_HOST_FACTOR: usize = 2;
 
 /// The only attempt of a host, in a quarter of the memory of a [`Candidate`].
 #[derive(Clone, Copy)]
@@ -102,11 +103,12 @@ pub struct UsedSpace<F: AddressFamily> {
     queued_hosts: Vec<u64>,
     #[serde(skip)]
     first_syns: HashMap<F::Host, FirstSyn<F>>,
-    /// The sample of [`EARLY_RECORD_STRIDE`] in the open epoch.
+    /// The sources of the epoch's established records that preceded their host's second SYN.
     #[serde(skip)]
     early_hosts: Vec<F::Host>,
+    /// The hosts that got their second SYN in the epoch, and are not credited with `early_hosts` yet.
     #[serde(skip)]
-    sample_phase: u32,
+    uncredited_hosts: Vec<u64>,
     /// The candidates. It spares most other hosts a cache miss.
     #[serde(skip)]
     filter: HostFilter,
@@ -149,29 +151,39 @@ impl<F: AddressFamily> UsedSpace<F> {
     /// Adds the `row` of a probe.
     #[inline(always)]
     pub fn add_probe(&mut self, row: Row<F>, rules: &Rules) {
-        self.add_attempt(Attempt::new(row, None, self.clock), true, rules);
+        if row.get_protocol() != TCP || !is_peer_to_peer_port(row.port) {
+            self.add_attempt(Attempt::new(row, None, self.clock), rules);
+        }
     }
 
     pub fn add_login(&mut self, login: Login<FamilyObservation<F>>, rules: &Rules) {
-        let row = Row::from_probe(&{ login.observation });
-        let attempt = Attempt::new(row, Some(login.source_port), self.clock);
-        self.add_attempt(attempt, login.is_boundary(), rules);
+        let observation = login.observation;
+        let row = Row::from_probe(&observation);
+        let mut attempt = Attempt::new(row, Some(login.source_port), self.clock);
+        (attempt.has_boundary, attempt.has_sampled_ack) =
+            (login.is_boundary(), login.is_sampled_ack());
+        self.add_attempt(attempt, rules);
+        let window = self.get_window(rules);
+        let Some(candidate) = self.candidates.get_mut(&row.get_host()) else { return };
+        let Some(&Attempt { times, .. }) = candidate.attempts.last() else { return };
+        if login.is_boundary() {
+            candidate.login_credit.add_boundary();
+        } else if !times.is_in_use(window) {
+            let Observation { sampled_packets, sampling_interval, .. } = observation;
+            let repeated_count = sampled_packets.saturating_sub(times.has_one_record().into());
+            candidate.login_credit.add_samples(sampled_packets, repeated_count, sampling_interval);
+        }
     }
 
-    /// A TCP record `is_boundary` if it has SYN or FIN.
     #[inline(always)]
-    fn add_attempt(&mut self, attempt: Attempt<F>, is_boundary: bool, rules: &Rules) {
+    fn add_attempt(&mut self, attempt: Attempt<F>, rules: &Rules) {
         let (byte_count, row) = (self.estimate_byte_count(), attempt.row);
         let (host, window) = (row.get_host(), self.get_window(rules));
         let (is_full, admits_host) =
             (byte_count >= self.limits[1], byte_count < self.limits[usize::from(row.port != 443)]);
-        let is_login_record =
-            |it: &Attempt<F>| it.row.get_protocol() == TCP && is_login_port(it.row.port);
-        let is_peer = attempt.is_syn() && is_peer_to_peer_port(row.port);
         let known = self.filter.may_contain_host(host).then(|| self.candidates.get_mut(&host));
         let candidate = match known.flatten() {
             Some(candidate) => candidate,
-            None if is_peer => return,
             // A spoofed flood fills the table in its first epoch, and then costs no cache miss.
             None if !admits_host => return self.overflow_count += 1,
             None => {
@@ -193,24 +205,22 @@ impl<F: AddressFamily> UsedSpace<F> {
                 self.attempt_count += usize::from(first_syn.is_some());
                 let (syn_count, attempts) = (first_syn.is_some().into(), Vec::from_iter(first_syn));
                 let mut candidate = Candidate { attempts, syn_count, ..Default::default() };
-                if first_syn.as_ref().is_some_and(is_login_record) {
-                    candidate.count_login_record(true);
+                if first_syn.is_some_and(|syn| is_login_port(syn.row.port)) {
+                    candidate.login_credit.add_boundary();
                 }
                 self.candidates.entry(host).or_insert(candidate)
             }
         };
         self.overflow_count += usize::from(is_full);
         candidate.expiry = self.clock.saturating_add(rules.window_epochs);
-        if is_login_record(&attempt) {
-            candidate.count_login_record(is_boundary);
-        }
+        // A client's SYNs are kept until the close, because it may cease to be one by then.
         if attempt.is_syn() {
+            if is_login_port(row.port) {
+                candidate.login_credit.add_boundary();
+            }
             candidate.syn_count = candidate.syn_count.saturating_add(1);
             if candidate.syn_count == 2 {
-                candidate.counting_time = Some(self.clock);
-            }
-            if is_peer || candidate.is_client() {
-                return;
+                self.uncredited_hosts.push(host);
             }
         }
         let min_count = get_min_attempt_count(rules);
@@ -237,8 +247,9 @@ impl<F: AddressFamily> UsedSpace<F> {
                 (Entry::Vacant(_), _) => {}
             }
         }
+        let may_be_reported = candidate.is_queued && !(attempt.is_syn() && candidate.is_client());
         if let Some(evicted) =
-            evicted.filter(|it| candidate.is_queued && { it.times.latest } == window.clock)
+            evicted.filter(|it| may_be_reported && { it.times.latest } == window.clock)
         {
             self.add_evicted_row(evicted.row, rules);
         }
@@ -266,7 +277,8 @@ impl<F: AddressFamily> UsedSpace<F> {
     }
 
     pub fn add_established_hosts(&mut self, hosts: &[Unaligned<F::Host>], rules: &Rules) {
-        let max_count = rules.get_budget_bytes(Structure::UsedSpace) / 2 / size_of::<F::Host>();
+        let max_count =
+            EARLY_HOST_FACTOR * rules.get_budget_bytes(Structure::UsedSpace) / size_of::<F::Host>();
         for hosts in hosts.chunks(u64::BITS as usize) {
             // Without a branch between them, the cache misses of the filter overlap.
             let test_host =
@@ -278,40 +290,33 @@ impl<F: AddressFamily> UsedSpace<F> {
                     && candidate.syn_count > 1
                 {
                     candidate.established_count = candidate.established_count.saturating_add(1);
-                    continue;
-                }
-                // A Weyl sequence, so that no period in the records aligns with the stride.
-                self.sample_phase = self.sample_phase.wrapping_add(0x9e37_79b9);
-                if self.sample_phase < u32::MAX / EARLY_RECORD_STRIDE
-                    && self.early_hosts.len() < max_count
-                {
+                } else if self.early_hosts.len() < max_count {
                     self.early_hosts.push(host);
                 }
             }
         }
     }
 
-    /// Credits the queued hosts that got their second SYN in the open epoch with their earlier records.
-    fn match_early_hosts(&mut self) {
-        let is_new = |host: &u64| {
-            self.candidates
-                .get(host)
-                .is_some_and(|candidate| candidate.counting_time == Some(self.clock))
-        };
-        let new_hosts = Vec::from_iter(self.queued_hosts.iter().copied().filter(is_new));
-        if !new_hosts.is_empty() {
-            let filter = HostFilter::from_iter(new_hosts.iter().copied());
-            for host in self.early_hosts.iter().map(|&host| host.into()) {
-                if filter.may_contain_host(host)
-                    && new_hosts.binary_search(&host).is_ok()
-                    && let Some(Candidate { established_count, .. }) =
-                        self.candidates.get_mut(&host)
-                {
-                    *established_count = established_count.saturating_add(EARLY_RECORD_STRIDE);
-                }
+    /// Credits the `uncredited_hosts` that meet `is_selected` with their records in `early_hosts`.
+    fn match_early_hosts(&mut self, is_selected: impl Fn(&Self, u64) -> bool) {
+        let (hosts, others): (Vec<_>, _) =
+            self.uncredited_hosts.iter().partition(|&&host| is_selected(self, host));
+        self.uncredited_hosts = others;
+        if hosts.is_empty() {
+            return;
+        }
+        let filter = HostFilter::from_iter(hosts.iter().copied());
+        let mut counts = HashMap::from_iter(hosts.into_iter().map(|host| (host, 0)));
+        for host in self.early_hosts.iter().map(|&host| host.into()) {
+            if filter.may_contain_host(host) {
+                counts.get_mut(&host).into_iter().for_each(|count| *count += 1);
             }
         }
-        self.early_hosts.clear();
+        for (host, count) in counts {
+            if let Some(Candidate { established_count, .. }) = self.candidates.get_mut(&host) {
+                *established_count = established_count.saturating_add(count);
+            }
+        }
     }
 
     pub fn retain_hosts(&mut self, is_retained: impl Fn(u64) -> bool) {
@@ -343,7 +348,10 @@ impl<F: AddressFamily> UsedSpace<F> {
         output: &mut Output,
     ) {
         self.queued_hosts.sort_unstable();
-        self.match_early_hosts();
+        // The other hosts can wait until the report has been sent.
+        self.match_early_hosts(|this, host| {
+            this.candidates.get(&host).is_some_and(|it| it.is_queued && !it.is_client())
+        });
         if skipped_epoch_count > 0 {
             self.skip_epochs(skipped_epoch_count.min(rules.window_epochs));
         }
@@ -426,6 +434,9 @@ impl<F: AddressFamily> UsedSpace<F> {
         if !mem::take(&mut self.is_expiry_due) {
             return;
         }
+        self.match_early_hosts(|_, _| true);
+        self.early_hosts.shrink_to(2 * self.early_hosts.len());
+        self.early_hosts.clear();
         let has_spoofed_flood = [Vector::Syn, Vector::Icmp, Vector::Udp]
             .map(|vector| spoofed.has_vector(vector))
             .contains(&true);
@@ -449,7 +460,7 @@ impl<F: AddressFamily> UsedSpace<F> {
                 });
                 candidate.attempts.shrink_to_fit();
             }
-            candidate.limit_login_credit();
+            candidate.login_credit.limit_credit();
             if is_halving {
                 candidate.syn_count = candidate.syn_count.div_ceil(2);
                 candidate.established_count = candidate.established_count.div_ceil(2);

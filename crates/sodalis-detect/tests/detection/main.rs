@@ -28,3 +28,4 @@ mod small_spoofing;
 mod spoofing;
 mod traffic;
 mod used_space;
+mod used_space_reference;

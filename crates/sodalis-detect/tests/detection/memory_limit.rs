@@ -87,7 +87,7 @@ fn port_scan_keeps_its_ports_while_noise_is_dropped() {
     let scan = (1000..1100).map(|port| FlowRecord { dst_port: Some(port), ..probe });
     let noise = (0..223_000).map(|_| create_probe(draw_address(range, &mut rng), 1));
     let output = Member::with_memory_limit(8).run_epoch(scan.chain(noise));
-    assert!(has_memory_warning(&output) && !output.report.activity.is_incomplete);
+    assert!(has_memory_warning(&output) && output.report.activity.is_incomplete);
     let ports = output.report.activity.probed_ports.iter().map(|(port, _)| port.number);
     assert_eq!(ports.filter(|port| (1000..1100).contains(port)).count(), 100);
 }
@@ -151,7 +151,6 @@ fn report_is_incomplete_while_the_window_lacks_evicted_probes() {
 }
 
 #[test]
-#[should_panic(expected = "a scanner is missing from a complete report")]
 fn report_is_incomplete_if_noise_has_no_room_in_the_window() {
     let (mut member, mut rng) = (Member::with_memory_limit(8), SeededRng::seed_from_u64(1));
     let (range, scanner) = (parse_prefix("45.0.0.0/10"), parse_address("45.1.2.3"));
@@ -164,6 +163,11 @@ fn report_is_incomplete_if_noise_has_no_room_in_the_window() {
         is_listed || reports[6].activity.is_incomplete,
         "a scanner is missing from a complete report"
     );
+    let saved = postcard::to_stdvec(&member.detector.save_window()).unwrap();
+    let mut member = Member { epoch: member.epoch + 58, ..Member::with_memory_limit(8) };
+    member.detector.restore_window(postcard::from_bytes(&saved).unwrap()).unwrap();
+    let marks = [(); 2].map(|()| member.run_epoch([]).report.activity.is_incomplete);
+    assert_eq!(marks, [true, false]);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 use sodalis_detect::{Counter, is_omittable};
 use sodalis_flow::protocol::{ICMP, TCP, UDP};
-use sodalis_flow::{FlowRecord, RecordKey};
+use sodalis_flow::{FlowRecord, OmittedRecords, RecordKey};
 
 use crate::traffic::*;
 
@@ -8,8 +8,7 @@ use crate::traffic::*;
 fn omittable_records_are_no_evidence() {
     let (settings, source) = (create_settings(), parse_address("11.0.0.7"));
     let mut counter = Counter::new(&settings.address_space, &settings.unused_space);
-    // Only the first record of a call is in the sample of the servers.
-    let mut records = vec![FlowRecord::EMPTY];
+    let mut records = Vec::new();
     let mut omittable_count = 0;
     let kinds = (0..=255).map(|flags| (TCP, flags)).chain([(UDP, 0), (UDP, 0x10), (ICMP, 0x10)]);
     for (protocol, tcp_flags) in kinds {
@@ -21,7 +20,7 @@ fn omittable_records_are_no_evidence() {
                     continue;
                 }
                 omittable_count += 1;
-                records.truncate(1);
+                records.clear();
                 for destination in [get_used_address(source, 1, 1), get_unused_address(source, 1)] {
                     records.extend([19, 22, 40_000].map(|port| FlowRecord {
                         protocol: Some(protocol),
@@ -33,7 +32,12 @@ fn omittable_records_are_no_evidence() {
                     }));
                 }
                 counter.add_records(&records);
-                assert_eq!(counter.get_byte_count(), 0, "{:?}", records[1]);
+                // Only the sources of the sample of TCP records remain.
+                let is_sampled = |record: &&FlowRecord| {
+                    protocol == TCP && OmittedRecords::is_sampled(record.dst_port.unwrap(), bytes)
+                };
+                let expected = size_of::<u32>() * records.iter().filter(is_sampled).count();
+                assert_eq!(counter.take_counts().get_byte_count(), expected, "{:?}", records[0]);
             }
         }
     }

@@ -7,6 +7,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use sodalis_flow::FlowRecord;
 use sodalis_flow::protocol::{ICMP, TCP, UDP};
+use sodalis_protocol::DetectionSettings;
 use sodalis_sketch::Level;
 
 use crate::traffic::*;
@@ -160,10 +161,65 @@ fn monitor_of_five_dead_addresses_is_no_scanner() {
 }
 
 #[test]
-#[should_panic(expected = "the /32 got no vote")]
 fn light_ipv6_sources_add_up_in_their_ancestors() {
+    // The probes of each /48, the distance between two /48s, and whether each probe has its own /64.
+    for (probe_count, stride, has_new_hosts) in
+        [(4, 1, false), (4, 256, false), (2, 100, false), (3, 256, true), (4, 256, true)]
+    {
+        let mut member = Member::default();
+        let create_record = |index: u16| {
+            let subnet = if has_new_hosts { index } else { 0 };
+            let source = [0x2a01, 1, index / probe_count * stride, subnet, 0, 0, 0, 1];
+            create_probe(source.into(), index as u8)
+        };
+        let (end, context) = (probe_count * 200, format!("{probe_count} {stride}"));
+        for (indices, expected) in
+            [(0..probe_count, 0), (probe_count..end, 1), (0..0, 0), (end..end + probe_count, 1)]
+        {
+            let report = member.run_epoch(indices.map(create_record)).report;
+            let counts = [Level::V6Slash24, Level::V6Slash32, Level::V6Slash48];
+            let counts = counts.map(|level| report.count_votes(level));
+            assert_eq!(counts, [expected, expected, 0], "{context}");
+        }
+    }
+}
+
+#[test]
+fn retries_and_spoofed_sources_add_up_in_no_ipv6_ancestor() {
+    let retries = (0..1000).map(|index: u16| {
+        create_probe([0x2a01, 1, index / 4 * 256, 0, 0, 0, 0, 1].into(), (index / 4) as u8)
+    });
+    assert!(list_votes(&Member::default().run_epoch(retries).report).is_empty());
+    for range in ["2a00::/12", "2a01::/24", "2a01:1::/32", "2a01:1::/40"] {
+        for record_count in [5, 300, 5000] {
+            let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(1));
+            let vote_counts = (0..60).map(|_| {
+                let draw_probe =
+                    |_| create_probe(draw_address(parse_prefix(range), &mut rng), rng.random());
+                let report = member.run_epoch((0..record_count).map(draw_probe)).report;
+                report.count_votes(Level::V6Slash24)
+            });
+            let vote_count: usize = vote_counts.sum();
+            assert!(vote_count <= 2, "range={range} record_count={record_count}: {vote_count}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the /32 got no vote")]
+fn single_probes_of_ipv6_sources_add_up_in_their_ancestors() {
     let records = (0..1000)
-        .map(|index: u16| create_probe([0x2a01, 1, index / 4, 0, 0, 0, 0, 1].into(), index as u8));
+        .map(|index: u16| create_probe([0x2a01, 1, index * 64, 0, 0, 0, 0, 1].into(), index as u8));
     let report = Member::default().run_epoch(records).report;
     assert_eq!(report.count_votes(Level::V6Slash32), 1, "the /32 got no vote");
+}
+
+#[test]
+fn ipv4_mapped_allowlist_entries_exclude_their_ipv4_hosts() {
+    let allowlist = vec![parse_prefix("::ffff:45.1.0.0/112")];
+    let mut settings = create_settings();
+    settings.detection.allowlist = vec![parse_prefix("::ffff:45.2.2.3/128")];
+    let mut member = Member::new(&DetectionSettings { allowlist, ..Default::default() }, &settings);
+    let probes = (0..15).map(|index| create_probe([45, 1 + index % 3, 2, 3].into(), index));
+    assert_eq!(list_sources(&member.run_epoch(probes).report), ["45.3.2.0/24"]);
 }

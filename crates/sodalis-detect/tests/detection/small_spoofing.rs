@@ -1,13 +1,18 @@
 //! Randomly spoofed probes of unused space that are few, or confined to a small range.
 
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+use std::ops::Range;
+
 use rand::{Rng, SeedableRng};
 use sodalis_detect::PREPARATIONS;
+use sodalis_flow::FlowRecord;
 use sodalis_sketch::Prefix;
 
 use crate::traffic::*;
 
 /// Runs an epoch with the preparations of a gateway. Returns its votes.
-fn run_prepared_epoch(member: &mut Member, records: Vec<sodalis_flow::FlowRecord>) -> Vec<Prefix> {
+fn run_prepared_epoch(member: &mut Member, records: Vec<FlowRecord>) -> Vec<Prefix> {
     let mut start = 0;
     for step in &PREPARATIONS {
         let end = records.len() - records.len() / step.lead_divisor as usize;
@@ -88,19 +93,85 @@ fn known_scanner_stays_reported_in_a_densely_spoofed_range() {
 }
 
 #[test]
-#[should_panic(expected = "a scanner was taken for noise")]
 fn slow_scanners_that_fill_a_range_are_reported_at_their_fifth_probe() {
-    let (mut member, host_count) = (Member::default(), 1024_u16);
-    let get_host = |index: u16| std::net::Ipv4Addr::from_bits(0x2d10_0000 + 4 * u32::from(index));
-    for epoch_index in 0..50 {
-        let indices = (0..host_count).filter(|index| index % 10 == epoch_index % 10);
-        let probes =
-            Vec::from_iter(indices.map(|it| create_probe(get_host(it).into(), epoch_index as u8)));
-        let votes = list_votes(&member.run_epoch(probes.clone()).report);
-        let reported_count = votes.iter().filter(|prefix| prefix.level.is_host()).count();
-        assert!(
-            epoch_index < 40 || reported_count == probes.len(),
-            "a scanner was taken for noise"
-        );
+    for (host_count, stride, interval) in
+        [(1024, 4, 10), (1024, 4, 1), (256, 16, 14), (3072, 1, 5), (16_384, 4, 10), (64, 64, 7)]
+    {
+        let mut member = Member::default();
+        let get_host = |index: u32| Ipv4Addr::from_bits(0x2d10_0000 + stride * index).into();
+        for epoch_index in 0..8 * interval {
+            let indices = (0..host_count).filter(|it| it % interval == epoch_index % interval);
+            let probes =
+                Vec::from_iter(indices.map(|it| create_probe(get_host(it), epoch_index as u8)));
+            let expected = if epoch_index < 4 * interval { 0 } else { probes.len() };
+            let votes = run_prepared_epoch(&mut member, probes);
+            let reported_count = votes.iter().filter(|prefix| prefix.level.is_host()).count();
+            assert_eq!(reported_count, expected, "host_count={host_count} epoch={epoch_index}");
+        }
+    }
+}
+
+#[test]
+fn recurring_hosts_add_up_in_their_source() {
+    let mut member = Member::default();
+    for epoch_index in 0..3 {
+        let probes = (0..128).map(|index: u8| {
+            create_probe([45, 16, index / 2 * 4, 1 + index % 2].into(), 2 * epoch_index + index % 2)
+        });
+        let source_count = list_sources(&member.run_epoch(probes).report).len();
+        assert_eq!(source_count, if epoch_index < 2 { 0 } else { 64 });
+    }
+}
+
+#[test]
+fn scanner_that_uses_half_of_a_zone_is_reported() {
+    for range in ["45.16.0.0/21", "45.16.8.0/21", "2a00:1::/45"] {
+        for record_count in [4, 20, 100, 5000] {
+            let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(1));
+            let mut sources = BTreeSet::new();
+            for _ in 0..200_usize.div_ceil(record_count) {
+                let draw_probe =
+                    |_| create_probe(draw_address(parse_prefix(range), &mut rng), rng.random());
+                let records = (0..record_count).map(draw_probe).collect();
+                let votes = run_prepared_epoch(&mut member, records);
+                sources.extend(votes.into_iter().filter(|prefix| prefix.level.is_source()));
+            }
+            assert_eq!(sources.len(), 8, "range={range} record_count={record_count}");
+        }
+    }
+}
+
+#[test]
+fn spoofed_probes_that_overflow_the_window_get_no_vote() {
+    for (range, record_count) in [("45.16.0.0/15", 8000), ("45.16.0.0/16", 12_000)] {
+        let (mut member, mut rng) = (Member::with_memory_limit(8), SeededRng::seed_from_u64(1));
+        let mut vote_count = 0;
+        for _ in 0..80 {
+            let draw_probe =
+                |_| create_probe(draw_address(parse_prefix(range), &mut rng), rng.random());
+            let report = member.run_epoch((0..record_count).map(draw_probe)).report;
+            vote_count += list_sources(&report).len();
+        }
+        assert!(vote_count <= 1, "range={range}: {vote_count} votes");
+    }
+}
+
+#[test]
+fn spoofed_flood_during_the_rotation_gets_no_vote() {
+    let (mut member, mut rng) = (Member::with_memory_limit(16), SeededRng::seed_from_u64(1));
+    let mut draw_acks = |range, record_count, prefix_indices: Range<u8>| {
+        let range = parse_prefix(range);
+        Vec::from_iter((0..record_count).map(|_| {
+            let source = draw_address(range, &mut rng);
+            let destination = get_used_address(source, rng.random_range(prefix_indices.clone()), 1);
+            FlowRecord { tcp_flags: Some(ACK), ..create_syn(source, destination, 443) }
+        }))
+    };
+    // So many ordinary records exceed every secret limit.
+    (0..20).for_each(|_| _ = member.run_epoch(draw_acks("64.0.0.0/3", 80_000, 2..102)));
+    for epoch_index in 0..2 {
+        member.add_records(draw_acks("64.0.0.0/3", 80_000, 2..102));
+        let report = member.run_epoch(draw_acks("45.0.0.0/12", 60_000, 1..2)).report;
+        assert_eq!(list_sources(&report).len(), 0, "epoch_index={epoch_index}");
     }
 }

@@ -1,6 +1,7 @@
 //! The rule for scans and brute force on used addresses.
 
 use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use rand::seq::SliceRandom;
@@ -76,6 +77,57 @@ fn samples_of_long_sessions_are_no_brute_force() {
     let get_flags = |index| if index % 20 == 7 { FIN | ACK } else { PSH | ACK };
     let attack = list_reported_epochs(200, |index| vec![create_sample(index, get_flags(index))]);
     assert_eq!(attack, Vec::from_iter(15..200));
+}
+
+/// Returns in how many of 200 trials all of three members report a host with `sample_count` samples
+/// at 1 in 1,000, of connections of `packet_count` packets to `server_count` servers.
+fn count_released_trials(server_count: u16, packet_count: u32, sample_count: usize) -> usize {
+    let mut rng = SeededRng::seed_from_u64(1);
+    let mut draw_samples = || {
+        let mut samples = Vec::new();
+        while samples.len() < sample_count {
+            let (server, connection) =
+                (rng.random_range(0..server_count), rng.random_range(0..30_000));
+            for index in (0..packet_count).filter(|_| rng.random_ratio(1, 1000)) {
+                let flags = [SYN, FIN | ACK].get(index as usize).copied();
+                let flags = flags.unwrap_or(if index % 2 == 0 { ACK } else { PSH | ACK });
+                let record = create_login(server, connection, flags, 1);
+                samples.push(FlowRecord { sampling_interval: NonZeroU32::new(1000), ..record });
+            }
+        }
+        samples
+    };
+    let mut members = [(); 3].map(|()| Member::default());
+    let is_released = |_: &_| {
+        let samples = [(); 3].map(|()| draw_samples());
+        members.iter_mut().zip(samples).all(|(member, samples)| {
+            member.epoch = member.epoch + 60;
+            member.run_epoch([]);
+            is_reported(member, samples)
+        })
+    };
+    (0..200).filter(is_released).count()
+}
+
+#[test]
+fn few_samples_tell_brute_force_from_long_sessions() {
+    for (packet_count, sample_count, min_count) in [(20, 24, 192), (20, 100, 200), (60, 100, 130)] {
+        let count = count_released_trials(20, packet_count, sample_count);
+        assert!(count >= min_count, "{packet_count} packets, {sample_count} samples: {count}");
+    }
+    for (server_count, packet_count) in [(6, 700), (20, 700), (200, 700), (20, 3000)] {
+        for sample_count in [24, 100] {
+            let count = count_released_trials(server_count, packet_count, sample_count);
+            assert_eq!(count, 0, "{packet_count} packets, {sample_count} samples");
+        }
+    }
+}
+
+#[test]
+fn samples_of_long_sessions_hide_no_whole_connections() {
+    let connections = (0..16).map(|index| create_login(index, index, SYN | ACK | PSH, 20));
+    let samples = vec![create_login(99, 99, ACK, 1); 5000];
+    assert!(is_reported(&mut Member::default(), connections.chain(samples)));
 }
 
 #[test]
@@ -222,17 +274,22 @@ fn attempts_of_a_window_of_version_2_count() {
 }
 
 #[test]
-#[should_panic(expected = "the split between collectors changed the vote")]
 fn records_of_a_server_count_alike_however_they_are_split() {
     let client = FlowRecord { tcp_flags: Some(ACK | PSH), ..create_attempt(HOST, 999, 443) };
-    let server = FlowRecord { src_port: Some(443), dst_port: Some(42_000), ..client };
-    let records = [create_scan(0..20, 23), vec![client; 9], vec![server]].concat();
-    let [whole, split] = [records.len(), records.len() - 1].map(|first_count| {
-        let mut member = Member::default();
-        member.add_records(records[..first_count].to_vec());
-        is_reported(&mut member, records[first_count..].to_vec())
-    });
-    assert_eq!(whole, split, "the split between collectors changed the vote");
+    let mut reported_count = 0;
+    for port in 42_000..42_160 {
+        let server = FlowRecord { src_port: Some(443), dst_port: Some(port), ..client };
+        let records = [create_scan(0..20, 23), vec![client; 9], vec![server]].concat();
+        let [whole, split] = [records.len(), records.len() - 1].map(|first_count| {
+            let mut member = Member::default();
+            member.add_records(records[..first_count].to_vec());
+            is_reported(&mut member, records[first_count..].to_vec())
+        });
+        assert_eq!(whole, split, "the split between collectors changed the vote");
+        reported_count += usize::from(whole);
+    }
+    // One record of a server in 16 counts.
+    assert!((140..=156).contains(&reported_count), "reported_count={reported_count}");
 }
 
 #[test]

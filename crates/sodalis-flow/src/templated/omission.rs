@@ -24,6 +24,8 @@ const INTERVAL_FIELDS: [Field; 5] =
 /// Where the records of a template have what selection reads.
 pub(super) struct KeyLayout {
     offsets: [u16; 6],
+    /// Of the destination port, if the records have one.
+    port_offset: Option<u16>,
     is_ipv6: bool,
     has_interval_field: bool,
     /// Whether a counter has more bytes than its key.
@@ -53,9 +55,13 @@ impl KeyLayout {
             find_low_bytes(Packets, 4)?,
             find_low_bytes(Bytes, 4)?,
         ];
+        let port_offset = match has_field(DestinationPort) {
+            true => Some(find_low_bytes(DestinationPort, 2)?),
+            false => None,
+        };
         let has_interval_field = INTERVAL_FIELDS.into_iter().any(has_field);
         let has_long_counter = [Packets, Bytes].iter().any(|&it| locations[it as usize].length > 4);
-        Some(Self { offsets, is_ipv6, has_interval_field, has_long_counter })
+        Some(Self { offsets, port_offset, is_ipv6, has_interval_field, has_long_counter })
     }
 }
 
@@ -162,11 +168,10 @@ fn omit_rows(
     KeyTests { selected, sums: [mut packets, mut bytes] }: KeyTests,
     layout: &KeyLayout,
     interval: Option<NonZeroU32>,
-    Selection { omitted, state, .. }: &mut Selection,
+    Selection { omitted, .. }: &mut Selection,
     selected_rows: &mut Vec<u8>,
 ) -> u32 {
-    let row_count = run.rows.len();
-    let (mut bits, mut omitted_count) = (selected, row_count as u32);
+    let (mut bits, mut omitted_count) = (selected, run.rows.len() as u32);
     while let Some(view) = run.get_record(bits.trailing_zeros() as usize) {
         selected_rows.extend_from_slice(view.row);
         let key = RecordKey::read_row(view.row, &layout.offsets);
@@ -179,19 +184,21 @@ fn omit_rows(
     totals.packets += u128::from(packets) * factor;
     totals.bytes += u128::from(bytes) * factor;
 
-    let [protocol_offset, _, _, source_offset, ..] = layout.offsets.map(usize::from);
-    let mut index = state.sample_offset;
-    while let Some(RecordView { row, .. }) = run.get_record(index) {
-        let is_sampled = (selected >> index & 1 == 0) & (row[protocol_offset] == protocol::TCP);
-        // Removing a source again avoids a branch that no processor could predict.
-        let source_count = omitted.tcp_sources.len() + usize::from(is_sampled);
-        omitted.tcp_sources.push(match layout.is_ipv6 {
-            true => IpAddr::from(read_bytes::<16>(row, source_offset)),
-            false => IpAddr::from(read_bytes::<4>(row, source_offset)),
+    let [protocol_offset, _, _, source_offset, _, bytes_offset] = layout.offsets.map(usize::from);
+    let mut sampled = !selected
+        & run.rows.clone().rfold(0, |bits, row| {
+            let port = layout.port_offset.map_or([0; 2], |offset| read_bytes(row, offset.into()));
+            let bytes = u32::from_be_bytes(read_bytes(row, bytes_offset));
+            bits << 1 | u64::from(OmittedRecords::is_sampled(u16::from_be_bytes(port), bytes))
         });
-        omitted.tcp_sources.truncate(source_count);
-        index += OmittedRecords::SAMPLE_STRIDE;
+    while let Some(RecordView { row, .. }) = run.get_record(sampled.trailing_zeros() as usize) {
+        if row[protocol_offset] == protocol::TCP {
+            omitted.tcp_sources.push(match layout.is_ipv6 {
+                true => IpAddr::from(read_bytes::<16>(row, source_offset)),
+                false => IpAddr::from(read_bytes::<4>(row, source_offset)),
+            });
+        }
+        sampled &= sampled - 1;
     }
-    state.sample_offset = index - row_count;
     omitted_count
 }

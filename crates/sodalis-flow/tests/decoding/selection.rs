@@ -156,21 +156,29 @@ fn one_omitted_tcp_record_in_16_is_sampled_in_both_families() {
     for (addresses, source) in
         [(&[(8, 4), (12, 4)], "11.0.0.1"), (&[(27, 16), (28, 16)], ipv6_source)]
     {
-        let key = [(4, 1, 6), (6, 1, 0x10), (7, 2, 443), (2, 4, 1), (1, 4, 99)];
-        let fields = [&addresses.map(|(element, length)| (element, length, 0))[..], &key].concat();
+        let get_key =
+            |port| [(4, 1, 6), (6, 1, 0x10), (7, 2, 443), (11, 2, port), (2, 4, 1), (1, 4, 99)];
+        let address_fields = addresses.map(|(element, length)| (element, length, 0));
+        let template = encode_template(2, 256, &[&address_fields[..], &get_key(0)].concat());
         let address = match parse_address(source) {
             IpAddr::V4(address) => address.octets().to_vec(),
             IpAddr::V6(address) => address.octets().to_vec(),
         };
-        let row = [&address[..], &address, &encode_values(&key)].concat();
-        let sets = [encode_template(2, 256, &fields), encode_set(256, &row.repeat(5))];
-        let (mut decoder, datagram) = (create_decoder(""), encode_ipfix(&sets.concat()));
-        let mut sources = Vec::new();
-        for _ in 0..16 {
+        let (mut decoder, mut sampled_count) = (create_decoder(""), 0);
+        for ports in Vec::from_iter(40_000..41_600_u16).chunks(5) {
+            let encode_row = |&port: &u16| {
+                [&address[..], &address, &encode_values(&get_key(port.into()))].concat()
+            };
+            let rows = Vec::from_iter(ports.iter().flat_map(encode_row));
+            let datagram = encode_ipfix(&[template.clone(), encode_set(256, &rows)].concat());
             let (records, omitted) = decode_datagram(&mut decoder, &datagram, Some(&TestSelector));
-            assert_eq!((records.len(), omitted.totals.bytes), (0, 5 * 99), "{source}");
-            sources.extend(omitted.tcp_sources);
+            // A few datagrams are decoded whole, for inspection.
+            let ports = &ports[records.len()..];
+            assert_eq!(omitted.totals.bytes, 99 * ports.len() as u128, "{source}");
+            let count = ports.iter().filter(|&&port| OmittedRecords::is_sampled(port, 99)).count();
+            assert_eq!(omitted.tcp_sources, vec![parse_address(source); count]);
+            sampled_count += count;
         }
-        assert_eq!(sources, [parse_address(source); 5]);
+        assert!((90..=105).contains(&sampled_count), "sampled_count={sampled_count}");
     }
 }
