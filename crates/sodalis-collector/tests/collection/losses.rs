@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use sodalis_collector::intake::{FlowHistory, RemovalError};
-use sodalis_collector::{CountSink, ListenerHealth, Uplink};
+use sodalis_collector::{ClockAccuracy, CountSink, ListenerHealth, Uplink};
 use sodalis_detect::Counts;
 use sodalis_flow::{Decoder, ExporterPolicy};
 use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
 use sodalis_protocol::LossCause::{self, *};
-use sodalis_protocol::Name;
 use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{Epoch, Name};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::support::*;
@@ -284,7 +284,7 @@ async fn unsynchronized_gateway_gives_no_collector_its_time() {
     let mut gateway = TestGateway::start_gateway();
     let (uplink, _task) = gateway.connect_uplink().await;
     let get_epoch = || uplink.get_assignment().map(|(it, millis)| it.timing.get_epoch_at(millis));
-    *gateway.link.is_unsynchronized.lock() = true;
+    *gateway.link.accuracy.lock() = Some(ClockAccuracy::Unsynchronized);
     gateway.set_epoch(FIRST_EPOCH + 100);
     gateway.restart_gateway();
     sleep(5 * COLLECTOR_TIMEOUT).await;
@@ -292,11 +292,22 @@ async fn unsynchronized_gateway_gives_no_collector_its_time() {
     assert_eq!(get_epoch(), Some(FIRST_EPOCH));
 
     gateway.set_epoch(FIRST_EPOCH);
-    *gateway.link.is_unsynchronized.lock() = false;
+    *gateway.link.accuracy.lock() = None;
     gateway.intake.push_counts(FIRST_EPOCH, count_probes("11.0.0.7", 5));
     sleep(COLLECTOR_TIMEOUT).await;
     uplink.advance_watermark(LISTENER, FIRST_EPOCH + 1);
     assert_eq!(gateway.close_epoch(FIRST_EPOCH).await.0, 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn uncertain_time_of_the_gateway_reaches_every_listener() {
+    for accuracy in [None, Some(ClockAccuracy::Uncertain)] {
+        let gateway = TestGateway::start_gateway();
+        *gateway.link.accuracy.lock() = accuracy;
+        let (uplink, _task) = gateway.connect_uplink().await;
+        let actual = [gateway.intake.is_time_uncertain(), uplink.is_time_uncertain()];
+        assert_eq!(actual, [accuracy.is_some(); 2]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -318,7 +329,10 @@ async fn records_from_before_a_gateways_start_are_no_flows_since_it() {
         exporters,
     });
     gateway.restart_gateway();
-    sleep(5 * COLLECTOR_TIMEOUT).await;
+    for _ in 0..100 {
+        uplink.push_counts(Epoch(FIRST_EPOCH.0 - 1), count_probes("11.0.0.7", 1));
+        sleep(COLLECTOR_TIMEOUT / 20).await;
+    }
     assert_eq!(gateway.intake.get_flow_history(), FlowHistory::Never);
     uplink.push_counts(FIRST_EPOCH, count_probes("11.0.0.7", 1));
     sleep(COLLECTOR_TIMEOUT).await;

@@ -84,8 +84,8 @@ pub struct Link {
     pub lost_response_count: AtomicU64,
     /// While set, requests with counts time out, and heartbeats are answered.
     pub is_congested: Mutex<bool>,
-    /// While set, no group has confirmed the gateway's time.
-    pub is_unsynchronized: Arc<Mutex<bool>>,
+    /// Of the gateway's time, if it is not accurate.
+    pub accuracy: Arc<Mutex<Option<ClockAccuracy>>>,
     /// The rate at which requests leave, in Mbit/s, and when the last one will have left.
     pub bottleneck: Mutex<Option<(u32, Instant)>>,
     /// In each direction.
@@ -247,17 +247,14 @@ fn start_intake(
     consortium: &watch::Sender<Arc<Consortium>>,
 ) -> Intake {
     // The clock stands in the middle of the epoch.
-    let (epoch, is_unsynchronized) = (epoch.clone(), link.is_unsynchronized.clone());
+    let (epoch, accuracy) = (epoch.clone(), link.accuracy.clone());
     let parameters = IntakeParameters {
         host: host.clone(),
         consortium: consortium.subscribe(),
         member: get_member_settings(),
         clock: Arc::new(move || ClockReading {
             unix_millis: (epoch.load(Ordering::SeqCst) * 2 + 1) * EPOCH_SECONDS * 500,
-            accuracy: match *is_unsynchronized.lock() {
-                true => ClockAccuracy::Unsynchronized,
-                false => ClockAccuracy::Accurate,
-            },
+            accuracy: accuracy.lock().unwrap_or(ClockAccuracy::Accurate),
         }),
     };
     let mut router = Router::new(get_party());
