@@ -25,9 +25,17 @@ const MAX_BOUNCER_COUNT: usize = 4096;
 pub struct Bouncers {
     /// `None` until the first poll.
     log: Option<DecisionLog>,
-    /// By a hash of each bouncer's address, `User-Agent` and filter; the most recent caller last.
-    poll_times: VecDeque<(u64, Timestamp)>,
+    /// The most recent caller last.
+    last_polls: VecDeque<LastPoll>,
     hasher: RandomState,
+}
+
+struct LastPoll {
+    /// A hash of the bouncer's address, `User-Agent` and filter.
+    bouncer_id: u64,
+    /// A hash of its port, and of the client that a proxy names.
+    connection_id: u64,
+    time: Timestamp,
 }
 
 #[derive(Deserialize)]
@@ -61,7 +69,7 @@ pub async fn stream_decisions(
     let (blocklist, gateway) =
         (api.wait_for_confirmed_blocklist().await?, api.frontend.gateway.clone());
     let answer_poll = move || {
-        let (gateway, Bouncers { log, poll_times, hasher }) =
+        let (gateway, Bouncers { log, last_polls, hasher }) =
             (&api.frontend.gateway, &mut *bouncers);
         let (disk, time) = (gateway.host.get_disk(), gateway.get_time());
         let log = log.get_or_insert_with(|| read_log(&*disk));
@@ -71,22 +79,27 @@ pub async fn stream_decisions(
             tracing::error!(%error, "after a restart, bouncers may keep bans until they expire");
         }
         let user_agent = headers.get(header::USER_AGENT).and_then(|value| value.to_str().ok());
-        let id = hasher.hash_one((client.ip(), user_agent, &filter));
-        let previous_poll = poll_times.iter().find(|poll| poll.0 == id && !query.startup);
+        let bouncer_id = hasher.hash_one((client.ip(), user_agent, &filter));
+        let connection_id = hasher.hash_one((client.port(), headers.get("x-forwarded-for")));
+        let previous_poll =
+            last_polls.iter().find(|poll| poll.bouncer_id == bouncer_id && !query.startup);
         let changes = log.list_changes(&Poll {
             filter: &filter,
             user_agent: user_agent.unwrap_or_default(),
-            previous_time: previous_poll.map(|poll| poll.1),
+            previous_time: previous_poll.map(|poll| poll.time),
+            // An HTTP/1.1 client reuses a connection only after it has read the whole response.
+            has_previous_response: previous_poll
+                .is_some_and(|poll| poll.connection_id == connection_id),
             time,
         });
         let body = api
             .budget
             .charge_bytes(serde_json::to_vec(&changes).map_err(ApiError::from_unavailability)?)?;
-        poll_times.retain(|poll| poll.0 != id);
-        if poll_times.len() == MAX_BOUNCER_COUNT {
-            poll_times.pop_front();
+        last_polls.retain(|poll| poll.bouncer_id != bouncer_id);
+        if last_polls.len() == MAX_BOUNCER_COUNT {
+            last_polls.pop_front();
         }
-        poll_times.push_back((id, time));
+        last_polls.push_back(LastPoll { bouncer_id, connection_id, time });
         Ok(([(header::CONTENT_TYPE, "application/json")], body.into_body()).into_response())
     };
     gateway.host.run_blocking(answer_poll).await

@@ -148,22 +148,62 @@ fn decisions_are_filtered_by_address_scope_origin_and_scenario() {
     assert_eq!(gateway.fetch_response("/v1/decisions?ip=nobody").0, 400);
 }
 
-/// Known issue: the firewall bouncer applies every deletion before any new ban, and reads its whole
-/// set for each 200 of them.
+fn create_agent() -> ureq::Agent {
+    ureq::Agent::config_builder().proxy(None).build().new_agent()
+}
+
+/// Polls as a firewall bouncer on the connection of `agent`, and counts the deletions and the bans.
+fn count_changes(gateway: &TestGateway, agent: &ureq::Agent, forwarded_client: &str) -> [usize; 2] {
+    let request = agent
+        .get(format!("{}/v1/decisions/stream", gateway.url))
+        .header("X-Api-Key", &gateway.token)
+        .header("X-Forwarded-For", forwarded_client)
+        .header("User-Agent", "crowdsec-firewall-bouncer/v0.0.25");
+    let stream: Value = request.call().unwrap().body_mut().read_json().unwrap();
+    ["deleted", "new"].map(|name| list_values(&stream[name]).len())
+}
+
+#[test]
+fn firewall_bouncer_gets_each_extension_of_a_long_list_once() {
+    let gateway = TestGateway::start_gateway(ENFORCED);
+    let agent = create_agent();
+    gateway.publish_sources(create_scanners(1000));
+    assert_eq!(count_changes(&gateway, &agent, "10.0.0.1"), [0, 1000]);
+    (0..20).for_each(|_| _ = gateway.fail_epoch());
+    gateway.publish_sources(create_scanners(1000));
+    assert_eq!(count_changes(&gateway, &agent, "10.0.0.1"), [1000, 1000]);
+    assert_eq!(count_changes(&gateway, &agent, "10.0.0.1"), [0, 0]);
+    // Another bouncer behind a proxy, and one whose connection broke.
+    assert_eq!(count_changes(&gateway, &agent, "10.0.0.2"), [1000, 1000]);
+    assert_eq!(count_changes(&gateway, &create_agent(), "10.0.0.2"), [1000, 1000]);
+}
+
+/// Returns the number of deletions in each poll, while 5,000 bans are extended before they lapse.
+fn extend_long_list() -> Vec<usize> {
+    let gateway = TestGateway::start_gateway(ENFORCED);
+    let agent = create_agent();
+    gateway.publish_sources(create_scanners(5000));
+    assert_eq!(count_changes(&gateway, &agent, ""), [0, 5000]);
+    (0..15).for_each(|_| _ = gateway.fail_epoch());
+    let poll_after_epoch = |_| {
+        gateway.publish_sources(create_scanners(5000));
+        count_changes(&gateway, &agent, "")[0]
+    };
+    (0..13).map(poll_after_epoch).collect()
+}
+
+#[test]
+fn extensions_of_a_long_list_are_spread_over_the_polls() {
+    let deleted_counts = extend_long_list();
+    assert!(deleted_counts.iter().sum::<usize>() >= 5000, "{deleted_counts:?}");
+    assert!(deleted_counts.iter().all(|&count| count < 1000), "{deleted_counts:?}");
+}
+
+/// Known issue: the firewall bouncer extends a ban only after it has committed a deletion.
 #[test]
 #[should_panic(expected = "listed sources are unblocked")]
 fn extension_of_a_long_list_unblocks_no_source() {
-    let gateway = TestGateway::start_gateway(ENFORCED);
-    let fetch_deleted_count = || {
-        let headers = [("User-Agent", "crowdsec-firewall-bouncer/v0.0.25")];
-        let mut response = gateway.send_with_token("/v1/decisions/stream", &headers);
-        list_values(&response.body_mut().read_json::<Value>().unwrap()["deleted"]).len()
-    };
-    gateway.publish_sources(create_scanners(5000));
-    assert_eq!(fetch_deleted_count(), 0);
-    (0..20).for_each(|_| _ = gateway.fail_epoch());
-    gateway.publish_sources(create_scanners(5000));
-    assert_eq!(fetch_deleted_count(), 0, "listed sources are unblocked");
+    assert_eq!(extend_long_list().iter().sum::<usize>(), 0, "listed sources are unblocked");
 }
 
 /// Known issue: in `nftables` mode, the bouncer's sets cannot hold a range.

@@ -14,6 +14,10 @@ use crate::{Blocklist, BlocklistEntry};
 /// A change is sent again for this long. The API has no cursor, so a bouncer would otherwise miss
 /// it if a response is lost, or if another bouncer has the same address and `User-Agent`.
 const REPEAT_INTERVAL: SignedDuration = SignedDuration::from_secs(30);
+/// The firewall bouncer applies this many changes at once, and reads its whole set before the next.
+const BOUNCER_BATCH_LENGTH: usize = 200;
+/// With the defaults, a longer list has more than a batch of extensions in each poll.
+const MAX_SHORT_LIST_LENGTH: usize = 20 * BOUNCER_BATCH_LENGTH;
 
 /// The latest change of each ban that a bouncer may hold. It must survive a restart, after which
 /// the list may lack bans that were sent before.
@@ -48,6 +52,8 @@ pub struct Poll<'a> {
     pub user_agent: &'a str,
     /// `None` requests all bans.
     pub previous_time: Option<Timestamp>,
+    /// Whether this bouncer has received the response of `previous_time`.
+    pub has_previous_response: bool,
     pub time: Timestamp,
 }
 
@@ -60,12 +66,15 @@ pub struct DecisionStream {
 impl Ban {
     /// Returns whether bouncers need a new decision for `entry`. An extension is due once they hold
     /// only 50% to 75% of its remaining time; the fraction varies by prefix to spread the load.
-    fn is_outdated(&self, entry: &BlocklistEntry, now: Timestamp) -> bool {
+    /// A long list needs fewer extensions, so there it is up to 25%, plus [`REPEAT_INTERVAL`].
+    fn is_outdated(&self, entry: &BlocklistEntry, is_long_list: bool, now: Timestamp) -> bool {
         let is_extension_due = || {
             let jitter = Digest::hash_value("sodalis ban extension v1", &entry.prefix).0[0];
             let remaining_seconds = count_remaining_seconds(entry.expires, now);
-            count_remaining_seconds(self.announced_expiry, now) * 1024
-                <= remaining_seconds * (512 + u64::from(jitter))
+            let (margin, min_share) =
+                if is_long_list { (REPEAT_INTERVAL, 0) } else { (SignedDuration::ZERO, 512) };
+            count_remaining_seconds(self.announced_expiry, now + margin) * 1024
+                <= remaining_seconds * (min_share + u64::from(jitter))
                 || self.announced_expiry.duration_since(now) <= REPEAT_INTERVAL
         };
         self.change == Change::Deleted
@@ -87,10 +96,11 @@ impl DecisionLog {
             ban.change != Change::Deleted
                 || now.duration_since(ban.expires.max(ban.changed)) <= REPEAT_INTERVAL
         });
+        let is_long_list = current.entries.len() > MAX_SHORT_LIST_LENGTH;
         for entry in current.entries.iter().filter(|entry| current.is_ban(entry)) {
             let (previous, expires) = (self.0.get(&entry.prefix).copied(), entry.expires);
             let ban = match previous {
-                Some(ban) if !ban.is_outdated(entry, now) => Ban { expires, ..ban },
+                Some(ban) if !ban.is_outdated(entry, is_long_list, now) => Ban { expires, ..ban },
                 _ => Ban {
                     change: previous.map_or(Change::Added, |_| Change::Replaced),
                     changed: now,
@@ -113,9 +123,20 @@ impl DecisionLog {
             poll.previous_time
                 .is_none_or(|time| time.duration_since(ban.changed) <= REPEAT_INTERVAL)
         };
+        // A repeated replacement unblocks its source again, for seconds if there are many.
+        let replacements = self.0.values().filter(|ban| ban.change == Change::Replaced);
+        let delivery_time = poll.previous_time.filter(|&time| {
+            poll.has_previous_response
+                && needs_deletion_to_replace
+                && time <= poll.time
+                && replacements.filter(|ban| is_due(ban)).count() > BOUNCER_BATCH_LENGTH
+        });
+        let is_delivered = |ban: &Ban| {
+            ban.change == Change::Replaced && delivery_time.is_some_and(|time| ban.changed <= time)
+        };
         let mut stream = DecisionStream::default();
         for (&prefix, ban) in &self.0 {
-            if !is_due(ban) || !poll.filter.matches_prefix(prefix) {
+            if !is_due(ban) || is_delivered(ban) || !poll.filter.matches_prefix(prefix) {
                 continue;
             }
             let is_new =
