@@ -3,7 +3,7 @@
 use std::io::ErrorKind::{InvalidData, UnexpectedEof};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
 use redb::{ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::Serialize;
@@ -12,6 +12,9 @@ use sodalis_host::Disk;
 
 const CACHE_BYTES: usize = 8 << 20;
 const COMPRESSION_LEVEL: i32 = 1;
+/// Absent in format 1, which lacks only metadata that has a default.
+const FORMAT_KEY: &str = "format";
+const FORMAT_VERSION: u32 = 2;
 
 /// Values by name, in JSON unless stated otherwise.
 pub(crate) const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
@@ -45,6 +48,7 @@ impl Database {
             let mut transaction = database.begin_write()?;
             // After a crash, redb would silently roll back a damaged one-phase commit.
             transaction.set_two_phase_commit(true);
+            write_metadata(&transaction, FORMAT_KEY, &FORMAT_VERSION)?;
             let output = change(&transaction)?;
             transaction.commit()?;
             Ok(output)
@@ -71,14 +75,17 @@ impl Database {
             redb::Error::Io(error) => matches!(error.kind(), InvalidData | UnexpectedEof),
             error => matches!(error, redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_)),
         };
-        match self.open_file() {
+        let database = match self.open_file() {
             Err(error) if is_corruption(&error) => {
                 tracing::error!(%error, "{0} is corrupt; moving it to {0}.corrupt", self.path);
                 self.disk.rename_file(self.path, &format!("{}.corrupt", self.path))?;
-                Ok(self.open_file()?)
+                self.open_file()?
             }
-            result => Ok(result?),
-        }
+            result => result?,
+        };
+        let format: u32 = read_metadata(&database.begin_read()?, FORMAT_KEY)?;
+        ensure!(format <= FORMAT_VERSION, "it has format {format}, which a later release wrote");
+        Ok(database)
     }
 
     fn open_file(&self) -> Result<redb::Database, redb::Error> {

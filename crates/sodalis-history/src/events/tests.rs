@@ -47,6 +47,19 @@ fn read_events(log: &EventLog, mut after_id: EventId) -> Vec<Event> {
 }
 
 #[test]
+fn file_of_a_later_format_is_refused_and_kept() {
+    let directory = TempDir::new().unwrap();
+    let log = open_log(&directory);
+    record_hosts(&log, 0..3, 0);
+    let set_format = |transaction: &_| crate::database::write_metadata(transaction, "format", &3);
+    log.database.commit_change(set_format).unwrap();
+    drop(log);
+    let error = open_log(&directory).read_batch(0).err().unwrap();
+    assert!(format!("{error:#}").contains("it has format 3"), "{error:#}");
+    assert!(!directory.path().join("events-v1.redb.corrupt").exists());
+}
+
+#[test]
 fn compaction_keeps_the_listing_of_every_current_entry() {
     let directory = TempDir::new().unwrap();
     let log = open_log(&directory);
