@@ -17,15 +17,29 @@ fn get_sample_length(prefix: &IpNet) -> u8 {
     prefix.prefix_len().max(if prefix.addr().is_ipv6() { 48 } else { 24 })
 }
 
-/// Fails if a sample of `count` prefixes would be all of `unused_space` in one address family.
+/// A longer prefix would shrink the sample, and show that the rest of its /24 or /48 is in use.
+fn is_whole(prefix: &IpNet) -> bool {
+    prefix.prefix_len() <= if prefix.addr().is_ipv6() { 48 } else { 24 }
+}
+
+fn count_whole_candidates(prefixes: &[IpNet]) -> u64 {
+    (prefixes.iter().filter(|prefix| is_whole(prefix)))
+        .map(|prefix| 1 << (get_sample_length(prefix) - prefix.prefix_len()))
+        .fold(0, u64::saturating_add)
+}
+
+fn split_by_family(prefixes: &[IpNet]) -> impl Iterator<Item = &[IpNet]> {
+    prefixes.chunk_by(|a, b| a.addr().is_ipv6() == b.addr().is_ipv6())
+}
+
+/// Fails if a sample of `count` prefixes would be all whole ones of `unused_space` in one address family.
 pub fn check_sample_size(unused_space: &[IpNet], count: usize) -> anyhow::Result<()> {
     let prefixes = IpNet::aggregate(&unused_space.to_vec());
-    for (is_ipv6, unit) in [(false, "IPv4 /24s"), (true, "IPv6 /48s")] {
-        let candidate_count = (prefixes.iter().filter(|prefix| prefix.addr().is_ipv6() == is_ipv6))
-            .map(|prefix| 1 << (get_sample_length(prefix) - prefix.prefix_len()))
-            .fold(0, u64::saturating_add);
+    for family in split_by_family(&prefixes) {
+        let unit = if family[0].addr().is_ipv6() { "IPv6 /48s" } else { "IPv4 /24s" };
+        let candidate_count = count_whole_candidates(family);
         ensure!(
-            !(1..=count as u64).contains(&candidate_count),
+            candidate_count > count as u64,
             "the unused space has {candidate_count} {unit} and monitored_prefix_count is {count}, so \
              all of it would be monitored, and probing would show how much there is; list more \
              unused space, omit this address family, have the consortium lower \
@@ -35,8 +49,8 @@ pub fn check_sample_size(unused_space: &[IpNet], count: usize) -> anyhow::Result
     Ok(())
 }
 
-/// Returns `count` IPv4 /24s and `count` IPv6 /48s of `unused_space`, or all if it has fewer. They
-/// follow from the lowest hashes under `seed`, so a repeated call returns the same sample.
+/// Returns `count` IPv4 /24s and `count` IPv6 /48s of `unused_space`. If it has fewer, longer prefixes
+/// fill up. They follow from the lowest hashes under `seed`, so a repeated call returns the same sample.
 pub fn draw_sample(
     unused_space: &[IpNet],
     count: usize,
@@ -50,8 +64,15 @@ pub fn draw_sample(
             "{prefix} is too large; the shortest IPv6 prefix is /{min_length}"
         );
     }
-    let families = prefixes.chunk_by(|a, b| a.addr().is_ipv6() == b.addr().is_ipv6());
-    let mut sample = Vec::from_iter(families.flat_map(|it| draw_from_family(it, count, seed)));
+    let mut sample = Vec::new();
+    for family in split_by_family(&prefixes) {
+        let (whole, partial): (Vec<IpNet>, _) = family.iter().copied().partition(is_whole);
+        let whole = draw_from_family(&whole, count, seed);
+        if whole.len() < count {
+            sample.extend(draw_from_family(&partial, count - whole.len(), seed));
+        }
+        sample.extend(whole);
+    }
     sample.sort();
     Ok(sample)
 }
@@ -115,6 +136,25 @@ mod tests {
         assert_eq!(sample, draw_with_seed(&space, 1));
         assert_ne!(sample, draw_with_seed(&space, 2));
         assert_eq!(draw_with_seed(&["198.18.0.0/23", "198.18.9.0/26"], 1).len(), 3);
+    }
+
+    #[test]
+    fn prefixes_longer_than_24_neither_shrink_the_sample_nor_count_towards_its_size() {
+        let create_space = |whole_count| {
+            let lengths = (0..100).map(|index| (index, if index < whole_count { 24 } else { 26 }));
+            Vec::from_iter(lengths.map(|(index, length)| {
+                IpNet::new_assert(Ipv4Addr::new(198, 18, 2 * index, 0).into(), length)
+            }))
+        };
+        let count_whole_prefixes = |space: &[IpNet]| {
+            let sample = draw_sample(space, 8, Digest([1; 32])).unwrap();
+            (sample.len(), sample.iter().filter(|prefix| prefix.prefix_len() == 24).count())
+        };
+        assert_eq!(count_whole_prefixes(&create_space(9)), (8, 8));
+        assert_eq!(count_whole_prefixes(&create_space(3)), (8, 3));
+        check_sample_size(&create_space(9), 8).unwrap();
+        let error = check_sample_size(&create_space(3), 8).unwrap_err().to_string();
+        assert!(error.contains("has 3 IPv4 /24s"), "{error}");
     }
 
     /// Returns the indices in 198.16.0.0/14 of the 8 /24s that are drawn from those at `indices`.
