@@ -144,7 +144,8 @@ those at each failed epoch, and nftables timeouts each second, so the hash omits
 
 The complete list is the root zone's glue, of which no copy was at hand. The built-in list was written by a
 model from its knowledge of the registries' networks, and only a few of its addresses were compared with
-public configuration files. It should be regenerated from the root zone. `root_zone_file` gives a member
+public configuration files. Debian's `dns-root-data` has only the root hints, and the sources of eleven of its DNS servers and
+libraries have no current zone either. It should be regenerated from the root zone. `root_zone_file` gives a member
 the exact set.
 
 ## Outputs while the list is stale and empty

@@ -5,5 +5,5 @@
 - **Cause:** the atomic replacement needs a new file.
 - **Fix:** after that fails, the file is overwritten in place with those of its entries that are still listed.
 - **Cost:** that write is not atomic.
-- **Open:** on a disk that hangs, neither the gateway can write the file nor BIRD read it.
+- **Open:** [a disk that hangs](bug-hung-output-unreported.md).
 - **Test:** `output_that_cannot_be_replaced_still_loses_its_expired_entries`.

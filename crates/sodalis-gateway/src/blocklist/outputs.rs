@@ -5,11 +5,12 @@ use std::fs::OpenOptions;
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use futures::future::join_all;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,8 @@ use tokio::time::timeout;
 use super::BlocklistService;
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
+/// An update that takes longer, as on a disk that hangs, is reported as failed and still awaited.
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// An output that a start has made a dry run waits this long for the list, and is then emptied.
 const DRY_RUN_TIMEOUT: Duration = Duration::from_secs(4);
@@ -74,18 +77,25 @@ impl BlocklistService {
             }
             Err(_) => Arc::new(create_unknown_list(&self.settings)),
         };
-        loop {
-            let result = self.update_output(output, blocklist.clone(), &mut state).await;
+        let record_result = |result: anyhow::Result<BlocklistSummary>| {
             failing_gauge.set(result.is_err().into());
-            {
-                let health = &mut self.output_health.lock()[index];
-                health.error = result.as_ref().err().map(|error| format!("{error:#}"));
-                if let Ok(summary) = result {
-                    (health.updated, health.blocklist) =
-                        (Some(self.gateway.get_time()), Some(summary));
-                } else {
-                    tracing::error!(path, error = health.error, "blocklist update failed");
-                    self.failed_update_count.inc();
+            let health = &mut self.output_health.lock()[index];
+            health.error = result.as_ref().err().map(|error| format!("{error:#}"));
+            if let Ok(summary) = result {
+                (health.updated, health.blocklist) = (Some(self.gateway.get_time()), Some(summary));
+            } else {
+                tracing::error!(path, error = health.error, "blocklist update failed");
+                self.failed_update_count.inc();
+            }
+        };
+        loop {
+            let mut update = pin!(self.update_output(output, blocklist.clone(), &mut state));
+            loop {
+                match timeout(UPDATE_TIMEOUT, &mut update).await {
+                    Ok(result) => break record_result(result),
+                    Err(_) => {
+                        record_result(Err(anyhow!("the update takes over {UPDATE_TIMEOUT:?}")))
+                    }
                 }
             }
             let delay = if failing_gauge.get() > 0 { RETRY_DELAY } else { Duration::MAX };

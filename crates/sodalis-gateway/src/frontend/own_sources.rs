@@ -15,7 +15,7 @@ use sodalis_sketch::Source;
 
 use crate::metrics::add_metric;
 
-/// The limit for the status and the metrics. Events have none.
+/// The limit for the status and the metric of each source. Events and the count have none.
 const MAX_SOURCE_COUNT: usize = 100;
 
 pub struct OwnSources {
@@ -23,6 +23,8 @@ pub struct OwnSources {
     space: Vec<IpNet>,
     /// By host, or by /24 or /48 if the result names no host.
     recent: Mutex<BTreeMap<IpNet, OwnSource>>,
+    /// The last releasing epoch of every unexpired source, also beyond [`MAX_SOURCE_COUNT`].
+    last_epochs: Mutex<BTreeMap<IpNet, Epoch>>,
     count_gauge: Gauge,
     prefix_gauges: Family<[(&'static str, String); 1], Gauge>,
 }
@@ -41,6 +43,7 @@ impl OwnSources {
         Self {
             space: IpNet::aggregate(&address_space.to_vec()),
             recent: Mutex::default(),
+            last_epochs: Mutex::default(),
             count_gauge: add_metric(
                 registry,
                 "own_sources",
@@ -71,7 +74,10 @@ impl OwnSources {
         for (prefix, _) in recent.extract_if(.., |_, own| own.epoch < first_unexpired_epoch) {
             self.prefix_gauges.remove(&[("prefix", prefix.to_string())]);
         }
+        let mut last_epochs = self.last_epochs.lock();
+        last_epochs.retain(|_, last_epoch| *last_epoch >= first_unexpired_epoch);
         for (prefix, source) in self.list_released(result) {
+            last_epochs.insert(prefix, epoch);
             if !recent.contains_key(&prefix) {
                 if recent.len() >= MAX_SOURCE_COUNT {
                     continue;
@@ -82,7 +88,7 @@ impl OwnSources {
             let hosts = Vec::from_iter((prefix != source.prefix).then_some(prefix));
             recent.insert(prefix, OwnSource { epoch, source: Source { hosts, ..*source } });
         }
-        self.count_gauge.set(recent.len() as i64);
+        self.count_gauge.set(last_epochs.len() as i64);
     }
 
     pub fn list_recent(&self) -> Vec<OwnSource> {

@@ -169,6 +169,17 @@ fn own_source_alert_names_only_addresses_of_the_member() {
 }
 
 #[test]
+fn own_source_count_exceeds_the_limit_of_the_status() {
+    let gateway = TestGateway::start_gateway("");
+    let hosts = (1..=120).map(|index| format!("45.1.0.{index}/32").parse().unwrap()).collect();
+    gateway.publish_sources(vec![Source { hosts, ..create_scanner("45.1.0.1") }]);
+    wait_until("the status has 100 own sources", || {
+        gateway.fetch_json("/v1/status")["own_sources"].get(99).map(drop)
+    });
+    assert_contains(&gateway.fetch_text("/metrics"), "sodalis_gateway_own_sources 120\n");
+}
+
+#[test]
 fn webhook_loses_no_event_to_a_failing_receiver_or_a_restart() {
     let state = Arc::new(Mutex::new((StatusCode::OK, Vec::new())));
     let receive = {

@@ -14,7 +14,7 @@ mod dashboard;
 mod enforcement;
 mod events;
 mod http_server;
-mod known_issues;
+mod hung_output;
 mod limits;
 mod measurements;
 mod namespace;

@@ -1,8 +1,10 @@
-//! An output on a disk that hangs. The test asserts the promise, and is expected to fail.
+//! An output on a disk that hangs.
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::symlink;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::path::Path;
 use std::time::Duration;
 
 use nix::fcntl::{OFlag, open};
@@ -11,9 +13,9 @@ use nix::sys::stat::Mode;
 use crate::outputs::wait_for_file;
 use crate::support::*;
 
-#[test]
-#[should_panic(expected = "the expired route stays loaded")]
-fn routes_expire_while_the_disk_of_their_output_hangs() {
+/// Lets a route expire while the first output's disk hangs, and calls `inspect` with the path of
+/// the loaded routes.
+fn inspect_hung_output<T>(inspect: impl FnOnce(&TestGateway, &Path) -> T) -> T {
     let directory = tempfile::TempDir::new().unwrap();
     let [link, new_link, fifo, loaded] =
         ["link", "new", "fifo", "loaded"].map(|name| directory.path().join(name));
@@ -37,11 +39,32 @@ fn routes_expire_while_the_disk_of_their_output_hangs() {
 
     gateway.set_time(epoch, 600);
     wait_for_file(&gateway, "healthy", |text| !text.contains("11.0.0.1"));
-    std::thread::sleep(Duration::from_secs(2));
-    let routes = std::fs::read_to_string(&loaded).unwrap();
+    let outcome = catch_unwind(AssertUnwindSafe(|| inspect(&gateway, &loaded)));
     // The gateway's runtime waits for the blocked write when it is dropped.
     let reader = File::options().read(true).write(true).open(&fifo).unwrap();
     std::fs::remove_file(&link).unwrap();
     drop((gateway, reader));
+    outcome.unwrap_or_else(|panic| resume_unwind(panic))
+}
+
+#[test]
+fn output_whose_disk_hangs_is_reported() {
+    inspect_hung_output(|gateway, _| {
+        wait_until("the status names the hung update", || {
+            gateway.fetch_text("/v1/status").contains("the update takes over").then_some(())
+        });
+        let metrics = gateway.fetch_text("/metrics");
+        assert!(!metrics.contains("sodalis_blocklist_failed_updates_total 0\n"), "{metrics}");
+    });
+}
+
+/// Known issue: the command loads the routes from the file that cannot be written.
+#[test]
+#[should_panic(expected = "the expired route stays loaded")]
+fn routes_expire_while_the_disk_of_their_output_hangs() {
+    let routes = inspect_hung_output(|_, loaded| {
+        std::thread::sleep(Duration::from_secs(2));
+        std::fs::read_to_string(loaded).unwrap()
+    });
     assert!(!routes.contains("11.0.0.1"), "the expired route stays loaded");
 }
