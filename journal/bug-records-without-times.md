@@ -4,6 +4,7 @@
 - **Symptom:** A minute of packets counted in one epoch, without a warning.
 - **Cause:** An unknown duration was read as 0.
 - **Fix:** Such a record covers the time since its flow's previous one, or else the exporter's last measured active timeout. A warning names
-  the fields. Assuming 60 s from the start was dropped, because it hides the floods of exporters with short timeouts.
-- **Cost:** Open: until one flow has had two records, a record counts in one epoch.
-- **Test:** `continued_flows::record_without_times_covers_the_active_timeout` in `sodalis-flow`.
+  the fields. Until one flow has had two records, a record of 8 packets or more covers 60 s.
+- **Cost:** Until then, a flood behind a short timeout shows late, or not at all if it lasts for one record. The checker's records now state a duration.
+- **Open:** An exporter's first datagram in a file still counts in one epoch: a file of one export has no other epoch, and would show no flood.
+- **Test:** `continued_flows::record_without_times_covers_the_active_timeout`, `first_record_without_times_is_no_burst` in `sodalis-flow`.

@@ -5,6 +5,5 @@
 - **Cause:** The flow table is not saved, so each next record looked like a first one.
 - **Fix:** After a restart, the first total of an older flow counts nothing if the flow has ended before, and else at most 8 packets. Saving
   the table would still miss its last changes after a crash.
-- **Cost:** Each running flow shows no rate for one record. Open: each file of a replay has its own table, so a flow that starts in a file's
-  last minute counts again in the next.
+- **Cost:** Each running flow shows no rate for one record.
 - **Test:** `continued_flows::total_from_before_a_restart_does_not_count_again` in `sodalis-flow`.

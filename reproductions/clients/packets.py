@@ -8,8 +8,8 @@ import subprocess
 import time
 
 ICMP, TCP, UDP, GRE, IPV6_FRAGMENT, ICMPV6 = 1, 6, 17, 47, 44, 58
-# protocol, ports, TCP flags, packets, bytes, fragmentOffset, samplingInterval
-COMMON_FIELDS = [(4, 1), (7, 2), (11, 2), (6, 1), (2, 8), (1, 8), (88, 2), (34, 4)]
+# protocol, ports, TCP flags, packets, bytes, fragmentOffset, samplingInterval, flowDurationMilliseconds
+COMMON_FIELDS = [(4, 1), (7, 2), (11, 2), (6, 1), (2, 8), (1, 8), (88, 2), (34, 4), (161, 1)]
 
 
 def send_ipfix(cluster, gateway, records):
@@ -21,7 +21,7 @@ def send_ipfix(cluster, gateway, records):
             template = struct.pack("!HH", template_id, len(fields)) + b"".join(struct.pack("!HH", *field) for field in fields)
             sets += struct.pack("!HH", 2, 4 + len(template)) + template
             data = b"".join(
-                ipaddress.ip_address(source).packed + ipaddress.ip_address(destination).packed + struct.pack("!BHHBQQHI", *values, 1)
+                ipaddress.ip_address(source).packed + ipaddress.ip_address(destination).packed + struct.pack("!BHHBQQHIB", *values, 1, 0)
                 for source, destination, *values in records[start:start + 20] if ipaddress.ip_address(source).version == version)
             if data:
                 sets += struct.pack("!HH", template_id, 4 + len(data)) + data

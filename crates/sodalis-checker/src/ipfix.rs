@@ -11,8 +11,10 @@ const TEMPLATE_SET_ID: u16 = 2;
 const IPV4_TEMPLATE_ID: u16 = 256;
 const IPV6_TEMPLATE_ID: u16 = 257;
 const RECORD_BYTES_PER_MESSAGE: usize = 1300;
-/// Information element and length of protocol, ports, TCP flags, packets, bytes and sampling interval.
-const COMMON_FIELDS: [(u16, u16); 7] = [(4, 1), (7, 2), (11, 2), (6, 1), (2, 4), (1, 4), (34, 4)];
+/// Information element and length of protocol, ports, TCP flags, packets, bytes, sampling interval and
+/// duration.
+const COMMON_FIELDS: [(u16, u16); 8] =
+    [(4, 1), (7, 2), (11, 2), (6, 1), (2, 4), (1, 4), (34, 4), (161, 1)];
 
 #[derive(Clone, Copy)]
 pub struct FlowRecord {
@@ -80,4 +82,6 @@ fn encode_record(record: &FlowRecord, bytes: &mut Vec<u8>) {
     bytes.push(record.tcp_flags);
     let counters = [record.packet_count, record.packet_count * 60, SAMPLING_INTERVAL];
     bytes.extend(counters.into_iter().flat_map(u32::to_be_bytes));
+    // A duration of 0 puts all packets into the epoch of the record's arrival.
+    bytes.push(0);
 }

@@ -15,9 +15,9 @@ use tokio::time::Instant;
 /// Precedes a hash with `HASH_CONTEXT` of the rest: the encoded time of writing and the templates.
 const FORMAT_TAG: &[u8] = b"sodalis templates 3\n";
 const HASH_CONTEXT: &str = "sodalis templates v3";
-/// Format 2 lacks the hash.
+/// Format 2 lacks the hash, and the last list, the properties of the sampling options.
 const FORMAT_2_TAG: &[u8] = b"sodalis templates 2\n";
-/// Format 1 also lacks the last list, the options of each source port.
+/// Format 1 also lacks the list before it, the options of each source port.
 const FORMAT_1_TAG: &[u8] = b"sodalis templates 1\n";
 /// During a longer outage an exporter may have redefined its templates.
 const MAX_AGE_MILLIS: u64 = 30 * 60_000;
@@ -104,11 +104,11 @@ fn encode_file(saved: &(u64, SavedTemplates)) -> Vec<u8> {
 }
 
 fn decode_file(bytes: &[u8]) -> anyhow::Result<(u64, SavedTemplates)> {
-    if let Some(body) = bytes.strip_prefix(FORMAT_1_TAG) {
-        return Ok(decode_value(&[body, &encode_value::<[()]>(&[])].concat())?);
-    }
-    if let Some(body) = bytes.strip_prefix(FORMAT_2_TAG) {
-        return Ok(decode_value(body)?);
+    for (tag, missing_list_count) in [(FORMAT_1_TAG, 2), (FORMAT_2_TAG, 1)] {
+        if let Some(body) = bytes.strip_prefix(tag) {
+            let empty_lists = encode_value::<[()]>(&[]).repeat(missing_list_count);
+            return Ok(decode_value(&[body, &empty_lists].concat())?);
+        }
     }
     let content = bytes.strip_prefix(FORMAT_TAG).context("unknown format")?;
     let (hash, body) = content.split_first_chunk().context("the file is truncated")?;

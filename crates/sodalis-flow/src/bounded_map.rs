@@ -6,6 +6,7 @@ use indexmap::IndexMap;
 
 /// Holds at most `capacity` entries. When full, it evicts the least recently used quarter, which
 /// keeps the amortized cost of an insertion constant.
+#[derive(Clone)]
 pub(crate) struct BoundedMap<K, V> {
     entries: IndexMap<K, (u64, V), foldhash::fast::RandomState>,
     /// Datagrams arrive in bursts, so comparing with the last used key saves most hashing.
@@ -87,6 +88,10 @@ impl<K: Hash + Eq, V> BoundedMap<K, V> {
             self.evict_lowest(|_| 0, |_, _| {});
         }
         self.entries.insert_full(key, (0, value)).0
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
     }
 
     pub fn is_full(&self) -> bool {

@@ -2,17 +2,20 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
+use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
 
 use crate::address_space::AddressSpace;
+use crate::agent_drops::DropTable;
 use crate::bounded_map::BoundedMap;
+use crate::double_metering::MeterTable;
 use crate::durations::DurationTable;
-use crate::exporter::Exporter;
+use crate::exporter::{Arrival, Exporter, RecordTables};
 use crate::health::SkipReason;
 use crate::selection::Selection;
 use crate::sequence::Sequence;
-use crate::templated::{TemplatedDecoder, Version};
+use crate::templated::{FlowTable, TemplatedDecoder, Version};
 use crate::{
     DatagramError, ExporterCounters, ExporterHealth, ExporterPolicy, FileFormat, FlowRecord,
     OmittedRecords, RecordSelector, Rejections, SavedTemplates, netflow5, sflow,
@@ -82,6 +85,7 @@ impl From<IpAddr> for AddressKey {
 
 struct ExporterTable {
     policy: ExporterPolicy,
+    is_file: bool,
     /// Keyed by exporter address and source address.
     exporters: BoundedMap<(AddressKey, AddressKey), Exporter>,
 }
@@ -91,19 +95,25 @@ impl ExporterTable {
     fn find_exporter(&mut self, source: IpAddr, address: IpAddr) -> Option<&mut Exporter> {
         self.exporters.get_or_try_insert_with((address.into(), source.into()), || {
             let settings = self.policy.find_settings(source, address)?;
-            Some(Exporter::new(address, settings, self.policy.allows_inference))
+            Some(Exporter::new(address, settings, self.policy.allows_inference, self.is_file))
         })
     }
 }
+
+/// What a decoder knows of the flows that have several records.
+#[derive(Clone)]
+pub(crate) struct TrackedFlows(FlowTable, DurationTable);
 
 /// Decodes datagrams of any supported protocol, from any number of exporters, in bounded memory.
 pub struct Decoder {
     table: ExporterTable,
     address_space: Option<AddressSpace>,
     templated: TemplatedDecoder,
-    durations: DurationTable,
+    tables: RecordTables,
+    drops: DropTable,
     expected_sequence_numbers: BoundedMap<(AddressKey, u16, ExportProtocol, u32), Sequence>,
     rejections: Rejections,
+    first_arrival_unix_millis: Option<u64>,
     pub(crate) last_arrival_unix_millis: u64,
     has_skipped_data: bool,
     loss_start_unix_millis: Option<u64>,
@@ -115,11 +125,17 @@ impl Decoder {
         templated.allows_inference = policy.allows_inference;
         Self {
             address_space: policy.address_space.take(),
-            table: ExporterTable { policy, exporters: BoundedMap::new(MAX_EXPORTERS) },
+            table: ExporterTable {
+                policy,
+                is_file: false,
+                exporters: BoundedMap::new(MAX_EXPORTERS),
+            },
             templated,
-            durations: DurationTable::new(),
+            tables: RecordTables { durations: DurationTable::new(), meters: MeterTable::new() },
+            drops: DropTable::new(),
             expected_sequence_numbers: BoundedMap::new(MAX_STREAMS),
             rejections: Rejections::default(),
+            first_arrival_unix_millis: None,
             last_arrival_unix_millis: 0,
             has_skipped_data: false,
             loss_start_unix_millis: None,
@@ -135,6 +151,7 @@ impl Decoder {
     /// assembled from parts that were recorded at different times.
     pub(crate) fn create_for_file(policy: ExporterPolicy, format: FileFormat) -> Self {
         let mut decoder = Self::new(policy.accept_unlisted());
+        decoder.table.is_file = true;
         decoder.templated.netflow9_lifetime_millis = u64::MAX;
         decoder.templated.applies_withdrawals = format == FileFormat::Ipfix;
         decoder
@@ -186,7 +203,9 @@ impl Decoder {
         records: &mut Vec<FlowRecord>,
         omitted: &mut OmittedRecords,
     ) -> Result<(), DatagramError> {
+        self.first_arrival_unix_millis.get_or_insert(arrival_unix_millis);
         self.last_arrival_unix_millis = arrival_unix_millis;
+        let allows_inference = self.allows_inference();
         // A dual-stack socket reports IPv4 senders as IPv4-mapped addresses.
         let source_address = match &source {
             SocketAddr::V4(source) => IpAddr::V4(*source.ip()),
@@ -226,7 +245,10 @@ impl Decoder {
         let result = protocol.ok_or(DatagramError::UnknownProtocol).and_then(|protocol| {
             let summary = match protocol {
                 ExportProtocol::Netflow5 => netflow5::decode_datagram(datagram, output),
-                ExportProtocol::Sflow => sflow::decode_datagram(datagram, output),
+                ExportProtocol::Sflow => {
+                    let drops = allows_inference.then_some(&mut self.drops);
+                    sflow::decode_datagram(datagram, address, drops, output)
+                }
                 ExportProtocol::Templated(version) => {
                     self.templated.decode_message(version, (&address, port), datagram, output)
                 }
@@ -234,8 +256,11 @@ impl Decoder {
             Ok((protocol, summary?))
         });
         exporter.sends_sflow = protocol == Some(ExportProtocol::Sflow);
-        let arrival = (port, arrival_unix_millis);
-        exporter.admit_records(records, first_index, arrival, &mut self.durations, address_space);
+        let export_seconds = result.as_ref().ok().and_then(|(_, it)| it.export_unix_seconds);
+        let export_unix_millis = (export_seconds.filter(|&seconds| seconds != 0))
+            .map_or(arrival_unix_millis, |seconds| u64::from(seconds) * 1000);
+        let arrival = Arrival { port, unix_millis: arrival_unix_millis, export_unix_millis };
+        exporter.admit_records(records, first_index, arrival, &mut self.tables, address_space);
 
         let health = &mut exporter.health;
         health.counters.datagrams += 1;
@@ -255,6 +280,11 @@ impl Decoder {
         let stream = (address.into(), port, protocol, summary.stream_id);
         let sequence = self.expected_sequence_numbers.get_or_insert_with(stream, Sequence::default);
         let (number, increment) = (summary.sequence_number, summary.sequence_increment);
+        if let ExportProtocol::Templated(version) = protocol {
+            let stream = (address, port, version, summary.stream_id);
+            let is_consecutive = sequence.is_expected(number);
+            self.templated.check_announcements(stream, arrival_unix_millis, is_consecutive);
+        }
         if let Some(gap) = sequence.add_datagram(number, increment, arrival_unix_millis) {
             health.counters.sequence_gaps += 1;
             self.loss_start_unix_millis =
@@ -263,11 +293,13 @@ impl Decoder {
         Ok(())
     }
 
-    /// Applies the policy and accounting to a record that another collector decoded.
+    /// Applies the policy and accounting to a record that another collector decoded, and received at
+    /// `received_unix_millis`.
     pub(crate) fn admit_record(
         &mut self,
         address: IpAddr,
         is_sflow: bool,
+        received_unix_millis: Option<u64>,
         record: Result<FlowRecord, SkipReason>,
         records: &mut Vec<FlowRecord>,
     ) {
@@ -276,11 +308,21 @@ impl Decoder {
         match record {
             Ok(record) => {
                 records.push(record);
-                let (index, arrival) = (records.len() - 1, (0, record.end_unix_millis));
-                let space = self.address_space.as_ref();
-                exporter.admit_records(records, index, arrival, &mut self.durations, space);
+                let unix_millis = record.end_unix_millis;
+                let export_unix_millis = received_unix_millis.unwrap_or(unix_millis);
+                let arrival = Arrival { port: 0, unix_millis, export_unix_millis };
+                let (index, space) = (records.len() - 1, self.address_space.as_ref());
+                exporter.admit_records(records, index, arrival, &mut self.tables, space);
             }
             Err(reason) => exporter.health.counters.count_skipped(reason),
+        }
+    }
+
+    /// Counts `count` datagrams from `address` that could not be decoded because of `cause`.
+    pub(crate) fn count_malformed_datagrams(&mut self, address: IpAddr, count: u64, cause: &str) {
+        if let Some(Exporter { health, .. }) = self.table.find_exporter(address, address) {
+            health.counters.malformed_datagrams += count;
+            health.last_error = Some(cause.into());
         }
     }
 
@@ -321,5 +363,19 @@ impl Decoder {
     /// Takes the definitions of `lookahead` that apply at `now_unix_millis`.
     pub(crate) fn adopt_definitions(&mut self, lookahead: &mut Self, now_unix_millis: u64) {
         self.templated.adopt_definitions(&mut lookahead.templated, now_unix_millis);
+    }
+
+    /// Returns the first and the last arrival, if some record has depended on an earlier one, or may.
+    pub(crate) fn find_continuable_span(&self) -> Option<RangeInclusive<u64>> {
+        let has_flows = !self.templated.flows.is_empty() || self.tables.durations.has_continuations;
+        Some(self.first_arrival_unix_millis.filter(|_| has_flows)?..=self.last_arrival_unix_millis)
+    }
+
+    pub(crate) fn into_tracked_flows(self) -> TrackedFlows {
+        TrackedFlows(self.templated.flows, self.tables.durations)
+    }
+
+    pub(crate) fn continue_flows(&mut self, flows: TrackedFlows) {
+        TrackedFlows(self.templated.flows, self.tables.durations) = flows;
     }
 }

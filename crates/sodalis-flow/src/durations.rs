@@ -5,7 +5,8 @@ use std::hash::BuildHasher;
 
 use crate::FlowRecord;
 use crate::bounded_map::BoundedMap;
-use crate::exporter::Exporter;
+use crate::exporter::{Arrival, Exporter};
+use crate::health::LONG_FLOW_MILLIS;
 
 /// About 20 MiB.
 const MAX_FLOWS: usize = 1 << 18;
@@ -21,6 +22,10 @@ const MAX_RECORD_GAP_MILLIS: u64 = 125_000;
 const MIN_STREAM_PACKETS: u64 = 8;
 /// A record with over this many times the packets of the previous one may not be its continuation.
 const MAX_PACKET_RATIO: u64 = 8;
+/// A flow was exported for inactivity if it had no packet for this long and for [`MAX_PACKET_GAPS`].
+const MAX_EXPORT_DELAY_MILLIS: u64 = 2000;
+/// In multiples of the flow's mean time between packets.
+const MAX_PACKET_GAPS: u64 = 3;
 
 /// The latest record of a flow.
 #[derive(Clone, Copy)]
@@ -32,17 +37,28 @@ struct Flow {
     /// The time since the flow's previous export, or else the stated duration.
     period_millis: u32,
     packets: u32,
+    /// Whether the flow still had packets at its export, so that the exporter has kept it.
+    is_active: bool,
+    /// Whether an earlier export had a record with the same start.
+    is_repeated: bool,
 }
 
+#[derive(Clone)]
 pub(crate) struct DurationTable {
     /// Keyed by a randomly seeded hash.
     flows: BoundedMap<u64, Flow>,
     hasher: foldhash::quality::RandomState,
+    /// Whether the duration of any record has followed from an earlier one.
+    pub has_continuations: bool,
 }
 
 impl DurationTable {
     pub fn new() -> Self {
-        Self { flows: BoundedMap::new(MAX_FLOWS), hasher: Default::default() }
+        Self {
+            flows: BoundedMap::new(MAX_FLOWS),
+            hasher: Default::default(),
+            has_continuations: false,
+        }
     }
 
     /// Gives each of `records` that continues a flow the time since the flow's previous record.
@@ -50,8 +66,7 @@ impl DurationTable {
     pub fn correct_durations(
         &mut self,
         exporter: &mut Exporter,
-        port: u16,
-        arrival_unix_millis: u64,
+        arrival: Arrival,
         records: &mut [FlowRecord],
     ) {
         for record in records {
@@ -60,7 +75,7 @@ impl DurationTable {
                 None => record.packets > Some(1),
             };
             if is_tracked {
-                self.correct_duration(exporter, port, arrival_unix_millis, record);
+                self.correct_duration(exporter, arrival, record);
             }
         }
     }
@@ -68,10 +83,10 @@ impl DurationTable {
     fn correct_duration(
         &mut self,
         exporter: &mut Exporter,
-        port: u16,
-        arrival_unix_millis: u64,
+        arrival: Arrival,
         record: &mut FlowRecord,
     ) {
+        let Arrival { port, unix_millis: arrival_unix_millis, export_unix_millis } = arrival;
         let hash = self.hasher.hash_one((
             (exporter.health.address, port, record.input_interface, record.direction),
             (record.src_addr, record.dst_addr, record.src_port, record.dst_port),
@@ -89,6 +104,7 @@ impl DurationTable {
             let end_gap = end_unix_millis.saturating_sub(flow.end_unix_millis);
             end_gap.max(arrival_unix_millis.saturating_sub(flow.arrival_unix_millis))
         });
+        let is_later_export = gap_millis >= Some(TOLERANCE_MILLIS);
         // Records of one export differ in a field that is not read, such as the class of service.
         let elapsed_millis = continued.zip(gap_millis).map(|(flow, gap)| match gap {
             ..TOLERANCE_MILLIS => flow.duration_millis,
@@ -99,8 +115,20 @@ impl DurationTable {
             _ => elapsed_millis.or(record.duration_millis).unwrap_or(0),
         };
         let duration_millis = if let Some(stated) = record.duration_millis {
-            // Such records may also end at different times. A flow's own are a period apart.
-            (continued.zip(elapsed_millis))
+            if let Some(flow) = previous.filter(|flow| flow.is_active) {
+                let start_millis = start_unix_millis.unwrap_or(0);
+                let is_reset = start_millis.abs_diff(flow.end_unix_millis) <= TOLERANCE_MILLIS;
+                let change = i8::from(is_reset) - i8::from(is_later_export);
+                exporter.start_reset_balance = exporter.start_reset_balance.saturating_add(change);
+            }
+            // Such records may also end at different times. A flow's own are a period apart, and
+            // follow only a record at the active timeout of an exporter that keeps the start.
+            let may_continue = |flow: &Flow| {
+                !is_later_export
+                    || flow.is_active && exporter.start_reset_balance <= 0
+                    || flow.is_repeated && stated > LONG_FLOW_MILLIS
+            };
+            (continued.filter(may_continue).zip(elapsed_millis))
                 .filter(|(flow, _)| packets <= MAX_PACKET_RATIO * u64::from(flow.packets))
                 .map_or(stated, |(flow, elapsed)| elapsed.max(flow.period_millis).min(stated))
         } else {
@@ -117,10 +145,19 @@ impl DurationTable {
             if is_stream {
                 exporter.active_timeout_millis = elapsed_millis;
             }
-            (elapsed_millis.filter(|_| gap_millis <= Some(MAX_RECORD_GAP_MILLIS)))
-                .or(exporter.active_timeout_millis)
-                .unwrap_or(0)
+            // Until the timeout is measured, the longest one gives no false flood. A file may consist
+            // of one export, whose packets would then fall into epochs that it does not have.
+            let may_be_stream = packets >= MIN_STREAM_PACKETS && !exporter.is_at_file_start();
+            (elapsed_millis
+                .filter(|&millis| millis > 0 && gap_millis <= Some(MAX_RECORD_GAP_MILLIS)))
+            .or(exporter.active_timeout_millis)
+            .unwrap_or(if may_be_stream { MAX_ACTIVE_TIMEOUT_MILLIS } else { 0 })
         };
+        self.has_continuations |=
+            is_later_export && record.duration_millis != Some(duration_millis);
+        let packet_gap_millis = u64::from(duration_millis) / packets.max(1);
+        let is_active = export_unix_millis.saturating_sub(end_unix_millis)
+            <= MAX_EXPORT_DELAY_MILLIS + MAX_PACKET_GAPS * packet_gap_millis;
         record.duration_millis = Some(duration_millis).filter(|&millis| millis > 0);
 
         if previous.is_none() && self.flows.is_full() {
@@ -140,6 +177,8 @@ impl DurationTable {
             duration_millis,
             period_millis,
             packets,
+            is_active,
+            is_repeated: is_later_export || continued.is_some_and(|flow| flow.is_repeated),
         };
         *self.flows.get_or_insert_with(hash, || flow) = flow;
     }

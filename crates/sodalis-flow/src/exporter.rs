@@ -5,11 +5,12 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use crate::address_space::AddressSpace;
+use crate::double_metering::MeterTable;
 use crate::durations::DurationTable;
 use crate::health::MAX_USUAL_INTERVAL;
 use crate::packet::Tunnel;
 use crate::selection::SelectionState;
-use crate::{Coverage, ExporterHealth, ExporterSettings, FlowRecord};
+use crate::{Coverage, DirectionFilter, ExporterHealth, ExporterSettings, FlowRecord};
 
 /// The highest default of a known device, that of Arista's sFlow agent.
 pub(crate) const MAX_PLAUSIBLE_INTERVAL: u32 = 1 << 20;
@@ -19,6 +20,25 @@ const MAX_ACTIVE_TIMEOUT_MILLIS: u64 = 30 * 60_000;
 const FULLY_INSPECTED_RECORD_COUNT: u64 = 1 << 20;
 /// A prime, so that it does not keep meeting the same one of an exporter's alternating templates.
 const INSPECTION_INTERVAL: u64 = 31;
+/// The start of the year 2000. An earlier time is an uptime, or from a clock that was never set.
+const MIN_PLAUSIBLE_UNIX_MILLIS: u64 = 946_684_800_000;
+/// A flow cannot end after its export, but a converted file may have a wrong time zone.
+const MAX_END_LEAD_MILLIS: u64 = 24 * 60 * 60_000;
+
+/// From where and when records arrived.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub port: u16,
+    pub unix_millis: u64,
+    /// By the exporter's clock, if the export states it.
+    pub export_unix_millis: u64,
+}
+
+/// The state that relates a record to earlier ones, of all exporters.
+pub(crate) struct RecordTables {
+    pub durations: DurationTable,
+    pub meters: MeterTable,
+}
 
 /// Returns whether `interval` is more probably an exporter's fault than its setting. NetFlow and
 /// IPFIX exporters that write a usual interval in little-endian order give a multiple of 65,536.
@@ -35,14 +55,24 @@ pub(crate) struct Exporter {
     pub selection_state: SelectionState,
     /// The time between the records of a stream, if they have no times.
     pub active_timeout_millis: Option<u32>,
+    /// Positive if its flows' consecutive records mostly start anew, and negative if they keep the start.
+    pub start_reset_balance: i8,
+    /// Whether it has metered some flow both on ingress and on egress.
+    has_duplicates: bool,
     allows_inference: bool,
+    is_in_file: bool,
     first_arrival_unix_millis: Option<u64>,
     /// The datagrams and rows so far.
     unit_count: u64,
 }
 
 impl Exporter {
-    pub fn new(address: IpAddr, settings: Arc<ExporterSettings>, allows_inference: bool) -> Self {
+    pub fn new(
+        address: IpAddr,
+        settings: Arc<ExporterSettings>,
+        allows_inference: bool,
+        is_in_file: bool,
+    ) -> Self {
         let health = ExporterHealth::new(address);
         Self {
             settings,
@@ -50,7 +80,10 @@ impl Exporter {
             sends_sflow: false,
             selection_state: SelectionState::default(),
             active_timeout_millis: None,
+            start_reset_balance: 0,
+            has_duplicates: false,
             allows_inference,
+            is_in_file,
             first_arrival_unix_millis: None,
             unit_count: 0,
         }
@@ -62,11 +95,17 @@ impl Exporter {
         arrival_unix_millis.saturating_sub(first_millis) <= MAX_ACTIVE_TIMEOUT_MILLIS
     }
 
-    /// Returns whether records of the next datagram may be omitted. An inspected one is decoded whole.
+    /// Returns whether the next datagram or row is its first one in a file.
+    pub fn is_at_file_start(&self) -> bool {
+        self.is_in_file && self.unit_count == 0
+    }
+
+    /// Returns whether records of the next datagram may be omitted. An inspected one is decoded
+    /// whole, as is one that may hold duplicates.
     pub fn start_selection(&mut self) -> bool {
         let bypass_count = self.selection_state.bypass_count;
         self.selection_state.bypass_count = bypass_count.saturating_sub(1);
-        bypass_count == 0 && self.find_inspection_weight().is_none()
+        bypass_count == 0 && !self.has_duplicates && self.find_inspection_weight().is_none()
     }
 
     /// Returns for how many records each one of the next datagram stands, if that is inspected.
@@ -77,13 +116,13 @@ impl Exporter {
         (self.unit_count + 1).is_multiple_of(INSPECTION_INTERVAL).then_some(INSPECTION_INTERVAL)
     }
 
-    /// Filters, corrects and counts `records[first_index..]`, which arrived from source port `port`.
+    /// Filters, corrects and counts `records[first_index..]`.
     pub fn admit_records(
         &mut self,
         records: &mut Vec<FlowRecord>,
         first_index: usize,
-        (port, arrival_unix_millis): (u16, u64),
-        durations: &mut DurationTable,
+        arrival: Arrival,
+        tables: &mut RecordTables,
         address_space: Option<&AddressSpace>,
     ) {
         if self.settings.filters_records() {
@@ -97,10 +136,14 @@ impl Exporter {
         if !is_regular && records[first_index..].iter().any(needs_validation) {
             records.extract_if(first_index.., |new| !self.validate_record(new)).for_each(drop);
         }
-        let new_records = &mut records[first_index..];
         if self.allows_inference {
-            durations.correct_durations(self, port, arrival_unix_millis, new_records);
+            if self.is_in_file {
+                self.replace_implausible_times(&mut records[first_index..], arrival);
+            }
+            self.remove_duplicates(records, first_index, arrival, &mut tables.meters);
+            tables.durations.correct_durations(self, arrival, &mut records[first_index..]);
         }
+        let new_records = &mut records[first_index..];
         if self.settings.corrects_records() {
             for record in &mut *new_records {
                 record.sampling_interval = self.settings.correct_interval(record.sampling_interval);
@@ -116,6 +159,40 @@ impl Exporter {
         self.health.counters.records += new_records.len() as u64;
         if let Some(record) = new_records.last() {
             self.health.sampling_interval = record.sampling_interval;
+        }
+    }
+
+    /// Gives the time of export to each record with an implausible end, which selects its epoch.
+    fn replace_implausible_times(&mut self, records: &mut [FlowRecord], arrival: Arrival) {
+        let export_millis = arrival.export_unix_millis;
+        let plausible =
+            MIN_PLAUSIBLE_UNIX_MILLIS..=export_millis.saturating_add(MAX_END_LEAD_MILLIS);
+        for record in records.iter_mut().filter(|_| plausible.contains(&export_millis)) {
+            if !plausible.contains(&record.end_unix_millis) {
+                record.end_unix_millis = export_millis;
+                self.health.counters.records_with_implausible_time += 1;
+            }
+        }
+    }
+
+    /// Removes the second record of packets that were metered on ingress and on egress.
+    fn remove_duplicates(
+        &mut self,
+        records: &mut Vec<FlowRecord>,
+        first_index: usize,
+        arrival: Arrival,
+        meters: &mut MeterTable,
+    ) {
+        // Until the first duplicate, only the inspected datagrams cost a lookup.
+        let is_suspected = self.has_duplicates || self.find_inspection_weight().is_some();
+        if is_suspected && self.settings.direction != Some(DirectionFilter::Any) {
+            let address = self.health.address;
+            let duplicates = records.extract_if(first_index.., |record| {
+                meters.check_duplicate(address, arrival.unix_millis, record)
+            });
+            let duplicate_count = duplicates.count() as u64;
+            self.health.counters.filtered_records += duplicate_count;
+            self.has_duplicates |= duplicate_count > 0;
         }
     }
 

@@ -12,7 +12,8 @@ pub(crate) const MAX_USUAL_INTERVAL: u32 = 65_536;
 const MAX_CLOCK_SKEW_SECONDS: u64 = 60;
 /// An exporter with this many ICMP records of type 0, and no others, does not export the type.
 const MIN_ZERO_TYPE_COUNT: u64 = 16;
-const LONG_FLOW_MILLIS: u32 = 65_000;
+/// No documented active timeout explains a longer record.
+pub(crate) const LONG_FLOW_MILLIS: u32 = 65_000;
 
 /// Totals since the decoder first saw an exporter. After about a million records, those that describe
 /// a field other than the sampling interval are estimated from a sample of the datagrams.
@@ -31,6 +32,8 @@ pub struct ExporterCounters {
     /// Rows of nfdump's CSV whose counters do not establish one interval.
     pub records_with_uncertain_interval: u64,
     pub records_with_implausible_interval: u64,
+    /// Records of a file whose end is before the year 2000, or long after their export.
+    pub records_with_implausible_time: u64,
     pub records_without_packets: u64,
     /// Only the rules for UDP need a byte count.
     pub udp_records_without_bytes: u64,
@@ -53,7 +56,7 @@ pub struct ExporterCounters {
     pub long_records: u64,
     pub tcp_records: u64,
     pub tcp_records_without_flags: u64,
-    /// Records that the exporter's filters removed.
+    /// Records that the exporter's filters removed, or whose packets another record has counted.
     pub filtered_records: u64,
     /// Records that were skipped because they state no new packet.
     pub records_without_traffic: u64,
@@ -174,7 +177,7 @@ impl ExporterHealth {
             (counters.sequence_gaps, "sequence gaps: datagrams were lost"),
             (
                 counters.agent_drops,
-                "samples dropped by the sFlow agent since its start, so rates were too low; raise \
+                "samples dropped by the sFlow agent since its start, so rates may be too low; raise \
                  its sampling interval",
             ),
             (
@@ -193,6 +196,11 @@ impl ExporterHealth {
                  `sampling_interval` if the exporter has only one",
             ),
             (counters.records_with_implausible_interval, implausible.as_str()),
+            (
+                counters.records_with_implausible_time,
+                "records with an implausible end time count at their time of export; check the \
+                 time fields of the flow record",
+            ),
             (
                 counters.records_without_packets,
                 "records without a packet count stand for one packet each, which hides floods; add \

@@ -5,9 +5,11 @@
 //! exporter.
 
 mod address_space;
+mod agent_drops;
 mod bounded_map;
 mod cursor;
 mod decoder;
+mod double_metering;
 mod durations;
 mod error;
 mod exporter;

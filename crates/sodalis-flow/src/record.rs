@@ -63,6 +63,9 @@ pub struct FlowRecord {
     pub input_interface: Option<u32>,
     #[serde(skip)]
     pub direction: Option<Direction>,
+    /// In the reverse record of a biflow, which has no `direction`, that of the forward record.
+    #[serde(skip)]
+    pub forward_direction: Option<Direction>,
 }
 
 impl FlowRecord {
@@ -83,6 +86,7 @@ impl FlowRecord {
         end_unix_millis: 0,
         input_interface: None,
         direction: None,
+        forward_direction: None,
     };
 
     /// Removes the direction egress if the flow leaves through its input interface. A probe such as
@@ -114,6 +118,7 @@ impl FlowRecord {
             packets,
             bytes,
             direction: None,
+            forward_direction: self.direction,
             ..*self
         }
     }

@@ -19,6 +19,11 @@ pub(crate) struct SequenceGap {
 }
 
 impl Sequence {
+    /// Returns whether `number` directly follows the previous datagram.
+    pub fn is_expected(&self, number: u32) -> bool {
+        self.expected_number == Some(number)
+    }
+
     /// `increment` leads from `number` to that of the next datagram, if it is known.
     pub fn add_datagram(
         &mut self,

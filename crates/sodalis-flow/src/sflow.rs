@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::num::NonZeroU32;
 
 use crate::address_space::AddressSpace;
+use crate::agent_drops::{DropTable, SamplerState};
 use crate::cursor::Cursor;
 use crate::decoder::{DatagramSummary, Output};
 use crate::health::SkipReason;
@@ -47,8 +48,11 @@ fn read_version_and_agent(cursor: &mut Cursor) -> Option<Option<IpAddr>> {
     }
 }
 
+/// With `drops`, the intervals also cover the samples that `agent` has dropped.
 pub(crate) fn decode_datagram(
     datagram: &[u8],
+    agent: IpAddr,
+    mut drops: Option<&mut DropTable>,
     output: &mut Output,
 ) -> Result<DatagramSummary, DatagramError> {
     let mut cursor = Cursor(datagram);
@@ -61,7 +65,14 @@ pub(crate) fn decode_datagram(
             read_structure(&mut cursor).ok_or(DatagramError::Truncated("sFlow sample"))?;
         match format {
             FLOW_SAMPLE | EXPANDED_FLOW_SAMPLE => {
-                read_flow_sample(body, format == EXPANDED_FLOW_SAMPLE, output)
+                let arrival_millis = output.arrival_unix_millis;
+                let find_interval = |source, state: SamplerState| match &mut drops {
+                    Some(drops) if state.drops > 0 => {
+                        drops.correct_interval((agent, sub_agent_id, source), state, arrival_millis)
+                    }
+                    _ => state.sampling_rate,
+                };
+                read_flow_sample(body, format == EXPANDED_FLOW_SAMPLE, find_interval, output)
                     .ok_or(DatagramError::Truncated("sFlow flow sample"))?;
             }
             COUNTER_SAMPLE | EXPANDED_COUNTER_SAMPLE => {}
@@ -90,26 +101,37 @@ fn read_structure<'a>(cursor: &mut Cursor<'a>) -> Option<(u32, Cursor<'a>)> {
     Some((format, Cursor(body)))
 }
 
-/// Reads a data source or an interface, and returns its index if it names one interface. The
-/// compact encoding packs the type into the bits above `index_bits`.
-fn read_interface(cursor: &mut Cursor, is_expanded: bool, index_bits: u32) -> Option<Option<u32>> {
-    let [kind, index] = if is_expanded {
-        read_words(cursor)?
+/// Reads the type and index of a data source or an interface. The compact encoding packs the type
+/// into the bits above `index_bits`.
+fn read_entity(cursor: &mut Cursor, is_expanded: bool, index_bits: u32) -> Option<[u32; 2]> {
+    if is_expanded {
+        read_words(cursor)
     } else {
-        cursor.read_u32().map(|word| [word >> index_bits, word & ((1 << index_bits) - 1)])?
-    };
-    Some((kind == 0 && index != 0 && index != NO_INTERFACE).then_some(index))
+        cursor.read_u32().map(|word| [word >> index_bits, word & ((1 << index_bits) - 1)])
+    }
+}
+
+/// Returns the index of an entity that is one interface.
+fn get_interface([kind, index]: [u32; 2]) -> Option<u32> {
+    (kind == 0 && index != 0 && index != NO_INTERFACE).then_some(index)
 }
 
 /// Returns `None` if the sample is truncated.
-fn read_flow_sample(mut cursor: Cursor, is_expanded: bool, output: &mut Output) -> Option<()> {
+fn read_flow_sample(
+    mut cursor: Cursor,
+    is_expanded: bool,
+    find_interval: impl FnOnce([u32; 2], SamplerState) -> u32,
+    output: &mut Output,
+) -> Option<()> {
     let _sequence_number = cursor.read_u32()?;
-    let data_source = read_interface(&mut cursor, is_expanded, 24)?;
-    let [sampling_rate, _sample_pool, drops] = read_words(&mut cursor)?;
+    let source = read_entity(&mut cursor, is_expanded, 24)?;
+    let [sampling_rate, sample_pool, drops] = read_words(&mut cursor)?;
+    let interval = find_interval(source, SamplerState { sampling_rate, sample_pool, drops });
+    let data_source = get_interface(source);
     // Agents differ in whether the total is the data source's or their own, so none are added.
     output.counters.agent_drops = output.counters.agent_drops.max(drops.into());
-    let input_interface = read_interface(&mut cursor, is_expanded, 30)?;
-    let output_interface = read_interface(&mut cursor, is_expanded, 30)?;
+    let input_interface = get_interface(read_entity(&mut cursor, is_expanded, 30)?);
+    let output_interface = get_interface(read_entity(&mut cursor, is_expanded, 30)?);
 
     let (mut header, mut ip_fields) = (None, None);
     for _ in 0..cursor.read_u32()? {
@@ -120,7 +142,7 @@ fn read_flow_sample(mut cursor: Cursor, is_expanded: bool, output: &mut Output) 
         }
     }
     let record = output.records.push_mut(FlowRecord::EMPTY);
-    record.sampling_interval = NonZeroU32::new(sampling_rate);
+    record.sampling_interval = NonZeroU32::new(interval);
     (record.end_unix_millis, record.duration_millis) = (output.arrival_unix_millis, Some(0));
     record.input_interface = input_interface;
     record.direction = match data_source {

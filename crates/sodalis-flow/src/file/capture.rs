@@ -19,10 +19,14 @@ const USUAL_COLLECTOR_PORTS: [u16; 5] = [2055, 4739, 6343, 9995, 9996];
 const DNS_PORT: u16 = 53;
 const LINUX_COOKED: u16 = 113;
 const LINUX_COOKED_V2: u16 = 276;
+const MISSING_FRAGMENTS: &str =
+    "the capture lacks IP fragments, which a filter by port omits; filter by host instead";
 
 pub(super) struct CaptureSource {
     reader: FrameReader,
     reassembler: Reassembler,
+    /// For each exporter, the first fragments that were not completed.
+    incomplete_counts: BoundedMap<IpAddr, u64>,
     packet_count: u64,
     has_export_datagram: bool,
     collectors: Collectors,
@@ -34,6 +38,7 @@ impl CaptureSource {
         Ok(Self {
             reader: FrameReader::open_input(input).map_err(|error| error.to_string())?,
             reassembler: Reassembler::new(),
+            incomplete_counts: BoundedMap::new(MAX_EXPORTERS),
             packet_count: 0,
             has_export_datagram: false,
             collectors: Collectors(BoundedMap::new(MAX_EXPORTERS)),
@@ -53,8 +58,20 @@ impl CaptureSource {
         let reassembled;
         let mut udp = packet.payload;
         if packet.fragment.has_more || packet.fragment.offset != 0 {
-            reassembled = self.reassembler.add_fragment(&packet).unwrap_or_default();
+            let is_first = packet.fragment.offset == 0 && !self.reassembler.has_fragment(&packet);
+            reassembled =
+                self.reassembler.add_fragment(&packet, frame.unix_millis).unwrap_or_default();
+            // Only the error for a truncated datagram tells a first fragment of an export from others.
+            if is_first && self.collectors.parse_export_datagram(packet.dst_addr, udp).is_err() {
+                self.has_export_datagram = true;
+                *self.incomplete_counts.get_or_insert_with(packet.src_addr, || 0) += 1;
+            }
             udp = &reassembled;
+            if let Ok(Some(_)) = self.collectors.parse_export_datagram(packet.dst_addr, udp)
+                && let Some(count) = self.incomplete_counts.get_mut(&packet.src_addr)
+            {
+                *count = count.saturating_sub(1);
+            }
         }
         if let Some(([src_port, dst_port], payload)) =
             self.collectors.parse_export_datagram(packet.dst_addr, udp)?
@@ -128,6 +145,11 @@ impl RecordSource for CaptureSource {
             .decode_packet(decoder, records)
             .map_err(|cause| format!("packet {}: {cause}", self.packet_count + 1))?;
         self.packet_count += u64::from(has_packet);
+        if !has_packet {
+            for (&address, &count) in self.incomplete_counts.iter_entries().filter(|it| *it.1 > 0) {
+                decoder.count_malformed_datagrams(address, count, MISSING_FRAGMENTS);
+            }
+        }
         if !has_packet && self.packet_count > 0 && !self.has_export_datagram {
             return Err(format!(
                 "none of the {} packets is a NetFlow, IPFIX or sFlow datagram; capture the \

@@ -82,6 +82,7 @@ impl RecordSource for Goflow2Source {
             decoder.admit_record(
                 exporter,
                 message.flow_type == "SFLOW_5" || message.flow_type == 1,
+                convert_time(&message.time_received_ns, message.received_seconds)?,
                 message.convert_to_record()?.ok_or(SkipReason::NotIp),
                 records,
             );
@@ -126,6 +127,7 @@ impl Message {
             end_unix_millis: end.or(received).ok_or("no time_flow_end_ns or time_received_ns")?,
             input_interface: self.in_if,
             direction: None,
+            forward_direction: None,
         }))
     }
 }

@@ -5,11 +5,8 @@
 use std::collections::VecDeque;
 
 use super::{FileError, FlowFile};
-use crate::templated::MAX_LOOKAHEAD_MILLIS;
+use crate::templated::SCANNED_MILLIS;
 use crate::{Decoder, ExporterPolicy};
-
-/// The excess shows the refresh period of a definition before that applies.
-const SCANNED_MILLIS: u64 = MAX_LOOKAHEAD_MILLIS * 3 / 2;
 
 /// A second reader of a file, which stays ahead of the first once data has lacked its template or
 /// its sampling interval.
@@ -32,6 +29,9 @@ impl Lookahead {
         };
         let (mut scanned, mut reopened) = (open_file()?, open_file()?);
         scanned.decoder.start_lookahead();
+        if let Some(flows) = &file.earlier_flows {
+            reopened.decoder.continue_flows(flows.clone());
+        }
         reopened.lookahead = Some(Box::new(Self { scanned, arrivals: VecDeque::new() }));
         let mut records = Vec::new();
         while reopened.unit_count < unit_index && reopened.read_unit(&mut records) {

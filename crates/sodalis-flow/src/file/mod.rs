@@ -15,11 +15,13 @@ mod text;
 use std::error::Error;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use self::lookahead::Lookahead;
+use crate::decoder::TrackedFlows;
 use crate::{Decoder, ExporterHealth, ExporterPolicy, FlowRecord};
 
 const BATCH_RECORD_COUNT: usize = 1024;
@@ -102,6 +104,8 @@ pub struct FlowFile {
     /// Present until `lookahead` starts, if the file can be read again and may hold templates.
     lookahead_policy: Option<ExporterPolicy>,
     lookahead: Option<Box<Lookahead>>,
+    /// The flows at the start of the file, which a reader with a lookahead needs again.
+    earlier_flows: Option<TrackedFlows>,
     /// An error that is returned once the records before it have been.
     deferred_cause: Option<String>,
     unread_records: std::vec::IntoIter<FlowRecord>,
@@ -158,11 +162,26 @@ impl FlowFile {
             unit_count: 0,
             lookahead_policy: None,
             lookahead: None,
+            earlier_flows: None,
             deferred_cause: None,
             unread_records: Vec::new().into_iter(),
             read_byte_count,
             total_byte_count: 0,
         })
+    }
+
+    /// Makes this unread file continue the flows of `previous`, which was recorded before it, so
+    /// that a running total counts only its increase.
+    pub fn continue_file(&mut self, previous: Self) {
+        let flows = previous.decoder.into_tracked_flows();
+        self.earlier_flows = self.lookahead_policy.is_some().then(|| flows.clone());
+        self.decoder.continue_flows(flows);
+    }
+
+    /// Returns the Unix milliseconds of the first and the last datagram so far, if the counts of a
+    /// later file may depend on their records.
+    pub fn find_continuable_span(&self) -> Option<RangeInclusive<u64>> {
+        self.decoder.find_continuable_span()
     }
 
     /// Replaces `records` with the next batch. Returns `false` if there are none.

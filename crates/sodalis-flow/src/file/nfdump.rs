@@ -110,6 +110,7 @@ struct ParsedRow {
     /// The packets and bytes of a biflow's other direction.
     reverse_counters: (Option<u64>, Option<u64>),
     output_interface: Option<u32>,
+    received_unix_millis: Option<u64>,
 }
 
 impl ParsedRow {
@@ -211,7 +212,16 @@ impl<'a> Row<'a> {
             self.parse_integer(Column::ReverseBytes)?,
         );
         let exporter = exporter.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
-        Ok(ParsedRow { exporter, point, record, reverse_counters, output_interface })
+        // Only an inference uses this time, so an unreadable one is no error.
+        let received_unix_millis = parse_time(self.0[Column::Received as usize]);
+        Ok(ParsedRow {
+            exporter,
+            point,
+            record,
+            reverse_counters,
+            output_interface,
+            received_unix_millis,
+        })
     }
 
     fn convert_to_record(&self) -> Result<FlowRecord, String> {
@@ -390,7 +400,13 @@ impl RecordSource for NfdumpSource {
             if allows_inference && row.is_event() {
                 row.record.packets = Some(1);
             }
-            decoder.admit_record(row.exporter, false, Ok(row.record), records);
+            decoder.admit_record(
+                row.exporter,
+                false,
+                row.received_unix_millis,
+                Ok(row.record),
+                records,
+            );
             if !is_inferred {
                 records[first_index..].iter_mut().for_each(undo_scaling);
             }

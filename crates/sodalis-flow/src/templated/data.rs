@@ -1,6 +1,7 @@
 //! Data records. They are decoded one field at a time across a whole set, so the template is
 //! consulted once for each field, and every loop is a few instructions long.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use super::TemplateKey;
@@ -8,7 +9,7 @@ use super::element::Field;
 use super::flow_table::FlowTable;
 use super::options::{DomainOptions, fill_missing_intervals, has_all_intervals};
 use super::run::{RecordRun, RecordView};
-use super::sampling::read_stated_intervals;
+use super::sampling::{convert_flow_interval, read_stated_intervals, selects_flows};
 use super::template::Template;
 use super::time::MessageClock;
 use crate::address_space::AddressSpace;
@@ -28,6 +29,7 @@ pub(super) struct SetContext<'a> {
     pub options: [Option<&'a DomainOptions>; 4],
     /// Whether the domain's only sampler applies to records that name none.
     pub implies_sampler: bool,
+    pub allows_inference: bool,
 }
 
 impl SetContext<'_> {
@@ -66,20 +68,39 @@ impl SetContext<'_> {
         self.read_intervals(run, records);
 
         let mut flows = flows.filter(|_| self.template.needs_normalization);
-        if has_addresses && !self.template.has_packet_section && flows.is_none() {
+        let may_select_flows = self.allows_inference
+            && (self.template.has_sampling_ratio || self.has_flow_intervals());
+        if has_addresses
+            && !self.template.has_packet_section
+            && flows.is_none()
+            && !may_select_flows
+        {
             return;
         }
+        let flow_intervals = BTreeSet::from_iter(
+            self.options.iter().flatten().flat_map(|it| it.list_flow_intervals()),
+        );
         // The finished records are appended, and then replace the decoded ones.
         let decoded_range = first_index..output.records.len();
         for (index, view) in decoded_range.clone().zip(run.list_records()) {
-            let mut record = output.records[index];
+            let (mut record, end_index) = (output.records[index], output.records.len());
             match (read_packet_section(view, output.address_space, &mut record), &mut flows) {
                 (Err(reason), _) if !has_addresses => output.counters.count_skipped(reason),
                 (_, Some(flows)) => self.normalize_record(view, record, flows, output),
                 (_, None) => output.records.push(record),
             }
+            let is_announced =
+                record.sampling_interval.is_some_and(|n| flow_intervals.contains(&n));
+            if may_select_flows && (is_announced || selects_flows(view)) {
+                output.records[end_index..].iter_mut().for_each(convert_flow_interval);
+            }
         }
         output.records.drain(decoded_range);
+    }
+
+    /// Returns whether any of the options selects flows instead of packets.
+    pub fn has_flow_intervals(&self) -> bool {
+        self.options.iter().flatten().any(|options| options.list_flow_intervals().next().is_some())
     }
 
     pub fn read_intervals(&self, run: &RecordRun, records: &mut [FlowRecord]) {

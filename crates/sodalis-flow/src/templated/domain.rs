@@ -7,12 +7,10 @@ use std::collections::BTreeMap;
 
 use super::element::Field;
 use super::options::{DomainOptions, Precedence};
-use super::refresh::ActivityClock;
+use super::refresh::{ActivityClock, MAX_PERIOD_MILLIS};
 use super::template::Template;
 
 const MAX_PORTS: usize = 256;
-/// The longest usual refresh interval. A port that has announced nothing for longer is out of use.
-const MAX_REFRESH_MILLIS: u64 = 30 * 60_000;
 
 #[derive(Default)]
 pub(super) struct Port {
@@ -22,6 +20,11 @@ pub(super) struct Port {
     sends_flows: bool,
     /// The arrival of its latest options or data.
     refresh_unix_millis: u64,
+    /// The sequence numbers show that no announcement after this time was lost.
+    complete_since_unix_millis: u64,
+    check_unix_seconds: u64,
+    /// Whether it has stopped announcing an interval, which its exporter's shared samplers still hold.
+    pub has_stopped_sampling: bool,
 }
 
 #[derive(Default)]
@@ -68,6 +71,7 @@ impl Domain {
         let now = self.clock;
         let port = self.get_or_insert_port(port, unix_millis);
         port.options.merge_options(options, precedence, now);
+        port.has_stopped_sampling &= options.get_first_scope().is_none();
         if !port.sends_flows {
             self.fallback.merge_options(options, precedence, now);
             self.resolve_conflicts(options, unix_millis);
@@ -81,6 +85,19 @@ impl Domain {
             for options in port_options.chain([&mut self.fallback]) {
                 options.expire_intervals(self.clock, max_lifetime_millis);
             }
+        }
+    }
+
+    /// Records a datagram of port `number`. If `is_consecutive`, no announcement was lost before it, so
+    /// an overdue one has been omitted.
+    pub fn check_announcements(&mut self, number: u16, unix_millis: u64, is_consecutive: bool) {
+        let Some(port) = self.ports.get_mut(&number) else { return };
+        let unix_seconds = unix_millis / 1000;
+        if !is_consecutive {
+            port.complete_since_unix_millis = unix_millis;
+        } else if std::mem::replace(&mut port.check_unix_seconds, unix_seconds) != unix_seconds {
+            port.has_stopped_sampling |=
+                port.options.remove_omitted_intervals(self.clock, port.complete_since_unix_millis);
         }
     }
 
@@ -130,7 +147,8 @@ impl Domain {
     /// is too high would invent a flood.
     fn resolve_conflicts(&mut self, changed: &DomainOptions, now_unix_millis: u64) {
         for port in self.ports.values().filter(|port| !port.sends_flows) {
-            if now_unix_millis.saturating_sub(port.refresh_unix_millis) <= MAX_REFRESH_MILLIS {
+            // A port that has announced nothing for longer is out of use.
+            if now_unix_millis.saturating_sub(port.refresh_unix_millis) <= MAX_PERIOD_MILLIS {
                 self.fallback.lower_intervals(&port.options, changed);
             }
         }

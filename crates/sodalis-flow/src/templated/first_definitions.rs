@@ -2,17 +2,21 @@
 //! passes to the decoder that follows it.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 
 use super::domain::Announcement;
 use super::options::{DomainOptions, Precedence, Scope};
-use super::refresh::compute_lifetime;
+use super::refresh::{MAX_PERIOD_MILLIS, compute_lifetime};
 use super::template::Definition;
 use super::{DomainKey, TemplateKey, TemplatedDecoder};
 use crate::bounded_map::BoundedMap;
+use crate::decoder::MAX_EXPORTERS;
 
 /// Twice the longest usual default of the refresh interval. A later definition may follow a change
 /// of the exporter's configuration.
-pub(crate) const MAX_LOOKAHEAD_MILLIS: u64 = 60 * 60_000;
+const MAX_LOOKAHEAD_MILLIS: u64 = 60 * 60_000;
+/// The excess shows the refresh period of a definition before that applies.
+pub(crate) const SCANNED_MILLIS: u64 = MAX_LOOKAHEAD_MILLIS + MAX_PERIOD_MILLIS * 5 / 4;
 const MAX_DEFINITIONS: usize = 1 << 17;
 /// Announcements within this time belong to one refresh.
 const MIN_PERIOD_MILLIS: u64 = 1000;
@@ -29,6 +33,8 @@ pub(super) struct FirstDefinitions {
     templates: BoundedMap<TemplateKey, ()>,
     /// The arrival of the first announcement, and the time to the second.
     options: BoundedMap<OptionsKey, (u64, Option<u64>)>,
+    /// The arrival of each exporter's latest flow records.
+    data_arrivals: BoundedMap<IpAddr, u64>,
     /// Keyed by the Unix milliseconds from which each may apply, and by its number.
     pending: BTreeMap<(u64, u64), FirstDefinition>,
     definition_count: u64,
@@ -39,6 +45,7 @@ impl FirstDefinitions {
         Self {
             templates: BoundedMap::new(MAX_DEFINITIONS),
             options: BoundedMap::new(MAX_DEFINITIONS),
+            data_arrivals: BoundedMap::new(MAX_EXPORTERS),
             pending: BTreeMap::new(),
             definition_count: 0,
         }
@@ -62,6 +69,10 @@ impl FirstDefinitions {
         }
     }
 
+    pub fn add_data(&mut self, exporter: IpAddr, unix_millis: u64) {
+        *self.data_arrivals.get_or_insert_with(exporter, || 0) = unix_millis;
+    }
+
     fn add_pending(&mut self, definition: FirstDefinition, unix_millis: u64) {
         if self.pending.len() < MAX_DEFINITIONS {
             self.definition_count += 1;
@@ -75,9 +86,14 @@ impl FirstDefinitions {
             let entry = self.pending.first_entry().filter(|it| it.key().0 <= now_unix_millis)?;
             let ((_, number), definition) = entry.remove_entry();
             // An exporter that was sampling several periods earlier would have announced it then.
-            if let FirstDefinition::Options(key @ (_, _, Some(_)), _) = &definition
-                && let Some(&mut (first_millis, Some(period_millis))) = self.options.get_mut(key)
-                && let start_millis = first_millis.saturating_sub(compute_lifetime(period_millis))
+            // One that does not repeat its announcement has announced a change.
+            if let FirstDefinition::Options(key @ (domain, _, Some(_)), _) = &definition
+                && let Some(&mut (first_millis, period_millis)) = self.options.get_mut(key)
+                && let data_millis = self.data_arrivals.get_mut(&domain.address).map_or(0, |it| *it)
+                && let is_single = data_millis.saturating_sub(first_millis) >= MAX_PERIOD_MILLIS
+                && let Some(lead_millis) =
+                    period_millis.map(compute_lifetime).or(is_single.then_some(MIN_PERIOD_MILLIS))
+                && let start_millis = first_millis.saturating_sub(lead_millis)
                 && start_millis > now_unix_millis
             {
                 self.pending.insert((start_millis, number), definition);

@@ -27,7 +27,7 @@ struct Slot {
     fingerprint: u32,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct FlowHistory {
     slots: Vec<Slot>,
     /// The arrival of the decoder's first message.

@@ -59,11 +59,12 @@ struct Flow {
     is_ended: bool,
 }
 
-pub(super) struct FlowTable {
+#[derive(Clone)]
+pub(crate) struct FlowTable {
     /// Keyed by a randomly seeded hash, which takes a tenth of the memory of a flow's key.
     flows: BoundedMap<u64, Flow>,
     hasher: foldhash::quality::RandomState,
-    pub history: FlowHistory,
+    pub(super) history: FlowHistory,
     /// The evicted flows that had not ended.
     pub evicted_count: u64,
 }
@@ -76,6 +77,10 @@ impl FlowTable {
             history: FlowHistory::default(),
             evicted_count: 0,
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.flows.is_empty()
     }
 
     fn evict_flows(&mut self, now_unix_seconds: u32) {
@@ -95,7 +100,7 @@ impl FlowTable {
     }
 
     /// Subtracts from `record` what the earlier records of the flow `key` have counted.
-    pub fn reduce_record(
+    pub(super) fn reduce_record(
         &mut self,
         key: impl Hash,
         semantics: Semantics,

@@ -25,8 +25,8 @@ use self::data::SetContext;
 use self::domain::{Announcement, Domain};
 use self::element::Field;
 use self::first_definitions::FirstDefinitions;
-pub(crate) use self::first_definitions::MAX_LOOKAHEAD_MILLIS;
-use self::flow_table::FlowTable;
+pub(crate) use self::first_definitions::SCANNED_MILLIS;
+pub(crate) use self::flow_table::FlowTable;
 use self::options::{DomainOptions, Precedence};
 use self::run::RecordRun;
 pub use self::saved::SavedTemplates;
@@ -102,7 +102,7 @@ struct CachedTemplate {
 }
 
 pub(crate) struct TemplatedDecoder {
-    /// Also the longest lifetime of a sampling interval, in either version.
+    /// Also the longest lifetime of a periodically announced sampling interval, in either version.
     pub netflow9_lifetime_millis: u64,
     /// RFC 7011 section 8.1 applies template withdrawals, and section 8.4 ignores those over UDP.
     pub applies_withdrawals: bool,
@@ -114,7 +114,7 @@ pub(crate) struct TemplatedDecoder {
     shared_samplers: BoundedMap<DomainKey, Domain>,
     /// The options records and templates since [`Self::limit_options`] last counted.
     unchecked_entry_count: usize,
-    flows: FlowTable,
+    pub flows: FlowTable,
     /// Present in a lookahead, which skips flow records, and keeps the first definition of each
     /// template and the first options of each scope.
     first_definitions: Option<FirstDefinitions>,
@@ -167,6 +167,19 @@ impl TemplatedDecoder {
                 }
             }
         })
+    }
+
+    /// Records whether the latest message of `domain_id` had the expected sequence number.
+    pub fn check_announcements(
+        &mut self,
+        (address, port, version, domain_id): (IpAddr, u16, Version, u32),
+        arrival_unix_millis: u64,
+        is_consecutive: bool,
+    ) {
+        let key = DomainKey { address, version, domain_id: Some(domain_id) };
+        if let Some(domain) = self.domains.get_mut(&key).filter(|_| self.allows_inference) {
+            domain.check_announcements(port, arrival_unix_millis, is_consecutive);
+        }
     }
 
     /// Decodes every set that can be delimited, and returns the first error.
@@ -332,10 +345,16 @@ impl TemplatedDecoder {
                     Some(first) => first.add_options(domain, options, announcement),
                     None => self.learn_options(domain, &options, announcement),
                 }
+                // The sequence numbers of another domain do not show the loss of this announcement.
+                if let Some(other) = self.domains.get_mut(&domain).filter(|_| domain != key.domain)
+                {
+                    other.check_announcements(key.port, now_millis, false);
+                }
             }
             return count.map(Some).ok_or(TRUNCATED_RECORD);
         }
-        let record_count = if self.first_definitions.is_some() {
+        let record_count = if let Some(first_definitions) = &mut self.first_definitions {
+            first_definitions.add_data(key.domain.address, now_millis);
             return Ok(None);
         } else {
             let domain = self.domains.get_mut(&key.domain);
@@ -351,10 +370,11 @@ impl TemplatedDecoder {
                 Some(&*domain)
             });
             let [port, shared_port] = [domain, shared].map(|domain| domain?.ports.get(&key.port));
+            let uses_shared = port.is_none_or(|port| !port.has_stopped_sampling);
             let options = [
                 port.map(|port| &port.options),
                 domain.map(|domain| &domain.fallback),
-                shared_port.map(|port| &port.options),
+                shared_port.filter(|_| uses_shared).map(|port| &port.options),
                 shared.map(|shared| &shared.fallback),
             ];
             let context = SetContext {
@@ -364,6 +384,7 @@ impl TemplatedDecoder {
                 system_init_unix_millis: (options.iter().flatten())
                     .find_map(|options| options.system_init_unix_millis),
                 options: options.map(|options| options.filter(|o| o.has_intervals(now_millis))),
+                allows_inference: self.allows_inference,
                 // Beside records that name their sampler, the others are unsampled.
                 implies_sampler: self.allows_inference
                     && port.is_some_and(|port| !port.names_samplers),

@@ -73,7 +73,7 @@ impl SetContext<'_> {
         let layout = self.template.key_layout.as_ref()?;
         let first_row = body.get(..self.template.min_record_length)?;
         let interval = self.find_first_interval(first_row, layout)?;
-        if interval > NonZeroU32::new(MAX_USUAL_INTERVAL) {
+        if interval > NonZeroU32::new(MAX_USUAL_INTERVAL) || self.has_flow_intervals() {
             return None;
         }
         let interval = selection.settings.correct_interval(interval);

@@ -1,6 +1,6 @@
 //! Options records: sampling intervals and the exporter's start time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::element::Field;
 use super::refresh::{ActivityClock, RefreshHistory};
 use super::run::{RecordRun, RecordView};
-use super::sampling::{read_measured_interval, states_zero_interval};
+use super::sampling::{read_measured_interval, selects_flows, states_zero_interval};
 use crate::{Direction, FlowRecord};
 
 /// What an options record's sampling interval applies to.
@@ -41,6 +41,18 @@ pub(super) struct DomainOptions {
     /// In an announcement, the scopes whose interval is 0.
     #[serde(skip)]
     withdrawn_scopes: Vec<Scope>,
+    /// Stored in a list of its own, which older files lack.
+    #[serde(skip)]
+    pub properties: SamplingProperties,
+}
+
+/// How the intervals of one [`DomainOptions`] are to be used.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct SamplingProperties {
+    /// Whether the exporter is known to repeat its announcements. Otherwise they never expire.
+    is_periodic: bool,
+    /// The scopes that select flows instead of packets.
+    flow_scopes: BTreeSet<Scope>,
 }
 
 /// Which of several announcements for one scope is kept.
@@ -58,7 +70,7 @@ impl DomainOptions {
         if interval.is_none() && !states_zero_interval(record) {
             let scope = record.get_integer(Field::SamplerId).map(Scope::MeasuredSampler);
             options.intervals.extend(scope.zip(read_measured_interval(record)));
-            return options;
+            return options.with_flow_scopes(record);
         }
         let sampler = record.get_integer(Field::SamplerId).map(Scope::Sampler);
         // Software exporters scope their only interval to interface 0.
@@ -80,7 +92,19 @@ impl DomainOptions {
             Some(interval) => options.intervals.extend(scopes.map(|scope| (scope, interval))),
             None => options.withdrawn_scopes.extend(scopes),
         }
-        options
+        options.with_flow_scopes(record)
+    }
+
+    fn with_flow_scopes(mut self, record: RecordView) -> Self {
+        if selects_flows(record) {
+            self.properties.flow_scopes.extend(self.intervals.keys());
+        }
+        self
+    }
+
+    /// Returns the intervals that select flows instead of packets.
+    pub fn list_flow_intervals(&self) -> impl Iterator<Item = NonZeroU32> {
+        self.properties.flow_scopes.iter().filter_map(|scope| self.intervals.get(scope).copied())
     }
 
     pub fn get_first_scope(&self) -> Option<Scope> {
@@ -104,6 +128,7 @@ impl DomainOptions {
             intervals: self.intervals.clone(),
             histories: BTreeMap::new(),
             withdrawn_scopes: Vec::new(),
+            properties: SamplingProperties::default(),
             ..*self
         }
     }
@@ -114,10 +139,27 @@ impl DomainOptions {
 
     /// Removes the intervals that are no longer announced.
     pub fn expire_intervals(&mut self, now: ActivityClock, max_lifetime_millis: u64) {
+        let is_periodic = self.properties.is_periodic;
+        let max_lifetime_millis = if is_periodic { max_lifetime_millis } else { u64::MAX };
         self.intervals.retain(|&scope, _| {
             let history = self.histories.entry(scope).or_insert(RefreshHistory::new(now));
             !history.is_expired(now, max_lifetime_millis)
         });
+    }
+
+    /// Removes the intervals whose announcement the exporter has omitted, and returns whether there
+    /// were any. None of its datagrams was lost after `complete_since_unix_millis`.
+    pub fn remove_omitted_intervals(
+        &mut self,
+        now: ActivityClock,
+        complete_since_unix_millis: u64,
+    ) -> bool {
+        let interval_count = self.intervals.len();
+        self.intervals.retain(|scope, _| {
+            let history = self.histories.get(scope);
+            history.is_none_or(|history| !history.is_omitted(now, complete_since_unix_millis))
+        });
+        self.intervals.len() < interval_count
     }
 
     pub fn merge_options(&mut self, announced: &Self, precedence: Precedence, now: ActivityClock) {
@@ -132,12 +174,18 @@ impl DomainOptions {
             self.intervals.clear();
         }
         for (&scope, &interval) in &announced.intervals {
-            if replaces || !self.intervals.contains_key(&scope) {
+            let old_interval = self.intervals.get(&scope).copied();
+            if replaces || old_interval.is_none() {
                 self.intervals.insert(scope, interval);
+                match announced.properties.flow_scopes.contains(&scope) {
+                    true => self.properties.flow_scopes.insert(scope),
+                    false => self.properties.flow_scopes.remove(&scope),
+                };
             }
             let history = self.histories.entry(scope).or_insert(RefreshHistory::new(now));
             if replaces {
-                history.add_announcement(now);
+                history.add_announcement(now, old_interval != Some(interval));
+                self.properties.is_periodic |= history.find_period().is_some();
             }
         }
         for scope in announced.withdrawn_scopes.iter().filter(|_| replaces) {

@@ -7,6 +7,10 @@ const MIN_HISTORY_MILLIS: u64 = 60_000;
 /// Two announcements in a row may be lost, and the third may be late.
 const LIFETIME_PERIODS: f64 = 3.5;
 const MIN_LIFETIME_MILLIS: u64 = 15_000;
+/// If no datagram was lost, an announcement may be this late, or by a quarter of its period.
+const MAX_DELAY_MILLIS: u64 = 5000;
+/// The longest usual refresh interval, and a margin. Rarer announcements are no refresh.
+pub(super) const MAX_PERIOD_MILLIS: u64 = 31 * 60_000;
 /// A long gap between announcements, such as an outage, is forgotten after two such windows.
 const WINDOW_MILLIS: u64 = 60 * 60_000;
 
@@ -20,12 +24,14 @@ pub(super) fn compute_lifetime(period_millis: u64) -> u64 {
 pub(super) struct ActivityClock {
     pub millis: u64,
     pub last_arrival_unix_millis: u64,
+    set_count: u64,
 }
 
 impl ActivityClock {
     /// Returns whether a new second has begun.
     pub fn add_arrival(&mut self, unix_millis: u64) -> bool {
         let previous_millis = std::mem::replace(&mut self.last_arrival_unix_millis, unix_millis);
+        self.set_count += 1;
         let previous_seconds = self.millis / 1000;
         self.millis += unix_millis.saturating_sub(previous_millis).min(MAX_CLOCK_STEP_MILLIS);
         self.millis / 1000 != previous_seconds
@@ -42,6 +48,8 @@ pub(super) struct RefreshHistory {
     window_start_millis: u64,
     /// The longest gap in the previous and in the current window.
     max_periods_millis: [u32; 2],
+    /// The same in sets, because some exporters refresh after a number of datagrams.
+    max_set_counts: [u32; 2],
 }
 
 impl RefreshHistory {
@@ -51,33 +59,61 @@ impl RefreshHistory {
             last: now,
             window_start_millis: now.millis,
             max_periods_millis: [0; 2],
+            max_set_counts: [0; 2],
         }
     }
 
-    pub fn add_announcement(&mut self, now: ActivityClock) {
-        if self.first_millis.is_none() {
+    /// `is_change` is whether the announced interval differs from the previous one.
+    pub fn add_announcement(&mut self, now: ActivityClock, is_change: bool) {
+        // Some exporters announce only changes, whose gaps are no period.
+        if self.first_millis.is_none() || is_change && self.find_period().is_none() {
             *self = Self { first_millis: Some(now.millis), ..Self::new(now) };
         }
         let gap_millis =
             now.last_arrival_unix_millis.saturating_sub(self.last.last_arrival_unix_millis);
-        let [previous, current] = &mut self.max_periods_millis;
-        *current = gap_millis.try_into().unwrap_or(u32::MAX).max(*current);
-        if now.millis - self.window_start_millis >= WINDOW_MILLIS {
-            (*previous, *current, self.window_start_millis) = (*current, 0, now.millis);
+        let is_new_window = now.millis - self.window_start_millis >= WINDOW_MILLIS;
+        for ([previous, current], gap) in [
+            (&mut self.max_periods_millis, gap_millis),
+            (&mut self.max_set_counts, now.set_count - self.last.set_count),
+        ] {
+            *current = gap.try_into().unwrap_or(u32::MAX).max(*current);
+            if is_new_window {
+                (*previous, *current) = (*current, 0);
+            }
+        }
+        if is_new_window {
+            self.window_start_millis = now.millis;
         }
         self.last = now;
     }
 
-    /// `max_lifetime_millis` also applies while the period is unknown.
-    pub fn is_expired(&self, now: ActivityClock, max_lifetime_millis: u64) -> bool {
-        let age_millis = now.millis - self.last.millis;
+    /// Returns the milliseconds between announcements, if the exporter is known to repeat them.
+    pub fn find_period(&self) -> Option<u64> {
         let [previous, current] = self.max_periods_millis;
         let period_millis = u64::from(previous.max(current));
         // A single gap may end in an extra announcement, as after a change of the configuration.
         let min_history_millis = MIN_HISTORY_MILLIS.max(period_millis * 3 / 2);
-        let is_period_known =
-            self.first_millis.is_some_and(|first| self.last.millis - first >= min_history_millis);
-        age_millis > max_lifetime_millis
-            || is_period_known && age_millis > compute_lifetime(period_millis)
+        let history_millis = self.last.millis - self.first_millis?;
+        (history_millis >= min_history_millis && period_millis <= MAX_PERIOD_MILLIS)
+            .then_some(period_millis)
+    }
+
+    /// `max_lifetime_millis` also applies while the period is unknown.
+    pub fn is_expired(&self, now: ActivityClock, max_lifetime_millis: u64) -> bool {
+        let lifetime_millis = self.find_period().map_or(u64::MAX, compute_lifetime);
+        now.millis - self.last.millis > lifetime_millis.min(max_lifetime_millis)
+    }
+
+    /// Returns whether the exporter has omitted an announcement. None of its datagrams was lost
+    /// after `complete_since_unix_millis`.
+    pub fn is_omitted(&self, now: ActivityClock, complete_since_unix_millis: u64) -> bool {
+        let [previous, current] = self.max_set_counts;
+        let set_count = u64::from(previous.max(current));
+        self.last.last_arrival_unix_millis > complete_since_unix_millis
+            && now.set_count - self.last.set_count > set_count + set_count / 8
+            && self.find_period().is_some_and(|period_millis| {
+                now.millis - self.last.millis
+                    > period_millis + MAX_DELAY_MILLIS.max(period_millis / 4)
+            })
     }
 }

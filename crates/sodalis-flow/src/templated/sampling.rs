@@ -56,6 +56,25 @@ fn compute_interval(view: RecordView, plain_interval: Option<NonZeroU32>) -> Opt
         })
 }
 
+/// Returns whether the interval that `view` states is one of flows (RFC 7014), not of packets.
+pub(super) fn selects_flows(view: RecordView) -> bool {
+    let has_any = |fields: &[Field]| fields.iter().any(|&field| view.get_integer(field) > Some(0));
+    let has_packet_interval =
+        has_any(&[PacketInterval, SamplingInterval, RandomInterval, TimeInterval, ObservedPackets]);
+    let has_flow_interval = has_any(&[FlowInterval, FlowTimeInterval, ObservedFlows])
+        && !has_any(&[SamplingPopulation]);
+    !has_packet_interval && (has_flow_interval || has_any(&[FlowSelector]))
+}
+
+/// Replaces an interval of flows. The selected flow is counted whole, so its packets stand only for
+/// themselves. Each skipped flow had at least one packet.
+pub(super) fn convert_flow_interval(record: &mut FlowRecord) {
+    let packets = record.packets.unwrap_or(1).max(1);
+    record.sampling_interval = record
+        .sampling_interval
+        .and_then(|interval| NonZeroU32::new(1 + (u64::from(interval.get() - 1) / packets) as u32));
+}
+
 /// Returns whether a record without an interval has a field for one, with the value 0.
 pub(super) fn states_zero_interval(view: RecordView) -> bool {
     [

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::domain::Domain;
-use super::options::DomainOptions;
+use super::options::{DomainOptions, SamplingProperties};
 use super::template::Definition;
 use super::{DomainKey, NETFLOW9_LIFETIME_MILLIS, TemplateKey, TemplatedDecoder};
 
@@ -14,6 +14,8 @@ pub struct SavedTemplates {
     domains: Vec<(DomainKey, DomainOptions)>,
     /// The options of each source port.
     ports: Vec<((DomainKey, u16), DomainOptions)>,
+    /// Those of each source port, and for `None` those of the domain.
+    properties: Vec<((DomainKey, Option<u16>), SamplingProperties)>,
 }
 
 impl SavedTemplates {
@@ -47,7 +49,15 @@ impl TemplatedDecoder {
             saved.ports.extend(
                 ports.map(|(&number, port)| ((key, number), port.options.copy_persistent())),
             );
+            let ports = domain.ports.iter().map(|(&number, port)| (Some(number), &port.options));
+            for (port, DomainOptions { properties, .. }) in ports.chain([(None, &domain.fallback)])
+            {
+                if *properties != SamplingProperties::default() {
+                    saved.properties.push(((key, port), properties.clone()));
+                }
+            }
         }
+        saved.properties.sort_by_key(|(key, _)| *key);
         saved.ports.sort_by_key(|(key, _)| *key);
         saved.templates.sort_by_key(|(key, _)| *key);
         saved.domains.sort_by_key(|(key, _)| *key);
@@ -68,6 +78,13 @@ impl TemplatedDecoder {
         }
         for ((key, port), options) in saved.ports {
             self.get_or_insert_domain(key).get_or_insert_port(port, 0).options = options;
+        }
+        for ((key, port), properties) in saved.properties {
+            let domain = self.get_or_insert_domain(key);
+            match port {
+                Some(port) => domain.get_or_insert_port(port, 0).options.properties = properties,
+                None => domain.fallback.properties = properties,
+            }
         }
         // Files of 0.2.0 share the samplers of ports with flows.
         for key in shared_keys {

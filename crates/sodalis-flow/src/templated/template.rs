@@ -108,7 +108,12 @@ impl Template {
                 && usage.field.accepts_length(length)
                 && selected[usage.field as usize].is_none_or(|(_, old)| usage.rank <= old.rank)
             {
-                selected[usage.field as usize] = Some((index, usage));
+                let old = selected[usage.field as usize].replace((index, usage));
+                if usage.field == Field::EndTime {
+                    selected[Field::OtherEndTime as usize] = old
+                        .filter(|(_, old)| (old.rank, old.format) == (usage.rank, usage.format))
+                        .map(|(index, old)| (index, Usage { field: Field::OtherEndTime, ..old }));
+                }
             }
         }
         let mut steps: Vec<_> = fields().map(|(_, length)| (length, None)).collect();

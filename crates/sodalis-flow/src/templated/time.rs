@@ -22,6 +22,7 @@ impl SetContext<'_> {
         let formats = [Field::StartTime, Field::EndTime].map(|f| self.template.get_format(f));
         let export_millis = self.clock.export_unix_millis;
         let is_read = match (formats, self.clock.uptime_millis) {
+            _ if run.has_field(Field::OtherEndTime) => false,
             ([Format::Milliseconds, Format::Milliseconds], _) => {
                 read_usual_times(run, records, |start, end| {
                     let (start, end) = (u64::from_be_bytes(start), u64::from_be_bytes(end));
@@ -46,6 +47,11 @@ impl SetContext<'_> {
 
     fn store_times(&self, formats: [Format; 2], view: RecordView, record: &mut FlowRecord) {
         let [start, end] = [Field::StartTime, Field::EndTime].map(|field| view.get_integer(field));
+        // Of two observation times, the earlier one is not the end.
+        let end = [view.get_integer(Field::OtherEndTime), end]
+            .into_iter()
+            .max_by_key(|&time| (self.convert_time(time, formats[1], view), time.is_some()))
+            .flatten();
         let start_millis = self.convert_time(start, formats[0], view);
         let end_millis = self.convert_time(end, formats[1], view);
         let duration = match (formats, start.zip(end), start_millis.zip(end_millis)) {

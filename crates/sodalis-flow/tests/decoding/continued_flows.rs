@@ -2,6 +2,7 @@
 
 use sodalis_flow::FlowRecord;
 
+use crate::files::read_with_policy;
 use crate::support::*;
 
 const DELTA: u16 = 2;
@@ -57,7 +58,6 @@ fn parallel_record_of_another_class_of_service_is_no_continuation() {
 }
 
 #[test]
-#[should_panic(expected = "a parallel record was taken for a continuation")]
 fn parallel_record_of_a_similar_size_is_no_continuation() {
     let mut decoder = TestDecoder::create_for_member();
     decoder.decode_at(45, &encode_flow(&create_fields(DELTA, 15_000, 0, 30)));
@@ -67,6 +67,40 @@ fn parallel_record_of_a_similar_size_is_no_continuation() {
         [(30_000, 60)],
         "a parallel record was taken for a continuation"
     );
+}
+
+#[test]
+fn parallel_records_of_an_exporter_that_resets_the_start_keep_their_durations() {
+    let mut decoder = TestDecoder::create_for_member();
+    for (start, port) in
+        [0, 60].into_iter().flat_map(|start| (1..10).map(move |port| (start, port)))
+    {
+        let fields = [&create_fields(DELTA, 300, start, start + 60)[..], &[(7, 2, port)]].concat();
+        decoder.decode_at(start + 60, &encode_flow(&fields));
+    }
+    for end in [140, 160, 180] {
+        let records = decoder.decode_at(end, &encode_flow(&create_fields(DELTA, 9000, 120, end)));
+        assert_eq!(list_rates(&records), [(9000, end as u32 - 120)]);
+    }
+}
+
+#[test]
+fn parallel_rows_of_nfdump_keep_their_durations() {
+    let text = "ts,te,tr,sa,da,pr,ipkt,ibyt\n\
+        1800000000,1800000020,1800000035,11.0.0.1,10.0.0.2,UDP,9001,1\n\
+        1800000000,1800000040,1800000055,11.0.0.1,10.0.0.2,UDP,9002,1\n\
+        1800000000,1800000060,1800000061,11.0.0.1,10.0.0.2,UDP,9003,1\n";
+    let records = read_with_policy("a.csv", text.as_bytes(), parse_policy(&[])).unwrap();
+    assert_eq!(list_rates(&records), [(9001, 20), (9002, 40), (9003, 60)]);
+}
+
+#[test]
+fn delayed_delta_that_keeps_its_start_covers_its_period_after_a_minute() {
+    let mut decoder = TestDecoder::create_for_member();
+    for end in (10..300).step_by(10) {
+        let records = decoder.decode_at(end + 8, &encode_flow(&create_fields(DELTA, 300, 0, end)));
+        assert!(end < 70 || list_rates(&records) == [(300, 10)], "end={end}");
+    }
 }
 
 #[test]
@@ -143,7 +177,6 @@ fn record_without_times_covers_the_active_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "a minute of packets counts at once")]
 fn first_record_without_times_is_no_burst() {
     let mut decoder = TestDecoder::create_for_member();
     decoder.decode_at(0, &encode_flow(&[(2, 4, 1), (7, 2, 1)]));

@@ -1,6 +1,6 @@
 //! Files that other programs have written, and that must give the records of a clean export.
 
-use sodalis_flow::FlowRecord;
+use sodalis_flow::{FileFormat, FlowFile, FlowRecord};
 
 use crate::files::{encode_pcap, read_with_policy};
 use crate::support::*;
@@ -145,4 +145,57 @@ fn lookahead_leaves_the_data_from_before_sampling_unsampled() {
     let bytes = messages.map(|(seconds, sets)| encode_timed_message(seconds, 1, sets)).concat();
     let records = read_records("a.ipfix", bytes, "");
     assert_eq!(Vec::from_iter(records.iter().map(get_interval)), [None, Some(100)]);
+}
+
+#[test]
+fn lookahead_leaves_the_data_before_an_exporters_only_announcement_unsampled() {
+    let (flow, options) = (encode_flow(&[]), encode_options(&[(144, 4, 1), (34, 4, 100)]));
+    let messages = [(0, &flow), (600, &options), (600, &flow), (2500, &flow)];
+    let bytes = messages.map(|(seconds, sets)| encode_timed_message(seconds, 1, sets)).concat();
+    let records = read_records("a.ipfix", bytes, "");
+    assert_eq!(Vec::from_iter(records.iter().map(get_interval)), [None, Some(100), Some(100)]);
+}
+
+/// Returns the warnings for the first exporter of a file, and its records.
+fn read_with_warnings(format: FileFormat, bytes: Vec<u8>) -> (String, Vec<FlowRecord>) {
+    let (input, policy) = (std::io::Cursor::new(bytes), parse_policy(&[]));
+    let mut file = FlowFile::from_reader("a".as_ref(), format, input, policy).unwrap();
+    let records = file.by_ref().map(Result::unwrap).collect();
+    (file.get_exporter_health()[0].list_warnings().join("\n"), records)
+}
+
+#[test]
+fn record_with_an_implausible_end_counts_at_its_export() {
+    for end_seconds in [86_400, u32::MAX.into()] {
+        let message = encode_ipfix(&encode_flow(&[(151, 4, end_seconds)]));
+        let (warnings, records) = read_with_warnings(FileFormat::Ipfix, message);
+        assert_eq!(records[0].end_unix_millis, EXPORT_MILLIS);
+        assert!(warnings.contains("1 records with an implausible end time"), "{warnings}");
+    }
+}
+
+#[test]
+fn later_of_two_observation_times_is_the_end() {
+    let times = [EXPORT_MILLIS - 1000, EXPORT_MILLIS - 3_600_000].map(|millis| (323, 8, millis));
+    for fields in [times, [times[1], times[0]]] {
+        let records = read_records("a.ipfix", encode_ipfix(&encode_flow(&fields)), "");
+        assert_eq!(records[0].end_unix_millis, EXPORT_MILLIS - 1000);
+    }
+}
+
+#[test]
+fn datagram_whose_later_fragment_was_not_captured_is_counted() {
+    let udp = encode_udp(&encode_ipfix(&encode_flow(&[])));
+    let [first, last] = [encode_ipv4(17, 0x2000, &udp[..40]), encode_ipv4(17, 5, &udp[40..])];
+    for (frames, record_count) in [
+        (vec![first.clone()], 0),
+        (vec![first.clone(), last.clone()], 1),
+        (vec![last.clone(), first.clone()], 1),
+        (vec![first.clone(), first, last], 1),
+    ] {
+        let (warnings, records) =
+            read_with_warnings(FileFormat::Capture, encode_pcap(101, &frames));
+        assert_eq!(records.len(), record_count);
+        assert_eq!(warnings.contains("lacks IP fragments"), record_count == 0, "{warnings}");
+    }
 }

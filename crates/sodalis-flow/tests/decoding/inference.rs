@@ -125,16 +125,6 @@ fn encode_metered_flow(direction: u64, input_interface: u64) -> Vec<u8> {
 
 /// An ingress meter may see only part of an interface's packets, such as those without MPLS labels.
 #[test]
-fn ingress_record_removes_no_egress_record_of_its_interface() {
-    let mut decoder = TestDecoder(Decoder::new(create_policy()));
-    for direction in [1, 0, 1] {
-        decoder.decode_record(&encode_metered_flow(direction, 3));
-    }
-    let warnings = decoder.0.get_exporter_health()[0].list_warnings();
-    assert!(warnings.iter().any(|warning| warning.contains("may count twice")), "{warnings:?}");
-}
-
-#[test]
 fn direction_of_a_probe_with_one_interface_removes_no_record() {
     for settings in ["", "external_interfaces = [9]"] {
         let policy = parse_policy(&[&format!("address = '192.0.2.1'\n{settings}")]);

@@ -1,10 +1,13 @@
 //! Tests of the public API, on exports that the tests encode themselves.
 
+mod agent_drops;
 mod captures;
 mod continued_flows;
+mod double_metering;
 mod exporters;
 mod file_variants;
 mod files;
+mod flow_sampling;
 mod inference;
 mod misread_feeds;
 mod nfdump_intervals;

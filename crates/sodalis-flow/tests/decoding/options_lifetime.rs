@@ -75,13 +75,94 @@ fn interval_of_a_quiet_exporter_lasts_through_a_flood() {
     assert!((3000..3300).all(|seconds| decode_interval(&mut decoder, seconds) == Some(400)));
 }
 
+/// Returns the interval of a flow in each of 300 seconds, with consecutive sequence numbers. The
+/// interval 400 is announced every 30 s until `end_seconds`, and the message at `lost_seconds` is lost.
+fn list_numbered_intervals(scope: Field, end_seconds: u32, lost_seconds: u32) -> Vec<Option<u32>> {
+    let (mut decoder, mut sequence_number) = (TestDecoder::create_for_member(), 0);
+    let decode_second = |seconds: u32| {
+        let is_announced = seconds.is_multiple_of(30) && seconds <= end_seconds;
+        let options = encode_options(&[scope, (34, 4, 400)]);
+        let flow = encode_flow(&[(48, 1, 5), (10, 4, 3)]);
+        let mut records = Vec::new();
+        for (sets, is_lost) in is_announced
+            .then_some((options, seconds == lost_seconds))
+            .into_iter()
+            .chain([(flow, false)])
+        {
+            let mut message = encode_ipfix_message(1, sequence_number, &sets);
+            message[4..8].copy_from_slice(&(EXPORT_SECONDS + seconds).to_be_bytes());
+            let (source, millis) =
+                (ROUTER.parse().unwrap(), EXPORT_MILLIS + 1000 * u64::from(seconds));
+            if !is_lost {
+                decoder.0.decode_datagram(source, millis, &message, &mut records).unwrap();
+            }
+            sequence_number += 1;
+        }
+        records[0].sampling_interval.map(u32::from)
+    };
+    (0..300).map(decode_second).collect()
+}
+
+#[test]
+fn exporter_that_silently_stops_sampling_is_unsampled_at_its_next_refresh() {
+    for scope in SCOPES {
+        let intervals = list_numbered_intervals(scope, 120, u32::MAX);
+        assert_eq!(intervals[..=155], [Some(400); 156], "{scope:?}");
+        assert_eq!(intervals[159..], [None; 141], "{scope:?}");
+    }
+}
+
+#[test]
+fn interval_survives_an_announcement_that_the_sequence_numbers_show_as_lost() {
+    for scope in SCOPES {
+        assert_eq!(list_numbered_intervals(scope, u32::MAX, 150), [Some(400); 300], "{scope:?}");
+    }
+}
+
+/// Returns the interval after four hours of flows, which start at `start_seconds`.
+fn decode_hours(decoder: &mut TestDecoder, start_seconds: u64) -> Option<u32> {
+    (0..1440)
+        .map(|index| decode_interval(decoder, start_seconds + 10 * index))
+        .collect::<Vec<_>>()
+        .pop()?
+}
+
+#[test]
+fn interval_that_is_announced_only_at_the_start_or_at_a_change_never_expires() {
+    let cases: [&[(u64, u64)]; 3] =
+        [&[(0, 400)], &[(0, 400), (1, 400), (2, 400)], &[(0, 100), (100, 200), (200, 400)]];
+    for announcements in cases {
+        let [mut decoder, mut restored] = [(); 2].map(|()| TestDecoder::create_for_member());
+        for seconds in 0..=200 {
+            for &(_, interval) in announcements.iter().filter(|it| it.0 == seconds) {
+                decoder.decode_at(seconds, &encode_options(&[SCOPES[0], (34, 4, interval)]));
+            }
+            decode_interval(&mut decoder, seconds);
+        }
+        restored.0.restore_templates(decoder.0.save_templates());
+        assert_eq!(decode_hours(&mut decoder, 201), Some(400), "{announcements:?}");
+        assert_eq!(decode_hours(&mut restored, 201), Some(400), "{announcements:?}");
+    }
+}
+
+#[test]
+fn periodic_interval_expires_if_it_is_not_announced_after_a_restart() {
+    for scope in SCOPES {
+        let mut restored = TestDecoder::create_for_member();
+        restored.0.restore_templates(create_sampling_decoder(scope).0.save_templates());
+        assert_eq!(decode_hours(&mut restored, 130), None, "{scope:?}");
+    }
+}
+
+/// The export until then is the same as that of a flood, so no decoder can tell them apart.
 #[test]
 #[should_panic(expected = "the old interval applies")]
-fn exporter_that_silently_stops_sampling_is_unsampled_at_its_next_refresh() {
-    let mut decoder = create_sampling_decoder(SCOPES[0]);
-    let intervals =
-        Vec::from_iter((121..160).map(|seconds| decode_interval(&mut decoder, seconds)));
-    assert_eq!(intervals.last(), Some(&None), "the old interval applies");
+fn exporter_that_silently_stops_sampling_is_unsampled_before_its_next_refresh() {
+    assert_eq!(
+        list_numbered_intervals(SCOPES[0], 120, u32::MAX)[140],
+        None,
+        "the old interval applies"
+    );
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 mod member;
 mod progress;
+mod rotation;
 mod spill;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,6 +56,8 @@ pub struct RecordedFile {
     pub exporters: Vec<ExporterHealth>,
     /// Has a key for every epoch with a record, even if it has no counts.
     epochs: BTreeMap<Epoch, Vec<Extent>>,
+    /// See [`FlowFile::find_continuable_span`].
+    continuable_span: Option<RangeInclusive<u64>>,
 }
 
 impl RecordedFile {
@@ -95,7 +98,20 @@ impl Recording {
             progress: Progress::start_phase("Reading flow files", byte_count),
         };
         let read_member = |member: &MemberDirectory| -> anyhow::Result<Vec<_>> {
-            member.flow_files.par_iter().map(|path| reader.read_file(member, path)).collect()
+            let read_file = |path: &PathBuf| Ok(reader.read_file(member, path, None)?.0);
+            let mut files: Vec<_> =
+                member.flow_files.par_iter().map(read_file).collect::<anyhow::Result<_>>()?;
+            // Only the first pass shows which files continue the flows of another.
+            for indexes in rotation::find_sequences(&files) {
+                let mut previous = None;
+                for index in indexes {
+                    let path = &member.flow_files[index];
+                    reader.progress.add_to_total(path.metadata()?.len());
+                    let (recorded, file) = reader.read_file(member, path, previous)?;
+                    (files[index], previous) = (recorded, Some(file));
+                }
+            }
+            Ok(files)
         };
         let files: Vec<_> = members.par_iter().map(read_member).collect::<anyhow::Result<_>>()?;
         for (member, files) in members.iter().zip(&files) {
@@ -186,11 +202,20 @@ struct Reader {
 }
 
 impl Reader {
-    fn read_file(&self, member: &MemberDirectory, path: &Path) -> anyhow::Result<RecordedFile> {
+    /// Reads the file at `path`, which continues the flows of `previous`.
+    fn read_file(
+        &self,
+        member: &MemberDirectory,
+        path: &Path,
+        previous: Option<FlowFile>,
+    ) -> anyhow::Result<(RecordedFile, FlowFile)> {
         let settings = &member.settings;
         let policy = ExporterPolicy::new(member.exporters.clone())
             .with_address_space([&settings.address_space[..], &settings.unused_space].concat());
         let mut file = FlowFile::open_path(path, policy)?;
+        if let Some(previous) = previous {
+            file.continue_file(previous);
+        }
         let mut counter = Counter::new(&settings.address_space, &settings.unused_space);
         let timing = Timing::default();
         let get_epoch = |record: &FlowRecord| timing.get_epoch_at(record.end_unix_millis);
@@ -218,7 +243,8 @@ impl Reader {
         }
         self.spill_counts(buffered, &mut epochs)?;
         let exporters = file.get_exporter_health();
-        Ok(RecordedFile { path: path.to_owned(), record_count, exporters, epochs })
+        let (path, continuable_span) = (path.to_owned(), file.find_continuable_span());
+        Ok((RecordedFile { path, record_count, exporters, epochs, continuable_span }, file))
     }
 
     fn spill_counts(

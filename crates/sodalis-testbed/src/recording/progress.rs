@@ -11,7 +11,6 @@ const QUIET_DURATION: Duration = Duration::from_secs(2);
 pub struct Progress {
     phase: &'static str,
     bar: ProgressBar,
-    total: u64,
     printed_tenths: AtomicU64,
 }
 
@@ -22,12 +21,16 @@ impl Progress {
         let bar = ProgressBar::new(total)
             .with_style(style.expect("a valid constant"))
             .with_finish(ProgressFinish::AndClear);
-        Self { phase, bar, total, printed_tenths: AtomicU64::new(0) }
+        Self { phase, bar, printed_tenths: AtomicU64::new(0) }
+    }
+
+    pub fn add_to_total(&self, amount: u64) {
+        self.bar.inc_length(amount);
     }
 
     pub fn add_completed(&self, amount: u64) {
         self.bar.inc(amount);
-        let tenths = self.bar.position() * 10 / self.total.max(1);
+        let tenths = self.bar.position() * 10 / self.bar.length().unwrap_or(0).max(1);
         if self.bar.is_hidden()
             && self.printed_tenths.fetch_max(tenths, Ordering::Relaxed) < tenths
             && self.bar.elapsed() >= QUIET_DURATION

@@ -1,0 +1,98 @@
+//! The files into which one collector has rotated its recording.
+
+use super::RecordedFile;
+
+/// Export times are whole seconds, and the domains of one file may be exported out of order.
+const MAX_OVERLAP_MILLIS: u64 = 2000;
+/// The longest usual active timeout, within which an exporter reports each of its flows.
+const MAX_GAP_MILLIS: u64 = 30 * 60_000;
+
+/// Returns each sequence of several `files` that may continue one another's flows, as indexes in the
+/// order of time. Of several possible predecessors, that with the most similar name is taken.
+pub(super) fn find_sequences(files: &[RecordedFile]) -> Vec<Vec<usize>> {
+    let list_spans = files.iter().map(|file| file.continuable_span.clone()).enumerate();
+    let mut spans = Vec::from_iter(list_spans.filter_map(|(index, span)| Some((index, span?))));
+    spans.sort_by_key(|(_, span)| (*span.start(), *span.end()));
+    // Each with the last arrival of its last file.
+    let mut sequences = Vec::<(Vec<usize>, u64)>::new();
+    for (index, span) in spans {
+        let (file, start_millis) = (&files[index], *span.start());
+        let candidates = sequences.iter_mut().filter_map(|sequence| {
+            let (previous, end_millis) = (&files[*sequence.0.last()?], sequence.1);
+            let is_consecutive = end_millis <= start_millis.saturating_add(MAX_OVERLAP_MILLIS)
+                && start_millis <= end_millis.saturating_add(MAX_GAP_MILLIS);
+            (is_consecutive && share_exporter(previous, file))
+                .then(|| ((count_common_bytes(previous, file), end_millis), sequence))
+        });
+        match candidates.max_by_key(|(rank, _)| *rank) {
+            Some((_, (indexes, end_millis))) => {
+                indexes.push(index);
+                *end_millis = *span.end();
+            }
+            None => sequences.push((vec![index], *span.end())),
+        }
+    }
+    sequences.into_iter().map(|(indexes, _)| indexes).filter(|indexes| indexes.len() > 1).collect()
+}
+
+fn share_exporter(first: &RecordedFile, second: &RecordedFile) -> bool {
+    let has_address = |address| first.exporters.iter().any(|exporter| exporter.address == address);
+    second.exporters.iter().any(|exporter| has_address(exporter.address))
+}
+
+/// Returns the length of the common prefix of the two paths.
+fn count_common_bytes(first: &RecordedFile, second: &RecordedFile) -> usize {
+    let [first, second] = [first, second].map(|file| file.path.as_os_str().as_encoded_bytes());
+    first.iter().zip(second).take_while(|(first, second)| first == second).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use sodalis_protocol::DetectionSettings;
+
+    use crate::recording::{MemberDirectory, Recording, TimeRange};
+
+    const START_SECONDS: u32 = 1_800_000_000;
+
+    /// Returns an IPFIX message with the total of an ICMP flow of 60,000 packets a second, which has
+    /// lasted `age_seconds`.
+    fn encode_message(source: u32, age_seconds: u32) -> Vec<u8> {
+        let seconds = START_SECONDS + age_seconds;
+        let header = [10 << 16 | 76, seconds, 0, 1];
+        let template = [2 << 16 | 32, 256 << 16 | 6];
+        let fields = [8, 12, 4, 86, 150, 151].map(|element| element << 16 | 4);
+        let data =
+            [256 << 16 | 28, source, 0x0a00_0002, 1, 60_000 * age_seconds, START_SECONDS, seconds];
+        [&header[..], &template, &fields, &data]
+            .concat()
+            .into_iter()
+            .flat_map(u32::to_be_bytes)
+            .collect()
+    }
+
+    #[test]
+    fn running_total_that_spans_files_counts_only_its_increase() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("member.toml"), "address_space = ['10.0.0.0/16']").unwrap();
+        // The second file of each collector repeats its first total, as for an idle flow.
+        for (collector, source) in [("a", 0x0b00_0001), ("b", 0x0c00_0001)] {
+            let mut repeated = encode_message(source, 20);
+            repeated[4..8].copy_from_slice(&(START_SECONDS + 30).to_be_bytes());
+            for (name, messages) in [
+                ("9", [encode_message(source, 10), encode_message(source, 20)]),
+                ("10", [repeated, encode_message(source, 40)]),
+            ] {
+                let path = directory.path().join(format!("{collector}-{name}.ipfix"));
+                fs::write(path, messages.concat()).unwrap();
+            }
+        }
+        let member = MemberDirectory::open_path(directory.path(), &DetectionSettings::default());
+        let range = TimeRange { from: None, until: None };
+        let recording = Recording::read_files(&[member.unwrap()], range, directory.path()).unwrap();
+        // In the order of the names.
+        let record_counts = Vec::from_iter(recording.files[0].iter().map(|file| file.record_count));
+        assert_eq!(record_counts, [1, 2, 1, 2]);
+    }
+}

@@ -1,0 +1,11 @@
+# Packets that were metered on ingress and egress counted twice
+
+- **Found by:** An [audit](audit.md) of the decoders against the specifications.
+- **Symptom:** Rates and probe counts were doubled, beside a warning.
+- **Cause:** Every record counted. [Removing egress records by interface](audit.md#packets-that-are-metered-twice) had lost traffic.
+- **Fix:** A 5-tuple counts in the direction in which its exporter reports it first. Two samplers rarely select the same short flow. So once an input
+  interface has had a duplicate, its egress records are also removed where their destination /24 and protocol have ingress records, at no higher interval.
+  A biflow's reverse record, which passes any `direction`, takes part with the direction of its forward record.
+- **Cost:** 12 MiB a listener. An exporter with duplicates is decoded whole, with up to five table lookups a record (not measured). After a meter is removed,
+  its flows are missing for up to 65 s. Two exporters, and exports without a direction, still need `external_interfaces`: their records do not show a duplicate.
+- **Test:** `double_metering` in `sodalis-flow`. An older test demanded both records of one 5-tuple, and now uses different flows.
