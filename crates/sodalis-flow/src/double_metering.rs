@@ -54,16 +54,18 @@ impl MeterTable {
         let Some(direction) = record.direction.or(record.forward_direction) else { return false };
         let sampling_interval = record.sampling_interval.map_or(1, u32::from);
         let new = Sighting { unix_millis, sampling_interval, direction };
+        // The two ends of a connection may take turns as the source of its biflows.
+        let meter = (exporter, record.direction.is_none());
         let ports = [record.src_port, record.dst_port];
         let flow = Key::Flow(record.src_addr, record.dst_addr, record.protocol, ports);
-        let flow = self.hasher.hash_one((exporter, flow));
+        let flow = self.hasher.hash_one((meter, flow));
         let prefix = match record.dst_addr {
             IpAddr::V4(address) => u64::from(address.to_bits() >> 8),
             IpAddr::V6(address) => (address.to_bits() >> 80) as u64 | 1 << 48,
         };
         let hashes = record.input_interface.filter(|&index| index != 0).map(|index| {
             [Key::Interface(index), Key::Path(index, prefix, record.protocol)]
-                .map(|key| self.hasher.hash_one((exporter, key)))
+                .map(|key| self.hasher.hash_one((meter, key)))
         });
         if let (Direction::Ingress, Some([_, path])) = (direction, hashes) {
             self.store_sighting(path, new);

@@ -184,7 +184,9 @@ impl DomainOptions {
             }
             let history = self.histories.entry(scope).or_insert(RefreshHistory::new(now));
             if replaces {
-                history.add_announcement(now, old_interval != Some(interval));
+                // A measured interval varies without a change of the configuration.
+                let is_measured = matches!(scope, Scope::MeasuredSampler(_));
+                history.add_announcement(now, old_interval != Some(interval) && !is_measured);
                 self.properties.is_periodic |= history.find_period().is_some();
             }
         }

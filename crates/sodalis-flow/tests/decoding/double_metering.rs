@@ -66,3 +66,17 @@ fn each_direction_of_a_biflow_that_is_metered_twice_counts_once() {
         assert_eq!(counts[0] + counts[1], expected, "{settings}");
     }
 }
+
+#[test]
+fn biflow_whose_source_changes_is_no_duplicate() {
+    for direction in [INGRESS, EGRESS] {
+        let mut decoder = TestDecoder::create_for_member();
+        let counters = [(2, 4, 5), (REVERSE + 2, 4, 7), (11, 2, 1)];
+        assert_eq!(count_records(&mut decoder, INGRESS, 1, &counters), 2);
+        let swapped = [(8, 4, ADDRESSES[1].2), (12, 4, ADDRESSES[0].2)];
+        assert_eq!(
+            count_records(&mut decoder, direction, 1, &[&counters[..], &swapped].concat()),
+            2
+        );
+    }
+}
