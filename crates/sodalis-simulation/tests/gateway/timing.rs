@@ -36,6 +36,24 @@ fn wrong_clock_of_the_gateway_or_of_one_group_moves_no_upload() {
 }
 
 #[test]
+fn gateway_closes_no_epoch_by_a_wall_clock_that_no_group_has_confirmed() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |fixture| {
+            fixture.get_machine("m01").conditions.send_modify(|conditions| {
+                conditions.clock_offset_millis = 30_000;
+                conditions.network_delay = Duration::from_secs(2);
+            });
+        });
+        fixture.sleep_until(FIRST_EPOCH, 3000).await;
+        fixture.get_machine("m01").conditions.send_modify(|it| it.network_delay = Duration::ZERO);
+        fixture.sleep_until(FIRST_EPOCH + 4, 5000).await;
+        for index in 1..=4 {
+            fixture.assert_uploaded_at(FIRST_EPOCH + index, ON_TIME_MILLIS);
+        }
+    });
+}
+
+#[test]
 fn failed_node_costs_a_bounded_delay() {
     type Fault = fn(&Fixture);
     let faults: [(Fault, u64); 3] = [
