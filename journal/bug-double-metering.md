@@ -7,5 +7,8 @@
   interface has had a duplicate, its egress records are also removed where their destination /24 and protocol have ingress records, at no higher interval.
   A biflow's reverse record, which passes any `direction`, takes part with the direction of its forward record.
 - **Cost:** 12 MiB a listener. An exporter with duplicates is decoded whole, with up to five table lookups a record (not measured). After a meter is removed,
-  its flows are missing for up to 65 s. Two exporters, and exports without a direction, still need `external_interfaces`: their records do not show a duplicate.
-- **Test:** `double_metering` in `sodalis-flow`. An older test demanded both records of one 5-tuple, and now uses different flows.
+  its flows are missing for up to 65 s.
+- **Open:** Two exporters, and exports without a direction, still need `external_interfaces`. Equal records of two routers may be the halves of a
+  load-balanced flow, and may reach different collectors.
+- **Test:** `double_metering`, and the expected failure `misread_feeds::packet_that_two_exporters_meter_counts_once` in `sodalis-flow`.
+  An older test demanded both records of one 5-tuple, and now uses different flows.

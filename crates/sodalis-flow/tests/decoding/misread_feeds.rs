@@ -1,7 +1,7 @@
 //! Known issues: feeds whose records do not give the true packet counts.
 
 use crate::files::read_with_policy;
-use crate::support::parse_policy;
+use crate::support::*;
 
 #[test]
 #[should_panic(expected = "one sample counts as two")]
@@ -13,4 +13,22 @@ fn few_nfdump_rows_at_twice_the_interval_are_single_samples() {
     }
     let records = read_with_policy("a.csv", text.as_bytes(), parse_policy(&[])).unwrap();
     assert_eq!(records[0].packets, Some(1), "one sample counts as two");
+}
+
+#[test]
+#[should_panic(expected = "the record counts in one epoch")]
+fn first_datagram_of_a_file_without_times_is_no_burst() {
+    let message = encode_ipfix(&encode_flow(&[(2, 4, 600)]));
+    let records = read_with_policy("a.ipfix", &message, parse_policy(&[])).unwrap();
+    assert_eq!(records[0].duration_millis, Some(60_000), "the record counts in one epoch");
+}
+
+#[test]
+#[should_panic(expected = "the packet counts twice")]
+fn packet_that_two_exporters_meter_counts_once() {
+    let (mut decoder, message) =
+        (TestDecoder::create_for_member(), encode_ipfix(&encode_flow(&[])));
+    let records =
+        ["192.0.2.1:1", "192.0.2.2:1"].map(|source| decoder.decode_from(source, &message));
+    assert_eq!(records.concat().len(), 1, "the packet counts twice");
 }
