@@ -17,9 +17,9 @@ use crate::surges::{Surge, Surges};
 const MAX_RISE: f64 = 1.0 / 4.0;
 /// The same while the destination is flooded. A lasting change of ordinary traffic needs a rise.
 const MAX_FLOODED_RISE: f64 = 1.0 / 64.0;
-/// The unused rise that a baseline can save, in thresholds. Without it, the limit would cut the high
-/// epochs of varying traffic and not the low ones, and the baseline would fall behind a permitted rise.
-const MAX_SAVED_RISE: f64 = 1.0 / 10.0;
+/// The most rise that [`MAX_RISE`] defers to later epochs, in thresholds. Without it, the limit would cut
+/// the high epochs of varying traffic and not the low ones, and the baseline would fall behind a permitted rise.
+const MAX_DEFERRED_RISE: f64 = 1.0 / 10.0;
 /// Traffic that is this part of the threshold below its ceiling has paused.
 const MIN_PAUSED_DROP: f64 = 1.0 / 2.0;
 /// The rate of paused traffic is forgotten this many times more slowly than it was learned: with a
@@ -37,7 +37,9 @@ struct Baseline {
     /// The moving average of the estimated packets in an epoch.
     mean: Packets,
     /// Up to here `mean` follows ordinary traffic without a limit on its rise.
-    ceiling: Packets,
+    ceiling: [f32; 3],
+    /// What ordinary traffic would have added to `mean` without that limit.
+    deferred_rise: [f32; 3],
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -76,8 +78,7 @@ impl BaselinesV2 {
 impl From<BaselinesV2> for Baselines {
     fn from(saved: BaselinesV2) -> Self {
         let BaselinesV2 { packets, region_packets, epoch_count, last_epoch, .. } = saved;
-        let prefixes =
-            packets.into_iter().map(|(key, mean)| (key, Baseline { mean, ceiling: mean }));
+        let prefixes = packets.into_iter().map(|(key, mean)| (key, Baseline::from_mean(mean)));
         Self {
             prefixes: prefixes.collect(),
             region_packets,
@@ -89,6 +90,10 @@ impl From<BaselinesV2> for Baselines {
 }
 
 impl Baseline {
+    fn from_mean(mean: Packets) -> Self {
+        Self { mean, ceiling: mean.0.map(|packets| packets as f32), deferred_rise: [0.0; 3] }
+    }
+
     /// Moves towards `packets`, which has `surge` and the nominal flood `threshold`.
     fn add_packets(
         &mut self,
@@ -99,9 +104,6 @@ impl Baseline {
         coverage: Coverage,
     ) {
         let is_flooded = surge.is_some_and(Surge::is_flooded);
-        // In a flood no epoch lowers the mean, so the saved rise would follow the peaks of the ordinary
-        // traffic, and show its variance to a prober.
-        let withheld_rise = if is_flooded { MAX_SAVED_RISE * threshold } else { 0.0 };
         let max_rise = threshold
             * if is_flooded { MAX_FLOODED_RISE } else { MAX_RISE }
             * surge.map_or(1.0, |surge| surge.period_epochs.into());
@@ -112,20 +114,22 @@ impl Baseline {
         };
         let ordinary = packets.remove_packets(surge.map_or(0.0, Surge::sum_new_sender_packets));
         for class in 0..packets.0.len() {
-            let (mean, ceiling) = (&mut self.mean.0[class], &mut self.ceiling.0[class]);
-            let limited = *mean + weight * (packets.0[class] - *mean).min(max_rise);
-            let recovered =
-                (*ceiling - withheld_rise).min(*mean + weight * (ordinary.0[class] - *mean));
+            let (mean, ceiling) = (&mut self.mean.0[class], f64::from(self.ceiling[class]));
+            let deferred = if is_flooded { 0.0 } else { f64::from(self.deferred_rise[class]) };
+            let limited =
+                *mean + (weight * (packets.0[class] - *mean) + deferred).min(weight * max_rise);
+            let unlimited = *mean + weight * (ordinary.0[class] - *mean) + deferred;
             let lower_bound = if coverage == Coverage::Whole { 0.0 } else { *mean };
-            *mean = limited.max(recovered).max(lower_bound);
-            let target = *mean + MAX_SAVED_RISE * threshold;
-            *ceiling = if *ceiling < target {
-                (*ceiling + weight * max_rise).clamp(*mean, target)
-            } else if *ceiling - packets.0[class] >= MIN_PAUSED_DROP * threshold {
-                target.max(*ceiling * (1.0 - weight / MEMORY_TIME_CONSTANTS))
+            *mean = limited.max(unlimited.min(ceiling)).max(lower_bound);
+            let max_deferred = if is_flooded { 0.0 } else { MAX_DEFERRED_RISE * threshold };
+            self.deferred_rise[class] = (unlimited - *mean).clamp(0.0, max_deferred) as f32;
+            // Only a pause holds it above the mean for long.
+            let fall = if ceiling - packets.0[class] >= MIN_PAUSED_DROP * threshold {
+                ceiling / MEMORY_TIME_CONSTANTS
             } else {
-                target.max(*ceiling - weight * MAX_RISE * threshold)
+                MAX_RISE * threshold
             };
+            self.ceiling[class] = mean.max(ceiling - weight * fall) as f32;
         }
     }
 
@@ -134,11 +138,11 @@ impl Baseline {
         if let Some(surge) = surge.filter(|surge| surge.is_flooded()) {
             let max_packets = self.mean.sum_all().max(MAX_INITIAL_BASELINE * threshold);
             let removed = surge.attribution.flood_packets.max(packets.sum_all() - max_packets);
-            self.mean = packets.remove_packets(removed);
-            self.ceiling = self.mean;
+            *self = Self::from_mean(packets.remove_packets(removed));
         } else {
             self.mean = self.mean.select_maximum(packets);
-            self.ceiling = self.ceiling.select_maximum(packets);
+            self.ceiling =
+                std::array::from_fn(|class| self.ceiling[class].max(packets.0[class] as f32));
         }
     }
 }
@@ -150,6 +154,11 @@ impl Baselines {
 
     pub fn get_region_packets(&self, region: u64, vector: Vector) -> f64 {
         self.region_packets.get(&(region, vector)).copied().unwrap_or_default()
+    }
+
+    /// Returns the whole epochs since the baselines were last stale.
+    pub fn get_age(&self) -> u32 {
+        self.epoch_count
     }
 
     pub fn has_recent_attack(&self, key: DestinationKey) -> bool {
@@ -220,7 +229,8 @@ impl Baselines {
         let mut min_packets = MIN_BASELINE * threshold;
         loop {
             let is_light = |_: &_, baseline: &mut Baseline| {
-                let paused_packets = baseline.ceiling.sum_all() - MIN_PAUSED_DROP * threshold;
+                let paused_packets =
+                    f64::from(baseline.ceiling.iter().sum::<f32>()) - MIN_PAUSED_DROP * threshold;
                 baseline.mean.sum_all().max(paused_packets) < min_packets
             };
             for (key, baseline) in self.prefixes.extract_if(is_light) {

@@ -1,5 +1,5 @@
-//! Averaging the traffic that arrives in recurring bursts, as from an exporter that flushes its cache
-//! once a minute.
+//! Averaging the traffic that arrives in recurring bursts, from an exporter that flushes its cache
+//! periodically. [`crate::flushes`] tells which traffic that is.
 
 use std::collections::VecDeque;
 
@@ -11,7 +11,7 @@ use crate::feeds::MAX_EXPORT_INTERVAL_SECONDS;
 use crate::settings::{Rules, Structure};
 
 /// A burst can straddle the end of an epoch.
-const MAX_BURST_EPOCHS: usize = 2;
+pub const MAX_BURST_EPOCHS: usize = 2;
 /// The bursts of several exporters can follow each other. Traffic that lasts longer is sustained.
 pub const MAX_CONSECUTIVE_BURST_EPOCHS: usize = 3;
 /// An epoch between two bursts has less than this part of the later one's excess.
@@ -36,7 +36,7 @@ struct Totals {
     epochs_since_surge: usize,
 }
 
-fn count_max_period_epochs(rules: &Rules) -> usize {
+pub fn count_max_period_epochs(rules: &Rules) -> usize {
     MAX_EXPORT_INTERVAL_SECONDS.div_ceil(rules.epoch_seconds) as usize + MAX_BURST_EPOCHS
 }
 

@@ -6,6 +6,7 @@
 
 use std::cell::Cell;
 use std::net::IpAddr;
+use std::path::Path;
 use std::{fmt, mem};
 
 use bytemuck::{Pod, Zeroable};
@@ -21,6 +22,7 @@ use crate::classify::{
     is_established, is_login, is_probe, is_server_data, is_syn, is_used_space_probe,
 };
 use crate::feeds::{FeedRecorder, FeedRun};
+use crate::flushes::EndTimes;
 
 const _: () = assert!(cfg!(target_endian = "little"), "observations are sent as little-endian");
 
@@ -238,7 +240,7 @@ impl Counts {
         !self.has_records
     }
 
-    /// Returns the serialized size, less a header of under 80 bytes, which has the first feed.
+    /// Returns the serialized size, less a header of under 96 bytes, which has the first feed.
     pub fn get_byte_count(&self) -> usize {
         self.ipv4.get_byte_count()
             + self.ipv6.get_byte_count()
@@ -279,6 +281,13 @@ impl Counter {
         self.feed_recorder.set_exporter(exporter);
     }
 
+    /// States that all records are from the file at `path`. Files share their exporters' warm-ups,
+    /// but the records of one do not end the silence of another.
+    pub fn set_input_file(&mut self, path: &Path) {
+        let hash = blake3::hash(path.as_os_str().as_encoded_bytes());
+        self.feed_recorder.input = bytemuck::cast::<_, [u32; 8]>(*hash.as_bytes())[0];
+    }
+
     pub fn add_records(&mut self, records: &[FlowRecord]) {
         self.add_selected_records(records, &OmittedRecords::default());
     }
@@ -317,7 +326,8 @@ impl Counter {
             });
             let counts = [ipv4.observations.len(), ipv6.observations.len()];
             let added_counts = [0, 1].map(|family| (counts[family] - old_counts[family]) as u32);
-            self.feed_recorder.add_run(feed_runs, has_interval, added_counts);
+            let end_times = EndTimes::from_records(records);
+            self.feed_recorder.add_run(feed_runs, has_interval, added_counts, end_times);
         }
         // Servers send most records, so a sample shows that their connections succeed.
         let is_sampled = |record: &FlowRecord| {

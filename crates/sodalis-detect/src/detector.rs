@@ -11,7 +11,8 @@ use sodalis_sketch::{Parallelism, Report};
 use crate::address::{Ipv4, Ipv6};
 use crate::counter::{Anomalies, Counts};
 use crate::evidence::{Evidence, MAX_LIST_LENGTH, Warning, retain_heaviest_sources};
-use crate::feeds::{Coverage, Feeds};
+use crate::feeds::{Coverage, Feeds, list_run_ranges};
+use crate::flushes::ExportHistories;
 use crate::output::Output;
 use crate::saved_window::{EpochLengthMismatch, SavedWindow};
 use crate::secret::NoiseKey;
@@ -55,6 +56,7 @@ pub struct Detector {
     ipv6: Tracker<Ipv6>,
     anomalies: Anomalies,
     feeds: Feeds,
+    exports: ExportHistories,
     /// Of the open epoch.
     coverage: Coverage,
     lasting_votes: LastingVotes,
@@ -79,6 +81,7 @@ impl Detector {
             ipv6,
             anomalies: Anomalies::default(),
             feeds: Feeds::default(),
+            exports: ExportHistories::default(),
             coverage: Coverage::Empty,
             lasting_votes: LastingVotes::default(),
         })
@@ -104,9 +107,18 @@ impl Detector {
         self.ipv4.add_counts(&counts.ipv4, &self.rules);
         self.ipv6.add_counts(&counts.ipv6, &self.rules);
         if self.rules.has_baselines() {
-            for (feed, [ipv4, ipv6]) in self.feeds.add_runs(&counts.feed_runs, &self.rules) {
-                self.ipv4.mark_initial_observations(&counts.ipv4, ipv4, &feed, &self.rules);
-                self.ipv6.mark_initial_observations(&counts.ipv6, ipv6, &feed, &self.rules);
+            let rules = &self.rules;
+            for (run, [ipv4, ipv6]) in list_run_ranges(&counts.feed_runs) {
+                let ipv4 = counts.ipv4.observations.get(ipv4).unwrap_or_default();
+                let ipv6 = counts.ipv6.observations.get(ipv6).unwrap_or_default();
+                if let Some(feed) = self.feeds.add_run(run, rules) {
+                    self.ipv4.mark_initial_observations(ipv4, &feed, rules);
+                    self.ipv6.mark_initial_observations(ipv6, &feed, rules);
+                }
+                if let Some(flush) = self.exports.add_run(run, rules) {
+                    self.ipv4.mark_flushed_observations(ipv4, flush, rules);
+                    self.ipv6.mark_flushed_observations(ipv6, flush, rules);
+                }
             }
         }
         if counts.has_records && self.coverage == Coverage::Empty {
@@ -203,6 +215,7 @@ impl Detector {
         let (mut output, coverage) =
             (Output::default(), mem::replace(&mut self.coverage, Coverage::Empty));
         self.feeds.close_epoch(epoch, coverage, &self.rules);
+        self.exports.close_epoch();
         let dropped_entry_count = self.ipv4.close_epoch(epoch, coverage, &self.rules, &mut output)
             + self.ipv6.close_epoch(epoch, coverage, &self.rules, &mut output);
         output.add_probe_activity();

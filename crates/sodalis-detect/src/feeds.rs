@@ -14,6 +14,7 @@ use sodalis_protocol::Epoch;
 use sodalis_sketch::Vector;
 
 use crate::counter::Observation;
+use crate::flushes::EndTimes;
 use crate::settings::Rules;
 
 /// The first epoch with records may be incomplete, and the second is the first whole one.
@@ -23,7 +24,7 @@ const MIN_WARM_UP_SECONDS: u32 = 20;
 /// The longest active timeout, or time between two exports, that is allowed for.
 pub const MAX_EXPORT_INTERVAL_SECONDS: u32 = 120;
 /// Further feeds get no warm-up.
-const MAX_FEED_COUNT: usize = 1 << 16;
+pub const MAX_FEED_COUNT: usize = 1 << 16;
 /// The bit of [`FeedRun::feed`] that is set if the records state their sampling interval.
 const HAS_INTERVAL: u64 = 1;
 
@@ -40,15 +41,28 @@ pub enum Coverage {
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
 pub struct FeedRun {
-    feed: u64,
+    pub feed: u64,
+    /// Distinguishes the files of a replay, which share one feed.
+    pub input: u32,
+    pub end_times: EndTimes,
     /// Of IPv4 and of IPv6.
     observation_counts: [u32; 2],
+}
+
+/// Returns each of `runs` with the index ranges of its IPv4 and IPv6 observations.
+pub fn list_run_ranges(runs: &[FeedRun]) -> impl Iterator<Item = (&FeedRun, [Range<usize>; 2])> {
+    runs.iter().scan([0; 2], |ends, run| {
+        let (starts, counts) = (*ends, run.observation_counts);
+        *ends = [0, 1].map(|family| starts[family] + counts[family] as usize);
+        Some((run, [0, 1].map(|family| starts[family]..ends[family])))
+    })
 }
 
 /// Creates the [`FeedRun`]s of a collector.
 pub struct FeedRecorder {
     space_hash: u64,
     exporter_hash: u64,
+    pub input: u32,
     /// The feeds that have a run in the pending counts.
     recorded_feeds: HashSet<u64>,
 }
@@ -58,7 +72,7 @@ impl FeedRecorder {
         let spaces = [address_space, unused_space].map(|space| IpNet::aggregate(&space.to_vec()));
         let hash = blake3::hash(format!("{spaces:?}").as_bytes());
         let [space_hash, ..]: [u64; 4] = bytemuck::cast(*hash.as_bytes());
-        Self { space_hash, exporter_hash: 0, recorded_feeds: HashSet::default() }
+        Self { space_hash, exporter_hash: 0, input: 0, recorded_feeds: HashSet::default() }
     }
 
     pub fn set_exporter(&mut self, exporter: IpAddr) {
@@ -76,19 +90,21 @@ impl FeedRecorder {
         runs: &mut Vec<FeedRun>,
         has_interval: bool,
         observation_counts: [u32; 2],
+        end_times: EndTimes,
     ) {
         let feed = (self.space_hash ^ self.exporter_hash) & !HAS_INTERVAL | u64::from(has_interval);
         if let Some(last) = runs.last_mut().filter(|last| last.feed == feed) {
             let counts = last.observation_counts;
             last.observation_counts =
                 [0, 1].map(|family| counts[family].saturating_add(observation_counts[family]));
+            last.end_times = last.end_times.merge_times(end_times);
             return;
         }
         if runs.is_empty() {
             self.recorded_feeds.clear();
         }
         if self.recorded_feeds.insert(feed) || observation_counts != [0, 0] {
-            runs.push(FeedRun { feed, observation_counts });
+            runs.push(FeedRun { feed, input: self.input, end_times, observation_counts });
         }
     }
 }
@@ -154,30 +170,21 @@ impl Feeds {
         Self { unknown_feeds_epoch: last_epoch, ..Self::default() }
     }
 
-    /// Records the feeds of `runs`. Returns those in their warm-up, with the index ranges of their
-    /// IPv4 and IPv6 observations.
-    pub fn add_runs(&mut self, runs: &[FeedRun], rules: &Rules) -> Vec<(Feed, [Range<usize>; 2])> {
-        let (mut ends, mut warming_runs) = ([0; 2], Vec::new());
-        for &FeedRun { feed, observation_counts } in runs {
-            let starts = ends;
-            ends = [0, 1].map(|family| starts[family] + observation_counts[family] as usize);
-            let (key, has_interval) = (feed & !HAS_INTERVAL, feed & HAS_INTERVAL != 0);
-            if self.feeds.len() >= MAX_FEED_COUNT && !self.feeds.contains_key(&key) {
-                continue;
-            }
-            let is_migrated = self.unknown_feeds_epoch.is_some();
-            let new_feed = Feed { has_interval, is_migrated, ..Feed::default() };
-            let feed = self.feeds.entry(key).or_insert(new_feed);
-            // Until now its rates were too low by the interval.
-            if has_interval && !feed.has_interval {
-                *feed = new_feed;
-            }
-            feed.has_open_records = true;
-            if feed.is_warming_up(rules) {
-                warming_runs.push((*feed, [0, 1].map(|family| starts[family]..ends[family])));
-            }
+    /// Records the feed of `run`, and returns it if it is in its warm-up.
+    pub fn add_run(&mut self, run: &FeedRun, rules: &Rules) -> Option<Feed> {
+        let (key, has_interval) = (run.feed & !HAS_INTERVAL, run.feed & HAS_INTERVAL != 0);
+        if self.feeds.len() >= MAX_FEED_COUNT && !self.feeds.contains_key(&key) {
+            return None;
         }
-        warming_runs
+        let is_migrated = self.unknown_feeds_epoch.is_some();
+        let new_feed = Feed { has_interval, is_migrated, ..Feed::default() };
+        let feed = self.feeds.entry(key).or_insert(new_feed);
+        // Until now its rates were too low by the interval.
+        if has_interval && !feed.has_interval {
+            *feed = new_feed;
+        }
+        feed.has_open_records = true;
+        feed.is_warming_up(rules).then_some(*feed)
     }
 
     pub fn close_epoch(&mut self, epoch: Epoch, coverage: Coverage, rules: &Rules) {

@@ -17,6 +17,7 @@ mod detector;
 mod evidence;
 mod feeds;
 mod flood_rule;
+mod flushes;
 mod host_filter;
 mod long_flows;
 mod noise;

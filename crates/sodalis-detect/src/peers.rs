@@ -25,6 +25,25 @@ const MAX_PEER_DEVIATIONS: f64 = 4.0;
 /// [`MAX_PEER_GROWTH`]. That follows a daily rise during a long flood, and no flood's start.
 const MAX_SUSPICIOUS_GROWTH: f32 = 1.0 / 12.0;
 
+/// The least and the most time constants of a [`Peer::probation_epochs`]. The least applies while the
+/// baselines are too young to show whether a light sender was there before.
+const PROBATION_TIME_CONSTANTS: [f64; 2] = [4.0 / 3.0, 10.0];
+/// Each epoch of the baselines' age adds this many to the least probation.
+const PROBATION_EPOCHS_PER_AGE: f64 = 8.0;
+/// The epochs of its probation that a peer ends in one epoch outside a rise: while it is light, and
+/// once it is heavy and steady. In a rise it ends one while it is light, and otherwise none.
+const LIGHT_EPOCH_WEIGHT: u16 = 4;
+const STEADY_EPOCH_WEIGHT: u16 = 16;
+/// A heavy peer is steady up to this many times its mean count, which a linear rise from zero
+/// exceeds for 5 time constants.
+const MAX_SETTLED_GROWTH: f32 = 1.25;
+
+/// Returns the probation of a new peer, if the baselines are `age` epochs old.
+pub fn count_probation_epochs(age: u32, rules: &Rules) -> u16 {
+    let [min, max] = PROBATION_TIME_CONSTANTS.map(|it| it * f64::from(rules.baseline_epochs));
+    (min + PROBATION_EPOCHS_PER_AGE * f64::from(age)).min(max) as u16
+}
+
 /// Returns the leading bits of `host` at `level`, which is 0 for its source.
 pub fn get_level_index<F: AddressFamily>(host: u64, level: usize) -> u64 {
     host >> ((LEVEL_COUNT - 1 - level) as u32 * F::LEVEL_BITS)
@@ -44,6 +63,8 @@ pub enum RowClass {
     Ordinary,
     /// It is ordinary as a part of a recurring burst, at its mean rate.
     Burst,
+    /// The destination is above its baseline, by no more than a permitted rise explains.
+    Rising,
     /// The destination may be flooded.
     Suspicious,
     /// The destination's traffic is initial, and no flood so far.
@@ -66,6 +87,10 @@ pub struct Peer {
     /// only if they are a multiple of 7,808 apart.
     regions: u128,
     other_regions: u64,
+    /// The epochs for which it has yet to be light or steady before its usual count follows
+    /// [`RowClass::Rising`] rows. The senders of a daily rise were there before it, and those of a
+    /// growing flood come with it.
+    probation_epochs: u16,
     /// If recurring bursts have raised `usual_count`, the consecutive epochs with at least half of it.
     #[serde(skip)]
     burst_epoch_count: Option<u8>,
@@ -138,22 +163,32 @@ impl Peer {
         &mut self,
         rows: &[Row<F>],
         classify_row: impl Fn(&Row<F>) -> RowClass,
-        weight: f32,
+        (weight, epoch_count): (f32, u16),
         coverage: Coverage,
+        rules: &Rules,
     ) {
-        let mut counts = [0; 5];
+        let is_heavy = sum_counts(rows) >= rules.get_flood_min_count()
+            && sum_estimated_packets(rows) >= rules.flood_min_source_packets;
+        let is_on_probation = self.probation_epochs > 0;
+        let mut counts = [0; 6];
         for row in rows {
-            let class = classify_row(row);
+            let class = match classify_row(row) {
+                RowClass::Rising if !is_on_probation => RowClass::Ordinary,
+                RowClass::Rising if is_heavy => RowClass::Suspicious,
+                class => class,
+            };
             counts[class as usize] += u64::from(row.count);
-            if matches!(class, RowClass::Ordinary | RowClass::Burst | RowClass::Initial) {
+            if !matches!(class, RowClass::Suspicious | RowClass::InitialFlood) {
                 self.add_region(row);
             }
         }
-        let [steady, burst, suspicious, initial, initial_flood] = counts.map(|count| count as f32);
+        let [steady, burst, rising, suspicious, initial, initial_flood] =
+            counts.map(|count| count as f32);
         let ordinary = steady + burst;
-        let total = ordinary + suspicious + initial + initial_flood;
+        let total = ordinary + rising + suspicious + initial + initial_flood;
         // A suspicious row keeps the mean from falling, but does not raise it.
-        let change = (ordinary + initial).max(self.mean_count.min(total)) - self.mean_count;
+        let change =
+            (ordinary + rising + initial).max(self.mean_count.min(total)) - self.mean_count;
         if change > 0.0 || coverage == Coverage::Whole {
             self.mean_count += weight * change;
         }
@@ -164,11 +199,16 @@ impl Peer {
         } else if initial > 0.0 {
             self.initial_count = self.initial_count.max(ordinary + initial);
             self.mean_count = self.mean_count.max(ordinary + initial);
+            self.probation_epochs = 0;
         }
         let usual_count = self.get_usual_count() as f32;
         self.usual_count = if ordinary > self.usual_count {
             self.usual_count + weight * (ordinary - self.usual_count)
-        } else if suspicious > 0.0 && total > usual_count && self.is_usual_count(total as u64) {
+        } else if suspicious > 0.0
+            && !is_on_probation
+            && total > usual_count
+            && self.is_usual_count(total as u64)
+        {
             usual_count + weight * MAX_SUSPICIOUS_GROWTH * usual_count
         } else {
             self.usual_count * retained_fraction
@@ -177,6 +217,22 @@ impl Peer {
             self.burst_epoch_count.get_or_insert(0);
         }
         self.track_burst_length(total);
+        let is_settled = total <= MAX_SETTLED_GROWTH * self.mean_count
+            && self.mean_count >= rules.get_flood_min_count() as f32;
+        let epoch_weight = match (is_heavy, rising + suspicious > 0.0) {
+            (true, false) if is_settled => STEADY_EPOCH_WEIGHT,
+            (true, _) => 0,
+            (false, false) if total > 0.0 => LIGHT_EPOCH_WEIGHT,
+            (false, _) => 1,
+        };
+        self.shorten_probation(epoch_weight * epoch_count);
+    }
+
+    fn shorten_probation(&mut self, epoch_count: u16) {
+        if (1..=epoch_count).contains(&self.probation_epochs) {
+            self.usual_count = self.usual_count.max(self.mean_count);
+        }
+        self.probation_epochs = self.probation_epochs.saturating_sub(epoch_count);
     }
 
     /// A usual count that was learned from bursts falls to their mean once the peer sustains it.
@@ -208,6 +264,7 @@ impl From<PeersV2> for Peers {
             initial_count: 0.0,
             regions,
             other_regions: u64::MAX,
+            probation_epochs: 0,
             burst_epoch_count: None,
         };
         Self([saved.0.into_iter().map(convert_peer).collect(), Vec::new(), Vec::new()])
@@ -229,6 +286,7 @@ impl Peers {
                 peers.insert(position, Peer { index, ..Peer::default() });
             }
             peers[position].initial_count += row.count as f32;
+            peers[position].probation_epochs = 0;
             peers[position].add_region(row);
         }
     }
@@ -241,10 +299,12 @@ impl Peers {
         rotation: Option<Rotation>,
         classify_row: impl Fn(&Row<F>) -> RowClass + Copy,
         coverage: Coverage,
+        probation_epochs: u16,
         rules: &Rules,
     ) {
         let epoch_weight = 1.0 / rules.baseline_epochs as f32;
-        let weight = (epoch_weight * rotation.map_or(1.0, |_| ROTATION_EPOCHS as f32)).min(1.0);
+        let epoch_count = rotation.map_or(1, |_| ROTATION_EPOCHS as u16);
+        let weight = (epoch_weight * f32::from(epoch_count)).min(1.0);
         let min_count = rules.get_flood_min_count() / PEER_DIVISOR;
         let is_heavy = |rows: &&[Row<F>]| {
             sum_counts(rows) >= min_count
@@ -258,7 +318,8 @@ impl Peers {
             let add_rows = |peer: &mut Peer, rows: &[Row<F>]| {
                 let source = peer.index >> (level as u32 * F::LEVEL_BITS);
                 let is_selected = rotation.is_none_or(|rotation| rotation.is_selected(source));
-                peer.add_rows(rows, classify_row, if is_selected { weight } else { 0.0 }, coverage);
+                let weights = if is_selected { (weight, epoch_count) } else { (0.0, 0) };
+                peer.add_rows(rows, classify_row, weights, coverage, rules);
             };
             let mut remaining_rows = rows;
             for peer in &mut *peers {
@@ -269,7 +330,7 @@ impl Peers {
                 let index = get_index(&rows[0]);
                 if peers[..old_peer_count].binary_search_by_key(&index, |peer| peer.index).is_err()
                 {
-                    let mut peer = Peer { index, ..Peer::default() };
+                    let mut peer = Peer { index, probation_epochs, ..Peer::default() };
                     add_rows(&mut peer, rows);
                     peers.push(peer);
                 }

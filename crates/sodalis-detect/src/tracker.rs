@@ -2,7 +2,6 @@
 
 use std::mem;
 use std::net::IpAddr;
-use std::ops::Range;
 
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{Flag, Parallelism, Vector};
@@ -13,11 +12,12 @@ use crate::counter::{FamilyCounts, FamilyObservation};
 use crate::destinations::DestinationSet;
 use crate::feeds::{Coverage, Feed};
 use crate::flood_rule::FloodRule;
+use crate::flushes::{Flush, FlushedPackets};
 use crate::long_flows::{LongFlows, count_spread_epochs, get_epoch_share};
 use crate::open_epoch::{OpenEpoch, ShrinkContext};
 use crate::output::Output;
 use crate::partition::{count_rows, create_partitions, get_partition};
-use crate::peers::Peers;
+use crate::peers::{Peers, count_probation_epochs};
 use crate::rotation::Rotation;
 use crate::row::Row;
 use crate::saved_window::SavedFamily;
@@ -45,6 +45,7 @@ pub struct Tracker<F: AddressFamily> {
     /// What [`Self::finish_close`] has yet to handle of `last_epoch`.
     closed_epoch: Option<ClosedEpoch<F>>,
     long_flows: LongFlows<F>,
+    flushed: FlushedPackets,
     /// The next epochs that lack the shares of long flows that a restart or a fault has lost.
     incomplete_epoch_count: u64,
     /// One window for each partition.
@@ -80,6 +81,7 @@ impl<F: AddressFamily> Tracker<F> {
             last_epoch: None,
             closed_epoch: None,
             long_flows: LongFlows::default(),
+            flushed: FlushedPackets::default(),
             incomplete_epoch_count: 0,
             windows: create_partitions::<F, _>(),
             late_entries: Vec::new(),
@@ -167,17 +169,15 @@ impl<F: AddressFamily> Tracker<F> {
         }
     }
 
-    /// Marks the initial ones among the observations of `feed`, which are at `indices` of the added `counts`.
+    /// Marks the initial ones among the `observations` of `feed`, which have been added.
     pub fn mark_initial_observations(
         &mut self,
-        counts: &FamilyCounts<F>,
-        indices: Range<usize>,
+        observations: &[FamilyObservation<F>],
         feed: &Feed,
         rules: &Rules,
     ) {
-        let observations = counts.observations.get(indices).unwrap_or_default().iter();
         let OpenEpoch { destinations, initial_rows, .. } = &mut self.open_epoch;
-        for observation in observations.filter(|observation| feed.is_initial(observation, rules)) {
+        for observation in observations.iter().filter(|it| feed.is_initial(it, rules)) {
             let Some(share) = get_epoch_share::<F>(observation, 0, rules) else { continue };
             destinations.add_initial_share(&share);
             if u64::from(share.row.count) >= rules.get_flood_min_count()
@@ -186,6 +186,21 @@ impl<F: AddressFamily> Tracker<F> {
                 initial_rows.push((share.vector, share.row));
             }
         }
+    }
+
+    /// Marks the `observations` of a `flush`, which have been added.
+    pub fn mark_flushed_observations(
+        &mut self,
+        observations: &[FamilyObservation<F>],
+        flush: Flush,
+        rules: &Rules,
+    ) {
+        self.flushed.add_observations::<F>(
+            observations,
+            flush,
+            &self.open_epoch.destinations,
+            rules,
+        );
     }
 
     /// Spares the senders of the initial rows of `closed` to the `surges` that other traffic has
@@ -310,7 +325,8 @@ impl<F: AddressFamily> Tracker<F> {
 
     fn find_surges(&self, epoch: Epoch, rules: &Rules) -> Surges {
         let Self { open_epoch: OpenEpoch { destinations, .. }, baselines, noise_key, .. } = self;
-        SurgeFinder { epoch, destinations, baselines, noise_key, rules }.find_surges::<F>()
+        let flushed = &self.flushed;
+        SurgeFinder { epoch, destinations, flushed, baselines, noise_key, rules }.find_surges::<F>()
     }
 
     pub fn prepare_close(&mut self, epoch: Epoch, rules: &Rules) {
@@ -364,6 +380,7 @@ impl<F: AddressFamily> Tracker<F> {
         self.incomplete_epoch_count = self.incomplete_epoch_count.saturating_sub(1);
 
         let mut surges = self.find_surges(epoch, rules);
+        self.flushed.close_epoch();
         let rotation = self.open_epoch.rotation.create_next(
             rules.get_max_row_count::<F>(),
             &self.noise_key,
@@ -446,6 +463,7 @@ impl<F: AddressFamily> Tracker<F> {
         ClosedEpoch { tables, surges, coverage }: &mut ClosedEpoch<F>,
         rules: &Rules,
     ) {
+        let probation_epochs = count_probation_epochs(self.baselines.get_age(), rules);
         let rotation = Some(tables.rotation).filter(Rotation::is_active);
         self.peers.resize_with(Vector::ALL.len(), Vec::new);
         for ((&vector, tables), peers) in
@@ -458,7 +476,14 @@ impl<F: AddressFamily> Tracker<F> {
             for (table, peers) in tables.iter_mut().zip(peers) {
                 table.sort_rows();
                 let classify_row = |row: &Row<F>| surges.classify_row(vector, row);
-                peers.add_epoch(table.get_rows(), rotation, classify_row, *coverage, rules);
+                peers.add_epoch(
+                    table.get_rows(),
+                    rotation,
+                    classify_row,
+                    *coverage,
+                    probation_epochs,
+                    rules,
+                );
             }
         }
     }

@@ -11,21 +11,25 @@ use crate::address::AddressFamily;
 use crate::baselines::Baselines;
 use crate::bursts::Period;
 use crate::destinations::{DestinationKey, Destinations, Packets, Total};
+use crate::flushes::FlushedPackets;
 use crate::row::COUNT_SCALE;
 use crate::secret::NoiseKey;
 use crate::settings::Rules;
 
 /// The noise is cut at this part of the threshold: three standard deviations by default.
 const MAX_NOISE: f64 = 0.6;
-/// The part of the threshold from which a burst is averaged: just below what new heavy senders need.
-/// A burst in every other epoch needs the whole threshold. Ordinary fluctuations decide whether smaller
-/// ones recur, which would show their size to a prober.
+/// The part of the threshold from which a burst of an exporter that is never silent is averaged: just
+/// below what new heavy senders need. A burst in every other epoch needs the whole threshold. Ordinary
+/// fluctuations decide whether smaller ones recur, which would show their size to a prober.
 const MIN_BURST_EXCESS: f64 = 0.9 * HEAVY_FRACTION;
+/// The part of a burst's excess that must come from flushes. Otherwise it is a pulse.
+const MIN_FLUSHED_FRACTION: f64 = 1.0 / 2.0;
 
 /// What the surges of an epoch are found from.
 pub struct SurgeFinder<'a> {
     pub epoch: Epoch,
     pub destinations: &'a Destinations,
+    pub flushed: &'a FlushedPackets,
     pub baselines: &'a Baselines,
     pub noise_key: &'a NoiseKey,
     pub rules: &'a Rules,
@@ -117,6 +121,10 @@ impl SurgeFinder<'_> {
         }
     }
 
+    fn is_flushed(&self, key: DestinationKey, excess_packets: f64) -> bool {
+        self.flushed.get_packets(key) >= MIN_FLUSHED_FRACTION * excess_packets
+    }
+
     /// Returns the period of `key`, and adds that to `burst_keys` if its excess may be a burst.
     fn find_period(
         &self,
@@ -131,6 +139,9 @@ impl SurgeFinder<'_> {
             return single_epoch;
         }
         burst_keys.push(key);
+        if !self.is_flushed(key, packets.sum_all() - baseline_packets) {
+            return single_epoch;
+        }
         let noise_factor = threshold.noisy / threshold.nominal;
         let period = self.baselines.bursts.find_period(
             key,
@@ -140,7 +151,7 @@ impl SurgeFinder<'_> {
             self.rules,
         );
         let min_excess = if period.epoch_count == 2 { 1.0 } else { MIN_BURST_EXCESS };
-        if excess >= min_excess { period } else { single_epoch }
+        if excess >= min_excess || !self.flushed.is_mixed(key) { period } else { single_epoch }
     }
 
     /// Below `min_excess`, the surge gets no period, and a threshold without noise.
@@ -164,6 +175,7 @@ impl SurgeFinder<'_> {
             threshold,
             excess: period.mean_packets.subtract_baseline(baseline),
             period_epochs: period.epoch_count,
+            is_flushed: self.is_flushed(key, packets.sum_all() - baseline.sum_all()),
             has_recent_attack: self.baselines.has_recent_attack(key),
             sampling_interval: packets.sum_all() * COUNT_SCALE as f64 / total.count.max(1) as f64,
             has_probes: total.has_probes,

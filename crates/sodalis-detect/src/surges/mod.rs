@@ -32,7 +32,7 @@ const SUSPICIOUS_FRACTION: f64 = 1.0 / 3.0;
 /// One or two new flows to a destination are a transfer or a tunnel, and this many a flood.
 const MIN_CONVERGING_FLOW_COUNT: u32 = 3;
 /// Distinguishes a region from a destination prefix in the derivation of the noise.
-const REGION_TAG: u64 = 1 << 63;
+pub const REGION_TAG: u64 = 1 << 63;
 
 /// Returns whether no surge of `vector` is a flood in the warm-up, because its heavy senders cannot be
 /// told from servers, transfers and tunnels.
@@ -57,6 +57,8 @@ pub struct Surge {
     /// The packets of initial records, if they explain the excess.
     initial_packets: Option<f64>,
     has_recent_attack: bool,
+    /// Whether an exporter's flush explains the excess.
+    is_flushed: bool,
     sampling_interval: f64,
     has_probes: bool,
     pub attribution: Attribution,
@@ -130,6 +132,7 @@ impl Surges {
             true => RowClass::Initial,
             false if surge.is_some_and(Surge::is_suspicious) => RowClass::Suspicious,
             false if surge.is_some_and(|surge| surge.period_epochs > 1) => RowClass::Burst,
+            false if surge.is_some_and(Surge::is_rising) => RowClass::Rising,
             false => RowClass::Ordinary,
         }
     }
@@ -188,6 +191,11 @@ impl Surge {
         let min_fraction =
             if self.has_recent_attack { SURGE_FRACTION } else { SUSPICIOUS_FRACTION };
         self.is_flooded() || self.excess.sum_all() >= min_fraction * self.threshold.noisy
+    }
+
+    /// The threshold is infinite if only the region surges.
+    fn is_rising(&self) -> bool {
+        self.threshold.noisy.is_finite() && !self.is_flushed
     }
 
     pub fn get_nominal_threshold(&self) -> f64 {

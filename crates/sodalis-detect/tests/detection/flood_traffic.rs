@@ -54,10 +54,21 @@ pub fn create_senders(
     sources.map(|source| create_traffic(vector, source, destination, packets_per_second)).collect()
 }
 
+pub fn create_server_data() -> FlowRecord {
+    let server = create_syn(parse_address("11.0.0.1"), parse_address("198.18.0.1"), 50_000);
+    FlowRecord { src_port: Some(443), tcp_flags: Some(ACK | PSH), ..server }
+}
+
+/// Adds `records` from another exporter than that of [`run_records`].
+pub fn add_separate_records(member: &mut Member, records: impl IntoIterator<Item = FlowRecord>) {
+    member.counter.set_exporter(parse_address("10.0.0.9"));
+    member.add_records(records);
+    member.counter.set_exporter(parse_address("0.0.0.0"));
+}
+
 /// Runs an epoch of `records` and one record of server data, which keeps the feed from being silent.
 pub fn run_records(member: &mut Member, records: impl IntoIterator<Item = FlowRecord>) -> Report {
-    let server = create_syn(parse_address("11.0.0.1"), parse_address("198.18.0.1"), 50_000);
-    member.add_records([FlowRecord { src_port: Some(443), tcp_flags: Some(ACK | PSH), ..server }]);
+    member.add_records([create_server_data()]);
     member.run_epoch(records).report
 }
 

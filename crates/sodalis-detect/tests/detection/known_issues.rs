@@ -57,24 +57,6 @@ fn gre_flood_that_runs_in_the_warm_up_is_listed() {
     assert!(is_listed(create_member()), "the flood from the warm-up is missed");
 }
 
-#[test]
-#[should_panic(expected = "the slowly growing flood is missed")]
-fn flood_that_grows_by_50_packets_a_second_each_second_is_listed() {
-    const SENDER_COUNT: u8 = 5;
-    // The flood ends at 500,000 packets a second, five times the threshold.
-    let is_listed = |growth_per_second: u64| {
-        let mut member = create_idle_member();
-        let step = growth_per_second * u64::from(EPOCH_SECONDS);
-        (1..=500_000 / step).any(|index| {
-            let rate = index * step / u64::from(SENDER_COUNT);
-            let flood = create_senders(Vector::Syn, 45, SENDER_COUNT, rate);
-            !list_hosts(&run_records(&mut member, flood)).is_empty()
-        })
-    };
-    assert!(is_listed(500));
-    assert!(is_listed(50), "the slowly growing flood is missed");
-}
-
 /// The blocklist does not block a reflector. It limits only the traffic of its reflection vectors.
 fn check_fragmented_flood(vector: Vector) {
     let flood = create_senders(vector, 45, 10, 100_000).into_iter().flat_map(|first| {

@@ -19,6 +19,7 @@ mod parallelism;
 mod preparation;
 mod prober;
 mod probing;
+mod pulses;
 mod reference;
 mod scan_patterns;
 mod scan_rule;

@@ -65,18 +65,60 @@ fn flood_that_pauses_repeatedly_is_listed_in_each_of_its_epochs() {
 
 #[test]
 fn pulses_excuse_no_sustained_flood_at_their_peak_rate() {
-    for (vector, rate) in [(Vector::Syn, 20_000), (Vector::Gre, 30_000)] {
+    for (vector, rate) in [(Vector::Syn, 20_000), (Vector::Dns, 20_000), (Vector::Gre, 30_000)] {
         let (mut member, flood) = (create_member(), create_senders(vector, 45, 10, rate));
+        add_separate_records(&mut member, [create_server_data()]);
         run_idle_epochs(&mut member, 30);
         for _ in 0..60 {
-            run_records(&mut member, flood.clone());
-            run_idle_epochs(&mut member, 11);
+            add_separate_records(&mut member, flood.clone());
+            run_idle_epochs(&mut member, 12);
         }
         for index in 0..30 {
             let host_count = list_hosts(&run_records(&mut member, flood.clone())).len();
             assert!(index < 4 || host_count == 10, "{vector} index={index} hosts={host_count}");
         }
     }
+}
+
+/// Asserts that a flood from zero is listed before it has reached the threshold, and from then on.
+fn check_growing_flood(vector: Vector, sender_count: u8, growth_per_second: u64) {
+    let (mut member, steady) = (create_member(), create_senders(vector, 46, 5, 2000));
+    (0..100).for_each(|_| _ = run_records(&mut member, steady.clone()));
+    let step = growth_per_second * u64::from(EPOCH_SECONDS);
+    for rate in (step..300_000).step_by(step as usize) {
+        if rate == 40 * step {
+            restart_member(&mut member, 0);
+        }
+        let flood = create_senders(vector, 45, sender_count, rate / u64::from(sender_count));
+        let flood = flood.into_iter().filter(|record| record.packets > Some(0));
+        let hosts = list_hosts(&run_records(&mut member, flood.chain(steady.clone())));
+        let context = format!("{vector} growth={growth_per_second} rate={rate} hosts={hosts:?}");
+        assert!(hosts.iter().all(|host| host.starts_with("45.")), "{context}");
+        assert!(rate < 100_000 || hosts.len() == usize::from(sender_count), "{context}");
+    }
+}
+
+#[test]
+fn flood_that_grows_by_50_packets_a_second_each_second_is_listed() {
+    for (vector, sender_count) in [(Vector::Syn, 5), (Vector::Dns, 50), (Vector::SynAck, 1)] {
+        for growth_per_second in [40, 50, 75, 100, 500] {
+            check_growing_flood(vector, sender_count, growth_per_second);
+        }
+    }
+}
+
+#[test]
+fn baseline_rises_by_at_most_a_quarter_of_the_threshold_in_300_seconds() {
+    let consortium = DetectionSettings { flood_noise_packets_per_second: 0, ..Default::default() };
+    let create_light = |rate: u32| {
+        let sources = (0..rate / 100).map(|index| Ipv4Addr::from_bits((80 << 24) + (index << 13)));
+        sources.map(|source| create_syn(source.into(), parse_address("198.18.1.1"), 443))
+    };
+    let mut member = Member::new(&consortium, &create_settings());
+    (0..100).for_each(|_| _ = run_records(&mut member, create_light(10_000)));
+    (0..30).for_each(|_| _ = run_records(&mut member, create_light(100_000)));
+    let floods = run_records(&mut member, create_light(135_100)).activity.flood_rates;
+    assert!(floods.contains_key(&Vector::Syn));
 }
 
 #[test]
@@ -235,16 +277,4 @@ fn fragments_of_a_ping_flood_do_not_count_as_reflected_traffic() {
     let report = run_records(&mut member, flood);
     assert_eq!(list_hosts(&report).len(), 10);
     assert_eq!(Vec::from_iter(report.activity.flood_rates.keys()), [&Vector::Icmp]);
-}
-
-#[test]
-#[should_panic(expected = "a pulse was missed")]
-fn flood_in_short_pulses_is_listed_in_each_of_them() {
-    let (mut member, flood) = (create_member(), create_senders(Vector::Syn, 45, 10, 15_000));
-    run_idle_epochs(&mut member, 30);
-    for _ in 0..120 {
-        let hosts = list_hosts(&run_records(&mut member, flood.clone()));
-        assert_eq!(hosts.len(), 10, "a pulse was missed");
-        run_idle_epochs(&mut member, 11);
-    }
 }

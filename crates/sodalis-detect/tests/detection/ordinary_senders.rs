@@ -20,6 +20,30 @@ fn assert_flood_is_listed(member: &mut Member, vector: Vector, records: &[FlowRe
     assert_eq!(list_hosts(&report), ["45.0.0.7", "45.1.0.7", "45.2.0.7", "45.3.0.7"], "{vector}");
 }
 
+/// Runs an epoch in which an otherwise silent exporter sends `records`.
+fn run_flush(member: &mut Member, records: Vec<FlowRecord>) -> Report {
+    add_separate_records(member, records);
+    run_records(member, [])
+}
+
+#[test]
+fn rise_of_light_or_later_senders_lists_none_of_them() {
+    // The senders, their first epoch, and the epochs for which they are steady.
+    let cases =
+        [(30, 0, 10), (50, 0, 10), (100, 0, 10), (250, 0, 10), (5, 200, 90), (250, 200, 60)];
+    for (sender_count, first_index, steady_count) in cases {
+        let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+        run_idle_epochs(&mut member, first_index);
+        let sample = create_senders(Vector::SynAck, 46, sender_count, 100);
+        for index in 0..500u64 {
+            let sample_count = 100 + 7 * index.saturating_sub(steady_count);
+            let records = (0..sample_count).map(|_| sample[rng.random_range(0..sample.len())]);
+            let context = format!("sender_count={sender_count} first={first_index} index={index}");
+            assert_no_votes(&run_records(&mut member, records), &context);
+        }
+    }
+}
+
 #[test]
 fn rise_within_the_limit_lists_no_sender() {
     for (vector, rise) in [(Vector::SynAck, 15_000), (Vector::Syn, 21_000), (Vector::Gre, 24_500)] {
@@ -41,12 +65,13 @@ fn senders_of_a_bursty_exporter_are_listed_in_their_first_burst_at_most() {
     for (vector, count, rate) in senders {
         for (period, first_index) in [(6, 0), (6, 4), (3, 50), (6, 50), (12, 50)] {
             let mut member = create_member();
+            add_separate_records(&mut member, [create_server_data()]);
             run_idle_epochs(&mut member, first_index);
             let burst = create_senders(vector, 46, count, rate * u64::from(period));
-            run_records(&mut member, burst.clone());
+            run_flush(&mut member, burst.clone());
             for index in 0..30 {
                 run_idle_epochs(&mut member, period - 1);
-                let report = run_records(&mut member, burst.clone());
+                let report = run_flush(&mut member, burst.clone());
                 let context = format!("{vector} period={period} first={first_index} index={index}");
                 // The noise can lower the threshold to the mean rate, until the senders are known.
                 if index >= 10 || rate * u64::from(count) < 10_000 {
@@ -56,7 +81,7 @@ fn senders_of_a_bursty_exporter_are_listed_in_their_first_burst_at_most() {
             }
             run_idle_epochs(&mut member, period - 1);
             let flood = create_senders(vector, 45, 4, 100_000 * u64::from(period));
-            let report = run_records(&mut member, [burst, flood].concat());
+            let report = run_flush(&mut member, [burst, flood].concat());
             assert_eq!(list_hosts(&report).len(), 4, "{vector} period={period}");
         }
     }
@@ -64,11 +89,14 @@ fn senders_of_a_bursty_exporter_are_listed_in_their_first_burst_at_most() {
 
 #[test]
 fn flood_in_bursts_is_listed_in_each_of_them() {
-    for (vector, mean_rate) in [(Vector::Syn, 60_000), (Vector::Gre, 240_000)] {
+    for (vector, mean_rate) in
+        [(Vector::Syn, 60_000), (Vector::Dns, 60_000), (Vector::Gre, 240_000)]
+    {
         let mut member = create_member();
+        add_separate_records(&mut member, [create_server_data()]);
         run_idle_epochs(&mut member, 30);
         for index in 0..60 {
-            let report = run_records(&mut member, create_senders(vector, 45, 6, mean_rate));
+            let report = run_flush(&mut member, create_senders(vector, 45, 6, mean_rate));
             assert_eq!(list_hosts(&report).len(), 6, "{vector} index={index}");
             run_idle_epochs(&mut member, 5);
         }

@@ -217,6 +217,7 @@ impl Reader {
             file.continue_file(previous);
         }
         let mut counter = Counter::new(&settings.address_space, &settings.unused_space);
+        counter.set_input_file(path);
         let timing = Timing::default();
         let get_epoch = |record: &FlowRecord| timing.get_epoch_at(record.end_unix_millis);
         let (mut epochs, mut buffered) = (BTreeMap::new(), BTreeMap::<Epoch, Counts>::new());

@@ -1,0 +1,98 @@
+//! Floods in pulses, and the bursts of an exporter that flushes its cache periodically.
+
+use sodalis_flow::FlowRecord;
+use sodalis_sketch::Vector;
+
+use crate::flood_traffic::*;
+use crate::traffic::*;
+
+const EPOCH_MILLIS: u64 = 1000 * EPOCH_SECONDS as u64;
+
+/// Repeats `records` for each of the `epoch_count` epochs that end with the open one, with their times.
+fn repeat_with_times(member: &Member, records: &[FlowRecord], epoch_count: u64) -> Vec<FlowRecord> {
+    let ends = (0..epoch_count).rev().map(|age| (member.epoch.0 + 1 - age) * EPOCH_MILLIS);
+    let set_times = |first_millis: u64| {
+        let ends = (first_millis..).step_by(EPOCH_MILLIS as usize / records.len());
+        records.iter().zip(ends).map(|(&record, end_unix_millis)| FlowRecord {
+            end_unix_millis,
+            duration_millis: Some(9000),
+            ..record
+        })
+    };
+    ends.flat_map(set_times).collect()
+}
+
+/// Returns a member that has heard the exporter of [`add_separate_records`].
+fn create_warm_member() -> Member {
+    let mut member = create_member();
+    add_separate_records(&mut member, [create_server_data()]);
+    run_idle_epochs(&mut member, 30);
+    member
+}
+
+#[test]
+fn flood_in_short_pulses_is_listed_in_each_of_them() {
+    let floods = [(Vector::Syn, 15_000), (Vector::Dns, 5000), (Vector::Gre, 20_000)];
+    for (vector, rate) in floods {
+        for (length, period) in [(1, 12), (1, 3), (2, 6), (3, 12)] {
+            let (mut member, flood) = (create_warm_member(), create_senders(vector, 45, 10, rate));
+            for index in 0..120 {
+                for _ in 0..length {
+                    let hosts = list_hosts(&run_records(&mut member, flood.clone()));
+                    assert_eq!(hosts.len(), 10, "{vector} period={period} index={index}");
+                }
+                run_idle_epochs(&mut member, period - length);
+            }
+        }
+    }
+}
+
+#[test]
+fn pulses_of_an_otherwise_silent_exporter_are_listed_by_their_times() {
+    for vector in [Vector::Syn, Vector::SynAck, Vector::Udp] {
+        let (mut member, flood) = (create_warm_member(), create_senders(vector, 45, 10, 20_000));
+        for index in 0..60 {
+            let records = repeat_with_times(&member, &flood, 1);
+            add_separate_records(&mut member, records);
+            let hosts = list_hosts(&run_records(&mut member, []));
+            assert_eq!(hosts.len(), 10, "{vector} index={index}");
+            run_idle_epochs(&mut member, 11);
+        }
+    }
+}
+
+#[test]
+fn flushes_with_times_list_no_sender_even_beside_a_continuous_exporter_of_the_same_address() {
+    for (vector, rate) in [(Vector::Syn, 3000), (Vector::SynAck, 3000), (Vector::Gre, 12_000)] {
+        for (period, is_separate) in [(2, true), (3, true), (6, true), (6, false), (12, false)] {
+            let (mut member, senders) = (create_warm_member(), create_senders(vector, 46, 3, rate));
+            for index in 0..30 {
+                let mut records = repeat_with_times(&member, &senders, period);
+                if is_separate {
+                    add_separate_records(&mut member, std::mem::take(&mut records));
+                }
+                member.add_records(records);
+                let server = repeat_with_times(&member, &[create_server_data()], 1);
+                let sources = list_sources(&member.run_epoch(server).report);
+                assert!(index == 0 || sources.is_empty(), "{vector} period={period} index={index}");
+                for _ in 1..period {
+                    let server = repeat_with_times(&member, &[create_server_data()], 1);
+                    member.run_epoch(server);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn flushes_of_one_exporter_hide_no_pulse_of_another() {
+    let (mut member, flood) = (create_warm_member(), create_senders(Vector::Gre, 45, 10, 20_000));
+    let dst_addr = parse_address("198.18.2.1");
+    let tunnels = create_senders(Vector::Gre, 46, 3, 60_000);
+    for index in 0..30 {
+        add_separate_records(&mut member, tunnels.iter().map(|&it| FlowRecord { dst_addr, ..it }));
+        let hosts = list_hosts(&run_records(&mut member, flood.clone()));
+        assert!(index == 0 || hosts.len() == 10, "index={index} hosts={hosts:?}");
+        run_idle_epochs(&mut member, 5);
+    }
+}
