@@ -1,19 +1,22 @@
 //! Applying the flood rule of one vector to a closed epoch.
 
 use foldhash::{HashMap, HashSet};
-use sodalis_sketch::{Family, Parallelism, Vector};
+use sodalis_sketch::{Attributes, Family, Parallelism, Prefix, Vector};
 
 use crate::address::AddressFamily;
+use crate::address_shares::OrdinaryShares;
 use crate::bystanders::AddressPackets;
 use crate::noise::{Depth, MIN_NOISE_RECORD_COUNT, RaisedZones, Tally};
-use crate::output::Output;
+use crate::output::{Output, PrefixVote};
 use crate::partition::{PARTITIONS_PER_TASK, count_rows};
 use crate::peers::{LEVEL_COUNT, Peers, get_level_index};
 use crate::row::{Row, sum_counts, sum_estimated_packets};
 use crate::secret::NoiseKey;
-use crate::senders::{Attribution, Sender};
+use crate::senders::{Attribution, Sender, can_be_spoofed};
+use crate::servers::ServerSamples;
 use crate::settings::Rules;
 use crate::sorting::take_group;
+use crate::spoofed_hosts::mark_spoofed_hosts;
 use crate::surges::{Surge, VectorSurges};
 use crate::table::Table;
 use crate::voter::{MIN_SCATTERED_SOURCE_COUNT, Voter};
@@ -26,6 +29,9 @@ pub struct FloodRule<'a> {
     pub rules: &'a Rules,
     /// One for each partition, or none.
     pub peers: &'a [Peers],
+    pub ordinary_shares: &'a OrdinaryShares,
+    /// The sources that have a vote for a direct flood, with its vector. Only for [`Vector::Fragment`].
+    pub direct_sources: &'a HashMap<u64, Vector>,
     pub noise_key: &'a NoiseKey,
     pub parallelism: Parallelism,
 }
@@ -65,6 +71,7 @@ impl<F: AddressFamily> Survey<F> {
 struct SenderContext<'a, F: AddressFamily> {
     peers: Option<&'a Peers>,
     surges: &'a VectorSurges,
+    servers: &'a ServerSamples<F>,
     /// The partition's sorted rows to any destination.
     all_rows: &'a [Row<F>],
 }
@@ -76,6 +83,7 @@ impl FloodRule<'_> {
         &self,
         tables: &mut [Table<F>],
         probes: &[Table<F>],
+        servers: &mut ServerSamples<F>,
         surges: &mut VectorSurges,
         output: &mut Output,
     ) {
@@ -96,6 +104,10 @@ impl FloodRule<'_> {
                 return;
             }
         }
+        if vector == Vector::SynAck {
+            servers.sort_hosts(self.parallelism);
+        }
+        let servers = &*servers;
         let low_bits =
             surges.prefixes.keys().fold(0u128, |bits, prefix| bits | 1 << (prefix % 128));
         let select_rows = |(table, probes): (&mut Table<F>, &Table<F>)| {
@@ -124,7 +136,7 @@ impl FloodRule<'_> {
                     None => &select_rows((table, &probes[partition])),
                 };
                 let (peers, all_rows) = (self.peers.get(partition), table.get_rows());
-                let context = SenderContext { peers, surges, all_rows };
+                let context = SenderContext { peers, surges, servers, all_rows };
                 self.survey_table(copy, context, is_noisy, &mut survey);
             }
             survey
@@ -155,9 +167,12 @@ impl FloodRule<'_> {
             });
             AddressPackets::from_rows(if has_addresses { &survey.rows[..] } else { &[] })
         });
-        let untargeted_addresses = (address_packets.into_iter())
-            .fold(AddressPackets::default(), AddressPackets::merge_packets)
-            .find_untargeted_addresses(surges);
+        let address_packets = (address_packets.into_iter())
+            .fold(AddressPackets::default(), AddressPackets::merge_packets);
+        let light_targets =
+            address_packets.find_light_targets(tables, surges, self.ordinary_shares);
+        let untargeted_addresses =
+            address_packets.find_untargeted_addresses(surges, &light_targets);
         let outputs = parallelism.map_tasks(surveys.into_iter(), |mut survey| {
             survey.rows.retain(|row| !untargeted_addresses.contains(&{ row.destination }));
             self.vote_on_survey(survey)
@@ -236,7 +251,12 @@ impl FloodRule<'_> {
             if is_noisy && let Some(noise) = table.estimate_noise(tallies) {
                 survey.zones.merge_zones(noise.mark_noise::<F>(tallies, threshold));
             }
-            for tallies in tallies.chunk_by(|a, b| F::get_source(a.host) == F::get_source(b.host)) {
+            for tallies in
+                tallies.chunk_by_mut(|a, b| F::get_source(a.host) == F::get_source(b.host))
+            {
+                if self.rules.has_baselines() && can_be_spoofed(self.vector) {
+                    mark_spoofed_hosts::<F>(tallies);
+                }
                 let tallies = tallies.iter().filter(|tally| tally.depth != Depth::Noise);
                 let is_light = tallies.clone().map(|tally| tally.count).sum::<u64>() < threshold;
                 survey.light_source_count += u64::from(is_light);
@@ -274,7 +294,16 @@ impl FloodRule<'_> {
             return;
         }
         self.add_new_rows(survey, &source_rows, 0, context);
-        let rows = survey.rows.split_off(start);
+        let mut rows = survey.rows.split_off(start);
+        if self.vector == Vector::SynAck {
+            for host_rows in std::mem::take(&mut rows).chunk_by(|a, b| a.get_host() == b.get_host())
+            {
+                match context.servers.is_server(host_rows, self.noise_key) {
+                    true => survey.attribute_rows(host_rows, Sender::Resumed(1.0)),
+                    false => rows.extend_from_slice(host_rows),
+                }
+            }
+        }
         if !is_heavy(&rows) {
             return;
         }
@@ -353,7 +382,31 @@ impl FloodRule<'_> {
                 packets.sum::<u64>() >= self.rules.flood_min_source_packets
             });
         });
-        output.add_votes(&voter.finish_votes());
+        let mut votes = voter.finish_votes();
+        if !self.direct_sources.is_empty() {
+            self.relabel_direct_sources(&mut votes, &mut output);
+        }
+        output.add_votes(&votes);
         output
+    }
+
+    /// Gives the fragments of a direct flood's sources its vector. [`Vector::Fragment`] would make them
+    /// reflectors, which are not blocked.
+    fn relabel_direct_sources(&self, votes: &mut [PrefixVote], output: &mut Output) {
+        let find_vector = |prefix: Prefix| {
+            self.direct_sources.get(&prefix.index).filter(|_| prefix.level.is_source()).copied()
+        };
+        let own_bits = Attributes::default().with_vectors([self.vector].into_iter().collect());
+        for vote in votes {
+            if let Some(vector) = find_vector(vote.prefix) {
+                vote.attributes =
+                    Attributes::from_bits(vote.attributes.to_bits() & !own_bits.to_bits())
+                        .with_vectors([vector].into_iter().collect());
+            }
+        }
+        for source in &mut output.evidence.sources {
+            source.vector =
+                Prefix::from_network(source.prefix).and_then(find_vector).or(source.vector);
+        }
     }
 }

@@ -6,6 +6,7 @@
 //! [`Evidence`]. `docs/concepts/detection.md` specifies the rules.
 
 mod address;
+mod address_shares;
 mod ancestors;
 mod baselines;
 mod bursts;
@@ -31,10 +32,12 @@ mod saved_window;
 mod scan_rule;
 mod secret;
 mod senders;
+mod servers;
 mod settings;
 mod shrink;
 mod sorting;
 mod source_index;
+mod spoofed_hosts;
 mod surges;
 mod table;
 mod targets;

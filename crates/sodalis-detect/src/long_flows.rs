@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::mem;
 
+use foldhash::HashMap;
 use sodalis_protocol::Epoch;
 use sodalis_sketch::Vector;
 
@@ -14,6 +15,8 @@ use crate::settings::{Rules, Structure};
 
 /// The time after its export for which a record contributes.
 const MAX_SPREAD_MILLIS: u64 = 60_000;
+/// Whole packets cannot state a part of a lighter record.
+const MIN_DEFERRED_RECORD_PACKETS: u32 = 8;
 
 /// Returns the most epochs to which one record contributes.
 pub fn count_spread_epochs(rules: &Rules) -> u64 {
@@ -130,6 +133,46 @@ impl<F: AddressFamily> LongFlows<F> {
         dropped_count
     }
 
+    /// Moves the part of a record that ends within `epoch` to the end of its flow's next record, if that
+    /// has arrived and so fills `epoch` by itself. Otherwise an active timeout that is no multiple of
+    /// the epoch would give some epochs up to twice the flow's rate.
+    fn defer_overlaps(&mut self, epoch: Epoch, rules: &Rules) {
+        let epoch_millis = u64::from(rules.epoch_seconds) * 1000;
+        let is_divisible = |flow: &FamilyObservation<F>| {
+            flow.sampled_packets >= MIN_DEFERRED_RECORD_PACKETS
+                && u64::from(flow.duration_millis) < MAX_SPREAD_MILLIS
+        };
+        let get_key = |flow: &FamilyObservation<F>| {
+            (flow.host, flow.destination, flow.port, flow.get_vector(), flow.sampling_interval)
+        };
+        let mut successors = HashMap::<_, Vec<&mut FamilyObservation<F>>>::default();
+        for flow in self.open_flows.iter_mut().filter(|flow| is_divisible(flow)) {
+            successors.entry(get_key(flow)).or_default().push(flow);
+        }
+        for (first_epoch, flows) in self.closed_flows.iter_mut().filter(|it| it.0 < epoch) {
+            let elapsed_millis = (epoch.0 - first_epoch.0).saturating_mul(epoch_millis);
+            flows.retain(|flow| {
+                let overlap_millis = u64::from(flow.duration_millis).saturating_sub(elapsed_millis);
+                if !is_divisible(flow) || !(1..epoch_millis).contains(&overlap_millis) {
+                    return true;
+                }
+                let Some(next) = successors.get_mut(&get_key(flow)).and_then(Vec::pop) else {
+                    return true;
+                };
+                let count_packets = |flow: &FamilyObservation<F>, millis: u64| {
+                    f64::from(flow.sampled_packets) * millis as f64
+                        / f64::from(flow.duration_millis)
+                };
+                let rest_millis = u64::from(next.duration_millis) - epoch_millis;
+                let rate = (count_packets(flow, overlap_millis) + count_packets(next, rest_millis))
+                    / (overlap_millis + rest_millis) as f64;
+                next.duration_millis += overlap_millis as u32;
+                next.sampled_packets = (rate * f64::from(next.duration_millis)).round() as u32;
+                false
+            });
+        }
+    }
+
     /// Closes the open epoch as `epoch`, after `skipped_count` epochs without a close. `add_share` gets
     /// each earlier flow with its age in epochs, and returns whether it lasts. Returns the totals of the
     /// dropped flows in `epoch`.
@@ -137,8 +180,10 @@ impl<F: AddressFamily> LongFlows<F> {
         &mut self,
         epoch: Epoch,
         skipped_count: u64,
+        rules: &Rules,
         mut add_share: impl FnMut(&FamilyObservation<F>, u64) -> bool,
     ) -> Destinations {
+        self.defer_overlaps(epoch, rules);
         self.closed_flows.retain_mut(|(first_epoch, flows)| {
             let elapsed_epochs = epoch.0.wrapping_sub(first_epoch.0);
             flows.retain(|flow| elapsed_epochs == 0 || add_share(flow, elapsed_epochs));

@@ -26,7 +26,7 @@ const MIN_ZONE_HOST_COUNT: usize = 32;
 /// The records from which a host stands out from sparse noise.
 const LIGHT_RECORD_LIMIT: u64 = 3;
 /// A random source address does not recur within a flow, so spoofed records have few packets.
-const MAX_SPOOFED_RECORD_WEIGHT: u8 = 4;
+pub const MAX_SPOOFED_RECORD_WEIGHT: u8 = 4;
 /// The probability that noise gets a given source reported by one member.
 const FALSE_VOTE_PROBABILITY: f64 = 1e-6;
 /// The standard deviations by which noise makes the halves of a zone differ with a probability of 10^-4.

@@ -14,6 +14,11 @@ pub fn carries_streams(vector: Vector) -> bool {
     matches!(vector, Vector::Udp | Vector::AckRst | Vector::Gre)
 }
 
+/// Returns whether the source addresses of a flood of `vector` can be forged, unlike reflectors'.
+pub fn can_be_spoofed(vector: Vector) -> bool {
+    !vector.is_reflection() || vector == Vector::Fragment
+}
+
 /// What a source that reached the flood rule's thresholds appears to be.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Sender {
@@ -22,7 +27,7 @@ pub enum Sender {
     Flow,
     /// An ordinary peer, or a media relay. This fraction of its packets is above its mean count.
     Ordinary(f64),
-    /// The same for a peer that is back at its former rate, or was rerouted.
+    /// The same for a peer that is back at its former rate, or was rerouted, and for a new server.
     Resumed(f64),
 }
 

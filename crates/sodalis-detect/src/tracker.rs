@@ -7,6 +7,7 @@ use sodalis_protocol::Epoch;
 use sodalis_sketch::{Flag, Parallelism, Vector};
 
 use crate::address::{AddressFamily, RangeSet, list_excluded_hosts};
+use crate::address_shares::OrdinaryShares;
 use crate::baselines::Baselines;
 use crate::counter::{FamilyCounts, FamilyObservation};
 use crate::destinations::DestinationSet;
@@ -26,6 +27,7 @@ use crate::secret::NoiseKey;
 use crate::senders::carries_streams;
 use crate::settings::Rules;
 use crate::surges::{SurgeFinder, Surges};
+use crate::table::Table;
 use crate::targets::Target;
 use crate::used_space::{UsedSpace, is_spoofed_row};
 use crate::window::{Entry, Window};
@@ -60,6 +62,7 @@ pub struct Tracker<F: AddressFamily> {
     baselines: Baselines,
     /// By vector and partition. A vector that has had no rows may have no partitions.
     peers: Vec<Vec<Peers>>,
+    ordinary_shares: [OrdinaryShares; Vector::ALL.len()],
     /// The surges of `last_epoch`, and those of them that were spoofed floods.
     surged: DestinationSet,
     spoofed: DestinationSet,
@@ -90,6 +93,7 @@ impl<F: AddressFamily> Tracker<F> {
             used_space: UsedSpace::default(),
             baselines: Baselines::default(),
             peers: Vec::new(),
+            ordinary_shares: Default::default(),
             surged: DestinationSet::default(),
             spoofed: DestinationSet::default(),
             noise_key: NoiseKey::generate_key(),
@@ -130,6 +134,9 @@ impl<F: AddressFamily> Tracker<F> {
         }
         self.used_space.expire_hosts(&self.spoofed, &self.noise_key, rules);
         self.used_space.draw_limit(&self.noise_key, rules);
+        if rules.has_baselines() {
+            self.open_epoch.servers.add_hosts(&counts.server_hosts, rules);
+        }
         let mut spoofed_key = None;
         for (index, observation) in counts.observations.iter().enumerate() {
             let later = counts.observations.get(index + PREFETCH_DISTANCE).unwrap_or(observation);
@@ -166,6 +173,7 @@ impl<F: AddressFamily> Tracker<F> {
                 }
             }
             self.used_space.add_established_hosts(&counts.established_hosts, rules);
+            self.used_space.add_established_hosts(&counts.server_hosts, rules);
         }
     }
 
@@ -366,9 +374,10 @@ impl<F: AddressFamily> Tracker<F> {
         let skipped_count =
             self.last_epoch.map_or(0, |last| epoch.0.wrapping_sub(last.0).saturating_sub(1));
         let mut long_flows = mem::take(&mut self.long_flows);
-        let dropped_flow_totals = long_flows.close_epoch(epoch, skipped_count, |flow, age| {
-            self.add_observation(flow, false, age, rules)
-        });
+        let dropped_flow_totals =
+            long_flows.close_epoch(epoch, skipped_count, rules, |flow, age| {
+                self.add_observation(flow, false, age, rules)
+            });
         self.long_flows = long_flows;
         self.open_epoch.destinations.merge_totals(&dropped_flow_totals, rules);
         let dropped_total_count = self.open_epoch.destinations.dropped_count;
@@ -391,7 +400,7 @@ impl<F: AddressFamily> Tracker<F> {
         output.evidence.probe_count += closed.probe_count;
         self.add_initial_peers(&closed, &surges, rules);
 
-        let &mut Self { ref windows, ref noise_key, last_noisy_epoch, parallelism, .. } = self;
+        let &mut Self { ref windows, last_noisy_epoch, parallelism, .. } = self;
         let scan_rule = ScanRule { epoch, rules, windows, last_noisy_epoch, parallelism };
         let ClosedWindow { windows, is_noisy, has_lost_probes } =
             scan_rule.apply_to_tables(&mut closed.probes, closed.scan_outcome.take(), output);
@@ -404,15 +413,7 @@ impl<F: AddressFamily> Tracker<F> {
         }
         output.report.activity.is_incomplete |= (self.last_evicted_epoch)
             .is_some_and(|last| epoch.0.wrapping_sub(last.0) < rules.window_epochs.into());
-        for ((&vector, tables), surges) in
-            Vector::ALL.iter().zip(&mut closed.floods).zip(&mut surges.vectors)
-        {
-            if !surges.prefixes.is_empty() {
-                let peers = self.peers.get(vector.get_index()).map_or(&[][..], Vec::as_slice);
-                let flood_rule = FloodRule { vector, rules, peers, noise_key, parallelism };
-                flood_rule.apply_to_tables(tables, &closed.probes, surges, output);
-            }
-        }
+        self.apply_flood_rules(&mut closed, &mut surges, rules, output);
         output.report.activity.is_incomplete |=
             surges.list_flooded_keys().any(|key| dropped_flow_totals.contains_key(key));
         output.evidence.flooded_destinations.extend(surges.list_floods::<F>(rules));
@@ -431,6 +432,44 @@ impl<F: AddressFamily> Tracker<F> {
             closed.dropped_entry_count + mem::take(&mut self.used_space.overflow_count);
         self.closed_epoch = Some(ClosedEpoch { tables: closed, surges, coverage });
         dropped_entry_count
+    }
+
+    fn apply_flood_rules(
+        &self,
+        closed: &mut OpenEpoch<F>,
+        surges: &mut Surges,
+        rules: &Rules,
+        output: &mut Output,
+    ) {
+        // The label of a source's fragments depends on its other votes.
+        let others = Vector::ALL.iter().copied().filter(|&vector| vector != Vector::Fragment);
+        for vector in others.chain([Vector::Fragment]) {
+            let index = vector.get_index();
+            if surges.vectors[index].prefixes.is_empty() {
+                continue;
+            }
+            let direct_sources = match vector {
+                Vector::Fragment => output.list_direct_sources(F::SOURCE_LEVEL),
+                _ => Default::default(),
+            };
+            let flood_rule = FloodRule {
+                vector,
+                rules,
+                peers: self.peers.get(index).map_or(&[], Vec::as_slice),
+                ordinary_shares: &self.ordinary_shares[index],
+                direct_sources: &direct_sources,
+                noise_key: &self.noise_key,
+                parallelism: self.parallelism,
+            };
+            let OpenEpoch { floods, probes, servers, .. } = closed;
+            flood_rule.apply_to_tables(
+                &mut floods[index],
+                probes,
+                servers,
+                &mut surges.vectors[index],
+                output,
+            );
+        }
     }
 
     /// Does the part of the last close that its report does not depend on.
@@ -472,10 +511,19 @@ impl<F: AddressFamily> Tracker<F> {
             if count_rows(tables) > 0 {
                 peers.resize_with(F::PARTITION_COUNT, Peers::default);
             }
+            let rows = (tables.iter().flat_map(Table::get_rows), count_rows(tables));
+            self.ordinary_shares[vector.get_index()].add_epoch(
+                rows,
+                vector,
+                surges,
+                &self.baselines,
+                rules,
+            );
             let rotation = rotation.filter(|_| carries_streams(vector) || vector == Vector::SynAck);
             for (table, peers) in tables.iter_mut().zip(peers) {
                 table.sort_rows();
-                let classify_row = |row: &Row<F>| surges.classify_row(vector, row);
+                let classify_row =
+                    |row: &Row<F>| surges.classify_key((row.get_destination_prefix(), vector));
                 peers.add_epoch(
                     table.get_rows(),
                     rotation,

@@ -174,6 +174,7 @@ impl SurgeFinder<'_> {
         Surge {
             threshold,
             excess: period.mean_packets.subtract_baseline(baseline),
+            baseline,
             period_epochs: period.epoch_count,
             is_flushed: self.is_flushed(key, packets.sum_all() - baseline.sum_all()),
             has_recent_attack: self.baselines.has_recent_attack(key),

@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use sodalis_sketch::{Flag, Prefix, Vector};
 
 use crate::address::AddressFamily;
+use crate::address_shares::Shares;
 use crate::baselines::MAX_INITIAL_BASELINE;
 use crate::destinations::{DestinationKey, Destinations, Packets};
 use crate::evidence::FloodedDestination;
@@ -18,7 +19,7 @@ use crate::long_flows::count_spread_epochs;
 use crate::noise::MIN_NOISE_RECORD_COUNT;
 use crate::peers::RowClass;
 use crate::row::Row;
-use crate::senders::{Attribution, carries_streams};
+use crate::senders::{Attribution, can_be_spoofed, carries_streams};
 use crate::settings::Rules;
 pub use finder::SurgeFinder;
 
@@ -29,6 +30,9 @@ pub const SURGE_FRACTION: f64 = HEAVY_FRACTION / 3.0;
 /// The part of the threshold from which an excess keeps its senders from becoming ordinary. It is above
 /// the quarter by which a baseline lags behind the fastest rise that it follows.
 const SUSPICIOUS_FRACTION: f64 = 1.0 / 3.0;
+/// The part of the threshold by which a target of light senders exceeds its ordinary packets. A smaller
+/// one would have too little of the noise to hide their variance from a prober.
+const TARGET_FRACTION: f64 = 1.0 / 2.0;
 /// One or two new flows to a destination are a transfer or a tunnel, and this many a flood.
 const MIN_CONVERGING_FLOW_COUNT: u32 = 3;
 /// Distinguishes a region from a destination prefix in the derivation of the noise.
@@ -52,6 +56,7 @@ pub struct Surge {
     threshold: Threshold,
     /// The mean over `period_epochs`.
     pub excess: Packets,
+    baseline: Packets,
     /// Above 1 if the epoch is a recurring burst.
     pub period_epochs: u32,
     /// The packets of initial records, if they explain the excess.
@@ -123,9 +128,8 @@ impl Surges {
         self.list_surges().filter(|(_, surge)| surge.is_flooded()).map(|(key, _)| key)
     }
 
-    /// Returns what the sender of `row` may learn from it.
-    pub fn classify_row<F: AddressFamily>(&self, vector: Vector, row: &Row<F>) -> RowClass {
-        let key = (row.get_destination_prefix(), vector);
+    /// Returns what a sender may learn from its rows to `key`.
+    pub fn classify_key(&self, key: DestinationKey) -> RowClass {
         let surge = self.find_surge(key);
         match self.initial_packets.contains_key(&key) {
             true if surge.is_some_and(Surge::is_flooded) => RowClass::InitialFlood,
@@ -200,6 +204,30 @@ impl Surge {
 
     pub fn get_nominal_threshold(&self) -> f64 {
         self.threshold.nominal
+    }
+
+    /// Returns whether other than new heavy senders could make a target.
+    pub fn has_light_excess(&self) -> bool {
+        self.excess.sum_all() - self.sum_new_sender_packets()
+            >= SURGE_FRACTION * self.threshold.noisy
+    }
+
+    /// Returns the addresses that get [`TARGET_FRACTION`] above their ordinary packets, if there are
+    /// some, and all others together do not. `shares` are those of the epoch.
+    pub fn find_targets(
+        &self,
+        shares: &Shares,
+        distribute_baseline: impl FnOnce(f64) -> Option<[f64; 256]>,
+    ) -> Option<[bool; 256]> {
+        let ordinary = distribute_baseline(self.baseline.sum_used())
+            .filter(|_| self.initial_packets.is_none() && self.period_epochs == 1)?;
+        let packets = shares.distribute_packets(self.baseline.add_packets(self.excess).sum_used());
+        let excesses: [f64; 256] = std::array::from_fn(|index| packets[index] - ordinary[index]);
+        let min_packets = TARGET_FRACTION * self.threshold.noisy;
+        let is_target = |excess: f64| excess >= min_packets;
+        let target_packets: f64 = excesses.into_iter().filter(|&excess| is_target(excess)).sum();
+        (target_packets >= min_packets && self.excess.sum_all() - target_packets < min_packets)
+            .then(|| excesses.map(is_target))
     }
 
     /// Returns the epoch's packets from new heavy senders.
@@ -303,7 +331,7 @@ impl VectorSurges {
             let packets = packets - (noisy - nominal);
             surge.flood_packets = Some(packets);
             let attribution = surge.get_mean_attribution();
-            surge.is_spoofed = (!vector.is_reflection() || vector == Vector::Fragment)
+            surge.is_spoofed = can_be_spoofed(vector)
                 && packets - attribution.flood_packets - attribution.flow_packets
                     >= nominal.max(MIN_NOISE_RECORD_COUNT * surge.sampling_interval);
             surge.has_converging_flows =

@@ -1,4 +1,4 @@
-//! Known issue: an active timeout that is no multiple of the epoch makes a flow's rate vary.
+//! A flow's rate at an active timeout that is no multiple of the epoch.
 
 use sodalis_flow::FlowRecord;
 use sodalis_sketch::Vector;
@@ -6,28 +6,45 @@ use sodalis_sketch::Vector;
 use crate::flood_traffic::*;
 use crate::traffic::Member;
 
-/// Returns the epochs with votes for 80,000 packets/s that are exported every `timeout_seconds`.
-fn count_voting_epochs(timeout_seconds: u32) -> usize {
+const EPOCH_COUNT: u32 = 120;
+
+/// Returns the indices of the epochs with votes for 10 flows that are exported every `timeout_seconds`.
+fn list_voting_epochs(
+    packets_per_second: u64,
+    timeout_seconds: u32,
+    phase_seconds: u32,
+) -> Vec<u32> {
     let mut member = Member::create_plain();
     run_idle_epochs(&mut member, 20);
-    let senders = create_senders(Vector::Syn, 45, 10, 800 * u64::from(timeout_seconds));
+    let rate = packets_per_second / 100 * u64::from(timeout_seconds);
+    let senders = create_senders(Vector::Syn, 45, 10, rate);
     let duration_millis = Some(1000 * timeout_seconds);
     let has_votes = |index: &u32| {
-        let has_export = (10 * index).next_multiple_of(timeout_seconds) < 10 * (index + 1);
-        let records = senders.iter().map(|record| FlowRecord { duration_millis, ..*record });
-        !list_hosts(&run_records(&mut member, records.filter(|_| has_export))).is_empty()
+        let seconds = 10 * index..10 * (index + 1);
+        let exports = seconds.filter(|second| second % timeout_seconds == phase_seconds);
+        let records =
+            exports.flat_map(|_| &senders).map(|it| FlowRecord { duration_millis, ..*it });
+        !list_hosts(&run_records(&mut member, records)).is_empty()
     };
-    (0..12).filter(has_votes).count()
+    (0..EPOCH_COUNT).filter(has_votes).collect()
 }
 
 #[test]
-#[should_panic(expected = "a flood at a timeout of 15 s")]
 fn traffic_below_the_threshold_is_no_flood_at_any_active_timeout() {
-    for timeout_seconds in [10, 20, 15] {
-        assert_eq!(
-            count_voting_epochs(timeout_seconds),
-            0,
-            "a flood at a timeout of {timeout_seconds} s"
-        );
+    for timeout_seconds in 10..=60 {
+        for phase_seconds in [0, 4, 9] {
+            let epochs = list_voting_epochs(95_000, timeout_seconds, phase_seconds);
+            assert_eq!(epochs, [0; 0], "a flood at a timeout of {timeout_seconds} s");
+        }
+    }
+}
+
+#[test]
+fn flood_keeps_its_rate_at_any_active_timeout() {
+    for timeout_seconds in 10..=50 {
+        // The first records do not show their phase, so some early epochs lack a part.
+        let epochs = list_voting_epochs(105_000, timeout_seconds, 9);
+        let later_epochs = Vec::from_iter(EPOCH_COUNT / 2..EPOCH_COUNT);
+        assert!(epochs.ends_with(&later_epochs), "{epochs:?} at a timeout of {timeout_seconds} s");
     }
 }

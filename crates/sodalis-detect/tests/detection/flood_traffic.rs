@@ -81,3 +81,10 @@ pub fn list_hosts(report: &Report) -> Vec<String> {
     let hosts = list_votes(report).into_iter().filter(|prefix| prefix.level == Level::V4Slash32);
     hosts.map(|prefix| prefix.to_network().addr().to_string()).collect()
 }
+
+/// Returns a member whose warm-up has ended.
+pub fn create_idle_member() -> Member {
+    let mut member = create_member();
+    run_idle_epochs(&mut member, 4);
+    member
+}

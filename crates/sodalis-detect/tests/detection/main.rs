@@ -2,6 +2,7 @@
 
 mod active_timeouts;
 mod allowlist;
+mod attribution;
 mod baselines;
 mod flood_rule;
 mod flood_traffic;

@@ -307,18 +307,6 @@ fn sparse_destinations_count_towards_the_baseline_of_their_region() {
     assert_no_votes(&run_records(&mut member, records), "beside 58,500 packets a second");
 }
 
-/// Only a baseline for each address would tell the target of light senders from a busy server.
-#[test]
-#[should_panic(expected = "a bystander of a spoofed flood is listed")]
-fn new_sender_to_another_address_of_a_spoofed_flood_is_not_listed() {
-    let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
-    run_idle_epochs(&mut member, 5);
-    let (range, victim) = (parse_prefix("64.0.0.0/3"), parse_address("198.18.1.99"));
-    let flood = (0..5000).map(|_| create_syn(draw_address(range, &mut rng), victim, 443));
-    let report = run_records(&mut member, flood.chain(create_senders(Vector::Syn, 46, 1, 2000)));
-    assert_no_votes(&report, "a bystander of a spoofed flood is listed");
-}
-
 /// Returns a member whose window of version 2 has the baseline and the peers of 4 GRE tunnels.
 fn restore_version_2_window() -> Member {
     let (mut member, empty) = (create_member(), Vec::<u8>::new());
