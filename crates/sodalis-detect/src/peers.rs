@@ -27,7 +27,7 @@ const MAX_SUSPICIOUS_GROWTH: f32 = 1.0 / 12.0;
 
 /// The least and the most time constants of a [`Peer::probation_epochs`]. The least applies while the
 /// baselines are too young to show whether a light sender was there before.
-const PROBATION_TIME_CONSTANTS: [f64; 2] = [4.0 / 3.0, 10.0];
+const PROBATION_TIME_CONSTANTS: [f64; 2] = [4.0 / 3.0, 8.0];
 /// Each epoch of the baselines' age adds this many to the least probation.
 const PROBATION_EPOCHS_PER_AGE: f64 = 8.0;
 /// The epochs of its probation that a peer ends in one epoch outside a rise: while it is light, and

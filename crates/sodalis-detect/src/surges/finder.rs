@@ -4,8 +4,8 @@ use sodalis_protocol::Epoch;
 use sodalis_sketch::Flag;
 
 use super::{
-    HEAVY_FRACTION, REGION_TAG, RegionSurge, SURGE_FRACTION, Surge, Surges, Threshold,
-    needs_baseline_to_flood,
+    HEAVY_FRACTION, REGION_TAG, RISING_FRACTION, RegionSurge, SURGE_FRACTION, Surge, Surges,
+    Threshold, needs_baseline_to_flood,
 };
 use crate::address::AddressFamily;
 use crate::baselines::Baselines;
@@ -61,6 +61,11 @@ impl SurgeFinder<'_> {
                 .filter(|_| rules.has_baselines() && (is_stale || !surge.has_recent_attack));
                 is_initial = surge.initial_packets.is_some();
                 let threshold = surge.threshold.noisy;
+                if surge.excess.sum_used() >= RISING_FRACTION * threshold
+                    && !self.is_flushed(key, surge.excess.sum_all())
+                {
+                    surges.rising_keys.insert(key);
+                }
                 let is_surge = if is_initial {
                     surges.initial_packets.insert(key, packets);
                     !needs_baseline_to_flood(vector) && packets.sum_all() >= threshold
@@ -176,7 +181,6 @@ impl SurgeFinder<'_> {
             excess: period.mean_packets.subtract_baseline(baseline),
             baseline,
             period_epochs: period.epoch_count,
-            is_flushed: self.is_flushed(key, packets.sum_all() - baseline.sum_all()),
             has_recent_attack: self.baselines.has_recent_attack(key),
             sampling_interval: packets.sum_all() * COUNT_SCALE as f64 / total.count.max(1) as f64,
             has_probes: total.has_probes,

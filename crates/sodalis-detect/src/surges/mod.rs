@@ -7,7 +7,7 @@
 
 mod finder;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use sodalis_sketch::{Flag, Prefix, Vector};
 
 use crate::address::AddressFamily;
@@ -30,6 +30,9 @@ pub const SURGE_FRACTION: f64 = HEAVY_FRACTION / 3.0;
 /// The part of the threshold from which an excess keeps its senders from becoming ordinary. It is above
 /// the quarter by which a baseline lags behind the fastest rise that it follows.
 const SUSPICIOUS_FRACTION: f64 = 1.0 / 3.0;
+/// The same for the senders on probation. It is well below the lag of 9% behind a flood that grows by
+/// 30 packets a second each second.
+const RISING_FRACTION: f64 = 1.0 / 20.0;
 /// The part of the threshold by which a target of light senders exceeds its ordinary packets. A smaller
 /// one would have too little of the noise to hide their variance from a prober.
 const TARGET_FRACTION: f64 = 1.0 / 2.0;
@@ -62,8 +65,6 @@ pub struct Surge {
     /// The packets of initial records, if they explain the excess.
     initial_packets: Option<f64>,
     has_recent_attack: bool,
-    /// Whether an exporter's flush explains the excess.
-    is_flushed: bool,
     sampling_interval: f64,
     has_probes: bool,
     pub attribution: Attribution,
@@ -98,6 +99,8 @@ pub struct Surges {
     pub initial_packets: HashMap<DestinationKey, Packets>,
     /// The destinations and tagged regions whose epoch may be the first of recurring bursts.
     pub burst_keys: Vec<DestinationKey>,
+    /// The destinations with an excess of [`RISING_FRACTION`] that no flush explains.
+    rising_keys: HashSet<DestinationKey>,
     /// The packets to the used addresses of each region.
     region_packets: HashMap<DestinationKey, f64>,
 }
@@ -136,7 +139,7 @@ impl Surges {
             true => RowClass::Initial,
             false if surge.is_some_and(Surge::is_suspicious) => RowClass::Suspicious,
             false if surge.is_some_and(|surge| surge.period_epochs > 1) => RowClass::Burst,
-            false if surge.is_some_and(Surge::is_rising) => RowClass::Rising,
+            false if self.rising_keys.contains(&key) => RowClass::Rising,
             false => RowClass::Ordinary,
         }
     }
@@ -195,11 +198,6 @@ impl Surge {
         let min_fraction =
             if self.has_recent_attack { SURGE_FRACTION } else { SUSPICIOUS_FRACTION };
         self.is_flooded() || self.excess.sum_all() >= min_fraction * self.threshold.noisy
-    }
-
-    /// The threshold is infinite if only the region surges.
-    fn is_rising(&self) -> bool {
-        self.threshold.noisy.is_finite() && !self.is_flushed
     }
 
     pub fn get_nominal_threshold(&self) -> f64 {

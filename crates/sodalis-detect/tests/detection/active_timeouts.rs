@@ -48,3 +48,13 @@ fn flood_keeps_its_rate_at_any_active_timeout() {
         assert!(epochs.ends_with(&later_epochs), "{epochs:?} at a timeout of {timeout_seconds} s");
     }
 }
+
+/// A record has no source port in the detector, so two of one flow look like those of two flows.
+#[test]
+#[should_panic(expected = "a flood at a timeout of 7 s")]
+fn traffic_below_the_threshold_is_no_flood_at_an_active_timeout_below_the_epoch() {
+    for timeout_seconds in [1, 2, 5, 7] {
+        let epochs = list_voting_epochs(95_000, timeout_seconds, 0);
+        assert_eq!(epochs, [0; 0], "a flood at a timeout of {timeout_seconds} s");
+    }
+}
