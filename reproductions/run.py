@@ -21,16 +21,18 @@ OUTCOMES = {0: "passed", 1: "showed its bug"}
 
 
 def run_script(script: Path, binary: Path, slot_index: int, cpus: list[int]) -> str:
+    slot_cpus = cpus[slot_index * CPUS_PER_SCRIPT :][:CPUS_PER_SCRIPT]
+    # Runs on different CPUs use different ports.
+    port_index = slot_cpus[0] // CPUS_PER_SCRIPT % MAX_PARALLEL_COUNT
     environment = {
         # Several clusters on one disk can stall its fsync, which fails epochs without any trigger.
         "TMPDIR": "/dev/shm",
         **os.environ,
         "SODALIS_BINARY": str(binary.resolve()),
         "SODALIS_ALERTS": str(ROOT.parent / "deploy/alerts.yml"),
-        "BASE_PORT": str(FIRST_PORT + PORTS_PER_SCRIPT * slot_index),
+        "BASE_PORT": str(FIRST_PORT + PORTS_PER_SCRIPT * port_index),
         "PYTHONDONTWRITEBYTECODE": "1",
     }
-    slot_cpus = cpus[slot_index * CPUS_PER_SCRIPT :][:CPUS_PER_SCRIPT]
     command = ["timeout", "-k", "10", str(TIMEOUT_SECONDS), "taskset", "-c"]
     command += [",".join(map(str, slot_cpus)), sys.executable, str(script)]
     # A process that outlived the script would keep a pipe open.
