@@ -6,10 +6,11 @@
 use std::cmp::Reverse;
 
 use ipnet::IpNet;
+use jiff::Timestamp;
 use sodalis_protocol::Epoch;
 use sodalis_sketch::Source;
 
-use crate::{BlocklistSettings, Evidence};
+use crate::{BlocklistEntry, BlocklistSettings, Evidence};
 
 /// Bounds the memory at 256 MiB. It exceeds 60 epochs of 65,536 hosts that never recur.
 const MAX_OBSERVATION_COUNT: usize = 4 << 20;
@@ -112,11 +113,18 @@ impl Listings {
         epochs.filter(|&epoch| epoch >= first_epoch).min()
     }
 
-    /// Moves each `first_epoch` back to the one that the prefix had before a restart.
-    pub fn restore_first_epochs(&mut self, find_first_epoch: impl Fn(IpNet) -> Option<Epoch>) {
+    /// Moves each `first_epoch` back to the one that the prefix had among the sorted `entries` before
+    /// a restart, unless that entry had expired by then.
+    pub fn restore_first_epochs(
+        &mut self,
+        entries: &[BlocklistEntry],
+        get_close_time: impl Fn(Epoch) -> Timestamp,
+    ) {
         for listing in &mut self.observations {
-            if let Some(epoch) = find_first_epoch(listing.prefix) {
-                listing.first_epoch = listing.first_epoch.min(epoch);
+            if let Ok(index) = entries.binary_search_by_key(&listing.prefix, |entry| entry.prefix)
+                && get_close_time(listing.first_epoch) < entries[index].expires
+            {
+                listing.first_epoch = listing.first_epoch.min(entries[index].first_epoch);
             }
         }
     }

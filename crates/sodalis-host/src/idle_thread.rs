@@ -5,10 +5,6 @@ use std::thread::JoinHandle;
 
 use tokio::sync::oneshot;
 
-/// Bounds the share of a busy core that one idle thread and its blocking pool can take. Each has
-/// the weight 3, against 15 for a thread at nice 19.
-const MAX_BLOCKING_THREAD_COUNT: usize = 3;
-
 /// Stops the thread and waits for it, so that its files are closed afterwards.
 struct IdleThread(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
 
@@ -22,9 +18,11 @@ impl Drop for IdleThread {
 }
 
 /// Runs `task` on a runtime of its own with the policy `SCHED_IDLE`, which its blocking jobs and
-/// child processes inherit. Any other thread preempts them when it wakes.
+/// child processes inherit. Any other thread preempts them when it wakes. On a busy core, each has
+/// the weight 3, against 15 for a thread at nice 19.
 pub async fn run_at_idle_priority<T: Send + 'static>(
     thread_name: &'static str,
+    max_blocking_thread_count: usize,
     task: impl Future<Output = T> + Send + 'static,
 ) -> T {
     let (stop_sender, stop_receiver) = oneshot::channel();
@@ -34,7 +32,7 @@ pub async fn run_at_idle_priority<T: Send + 'static>(
             tracing::warn!(%error, "cannot lower the priority of the {thread_name} thread");
         }
         let mut builder = tokio::runtime::Builder::new_current_thread();
-        builder.thread_name(thread_name).max_blocking_threads(MAX_BLOCKING_THREAD_COUNT);
+        builder.thread_name(thread_name).max_blocking_threads(max_blocking_thread_count);
         builder.enable_all().build().expect("cannot create a runtime").block_on(async {
             tokio::select! {
                 output = task => drop(output_sender.send(output)),

@@ -1,13 +1,15 @@
 //! Keeps a [`sodalis_blocklist::Blocklist`] current, writes its outputs and measures its impact.
 
+mod allowlist;
 mod impact;
 mod outputs;
 mod resumption;
 mod service;
 mod versions;
 
+pub(super) use allowlist::AllowlistError;
 pub(super) use impact::BlocklistImpact;
 pub(super) use outputs::OutputHealth;
 pub use outputs::withdraw_entries;
-pub(super) use service::{AllowlistError, BlocklistService};
+pub(super) use service::BlocklistService;
 pub(super) use versions::Readiness;

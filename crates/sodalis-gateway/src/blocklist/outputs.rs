@@ -29,6 +29,8 @@ const UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// An output that a start has made a dry run waits this long for the list, and is then emptied.
 const DRY_RUN_TIMEOUT: Duration = Duration::from_secs(4);
+/// Rules with timeouts are loaded again once the clock has moved by more.
+const MAX_TIMEOUT_ERROR_MILLIS: u64 = 1000;
 const MAX_ERROR_LENGTH: usize = 500;
 /// A routing daemon or firewall helper runs as another user.
 const FILE_MODE: u32 = 0o644;
@@ -48,8 +50,8 @@ pub struct OutputHealth {
 #[derive(Default)]
 struct OutputState {
     written: Option<Blocklist>,
-    /// The hash of the loaded rules, and the clock's last step, on which their timeouts depend.
-    loaded: Option<(Digest, Option<[u64; 2]>)>,
+    /// The hash of the loaded rules, and the clock's origin, on which their timeouts depend.
+    loaded: Option<(Digest, u64)>,
 }
 
 impl From<&OutputSettings> for OutputHealth {
@@ -111,6 +113,7 @@ impl BlocklistService {
         blocklist: Arc<Blocklist>,
         state: &mut OutputState,
     ) -> anyhow::Result<BlocklistSummary> {
+        let origin_millis = self.gateway.clock.get_origin_millis();
         let mut blocklist = output.resolve_policy()?.select_entries(&blocklist, &blocklist.entries);
         let result = self.write_output(output, &blocklist, write_file).await;
         if result.is_err() {
@@ -130,15 +133,16 @@ impl BlocklistService {
         }
         let hash =
             output.format.hash_rules(state.written.insert(blocklist), self.get_format_context());
-        let loaded = Some((
-            hash,
-            self.gateway.clock.get_last_step().filter(|_| output.format.has_expiries()),
-        ));
+        let loaded = state.loaded.take().filter(|&(loaded_hash, loaded_origin)| {
+            loaded_hash == hash
+                && (!output.format.has_expiries()
+                    || loaded_origin.abs_diff(origin_millis) <= MAX_TIMEOUT_ERROR_MILLIS)
+        });
         // A reload has side effects: BIRD enables its disabled sessions again.
-        if state.loaded.take() != loaded {
+        if loaded.is_none() {
             run_command(&output.command).await?;
         }
-        state.loaded = loaded;
+        state.loaded = loaded.or(Some((hash, origin_millis)));
         result
     }
 

@@ -1,6 +1,5 @@
 //! Keeps the blocklist current as results arrive, time passes and the allowlist changes.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,9 +11,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use sodalis_blocklist::{
-    Action, AllowlistEntry, AllowlistRequest, Blocklist, BlocklistSettings, FormatContext,
-    Listings, MAX_ALLOWLIST_LENGTH, PrefixSet, Protection, canonicalize_prefix, list_protections,
-    read_allowlist, write_allowlist,
+    Action, AllowlistEntry, AllowlistRequest, Blocklist, BlocklistEntry, BlocklistSettings,
+    FormatContext, Listings, PrefixSet, Protection, canonicalize_prefix, list_protections,
 };
 use sodalis_collector::intake::Intake;
 use sodalis_detect::MemberSettings;
@@ -24,6 +22,7 @@ use tokio::sync::{Mutex, Notify, OwnedMutexGuard, watch};
 use tokio::time::Instant;
 
 use super::OutputHealth;
+use super::allowlist::{Allowlist, AllowlistError};
 use super::impact::ImpactMeter;
 use super::resumption::Resumption;
 use super::versions::{BlocklistVersion, BlocklistVersions, Readiness};
@@ -35,22 +34,13 @@ use crate::{Gateway, GatewayConfig};
 const MAX_RESULT_DELAY_MILLIS: u64 = 30_000;
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Debug, thiserror::Error)]
-pub enum AllowlistError {
-    #[error("{0:#}")]
-    Invalid(anyhow::Error),
-    #[error("{0} is not in the allowlist")]
-    NotFound(IpNet),
-    #[error("cannot store the allowlist: {0}")]
-    Storage(#[from] std::io::Error),
-}
-
 pub struct BlocklistService {
     pub(super) gateway: Arc<Gateway>,
     pub(super) intake: Intake,
     member: MemberSettings,
     pub settings: BlocklistSettings,
     root_zone: Vec<IpNet>,
+    allowlist: Allowlist,
     expiry_checked: Notify,
     state: Arc<Mutex<State>>,
     /// `None` until the results in the ledger have been read.
@@ -71,14 +61,13 @@ pub struct BlocklistService {
 #[derive(Default)]
 struct State {
     listings: Listings,
-    allowlist: Vec<AllowlistEntry>,
     newest_epoch: Option<Epoch>,
     newest_published_epoch: Option<Epoch>,
     /// The newest epoch whose result was no longer available.
     missing_epoch: Option<Epoch>,
     readiness: Readiness,
-    /// Whether the operator has changed the allowlist since the start.
-    has_new_allowlist: bool,
+    /// How many changes of the allowlist since the start the list has.
+    allowlist_change_count: u64,
     resumption: Resumption,
     /// The newest configuration version whose protections the list has.
     configuration_version: u32,
@@ -99,14 +88,14 @@ impl BlocklistService {
         {
             tracing::error!("{warning}");
         }
-        let disk = gateway.host.get_disk();
-        let allowlist = gateway.host.run_blocking(move || read_allowlist(&*disk)).await?;
+        let allowlist = Allowlist::read_file(gateway.clone()).await?;
         let registry = registry.sub_registry_with_prefix("blocklist");
         let service = Self {
             output_health: parking_lot::Mutex::new(
                 settings.outputs.iter().map(Into::into).collect(),
             ),
-            state: Arc::new(Mutex::new(State { allowlist, ..State::default() })),
+            allowlist,
+            state: Arc::default(),
             current: watch::Sender::new(None),
             load_deadline: Instant::now() + Duration::from_secs(settings.expiry_seconds),
             failed_update_count: add_metric(registry, "failed_updates", "Failed output updates"),
@@ -193,10 +182,17 @@ impl BlocklistService {
         (state.newest_epoch, state.missing_epoch) = (Some(epoch), Some(epoch));
     }
 
-    /// Takes the `first_epoch` of the entries before the start.
-    pub async fn restore_first_epochs(&self, first_epochs: BTreeMap<IpNet, Epoch>) {
-        let listings = &mut self.lock_state().await.listings;
-        listings.restore_first_epochs(|prefix| first_epochs.get(&prefix).copied());
+    /// Takes the entries before the start.
+    pub async fn restore_first_epochs(&self, entries: &[BlocklistEntry]) {
+        self.restore_into(&mut self.lock_state().await.listings, entries);
+    }
+
+    /// Gives `listings` the `first_epoch` of those earlier `entries` that they continue.
+    pub fn restore_into(&self, listings: &mut Listings, entries: &[BlocklistEntry]) {
+        let consortium = self.gateway.get_consortium();
+        listings.restore_first_epochs(entries, |epoch| {
+            convert_to_timestamp(consortium.get_close_millis(epoch))
+        });
     }
 
     /// Called when every result in the ledger has been added, so that no partial list is served.
@@ -207,17 +203,24 @@ impl BlocklistService {
         self.publish_if_outdated(state).await;
     }
 
-    /// Returns the list that `result` alone would give under the current policy.
-    pub async fn derive_from_result(&self, result: Arc<EpochResult>) -> Blocklist {
-        let protected = self.compute_protected_set(&self.list_allowlist().await);
+    /// Returns the list that `listings` give under the current policy, just after the result of
+    /// `epoch`. It is for past epochs, and leaves the current list alone.
+    pub async fn derive_past_list(
+        &self,
+        listings: Listings,
+        epoch: Epoch,
+    ) -> (Listings, Blocklist) {
+        let protected = self.compute_protected_set(&self.list_allowlist());
         let (consortium, settings) = (self.gateway.get_consortium(), self.settings.clone());
+        let window_start = self.get_window_start(epoch);
         let build = move || {
-            let (mut listings, epoch) = (Listings::default(), result.epoch);
-            listings.add_sources(epoch, &result.sources, epoch, &settings);
-            let listings = listings.list_unexpired(epoch, settings.min_members);
-            Blocklist::from_listings(listings, &protected, &settings, |epoch| {
-                convert_to_timestamp(consortium.get_close_millis(epoch))
-            })
+            let unexpired = listings.list_unexpired(window_start, settings.min_members);
+            let mut blocklist =
+                Blocklist::from_listings(unexpired, &protected, &settings, |epoch| {
+                    convert_to_timestamp(consortium.get_close_millis(epoch))
+                });
+            blocklist.summary.epoch = Some(epoch);
+            (listings, blocklist)
         };
         self.gateway.host.run_blocking(build).await
     }
@@ -235,29 +238,21 @@ impl BlocklistService {
         self.expiry_checked.notified().await;
     }
 
-    pub async fn list_allowlist(&self) -> Vec<AllowlistEntry> {
-        self.list_active_entries(&*self.state.lock().await)
+    pub async fn store_allowlist_times(&self) -> Infallible {
+        self.allowlist.store_corrected_times().await
     }
 
-    /// Adds an entry for each request, or replaces the one for the same prefix.
+    pub fn list_allowlist(&self) -> Vec<AllowlistEntry> {
+        self.allowlist.list_active_entries()
+    }
+
+    /// If the caller is cancelled, [`Self::apply_expiries`] publishes the change.
     pub async fn add_to_allowlist(
         &self,
         requests: Vec<AllowlistRequest>,
     ) -> Result<Vec<AllowlistEntry>, AllowlistError> {
-        let now = self.gateway.get_time();
-        let additions =
-            requests.into_iter().map(|request| AllowlistEntry::from_request(request, now));
-        let additions: Vec<_> =
-            additions.collect::<Result<_, _>>().map_err(AllowlistError::Invalid)?;
-        let state = self.lock_state().await;
-        let entries = self.list_retained_entries(&state).into_iter().chain(additions.clone());
-        let entries = BTreeMap::from_iter(entries.map(|entry| (entry.prefix, entry)));
-        if entries.len() > MAX_ALLOWLIST_LENGTH {
-            let error =
-                anyhow::anyhow!("the allowlist would exceed its limit of {MAX_ALLOWLIST_LENGTH}");
-            return Err(AllowlistError::Invalid(error));
-        }
-        self.replace_allowlist(state, entries.into_values().collect()).await?;
+        let additions = self.allowlist.add_entries(requests).await?;
+        self.publish_changes(self.lock_state().await).await;
         for entry in &additions {
             tracing::info!(prefix = %entry.prefix, reason = entry.reason, "added to the allowlist");
         }
@@ -268,11 +263,8 @@ impl BlocklistService {
         &self,
         prefix: IpNet,
     ) -> Result<AllowlistEntry, AllowlistError> {
-        let state = self.lock_state().await;
-        let mut entries = self.list_retained_entries(&state);
-        let index = entries.iter().position(|entry| entry.prefix == prefix);
-        let entry = entries.remove(index.ok_or(AllowlistError::NotFound(prefix))?);
-        self.replace_allowlist(state, entries).await?;
+        let entry = self.allowlist.remove_entry(prefix).await?;
+        self.publish_changes(self.lock_state().await).await;
         tracing::info!(%prefix, "removed from the allowlist");
         Ok(entry)
     }
@@ -297,36 +289,6 @@ impl BlocklistService {
         self.state.clone().lock_owned().await
     }
 
-    fn list_active_entries(&self, state: &State) -> Vec<AllowlistEntry> {
-        let now = self.gateway.get_time();
-        state.allowlist.iter().filter(|entry| entry.is_active(now)).cloned().collect()
-    }
-
-    /// Returns the entries that the file must keep. An unconfirmed wall clock deletes none.
-    fn list_retained_entries(&self, state: &State) -> Vec<AllowlistEntry> {
-        match self.gateway.clock.is_synchronized() {
-            true => self.list_active_entries(state),
-            false => state.allowlist.clone(),
-        }
-    }
-
-    async fn replace_allowlist(
-        &self,
-        mut state: OwnedMutexGuard<State>,
-        entries: Vec<AllowlistEntry>,
-    ) -> std::io::Result<()> {
-        let disk = self.gateway.host.get_disk();
-        let store = self.gateway.host.run_blocking(move || {
-            write_allowlist(&*disk, &entries)?;
-            // If the caller has been cancelled, `apply_expiries` publishes the change.
-            (state.allowlist, state.valid_millis) = (entries, 0..0);
-            state.has_new_allowlist = true;
-            std::io::Result::Ok(state)
-        });
-        self.publish_changes(store.await?).await;
-        Ok(())
-    }
-
     async fn publish_if_outdated(&self, mut state: OwnedMutexGuard<State>) {
         let (consortium, now_millis) =
             (self.gateway.get_consortium(), self.gateway.clock.get_unix_millis());
@@ -335,6 +297,7 @@ impl BlocklistService {
         let is_delayed =
             state.resumption.observe_time(now_millis, is_behind) && self.is_confirmed();
         let is_outdated = !state.valid_millis.contains(&now_millis)
+            || state.allowlist_change_count != self.allowlist.get_change_count()
             || state.configuration_version != consortium.get_latest().version
             || (self.current.borrow().is_none() && Instant::now() >= self.load_deadline);
         if is_outdated && !is_delayed {
@@ -344,7 +307,8 @@ impl BlocklistService {
 
     /// Applies the allowlist to the member's reports and to the blocklist.
     async fn publish_changes(&self, mut state: OwnedMutexGuard<State>) {
-        let allowlist = self.list_active_entries(&state);
+        state.allowlist_change_count = self.allowlist.get_change_count();
+        let allowlist = self.list_allowlist();
         let mut policy = self.member.detection.clone();
         policy.allowlist.extend(allowlist.iter().map(|entry| entry.prefix));
         policy.allowlist.iter_mut().for_each(|prefix| *prefix = canonicalize_prefix(*prefix));
@@ -395,7 +359,7 @@ impl BlocklistService {
             Readiness::Loading => false,
             Readiness::Local => {
                 !blocklist.is_unknown()
-                    || state.has_new_allowlist
+                    || state.allowlist_change_count > 0
                     || self.current.borrow().is_some()
             }
             Readiness::Confirmed => true,

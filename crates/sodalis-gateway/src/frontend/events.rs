@@ -1,15 +1,15 @@
 //! Appends events to the log as the blocklist changes and results arrive.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::pending;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ipnet::IpNet;
 use jiff::Timestamp;
 use serde::Deserialize;
+use sodalis_blocklist::{BlocklistEntry, Listings};
 use sodalis_history::{EventId, EventLog, EventType};
 use sodalis_host::Host;
 use sodalis_ledger::LedgerError;
@@ -32,6 +32,7 @@ pub struct EventFeed {
     log: Arc<EventLog>,
     path: PathBuf,
     last_id: watch::Sender<EventId>,
+    is_current: watch::Sender<bool>,
 }
 
 /// The fields of a stored event by which it is routed.
@@ -50,6 +51,7 @@ impl EventFeed {
             host,
             path,
             last_id: watch::Sender::new(0),
+            is_current: watch::Sender::new(false),
         }
     }
 
@@ -66,22 +68,33 @@ impl EventFeed {
         self.last_id.subscribe()
     }
 
+    /// Returns whether the log has recorded a confirmed list since the start. Until then it may be
+    /// an old or a new one, from which a reader must not start again.
+    pub fn is_current(&self) -> bool {
+        *self.is_current.borrow()
+    }
+
+    pub async fn wait_until_current(&self) {
+        // The sender lives as long as `self`.
+        let _ = self.is_current.subscribe().wait_for(|is_current| *is_current).await;
+    }
+
     fn announce_last_id(&self, id: EventId) {
         self.last_id.send_if_modified(|last_id| std::mem::replace(last_id, id.max(*last_id)) < id);
     }
 }
 
 impl Frontend {
-    /// Returns since when each entry was listed before the start. It is empty if the gateway was
-    /// stopped for so long that listings may have been interrupted.
-    pub(super) async fn read_first_epochs(&self) -> BTreeMap<IpNet, Epoch> {
+    /// Returns the entries before the start. It is empty if the gateway was stopped for so long that
+    /// listings may have been interrupted.
+    pub(super) async fn read_previous_entries(&self) -> Vec<BlocklistEntry> {
         let window_start = self.blocklist.get_window_start(self.gateway.get_current_epoch());
-        let first_epochs = self.events.use_log(move |log| match log.find_next_epoch()? {
-            Some(epoch) if epoch >= window_start => log.list_first_epochs(),
-            _ => Ok(BTreeMap::new()),
+        let entries = self.events.use_log(move |log| match log.find_next_epoch()? {
+            Some(epoch) if epoch >= window_start => log.list_entries(),
+            _ => Ok(Vec::new()),
         });
         // `record_result_events` reports an unreadable log.
-        first_epochs.await.unwrap_or_default()
+        entries.await.unwrap_or_default()
     }
 
     /// Returns the first epoch whose floods the event log awaits, or `None` until the log has been
@@ -163,42 +176,60 @@ impl Frontend {
         let mut versions = self.blocklist.follow_versions();
         loop {
             let version = versions.wait_for_confirmed().await;
-            self.record_missed_epochs(version.epochs.start).await;
+            let log = self.events.log.clone();
+            let read = move || log.find_next_listed_epoch();
+            // The gateway was stopped or cut off, or could not write the log.
+            if let Some(next_epoch) = self.retry_storage_job("read the event log", read).await
+                && (next_epoch < version.epochs.start || !self.events.is_current())
+            {
+                self.record_missed_epochs(next_epoch..version.epochs.end).await;
+            }
             let (log, gateway) = (self.events.log.clone(), self.gateway.clone());
             let record = move || {
                 log.record_blocklist(&version.blocklist, version.epochs.end, gateway.get_time())
             };
             self.events
                 .announce_last_id(self.retry_storage_job("record source events", record).await);
+            self.events.is_current.send_if_modified(|value| !std::mem::replace(value, true));
         }
     }
 
-    /// Records the sources of the epochs before `end_epoch`, which have expired, unless a recorded
-    /// list has covered them. The gateway was then stopped or cut off, or could not write the log.
-    async fn record_missed_epochs(&self, end_epoch: Epoch) {
+    /// Records the list as it was after each of `epochs`, which also depends on the epochs before.
+    async fn record_missed_epochs(&self, epochs: Range<Epoch>) {
+        let (service, consortium) = (&self.blocklist, self.gateway.get_consortium());
         let log = self.events.log.clone();
-        let read = move || log.find_next_listed_epoch();
-        let Some(next_epoch) = self.retry_storage_job("read the event log", read).await else {
-            return;
-        };
-        let (settings, consortium) = (&self.blocklist.settings, self.gateway.get_consortium());
-        let mut cursor = EntryCursor::new(self.gateway.get_ledger(), next_epoch);
-        while cursor.get_next_epoch() < end_epoch
+        let announced =
+            self.retry_storage_job("read the event log", move || log.list_entries()).await;
+        let mut cursor =
+            EntryCursor::new(self.gateway.get_ledger(), service.get_window_start(epochs.start));
+        let mut listings = Listings::default();
+        while !epochs.is_empty()
+            && cursor.get_next_epoch() < epochs.end
             && let entry = cursor.wait_for_next().await
-            && entry.epoch < end_epoch
+            && entry.epoch < epochs.end
         {
-            let load = || self.gateway.load_sources(&entry, settings.include_prefixes);
-            let Some(result) = self.wait_for_result("the source events", load, pending()).await
-            else {
+            let load = || self.gateway.load_sources(&entry, service.settings.include_prefixes);
+            let result = self.wait_for_result("the source events", load, pending()).await;
+            let Some(result) = result.filter(|result| result.status == Status::Published) else {
                 continue;
             };
-            let blocklist = Arc::new(self.blocklist.derive_from_result(result).await);
-            let close =
-                (entry.epoch, convert_to_timestamp(consortium.get_close_millis(entry.epoch)));
+            let (epoch, settings) = (entry.epoch, service.settings.clone());
+            let window_start = service.get_window_start(epoch);
+            let add_sources = move || {
+                listings.add_sources(epoch, &result.sources, window_start, &settings);
+                listings
+            };
+            listings = self.gateway.host.run_blocking(add_sources).await;
+            if epoch < epochs.start {
+                continue;
+            }
+            service.restore_into(&mut listings, &announced);
+            let blocklist;
+            (listings, blocklist) = service.derive_past_list(listings, epoch).await;
+            let close = (epoch, convert_to_timestamp(consortium.get_close_millis(epoch)));
             let (log, gateway) = (self.events.log.clone(), self.gateway.clone());
-            let max_entries = settings.max_entries;
-            let record =
-                move || log.record_missed_epoch(close, &blocklist, max_entries, gateway.get_time());
+            let blocklist = Arc::new(blocklist);
+            let record = move || log.record_missed_epoch(close, &blocklist, gateway.get_time());
             self.events
                 .announce_last_id(self.retry_storage_job("record source events", record).await);
         }

@@ -43,6 +43,9 @@ const MAX_BACKLOG_EPOCHS: u64 = 8;
 /// them. It is less than the time for which a request waits for the list.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The tasks of [`Frontend::run_tasks`] that run blocking jobs, besides outputs and webhooks.
+const BLOCKING_TASK_COUNT: usize = 8;
+
 /// The state behind the HTTP API.
 pub struct Frontend {
     pub(crate) gateway: Arc<Gateway>,
@@ -89,11 +92,15 @@ impl Frontend {
 
     /// Follows the ledger and updates all that depends on it, until the future is dropped.
     pub async fn run_tasks(self: Arc<Self>) -> Infallible {
+        // Each task has one blocking job at a time, so those that wait for a disk stop no other.
+        let thread_count =
+            BLOCKING_TASK_COUNT + self.webhooks.len() + self.blocklist.settings.outputs.len();
         let run_all = async move {
             let webhooks = self.webhooks.iter().map(|webhook| webhook.deliver_events(&self));
             tokio::select! {
                 never = self.follow_recent_results() => never,
                 never = self.blocklist.apply_expiries() => never,
+                never = self.blocklist.store_allowlist_times() => never,
                 never = self.blocklist.measure_impact() => never,
                 never = self.blocklist.update_outputs() => never,
                 never = self.record_events() => never,
@@ -102,7 +109,7 @@ impl Frontend {
                 Some(never) = async { join_all(webhooks).await.pop() } => never,
             }
         };
-        sodalis_host::run_at_idle_priority("frontend", run_all).await
+        sodalis_host::run_at_idle_priority("frontend", thread_count, run_all).await
     }
 
     /// Returns the first epoch of the ledger whose sources can still be listed.
@@ -138,7 +145,7 @@ impl Frontend {
             }
             let readiness = self.find_readiness(next_epoch);
             if readiness > published {
-                self.blocklist.restore_first_epochs(self.read_first_epochs().await).await;
+                self.blocklist.restore_first_epochs(&self.read_previous_entries().await).await;
                 self.blocklist.publish_results(readiness).await;
                 published = readiness;
             }

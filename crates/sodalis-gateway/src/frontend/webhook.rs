@@ -168,6 +168,10 @@ impl Webhook {
             let batch = feed.use_log(move |log| log.read_batch(cursor.after_id)).await?;
             // The stored cursor is as old as the log, so the receiver may have lost events too.
             if batch.loss_id != cursor.loss_id || !cursor.advance_past(&batch) {
+                if !feed.is_current() {
+                    feed.wait_until_current().await;
+                    return Ok(true);
+                }
                 cursor = EventCursor { loss_id: batch.loss_id, ..EventCursor::default() };
                 (events, has_gap) = (String::new(), true);
                 continue;

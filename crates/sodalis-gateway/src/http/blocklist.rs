@@ -159,7 +159,7 @@ pub async fn get_misp_file(
 }
 
 pub async fn list_allowlist(State(frontend): State<Arc<Frontend>>) -> Json<Vec<AllowlistEntry>> {
-    Json(frontend.blocklist.list_allowlist().await)
+    Json(frontend.blocklist.list_allowlist())
 }
 
 /// `Json` requires its content type, which a form on another web site cannot send.

@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
+use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{ConnectInfo, Query, State};
@@ -13,12 +16,17 @@ use serde::Deserialize;
 use sodalis_blocklist::{Decision, DecisionFilter, DecisionLog, Poll};
 use sodalis_host::{Disk, ignore_not_found, write_durably};
 use sodalis_protocol::rpc::{decode_value, encode_value};
+use tokio::sync::Mutex;
+use tokio::time::timeout;
 
 use super::Api;
 use super::error::{ApiError, ApiResult};
+use crate::Gateway;
 
 /// In the data directory.
 const DECISION_FILE: &str = "decisions-v1";
+/// A response waits this long for the disk.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_BOUNCER_COUNT: usize = 4096;
 
 #[derive(Default)]
@@ -28,6 +36,7 @@ pub struct Bouncers {
     /// The most recent caller last.
     last_polls: VecDeque<LastPoll>,
     hasher: RandomState,
+    write_lock: Arc<Mutex<()>>,
 }
 
 struct LastPoll {
@@ -69,15 +78,13 @@ pub async fn stream_decisions(
     let (blocklist, gateway) =
         (api.wait_for_confirmed_blocklist().await?, api.frontend.gateway.clone());
     let answer_poll = move || {
-        let (gateway, Bouncers { log, last_polls, hasher }) =
+        let (gateway, Bouncers { log, last_polls, hasher, .. }) =
             (&api.frontend.gateway, &mut *bouncers);
         let (disk, time) = (gateway.host.get_disk(), gateway.get_time());
+        let may_lack_bans = log.is_none() && !query.startup;
         let log = log.get_or_insert_with(|| read_log(&*disk));
-        if log.record_changes(&blocklist, time)
-            && let Err(error) = write_durably(&*disk, DECISION_FILE, &[&encode_value(log)])
-        {
-            tracing::error!(%error, "after a restart, bouncers may keep bans until they expire");
-        }
+        let encoded_log =
+            log.record_changes(&blocklist, may_lack_bans, time).then(|| encode_value(log));
         let user_agent = headers.get(header::USER_AGENT).and_then(|value| value.to_str().ok());
         let bouncer_id = hasher.hash_one((client.ip(), user_agent, &filter));
         let connection_id = hasher.hash_one((client.port(), headers.get("x-forwarded-for")));
@@ -100,9 +107,26 @@ pub async fn stream_decisions(
             last_polls.pop_front();
         }
         last_polls.push_back(LastPoll { bouncer_id, connection_id, time });
-        Ok(([(header::CONTENT_TYPE, "application/json")], body.into_body()).into_response())
+        ApiResult::Ok((body, encoded_log, bouncers))
     };
-    gateway.host.run_blocking(answer_poll).await
+    let (body, encoded_log, bouncers) = gateway.host.run_blocking(answer_poll).await?;
+    if let Some(bytes) = encoded_log {
+        let write = write_log(&gateway, &bouncers, bytes);
+        let result = timeout(WRITE_TIMEOUT, write).await.unwrap_or_else(|error| Err(error.into()));
+        if let Err(error) = result {
+            tracing::error!(%error, "after a restart, bouncers may keep bans until they expire");
+        }
+    }
+    Ok(([(header::CONTENT_TYPE, "application/json")], body.into_body()).into_response())
+}
+
+async fn write_log(gateway: &Gateway, bouncers: &Bouncers, bytes: Vec<u8>) -> io::Result<()> {
+    let (disk, guard) = (gateway.host.get_disk(), bouncers.write_lock.clone().lock_owned().await);
+    let write = move || {
+        let _guard = guard;
+        write_durably(&*disk, DECISION_FILE, &[&bytes])
+    };
+    gateway.host.run_blocking(write).await
 }
 
 fn read_log(disk: &dyn Disk) -> DecisionLog {

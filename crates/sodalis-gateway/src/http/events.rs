@@ -9,10 +9,14 @@ use jiff::Timestamp;
 use jiff::civil::Date;
 use serde::Deserialize;
 use sodalis_history::{EventBatch, EventCursor, EventId};
+use tokio::time::timeout;
 
 use super::Api;
+use super::blocklist::LOAD_TIMEOUT;
 use super::error::{ApiError, ApiResult};
 use super::streaming::{JSON_LINES, SERVER_SENT_EVENTS, parse_last_event_id, stream_response};
+use crate::Frontend;
+use crate::clock::convert_to_timestamp;
 use crate::frontend::{EventFeed, EventHeader};
 
 #[derive(Deserialize)]
@@ -29,17 +33,41 @@ struct EventReader {
 }
 
 impl EventReader {
-    async fn open_at_query(feed: EventFeed, query: EventQuery) -> ApiResult<Self> {
-        let cursor = match (query.after, query.since.as_deref().map(parse_time).transpose()?) {
-            (None, Some(time)) => feed
-                .use_log(move |log| log.find_cursor_at(time))
-                .await
-                .map_err(ApiError::from_unavailability)?,
-            (after, _) => EventCursor { after_id: after.unwrap_or(0), ..EventCursor::default() },
+    /// Until the log is current, it is used only if it can continue the reader's state.
+    async fn open_at_query(frontend: &Frontend, query: EventQuery) -> ApiResult<Self> {
+        let feed = &frontend.events;
+        let consortium = frontend.gateway.get_consortium();
+        let genesis_millis = consortium.get_start_millis(consortium.get_genesis().next_epoch);
+        let since = query.since.as_deref().map(parse_time).transpose()?;
+        let since = since
+            .filter(|&time| query.after.is_none() && time >= convert_to_timestamp(genesis_millis));
+        if !feed.is_current() {
+            if let Ok(last_id @ 1..) = feed.use_log(|log| log.read_last_id()).await
+                && let Ok(reader) = Self::open_at_position(feed, query.after, since).await
+                && (since.is_none() || reader.cursor.after_id < last_id)
+            {
+                return Ok(reader);
+            }
+            let catch_up = timeout(LOAD_TIMEOUT, feed.wait_until_current()).await;
+            catch_up.map_err(|_| ApiError::from_unavailability("the event log is catching up"))?;
+        }
+        Self::open_at_position(feed, query.after, since).await
+    }
+
+    async fn open_at_position(
+        feed: &EventFeed,
+        after_id: Option<EventId>,
+        since: Option<Timestamp>,
+    ) -> ApiResult<Self> {
+        let cursor = match since {
+            Some(time) => (feed.use_log(move |log| log.find_cursor_at(time)).await)
+                .map_err(ApiError::from_unavailability)?
+                .ok_or_else(|| describe_gap(format!("since {time}")))?,
+            None => EventCursor { after_id: after_id.unwrap_or(0), ..EventCursor::default() },
         };
         // A gap must be known before the response's status is sent.
         Self { feed: feed.clone(), cursor }.read_batch().await?;
-        Ok(Self { feed, cursor })
+        Ok(Self { feed: feed.clone(), cursor })
     }
 
     async fn read_batch(&mut self) -> ApiResult<EventBatch> {
@@ -47,14 +75,18 @@ impl EventReader {
         let batch = self.feed.use_log(move |log| log.read_batch(after_id)).await;
         let batch = batch.map_err(ApiError::from_unavailability)?;
         if !self.cursor.advance_past(&batch) {
-            let cause = format!(
-                "events after id {after_id} are no longer retained; discard the state that the \
-                 earlier ones built, and read from after=0"
-            );
-            return Err(ApiError(StatusCode::GONE, cause));
+            return Err(describe_gap(format!("after id {after_id}")));
         }
         Ok(batch)
     }
+}
+
+fn describe_gap(position: String) -> ApiError {
+    let cause = format!(
+        "events {position} are no longer retained; discard the state that the earlier ones built, \
+         and read from after=0"
+    );
+    ApiError(StatusCode::GONE, cause)
 }
 
 /// Parses an RFC 3339 time, a UTC date, or Unix seconds.
@@ -79,7 +111,7 @@ pub async fn list_events(
     State(api): State<Api>,
     Query(query): Query<EventQuery>,
 ) -> ApiResult<Response> {
-    let mut reader = EventReader::open_at_query(api.frontend.events.clone(), query).await?;
+    let mut reader = EventReader::open_at_query(&api.frontend, query).await?;
     let last_id = reader.feed.use_log(|log| log.read_last_id()).await;
     let last_id = last_id.map_err(ApiError::from_unavailability)?;
     Ok(stream_response(JSON_LINES, |body| async move {
@@ -100,7 +132,7 @@ pub async fn stream_events(
 ) -> ApiResult<Response> {
     let query = EventQuery { after: parse_last_event_id(&headers)?.or(query.after), ..query };
     let permit = api.budget.admit_stream()?;
-    let mut reader = EventReader::open_at_query(api.frontend.events.clone(), query).await?;
+    let mut reader = EventReader::open_at_query(&api.frontend, query).await?;
     Ok(stream_response(SERVER_SENT_EVENTS, |body| async move {
         let (_permit, mut appends) = (permit, reader.feed.watch_last_id());
         loop {

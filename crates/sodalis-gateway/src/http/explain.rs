@@ -205,7 +205,7 @@ async fn collect_own_evidence(frontend: &Frontend, address: IpAddr) -> OwnEviden
 async fn describe_policy(frontend: &Frontend, host: IpNet) -> AppliedPolicy {
     let service = &frontend.blocklist;
     let overlaps_host = |prefix: IpNet| prefix.contains(&host) || host.contains(&prefix);
-    let mut allowlist = service.list_allowlist().await;
+    let mut allowlist = service.list_allowlist();
     allowlist.retain(|entry| overlaps_host(entry.prefix));
     let mut protections = service.list_protections(&allowlist);
     protections.retain(|protection| overlaps_host(protection.prefix));

@@ -35,6 +35,10 @@ pub use explain::{AppliedPolicy, Explanation, OwnEvidence, OwnVote, Release};
 
 use crate::{Frontend, Gateway};
 
+/// Bounds the share of a busy core that clients can take. Two may wait for a disk that hangs: one
+/// for the allowlist, and one for the bouncers.
+const MAX_BLOCKING_THREAD_COUNT: usize = 3;
+
 /// The state of the handlers.
 #[derive(Clone)]
 struct Api {
@@ -113,5 +117,5 @@ pub async fn serve_api(
     let listener = listener.into_std()?;
     let serve =
         async { match accept_connections(TcpListener::from_std(listener)?, router).await {} };
-    sodalis_host::run_at_idle_priority("api", serve).await
+    sodalis_host::run_at_idle_priority("api", MAX_BLOCKING_THREAD_COUNT, serve).await
 }

@@ -17,13 +17,15 @@ pub struct EventBatch {
     pub loss_id: EventId,
     /// Whether the requested id is of an event that this log has lost.
     pub is_after_lost_event: bool,
+    /// For a batch from the compacted part, the log's last id, at which its events were all open.
+    pub snapshot_id: Option<EventId>,
 }
 
 /// A reader's position. The default is the beginning of the log.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct EventCursor {
     pub after_id: EventId,
-    /// The `compacted_id` of the last batch, whose effect the reader has already seen.
+    /// The reader has already seen the effect of the events up to this id on those that it has read.
     pub compacted_id: EventId,
     /// The `loss_id` of the last batch.
     #[serde(default)]
@@ -38,6 +40,11 @@ impl EventCursor {
         let EventBatch { last_id, compacted_id, loss_id, .. } = *batch;
         let is_complete = !batch.is_after_lost_event
             && (self.after_id == 0 || compacted_id <= self.after_id.max(self.compacted_id));
+        let compacted_id = match batch.snapshot_id {
+            Some(snapshot_id) if self.after_id == 0 => snapshot_id,
+            Some(_) => compacted_id.max(self.compacted_id),
+            None => compacted_id,
+        };
         if is_complete {
             *self = Self { after_id: last_id, compacted_id, loss_id };
         }

@@ -1,7 +1,6 @@
 //! Stores events. Retention compacts the log: an open event outlives it, so a consumer that reads
 //! from the start always ends with the whole blocklist.
 
-use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,7 +10,7 @@ use ipnet::IpNet;
 use jiff::Timestamp;
 use parking_lot::Mutex;
 use redb::{ReadTransaction, ReadableTable, TableDefinition, WriteTransaction};
-use sodalis_blocklist::{Blocklist, Evidence};
+use sodalis_blocklist::{Blocklist, BlocklistEntry, Evidence};
 use sodalis_host::Disk;
 use sodalis_protocol::Epoch;
 use sodalis_sketch::Activity;
@@ -85,17 +84,16 @@ impl EventLog {
         })
     }
 
-    /// Appends the events of an `epoch` that no recorded blocklist has covered before it expired.
-    /// `blocklist` has the sources of that epoch alone.
+    /// Appends the events of an `epoch` that no recorded blocklist has covered. `blocklist` is the
+    /// list just after its result.
     pub fn record_missed_epoch(
         &self,
         (epoch, close_time): (Epoch, Timestamp),
         blocklist: &Blocklist,
-        max_entries: usize,
         now: Timestamp,
     ) -> Result<EventId> {
         self.use_tracker(|tracker| {
-            tracker.record_missed_epoch((epoch, close_time), &blocklist.entries, max_entries, now);
+            tracker.record_missed_epoch((epoch, close_time), blocklist, now);
             self.commit_listings(tracker, epoch + 1)
         })
     }
@@ -151,9 +149,9 @@ impl EventLog {
         })
     }
 
-    /// Returns the `first_epoch` of each announced entry.
-    pub fn list_first_epochs(&self) -> Result<BTreeMap<IpNet, Epoch>> {
-        self.use_tracker(|tracker| Ok(tracker.list_first_epochs()))
+    /// Returns the announced entries, in order.
+    pub fn list_entries(&self) -> Result<Vec<BlocklistEntry>> {
+        self.use_tracker(|tracker| Ok(tracker.list_entries()))
     }
 
     /// Returns the first retained events after `after_id`.
@@ -172,9 +170,10 @@ impl EventLog {
         self.database.read_snapshot(|transaction| Ok(read_progress(transaction)?.last_id))
     }
 
-    /// Returns the position after which every retained event is from `time` or later. The log
-    /// refuses it if it has deleted or lost events since `time`, but retains earlier ones.
-    pub fn find_cursor_at(&self, time: Timestamp) -> Result<EventCursor> {
+    /// Returns the position after which every retained event is from `time` or later, or `None`
+    /// if events from then may be lost. The log refuses the position if it has deleted events since
+    /// `time`, but retains earlier ones.
+    pub fn find_cursor_at(&self, time: Timestamp) -> Result<Option<EventCursor>> {
         self.load_served_id()?;
         self.database.read_snapshot(|snapshot| {
             let read_next_event = |after_id| {
@@ -191,19 +190,14 @@ impl EventLog {
                 }
             }
             self.mark_served(low);
-            let is_in_loss = low > 0
-                && low.max(convert_to_id(time)) < loss_id
+            let is_in_loss = low.max(convert_to_id(time)) < loss_id
                 && read_next_event(low)?.is_none_or(|event| event.id > loss_id);
             let compacted_millis: i64 = read_metadata(snapshot, COMPACTED_TIME_KEY)?;
             let compacted_id = match time.as_millisecond() > compacted_millis {
                 true => read_batch(snapshot, low)?.compacted_id,
                 false => 0,
             };
-            Ok(EventCursor {
-                after_id: if is_in_loss { loss_id } else { low },
-                compacted_id,
-                loss_id,
-            })
+            Ok((!is_in_loss).then_some(EventCursor { after_id: low, compacted_id, loss_id }))
         })
     }
 
@@ -308,6 +302,7 @@ fn read_batch(transaction: &ReadTransaction, after_id: EventId) -> Result<EventB
         compacted_id,
         loss_id,
         is_after_lost_event,
+        snapshot_id: None,
     };
     if after_id < deleted_id {
         let open_events = transaction.open_table(OPEN_EVENTS)?;
@@ -315,7 +310,7 @@ fn read_batch(transaction: &ReadTransaction, after_id: EventId) -> Result<EventB
         for row in rows.take(MAX_BATCH_LENGTH) {
             let (id, line) = row?;
             batch.lines.extend([line.value(), "\n"]);
-            batch.last_id = id.value();
+            (batch.last_id, batch.snapshot_id) = (id.value(), Some(last_id));
         }
     }
     if batch.lines.is_empty()

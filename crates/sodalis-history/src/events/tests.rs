@@ -80,9 +80,27 @@ fn compaction_keeps_the_listing_of_every_current_entry() {
     let expected = Vec::from_iter(all_events[10..].iter().filter(is_listing).cloned());
     assert_eq!(read_events(&log, 0), expected);
     for (seconds, expected_count) in [(-5, 210), (10, 20), (11, 10), (20, 10), (21, 0)] {
-        let after_id = log.find_cursor_at(get_time(seconds)).unwrap().after_id;
+        let after_id = log.find_cursor_at(get_time(seconds)).unwrap().unwrap().after_id;
         assert_eq!(read_events(&log, after_id).len(), expected_count, "seconds={seconds}");
     }
+}
+
+#[test]
+fn reader_of_the_open_events_continues_unless_a_later_event_is_deleted() {
+    let directory = TempDir::new().unwrap();
+    let log = open_log(&directory);
+    for (end, seconds) in [(200, 0), (201, 10), (202, 20)] {
+        record_hosts(&log, 0..end, seconds);
+    }
+    log.remove_events_before(get_time(10)).unwrap();
+    let mut cursor = EventCursor::default();
+    assert!(cursor.advance_past(&log.read_batch(0).unwrap()));
+    record_hosts(&log, 1..202, 30);
+    record_hosts(&log, 1..203, 40);
+    log.remove_events_before(get_time(30)).unwrap();
+    assert!(can_resume(&log, cursor));
+    log.remove_events_before(get_time(40)).unwrap();
+    assert!(!can_resume(&log, cursor), "the reader has a listing whose expiry is deleted");
 }
 
 #[test]
@@ -111,7 +129,7 @@ fn ids_of_a_lost_state_are_refused_and_never_assigned_again() {
     record_hosts(&log, 10..30, 20);
     assert!(read_events(&log, kept_id).iter().all(|event| event.id > lost_id));
     assert!(!can_resume(&log, create_cursor(lost_id)));
-    assert!(!can_resume(&log, log.find_cursor_at(get_time(15)).unwrap()));
+    assert!(log.find_cursor_at(get_time(15)).unwrap().is_none());
     assert!(can_resume(&log, create_cursor(kept_id)));
     log.remove_events_before(get_time(0)).unwrap();
     assert_eq!(read_events(&log, 0).len(), 30);
@@ -139,10 +157,10 @@ fn reader_resumes_in_a_compacted_log_unless_it_needs_a_deleted_event() {
     assert!(can_resume(&log, create_cursor(read_events(&log, 0).last().unwrap().id)));
     record_hosts(&log, 0..2, 200);
     log.remove_events_before(get_time(100)).unwrap();
-    let cursor = log.find_cursor_at(get_time(150)).unwrap();
+    let cursor = log.find_cursor_at(get_time(150)).unwrap().unwrap();
     assert!(can_resume(&log, cursor));
     assert_eq!(read_events(&log, cursor.after_id).len(), 1);
-    assert!(!can_resume(&log, log.find_cursor_at(get_time(40)).unwrap()));
+    assert!(!can_resume(&log, log.find_cursor_at(get_time(40)).unwrap().unwrap()));
 }
 
 #[test]

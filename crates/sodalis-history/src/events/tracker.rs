@@ -21,6 +21,10 @@ pub(super) fn convert_to_id(time: Timestamp) -> EventId {
     time.as_millisecond().unsigned_abs() * 1000
 }
 
+fn find_entry(blocklist: &Blocklist, prefix: IpNet) -> Option<&BlocklistEntry> {
+    blocklist.find_entry(prefix).filter(|entry| entry.prefix == prefix)
+}
+
 /// The state that the events so far have announced.
 #[derive(Default)]
 pub(super) struct Tracker {
@@ -81,8 +85,11 @@ impl Tracker {
         }
     }
 
-    pub fn list_first_epochs(&self) -> BTreeMap<IpNet, Epoch> {
-        self.sources.iter().map(|(&prefix, source)| (prefix, source.entry.first_epoch)).collect()
+    /// Returns the announced entries in order. Format 1 lacks their extensions, so there none expires.
+    pub fn list_entries(&self) -> Vec<BlocklistEntry> {
+        let min_expiry = self.progress.next_listed_epoch.map_or(Timestamp::MAX, |_| Timestamp::MIN);
+        let entries = self.sources.values().map(|source| source.entry);
+        entries.map(|it| BlocklistEntry { expires: it.expires.max(min_expiry), ..it }).collect()
     }
 
     /// Returns each entry's expiry in Unix seconds, in the order of the prefixes. An extension has
@@ -143,12 +150,15 @@ impl Tracker {
         self.update.events.push(event);
     }
 
-    /// Removals come first, so that the announced entries never overlap.
     pub fn record_blocklist(&mut self, blocklist: &Blocklist, now: Timestamp) {
-        let is_removed = |entry: &BlocklistEntry| {
-            blocklist.entries.binary_search_by_key(&entry.prefix, |entry| entry.prefix).is_err()
-        };
-        self.remove_sources(is_removed, blocklist.summary.epoch, now);
+        self.apply_blocklist(blocklist, now, now);
+    }
+
+    /// Takes the `blocklist` of `list_time`. Removals come first, so that the announced entries
+    /// never overlap.
+    fn apply_blocklist(&mut self, blocklist: &Blocklist, list_time: Timestamp, now: Timestamp) {
+        let is_removed = |entry: &BlocklistEntry| find_entry(blocklist, entry.prefix).is_none();
+        self.remove_sources(is_removed, blocklist.summary.epoch, list_time, now);
         for &entry in &blocklist.entries {
             let epoch = blocklist.summary.epoch.unwrap_or(entry.last_epoch);
             if let Some(source) = self.sources.get_mut(&entry.prefix) {
@@ -165,28 +175,19 @@ impl Tracker {
         }
     }
 
-    /// Takes the `entries` of one `epoch`, as of its `close_time`. An announced entry is only
-    /// extended, because its action also depends on other epochs.
+    /// Takes the `blocklist` as it was at `close_time`, just after the result of `epoch`.
     pub fn record_missed_epoch(
         &mut self,
         (epoch, close_time): (Epoch, Timestamp),
-        entries: &[BlocklistEntry],
-        max_entries: usize,
+        blocklist: &Blocklist,
         now: Timestamp,
     ) {
-        self.remove_sources(|entry| entry.expires <= close_time, Some(epoch), now);
-        for &entry in entries {
-            if let Some(source) = self.sources.get_mut(&entry.prefix) {
-                source.entry.expires = source.entry.expires.max(entry.expires);
-            } else if self.sources.len() < max_entries && !self.overlaps_source(entry.prefix) {
-                self.add_source(entry, epoch, now);
-            }
-        }
-    }
-
-    fn overlaps_source(&self, prefix: IpNet) -> bool {
-        self.sources.range(..prefix).next_back().is_some_and(|(other, _)| other.contains(&prefix))
-            || self.sources.range(prefix..).next().is_some_and(|(other, _)| prefix.contains(other))
+        let is_interrupted = |old: &BlocklistEntry| {
+            old.expires <= close_time
+                && find_entry(blocklist, old.prefix).is_none_or(|new| new.first_epoch == epoch)
+        };
+        self.remove_sources(is_interrupted, Some(epoch), close_time, now);
+        self.apply_blocklist(blocklist, close_time, now);
     }
 
     fn add_source(&mut self, entry: BlocklistEntry, epoch: Epoch, now: Timestamp) {
@@ -200,11 +201,12 @@ impl Tracker {
         &mut self,
         is_removed: impl Fn(&BlocklistEntry) -> bool,
         epoch: Option<Epoch>,
+        list_time: Timestamp,
         now: Timestamp,
     ) {
         let removed = self.sources.extract_if(.., |_, source| is_removed(&source.entry));
         for (prefix, source) in Vec::from_iter(removed) {
-            let reason = if source.entry.expires <= now {
+            let reason = if source.entry.expires <= list_time {
                 RemovalReason::Expired
             } else {
                 RemovalReason::Policy

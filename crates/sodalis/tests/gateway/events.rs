@@ -27,6 +27,7 @@ fn describe_events(events: &[Value]) -> Vec<String> {
 #[track_caller]
 pub fn wait_for_events(gateway: &TestGateway, expected: &[&str]) -> Vec<Value> {
     let events = wait_until(&format!("the log has {expected:?}"), || {
+        (gateway.fetch_response("/v1/events").0 != 503).then_some(())?;
         Some(fetch_events(gateway, "")).filter(|events| events.len() >= expected.len())
     });
     assert_eq!(describe_events(&events), expected);

@@ -1,4 +1,4 @@
-//! An output on a disk that hangs.
+//! Outputs and a data directory on a disk that hangs.
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
@@ -13,27 +13,31 @@ use nix::sys::stat::Mode;
 use crate::outputs::wait_for_file;
 use crate::support::*;
 
-/// Lets a route expire while the first output's disk hangs, and calls `inspect` with the path of
+/// Lets a route expire while the disk of three outputs hangs, and calls `inspect` with the path of
 /// the loaded routes.
 fn inspect_hung_output<T>(inspect: impl FnOnce(&TestGateway, &Path) -> T) -> T {
     let directory = tempfile::TempDir::new().unwrap();
     let [link, new_link, fifo, loaded] =
         ["link", "new", "fifo", "loaded"].map(|name| directory.path().join(name));
     nix::unistd::mkfifo(&fifo, Mode::S_IRWXU).unwrap();
-    let descriptor = open(&fifo, OFlag::O_PATH | OFlag::O_CLOEXEC, Mode::empty()).unwrap();
-    let output = link.join(descriptor.as_raw_fd().to_string());
+    let descriptors =
+        [(); 3].map(|()| open(&fifo, OFlag::O_PATH | OFlag::O_CLOEXEC, Mode::empty()).unwrap());
+    let [output, second, third] =
+        descriptors.each_ref().map(|descriptor| link.join(descriptor.as_raw_fd().to_string()));
     symlink(directory.path(), &link).unwrap();
     let gateway = TestGateway::start_gateway(&format!(
         "blocklist = {{ enforce = true, outputs = [
             {{ format = 'bird', path = {output:?}, command = ['cp', {output:?}, {loaded:?}] }},
+            {{ format = 'bird', path = {second:?} }},
+            {{ format = 'bird', path = {third:?} }},
             {{ format = 'bird', path = 'healthy' }},
         ] }}"
     ));
     let epoch = gateway.publish_sources(vec![create_scanner("11.0.0.1")]);
-    for path in ["healthy", loaded.to_str().unwrap()] {
-        wait_for_file(&gateway, path, |text| text.contains("11.0.0.1"));
+    for path in [Path::new("healthy"), &loaded, &second, &third] {
+        wait_for_file(&gateway, path.to_str().unwrap(), |text| text.contains("11.0.0.1"));
     }
-    // The output's path now names the FIFO, so a write blocks until that has a reader.
+    // The outputs' paths now name the FIFO, so a write blocks until that has a reader.
     symlink("/proc/self/fd", &new_link).unwrap();
     std::fs::rename(&new_link, &link).unwrap();
 
@@ -55,6 +59,30 @@ fn output_whose_disk_hangs_is_reported() {
         });
         let metrics = gateway.fetch_text("/metrics");
         assert!(!metrics.contains("sodalis_blocklist_failed_updates_total 0\n"), "{metrics}");
+    });
+}
+
+#[test]
+fn list_and_bans_follow_the_results_while_their_writes_hang() {
+    let gateway = TestGateway::start_gateway("blocklist.enforce = true");
+    let fifos =
+        ["data/allowlist-v1.json.tmp", "data/decisions-v1.tmp"].map(|name| gateway.get_path(name));
+    fifos.iter().for_each(|fifo| nix::unistd::mkfifo(fifo, Mode::S_IRWXU).unwrap());
+    std::thread::scope(|scope| {
+        scope.spawn(|| gateway.run_command("allowlist add 11.9.9.9 --reason customer"));
+        let outcome = catch_unwind(AssertUnwindSafe(|| {
+            for count in 1..=3 {
+                gateway.publish_sources(create_scanners(count));
+                let stream = gateway.fetch_json("/v1/decisions/stream?startup=true");
+                assert_eq!(stream["new"].as_array().unwrap().len(), count as usize);
+            }
+        }));
+        let _readers = fifos.each_ref().map(|fifo| {
+            let reader = File::options().read(true).write(true).open(fifo).unwrap();
+            _ = std::fs::remove_file(fifo);
+            reader
+        });
+        outcome.unwrap_or_else(|panic| resume_unwind(panic));
     });
 }
 

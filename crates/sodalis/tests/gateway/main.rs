@@ -17,6 +17,7 @@ mod http_server;
 mod hung_output;
 mod limits;
 mod measurements;
+mod missed_changes;
 mod namespace;
 mod outputs;
 #[path = "../common/requirements.rs"]

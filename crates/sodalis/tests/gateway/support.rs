@@ -229,6 +229,12 @@ impl TestGateway {
         set_clock(&self.gateway, self.keys.consortium.get_close_millis(epoch) + 1000 * seconds);
     }
 
+    /// Moves the unconfirmed clock of a gateway whose groups are silent, as their first answers would.
+    pub fn synchronize_clock(&self, step_millis: i64) {
+        let unix_millis = self.gateway.get_clock().get_unix_millis();
+        set_clock(&self.gateway, unix_millis.strict_add_signed(step_millis));
+    }
+
     pub fn publish_sources(&self, mut sources: Vec<Source>) -> Epoch {
         sources.sort_by_key(|source| source.prefix);
         self.publish_findings(&Findings { sources, ..Findings::default() })

@@ -86,7 +86,13 @@ impl Ban {
 
 impl DecisionLog {
     /// Records how `current` differs from the previous list. Returns whether the log has changed.
-    pub fn record_changes(&mut self, current: &Blocklist, now: Timestamp) -> bool {
+    /// With `may_lack_bans`, a bouncer may hold bans from a later state of the log, which is lost.
+    pub fn record_changes(
+        &mut self,
+        current: &Blocklist,
+        may_lack_bans: bool,
+        now: Timestamp,
+    ) -> bool {
         let mut has_changed = false;
         self.0.retain(|&prefix, ban| {
             let entry = current.find_entry(prefix).filter(|entry| entry.prefix == prefix);
@@ -99,10 +105,12 @@ impl DecisionLog {
         let is_long_list = current.entries.len() > MAX_SHORT_LIST_LENGTH;
         for entry in current.entries.iter().filter(|entry| current.is_ban(entry)) {
             let (previous, expires) = (self.0.get(&entry.prefix).copied(), entry.expires);
+            let is_replacement =
+                previous.is_some() || (may_lack_bans && entry.first_epoch < entry.last_epoch);
             let ban = match previous {
                 Some(ban) if !ban.is_outdated(entry, is_long_list, now) => Ban { expires, ..ban },
                 _ => Ban {
-                    change: previous.map_or(Change::Added, |_| Change::Replaced),
+                    change: if is_replacement { Change::Replaced } else { Change::Added },
                     changed: now,
                     is_flood: is_flood(entry),
                     announced_expiry: expires,
