@@ -3,6 +3,7 @@
 //! Each listener has its own thread, decoder and counter. Counts go to a [`CountSink`]: the
 //! gateway's [`Intake`](crate::intake::Intake) in the same process, or an [`Uplink`] to it.
 
+mod arrival_clock;
 mod clock;
 mod collector_list;
 mod config;

@@ -121,21 +121,27 @@ impl Listener {
 
     fn count_datagrams(&mut self, buffers: &ReceiveBuffers) {
         let selector = self.assignment.as_deref().map(|it| it as &dyn RecordSelector);
-        let mut previous_millis = None;
+        let (mut previous_millis, mut arrival_millis) = (None, 0);
         for Message { source, arrival, payload, segment_length } in buffers.messages.list_messages()
         {
             let since_1970 = arrival.unwrap_or_else(|| UNIX_EPOCH.elapsed().unwrap_or_default());
-            let arrival = since_1970.as_millis() as u64;
-            if previous_millis.replace(arrival) != Some(arrival) {
-                self.counter.add_arrival(UNIX_EPOCH + since_1970, &mut self.records);
+            let wall_millis = since_1970.as_millis();
+            if previous_millis.replace(wall_millis) != Some(wall_millis) {
+                arrival_millis =
+                    self.counter.add_arrival(UNIX_EPOCH + since_1970, &mut self.records);
             }
             self.counter.set_exporter(source.ip(), &mut self.records);
             for datagram in payload.chunks(segment_length) {
                 // The decoder counts every error.
                 let DecodedRecords { records, omitted, .. } = &mut self.records;
-                let result = self
-                    .decoder
-                    .decode_selected(source, arrival, datagram, selector, records, omitted);
+                let result = self.decoder.decode_selected(
+                    source,
+                    arrival_millis,
+                    datagram,
+                    selector,
+                    records,
+                    omitted,
+                );
                 if !matches!(result, Err(DatagramError::UnlistedExporter(_))) {
                     self.forwarder.forward_datagram(source, datagram);
                 }
@@ -143,7 +149,7 @@ impl Listener {
                     self.counter.report_missing_template();
                 }
                 if let Some(millis) = self.decoder.take_loss_start() {
-                    self.counter.report_sequence_gap(UNIX_EPOCH + Duration::from_millis(millis));
+                    self.counter.report_sequence_gap(millis);
                 }
                 if self.records.records.len() >= CLASSIFY_RECORD_COUNT {
                     self.counter.count_records(&mut self.records);
@@ -155,8 +161,12 @@ impl Listener {
 
     fn publish_snapshot(&self) {
         let mut exporters = self.decoder.get_exporter_health();
-        for ExporterHealth { last_arrival_unix_millis: millis, .. } in &mut exporters {
-            *millis = self.counter.convert_wall_millis(*millis);
+        let offset_millis = self.counter.get_offset_millis();
+        for exporter in &mut exporters {
+            let ExporterHealth { last_arrival_unix_millis: millis, clock_skew_seconds, .. } =
+                exporter;
+            *millis = millis.saturating_add_signed(offset_millis);
+            *clock_skew_seconds = clock_skew_seconds.map(|seconds| seconds - offset_millis / 1000);
         }
         self.snapshots.send_replace(Snapshot {
             exporters,

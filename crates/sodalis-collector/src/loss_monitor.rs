@@ -4,7 +4,7 @@
 //! time for which an unread datagram can have waited.
 
 use std::ops::RangeInclusive;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
 use sodalis_protocol::LossCause;
@@ -58,8 +58,8 @@ pub(crate) struct LossMonitor {
     /// The end of the last start, pause or starvation, until its backlog has been read. The kernel
     /// frees a buffer in quarters, so drops can start after the thread has resumed.
     resume_time: Option<Instant>,
-    /// The wall clock at the last reading that showed drops or a pause.
-    loss_time: Option<SystemTime>,
+    /// The last reading that showed drops or a pause.
+    loss_time: Option<Instant>,
 }
 
 impl LossMonitor {
@@ -110,13 +110,13 @@ impl LossMonitor {
         };
         self.resume_time.take_if(|time| max_age < current.instant - *time);
         (has_paused || current.drop_count != previous.drop_count).then(|| {
-            self.loss_time = Some(current.wall_time);
+            self.loss_time = Some(current.instant);
             (current.get_past_millis(interval)..=current.unix_millis, cause)
         })
     }
 
     /// Returns whether [`Self::find_drops`] accounts for datagrams that are missing after `time`.
-    pub fn has_loss_since(&self, time: SystemTime) -> bool {
+    pub fn has_loss_since(&self, time: Instant) -> bool {
         self.loss_time >= Some(time)
     }
 

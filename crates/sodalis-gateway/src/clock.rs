@@ -5,12 +5,13 @@
 //!
 //! The median lies between the two honest groups' times whatever the third reports. If those differ,
 //! the third could move it back and forth. So the wall clock limits a move away from it while one
-//! group confirms it. It also stands in for groups that have not answered yet.
+//! group confirms it, unless two groups that agree have outvoted it at the start. It also stands in
+//! for groups that have not answered yet.
 
 use std::time::Duration;
 
 use jiff::Timestamp;
-use sodalis_collector::{ClockAccuracy, ClockReading, is_within_range};
+use sodalis_collector::{ClockAccuracy, ClockReading, MAX_TIME_ERROR_MILLIS, is_within_range};
 use sodalis_net::ClockBounds;
 use sodalis_protocol::{GroupId, PerGroup};
 use tokio::sync::watch;
@@ -22,6 +23,8 @@ const MAX_CORRECTION_MILLIS: u64 = 1000;
 const WALL_TOLERANCE_MILLIS: u64 = 400;
 /// A group that is silent for longer confirms nothing. It exceeds the interval of the polls.
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(12);
+/// If the first two groups disagree, the third is awaited until this long after the start.
+const TIE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub struct ConsortiumClock {
@@ -35,6 +38,7 @@ struct ClockState {
     origin_millis: u64,
     /// Whether that is the wall clock's time, and the bounds confirm it.
     is_wall_clock: bool,
+    is_synchronized: bool,
     samples: PerGroup<Option<Sample>>,
     last_step: Option<[u64; 2]>,
 }
@@ -50,8 +54,11 @@ impl ClockState {
         self.samples.iter_by_group().filter_map(|(_, sample)| *sample)
     }
 
-    fn is_synchronized(&self) -> bool {
-        self.iter_samples().count() >= 2
+    fn has_agreeing_groups(&self) -> bool {
+        let mut ranges: Vec<_> =
+            self.iter_samples().map(|it| it.bounds.get_millis_range()).collect();
+        ranges.sort_unstable();
+        ranges.windows(2).any(|pair| pair[1][0].saturating_sub(pair[0][1]) <= WALL_TOLERANCE_MILLIS)
     }
 
     fn confirms_wall_clock(&self, wall_millis: u64) -> bool {
@@ -104,7 +111,7 @@ impl ConsortiumClock {
         let state = self.state.borrow();
         let uptime_millis = self.origin.elapsed().as_millis() as u64;
         let unix_millis = state.origin_millis.saturating_add(uptime_millis);
-        let accuracy = match state.is_synchronized() {
+        let accuracy = match state.is_synchronized {
             true => {
                 ClockAccuracy::from_bounds(unix_millis, state.compute_range(), state.is_wall_clock)
             }
@@ -136,9 +143,9 @@ impl ConsortiumClock {
         self.state.borrow().last_step
     }
 
-    /// Returns whether two groups have reported their time, so that they outvote the wall clock.
+    /// Returns whether enough groups have reported their time to outvote the wall clock.
     pub fn is_synchronized(&self) -> bool {
-        self.state.borrow().is_synchronized()
+        self.state.borrow().is_synchronized
     }
 
     pub async fn wait_until_synchronized(&self) {
@@ -161,16 +168,26 @@ impl ConsortiumClock {
         self.state.send_if_modified(|state| {
             let uptime_millis = self.origin.elapsed().as_millis() as u64;
             let previous_millis = state.origin_millis.saturating_add(uptime_millis);
-            let (previous, was_synchronized) = (state.samples[group], state.is_synchronized());
+            let (previous, was_synchronized) = (state.samples[group], state.is_synchronized);
             let bounds = ClockBounds::from_reading(millis_range, sent_at)
                 .intersect_previous(previous.map(|sample| sample.bounds));
             state.samples[group] = Some(Sample { bounds, received_at: Instant::now() });
+            let has_agreement = state.has_agreeing_groups();
+            let min_sample_count = if self.origin.elapsed() < TIE_TIMEOUT { 3 } else { 2 };
+            state.is_synchronized |=
+                has_agreement || state.iter_samples().count() >= min_sample_count;
 
             let mut millis = state.estimate_median(wall_millis);
             state.is_wall_clock = millis == wall_millis;
             // A wall clock that was outvoted causes no later step, even if a faulty group guesses it.
-            let is_followed = previous_millis.abs_diff(wall_millis) <= MAX_CORRECTION_MILLIS;
-            if (previous.is_none() || is_followed) && state.confirms_wall_clock(wall_millis) {
+            let is_followed = match previous {
+                None => !has_agreement,
+                Some(_) => {
+                    previous_millis.abs_diff(wall_millis)
+                        <= WALL_TOLERANCE_MILLIS + MAX_TIME_ERROR_MILLIS
+                }
+            };
+            if is_followed && state.confirms_wall_clock(wall_millis) {
                 millis = millis.clamp(
                     wall_millis.saturating_sub(WALL_TOLERANCE_MILLIS),
                     wall_millis.saturating_add(WALL_TOLERANCE_MILLIS),
@@ -184,7 +201,7 @@ impl ConsortiumClock {
             if has_moved {
                 state.origin_millis = millis.saturating_sub(uptime_millis);
             }
-            previous.is_none() || has_moved
+            previous.is_none() || has_moved || state.is_synchronized != was_synchronized
         });
     }
 
@@ -335,7 +352,38 @@ mod tests {
             let clock = synchronize_clock(wall_millis as i64 - NOW_MILLIS as i64, 0).await;
             assert_eq!(clock.take_reading(), NOW_MILLIS.into());
             clock.add_sample(GroupId::C, [wall_millis; 2], Instant::now(), wall_millis);
-            assert_eq!(clock.take_reading().accuracy, ClockAccuracy::Uncertain);
+            assert_eq!(clock.take_reading(), NOW_MILLIS.into());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn two_groups_outvote_a_wall_clock_that_is_as_wrong_as_the_third() {
+        for wall_error in [-3_600_000, -700, 3000, 3_600_000] {
+            for wrong_group in GroupId::ALL {
+                let wall_millis = NOW_MILLIS.strict_add_signed(wall_error);
+                let clock = ConsortiumClock::new(wall_millis);
+                for group in GroupId::ALL.repeat(2) {
+                    let millis = if group == wrong_group { wall_millis } else { NOW_MILLIS };
+                    clock.add_sample(group, [millis; 2], Instant::now(), wall_millis);
+                    let actual = clock.is_synchronized().then(|| clock.take_reading());
+                    assert!(
+                        actual.is_none_or(|it| it == NOW_MILLIS.into()),
+                        "wall_error={wall_error} wrong_group={wrong_group}: {actual:?}"
+                    );
+                }
+                assert!(clock.is_synchronized() && clock.get_last_step().is_none());
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn wall_clock_decides_between_two_groups_if_the_third_stays_silent() {
+        let clock = ConsortiumClock::new(NOW_MILLIS);
+        clock.add_sample(GroupId::A, [NOW_MILLIS + HOUR_MILLIS; 2], Instant::now(), NOW_MILLIS);
+        tokio::time::advance(TIE_TIMEOUT).await;
+        let unix_millis = clock.get_unix_millis();
+        clock.add_sample(GroupId::B, [unix_millis; 2], Instant::now(), unix_millis);
+        let expected = ClockReading { unix_millis, accuracy: ClockAccuracy::Uncertain };
+        assert_eq!(clock.take_reading(), expected);
     }
 }

@@ -11,6 +11,7 @@ use sodalis_detect::Counter;
 use sodalis_flow::{FlowRecord, OmittedRecords};
 use sodalis_protocol::{Epoch, LossCause};
 
+use crate::arrival_clock::ArrivalClock;
 use crate::loss_monitor::{ListenerStart, LossMonitor, LossPeriod, find_clock_step};
 use crate::progress::MAX_LOSS_COUNT;
 use crate::reading::{Reading, System};
@@ -85,6 +86,7 @@ pub(crate) struct EpochCounter {
     /// the effect of a step of the wall clock.
     max_age: Duration,
     system: Box<dyn System>,
+    arrival_clock: ArrivalClock,
     start: ListenerStart,
     losses: LossMonitor,
     /// Spares the sink the repetitions of a loss.
@@ -104,6 +106,7 @@ impl EpochCounter {
             sink,
             pending: None,
             max_age: Duration::MAX,
+            arrival_clock: ArrivalClock::new(&*system),
             system,
             start,
             losses,
@@ -126,11 +129,11 @@ impl EpochCounter {
         self.pending.as_ref().map(|pending| &pending.assignment)
     }
 
-    /// Returns the consortium's time at which the wall clock showed `wall_millis`.
-    pub fn convert_wall_millis(&self, wall_millis: u64) -> u64 {
-        self.pending.as_ref().map_or(wall_millis, |PendingCounts { reading, .. }| {
-            let wall_time = SystemTime::UNIX_EPOCH + Duration::from_millis(wall_millis);
-            reading.get_past_millis(reading.wall_time.duration_since(wall_time).unwrap_or_default())
+    /// Returns how far the consortium's time is ahead of the times of [`Self::add_arrival`].
+    pub fn get_offset_millis(&self) -> i64 {
+        self.pending.as_ref().map_or(0, |PendingCounts { reading, .. }| {
+            let millis = self.arrival_clock.get_past_millis(reading.instant, Duration::ZERO);
+            reading.unix_millis.wrapping_sub(millis) as i64
         })
     }
 
@@ -162,14 +165,21 @@ impl EpochCounter {
     }
 
     /// States that the following records arrived at `arrival`. If that is in another epoch, it
-    /// first counts and clears `earlier_records`.
-    pub fn add_arrival(&mut self, arrival: SystemTime, earlier_records: &mut DecodedRecords) {
-        let Some(pending) = &self.pending else { return };
-        let age = pending.reading.wall_time.duration_since(arrival).unwrap_or_default();
+    /// first counts and clears `earlier_records`. Returns that time on the [`ArrivalClock`].
+    pub fn add_arrival(
+        &mut self,
+        arrival: SystemTime,
+        earlier_records: &mut DecodedRecords,
+    ) -> u64 {
+        let Some(PendingCounts { reading, .. }) = self.pending else {
+            return self.arrival_clock.get_past_millis(self.system.read_instant(), Duration::ZERO);
+        };
+        let age = reading.wall_time.duration_since(arrival).unwrap_or_default();
         if let Some(epoch) = self.limit_age(age) {
             self.count_records(earlier_records);
             self.switch_epoch(epoch);
         }
+        self.arrival_clock.get_past_millis(reading.instant, self.max_age)
     }
 
     /// States that the following records are from `exporter`. If `earlier_records` are from another
@@ -220,10 +230,10 @@ impl EpochCounter {
         }
     }
 
-    /// Reports that datagrams are missing between the last arrival and one at `start_time`.
-    pub fn report_sequence_gap(&mut self, start_time: SystemTime) {
+    /// Reports that datagrams are missing between the last arrival and one at `start_millis`.
+    pub fn report_sequence_gap(&mut self, start_millis: u64) {
         if let Some(PendingCounts { epoch, .. }) = self.pending
-            && !self.losses.has_loss_since(start_time)
+            && !self.losses.has_loss_since(self.arrival_clock.convert_to_instant(start_millis))
         {
             self.record_loss(epoch, LossCause::SequenceGap);
         }

@@ -274,11 +274,11 @@ fn sequence_gap_is_no_further_loss_if_the_socket_dropped_the_datagrams() {
     let mut listener = TestListener::create_idle();
     listener.change_state(|state| (state.millis, state.drop_count) = (15_025, 7));
     listener.read_batch(&[15_020], true);
-    listener.counter.report_sequence_gap(convert_to_wall_time(15_010));
+    listener.counter.report_sequence_gap(15_010);
     assert_eq!(listener.take_losses(), [Loss(1, SocketFull)]);
     listener.change_state(|state| state.millis = 15_050);
     listener.read_batch(&[15_030, 15_040], true);
-    listener.counter.report_sequence_gap(convert_to_wall_time(15_030));
+    listener.counter.report_sequence_gap(15_030);
     assert_eq!(listener.take_losses(), [Loss(1, SequenceGap)]);
 }
 
@@ -400,9 +400,21 @@ fn forged_datagram_after_a_start_with_an_empty_disk_makes_no_member_partial() {
 #[test]
 fn arrival_time_of_a_wrong_wall_clock_is_converted_to_consortium_time() {
     let mut listener = TestListener::create_idle();
-    listener.change_state(|state| state.wall_step_millis = 1_800_000);
+    listener.change_state(|state| state.consortium_step_millis = -4000);
     listener.read_batch(&[], true);
-    assert_eq!(listener.counter.convert_wall_millis(1_811_000), 11_000);
+    assert_eq!(listener.counter.get_offset_millis(), -4000);
+}
+
+#[test]
+fn step_of_the_wall_clock_does_not_reach_the_decoder() {
+    for step_millis in [-10_000, 7_200_000] {
+        let mut listener = TestListener::create_idle();
+        listener.change_state(|it| (it.millis, it.wall_step_millis) = (15_040, step_millis));
+        listener.counter.start_batch();
+        let arrival = convert_to_wall_time(15_030_u64.strict_add_signed(step_millis));
+        assert_eq!(listener.counter.add_arrival(arrival, &mut DecodedRecords::default()), 15_030);
+        assert_eq!(listener.counter.get_offset_millis(), 0);
+    }
 }
 
 #[test]
