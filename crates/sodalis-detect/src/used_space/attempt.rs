@@ -8,7 +8,7 @@ use crate::classify::is_service_port;
 use crate::row::Row;
 
 /// A target with more records than this in the window is being used or monitored, not scanned.
-const MAX_RECORDS_PER_TARGET: usize = 3;
+pub const MAX_RECORDS_PER_TARGET: usize = 3;
 
 /// Each kind has its own threshold and capacity, so that one neither adds to another nor displaces it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::MIN_USED_SPACE_TARGETS;
-use super::attempt::{Attempt, AttemptKind, TrailingWindow};
+use super::attempt::{Attempt, AttemptKind, MAX_RECORDS_PER_TARGET, TrailingWindow};
+use super::isolated_syns::IsolatedSyns;
 use super::login_credit::LoginCredit;
 use crate::address::AddressFamily;
 use crate::settings::Rules;
@@ -29,6 +30,9 @@ pub struct Candidate<F: AddressFamily> {
     /// The value of the clock at which the host is forgotten.
     pub expiry: u32,
     pub is_queued: bool,
+    /// An upper bound on its [`IsolatedSyns`].
+    #[serde(skip)]
+    pub isolated_count: u8,
 }
 
 pub fn get_min_attempt_count(rules: &Rules) -> usize {
@@ -73,10 +77,30 @@ impl<F: AddressFamily> Candidate<F> {
         self.attempts.iter().filter(move |attempt| attempt.kind == kind)
     }
 
+    /// Returns the targets of `host` that are not in use, and that only `syns` has.
+    pub fn count_isolated_targets(
+        &self,
+        syns: &IsolatedSyns<F>,
+        host: u64,
+        window: TrailingWindow,
+    ) -> usize {
+        if self.isolated_count == 0 {
+            return 0;
+        }
+        let mut fingerprints = Vec::from_iter(syns.list_fingerprints(host, window));
+        for attempt in self.list_kind(AttemptKind::ServiceSyn).filter(|it| it.row.port == 443) {
+            let fingerprint = syns.compute_fingerprint(attempt.row.destination);
+            fingerprints.retain(|&other| other != fingerprint);
+        }
+        fingerprints.sort_unstable();
+        fingerprints.chunk_by(u16::eq).filter(|syns| syns.len() <= MAX_RECORDS_PER_TARGET).count()
+    }
+
     /// `has_fewer_targets` returns whether fewer than the given number of a kind's targets are not in
     /// use, although the attempts show no such thing.
     pub fn is_hostile(
         &self,
+        isolated_count: usize,
         window: TrailingWindow,
         rules: &Rules,
         has_fewer_targets: impl Fn(AttemptKind, usize) -> bool,
@@ -91,7 +115,7 @@ impl<F: AddressFamily> Candidate<F> {
             [AttemptKind::ServiceSyn, AttemptKind::OtherSyn, AttemptKind::Login]
                 .map(|kind| list_targets(kind, min_count));
         if !self.is_client()
-            && (service_syns.clone().count() >= min_count
+            && (service_syns.clone().count() + isolated_count >= min_count
                 || count_values(other_syns.clone().map(|syn| syn.row.port)).most_frequent
                     >= min_count
                 || count_values(service_syns.chain(other_syns).map(get_address)).most_frequent

@@ -6,6 +6,7 @@
 
 mod attempt;
 mod candidate;
+mod isolated_syns;
 mod login_credit;
 mod spoofed_range;
 mod target_sample;
@@ -35,6 +36,7 @@ use crate::table::{Detail, Table};
 use crate::voter::Voter;
 use attempt::{Attempt, AttemptKind, TrailingWindow};
 use candidate::{CAPACITY_FACTOR, Candidate, get_min_attempt_count};
+use isolated_syns::IsolatedSyns;
 use spoofed_range::compute_attempt_floor;
 use target_sample::TargetSample;
 pub use version2::UsedSpaceV2;
@@ -59,6 +61,8 @@ struct FirstSyn<F: AddressFamily> {
     estimated_packets: u32,
     time: u32,
     port: u16,
+    /// Whether the host has had an established record in that epoch or since.
+    is_client: bool,
 }
 
 impl<F: AddressFamily> FirstSyn<F> {
@@ -68,13 +72,20 @@ impl<F: AddressFamily> FirstSyn<F> {
     }
 }
 
-/// Returns the epochs for which a host's only SYN is kept if it went to port 443, as most sampled SYNs
-/// do. A host with enough targets in the window has two of them within this time.
+/// Returns the epochs after which a host's only SYN moves to the [`IsolatedSyns`], if it went to port
+/// 443. A host with enough targets in the window has two of them within this time.
 fn get_https_lifetime(rules: &Rules) -> u32 {
     let max_gap = (rules.window_epochs - 1) / (MIN_USED_SPACE_TARGETS - 1);
     let [min_lifetime, max_lifetime] = [CLIENT_LIFETIME_SECONDS, MAX_HTTPS_LIFETIME_SECONDS]
         .map(|seconds| seconds.div_ceil(rules.epoch_seconds));
     (max_gap + 1).clamp(min_lifetime, max_lifetime)
+}
+
+/// Returns the part of `window` for which [`IsolatedSyns`] are kept. Their memory is proportional to its
+/// ratio to [`get_https_lifetime`], so it is all of a window of up to 1,800 s.
+fn limit_isolated_window(window: TrailingWindow, rules: &Rules) -> TrailingWindow {
+    let max_count = (MIN_USED_SPACE_TARGETS - 1) * get_https_lifetime(rules);
+    TrailingWindow { epoch_count: window.epoch_count.min(max_count), ..window }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -103,6 +114,8 @@ pub struct UsedSpace<F: AddressFamily> {
     queued_hosts: Vec<u64>,
     #[serde(skip)]
     first_syns: HashMap<F::Host, FirstSyn<F>>,
+    #[serde(skip)]
+    isolated_syns: IsolatedSyns<F>,
     /// The sources of the epoch's established records that preceded their host's second SYN.
     #[serde(skip)]
     early_hosts: Vec<F::Host>,
@@ -196,6 +209,7 @@ impl<F: AddressFamily> UsedSpace<F> {
                             estimated_packets,
                             time: self.clock,
                             port,
+                            is_client: false,
                         });
                         return;
                     }
@@ -204,7 +218,12 @@ impl<F: AddressFamily> UsedSpace<F> {
                 self.filter.insert_host(host);
                 self.attempt_count += usize::from(first_syn.is_some());
                 let (syn_count, attempts) = (first_syn.is_some().into(), Vec::from_iter(first_syn));
-                let mut candidate = Candidate { attempts, syn_count, ..Default::default() };
+                let isolated_syns = self
+                    .isolated_syns
+                    .list_fingerprints(host, limit_isolated_window(window, rules));
+                let isolated_count = isolated_syns.count().try_into().unwrap_or(u8::MAX);
+                let mut candidate =
+                    Candidate { attempts, syn_count, isolated_count, ..Default::default() };
                 if first_syn.is_some_and(|syn| is_login_port(syn.row.port)) {
                     candidate.login_credit.add_boundary();
                 }
@@ -228,7 +247,8 @@ impl<F: AddressFamily> UsedSpace<F> {
         let evicted = candidate.add_attempt(attempt, capacity, is_full);
         let evicted = evicted.filter(|evicted| evicted.times.is_unexpired(window));
         self.attempt_count += candidate.attempts.len() - old_count;
-        if candidate.attempts.len() >= min_count && !candidate.is_queued {
+        let max_target_count = candidate.attempts.len() + usize::from(candidate.isolated_count);
+        if max_target_count >= min_count && !candidate.is_queued {
             candidate.is_queued = true;
             self.queued_hosts.push(host);
         }
@@ -319,6 +339,13 @@ impl<F: AddressFamily> UsedSpace<F> {
         }
     }
 
+    fn mark_first_syns_of_clients(&mut self) {
+        let filter = HostFilter::from_iter(self.first_syns.keys().map(|&host| host.into()));
+        for host in self.early_hosts.iter().filter(|&&host| filter.may_contain_host(host.into())) {
+            self.first_syns.get_mut(host).into_iter().for_each(|syn| syn.is_client = true);
+        }
+    }
+
     pub fn retain_hosts(&mut self, is_retained: impl Fn(u64) -> bool) {
         self.candidates.retain(|&host, _| is_retained(host));
         self.first_syns.retain(|&host, _| is_retained(host.into()));
@@ -362,7 +389,12 @@ impl<F: AddressFamily> UsedSpace<F> {
             candidate.attempts.retain(|attempt| {
                 attempt.times.is_unexpired(window) && !is_spoofed_row(&attempt.row, spoofed)
             });
-            candidate.is_hostile(window, rules, |kind, count| {
+            let isolated_count = candidate.count_isolated_targets(
+                &self.isolated_syns,
+                host,
+                limit_isolated_window(window, rules),
+            );
+            candidate.is_hostile(isolated_count, window, rules, |kind, count| {
                 let sample = self.samples.get(&(host, kind));
                 sample.is_some_and(|sample| sample.has_fewer_new_targets(count, window))
             })
@@ -435,6 +467,7 @@ impl<F: AddressFamily> UsedSpace<F> {
             return;
         }
         self.match_early_hosts(|_, _| true);
+        self.mark_first_syns_of_clients();
         self.early_hosts.shrink_to(2 * self.early_hosts.len());
         self.early_hosts.clear();
         let has_spoofed_flood = [Vector::Syn, Vector::Icmp, Vector::Udp]
@@ -444,11 +477,20 @@ impl<F: AddressFamily> UsedSpace<F> {
         let mut attempt_count = 0;
         let client_lifetime = CLIENT_LIFETIME_SECONDS.div_ceil(rules.epoch_seconds);
         let (https_lifetime, window) = (get_https_lifetime(rules), self.get_window(rules));
+        let mut isolated_syns = Vec::new();
         self.first_syns.retain(|&host, syn| {
-            self.clock - syn.time
-                < if syn.port == 443 { https_lifetime } else { rules.window_epochs }
-                && !(has_spoofed_flood && is_spoofed_row(&syn.to_attempt(host).row, spoofed))
+            if has_spoofed_flood && is_spoofed_row(&syn.to_attempt(host).row, spoofed) {
+                return false;
+            }
+            let lifetime = if syn.port == 443 { https_lifetime } else { rules.window_epochs };
+            let is_expired = self.clock - syn.time >= lifetime;
+            if is_expired && syn.port == 443 && !syn.is_client {
+                isolated_syns.push((host, syn.destination, syn.time));
+            }
+            !is_expired
         });
+        let isolated_window = limit_isolated_window(window, rules);
+        self.isolated_syns.update_syns(isolated_syns, isolated_window, self.sample_seed);
         self.candidates.retain(|_, candidate| {
             if candidate.expiry <= self.clock {
                 return false;

@@ -189,8 +189,8 @@ fn window_noise_counts_in_blocks_whose_first_probe_follows_the_preparation() {
 fn attempts_on_used_space_expire_without_finish_close() {
     let source = parse_address("45.1.2.3");
     let create_attempt = |index| create_syn(source, get_used_address(source, 3, index), 443);
-    // The first of the 16 attempts of a scan expires after 4 epochs.
-    for (elapsed_epochs, expected_vote_count) in [(3, 1), (4, 0)] {
+    // The first of the 16 attempts of a scan expires after 60 epochs.
+    for (elapsed_epochs, expected_vote_count) in [(3, 1), (4, 1), (59, 1), (60, 0)] {
         let mut member = Member::default();
         member.add_records([create_attempt(0)]);
         (0..elapsed_epochs).for_each(|_| _ = member.run_epoch([]));

@@ -169,14 +169,49 @@ fn slow_scan_of_https_is_reported_like_any_other() {
 }
 
 #[test]
-#[should_panic(expected = "an isolated first SYN to port 443 was forgotten")]
 fn isolated_first_syn_to_https_counts_for_the_whole_window() {
-    let epochs = list_reported_epochs(11, |index| match index {
-        0 => create_scan(0..1, 443),
-        10 => create_scan(1..16, 443),
-        _ => Vec::new(),
-    });
-    assert_eq!(epochs, [10], "an isolated first SYN to port 443 was forgotten");
+    for host in [HOST, parse_address("2a01:1:2::3")] {
+        // The epochs of the single SYNs, that of the rest of the scan, and whether it is reported.
+        for (isolated_indices, last_index, expected) in [
+            (&[0][..], 10, true),
+            (&[0], 59, true),
+            (&[0], 60, false),
+            (&[70, 80, 90, 100, 110], 129, true),
+            (&[70, 80, 90, 100, 110], 130, false),
+            (&Vec::from_iter((0..56).step_by(4)), 59, true),
+        ] {
+            for (port, skips_epochs) in [(80, false), (443, false), (443, true)] {
+                let (mut member, mut targets) = (Member::default(), 0..16);
+                let first_epoch = member.epoch;
+                let mut run_epoch = |index, count| {
+                    while !skips_epochs && member.epoch < first_epoch + index {
+                        member.run_epoch([]);
+                    }
+                    member.epoch = first_epoch + index;
+                    let syns =
+                        targets.by_ref().take(count).map(|it| create_attempt(host, it, port));
+                    !list_sources(&member.run_epoch(syns).report).is_empty()
+                };
+                assert!(!isolated_indices.iter().any(|&index| run_epoch(index, 1)));
+                assert_eq!(run_epoch(last_index, 16), expected, "{port} {isolated_indices:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn isolated_syns_of_a_client_or_to_few_targets_are_no_scan() {
+    let connection = FlowRecord { tcp_flags: Some(ACK | PSH), ..create_attempt(HOST, 0, 443) };
+    // The targets of the 11 isolated SYNs, and the established records that follow each.
+    for (target_count, connection_count) in [(11, 1), (2, 0), (10, 0)] {
+        let epochs = list_reported_epochs(56, |index| match (index / 5, index % 5) {
+            (11, 0) => create_scan(20..25, 443),
+            (round, 0) => vec![create_attempt(HOST, round % target_count, 443)],
+            (_, 2) => vec![connection; connection_count],
+            _ => Vec::new(),
+        });
+        assert!(epochs.is_empty(), "target_count={target_count}");
+    }
 }
 
 #[test]
