@@ -26,6 +26,7 @@ mod open_epoch;
 mod output;
 mod partition;
 mod peers;
+mod recurrence;
 mod rotation;
 mod row;
 mod saved_window;

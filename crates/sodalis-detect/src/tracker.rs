@@ -538,4 +538,4 @@ impl<F: AddressFamily> Tracker<F> {
 }
 
 #[cfg(test)]
-mod known_issues;
+mod tests;

@@ -3,8 +3,9 @@
 use sodalis_protocol::Epoch;
 
 use crate::address::AddressFamily;
-use crate::noise::{
-    Depth, History, Tally, compute_epoch_count_floor, compute_recurrence_floor, get_block, get_zone,
+use crate::noise::{Depth, History, Tally, get_block, get_zone};
+use crate::recurrence::{
+    HostProbes, MIN_RETAINED_PROVISIONAL_COUNT, ZoneNoise, get_unexpired_entries,
 };
 use crate::row::{COUNT_SCALE, ENOUGH_FOLDED_TARGETS, Row};
 use crate::settings::Rules;
@@ -15,10 +16,6 @@ use crate::window::{Entry, Window};
 /// A host's older entries are dropped once its newer ones are a scan, and reach the threshold and
 /// this count, which is above the host floor of any noise that counts in the window.
 const MIN_RETAINED_PROBE_COUNT: u32 = 8;
-/// The same for provisional entries. It is above every finite [`compute_recurrence_floor`].
-const MIN_RETAINED_PROVISIONAL_COUNT: u64 = 12;
-/// The fewest probes with which a host below the threshold is taken to recur.
-const MIN_RECURRENCE_COUNT: u64 = 3;
 
 /// Builds the window that ends with `epoch`, one block at a time in ascending order.
 pub struct WindowUpdate<'a, F: AddressFamily> {
@@ -87,58 +84,30 @@ impl<'a, F: AddressFamily> WindowUpdate<'a, F> {
     pub fn mark_history(&self, tallies: &mut [Tally], has_all_noise: bool) {
         let min_probes = u64::from(self.rules.scan_min_probes);
         let mut entries = self.old_entries;
-        let mut totals = Vec::new();
+        let window = (self.epoch, self.rules.window_epochs);
         for tallies in tallies.chunk_by_mut(|a, b| get_zone::<F>(a.host) == get_zone::<F>(b.host)) {
             let zone = get_zone::<F>(tallies[0].host);
-            let mut entries =
+            let zone_entries =
                 take_group(&mut entries, zone, |entry| get_zone::<F>(entry.get_host()));
-            if entries.is_empty() {
-                continue;
-            }
-            let (mut host_count, mut single_count) = (0, 0);
-            for entries in entries.chunk_by(|a, b| a.get_host() == b.get_host()) {
-                let epoch_count = self.count_epochs(entries);
-                host_count += usize::from(epoch_count > 0);
-                single_count += usize::from(epoch_count == 1);
-            }
-            totals.clear();
-            for (index, tally) in tallies.iter_mut().enumerate() {
-                let entries = take_group(&mut entries, tally.host, Entry::get_host);
-                let epoch_count = self.count_epochs(entries) + 1;
-                host_count += usize::from(epoch_count == 1);
-                single_count += usize::from(epoch_count == 1);
-                single_count -= usize::from(epoch_count == 2);
-                let mut counts = [0; 2];
-                for entry in entries.iter().filter(|entry| self.is_unexpired(entry)) {
-                    counts[usize::from(entry.is_provisional())] += entry.count_probes();
+            let (mut remaining_entries, mut zone_noise) = (zone_entries, None);
+            for index in 0..if zone_entries.is_empty() { 0 } else { tallies.len() } {
+                let entries =
+                    take_group(&mut remaining_entries, tallies[index].host, Entry::get_host);
+                let entries = get_unexpired_entries(entries, window);
+                let counted_entries = entries.iter().filter(|entry| !entry.is_provisional());
+                if counted_entries.map(Entry::count_probes).sum::<u64>() >= min_probes {
+                    tallies[index].history = History::Known;
                 }
-                if counts[0] >= min_probes {
-                    tally.history = History::Known;
-                }
-                // Below the threshold only epochs count, because an exporter may repeat a record.
-                let total = counts[0] + counts[1] + tally.count / COUNT_SCALE;
-                let total = if total >= min_probes { total } else { epoch_count };
-                if has_all_noise && epoch_count > 1 && total >= min_probes.min(MIN_RECURRENCE_COUNT)
+                let host = HostProbes::new(entries, &tallies[index], self.epoch, min_probes);
+                if let Some(host) = host.filter(|_| has_all_noise)
+                    && (zone_noise
+                        .get_or_insert_with(|| ZoneNoise::new(zone_entries, tallies, window)))
+                    .is_recurring::<F>(host)
                 {
-                    totals.push((index, total, epoch_count));
-                }
-            }
-            if !totals.is_empty() {
-                let floor = compute_recurrence_floor::<F>(host_count);
-                let epoch_count_floor = compute_epoch_count_floor::<F>(host_count, single_count);
-                for &(index, total, epoch_count) in &totals {
-                    if total >= floor || epoch_count >= epoch_count_floor {
-                        tallies[index].history = History::Recurring;
-                    }
+                    tallies[index].history = History::Recurring;
                 }
             }
         }
-    }
-
-    /// Returns the number of unexpired epochs among the `entries` of one host.
-    fn count_epochs(&self, entries: &[Entry<F>]) -> u64 {
-        let epochs = entries.chunk_by(|a, b| a.get_age(self.epoch) == b.get_age(self.epoch));
-        epochs.filter(|entries| self.is_unexpired(&entries[0])).count() as u64
     }
 
     /// Adds the hosts of `epoch_tallies` that are not noise, and the others provisionally if

@@ -78,15 +78,18 @@ fn known_scanner_stays_reported_in_a_densely_spoofed_range() {
     let (range, scanner) = (parse_prefix("45.16.0.0/16"), parse_address("45.16.7.7"));
     for record_count in [5000, 20_000] {
         let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(1));
-        for epoch_index in 0..20 {
+        for epoch_index in 0..50 {
             let draw_probe = |_| create_probe(draw_address(range, &mut rng), rng.random());
             let noise_count = if epoch_index < 2 { 0 } else { record_count };
             let mut records = Vec::from_iter((0..noise_count).map(draw_probe));
             let is_scanning = epoch_index < 16;
             let probes = (0..5).map(|index| create_probe(scanner, 5 * epoch_index + index));
             records.extend(probes.filter(|_| is_scanning));
-            let expected = if is_scanning { &["45.16.7.0/24"][..] } else { &[] };
+            // Soon after its scan, a spoofed probe from its address is the same record as its own.
+            let is_ambiguous = epoch_index < 32 && records.iter().any(|it| it.src_addr == scanner);
             let sources = list_sources(&member.run_epoch(records).report);
+            let is_expected = is_scanning || (is_ambiguous && !sources.is_empty());
+            let expected = if is_expected { &["45.16.7.0/24"][..] } else { &[] };
             assert_eq!(sources, expected, "record_count={record_count} epoch_index={epoch_index}");
         }
     }
@@ -107,6 +110,30 @@ fn slow_scanners_that_fill_a_range_are_reported_at_their_fifth_probe() {
             let votes = run_prepared_epoch(&mut member, probes);
             let reported_count = votes.iter().filter(|prefix| prefix.level.is_host()).count();
             assert_eq!(reported_count, expected, "host_count={host_count} epoch={epoch_index}");
+        }
+    }
+}
+
+#[test]
+fn scanner_of_one_probe_an_epoch_stands_out_from_dense_noise() {
+    let (range, scanner) = (parse_prefix("45.16.0.0/16"), parse_address("45.16.7.7"));
+    // The scanner starts before the flood, or during it.
+    for (record_count, first_index, first_listed_index) in
+        [(5000, 0, 4), (5000, 40, 52), (2000, 50, 61)]
+    {
+        let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(1));
+        for epoch_index in 0..90 {
+            let draw_probe = |_| create_probe(draw_address(range, &mut rng), rng.random());
+            let noise_count = if epoch_index < 6 { 0 } else { record_count };
+            let mut records = Vec::from_iter((0..noise_count).map(draw_probe));
+            records
+                .extend((epoch_index >= first_index).then(|| create_probe(scanner, epoch_index)));
+            let sources = list_sources(&member.run_epoch(records).report);
+            assert!(
+                sources == ["45.16.7.0/24"]
+                    || (sources.is_empty() && epoch_index < first_listed_index),
+                "record_count={record_count} epoch_index={epoch_index}: {sources:?}"
+            );
         }
     }
 }
@@ -138,6 +165,24 @@ fn scanner_that_uses_half_of_a_zone_is_reported() {
             }
             assert_eq!(sources.len(), 8, "range={range} record_count={record_count}");
         }
+    }
+}
+
+#[test]
+fn spoofed_probes_at_a_changing_rate_get_no_vote() {
+    for range in ["45.16.0.0/20", "45.16.0.0/17", "2a00:1::/44"] {
+        let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(1));
+        let mut vote_count = 0;
+        for _ in 0..40 {
+            let record_count = 1 << rng.random_range(4..15);
+            for _ in 0..rng.random_range(1..15) {
+                let draw_probe =
+                    |_| create_probe(draw_address(parse_prefix(range), &mut rng), rng.random());
+                let report = member.run_epoch((0..record_count).map(draw_probe)).report;
+                vote_count += list_sources(&report).len();
+            }
+        }
+        assert!(vote_count <= 1, "range={range}: {vote_count} votes");
     }
 }
 
