@@ -135,11 +135,13 @@ async fn run_round(context: &NodeContext, meter: &Meter<'_>, round: Round) {
         && measurement.is_none_or(|first| Measurement(first.0.map(|it| it * 2 / 3)).is_acceptable())
         && start_time.elapsed() > TOLERATED_STALL
     {
-        // Another node's demotion may be waiting for this result.
-        measurement.inspect(|first| context.probes.add_measurement(round, *first));
         // A new roster sends shards again, which would slow the probes of the healthy nodes.
-        measurement = (meter.measure_resources(round.kind).await)
-            .filter(|_| context.get_own_roster().generation == generation);
+        let is_undisturbed = || context.get_own_roster().generation == generation;
+        // Another node's demotion may be waiting for this result.
+        if let Some(first) = measurement.filter(|it| it.is_acceptable() || is_undisturbed()) {
+            context.probes.add_measurement(round, first);
+        }
+        measurement = meter.measure_resources(round.kind).await.filter(|_| is_undisturbed());
     }
     if let Some(measurement) = measurement {
         context.probes.add_measurement(round, measurement);
