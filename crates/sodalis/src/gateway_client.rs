@@ -10,9 +10,14 @@ use serde::de::DeserializeOwned;
 use sodalis_gateway::GatewayConfig;
 use sodalis_gateway::http::ApiToken;
 use ureq::Body;
-use ureq::http::{Method, Request, header};
+use ureq::http::{Method, Request, StatusCode, header};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// The gateway's message in a response with status 404.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct MissingResource(pub String);
 
 #[derive(clap::Args)]
 pub struct GatewayArguments {
@@ -62,6 +67,9 @@ pub fn send_request(
     if !response.status().is_success() {
         let body: serde_json::Value = response.body_mut().read_json().unwrap_or_default();
         match body["error"].as_str() {
+            Some(cause) if response.status() == StatusCode::NOT_FOUND => {
+                bail!(MissingResource(cause.to_owned()))
+            }
             Some(cause) => bail!("{cause}"),
             None => bail!("{address} answered {}", response.status()),
         }

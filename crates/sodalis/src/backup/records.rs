@@ -1,15 +1,24 @@
 //! The receipts of final epochs, and the alarms.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Write};
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde::de::DeserializeOwned;
 use sodalis_gateway::Alarm;
-use sodalis_host::{create_directory_durably, decode_json_file, ignore_not_found};
+use sodalis_host::{
+    Disk, create_directory_durably, decode_json_file, ignore_not_found, write_json_file,
+};
+use sodalis_protocol::Epoch;
 use sodalis_submitter::SubmissionRecord;
 use tempfile::NamedTempFile;
+
+use crate::gateway_client::MissingResource;
+
+const RECORD_DIRECTORY: &str = "submissions-v1";
+const ALARM_DIRECTORY: &str = "alarms-v1";
 
 /// Fails, after copying the rest, if a file is damaged and the backup has no intact copy of it.
 pub fn copy_records(data_directory: &Path, output_directory: &Path) -> anyhow::Result<()> {
@@ -19,9 +28,43 @@ pub fn copy_records(data_directory: &Path, output_directory: &Path) -> anyhow::R
             format!("cannot copy {} to {}", source.display(), destination.display())
         })
     };
-    let receipts = copy("submissions-v1", |bytes| decode_record(bytes, |record| record));
-    let alarms = copy("alarms-v1", |bytes| decode_record(bytes, |alarm: Alarm| alarm.submission));
+    let receipts = copy(RECORD_DIRECTORY, |bytes| decode_record(bytes, |record| record));
+    let alarms =
+        copy(ALARM_DIRECTORY, |bytes| decode_record(bytes, |alarm: Alarm| alarm.submission));
     receipts.and(alarms)
+}
+
+/// Takes from the gateway's API the alarms, and the final records of `epochs`, that `disk` lacks.
+/// `query` returns the response for a path.
+pub fn fetch_unsaved_records(
+    disk: &dyn Disk,
+    epochs: Range<Epoch>,
+    query: impl Fn(&str) -> anyhow::Result<Vec<u8>>,
+) -> anyhow::Result<()> {
+    let is_saved =
+        |path: &str| Ok::<_, io::Error>(ignore_not_found(disk.read_file(path))?.is_some());
+    disk.create_directory(RECORD_DIRECTORY)?;
+    for epoch in epochs.start.0..epochs.end.0 {
+        let path = format!("{RECORD_DIRECTORY}/{epoch}.json");
+        if is_saved(&path)? {
+            continue;
+        }
+        let record: SubmissionRecord = match query(&format!("/v1/submissions/{epoch}")) {
+            Err(error) if error.is::<MissingResource>() => continue,
+            response => serde_json::from_slice(&response?)?,
+        };
+        if record.inclusion.is_some() {
+            write_json_file(disk, &path, &record)?;
+        }
+    }
+    disk.create_directory(ALARM_DIRECTORY)?;
+    for alarm in serde_json::from_slice::<Vec<Alarm>>(&query("/v1/alarms")?)? {
+        let path = format!("{ALARM_DIRECTORY}/{}.json", alarm.entry.epoch);
+        if !is_saved(&path)? {
+            write_json_file(disk, &path, &alarm)?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the submission in an intact file.
@@ -78,24 +121,48 @@ fn copy_directory(
 
 #[cfg(test)]
 mod tests {
-    use sodalis_host::{Disk, SystemDisk, write_json_file};
-    use sodalis_protocol::{Digest, Epoch};
+    use sodalis_host::SystemDisk;
+    use sodalis_protocol::Digest;
+    use sodalis_submitter::Inclusion;
 
     use super::*;
+
+    fn create_record(epoch: u64, inclusion: Option<Inclusion>) -> SubmissionRecord {
+        SubmissionRecord {
+            epoch: Epoch(epoch),
+            member: "m01".parse().unwrap(),
+            submission_id: Digest::default(),
+            receipts: Default::default(),
+            inclusion,
+            losses: Default::default(),
+        }
+    }
+
+    #[test]
+    fn final_records_that_only_the_api_has_are_saved() {
+        let backup = tempfile::tempdir().unwrap();
+        let disk = SystemDisk::open_directory(backup.path()).unwrap();
+        let final_record = create_record(8, Some(Inclusion::Included));
+        let query = |path: &str| match path {
+            "/v1/submissions/7" => Err(MissingResource("no record".to_owned()).into()),
+            "/v1/submissions/8" => Ok(serde_json::to_vec(&final_record)?),
+            "/v1/submissions/9" => Ok(serde_json::to_vec(&create_record(9, None))?),
+            "/v1/alarms" => Ok(b"[]".to_vec()),
+            _ => anyhow::bail!("unavailable"),
+        };
+        fetch_unsaved_records(&disk, Epoch(7)..Epoch(10), query).unwrap();
+        assert_eq!(disk.list_directory(RECORD_DIRECTORY).unwrap(), ["8.json"]);
+        let bytes = disk.read_file("submissions-v1/8.json").unwrap();
+        assert_eq!(decode_json_file::<SubmissionRecord>(&bytes).unwrap(), final_record);
+        fetch_unsaved_records(&disk, Epoch(7)..Epoch(11), query).unwrap_err();
+    }
 
     #[test]
     fn damaged_record_is_not_copied_and_replaces_nothing() {
         let [source, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let (disk, path) =
             (SystemDisk::open_directory(source.path()).unwrap(), "submissions-v1/7.json");
-        let record = SubmissionRecord {
-            epoch: Epoch(7),
-            member: "m01".parse().unwrap(),
-            submission_id: Digest::default(),
-            receipts: Default::default(),
-            inclusion: None,
-            losses: Default::default(),
-        };
+        let record = create_record(7, None);
         disk.create_directory("submissions-v1").unwrap();
         write_json_file(&disk, path, &record).unwrap();
         let text = fs::read_to_string(source.path().join(path)).unwrap();

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use futures::future::join_all;
+use serde::Deserialize;
 use sodalis_blocklist::{ALLOWLIST_FILE, AllowlistEntry};
 use sodalis_gateway::GatewayConfig;
 use sodalis_host::{Host, SystemHost, ignore_not_found, lock_directory, write_durably};
@@ -19,7 +20,7 @@ use ureq::http::Method;
 use crate::administration::connection::{Connection, ConnectionArguments};
 use crate::backup::allowlist::copy_allowlist;
 use crate::backup::events::{EVENT_FILE, merge_events};
-use crate::backup::records::copy_records;
+use crate::backup::records::{copy_records, fetch_unsaved_records};
 use crate::backup::results::import_results;
 use crate::gateway_client::send_request;
 
@@ -30,6 +31,18 @@ pub struct Arguments {
     /// The backup; an earlier one in this directory is extended
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
+}
+
+/// The part of `/v1/status` that shows whether records are in memory only.
+#[derive(Deserialize)]
+struct GatewayStatus {
+    time: jiff::Timestamp,
+    problems: Vec<GatewayProblem>,
+}
+
+#[derive(Deserialize)]
+struct GatewayProblem {
+    kind: String,
 }
 
 struct Backup {
@@ -59,11 +72,10 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     connection.fetch_versions().await?;
 
     let backup = Backup { config_path, connection, output_directory, host };
-    let Backup { connection, output_directory, .. } = &backup;
     let mut outcomes = Vec::new();
     if backup.is_member() {
         outcomes.push(("allowlist", backup.save_allowlist()));
-        outcomes.push(("receipts", copy_records(&connection.data_directory, output_directory)));
+        outcomes.push(("receipts", backup.save_receipts()));
         outcomes.push(("events", backup.save_events()));
     }
     outcomes.push(("results", backup.save_results().await));
@@ -101,6 +113,28 @@ impl Backup {
             println!("no allowlist is copied, because {} does not exist", path.display());
         }
         Ok(())
+    }
+
+    /// The status comes first, so that a record is either on the disk by then, or known to be unsaved.
+    fn save_receipts(&self) -> anyhow::Result<()> {
+        let query = |path: &str| Ok(self.query_gateway(path)?.with_config().read_to_vec()?);
+        let status = query("/v1/status");
+        let copy = copy_records(&self.connection.data_directory, &self.output_directory);
+        let status: GatewayStatus = match status {
+            Err(error) if self.is_gateway_absent(&error) => return copy,
+            status => serde_json::from_slice(&status?)?,
+        };
+        if status.problems.iter().any(|problem| problem.kind == "disk_failing") {
+            let consortium = &self.connection.consortium;
+            let retention = GatewayConfig::read_file(&self.config_path)?.retention.get_duration();
+            let end_millis = u64::try_from(status.time.as_millisecond())?;
+            let start_millis = end_millis.saturating_sub(retention.as_millis() as u64);
+            let first_epoch =
+                consortium.get_epoch_at(start_millis).max(consortium.get_genesis().next_epoch);
+            let epochs = first_epoch..consortium.get_epoch_at(end_millis);
+            fetch_unsaved_records(&*self.host.get_disk(), epochs, query)?;
+        }
+        copy
     }
 
     fn save_events(&self) -> anyhow::Result<()> {
