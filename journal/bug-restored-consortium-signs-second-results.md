@@ -11,11 +11,18 @@ failed at another. The first got no more results, and stayed healthy.
 log signs no failure for an earlier epoch until every group has answered and its ledger has not grown for 6 s. A process
 that is offered a valid entry of another chain logs an alarm, and is unhealthy.
 
-No fix is possible if every holder of the newer entries is down during the restore; the alarm remains for that.
+That left the holders that are down, or slow: an independent model that checked the operator's tools saw an upload outlast the 6 s.
+So a group that has a ledger but no entry in its replicated state signs nothing until it has the ledger of a group that has one, or else of
+every group and every member's gateway, or until `sodalis group confirm-restore`. The condition is in the Raft state, so no
+restart ends it. Gateways report the end of their ledger while it is late.
+
+**Open.** Groups with old disks see what they see after a power loss, and three with empty disks what a new consortium sees. Both must continue without
+some gateways, so they wait only for the running ones: 6 s, and up to 40 s without progress for a reported ledger.
 
 **Cost.** A new procedure, `ledger.restore_results.v1`. A group that is created after the close of an open epoch delays
-that epoch's failure by 6 s, and a restored one until all three groups answer.
+that epoch's failure by 6 s, and so does the restart of a majority. Three restored groups wait for every gateway, and until 10 s
+after the next close. A member's false report delays failures after a restart by 40 s.
 
-**Test.** `restored_consortium_adopts_the_newer_results_of_its_gateways` in
-`crates/sodalis-simulation/tests/restore.rs`, `valid_entry_of_another_chain_is_reported` in
+**Test.** The `restored_consortium_…` and `consortium_with_old_disks_…` tests in
+`crates/sodalis-simulation/tests/restore.rs`, of which one is expected to fail, and `valid_entry_of_another_chain_is_reported` in
 `crates/sodalis-simulation/tests/ledger/refill.rs`.

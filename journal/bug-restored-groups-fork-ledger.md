@@ -12,10 +12,13 @@ stored ledger only 60 ms later.
 process started, it signs a failure only after it has fetched what the other nodes have, which also covers groups with
 old disks.
 
-The test of old disks also passes without that fetch, whose race it does not win. A renewal of the roster after a
-restart was tried, since the other groups ignore an older one, and removed: no run needed it.
+The test of old disks first passed without that fetch, because the gateways' uploads won the race. It now delays them too, and
+fails without it. So does `two_restored_groups_continue_after_their_backup` without the checks of the own ledger.
 
-**Cost.** After a restart of a whole group, a silent node delays the first failed entry by up to 3 s.
+A group renews its roster after a restart, since the others ignore the statements beside an older one. That was found by reading:
+12 seeds of the simulation pass without it, and only `renewed_roster_replaces_the_one_that_a_group_has_lost` covers it.
+
+**Cost.** After a restart of a whole group, the first failed entry takes 6 s longer.
 
 **Test.** `two_restored_groups_continue_after_their_backup`, `two_restored_groups_adopt_the_newer_results_of_the_third`
 and `groups_with_old_disks_rejoin_the_chain_of_the_others` in `crates/sodalis-simulation/tests/restore.rs`.

@@ -17,7 +17,7 @@ mod ticks;
 mod waiting;
 
 pub use config::NodeConfig;
-pub use control::{ChangeNodes, ListDegradedPaths};
+pub use control::{ChangeNodes, ConfirmRestore, ListDegradedPaths};
 pub use node::{Node, NodeParameters};
 pub use server::run_node;
 

@@ -14,6 +14,7 @@ mod node;
 mod pacing;
 mod recovery;
 mod replica;
+mod restarts;
 mod service;
 mod status;
 mod storage;
@@ -26,6 +27,7 @@ use sodalis_base::rpc::{DecodeError, decode_value};
 
 pub use config::{ConfigError, MIN_TOLERANT_VOTER_COUNT, ReplicaConfig, Timeouts};
 pub use replica::{ProposeError, Replica};
+pub use restarts::MajorityRestarts;
 pub use status::{GroupNode, ReplicaStatus};
 
 /// The replicated state. It is cloned once for each batch of records, so keep it small.

@@ -1,6 +1,7 @@
 //! The procedures that the nodes of a group call on each other.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use openraft::raft::{
     AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_base::Name;
 use sodalis_base::rpc::{Access, Lane, Rpc};
 
+use crate::MajorityRestarts;
 use crate::storage::LogSummary;
 use crate::types::{EncodedRecords, LogId, NodeId, RaftTypes, Snapshot, Vote};
 
@@ -54,8 +56,8 @@ pub struct InstallSnapshot {
 /// The recovery query, which a node answers even before it has recovered itself.
 #[derive(Serialize, Deserialize)]
 pub struct QueryLog {
-    /// Tells the recipient that a majority of the voters has no log.
-    pub is_log_lost: bool,
+    /// The restarts that the caller has just found.
+    pub restarts: MajorityRestarts<Duration>,
     /// The caller, and its address among its own configured voters.
     pub voter: Option<(NodeId, String)>,
 }
@@ -64,6 +66,8 @@ pub struct QueryLog {
 pub struct LogReport {
     pub log: LogSummary,
     pub is_leader: bool,
+    pub is_caught_up: bool,
+    pub restarts: MajorityRestarts<Duration>,
     pub configured_voters: BTreeSet<Name>,
 }
 

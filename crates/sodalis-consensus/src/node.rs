@@ -13,7 +13,7 @@ use crate::instance::RaftInstance;
 use crate::messages::LogReport;
 use crate::network::Network;
 use crate::storage::{AppliedState, LogStore};
-use crate::{ReplicaConfig, ReplicaStatus, StateMachine};
+use crate::{MajorityRestarts, ReplicaConfig, ReplicaStatus, StateMachine};
 
 pub struct Node<S: StateMachine> {
     pub host: Arc<dyn Host>,
@@ -26,8 +26,7 @@ pub struct Node<S: StateMachine> {
     pub log_store: Mutex<Option<LogStore>>,
     /// Present from the end of recovery until Raft stops.
     pub instance: Mutex<Option<Arc<RaftInstance<S>>>>,
-    /// See [`crate::Replica::get_log_loss_time`].
-    pub log_loss_time: Mutex<Option<Instant>>,
+    pub restarts: Mutex<MajorityRestarts<Instant>>,
     pub shutdown: CancellationToken,
 }
 
@@ -36,6 +35,8 @@ impl<S: StateMachine> Node<S> {
         LogReport {
             log: log_store.summarize_log(),
             is_leader: self.get_instance().is_ok_and(|instance| instance.raft.is_leader()),
+            is_caught_up: self.status.borrow().is_caught_up,
+            restarts: self.restarts.lock().compute_ages(),
             configured_voters: self.config.voters.keys().cloned().collect(),
         }
     }

@@ -13,11 +13,12 @@
 //!    it as long as only a minority has lost data. A majority of answers would not suffice: the
 //!    silent voter may be the only one left that has the entry.
 //!
-//! If a majority has no log, committed entries may be gone. Every voter is told so before this node
-//! votes, so the next leader knows it.
+//! If a majority is starting, committed entries may be gone. Every voter is told so before this node
+//! votes, and a node that starts later learns it from the answers, so every leader knows it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::time::Duration;
 
 use futures::future::join_all;
 use openraft::EntryPayload;
@@ -27,11 +28,11 @@ use sodalis_base::Name;
 use sodalis_net::CallError;
 use tokio::time::Instant;
 
-use crate::StateMachine;
 use crate::messages::{Command, CommandOutcome, LogReport, QueryLog};
 use crate::node::Node;
 use crate::storage::{Change, LogStore, LogSummary};
 use crate::types::{Entry, LogId, Membership, NodeId, Vote};
+use crate::{MajorityRestarts, StateMachine};
 
 /// Recovers the node. Returns the log id that a candidate needs for this node's vote.
 pub async fn recover_node<S: StateMachine>(
@@ -42,7 +43,7 @@ pub async fn recover_node<S: StateMachine>(
     // The leader that made this node discard its log, which may have been its only way to the group.
     let mut known_leader = None;
     loop {
-        let survey = survey_voters(node, log_store, known_leader.clone(), false).await;
+        let survey = survey_voters(node, log_store, known_leader.clone(), Default::default()).await;
         let point = match join_leader(node, log_store, &survey).await {
             Some(Ok(log_id)) => Some(RecoveryPoint::from_committed_entry(log_id)),
             Some(Err(reason)) => {
@@ -58,9 +59,11 @@ pub async fn recover_node<S: StateMachine>(
                 log_store.write_change(Change::Append(vec![entry])).await?;
                 continue;
             }
-            None if survey.find_recovery_point().is_some() && survey.is_log_lost() => {
-                *node.log_loss_time.lock() = Some(Instant::now());
-                survey_voters(node, log_store, known_leader.clone(), true)
+            None if survey.find_recovery_point().is_some()
+                && let Some(restarts) = survey.find_majority_restart() =>
+            {
+                node.restarts.lock().merge_ages(restarts);
+                survey_voters(node, log_store, known_leader.clone(), restarts)
                     .await
                     .find_recovery_point()
             }
@@ -131,14 +134,24 @@ impl Survey {
         membership.nodes().filter(move |(node_id, _)| node_ids.contains(node_id))
     }
 
-    /// Returns whether a majority of the voters has at most the entry that creates the group.
-    fn is_log_lost(&self) -> bool {
-        let lacks_log = |voter: &NodeId| {
-            let report = self.reports.get(voter);
-            report.is_some_and(|it| it.log.last_log_id.as_ref().is_none_or(|id| id.index == 0))
-        };
+    fn is_true_of_majority(&self, predicate: impl Fn(&LogReport) -> bool) -> bool {
         let voters = || self.get_highest_log().membership.voter_ids();
-        2 * voters().filter(lacks_log).count() > voters().count()
+        let matching = voters().filter(|voter| self.reports.get(voter).is_some_and(&predicate));
+        2 * matching.count() > voters().count()
+    }
+
+    /// A voter that has not caught up counts as starting, because it may still lack what it forgot.
+    fn find_majority_restart(&self) -> Option<MajorityRestarts<Duration>> {
+        // Entry 0 only creates the group.
+        let is_log_lost = self.is_true_of_majority(|report| {
+            report.log.last_log_id.as_ref().is_none_or(|log_id| log_id.index == 0)
+        });
+        (is_log_lost || self.is_true_of_majority(|report| !report.is_caught_up)).then_some(
+            MajorityRestarts {
+                last: Some(Duration::ZERO),
+                last_without_log: is_log_lost.then_some(Duration::ZERO),
+            },
+        )
     }
 
     /// Returns whether this node and every other configured voter have no log, and agree on who the
@@ -174,7 +187,7 @@ async fn survey_voters<S: StateMachine>(
     node: &Node<S>,
     log_store: &LogStore,
     known_leader: Option<(NodeId, String)>,
-    is_log_lost: bool,
+    restarts: MajorityRestarts<Duration>,
 ) -> Survey {
     let config = &node.config;
     let own_id = config.get_node_id();
@@ -190,16 +203,10 @@ async fn survey_voters<S: StateMachine>(
             .filter(|(node_id, _)| queried.insert(node_id.clone()))
             .map(|(node_id, address)| (node.network.create_client(&node_id, address), node_id))
             .map(|(client, node_id)| async move {
-                Some((
-                    node_id,
-                    client
-                        .call_node(
-                            QueryLog { is_log_lost, voter: config.find_own_voter() },
-                            config.timeouts.election,
-                        )
-                        .await
-                        .ok()?,
-                ))
+                let query = QueryLog { restarts, voter: config.find_own_voter() };
+                let report = client.call_node(query, config.timeouts.election).await.ok()?;
+                node.restarts.lock().merge_ages(report.restarts);
+                Some((node_id, report))
             })
             .collect();
         if queries.is_empty() {

@@ -23,7 +23,7 @@ use crate::pacing::Pacing;
 use crate::service::add_routes;
 use crate::storage::AppliedState;
 use crate::types::{EncodedRecords, NodeId};
-use crate::{ConfigError, ReplicaConfig, ReplicaStatus, StateMachine};
+use crate::{ConfigError, MajorityRestarts, ReplicaConfig, ReplicaStatus, StateMachine};
 
 /// One node's copy of the replicated state. Clones refer to the same replica, which stops
 /// when the last one is dropped.
@@ -73,7 +73,7 @@ impl<S: StateMachine> Replica<S> {
             status,
             log_store: Mutex::default(),
             instance: Mutex::default(),
-            log_loss_time: Mutex::default(),
+            restarts: Mutex::default(),
             shutdown: CancellationToken::new(),
         });
         add_routes(router, &node);
@@ -102,10 +102,9 @@ impl<S: StateMachine> Replica<S> {
         self.node.applied.state.subscribe()
     }
 
-    /// Returns when this process last learned that a majority of the voters had no log. The group
-    /// is new, or may have lost records that it committed before that time.
-    pub fn get_log_loss_time(&self) -> Option<tokio::time::Instant> {
-        *self.node.log_loss_time.lock()
+    /// The group may have lost records that it committed before these times.
+    pub fn get_majority_restarts(&self) -> MajorityRestarts<tokio::time::Instant> {
+        *self.node.restarts.lock()
     }
 
     pub fn get_status(&self) -> ReplicaStatus {

@@ -12,8 +12,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use sodalis_protocol::submission::Receipt;
-use sodalis_protocol::{Epoch, Signed};
-use sodalis_submitter::{Submission, SubmissionRecord, SubmissionState, UploadSender};
+use sodalis_protocol::{Epoch, LossCause, Signed};
+use sodalis_submitter::{Inclusion, Submission, SubmissionRecord, SubmissionState, UploadSender};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -50,7 +50,33 @@ impl Gateway {
                 "the record of epoch {epoch} is still being stored"
             )));
         }
-        self.find_submission(epoch).await
+        match self.find_submission(epoch).await? {
+            None => self.derive_unwritten_record(epoch).await,
+            record => Ok(record),
+        }
+    }
+
+    /// Returns what the entry shows of a submission whose process ended before it wrote the record.
+    async fn derive_unwritten_record(&self, epoch: Epoch) -> io::Result<Option<SubmissionRecord>> {
+        if !(self.get_first_retained_epoch()..self.get_start_epoch()).contains(&epoch) {
+            return Ok(None);
+        }
+        let entry = self.ledger.read_entry(epoch).await.map_err(io::Error::other)?;
+        let manifest = entry.as_ref().and_then(|entry| entry.outcome.get_manifest());
+        let Some(&submission_id) = manifest.and_then(|it| it.contributors.get(&self.member)) else {
+            return Ok(None);
+        };
+        let outbox = self.outbox.clone();
+        let is_unwritten =
+            self.host.run_blocking(move || outbox.is_record_unwritten(epoch)).await?;
+        Ok(is_unwritten.then(|| SubmissionRecord {
+            epoch,
+            member: self.member.clone(),
+            submission_id,
+            receipts: Default::default(),
+            inclusion: Some(Inclusion::Included),
+            losses: [LossCause::RecordLost.into()].into(),
+        }))
     }
 
     pub(super) fn start_upload(&self, epoch: Epoch) -> (UploadSender, ReceiptStream) {

@@ -24,6 +24,7 @@ mod process;
 mod results;
 mod scheduler;
 mod slots;
+mod stall_reports;
 mod watchdog;
 
 use std::collections::BTreeMap;
@@ -119,13 +120,16 @@ impl Gateway {
         ledger.enable_write_behind();
         let metrics = Metrics::register_metrics(registry);
         let (disk, damaged_files) = (host.get_disk(), metrics.damaged_files.clone());
+        let epoch = consortium.borrow().get_epoch_at(host.get_unix_millis());
         let open_outbox = move || -> std::io::Result<_> {
             let outbox = Outbox::open_on_disk(disk, damaged_files)?;
+            if let Err(error) = outbox.write_first_epoch(epoch) {
+                tracing::warn!(%error, "cannot store the data directory's first epoch");
+            }
             Ok((outbox.list_open_epochs()?, outbox.read_alarms()?, outbox))
         };
         let (open_epochs, alarms, outbox) = host.run_blocking(open_outbox).await?;
         metrics.alarms.set(alarms.len() as i64);
-        let epoch = consortium.borrow().get_epoch_at(host.get_unix_millis());
         let peers = watch::Sender::new(list_current_peers(&consortium.borrow(), epoch));
         let uploader = Uploader::new(client.clone(), consortium.borrow().clone());
         Ok(Arc::new(Self {
@@ -169,6 +173,7 @@ impl Gateway {
             never = self.ledger.enforce_retention(self.retention) => never,
             never = self.remove_expired_records() => never,
             never = self.retry_outbox_changes_periodically() => never,
+            never = self.report_stalls() => never,
         }
     }
 
@@ -229,11 +234,15 @@ impl Gateway {
         timing.get_close_millis(epoch).saturating_add(timing.vote_deadline_ms)
     }
 
+    fn get_first_retained_epoch(&self) -> Epoch {
+        let epoch_seconds = self.get_consortium().get_latest().timing.epoch_seconds;
+        let retained_count = self.retention.as_secs() / epoch_seconds;
+        Epoch(self.ledger.get_head().next_epoch.0.saturating_sub(retained_count))
+    }
+
     async fn remove_expired_records(&self) -> Infallible {
         loop {
-            let epoch_seconds = self.get_consortium().get_latest().timing.epoch_seconds;
-            let retained_count = self.retention.as_secs() / epoch_seconds;
-            let epoch = Epoch(self.ledger.get_head().next_epoch.0.saturating_sub(retained_count));
+            let epoch = self.get_first_retained_epoch();
             self.update_outbox(epoch, move |outbox| outbox.remove_records_before(epoch)).await;
             tokio::time::sleep(MAX_RECORD_REMOVAL_INTERVAL.min(self.retention / 10)).await;
         }

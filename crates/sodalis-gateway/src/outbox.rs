@@ -24,6 +24,7 @@ use zeroize::Zeroizing;
 const OUTBOX_DIRECTORY: &str = "outbox-v1";
 const ARCHIVE_DIRECTORY: &str = "submissions-v1";
 const ALARM_DIRECTORY: &str = "alarms-v1";
+const FIRST_EPOCH_PATH: &str = "first-epoch-v1.json";
 const SHARES_FORMAT_TAG: &[u8] = b"sodalis outbox 2\n";
 
 /// The evidence of a [`Violation`], which anyone with `consortium.toml` can verify.
@@ -46,6 +47,12 @@ impl RecordChange {
         let (Self::Open(record) | Self::Final(record, _)) = self;
         record
     }
+}
+
+/// The epoch in which a gateway first used the data directory.
+#[derive(Serialize, Deserialize)]
+struct FirstEpoch {
+    epoch: Epoch,
 }
 
 #[derive(Default)]
@@ -82,6 +89,31 @@ impl Outbox {
             failed_changes: Arc::default(),
             record_lock: Arc::default(),
         })
+    }
+
+    /// Has no effect if the directory has its first epoch already.
+    pub fn write_first_epoch(&self, epoch: Epoch) -> io::Result<()> {
+        match self.read_first_epoch() {
+            Some(_) => Ok(()),
+            None => write_json_file(&*self.disk, FIRST_EPOCH_PATH, &FirstEpoch { epoch }),
+        }
+    }
+
+    fn read_first_epoch(&self) -> Option<Epoch> {
+        let file = read_json_file(&*self.disk, FIRST_EPOCH_PATH, |_: &FirstEpoch| true);
+        Some(file.ok()??.epoch)
+    }
+
+    /// Returns whether the absent record of `epoch` was never written, instead of being damaged or
+    /// on an earlier disk.
+    pub fn is_record_unwritten(&self, epoch: Epoch) -> io::Result<bool> {
+        for directory in [OUTBOX_DIRECTORY, ARCHIVE_DIRECTORY] {
+            let path = format!("{}.corrupt", get_json_path(directory, epoch));
+            if ignore_not_found(self.disk.read_file(&path))?.is_some() {
+                return Ok(false);
+            }
+        }
+        Ok(self.read_first_epoch().is_some_and(|first_epoch| first_epoch <= epoch))
     }
 
     pub fn list_open_epochs(&self) -> io::Result<BTreeSet<Epoch>> {

@@ -280,6 +280,11 @@ fn get_first_recent_epoch(index: &BodyIndex) -> Epoch {
     Epoch(index.next_epoch.0.saturating_sub(RECENT_EPOCH_COUNT))
 }
 
+/// Returns whether a body is missing that is old enough to expire if no peer has it.
+pub(crate) fn has_backlog(index: &BodyIndex) -> bool {
+    index.missing.first().is_some_and(|id| id.epoch < get_first_recent_epoch(index))
+}
+
 /// Returns the missing body of `queue` that follows `cursor`. Recent bodies come newest first, and
 /// the others oldest first, which is the order in which the peers delete them.
 fn find_missing_body(index: &BodyIndex, queue: Queue, cursor: Option<BodyId>) -> Option<BodyId> {

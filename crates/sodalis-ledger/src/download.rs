@@ -32,7 +32,7 @@ pub enum DownloadError {
 }
 
 /// What a ledger lacks.
-#[derive(Debug, Default, PartialEq)]
+#[derive(Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Omissions {
     /// The ranges of epochs without an entry.
     pub gaps: Vec<Range<Epoch>>,

@@ -382,15 +382,19 @@ impl Storage {
     }
 
     /// Appends `entries` after storing their `bodies`, so that no peer finds one of them absent.
-    /// They may leave a gap only if this ledger still ends before `next_epoch`.
+    /// They may leave a gap only if this ledger still ends before `next_epoch`. Earlier ones
+    /// fill its omissions.
     pub fn restore_results(
         &self,
         next_epoch: Epoch,
         entries: Vec<Entry>,
         bodies: Vec<Bytes>,
     ) -> Result<(), LedgerError> {
-        let is_unchanged = self.head.borrow().next_epoch == next_epoch;
-        let gap_policy = if is_unchanged { GapPolicy::Allow } else { GapPolicy::Reject };
+        let end_epoch = self.head.borrow().next_epoch;
+        let gap_policy = if end_epoch == next_epoch { GapPolicy::Allow } else { GapPolicy::Reject };
+        let earlier_epochs = self.get_first_retained_epoch()..end_epoch;
+        let results = entries.iter().cloned().zip(bodies.iter().cloned().map(Some));
+        self.insert_results(results.filter(|it| earlier_epochs.contains(&it.0.epoch)).collect())?;
         let mut valid_entries = entries.clone();
         let verification = self.retain_valid_entries(&mut valid_entries, gap_policy);
         for (entry, body) in entries.iter().zip(bodies) {

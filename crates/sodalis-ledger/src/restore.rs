@@ -4,22 +4,24 @@
 //! more than every node uploads the difference.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use sodalis_net::timeouts::OLD_BODY_TIMEOUT;
+use sodalis_net::timeouts::{ENTRY_RESPONSE_TIMEOUT, OLD_BODY_TIMEOUT};
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, GroupId, Party, PerGroup};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::body_fetcher::has_backlog;
 use crate::follower::{Follower, GroupClaims};
 use crate::service::MAX_ENTRY_COUNT;
 use crate::survey::{ResultPart, Survey, UNDELIVERED_OFFER_TIMEOUT};
-use crate::{BodyId, Ledger};
+use crate::{BodyId, Ledger, Omissions};
 
 /// How often a gateway looks for its last entry while no group is known to have it.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,7 +33,7 @@ const UPLOAD_WAIT_DURATION: Duration = Duration::from_secs(6);
 /// The size of the bodies at which an upload ends.
 const MAX_UPLOAD_BYTES: usize = 1 << 20;
 
-/// Appends final entries. Each has one attachment, which is its body or empty. Returns the server's
+/// Stores final entries. Each has one attachment, which is its body or empty. Returns the server's
 /// first epoch without an entry.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RestoreResults {
@@ -45,6 +47,21 @@ impl Rpc for RestoreResults {
     const ACCESS: Access = Access::Members;
     const LANE: Lane = Lane::Bulk;
     type Response = Epoch;
+}
+
+/// Returns what the server lacks before `end_epoch`, or `None` while it may get more from other nodes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetOmissions {
+    pub end_epoch: Epoch,
+}
+
+impl Rpc for GetOmissions {
+    const METHOD: &'static str = "ledger.get_omissions.v1";
+    const ACCESS: Access = Access::Members;
+    const LANE: Lane = Lane::Bulk;
+    const MAX_FOREIGN_RESPONSE_BYTES: usize = 1 << 20;
+    const MAX_FOREIGN_ATTACHMENT_BYTES: usize = 0;
+    type Response = Option<Omissions>;
 }
 
 impl Ledger {
@@ -71,6 +88,11 @@ impl Ledger {
         let next_epoch = self.get_head().next_epoch;
         let survey = Survey::query_peers(client, peers, ResultPart::Entry, next_epoch).await;
         let end_epoch = survey.list_ledger_ends().map(|(epoch, _)| epoch).max().unwrap_or_default();
+        self.wait_for_offered_entries(end_epoch).await;
+    }
+
+    /// Waits until this ledger reaches `end_epoch`, or stops growing. The offer may be false.
+    pub async fn wait_for_offered_entries(&self, end_epoch: Epoch) {
         while let next_epoch = self.get_head().next_epoch
             && next_epoch < end_epoch
             && timeout(UNDELIVERED_OFFER_TIMEOUT, self.wait_for_epoch(next_epoch)).await.is_ok()
@@ -78,9 +100,14 @@ impl Ledger {
         }
     }
 
-    /// Waits until this ledger has every entry that a node or a running gateway has. It needs an
-    /// answer from every group, unless the ledger is empty, as that of a new consortium is.
-    pub async fn wait_until_current(&self, client: &Client, list_peers: impl Fn() -> Vec<Peer>) {
+    /// Waits until this ledger has every entry that a node or a running gateway has.
+    /// `needs_every_group` does not apply to an empty ledger, such as that of a new consortium.
+    pub async fn wait_until_current(
+        &self,
+        client: &Client,
+        list_peers: impl Fn() -> Vec<Peer>,
+        needs_every_group: bool,
+    ) {
         let genesis = self.storage.consortium.borrow().get_genesis();
         let (mut previous_head, mut progress_time) = (None, Instant::now());
         loop {
@@ -89,7 +116,7 @@ impl Ledger {
                 Survey::query_peers(client, &peers, ResultPart::Entry, head.next_epoch).await;
             let has_answered =
                 |peer: &Peer| survey.list_ledger_ends().any(|(_, it)| it.party == peer.party);
-            if head != genesis && !peers.iter().all(has_answered) {
+            if needs_every_group && head != genesis && !peers.iter().all(has_answered) {
                 tracing::warn!("this group has lost its log, and waits for every group's ledger");
                 previous_head = None;
             } else if previous_head.replace(head) != Some(head) || self.get_head() != head {
@@ -134,7 +161,7 @@ impl Follower {
         }
         survey.list_ledger_ends().find(|(_, other)| other.party != peer.party)?;
         while next_epoch < end_epoch {
-            let (entries, bodies) = self.read_upload(next_epoch).await?;
+            let (entries, bodies) = self.ledger.read_upload(next_epoch..end_epoch).await?;
             let upload = async |peer: &Peer, next_epoch| {
                 let request = RestoreResults { next_epoch, entries: entries.clone() };
                 let (client, bodies) = (&self.client, bodies.clone());
@@ -156,17 +183,71 @@ impl Follower {
         }
         Some(())
     }
+}
 
-    /// Returns the first consecutive entries from `first_epoch` on, and an attachment for each.
-    async fn read_upload(&self, first_epoch: Epoch) -> Option<(Vec<Entry>, Vec<Bytes>)> {
-        let mut entries = self.ledger.read_entries(first_epoch, MAX_ENTRY_COUNT).await.ok()?;
+impl Ledger {
+    pub(crate) async fn list_final_omissions(
+        self,
+        GetOmissions { end_epoch }: GetOmissions,
+    ) -> Result<Option<Omissions>, CallError> {
+        if self.get_head().next_epoch < end_epoch
+            || has_backlog(&self.storage.bodies.index.borrow())
+        {
+            return Ok(None);
+        }
+        self.list_omissions(end_epoch).await.map(Some).map_err(CallError::from_unavailability)
+    }
+
+    /// Uploads the earlier entries and bodies that one of `peers` has found at no node. Returns `Some`
+    /// once that peer has all that this ledger has. The other nodes backfill from it.
+    pub async fn upload_omitted_results(&self, client: &Client, peers: &[Peer]) -> Option<()> {
+        let end_epoch = self.get_head().next_epoch;
+        let request = GetOmissions { end_epoch };
+        let query =
+            async |peer| client.call_rpc(peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
+        let answers = join_all(peers.iter().map(query)).await.into_iter().zip(peers);
+        let mut answers =
+            Vec::from_iter(answers.filter_map(|(answer, peer)| Some((answer?, peer))));
+        let index = (self.host.generate_public_random() as usize).checked_rem(answers.len())?;
+        let (mut omissions, peer) = answers.swap_remove(index);
+        let mut first_epoch = Epoch(0);
+        while let Some(epochs) = self.find_omitted_range(omissions, first_epoch..end_epoch) {
+            let (entries, bodies) = self.read_upload(epochs.clone()).await?;
+            first_epoch = entries.last().map_or(epochs.end, |entry| entry.epoch + 1);
+            let upload = RestoreResults { next_epoch: end_epoch, entries };
+            client.call_with_attachments(peer, &upload, bodies, OLD_BODY_TIMEOUT).await.ok()?;
+            // Other gateways fill the same omissions.
+            omissions = query(peer).await?;
+        }
+        Some(())
+    }
+
+    /// Returns the first range of `omissions` within `epochs` that this ledger may be able to fill.
+    fn find_omitted_range(
+        &self,
+        omissions: Omissions,
+        epochs: Range<Epoch>,
+    ) -> Option<Range<Epoch>> {
+        let intersect = |it: Range<Epoch>| it.start.max(epochs.start)..it.end.min(epochs.end);
+        let index = self.storage.bodies.index.borrow();
+        let bodiless_epochs = omissions.bodiless_epochs.into_iter().map(intersect);
+        let fillable =
+            bodiless_epochs.filter_map(|it| Some(index.find_available(it.start)?..it.end));
+        let ranges = omissions.gaps.into_iter().map(intersect).chain(fillable);
+        ranges.filter(|it| !it.is_empty()).min_by_key(|it| it.start)
+    }
+
+    /// Returns the first consecutive entries within `epochs`, and an attachment for each.
+    async fn read_upload(&self, epochs: Range<Epoch>) -> Option<(Vec<Entry>, Vec<Bytes>)> {
+        let mut entries = self.read_entries(epochs.start, MAX_ENTRY_COUNT).await.ok()?;
         let (mut bodies, mut total_bytes) = (Vec::new(), 0);
         while total_bytes < MAX_UPLOAD_BYTES
             && let Some(entry) = entries.get(bodies.len())
+            && entry.epoch < epochs.end
             && entry.epoch == entries[0].epoch + bodies.len() as u64
         {
             let body = match BodyId::from_entry(entry) {
-                Some(id) => self.ledger.read_body(id).await.unwrap_or_default(),
+                Some(id) => self.read_body(id).await.unwrap_or_default(),
                 None => Bytes::new(),
             };
             total_bytes += body.len();

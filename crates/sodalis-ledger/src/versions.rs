@@ -6,6 +6,7 @@
 mod admission;
 #[cfg(test)]
 mod outage_tests;
+mod proof;
 mod service;
 #[cfg(test)]
 mod tests;
@@ -31,6 +32,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use self::admission::Source;
+use self::proof::VersionProof;
 use self::service::{GetNextVersions, POLL_DURATION};
 pub use self::service::{GetVersionReport, VersionReport};
 use crate::{Ledger, LedgerError};
@@ -51,6 +53,8 @@ pub struct VersionStore {
     write_error: watch::Sender<Option<String>>,
     /// The hash of the version that each group served last.
     served_hashes: Mutex<PerGroup<Option<Digest>>>,
+    /// The last one that a peer has sent, unverified.
+    offered_proof: watch::Sender<Option<VersionProof>>,
     report: Arc<Mutex<VersionReport>>,
     version: Gauge,
     refused_version: Gauge,
@@ -100,6 +104,7 @@ impl VersionStore {
             append_lock: tokio::sync::Mutex::default(),
             write_error,
             served_hashes: Mutex::default(),
+            offered_proof: watch::Sender::default(),
             report: Arc::default(),
             version,
             refused_version: Gauge::default(),
@@ -135,6 +140,7 @@ impl VersionStore {
 
     pub fn add_routes(&self, router: &mut Router) {
         service::add_routes(router, self.watch_consortium(), self.report.clone());
+        self.add_proof_route(router);
     }
 
     /// Offers the versions of the installed file that the stored history lacks. Retries while the
@@ -164,13 +170,17 @@ impl VersionStore {
     /// A node also waits at every endpoint of its own group. A version that is installed on one
     /// endpoint thus reaches all of them at once, and so every other process's current poll.
     ///
-    /// Also stores a history whose write has failed, and withdraws refused versions.
+    /// Also stores a history whose write has failed, withdraws refused versions, and proves lost ones.
     pub async fn follow_groups(&self, client: &Client, ledger: &Ledger) -> Infallible {
         let mut targets = Vec::from(GroupId::ALL.map(|group| (group, None)));
-        let mut tasks =
-            vec![self.retry_failed_writes().boxed(), self.distrust_refused_file(ledger).boxed()];
+        let mut tasks = vec![
+            self.retry_failed_writes().boxed(),
+            self.distrust_refused_file(ledger).boxed(),
+            self.offer_proofs(client, ledger).boxed(),
+        ];
         if let Party::Group(group) = self.party {
             tasks.push(self.withdraw_refused_versions(client, ledger).boxed());
+            tasks.push(self.accept_proofs(ledger).boxed());
             let endpoint_count = self.list_endpoints(group).len();
             targets.extend((0..endpoint_count).map(|index| (group, Some(index))));
         }

@@ -107,6 +107,9 @@ pub enum LossCause {
     CollectorListLost,
     #[error("an exporter's sequence numbers show that datagrams did not arrive")]
     SequenceGap,
+    /// Never in a submission, but in a record that is derived from the epoch's entry.
+    #[error("the gateway stopped before it stored the submission's receipts and losses")]
+    RecordLost,
 }
 
 impl LossCause {

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rayon::prelude::*;
+use sodalis_protocol::epoch::EPOCH_WINDOW;
+use sodalis_protocol::ledger::Status;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch, GroupId, Party};
 use sodalis_simulation::cluster::configuration_change::create_changed_consortium;
@@ -242,6 +244,47 @@ fn group_whose_clocks_are_behind_fails_no_epoch() {
     });
 }
 
+fn get_last_result(cluster: &Cluster) -> (Epoch, Status) {
+    let last = cluster.list_results(&cluster.gateways[0]).pop().unwrap();
+    (last.epoch, last.status)
+}
+
+#[test]
+fn group_whose_clocks_are_behind_fails_epochs_on_time_while_another_is_down() {
+    run_simulation(0, async |world| {
+        let cluster = start_small_cluster(&world);
+        cluster.wait_for_result(FIRST_EPOCH).await;
+        for node in &cluster.nodes.c {
+            node.conditions.send_modify(|it| it.clock_offset_millis = -3_600_000);
+        }
+        let epoch = run_epochs(&cluster, 2).await.end;
+        // Group a is silent at two vote deadlines, so the ledger becomes overdue.
+        cluster.nodes.b.iter().for_each(|node| node.kill_process());
+        sleep(Duration::from_secs(25)).await;
+        let pause = |node| Fault::Pause.inject_into(node, Duration::from_secs(18));
+        join_all(cluster.nodes.a.iter().map(pause)).await;
+        cluster.wait_for_result(epoch + 5).await;
+        assert_eq!(get_last_result(&cluster), (epoch + 5, Status::Failed));
+    });
+}
+
+#[test]
+fn group_that_missed_more_than_a_window_of_epochs_rejoins() {
+    run_simulation(0, async |world| {
+        let cluster = start_small_cluster(&world);
+        cluster.wait_for_result(FIRST_EPOCH).await;
+        world.list_machines().iter().for_each(|machine| machine.kill_process());
+        sleep(Duration::from_secs(10 * (2 * EPOCH_WINDOW + 10))).await;
+        let first_machines =
+            cluster.nodes.a.iter().chain(&cluster.nodes.b).chain(&cluster.gateways);
+        first_machines.for_each(Machine::start_process);
+        run_epochs(&cluster, 1).await;
+        cluster.nodes.c.iter().for_each(Machine::start_process);
+        let epochs = run_epochs(&cluster, 3).await;
+        assert_eq!(get_last_result(&cluster), (epochs.start + 2, Status::Published));
+    });
+}
+
 /// Stops every node for a minute, and starts group b with clocks that are off by `offset_millis`.
 fn check_restart_with_clock_offset(offset_millis: i64) {
     check_cluster(start_small_cluster, async |cluster| {
@@ -262,11 +305,28 @@ fn results_resume_after_a_power_loss_that_leaves_one_groups_clocks_an_hour_behin
     check_restart_with_clock_offset(-3_600_000);
 }
 
-/// Known issue: a starting voter cannot tell that from two groups whose clocks are ahead.
 #[test]
-#[should_panic(expected = "never showed epoch")]
 fn results_resume_after_a_power_loss_that_leaves_one_groups_clocks_within_the_outage() {
     check_restart_with_clock_offset(-45_000);
+}
+
+#[test]
+fn start_with_the_clocks_of_two_groups_ahead_spends_no_future_epoch() {
+    check_cluster(start_small_cluster, async |cluster| {
+        let list_nodes = || GroupId::ALL.into_iter().flat_map(|group| &cluster.nodes[group]);
+        let set_offset = |offset_millis| {
+            for node in cluster.nodes.a.iter().chain(&cluster.nodes.b) {
+                node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
+            }
+        };
+        list_nodes().for_each(|node| node.kill_process());
+        set_offset(3_600_000);
+        list_nodes().for_each(|node| node.start_process());
+        sleep(Duration::from_secs(40)).await;
+        set_offset(0);
+        sleep(Duration::from_secs(40)).await;
+        run_epochs(cluster, 2).await
+    });
 }
 
 /// Known issue: each group guesses which of its nodes is at fault, and all must be right at once.

@@ -4,13 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use sodalis_aggregator::ConfirmRestore;
 use sodalis_host::{Disk, write_durably};
-use sodalis_protocol::ledger::Status;
+use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE};
+use sodalis_net::Peer;
+use sodalis_protocol::ledger::{EpochResult, Status};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, GroupId};
+use sodalis_protocol::{Epoch, GroupId, Party};
+use sodalis_simulation::cluster::configuration_change::create_changed_consortium;
 use sodalis_simulation::cluster::{Cluster, ClusterShape};
-use sodalis_simulation::world::{Conditions, FileSystem, Machine, run_simulation};
-use tokio::time::sleep;
+use sodalis_simulation::world::{Conditions, FileSystem, Machine, World, run_simulation};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 const BODY_DIRECTORY: &str = "ledger/bodies-v1";
@@ -19,7 +24,7 @@ type Backup = BTreeMap<String, Vec<u8>>;
 
 fn back_up_ledger(machine: &Machine) -> Backup {
     let mut paths = machine.file_system.lock().list_files();
-    paths.retain(|path| path.starts_with("ledger/"));
+    paths.retain(|path| path.starts_with("ledger/") || path == STORED_CONSORTIUM_FILE);
     paths
         .into_iter()
         .map(|path| (path.clone(), machine.get_disk().read_file(&path).unwrap()))
@@ -29,6 +34,10 @@ fn back_up_ledger(machine: &Machine) -> Backup {
 fn restore_ledger(machine: &Arc<Machine>, backup: &Backup) {
     machine.cut_power();
     *machine.file_system.lock() = FileSystem::default();
+    write_backup(machine, backup);
+}
+
+fn write_backup(machine: &Machine, backup: &Backup) {
     let disk = machine.get_disk();
     disk.create_directory(BODY_DIRECTORY).unwrap();
     backup.iter().for_each(|(path, bytes)| write_durably(&disk, path, &[bytes]).unwrap());
@@ -85,9 +94,26 @@ fn restored_consortium_adopts_the_newer_results_of_its_gateways() {
     check_restore(&GroupId::ALL, 3, Duration::ZERO);
 }
 
-/// A known issue: groups that are all restored cannot tell that their backup is not the newest ledger.
+fn list_nodes(cluster: &Cluster, groups: &[GroupId]) -> Vec<Arc<Machine>> {
+    groups.iter().flat_map(|&group| cluster.nodes[group].clone()).collect()
+}
+
+fn set_network_delay(machines: &[Arc<Machine>], delay: Duration) {
+    let set_delay = |conditions: &mut Conditions| conditions.network_delay = delay;
+    machines.iter().for_each(|machine| machine.conditions.send_modify(set_delay));
+}
+
+/// Requires that `gateway` shows `expected` unchanged, and publishes an epoch soon.
+async fn check_continuation(cluster: &Cluster, gateway: &Machine, expected: &[EpochResult]) {
+    let last_epoch = cluster.get_current_epoch() + 3;
+    cluster.wait_for_result(last_epoch).await;
+    let results = cluster.list_results(gateway);
+    assert_eq!(results[..expected.len()], *expected);
+    let last = results.last().unwrap();
+    assert_eq!((last.epoch, last.status), (last_epoch, Status::Published));
+}
+
 #[test]
-#[should_panic(expected = "the restored groups signed an epoch again")]
 fn restored_consortium_changes_no_result_while_its_gateways_are_down() {
     let report = run_simulation(0, async |world| {
         let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
@@ -106,57 +132,244 @@ fn restored_consortium_changes_no_result_while_its_gateways_are_down() {
         cluster.gateways.iter().for_each(Machine::start_process);
         sleep(Duration::from_secs(10)).await;
         cluster.check_promises(FIRST_EPOCH + 6..FIRST_EPOCH + 7).await;
+        check_continuation(&cluster, &cluster.gateways[0], &results).await;
     });
     let violation = report.violations.iter().find(|violation| violation.starts_with("P5"));
     assert_eq!(violation, None, "the restored groups signed an epoch again");
 }
 
-/// Two voters in each of two groups lose the records of acknowledged submissions, which the third
-/// never had. They start with empty disks, or else with those from before the submissions.
-fn check_lost_acknowledgements(has_empty_disks: bool) {
+/// Restores every machine but the first gateway, which is down and has `missing_count` more results.
+/// Requires that nothing is finalized, also after a restart, and returns that gateway's results.
+async fn restore_without_one_gateway(cluster: &Cluster, missing_count: u64) -> Vec<EpochResult> {
+    cluster.wait_for_result(FIRST_EPOCH + 3).await;
+    sleep(Duration::from_secs(1)).await;
+    let backup = back_up_ledger(&cluster.nodes.a[0]);
+    cluster.wait_for_result(FIRST_EPOCH + 3 + missing_count).await;
+    sleep(Duration::from_secs(1)).await;
+    cluster.gateways[0].cut_power();
+    let nodes = list_nodes(cluster, &GroupId::ALL);
+    let machines = || nodes.iter().chain(&cluster.gateways[1..]);
+    machines().for_each(|machine| restore_ledger(machine, &backup));
+    for _ in 0..2 {
+        machines().for_each(|machine| machine.cut_power());
+        machines().for_each(Machine::start_process);
+        sleep(Duration::from_secs(60)).await;
+    }
+    let results = cluster.list_results(&cluster.gateways[1]);
+    assert_eq!(results.last().map(|it| it.epoch), Some(FIRST_EPOCH + 3 + missing_count));
+    assert!(nodes.iter().all(|node| !node.is_ready()));
+    cluster.list_results(&cluster.gateways[0])
+}
+
+#[test]
+fn restored_consortium_waits_across_restarts_for_the_only_gateway_with_newer_results() {
     run_simulation(0, async |world| {
-        let shape = ClusterShape { member_count: 8, ..ClusterShape::SMALLEST };
-        let (cluster, epoch) = (Cluster::start_machines(&world, shape), FIRST_EPOCH + 3);
-        cluster.wait_for_result(FIRST_EPOCH + 2).await;
-        let groups = [&cluster.nodes.a, &cluster.nodes.b];
-        groups.iter().for_each(|nodes| nodes[2].cut_power());
-        // The seals wait 10 s for three missing members, while the others are acknowledged.
-        cluster.sleep_until_offset(-500).await;
-        cluster.gateways[5..].iter().for_each(|gateway| gateway.cut_power());
-        let voters = || groups.iter().flat_map(|nodes| &nodes[..2]);
-        let snapshots = Vec::from_iter(voters().map(|node| node.file_system.lock().take_backup()));
-        cluster.sleep_until_offset(2000).await;
-        for (node, snapshot) in voters().zip(snapshots) {
-            node.cut_power();
-            *node.file_system.lock() =
-                if has_empty_disks { FileSystem::default() } else { snapshot };
-        }
-        groups.into_iter().flatten().for_each(Machine::start_process);
-        sleep(Duration::from_secs(30)).await;
-        let results = cluster.list_results(&cluster.gateways[0]);
-        let status = results.iter().find(|result| result.epoch == epoch).map(|it| it.status);
-        assert_eq!(status, Some(Status::Failed), "acknowledged submissions were dropped");
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        let expected = restore_without_one_gateway(&cluster, 3).await;
+        cluster.gateways[0].start_process();
+        check_continuation(&cluster, &cluster.gateways[0], &expected).await;
     });
 }
 
 #[test]
-fn groups_that_lose_acknowledged_submissions_fail_the_epoch() {
-    check_lost_acknowledgements(true);
+fn one_operators_confirmation_ends_the_wait_for_a_gateway() {
+    run_simulation(0, async |world| {
+        let shape = ClusterShape { member_count: 6, ..ClusterShape::SMALLEST };
+        let cluster = Cluster::start_machines(&world, shape);
+        let expected = restore_without_one_gateway(&cluster, 0).await;
+        cluster.exempt_gateway_permanently(&cluster.gateways[0]);
+        let [caller, server] = [0, 1].map(|index| &cluster.nodes.b[index]);
+        let address = World::get_address(&server.identity.name);
+        let peer = Peer { party: server.identity.party.clone(), address };
+        let client = caller.get_process().unwrap().create_client();
+        client.call_rpc(&peer, &ConfirmRestore, Duration::from_secs(5)).await.unwrap();
+        check_continuation(&cluster, &cluster.gateways[1], &expected).await;
+    });
 }
 
-/// A known issue: an old disk looks like a current one.
 #[test]
-#[should_panic(expected = "acknowledged submissions were dropped")]
+fn groups_that_are_restored_from_before_a_version_take_it_with_its_results() {
+    for groups in [&GroupId::ALL[..2], &GroupId::ALL] {
+        run_simulation(0, async |world| {
+            let initial = TestConsortium::new(5).consortium;
+            let changed = create_changed_consortium(&initial, &Party::Group(GroupId::A));
+            let shape = ClusterShape { member_count: 6, ..ClusterShape::SMALLEST };
+            let cluster = Cluster::create_machines(&world, shape, changed);
+            world.list_machines().iter().for_each(Machine::start_process);
+            cluster.wait_for_result(FIRST_EPOCH + 1).await;
+            sleep(Duration::from_secs(1)).await;
+            let mut backup = back_up_ledger(&cluster.nodes.a[0]);
+            backup.insert(STORED_CONSORTIUM_FILE.to_owned(), initial.encode_file().into_bytes());
+            cluster.wait_for_result(FIRST_EPOCH + 8).await;
+            let expected = cluster.list_results(&cluster.gateways[0]);
+            let nodes = list_nodes(&cluster, groups);
+            nodes.iter().for_each(|node| restore_ledger(node, &backup));
+            nodes.iter().for_each(Machine::start_process);
+            check_continuation(&cluster, &cluster.gateways[0], &expected).await;
+        });
+    }
+}
+
+/// Restores all groups from a backup that lacks 12 results, while only the first gateway answers at
+/// once. `prepare` runs after the backup. A refilled gateway must get every result.
+fn check_upload(upload_delay: Duration, prepare: impl FnOnce(&Machine)) {
+    run_simulation(0, async |world| {
+        let shape = ClusterShape { member_count: 6, ..ClusterShape::SMALLEST };
+        let cluster = Cluster::start_machines(&world, shape);
+        cluster.wait_for_result(FIRST_EPOCH + 1).await;
+        sleep(Duration::from_secs(1)).await;
+        let backup = back_up_ledger(&cluster.nodes.a[0]);
+        prepare(&cluster.gateways[0]);
+        cluster.wait_for_result(FIRST_EPOCH + 13).await;
+        sleep(Duration::from_secs(1)).await;
+        let expected = cluster.list_results(&cluster.gateways[1]);
+        let nodes = list_nodes(&cluster, &GroupId::ALL);
+        nodes.iter().for_each(|node| restore_ledger(node, &backup));
+        let set_paused = |is_paused| {
+            let set = |conditions: &mut Conditions| conditions.is_paused = is_paused;
+            cluster.gateways[1..].iter().for_each(|gateway| gateway.conditions.send_modify(set));
+        };
+        set_paused(true);
+        nodes.iter().for_each(Machine::start_process);
+        sleep(upload_delay).await;
+        set_paused(false);
+        check_continuation(&cluster, &cluster.gateways[1], &expected).await;
+        check_refill(&cluster, &backup).await;
+    });
+}
+
+/// Requires that the last gateway gets every body that `backup` lacks from the groups.
+async fn check_refill(cluster: &Cluster, backup: &Backup) {
+    let gateway = cluster.gateways.last().unwrap();
+    restore_ledger(gateway, backup);
+    gateway.start_process();
+    sleep(Duration::from_secs(30)).await;
+    let list_bodies = |it: &Machine| it.get_disk().list_directory(BODY_DIRECTORY).unwrap();
+    assert_eq!(list_bodies(gateway), list_bodies(&cluster.gateways[1]));
+}
+
+#[test]
+fn restored_consortium_waits_for_a_slow_upload() {
+    let slow_down = |it: &mut Conditions| it.disk_delay = Duration::from_secs(1);
+    check_upload(Duration::from_secs(25), |gateway| gateway.conditions.send_modify(slow_down));
+}
+
+#[test]
+fn restored_consortium_gets_the_findings_that_the_first_uploader_lacks() {
+    check_upload(Duration::from_secs(5), |gateway| gateway.file_system.lock().is_full = true);
+}
+
+/// Returns `backup` with its last three results only.
+async fn prune_ledger(world: &World, backup: &Backup) -> Backup {
+    let machine = world.add_machine(Party::Group(GroupId::C), "c9".parse().unwrap(), |_| async {});
+    write_backup(&machine, backup);
+    machine.start_process();
+    let consortium = watch::channel(TestConsortium::new(5).consortium).1;
+    let ledger = Ledger::open_on_host(machine.get_process().unwrap(), consortium).await.unwrap();
+    let pruning = ledger.enforce_retention(Duration::from_secs(30));
+    timeout(Duration::from_secs(1), pruning).await.unwrap_err();
+    back_up_ledger(&machine)
+}
+
+#[test]
+fn two_restored_groups_get_the_results_that_only_the_gateways_retain() {
+    run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(FIRST_EPOCH + 1).await;
+        sleep(Duration::from_secs(1)).await;
+        let backup = back_up_ledger(&cluster.nodes.a[0]);
+        cluster.wait_for_result(FIRST_EPOCH + 8).await;
+        sleep(Duration::from_secs(1)).await;
+        let pruned_backup = prune_ledger(&world, &back_up_ledger(&cluster.nodes.c[0])).await;
+        let nodes = list_nodes(&cluster, &GroupId::ALL);
+        nodes[..6].iter().for_each(|node| restore_ledger(node, &backup));
+        for node in &cluster.nodes.c {
+            node.cut_power();
+            let disk = node.get_disk();
+            back_up_ledger(node).keys().for_each(|path| disk.remove_file(path).unwrap());
+            write_backup(node, &pruned_backup);
+        }
+        nodes.iter().for_each(Machine::start_process);
+        sleep(Duration::from_secs(40)).await;
+        check_refill(&cluster, &backup).await;
+    });
+}
+
+/// What the disks of two voters hold after a power loss.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum DiskState {
+    Intact,
+    Empty,
+    /// As before the submissions.
+    Old,
+}
+
+/// Restarts `groups` after five submissions were acknowledged, which the third voter of each never
+/// had. Returns the epoch's status and number of contributors.
+fn restart_after_acknowledgements(groups: &[GroupId], disks: [DiskState; 2]) -> (Status, usize) {
+    let mut outcome = None;
+    run_simulation(0, async |world| {
+        let shape = ClusterShape { member_count: 8, ..ClusterShape::SMALLEST };
+        let (cluster, epoch) = (Cluster::start_machines(&world, shape), FIRST_EPOCH + 3);
+        cluster.wait_for_result(FIRST_EPOCH + 2).await;
+        let groups = Vec::from_iter(groups.iter().map(|&group| &cluster.nodes[group]));
+        groups.iter().for_each(|nodes| nodes[2].cut_power());
+        // The seals wait 10 s for three missing members, while the others are acknowledged.
+        cluster.sleep_until_offset(-500).await;
+        cluster.gateways[5..].iter().for_each(|gateway| gateway.cut_power());
+        let voters = || groups.iter().flat_map(|nodes| nodes.iter().zip(disks));
+        let snapshots =
+            Vec::from_iter(voters().map(|(node, _)| node.file_system.lock().take_backup()));
+        cluster.sleep_until_offset(2000).await;
+        for ((node, disk), snapshot) in voters().zip(snapshots) {
+            node.cut_power();
+            match disk {
+                DiskState::Intact => {}
+                DiskState::Empty => *node.file_system.lock() = FileSystem::default(),
+                DiskState::Old => *node.file_system.lock() = snapshot,
+            }
+        }
+        groups.into_iter().flatten().for_each(Machine::start_process);
+        sleep(Duration::from_secs(30)).await;
+        let results = cluster.list_results(&cluster.gateways[0]);
+        let result = results.iter().find(|result| result.epoch == epoch);
+        outcome = result.map(|result| (result.status, result.contributors.len()));
+    });
+    outcome.expect("the epoch has no result")
+}
+
+#[test]
+fn groups_that_lose_acknowledged_submissions_fail_the_epoch() {
+    let outcome = restart_after_acknowledgements(&[GroupId::A, GroupId::B], [DiskState::Empty; 2]);
+    assert_eq!(outcome, (Status::Failed, 0), "acknowledged submissions were dropped");
+}
+
+#[test]
 fn groups_that_roll_back_acknowledged_submissions_fail_the_epoch() {
-    check_lost_acknowledgements(false);
+    for groups in [&GroupId::ALL[..2], &GroupId::ALL] {
+        for disks in [[DiskState::Old; 2], [DiskState::Old, DiskState::Empty]] {
+            let outcome = restart_after_acknowledgements(groups, disks);
+            let message = format!("{groups:?} with {disks:?} dropped acknowledged submissions");
+            assert_eq!(outcome, (Status::Failed, 0), "{message}");
+        }
+    }
+}
+
+#[test]
+fn restart_fails_no_epoch_if_a_complete_seal_shows_that_nothing_is_lost() {
+    for (group_count, disk) in [(2, DiskState::Intact), (1, DiskState::Old)] {
+        let outcome = restart_after_acknowledgements(&GroupId::ALL[..group_count], [disk; 2]);
+        assert_eq!(outcome, (Status::Published, 5), "{group_count} groups with {disk:?} disks");
+    }
 }
 
 /// Returns every node of `groups` to a snapshot of its disk, after which the rosters have changed.
-fn check_rollback(groups: &[GroupId]) {
+/// For 5 s after their start, the messages of every machine with newer results take `delay` longer.
+fn check_rollback(groups: &[GroupId], delay: Duration) {
     run_simulation(0, async |world| {
         let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
         cluster.wait_for_result(FIRST_EPOCH + 2).await;
-        let machines = Vec::from_iter(groups.iter().flat_map(|&group| &cluster.nodes[group]));
+        let machines = list_nodes(&cluster, groups);
         let snapshots =
             Vec::from_iter(machines.iter().map(|it| it.file_system.lock().take_backup()));
         groups.iter().for_each(|&group| cluster.nodes[group][2].cut_power());
@@ -169,26 +382,49 @@ fn check_rollback(groups: &[GroupId]) {
             *machine.file_system.lock() = snapshot;
         }
         sleep(Duration::from_secs(30)).await;
-        // The intact group's entries take longer to arrive than the others' signatures.
-        let set_delay = |delay| {
-            let set = |it: &mut Conditions| it.network_delay = delay;
-            cluster.nodes.c.iter().for_each(|node| node.conditions.send_modify(set));
-        };
-        set_delay(Duration::from_millis(700));
+        let mut intact_machines = world.list_machines();
+        intact_machines.retain(|it| !machines.iter().any(|machine| Arc::ptr_eq(machine, it)));
+        set_network_delay(&intact_machines, delay);
         machines.iter().for_each(|machine| machine.start_process());
         sleep(Duration::from_secs(5)).await;
-        set_delay(Duration::ZERO);
-        let last_epoch = cluster.get_current_epoch() + 3;
-        cluster.wait_for_result(last_epoch).await;
-        let results = cluster.list_results(&cluster.gateways[0]);
-        assert_eq!(results[..expected.len()], expected);
-        let last = results.last().unwrap();
-        assert_eq!((last.epoch, last.status), (last_epoch, Status::Published));
+        set_network_delay(&intact_machines, Duration::ZERO);
+        check_continuation(&cluster, &cluster.gateways[0], &expected).await;
     });
 }
 
 #[test]
 fn groups_with_old_disks_rejoin_the_chain_of_the_others() {
-    check_rollback(&[GroupId::A]);
-    check_rollback(&[GroupId::A, GroupId::B]);
+    for delay in [700, 3000].map(Duration::from_millis) {
+        check_rollback(&[GroupId::A], delay);
+        check_rollback(&[GroupId::A, GroupId::B], delay);
+    }
+}
+
+#[test]
+fn consortium_with_old_disks_rejoins_the_chain_of_its_gateways() {
+    check_rollback(&GroupId::ALL, Duration::from_millis(700));
+}
+
+/// A known issue: the groups see exactly what they see after a power loss of every machine.
+#[test]
+#[should_panic(expected = "the groups signed an epoch again")]
+fn consortium_with_old_disks_changes_no_result_while_its_gateways_are_down() {
+    run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(FIRST_EPOCH + 1).await;
+        let nodes = list_nodes(&cluster, &GroupId::ALL);
+        let snapshots = Vec::from_iter(nodes.iter().map(|it| it.file_system.lock().take_backup()));
+        cluster.wait_for_result(FIRST_EPOCH + 3).await;
+        let expected = cluster.list_results(&cluster.gateways[0]);
+        world.list_machines().iter().for_each(|machine| machine.cut_power());
+        for (node, snapshot) in nodes.iter().zip(snapshots) {
+            *node.file_system.lock() = snapshot;
+            node.start_process();
+        }
+        sleep(Duration::from_secs(60)).await;
+        cluster.gateways.iter().for_each(Machine::start_process);
+        sleep(Duration::from_secs(40)).await;
+        let results = cluster.list_results(&cluster.gateways[0]);
+        assert!(results.len() > expected.len(), "the groups signed an epoch again");
+    });
 }

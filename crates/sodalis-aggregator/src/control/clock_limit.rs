@@ -5,6 +5,8 @@
 //! false time. One group alone finalizes nothing, so waiting for a second one costs no progress.
 //! Two groups may share that server too, so a large step is also checked on the monotonic clock.
 //!
+//! A starting voter has no such check, so the gateways' clocks decide if one group disputes its time.
+//!
 //! A voter whose clock is far behind both other groups takes the earlier of their times, which one
 //! faulty group cannot advance. Its group would otherwise seal too late, and fail every epoch.
 
@@ -56,11 +58,13 @@ struct ClockState {
 impl ClockState {
     /// A step of at most `max_step_millis`, the vote deadline, fails no epoch that has not closed.
     /// `final_millis` is the close of the last final epoch, or 0, and `close_millis` that of the next.
+    /// `have_gateways_passed` is [`super::stall_reports::StallReports::have_clocks_passed`].
     fn limit_millis(
         &mut self,
         own_millis: u64,
         [final_millis, close_millis]: [u64; 2],
         max_step_millis: u64,
+        have_gateways_passed: impl Fn(u64) -> bool,
     ) -> u64 {
         let others = self.samples.iter_by_group().filter_map(|(_, it)| Some((*it)?.get_millis()));
         let others = Vec::from_iter(others);
@@ -73,8 +77,12 @@ impl ClockState {
         let expected_millis = self.accepted.map(Sample::get_millis);
         self.confirmation_time = (is_undisputed && others.len() == 2)
             .then(|| self.confirmation_time.unwrap_or_else(Instant::now));
+        let is_plausible_at_start = || {
+            self.has_polled
+                && (is_undisputed || have_gateways_passed(millis.saturating_sub(max_step_millis)))
+        };
         let is_plausible = is_small_step(close_millis)
-            || expected_millis.map_or(is_undisputed && self.has_polled, is_small_step)
+            || expected_millis.map_or_else(is_plausible_at_start, is_small_step)
             || self.confirmation_time.is_some_and(|it| it.elapsed() > STEP_CONFIRMATION_DURATION);
         if !is_plausible {
             return expected_millis.unwrap_or(0);
@@ -102,6 +110,11 @@ impl ClockLimit {
             own_millis,
             [final_millis, timing.get_close_millis(epoch)],
             timing.vote_deadline_ms,
+            |millis| {
+                let consortium = context.get_consortium();
+                let configuration = consortium.get_configuration(consortium.get_epoch_at(millis));
+                context.probes.stall_reports.have_clocks_passed(configuration, millis)
+            },
         )
     }
 
@@ -113,14 +126,16 @@ impl ClockLimit {
     }
 
     /// Returns what a voter adds to `own_millis` of its wall clock. It is 0 for ordinary skew, and if
-    /// the ledger does not bear out the other groups' time.
+    /// neither the ledger nor the elapsed time bears out the other groups' time.
     pub fn compute_lag_millis(&self, context: &NodeContext, own_millis: u64) -> u64 {
         let epoch = context.replica.get_state().get_head().next_epoch;
         let timing = context.get_consortium().get_configuration(epoch).timing;
+        let accepted_millis = self.0.lock().accepted.map_or(0, Sample::get_millis);
+        let expected_millis = timing.get_close_millis(epoch).max(accepted_millis);
         match self.find_other_millis(context.group) {
             Some([millis, _])
                 if millis > own_millis.saturating_add(MAX_LEAD_MILLIS)
-                    && millis <= timing.get_close_millis(epoch) + timing.vote_deadline_ms =>
+                    && millis <= expected_millis.saturating_add(timing.vote_deadline_ms) =>
             {
                 millis - own_millis
             }
@@ -187,10 +202,13 @@ mod tests {
             }
             state.has_polled = true;
             let own_millis = true_millis.strict_add_signed(own_offset);
-            lead_millis =
-                state.limit_millis(own_millis, [START_MILLIS - 10_000, START_MILLIS], 20_000)
-                    as i64
-                    - true_millis as i64;
+            lead_millis = state.limit_millis(
+                own_millis,
+                [START_MILLIS - 10_000, START_MILLIS],
+                20_000,
+                |_| false,
+            ) as i64
+                - true_millis as i64;
         }
         lead_millis
     }

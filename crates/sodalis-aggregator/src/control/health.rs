@@ -28,6 +28,7 @@ impl NodeContext {
         let state = self.get_current_state()?;
         let group_millis = self.get_group_millis()?;
         self.check_freshness()?;
+        self.check_restoration()?;
         self.check_readiness().map_err(CallError::from_unavailability)?;
         if self.replica.get_status().leader.is_none() {
             return Err(CallError::from_unavailability("the group has no leader"));

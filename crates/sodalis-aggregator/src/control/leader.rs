@@ -98,9 +98,14 @@ async fn propose_records(
         let state = states.borrow_and_update().clone();
         let consortium = context.get_consortium();
         let keyring = context.get_keyring();
+        let times = context.get_group_millis().ok().map(|unix_millis| {
+            (unix_millis, context.probes.clock_limit.limit_millis(context, unix_millis))
+        });
+        guard.observe_time(context, times.map_or(0, |(_, limited_millis)| limited_millis));
         let written = writer.sign_state(&state, &consortium, &keyring).map(|mut own| {
             let epoch = context.get_wall_epoch();
             own.add_inherited_epochs(context.group, &store.borrow(), &consortium, &keyring, epoch);
+            guard.restrict_statements(context, &mut own);
             own
         });
         match written {
@@ -114,11 +119,10 @@ async fn propose_records(
         }
         let mut records = Vec::new();
         // A version that the consortium has refused must not reach the roster, which never drops one.
-        if let Ok(unix_millis) = context.get_group_millis()
+        if let Some((unix_millis, limited_millis)) = times
             && context.check_past_versions().is_ok()
         {
             let status = context.replica.get_status();
-            let limited_millis = context.probes.clock_limit.limit_millis(context, unix_millis);
             // The first roster precedes any contact with another group.
             let roster_millis = if limited_millis == 0 { unix_millis } else { limited_millis };
             let (mut observations, now) =
@@ -128,11 +132,14 @@ async fn propose_records(
             if stalls.compute_idle_duration(now) > compute_stall_timeout(context) / 2 {
                 queue.clear();
             }
-            let roster = state.get_roster(context.group).plan_successor(
-                &observations,
-                &consortium,
-                roster_millis,
-            );
+            let roster = state
+                .get_roster(context.group)
+                .plan_successor(&observations, &consortium, roster_millis)
+                .or_else(|| {
+                    state
+                        .get_roster(context.group)
+                        .renew_after_restart(guard.get_restart_millis(), roster_millis)
+                });
             roster
                 .iter()
                 .for_each(|roster| log_node_changes(state.get_roster(context.group), roster));
@@ -147,7 +154,7 @@ async fn propose_records(
                 leadership_millis: elected_at.elapsed().as_millis() as u64,
                 queue: &queue,
             };
-            let planned = guard.restrict_records(context, planner.plan_records(), limited_millis);
+            let planned = guard.restrict_records(context, planner.plan_records());
             publish_adopted_entries(context, &planned);
             records.extend(planned.into_iter().map(|record| state.abbreviate_record(record)));
             if limited_millis > 0

@@ -15,6 +15,7 @@ use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::restoration::wait_for_newest_ledger;
 use crate::context::NodeContext;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -104,20 +105,26 @@ pub async fn adopt_stored_entries(context: &NodeContext) {
         if timeout(MIN_HEDGE_DELAY, context.wait_for_state(is_adopted)).await.is_ok() {
             continue;
         }
-        let adopted = async {
-            let mut entries =
-                context.ledger.read_entries(next_epoch, EPOCH_WINDOW as usize).await?.into_iter();
-            let first = entries.next().context("the ledger has no entry at its head")?;
-            let records = [Record::Resume(first)].into_iter().chain(entries.map(Record::Adopt));
-            let state = context.replica.propose_records(records.collect()).await?;
-            ensure!(state.get_head().next_epoch > next_epoch, "they belong to another chain");
-            Ok(())
-        };
-        if let Err(error) = adopted.await {
+        wait_for_newest_ledger(context).await;
+        if context.replica.get_state().get_head().next_epoch == next_epoch
+            && let Err(error) = adopt_next_entries(context).await
+        {
             tracing::warn!("cannot adopt the stored entries from epoch {next_epoch}: {error}");
             sleep(RETRY_INTERVAL).await;
         }
     }
+}
+
+/// Commits one batch of the stored entries that follow the replicated state.
+pub async fn adopt_next_entries(context: &NodeContext) -> anyhow::Result<()> {
+    let next_epoch = context.replica.get_state().get_head().next_epoch;
+    let mut entries =
+        context.ledger.read_entries(next_epoch, EPOCH_WINDOW as usize).await?.into_iter();
+    let first = entries.next().context("the ledger has no entry at its head")?;
+    let records = [Record::Resume(first)].into_iter().chain(entries.map(Record::Adopt));
+    let state = context.replica.propose_records(records.collect()).await?;
+    ensure!(state.get_head().next_epoch > next_epoch, "they belong to another chain");
+    Ok(())
 }
 
 /// Fetches the bodies, and the entries of an absence, from the live nodes of all groups.

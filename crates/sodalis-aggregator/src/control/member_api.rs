@@ -35,7 +35,7 @@ pub async fn get_group_status(
         ],
         roster: Roster::clone(state.get_roster(context.group)),
         leader: context.replica.get_status().leader,
-        head: state.get_head(),
+        head: context.get_final_head(),
         configuration_version: consortium.get_latest().version,
         epoch_to_announce,
     })

@@ -11,8 +11,10 @@ mod metrics;
 mod probes;
 mod progress;
 mod readiness;
+mod restoration;
 mod speed;
 mod speed_rounds;
+mod stall_reports;
 mod statements;
 
 use std::future::ready;
@@ -27,6 +29,7 @@ use tokio::task::JoinSet;
 pub use administration::{ChangeNodes, ListDegradedPaths};
 pub use ledger_sync::PublishEntries;
 pub use probes::Probes;
+pub use restoration::ConfirmRestore;
 
 use crate::context::NodeContext;
 
@@ -48,6 +51,9 @@ pub fn start_control_plane(
     router.add_route(context, member_api::advance_clock);
     router.add_route(context, administration::list_degraded_paths);
     router.add_route(context, administration::change_nodes);
+    router.add_route(context, restoration::answer_query);
+    router.add_route(context, restoration::confirm_restore);
+    router.add_route(context, stall_reports::receive_stall_report);
     router.add_route(&(context.clone(), store.clone()), statements::receive_statement_set);
     let (last_timeline, timelines) = watch::channel(None);
     router.add_route(&timelines, |timelines, _, GetTimeline| ready(Ok(timelines.borrow().clone())));

@@ -27,6 +27,7 @@ use tokio::time::{Instant, sleep};
 use super::clock_limit::ClockLimit;
 use super::progress::EvaluationProgress;
 use super::readiness::DiskProbe;
+use super::stall_reports::StallReports;
 use crate::context::{NodeContext, create_peer};
 
 /// With 20% loss each way, a probe and this many more are all late once in 200 times.
@@ -95,6 +96,7 @@ pub struct Probes {
     pub min_roster_generation: AtomicU64,
     pub own_speed: watch::Sender<SpeedHistory>,
     pub clock_limit: ClockLimit,
+    pub stall_reports: StallReports,
     pub disk: DiskProbe,
     pub progress: EvaluationProgress,
     /// When this node's ledger last grew, or the node started.

@@ -600,7 +600,7 @@ components:
           description: >-
             Why the submission may lack votes. `socket_full`, `sequence_gap`, `queue_full`, `memory_limit` and
             `sketch_capacity` make it incomplete, `missing_template` and `window_gap` give it a window
-            gap, and every other cause makes it partial.
+            gap, `record_lost` means that the causes are unknown, and every other cause makes it partial.
           items:
             type: object
             required: [cause, collector]
@@ -609,7 +609,7 @@ components:
                 enum: [gateway_started, no_collector, collector_started, collector_unreachable,
                   collector_suspended, socket_full, queue_full, memory_limit, sketch_capacity,
                   missing_template, window_gap, clock_stepped, clock_uncertain, slow_link,
-                  template_lost, collector_list_lost, sequence_gap]
+                  template_lost, collector_list_lost, sequence_gap, record_lost]
               collector: { type: [string, "null"] }
     BlocklistSummary:
       type: object

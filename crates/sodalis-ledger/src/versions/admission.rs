@@ -9,6 +9,8 @@ pub(super) enum Source {
     /// The process's own group, or two groups. So an honest node has accepted the extension.
     TrustedPeers,
     OtherGroup,
+    /// Any party, with an entry that all three groups signed under the extension.
+    Proof,
 }
 
 pub(super) struct Change<'a> {
@@ -38,7 +40,7 @@ impl Change<'_> {
             ),
             // Retired keys can sign on top of an old base, and a node with an empty ledger has no
             // entry that contradicts them.
-            (Party::Group(_), Source::OtherGroup) => {
+            (Party::Group(_), Source::OtherGroup | Source::Proof) => {
                 let version = known.get_configuration(current_epoch).version;
                 ensure!(
                     extended.is_effective(version),
@@ -47,7 +49,9 @@ impl Change<'_> {
                 // The group that signs last can withhold a version until after its start. A node that
                 // accepted it without the entries since then could never verify them.
                 ensure!(
-                    current_epoch < changed_epoch || self.is_ledger_current(),
+                    source == Source::Proof
+                        || current_epoch < changed_epoch
+                        || self.is_ledger_current(),
                     "it changes epoch {changed_epoch}, which has started, only one group serves \
                      it, and this node's ledger ends before epoch {}",
                     self.next_ledger_epoch

@@ -150,7 +150,12 @@ impl Planner<'_> {
         if !state.is_sealed {
             self.plan_seal(epoch, &state, has_free_slot)
         } else if has_free_slot {
-            self.build_manifest(epoch, &state).map(Record::Manifest)
+            let manifest = self.build_manifest(epoch, &state)?;
+            Some(match self.may_omit_acknowledged_member(&manifest, &state) {
+                // The reason of the outage's other epochs, because usually nothing is lost.
+                true => create_abort(AbortReason::Timeout),
+                false => Record::Manifest(manifest),
+            })
         } else {
             self.is_shed(epoch).then(|| create_abort(AbortReason::Overload))
         }
@@ -178,6 +183,31 @@ impl Planner<'_> {
         }
         let configuration_hash = self.consortium.get_configuration_hash(epoch);
         Some(Arc::new(Manifest { epoch, configuration_hash, contributors, gaps }))
+    }
+
+    /// An acknowledged member is in every complete seal. So only the restart of two or three groups
+    /// can make this true. See `journal/bug-acknowledged-but-excluded.md`.
+    pub(super) fn may_omit_acknowledged_member(
+        &self,
+        manifest: &Manifest,
+        own: &EpochState,
+    ) -> bool {
+        let epoch = manifest.epoch;
+        let may_have_accepted = |group, member| {
+            let accepted = match group == self.group {
+                true => Some(&own.accepted),
+                false => self.store.find_seal(epoch, group).map(|seal| &seal.accepted),
+            };
+            !self.store.is_seal_complete(epoch, group)
+                || accepted.is_none_or(|accepted| accepted.contains_key(member))
+        };
+        let has_incomplete_seals =
+            GroupId::ALL.iter().filter(|&&group| self.store.is_seal_complete(epoch, group)).count()
+                < quorum::INCLUSION;
+        let members = self.consortium.get_configuration(epoch).members.keys();
+        has_incomplete_seals
+            && (members.filter(|&member| !manifest.contributors.contains_key(member)))
+                .any(|member| GroupId::ALL.iter().all(|&group| may_have_accepted(group, member)))
     }
 
     /// Any abort or disagreement justifies a failed entry, and three equal commits a result.

@@ -87,6 +87,17 @@ impl Roster {
         Self { generation: minimum.max(self.generation + 1), nodes, weights: self.weights.clone() }
     }
 
+    /// Returns a copy with a new generation, if this one precedes the group's restart at
+    /// `restart_millis`. The other groups may know a newer one, and then ignore the group.
+    pub fn renew_after_restart(&self, restart_millis: u64, unix_millis: u64) -> Option<Self> {
+        let version = self.get_configuration_version();
+        let restart_generation =
+            Self::default().create_successor(Vec::new(), version, restart_millis).generation;
+        (!self.nodes.is_empty() && self.generation < restart_generation).then(|| {
+            self.create_successor(self.nodes.clone(), version, unix_millis.max(restart_millis))
+        })
+    }
+
     /// Returns the newest configuration version that the roster's author knew.
     pub fn get_configuration_version(&self) -> u32 {
         (self.generation >> TIME_BITS) as u32

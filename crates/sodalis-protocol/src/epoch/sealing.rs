@@ -155,7 +155,9 @@ impl Planner<'_> {
         if are_few_missing() {
             return seal;
         }
-        let manifest = self.build_manifest(epoch, open).filter(|_| has_free_slot)?;
+        let manifest = self.build_manifest(epoch, open).filter(|manifest| {
+            has_free_slot && !self.may_omit_acknowledged_member(manifest, open)
+        })?;
         let mut excluded = missing.filter(|name| !manifest.contributors.contains_key(name));
         let accepted_count = open.accepted.len();
         (excluded.nth(tolerated_count).is_none())

@@ -13,6 +13,7 @@ pub struct StatementStore {
     statements: BTreeMap<Epoch, PerGroup<Arc<EpochStatements>>>,
     entries: BTreeMap<Epoch, Entry>,
     rosters: PerGroup<Arc<Roster>>,
+    restart_epochs: PerGroup<Epoch>,
 }
 
 impl StatementStore {
@@ -34,8 +35,10 @@ impl StatementStore {
                 // The sender may be the successor of the group whose statements are here.
                 self.statements.values_mut().for_each(|known| known[sender] = Arc::default());
                 self.rosters[sender] = statement_set.roster.clone();
+                self.restart_epochs[sender] = Epoch::default();
             }
         }
+        self.restart_epochs[sender] = self.restart_epochs[sender].max(statement_set.restart_epoch);
         // An entry may be unverifiable only because this node lacks a configuration version, so
         // it does not invalidate the statements beside it.
         if let Some(entry) = &statement_set.last_entry
@@ -56,6 +59,7 @@ impl StatementStore {
 
     /// Keeps the statements that this node signed itself, for `group`.
     pub fn insert_own_statement_set(&mut self, group: GroupId, statement_set: &StatementSet) {
+        self.restart_epochs[group] = statement_set.restart_epoch;
         for (&epoch, statements) in &statement_set.epochs {
             self.insert_statements(group, epoch, statements);
         }
@@ -106,6 +110,11 @@ impl StatementStore {
 
     pub(super) fn find_seal(&self, epoch: Epoch, group: GroupId) -> Option<&Seal> {
         Some(&self.statements.get(&epoch)?[group].seal.as_ref()?.statement)
+    }
+
+    /// Returns whether the seal of `group` has every submission that it accepted for `epoch`.
+    pub(super) fn is_seal_complete(&self, epoch: Epoch, group: GroupId) -> bool {
+        epoch >= self.restart_epochs[group]
     }
 
     /// Returns all known votes in group order. A lying group may have several.

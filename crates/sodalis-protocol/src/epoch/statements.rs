@@ -50,6 +50,9 @@ pub struct StatementSet {
     pub epochs: BTreeMap<Epoch, Arc<EpochStatements>>,
     /// The group's newest ledger entry, which replaces its statements about that epoch.
     pub last_entry: Option<Entry>,
+    /// The first epoch that closed after a majority of the group's voters last started. The seal of
+    /// an earlier one may lack submissions that the group accepted, if their disks were old.
+    pub restart_epoch: Epoch,
 }
 
 impl Rpc for StatementSet {
@@ -157,6 +160,7 @@ impl StatementSigner {
                 .map(|(epoch, (_, signed))| (*epoch, signed.clone()))
                 .collect(),
             last_entry: state.get_final_epochs().values().last().map(|last| last.entry.clone()),
+            ..StatementSet::default()
         })
     }
 

@@ -6,6 +6,7 @@ mod group;
 mod model_check;
 mod node_speed;
 mod placement;
+mod restarts;
 mod results;
 mod sealing;
 mod stored_formats;

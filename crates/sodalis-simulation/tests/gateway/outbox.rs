@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use sodalis_protocol::{Loss, LossCause, Party};
 use sodalis_simulation::world::run_simulation;
+use sodalis_submitter::Inclusion;
 use tokio::time::sleep;
 
 use crate::fixture::{Behavior, FIRST_EPOCH, Fixture};
@@ -85,6 +86,8 @@ fn gateway_with_an_empty_disk_denies_no_submission_that_the_result_lists() {
         fixture.finalize_epoch(Some(submission_id)).await;
         fixture.sleep_until(FIRST_EPOCH, 3000).await;
         assert_eq!(fixture.get_gateway().find_abstention(FIRST_EPOCH), None);
+        // A derived record would change the state that the earlier disk has shown.
+        assert_eq!(fixture.get_gateway().find_settled_submission(FIRST_EPOCH).await.unwrap(), None);
     });
 }
 
@@ -104,9 +107,8 @@ fn first_answer_after_the_result_has_the_final_state() {
     });
 }
 
-/// A known issue: the upload does not wait for the disk, whose latency may depend on traffic.
+/// The upload does not wait for the disk, whose latency may depend on traffic.
 #[test]
-#[should_panic(expected = "a counted submission has no record")]
 fn submission_has_a_record_after_a_crash_before_its_first_write() {
     run_simulation(0, async |world| {
         let fixture = Fixture::start_servers(&world, |_| {});
@@ -120,7 +122,15 @@ fn submission_has_a_record_after_a_crash_before_its_first_write() {
         machine.start_process();
         fixture.finalize_epoch(Some(submission_id)).await;
         fixture.sleep_until(FIRST_EPOCH, 6000).await;
-        let record = fixture.get_gateway().find_submission(FIRST_EPOCH).await.unwrap();
-        assert!(record.is_some(), "a counted submission has no record");
+        for _ in 0..2 {
+            let record = fixture.get_gateway().find_settled_submission(FIRST_EPOCH).await.unwrap();
+            let record = record.expect("a counted submission has no record");
+            assert_eq!(record.submission_id, submission_id);
+            assert_eq!(record.inclusion, Some(Inclusion::Included));
+            assert_eq!(record.losses, [LossCause::RecordLost.into()].into());
+            machine.cut_power();
+            machine.start_process();
+            sleep(Duration::from_secs(1)).await;
+        }
     });
 }

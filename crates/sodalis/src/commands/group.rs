@@ -1,7 +1,7 @@
 //! `sodalis group`.
 
 use anyhow::bail;
-use sodalis_aggregator::ChangeNodes;
+use sodalis_aggregator::{ChangeNodes, ConfirmRestore};
 use sodalis_protocol::{Name, Party};
 
 use crate::administration::connection::{CALL_TIMEOUT, Connection, ConnectionArguments};
@@ -33,6 +33,8 @@ enum Action {
         /// The node's name
         name: Name,
     },
+    /// Let restored groups continue without every gateway; any newer result gets a second history
+    ConfirmRestore,
 }
 
 #[tokio::main]
@@ -45,6 +47,9 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let request = match arguments.action {
         Action::SetVoters { names } => ChangeNodes::SetVoters(names.into_iter().collect()),
         Action::Remove { name } => ChangeNodes::Remove(name),
+        Action::ConfirmRestore => {
+            return Ok(connection.client.call_rpc(&peer, &ConfirmRestore, CALL_TIMEOUT).await?);
+        }
         Action::List => {
             for node in status.roster.nodes {
                 let role = match node.is_voter {

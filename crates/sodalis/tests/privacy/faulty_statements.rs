@@ -227,7 +227,7 @@ fn a_statement_without_a_valid_signature_is_refused() {
             let answer = wait_until("the roster is stable during the call", || {
                 let roster = Arc::new(fetch_roster());
                 let statement_set =
-                    StatementSet { roster, epochs: epochs.clone(), last_entry: None };
+                    StatementSet { roster, epochs: epochs.clone(), ..Default::default() };
                 let answer =
                     stepped.retry_call(|| group.client.call_rpc(&peer, &statement_set, TIMEOUT));
                 (fetch_roster() == *statement_set.roster).then_some(answer)

@@ -1,0 +1,161 @@
+//! Keeps groups that were all restored from a backup from signing published epochs again.
+//!
+//! Such a group has a ledger, but no entry in its replicated state. It stays so, across restarts and
+//! leaders, and signs no seal, vote or entry, until it knows that no process has a longer ledger.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use sodalis_net::{CallError, Caller};
+use sodalis_protocol::ledger::ChainHead;
+use sodalis_protocol::rpc::{Access, Rpc};
+use sodalis_protocol::{Epoch, GroupId, Party};
+use tokio::time::{Instant, sleep};
+
+use super::ledger_sync::adopt_next_entries;
+use crate::context::NodeContext;
+
+const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+const QUERY_INTERVAL: Duration = Duration::from_millis(250);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// How many of the awaited parties a message names.
+const MAX_NAMED_PARTY_COUNT: usize = 10;
+
+#[derive(Serialize, Deserialize)]
+pub struct QueryRestoration;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct RestorationStatus {
+    /// The end of the node's ledger, or of its group's final epochs if that is later.
+    next_epoch: Epoch,
+    /// Whether the group is neither new nor restored, and so has the newest ledger.
+    has_continued: bool,
+}
+
+impl Rpc for QueryRestoration {
+    const METHOD: &'static str = "group.query_restoration.v1";
+    const ACCESS: Access = Access::Groups;
+    const MAX_FOREIGN_RESPONSE_BYTES: usize = 128;
+    type Response = RestorationStatus;
+}
+
+/// An operator's statement that no process has a longer ledger than its restored group.
+#[derive(Serialize, Deserialize)]
+pub struct ConfirmRestore;
+
+impl Rpc for ConfirmRestore {
+    const METHOD: &'static str = "group.confirm_restore.v1";
+    const ACCESS: Access = Access::OwnParty;
+    type Response = ();
+}
+
+impl NodeContext {
+    /// Returns whether the replicated state has neither adopted nor signed an entry.
+    fn is_state_empty(&self) -> bool {
+        let (state, genesis) = (self.replica.get_state(), self.get_consortium().get_genesis());
+        let first_epoch = state.get_open_epochs().get(&genesis.next_epoch);
+        state.get_head() == genesis && first_epoch.is_none_or(|open| open.unsigned_entry.is_none())
+    }
+
+    /// Returns whether this node's ledger has entries of which the replicated state knows nothing.
+    pub fn is_restored(&self) -> bool {
+        self.is_state_empty() && self.ledger.get_head() != self.get_consortium().get_genesis()
+    }
+
+    /// Returns the end of the final epochs that a member can expect from this group.
+    pub fn get_final_head(&self) -> ChainHead {
+        if self.is_restored() {
+            self.ledger.get_head()
+        } else {
+            self.replica.get_state().get_head()
+        }
+    }
+
+    pub fn check_restoration(&self) -> Result<(), CallError> {
+        match self.is_restored() {
+            true => Err(CallError::from_unavailability(
+                "the group is restored, and waits for the ledgers of all groups and gateways",
+            )),
+            false => Ok(()),
+        }
+    }
+}
+
+pub async fn answer_query(
+    context: Arc<NodeContext>,
+    _: Caller,
+    _: QueryRestoration,
+) -> Result<RestorationStatus, CallError> {
+    let next_epoch = context.get_current_state()?.get_head().next_epoch;
+    Ok(RestorationStatus {
+        next_epoch: next_epoch.max(context.ledger.get_head().next_epoch),
+        has_continued: !context.is_state_empty(),
+    })
+}
+
+pub async fn confirm_restore(
+    context: Arc<NodeContext>,
+    _: Caller,
+    _: ConfirmRestore,
+) -> Result<(), CallError> {
+    context.get_current_state()?;
+    if context.is_restored() {
+        tracing::warn!("an operator has confirmed that the restored ledger is the newest");
+        adopt_next_entries(&context).await.map_err(CallError::from_unavailability)?;
+    }
+    Ok(())
+}
+
+/// Waits until the group is not restored, or may adopt this node's ledger.
+pub async fn wait_for_newest_ledger(context: &NodeContext) {
+    let mut warning_time = Instant::now();
+    while context.is_restored() {
+        let mut parties = list_awaited_parties(context).await;
+        if parties.is_empty() {
+            return;
+        }
+        if warning_time.elapsed() > WARNING_INTERVAL {
+            warning_time = Instant::now();
+            let party_count = parties.len();
+            parties.truncate(MAX_NAMED_PARTY_COUNT);
+            tracing::warn!(
+                party_count,
+                parties = ?Vec::from_iter(parties.iter().map(Party::to_string)),
+                "this restored group waits for parties that may have results from epoch {} on; \
+                 if none has, run `sodalis group confirm-restore`",
+                context.ledger.get_head().next_epoch
+            );
+        }
+        sleep(QUERY_INTERVAL).await;
+    }
+}
+
+/// Returns the parties that may have results that this node lacks. There are none once it has the
+/// ledger of a group that has continued.
+async fn list_awaited_parties(context: &NodeContext) -> Vec<Party> {
+    let query_group = async |group: GroupId| {
+        let peers = context.list_live_peers(group);
+        let query_node = |peer| context.client.call_rpc(peer, &QueryRestoration, QUERY_TIMEOUT);
+        let statuses = join_all(peers.iter().map(query_node)).await.into_iter().flatten();
+        let status = statuses.max_by_key(|status| (status.next_epoch, status.has_continued));
+        (group, status.filter(|status| status.next_epoch <= context.ledger.get_head().next_epoch))
+    };
+    let mut queries = FuturesUnordered::from_iter(context.group.get_others().map(query_group));
+    let mut parties = Vec::new();
+    while let Some((group, level_status)) = queries.next().await {
+        match level_status {
+            Some(status) if status.has_continued => return Vec::new(),
+            Some(_) => {}
+            None => parties.push(Party::Group(group)),
+        }
+    }
+    let (consortium, next_epoch) = (context.get_consortium(), context.ledger.get_head().next_epoch);
+    let configuration = consortium.get_configuration(context.get_wall_epoch());
+    let members = context.probes.stall_reports.list_possible_holders(configuration, next_epoch);
+    parties.extend(members.into_iter().map(Party::Member));
+    parties
+}
