@@ -52,13 +52,15 @@ fn inspect_hung_output<T>(inspect: impl FnOnce(&TestGateway, &Path) -> T) -> T {
 }
 
 #[test]
-fn output_whose_disk_hangs_is_reported() {
+fn output_whose_disk_hangs_is_reported_and_stops_no_other() {
     inspect_hung_output(|gateway, _| {
         wait_until("the status names the hung update", || {
             gateway.fetch_text("/v1/status").contains("the update takes over").then_some(())
         });
         let metrics = gateway.fetch_text("/metrics");
         assert!(!metrics.contains("sodalis_blocklist_failed_updates_total 0\n"), "{metrics}");
+        gateway.publish_sources(vec![create_scanner("11.0.1.1")]);
+        wait_for_file(gateway, "healthy", |text| text.contains("11.0.1.1"));
     });
 }
 
