@@ -106,7 +106,7 @@ impl BlocklistService {
     }
 
     /// Replaces the file. If that fails, as on a full disk, it still removes the entries that have
-    /// left the list, unless they expire by themselves.
+    /// left the list, unless the file states their expiry to its readers.
     async fn update_output(
         &self,
         output: &OutputSettings,
@@ -116,8 +116,12 @@ impl BlocklistService {
         let origin_millis = self.gateway.clock.get_origin_millis();
         let mut blocklist = output.resolve_policy()?.select_entries(&blocklist, &blocklist.entries);
         let result = self.write_output(output, &blocklist, write_file).await;
-        if result.is_err() {
-            if output.format.has_expiries() {
+        // Only the command reads an nftables file, so it needs no atomic write.
+        let is_nftables = output.format == Format::Nftables;
+        if result.is_err()
+            && !(is_nftables && self.write_output(output, &blocklist, overwrite_file).await.is_ok())
+        {
+            if output.format.has_expiries() && !is_nftables {
                 return result;
             }
             let written = state.written.as_ref();
@@ -125,7 +129,7 @@ impl BlocklistService {
                 let old = written.and_then(|written| written.find_entry(entry.prefix));
                 old.is_some_and(|old| (old.prefix, old.action) == (entry.prefix, entry.action))
             });
-            match written.filter(|written| written.entries.len() == blocklist.entries.len()) {
+            match written.filter(|it| !is_nftables && it.entries.len() == blocklist.entries.len()) {
                 Some(written) => blocklist = written.clone(),
                 None if self.write_output(output, &blocklist, overwrite_file).await.is_ok() => {}
                 None => return result,

@@ -14,6 +14,7 @@ use sodalis_history::{EventId, EventLog, EventType};
 use sodalis_host::Host;
 use sodalis_ledger::LedgerError;
 use sodalis_protocol::Epoch;
+use sodalis_protocol::config::Timing;
 use sodalis_protocol::ledger::Status;
 use tokio::sync::watch;
 
@@ -22,8 +23,12 @@ use crate::clock::convert_to_timestamp;
 use crate::results::{EntryCursor, LEDGER_RETRY_DELAY};
 
 const REMOVAL_INTERVAL: Duration = Duration::from_secs(60);
-/// A process that stops may have contributed to this many published epochs that it has not recorded.
-const MAX_UNRECORDED_EPOCH_COUNT: u32 = 3;
+
+/// Returns to how many published epochs a process that stops may have contributed without recording
+/// them: those that still await their result, and one that it was recording.
+fn count_unrecordable_epochs(timing: Timing) -> u64 {
+    timing.vote_deadline_ms.div_ceil(timing.epoch_seconds * 1000) + 1
+}
 
 /// The event log, for asynchronous callers.
 #[derive(Clone)]
@@ -150,7 +155,8 @@ impl Frontend {
         let (mut cursor, mut unrecorded_count) =
             (EntryCursor::new(&gateway.ledger, first_epoch), 0);
         // A log without any result is a new one, although the member has contributed.
-        let max_count = next_epoch.map_or(0, |_| MAX_UNRECORDED_EPOCH_COUNT);
+        let timing = gateway.get_consortium().get_configuration(first_epoch).timing;
+        let max_count = next_epoch.map_or(0, |_| count_unrecordable_epochs(timing));
         while let expected_epoch = cursor.get_next_epoch()
             && expected_epoch < gateway.get_start_epoch()
             && let Some(entry) = cursor.read_next().await?
@@ -161,7 +167,7 @@ impl Frontend {
             let manifest = entry.outcome.get_manifest();
             if manifest.is_some_and(|manifest| manifest.contributors.contains_key(&gateway.member))
             {
-                unrecorded_count += u32::from(entry.outcome.get_status() == Status::Published);
+                unrecorded_count += u64::from(entry.outcome.get_status() == Status::Published);
                 if unrecorded_count > max_count
                     || !matches!(gateway.find_submission(entry.epoch).await, Ok(Some(_)))
                 {
@@ -271,5 +277,16 @@ impl Frontend {
             self.retry_storage_job("delete old events", move || log.remove_events_before(cutoff))
                 .await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_epoch_within_the_vote_deadline_may_be_unrecorded() {
+        let short_timing = Timing { epoch_seconds: 2, ..Timing::default() };
+        assert_eq!([Timing::default(), short_timing].map(count_unrecordable_epochs), [3, 11]);
     }
 }

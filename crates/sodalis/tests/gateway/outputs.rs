@@ -208,6 +208,23 @@ fn output_that_cannot_be_replaced_still_loses_its_expired_entries() {
 }
 
 #[test]
+fn nftables_file_that_cannot_be_replaced_still_loses_an_exempt_source() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let [path, loaded] = ["rules", "loaded"].map(|name| directory.path().join(name));
+    let file = std::fs::File::create(&path).unwrap();
+    // No temporary file can be created in this directory.
+    let output = format!("/proc/self/fd/{}", file.as_raw_fd());
+    let gateway = TestGateway::start_gateway(&format!(
+        "[[blocklist.outputs]]\nformat = 'nftables'\npath = {output:?}\ncommand = ['cp', {path:?}, {loaded:?}]"
+    ));
+    gateway.publish_sources(create_scanners(2));
+    gateway.run_command("allowlist add 11.0.0.1 --reason customer").unwrap();
+    wait_for_file(&gateway, loaded.to_str().unwrap(), |text| {
+        text.contains("11.0.1.1") && !text.contains("11.0.0.1")
+    });
+}
+
+#[test]
 fn withdrawal_ignores_errors_outside_the_blocklist_table() {
     let directory = tempfile::TempDir::new().unwrap();
     let [config_path, output_path] =
