@@ -67,13 +67,13 @@ second, is the baseline, and heavy senders must reach the whole threshold. All `
 `gre` traffic is ordinary then, and so is UDP unless it goes to random ports of a few addresses.
 
 A destination's senders learn no usual rate while it is flooded, or exceeds its baseline by a third of the threshold.
-For 6 epochs after a flood by new heavy senders, a twelfth suffices.
+For 6 epochs after a flood by new heavy senders, a twelfth suffices, and for a sender [on probation](bug-growing-flood.md) a twentieth.
+If a sender sustains the rate of its exporter's bursts for 4 epochs, their mean becomes its usual rate.
 
 A record that lasted longer than an epoch counts at its mean rate, from its own epoch on, for its
 duration or 60 s if that is shorter.
 
 Without baselines, `udp` needs at most 4 packets a port, 3 distinct ports for every 4 records (or 1,536), and 2 for every address.
-With an active timeout of 15 s, one epoch in three gets half of a flow's rate, and another one and a half times.
 
 ## The prober's error
 

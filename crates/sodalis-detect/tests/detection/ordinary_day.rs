@@ -19,6 +19,7 @@ const RESTARTS: [(u32, u32); 4] = [(6, 1), (HOUR + 200, 0), (7 * HOUR + 20, 30),
 const PARTIAL_EPOCHS: Range<u32> = 17 * HOUR - 100..18 * HOUR;
 /// The epochs of each hour, from the second on, in which one service is flooded.
 const FLOOD_EPOCHS: Range<u32> = 280..310;
+const SCAN_EPOCHS: Range<u32> = 240..300;
 
 /// Senders of one vector to one /24.
 struct Service {
@@ -134,6 +135,14 @@ fn create_flood(epoch_index: u32, seed: u64) -> Vec<FlowRecord> {
         .collect()
 }
 
+/// Returns the probes of `epoch_index`: in each hour, another host scans unused space for 10 minutes.
+fn create_scan(epoch_index: u32) -> Vec<FlowRecord> {
+    let scanner = [44, (epoch_index / HOUR) as u8, 0, 1].into();
+    let is_active = SCAN_EPOCHS.contains(&(epoch_index % HOUR));
+    let indices = (0..5).filter(|_| is_active).map(|offset| (5 * epoch_index + offset) as u8);
+    indices.map(|index| create_probe(scanner, index)).collect()
+}
+
 fn check_day(seed: u64) {
     let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(seed));
     member.set_noise_seed(seed);
@@ -147,9 +156,10 @@ fn check_day(seed: u64) {
             continue;
         }
         add_services(&mut member, epoch_index, &mut rng);
-        let flood = create_flood(epoch_index, seed);
+        let attacks = [create_flood(epoch_index, seed), create_scan(epoch_index)].concat();
+        let attackers = BTreeSet::from_iter(attacks.iter().map(|record| record.src_addr));
         member.counter.set_exporter([10, 0, 0, 1].into());
-        member.add_records(flood.clone());
+        member.add_records(attacks);
         if epoch_index == start_index || PARTIAL_EPOCHS.contains(&epoch_index) {
             member.detector.exclude_from_baselines();
         }
@@ -157,18 +167,18 @@ fn check_day(seed: u64) {
         let hosts = list_votes(&report).into_iter().filter(|it| it.level == Level::V4Slash32);
         assert_eq!(
             BTreeSet::from_iter(hosts.map(|prefix| prefix.to_network().addr())),
-            BTreeSet::from_iter(flood.iter().map(|record| record.src_addr)),
+            attackers,
             "seed={seed} epoch_index={epoch_index}"
         );
         assert_eq!(
             list_sources(&report).len(),
-            flood.len(),
+            attackers.len(),
             "seed={seed} epoch_index={epoch_index}"
         );
     }
 }
 
 #[test]
-fn ordinary_day_lists_only_the_floods_that_are_added_to_it() {
+fn ordinary_day_lists_only_the_floods_and_scans_that_are_added_to_it() {
     (0..3).into_par_iter().for_each(check_day);
 }
