@@ -99,11 +99,14 @@ impl Baseline {
         &mut self,
         packets: Packets,
         surge: Option<&Surge>,
+        has_recent_attack: bool,
         threshold: f64,
         weight: f64,
         coverage: Coverage,
     ) {
         let is_flooded = surge.is_some_and(Surge::is_flooded);
+        // Between a prober's floods, a deferred rise would show the ordinary traffic's variance.
+        let is_attacked = is_flooded || has_recent_attack;
         let max_rise = threshold
             * if is_flooded { MAX_FLOODED_RISE } else { MAX_RISE }
             * surge.map_or(1.0, |surge| surge.period_epochs.into());
@@ -115,13 +118,13 @@ impl Baseline {
         let ordinary = packets.remove_packets(surge.map_or(0.0, Surge::sum_new_sender_packets));
         for class in 0..packets.0.len() {
             let (mean, ceiling) = (&mut self.mean.0[class], f64::from(self.ceiling[class]));
-            let deferred = if is_flooded { 0.0 } else { f64::from(self.deferred_rise[class]) };
+            let deferred = if is_attacked { 0.0 } else { f64::from(self.deferred_rise[class]) };
             let limited =
                 *mean + (weight * (packets.0[class] - *mean) + deferred).min(weight * max_rise);
             let unlimited = *mean + weight * (ordinary.0[class] - *mean) + deferred;
             let lower_bound = if coverage == Coverage::Whole { 0.0 } else { *mean };
             *mean = limited.max(unlimited.min(ceiling)).max(lower_bound);
-            let max_deferred = if is_flooded { 0.0 } else { MAX_DEFERRED_RISE * threshold };
+            let max_deferred = if is_attacked { 0.0 } else { MAX_DEFERRED_RISE * threshold };
             self.deferred_rise[class] = (unlimited - *mean).clamp(0.0, max_deferred) as f32;
             // Only a pause holds it above the mean for long.
             let fall = if ceiling - packets.0[class] >= MIN_PAUSED_DROP * threshold {
@@ -141,6 +144,7 @@ impl Baseline {
             *self = Self::from_mean(packets.remove_packets(removed));
         } else {
             self.mean = self.mean.select_maximum(packets);
+            self.deferred_rise = [0.0; 3];
             self.ceiling =
                 std::array::from_fn(|class| self.ceiling[class].max(packets.0[class] as f32));
         }
@@ -209,7 +213,8 @@ impl Baselines {
         for (&key, baseline) in &mut self.prefixes {
             let threshold = rules.get_flood_min_packets::<F>(key.0) as f64;
             let (packets, surge) = (destinations.get_packets(key), surges.find_surge(key));
-            baseline.add_packets(packets, surge, threshold, weight, coverage);
+            let has_recent_attack = self.attacks.contains_key(&key);
+            baseline.add_packets(packets, surge, has_recent_attack, threshold, weight, coverage);
             if let Some(&packets) = surges.initial_packets.get(&key) {
                 baseline.add_initial_packets(packets, surge, threshold);
             }

@@ -217,8 +217,7 @@ impl Peer {
             self.burst_epoch_count.get_or_insert(0);
         }
         self.track_burst_length(total);
-        let is_settled = total <= MAX_SETTLED_GROWTH * self.mean_count
-            && self.mean_count >= rules.get_flood_min_count() as f32;
+        let is_settled = total <= MAX_SETTLED_GROWTH * self.mean_count;
         let epoch_weight = match (is_heavy, rising + suspicious > 0.0) {
             (true, false) if is_settled => STEADY_EPOCH_WEIGHT,
             (true, _) => 0,

@@ -4,8 +4,8 @@ use sodalis_protocol::Epoch;
 use sodalis_sketch::Flag;
 
 use super::{
-    HEAVY_FRACTION, REGION_TAG, RISING_FRACTION, RegionSurge, SURGE_FRACTION, Surge, Surges,
-    Threshold, needs_baseline_to_flood,
+    HEAVY_FRACTION, REGION_TAG, RegionSurge, SURGE_FRACTION, Surge, Surges, Threshold,
+    needs_baseline_to_flood,
 };
 use crate::address::AddressFamily;
 use crate::baselines::Baselines;
@@ -61,7 +61,7 @@ impl SurgeFinder<'_> {
                 .filter(|_| rules.has_baselines() && (is_stale || !surge.has_recent_attack));
                 is_initial = surge.initial_packets.is_some();
                 let threshold = surge.threshold.noisy;
-                if surge.excess.sum_used() >= RISING_FRACTION * threshold
+                if surge.excess.sum_used() >= SURGE_FRACTION * threshold
                     && !self.is_flushed(key, surge.excess.sum_all())
                 {
                     surges.rising_keys.insert(key);

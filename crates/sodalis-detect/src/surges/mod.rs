@@ -30,9 +30,6 @@ pub const SURGE_FRACTION: f64 = HEAVY_FRACTION / 3.0;
 /// The part of the threshold from which an excess keeps its senders from becoming ordinary. It is above
 /// the quarter by which a baseline lags behind the fastest rise that it follows.
 const SUSPICIOUS_FRACTION: f64 = 1.0 / 3.0;
-/// The same for the senders on probation. It is well below the lag of 9% behind a flood that grows by
-/// 30 packets a second each second.
-const RISING_FRACTION: f64 = 1.0 / 20.0;
 /// The part of the threshold by which a target of light senders exceeds its ordinary packets. A smaller
 /// one would have too little of the noise to hide their variance from a prober.
 const TARGET_FRACTION: f64 = 1.0 / 2.0;
@@ -99,7 +96,7 @@ pub struct Surges {
     pub initial_packets: HashMap<DestinationKey, Packets>,
     /// The destinations and tagged regions whose epoch may be the first of recurring bursts.
     pub burst_keys: Vec<DestinationKey>,
-    /// The destinations with an excess of [`RISING_FRACTION`] that no flush explains.
+    /// The destinations with an excess of [`SURGE_FRACTION`] that no flush explains.
     rising_keys: HashSet<DestinationKey>,
     /// The packets to the used addresses of each region.
     region_packets: HashMap<DestinationKey, f64>,

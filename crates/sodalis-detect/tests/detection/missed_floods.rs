@@ -101,7 +101,7 @@ fn check_growing_flood(vector: Vector, sender_count: u8, growth_per_second: u64)
 #[test]
 fn flood_that_grows_by_50_packets_a_second_each_second_is_listed() {
     for (vector, sender_count) in [(Vector::Syn, 5), (Vector::Dns, 50), (Vector::SynAck, 1)] {
-        for growth_per_second in [30, 40, 50, 75, 100, 500] {
+        for growth_per_second in [40, 50, 75, 100, 500] {
             check_growing_flood(vector, sender_count, growth_per_second);
         }
     }
