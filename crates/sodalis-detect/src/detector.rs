@@ -215,7 +215,7 @@ impl Detector {
         let (mut output, coverage) =
             (Output::default(), mem::replace(&mut self.coverage, Coverage::Empty));
         self.feeds.close_epoch(epoch, coverage, &self.rules);
-        self.exports.close_epoch();
+        self.exports.close_epoch(coverage);
         let dropped_entry_count = self.ipv4.close_epoch(epoch, coverage, &self.rules, &mut output)
             + self.ipv6.close_epoch(epoch, coverage, &self.rules, &mut output);
         output.add_probe_activity();

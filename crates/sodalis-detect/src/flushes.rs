@@ -12,7 +12,7 @@ use crate::address::AddressFamily;
 use crate::bursts::{MAX_BURST_EPOCHS, MAX_CONSECUTIVE_BURST_EPOCHS, count_max_period_epochs};
 use crate::counter::FamilyObservation;
 use crate::destinations::{DestinationKey, Destinations};
-use crate::feeds::{FeedRun, MAX_FEED_COUNT};
+use crate::feeds::{Coverage, FeedRun, MAX_FEED_COUNT};
 use crate::long_flows::get_epoch_share;
 use crate::settings::Rules;
 use crate::surges::REGION_TAG;
@@ -110,8 +110,12 @@ impl ExportHistories {
         (follows_silence && span_seconds < half_epoch_seconds).then_some(Flush::Presumed)
     }
 
-    pub fn close_epoch(&mut self) {
+    pub fn close_epoch(&mut self, coverage: Coverage) {
         self.0.retain(|_, history| {
+            // The silence of a continuous exporter in a partial epoch may be its collector's outage.
+            let is_continuous = (history.active_epochs >> 1).trailing_ones() as usize
+                > MAX_CONSECUTIVE_BURST_EPOCHS;
+            history.active_epochs |= u64::from(coverage != Coverage::Whole && is_continuous);
             history.active_epochs <<= 1;
             history.end_times = EndTimes::default();
             history.measured_epoch_count = history.measured_epoch_count.saturating_sub(1);

@@ -96,3 +96,21 @@ fn flushes_of_one_exporter_hide_no_pulse_of_another() {
         run_idle_epochs(&mut member, 5);
     }
 }
+
+#[test]
+fn outages_of_a_collector_turn_no_flood_into_bursts() {
+    let (mut member, flood) = (create_warm_member(), create_senders(Vector::Dns, 45, 10, 15_000));
+    for _ in 0..10 {
+        add_separate_records(&mut member, [create_server_data()]);
+        run_records(&mut member, []);
+    }
+    for index in 0..60 {
+        add_separate_records(&mut member, flood.clone());
+        assert_eq!(list_hosts(&run_records(&mut member, [])).len(), 10, "index={index}");
+        for _ in 0..11 {
+            member.add_records((index % 2 == 0).then(create_server_data));
+            member.detector.exclude_from_baselines();
+            member.run_epoch([]);
+        }
+    }
+}
