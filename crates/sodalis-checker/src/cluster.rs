@@ -9,6 +9,9 @@ use nix::sched::{CloneFlags, setns};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::history::{Consortium, Group};
+
+pub const GROUPS: [&str; 3] = ["a", "b", "c"];
 /// The time from the close until the uploads start, by default.
 pub const UPLOAD_OFFSET_MS: u64 = 150;
 
@@ -61,8 +64,7 @@ pub struct Cluster {
     /// All members of the consortium.
     pub members: Vec<String>,
     pub epoch_ms: u64,
-    /// How long after the close the groups wait if more than a tenth of the members are missing.
-    pub max_seal_deadline_ms: u64,
+    pub consortium: Consortium,
 }
 
 impl Cluster {
@@ -73,12 +75,34 @@ impl Cluster {
         let members = configuration["members"].as_object().context("no members table")?;
         let get_timing =
             |key: &str| configuration["timing"][key].as_u64().with_context(|| format!("no {key}"));
+        let assignments = load_assignments(directory)?;
+        let load_group = |name: &str| {
+            let nodes: Vec<_> = (assignments.iter())
+                .filter(|node| node.role == "aggregator" && node.name.starts_with(name))
+                .collect();
+            let node = nodes.first().with_context(|| format!("group {name} has no node"))?;
+            let config = load_config(&directory.join("aggregators").join(&node.name))?;
+            let voters = config.get("voters").and_then(|voters| voters.as_table());
+            let group = Group {
+                signing_key: String::deserialize(&configuration["groups"][name]["signing_key"])?,
+                voters: voters.context("no voters table")?.keys().cloned().collect(),
+                node_count: nodes.len(),
+            };
+            Ok((name.to_owned(), group))
+        };
+        let scan_window = &configuration["detection"]["scan_window_seconds"];
         Ok(Self {
+            consortium: Consortium {
+                id: String::deserialize(&configuration["consortium_id"])?,
+                groups: GROUPS.into_iter().map(load_group).collect::<Result<_>>()?,
+                max_seal_deadline_ms: get_timing("max_seal_deadline_ms")?,
+                vote_deadline_ms: get_timing("vote_deadline_ms")?,
+                scan_window_ms: scan_window.as_u64().context("no scan_window_seconds")? * 1000,
+            },
             processes: load_processes(&directory.join("cluster.json"))?,
-            assignments: load_assignments(directory)?,
+            assignments,
             members: members.keys().cloned().collect(),
             epoch_ms: get_timing("epoch_seconds")? * 1000,
-            max_seal_deadline_ms: get_timing("max_seal_deadline_ms")?,
         })
     }
 
@@ -95,6 +119,10 @@ impl Cluster {
 
 pub fn load_assignments(directory: &Path) -> Result<Vec<Assignment>> {
     load_processes(&directory.join("topology.json"))
+}
+
+pub fn load_config(process_directory: &Path) -> Result<toml::Table> {
+    Ok(read_file(&process_directory.join("config.toml"))?.parse()?)
 }
 
 fn load_processes<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {

@@ -1,6 +1,6 @@
 //! The record of a run: one JSON event a line. Times are Unix milliseconds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
@@ -19,6 +19,7 @@ pub enum Event {
     /// An agent started or restarted.
     Start {
         workload: Workload,
+        consortium: Consortium,
         first_epoch: u64,
     },
     Traffic(Traffic),
@@ -43,6 +44,32 @@ pub enum Event {
     },
 }
 
+/// The parts of the first configuration version and of the nodes' files that the checks need.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Consortium {
+    pub id: String,
+    pub groups: BTreeMap<String, Group>,
+    /// How long after the close the groups wait if more than a tenth of the members are missing.
+    pub max_seal_deadline_ms: u64,
+    pub vote_deadline_ms: u64,
+    pub scan_window_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Group {
+    pub signing_key: String,
+    pub voters: BTreeSet<String>,
+    /// Voters and non-voters.
+    pub node_count: usize,
+}
+
+impl Group {
+    /// Returns how many voters may be down or without data: 1 of 3, or 2 of 5.
+    pub fn get_fault_limit(&self) -> usize {
+        self.voters.len().saturating_sub(1) / 2
+    }
+}
+
 /// One epoch's records for one collector of `member`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Traffic {
@@ -51,6 +78,9 @@ pub struct Traffic {
     pub record_count: u64,
     /// The agent sent every record that decides the result within the epoch.
     pub is_complete: bool,
+    /// A stall of the agent may have omitted edge probes, or moved them into the next epoch.
+    #[serde(default)]
+    pub has_late_edge_probes: bool,
 }
 
 /// An answer of `/v1/submissions/{epoch}`.
@@ -69,6 +99,8 @@ pub struct Submission {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
     pub statement: ReceiptStatement,
+    #[serde(default)]
+    pub signature: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -207,6 +239,8 @@ pub enum FaultKind {
     CorruptDisk,
     FullDisk,
     SlowDisk,
+    /// No sync ends before the repair.
+    HungDisk,
     PowerLoss,
     Replacement,
     ClockJump,
@@ -215,11 +249,26 @@ pub enum FaultKind {
     PacketLoss,
     /// A low rate or a high delay.
     SlowLink,
+    /// A high delay in one direction or both.
+    LinkDelay,
+    /// A low rate for only the connections that a node accepts.
+    SlowPort,
     /// A gateway cannot reach one group.
     GroupPartition,
 }
 
 impl FaultKind {
+    /// Whether the process loses data that it has synced.
+    pub fn loses_data(self) -> bool {
+        matches!(self, Self::OldDisk | Self::EmptyDisk | Self::CorruptDisk | Self::Replacement)
+    }
+
+    /// Whether the process keeps working, at a speed for which a node is demoted.
+    pub fn slows_process(self) -> bool {
+        use FaultKind::{LinkDelay, PacketLoss, SlowDisk, SlowLink, SlowPort, Starvation};
+        matches!(self, LinkDelay | PacketLoss | SlowDisk | SlowLink | SlowPort | Starvation)
+    }
+
     /// Whether the process is paused or ended until the repair.
     pub fn stops_process(self) -> bool {
         use FaultKind::{

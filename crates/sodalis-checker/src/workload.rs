@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 /// The default `scan_min_probes`.
-const SCAN_THRESHOLD: u32 = 5;
+pub const SCAN_THRESHOLD: u32 = 5;
 /// The default `flood_min_sampled_packets`.
 const FLOOD_THRESHOLD: u32 = 10;
 /// Twice the default `flood_min_packets_per_second`.
@@ -34,6 +34,18 @@ pub struct Workload {
     pub collector_count: usize,
     /// Scanners that return in every epoch, with Zipf-distributed visibility.
     pub bulk_source_count: u64,
+    /// Whether the agent sends [`EdgeProbe`]s, for which its clock must be the consortium's.
+    #[serde(default)]
+    pub has_edge_probes: bool,
+}
+
+/// `SCAN_THRESHOLD` probes that one collector gets directly before or after a close.
+#[derive(Clone, Copy)]
+pub struct EdgeProbe {
+    pub member_index: usize,
+    pub collector_index: usize,
+    pub address: IpAddr,
+    pub is_before_close: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -132,6 +144,26 @@ impl Workload {
             }
         }
         sightings
+    }
+
+    /// Returns the probes around the close of `epoch`. Three members see each source. If they do so
+    /// on one side of the close, a moved vote removes it, and otherwise a moved vote releases it.
+    pub fn list_edge_probes(&self, epoch: u64) -> Vec<EdgeProbe> {
+        let mut random = StdRng::seed_from_u64(!self.seed.rotate_left(32) ^ epoch);
+        let member_count = self.members.len();
+        let source_count = if self.has_edge_probes { 4 * member_count } else { 0 };
+        let mut probes = Vec::new();
+        for source_index in 0..source_count {
+            let address = create_ipv4_address(48, epoch * MARKERS_PER_EPOCH + source_index as u64);
+            let (first_index, before_count) = (source_index / 4, source_index % 4);
+            probes.extend((0..3).map(|offset| EdgeProbe {
+                member_index: (first_index + offset) % member_count,
+                collector_index: random.random_range(0..self.collector_count),
+                address,
+                is_before_close: offset < before_count,
+            }));
+        }
+        probes
     }
 }
 

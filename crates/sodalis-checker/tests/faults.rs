@@ -2,6 +2,7 @@
 //! violation must fail it.
 
 use std::fs;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
@@ -10,7 +11,7 @@ use sodalis_checker::agent::TrafficOptions;
 use sodalis_checker::check::{Promise, check_history};
 use sodalis_checker::driver::{Round, RunOptions, run_faults};
 use sodalis_checker::history::{
-    Endpoint, Entry, Event, Fault, FaultKind, Observation, Source, Status,
+    Endpoint, Entry, Event, Fault, FaultKind, Observation, Receipt, Source, Status,
 };
 use sodalis_checker::workload::{Behavior, Workload};
 
@@ -40,7 +41,12 @@ static HISTORY: LazyLock<Vec<Event>> = LazyLock::new(|| {
     let events = run_faults(&RunOptions {
         sodalis: locate_binary(),
         dir: directory.path().join("run"),
-        traffic: TrafficOptions { seed: 1, bulk_sources: 200, records_per_second: 2000 },
+        traffic: TrafficOptions {
+            seed: 1,
+            bulk_sources: 200,
+            records_per_second: 2000,
+            has_edge_probes: true,
+        },
         rounds: vec![
             Round::Leaders,
             Round::Nodes,
@@ -51,12 +57,15 @@ static HISTORY: LazyLock<Vec<Event>> = LazyLock::new(|| {
             Round::Nodes,
             Round::MostGateways,
             Round::Majority,
+            Round::ShortPauses,
         ],
         cycles: 1,
         max_downtime_ms: 1000,
         max_offset_ms: 1200,
         namespaces: false,
         sync_recorder: None,
+        fault_library: None,
+        link_delay_ms: 0,
         cluster_arguments: cluster_arguments.map(String::from).to_vec(),
     })
     .unwrap();
@@ -122,7 +131,11 @@ impl Mutation {
             .find(|source| {
                 source.iter().map(|sighting| sighting.behavior).eq(expected_behaviors.clone())
             });
-        let prefix = ipnet::IpNet::new_assert(source.unwrap()[0].address, 24).trunc();
+        self.release_address(source.unwrap()[0].address);
+    }
+
+    fn release_address(&mut self, address: IpAddr) {
+        let prefix = ipnet::IpNet::new_assert(address, 24).trunc();
         self.get_entry().sources.push(Source {
             prefix,
             min_members: 3,
@@ -157,6 +170,33 @@ impl Mutation {
         }
     }
 
+    /// Releases the source that `before_count` members saw directly before the close of `closing_epoch`,
+    /// and the other ones of its three directly after it. Returns the members in that order.
+    fn release_edge_source(&mut self, closing_epoch: u64, before_count: usize) -> Vec<String> {
+        let workload = self.get_workload().clone();
+        let probes = &workload.list_edge_probes(closing_epoch)[3 * before_count..][..3];
+        assert_eq!(probes.iter().filter(|probe| probe.is_before_close).count(), before_count);
+        self.release_address(probes[0].address);
+        probes.iter().map(|probe| workload.members[probe.member_index].clone()).collect()
+    }
+
+    /// Replaces the recorded timeliness of the edge probes, which depends on the machine's load.
+    fn set_late_edge_probes(&mut self, late_epoch: Option<u64>) {
+        for event in &mut self.events {
+            if let Event::Traffic(traffic) = event {
+                traffic.has_late_edge_probes = Some(traffic.epoch) == late_epoch;
+            }
+        }
+    }
+
+    fn list_receipts(&mut self) -> impl Iterator<Item = &mut Receipt> {
+        let answers = self.events.iter_mut().filter_map(|event| match event {
+            Event::Submission(answer) if answer.epoch == self.epoch => Some(answer),
+            _ => None,
+        });
+        answers.flat_map(|answer| answer.receipts.values_mut())
+    }
+
     fn has_violation(&self, promise: Promise) -> bool {
         let mut violations = check_history(&self.events).unwrap().violations.into_iter();
         violations.any(|violation| (violation.promise, violation.epoch) == (promise, self.epoch))
@@ -184,6 +224,76 @@ fn faults_violate_no_promise() {
         report.required_prefix_count > 1000 && report.forbidden_prefix_count > 1000,
         "{report}"
     );
+    assert!(report.verified_receipt_count > 100, "{report}");
+}
+
+#[test]
+fn check_detects_receipt_without_valid_signature() {
+    let changes: [fn(&mut Receipt); 5] = [
+        |receipt| receipt.signature.clear(),
+        |receipt| receipt.signature = receipt.signature.chars().rev().collect(),
+        |receipt| receipt.statement.verdict = "late".into(),
+        |receipt| receipt.statement.member = "m99".into(),
+        |receipt| receipt.statement.epoch += 1,
+    ];
+    for change in changes {
+        let mut mutation = Mutation::new();
+        change(mutation.list_receipts().next().unwrap());
+        mutation.assert_violation(Promise::Durability, "has no valid signature");
+    }
+}
+
+#[test]
+fn check_detects_receipt_with_signature_of_another_group() {
+    let mut mutation = Mutation::new();
+    let mut receipts: Vec<_> = mutation.list_receipts().collect();
+    let signature = receipts.pop().unwrap().signature.clone();
+    receipts.pop().unwrap().signature = signature;
+    mutation.assert_violation(Promise::Durability, "has no valid signature");
+}
+
+#[test]
+fn check_detects_lost_edge_probes() {
+    for (epoch_offset, before_count) in [(0, 3), (1, 0)] {
+        let mut mutation = Mutation::new();
+        let probes = mutation.get_workload().list_edge_probes(mutation.epoch - epoch_offset);
+        let address = probes[3 * before_count].address;
+        mutation.get_entry().sources.retain(|source| !source.prefix.contains(&address));
+        mutation.set_late_edge_probes(Some(mutation.epoch));
+        assert!(!mutation.has_violation(Promise::Contributors));
+        mutation.set_late_edge_probes(None);
+        mutation.assert_violation(Promise::Contributors, "omitted");
+    }
+}
+
+#[test]
+fn check_excuses_moved_edge_probes_only_with_wrong_clock_and_mark() {
+    // A vote that moves back over the epoch's close, and one that moves forward over its start.
+    for (epoch_offset, before_count, moved_index) in [(0, 2, 2), (1, 1, 0)] {
+        for (kind, is_partial, is_excused) in [
+            (FaultKind::ClockJump, true, true),
+            (FaultKind::ClockJump, false, false),
+            (FaultKind::LinkDelay, true, false),
+            (FaultKind::Pause, true, false),
+        ] {
+            let mut mutation = Mutation::new();
+            mutation.set_late_edge_probes(None);
+            let members = mutation.release_edge_source(mutation.epoch - epoch_offset, before_count);
+            let member = members[moved_index].clone();
+            mutation.add_fault(kind, &member, -100);
+            mutation.get_entry().partial_contributors.extend(is_partial.then_some(member));
+            let case = (epoch_offset, kind, is_partial);
+            assert_eq!(mutation.has_violation(Promise::Threshold), !is_excused, "{case:?}");
+        }
+    }
+}
+
+#[test]
+fn check_excuses_edge_probes_that_the_agent_sent_late() {
+    let mut mutation = Mutation::new();
+    mutation.set_late_edge_probes(Some(mutation.epoch - 1));
+    mutation.release_edge_source(mutation.epoch - 1, 1);
+    assert!(!mutation.has_violation(Promise::Threshold));
 }
 
 #[test]
@@ -256,7 +366,7 @@ fn check_detects_lost_shares_on_intact_disks() {
     let mut mutation = Mutation::new();
     mutation.get_entry().status = Status::Failed;
     mutation.get_entry().reason = Some("lost_shares".into());
-    mutation.assert_violation(Promise::Durability, "no disk was lost");
+    mutation.assert_violation(Promise::Durability, "a group had a copy");
 }
 
 #[test]

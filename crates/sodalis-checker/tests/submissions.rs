@@ -70,7 +70,10 @@ fn list_violations(is_counted: bool, later_events: &[Value]) -> Vec<String> {
 fn check_events(is_counted: bool, added_events: &[Value]) -> Vec<String> {
     let contributor = if is_counted { "m01" } else { "m02" };
     let events = [
-        json!({"event": "start", "first_epoch": 1, "workload":
+        json!({"event": "start", "first_epoch": 1,
+            "consortium": {"id": "", "groups": {}, "max_seal_deadline_ms": 10000,
+                "vote_deadline_ms": 20000, "scan_window_ms": 600000},
+            "workload":
             {"seed": 107, "members": ["m01", "m02"], "epoch_ms": 10000, "collector_count": 1,
                 "bulk_source_count": 10}}),
         json!({"event": "entry", "digest": "digest", "entry": {"epoch": 1, "status": "withheld",

@@ -29,6 +29,9 @@ pub struct TrafficOptions {
     /// Ordinary records for each collector
     #[arg(long, default_value_t = 100_000)]
     pub records_per_second: u64,
+    /// Set if the agent shares its clock with all nodes, and so may send probes close to a close.
+    #[arg(skip)]
+    pub has_edge_probes: bool,
 }
 
 struct Agent {
@@ -61,9 +64,11 @@ pub fn run_agent(
         epoch_ms: cluster.epoch_ms,
         collector_count: cluster.list_collector_names(&cluster.members[0]).len(),
         bulk_source_count: options.bulk_sources,
+        has_edge_probes: options.has_edge_probes,
     };
     let first_epoch = start_ms.div_ceil(cluster.epoch_ms);
-    recorder.record_event(&Event::Start { workload: workload.clone(), first_epoch })?;
+    let consortium = cluster.consortium.clone();
+    recorder.record_event(&Event::Start { workload: workload.clone(), consortium, first_epoch })?;
     let agent = Arc::new(Agent {
         recorder,
         workload,

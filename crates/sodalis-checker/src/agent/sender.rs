@@ -13,7 +13,7 @@ use super::Agent;
 use crate::cluster::{Process, get_member_name};
 use crate::history::{Event, Traffic};
 use crate::ipfix::{ACK, FlowRecord, Message, SYN, encode_messages};
-use crate::workload::{Behavior, SHARED_PORT};
+use crate::workload::{Behavior, SCAN_THRESHOLD, SHARED_PORT};
 
 const TICK_MS: u64 = 10;
 const ORDINARY_RECORD_COUNT: usize = 100_000;
@@ -21,6 +21,10 @@ const ORDINARY_RECORD_COUNT: usize = 100_000;
 const SEND_MARGIN_MS: u64 = 300;
 /// The most by which the agent's clock may differ from the consortium's.
 const MAX_CLOCK_ERROR_MS: u64 = 100;
+/// How long before and after a close the edge probes are sent.
+const EDGE_OFFSET_MS: u64 = 50;
+/// An edge probe counts as late unless its system call has returned this long before the close.
+const EDGE_MARGIN_MS: u64 = 20;
 
 pub struct Sender {
     agent: Arc<Agent>,
@@ -90,21 +94,60 @@ impl Sender {
         loop {
             let initial_record_count = self.sent_record_count;
             let close_ms = (epoch + 1) * epoch_ms;
+            let is_start_timely = self.send_edge_probes(epoch, false)?;
             let mut messages = self.create_messages(epoch);
             self.send_until(epoch * epoch_ms + SEND_MARGIN_MS, &mut [])?;
             let is_complete = self.send_until(close_ms - SEND_MARGIN_MS, &mut messages)?;
+            let is_end_timely = self.send_edge_probes(epoch, true)?;
             self.send_until(close_ms, &mut [])?;
             self.agent.recorder.record_event(&Event::Traffic(Traffic {
                 member: self.member.clone(),
                 epoch,
                 record_count: self.sent_record_count - initial_record_count,
                 is_complete,
+                has_late_edge_probes: !(is_start_timely && is_end_timely),
             }))?;
             if self.agent.stop_file.exists() {
                 return Ok(epoch);
             }
             epoch = (epoch + 1).max(self.agent.recorder.get_time_ms() / epoch_ms);
         }
+    }
+
+    /// Sends the edge probes at the start of `epoch`, or else before its close. Returns whether they
+    /// arrived within it.
+    fn send_edge_probes(&mut self, epoch: u64, is_before_close: bool) -> Result<bool> {
+        let agent = self.agent.clone();
+        if !agent.workload.has_edge_probes {
+            return Ok(true);
+        }
+        let close_ms = (epoch + 1) * agent.workload.epoch_ms;
+        let (closing_epoch, time_ms) = if is_before_close {
+            (epoch, close_ms - EDGE_OFFSET_MS)
+        } else {
+            (epoch - 1, epoch * agent.workload.epoch_ms + EDGE_OFFSET_MS)
+        };
+        let mut probes = agent.workload.list_edge_probes(closing_epoch);
+        probes.retain(|probe| {
+            (probe.member_index, probe.collector_index, probe.is_before_close)
+                == (self.member_index, self.collector_index, is_before_close)
+        });
+        let records = probes.iter().flat_map(|probe| {
+            (0..SCAN_THRESHOLD as u8).map(|index| FlowRecord {
+                source: probe.address,
+                destination: change_last_byte(self.unused_ipv4_address, index),
+                destination_port: SHARED_PORT,
+                tcp_flags: SYN,
+                packet_count: 1,
+            })
+        });
+        let messages = encode_messages(&records.collect::<Vec<_>>());
+        self.send_until(time_ms, &mut [])?;
+        let is_timely = || agent.recorder.get_time_ms() < close_ms - EDGE_MARGIN_MS;
+        for mut message in messages.into_iter().take_while(|_| is_timely()) {
+            self.send_message(&mut message)?;
+        }
+        Ok(is_timely())
     }
 
     /// Spreads `messages` and ordinary records evenly over the time until `end_ms`. Returns false if

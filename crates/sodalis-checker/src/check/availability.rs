@@ -1,5 +1,6 @@
-//! P8, the tolerance of one lost node in each group, and recovery.
+//! P8, the tolerance of a lost minority of each group, and recovery.
 
+use super::excuses::{is_absence_excused, is_failure_excused};
 use super::run::Run;
 use super::{Promise, Report};
 use crate::history::Status;
@@ -8,23 +9,28 @@ const RESULT_DEADLINE_MS: u64 = 30_000;
 /// The stream resumes within one default epoch of a majority's return.
 const RESUMPTION_DEADLINE_MS: u64 = 10_000;
 
-/// Whether no group had lost more than one node at a time between the epoch's close and its result.
+/// Whether no group had an outage between the epoch's close and its result.
 pub fn is_epoch_protected(run: &Run, epoch: u64) -> bool {
     let interval_ms = run.get_close_ms(epoch)..=*run.get_lifetime_ms(epoch).end();
     run.schedule.list_outages(interval_ms).next().is_none()
 }
 
 pub fn check_tolerance(run: &Run, report: &mut Report) {
-    for entry in run.list_entries().filter(|entry| is_epoch_protected(run, entry.epoch)) {
+    for entry in run.list_entries() {
+        if entry.status == Status::Failed {
+            if !is_failure_excused(run, entry) {
+                let reason = entry.reason.clone().unwrap_or_default();
+                report.add_violation(Promise::Tolerance, entry.epoch, format!("failed: {reason}"));
+            }
+            continue;
+        }
         let absent_members: Vec<_> = (run.workload.members.iter())
             .filter(|member| {
-                !entry.contributors.contains(member) && run.is_member_healthy(member, entry.epoch)
+                !entry.contributors.contains(member)
+                    && !is_absence_excused(run, member, entry.epoch)
             })
             .collect();
-        if entry.status == Status::Failed {
-            let reason = entry.reason.clone().unwrap_or_default();
-            report.add_violation(Promise::Tolerance, entry.epoch, format!("failed: {reason}"));
-        } else if !absent_members.is_empty() {
+        if !absent_members.is_empty() {
             let description = format!("healthy members are left out: {absent_members:?}");
             report.add_violation(Promise::Tolerance, entry.epoch, description);
         }

@@ -1,8 +1,11 @@
 //! Compares a history with the promises.
 
 mod availability;
+mod excuses;
 mod gateway_disk;
 mod ledger;
+mod outages;
+mod receipts;
 mod run;
 mod schedule;
 mod sources;
@@ -36,7 +39,7 @@ pub enum Promise {
     Order,
     /// P8: a result appears within 30 s.
     Latency,
-    /// The loss of one node in each group fails no epoch and leaves out no healthy member.
+    /// The loss of a minority of each group fails no epoch and leaves out no healthy member.
     Tolerance,
     /// A repaired process or group returns to service by itself.
     Recovery,
@@ -60,6 +63,7 @@ pub struct Report {
     pub forbidden_prefix_count: usize,
     /// Prefixes for which both answers were right, because a reporter was partial.
     pub uncertain_prefix_count: usize,
+    pub verified_receipt_count: usize,
     summary: String,
 }
 
@@ -88,6 +92,7 @@ impl fmt::Display for Report {
             "prefixes: {} required, {} forbidden, {} uncertain",
             self.required_prefix_count, self.forbidden_prefix_count, self.uncertain_prefix_count
         )?;
+        writeln!(formatter, "verified receipts: {}", self.verified_receipt_count)?;
         write!(formatter, "violations: {}", self.violations.len())
     }
 }
@@ -98,6 +103,7 @@ pub fn check_history(events: &[Event]) -> Result<Report> {
     let mut report = Report::default();
     ledger::check_entries(&run, &mut report);
     ledger::check_order(&run, &mut report);
+    receipts::check_receipts(&run, &mut report);
     submissions::check_submissions(&run, &mut report);
     submissions::check_contributors(&run, &mut report);
     window_gaps::check_window_gaps(&run, &mut report);

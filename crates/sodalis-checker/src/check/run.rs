@@ -7,11 +7,12 @@ use anyhow::{Context, Result, ensure};
 
 use super::schedule::Schedule;
 use crate::cluster::UPLOAD_OFFSET_MS;
-use crate::history::{Endpoint, Entry, Event, Observation, Submission, Traffic};
+use crate::history::{Consortium, Endpoint, Entry, Event, Observation, Submission, Traffic};
 use crate::workload::Workload;
 
 pub struct Run<'a> {
     pub workload: &'a Workload,
+    pub consortium: &'a Consortium,
     pub epochs: RangeInclusive<u64>,
     pub schedule: Schedule<'a>,
     /// Every variant that any gateway served, in the order of the events.
@@ -31,18 +32,22 @@ pub struct Run<'a> {
 impl<'a> Run<'a> {
     pub fn from_events(events: &'a [Event]) -> Result<Self> {
         let mut starts = events.iter().filter_map(|event| match event {
-            Event::Start { workload, first_epoch } => Some((workload, *first_epoch)),
+            Event::Start { workload, consortium, first_epoch } => {
+                Some((workload, consortium, *first_epoch))
+            }
             _ => None,
         });
-        let (workload, first_epoch) = starts.next().context("the history has no start event")?;
+        let (workload, consortium, first_epoch) =
+            starts.next().context("the history has no start event")?;
         ensure!(
-            starts.all(|start| start == (workload, first_epoch)),
-            "the agents differ in their traffic options or start time"
+            starts.all(|start| start == (workload, consortium, first_epoch)),
+            "the agents differ in their consortium, traffic options or start time"
         );
         let mut run = Self {
             workload,
+            consortium,
             epochs: first_epoch..=first_epoch,
-            schedule: Schedule::from_events(events, workload),
+            schedule: Schedule::from_events(events, workload, consortium),
             entries: BTreeMap::new(),
             observations: BTreeMap::new(),
             submissions: BTreeMap::new(),
@@ -132,6 +137,13 @@ impl<'a> Run<'a> {
     pub fn is_input_complete(&self, member: &str, epoch: u64) -> bool {
         let traffic = self.traffic.get(&(epoch, member)).into_iter().flatten();
         traffic.filter(|traffic| traffic.is_complete).count() == self.workload.collector_count
+    }
+
+    /// Whether all edge probes of `epoch` reached the collectors of `member` within it.
+    pub fn has_timely_edge_probes(&self, member: &str, epoch: u64) -> bool {
+        let traffic = self.traffic.get(&(epoch, member)).into_iter().flatten();
+        traffic.filter(|traffic| !traffic.has_late_edge_probes).count()
+            == self.workload.collector_count
     }
 
     /// Whether the scan window of `member` must hold its records of `epoch`.

@@ -1,20 +1,11 @@
 //! What the recorded faults excuse.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use super::outages::{Outage, find_outages};
 use crate::cluster::get_member_name;
-use crate::history::{Event, Fault, FaultKind};
+use crate::history::{Consortium, Event, Fault, FaultKind};
 use crate::workload::Workload;
-
-/// A time in which a group had lost more than one node.
-pub struct Outage {
-    pub start_ms: u64,
-    /// When the last of the overlapping faults was repaired.
-    pub repair_ms: u64,
-    /// When at most one node was still unhealthy.
-    pub end_ms: u64,
-}
 
 pub struct Schedule<'a> {
     pub node_faults: Vec<&'a Fault>,
@@ -27,8 +18,17 @@ pub fn get_end_ms(fault: &Fault) -> u64 {
     fault.healthy_ms.unwrap_or(u64::MAX)
 }
 
+pub fn is_overlapping(fault: &Fault, interval_ms: &RangeInclusive<u64>) -> bool {
+    fault.start_ms <= *interval_ms.end() && *interval_ms.start() <= get_end_ms(fault)
+}
+
+/// Returns the group of the node that has `fault`.
+pub fn get_group_name(fault: &Fault) -> &str {
+    &fault.process[..1]
+}
+
 impl<'a> Schedule<'a> {
-    pub fn from_events(events: &'a [Event], workload: &Workload) -> Self {
+    pub fn from_events(events: &'a [Event], workload: &Workload, consortium: &Consortium) -> Self {
         let faults = events.iter().filter_map(|event| match event {
             Event::Fault(fault) => Some(fault),
             _ => None,
@@ -38,32 +38,7 @@ impl<'a> Schedule<'a> {
         });
         let (gateway_faults, collector_faults) =
             member_faults.into_iter().partition(|fault| workload.members.contains(&fault.process));
-        let mut outages: Vec<Outage> = Vec::new();
-        let mut intervals = BTreeSet::new();
-        for first in &node_faults {
-            for second in &node_faults {
-                if first.process != second.process
-                    && first.process[..1] == second.process[..1]
-                    && (first.start_ms..get_end_ms(first)).contains(&second.start_ms)
-                {
-                    let repair_ms = first.repair_ms.max(second.repair_ms);
-                    intervals.insert((
-                        second.start_ms,
-                        repair_ms,
-                        get_end_ms(first).min(get_end_ms(second)),
-                    ));
-                }
-            }
-        }
-        for (start_ms, repair_ms, end_ms) in intervals {
-            match outages.last_mut() {
-                Some(outage) if start_ms <= outage.end_ms => {
-                    outage.repair_ms = outage.repair_ms.max(repair_ms);
-                    outage.end_ms = outage.end_ms.max(end_ms);
-                }
-                _ => outages.push(Outage { start_ms, repair_ms, end_ms }),
-            }
-        }
+        let outages = find_outages(&node_faults, consortium);
         Self { node_faults, gateway_faults, collector_faults, outages }
     }
 
@@ -73,10 +48,12 @@ impl<'a> Schedule<'a> {
         member: &str,
         interval_ms: RangeInclusive<u64>,
     ) -> impl Iterator<Item = &&'a Fault> {
-        self.list_member_faults(member, interval_ms).filter(move |fault| fault.process == member)
+        self.list_member_faults(member, interval_ms)
+            .filter(move |fault| fault.process == member && fault.kind != FaultKind::ClockJump)
     }
 
-    /// Like [`Self::list_gateway_faults`], with the faults of the member's separate collectors.
+    /// Like [`Self::list_gateway_faults`], with wrong clocks and the faults of separate collectors,
+    /// which may only mark the member.
     pub fn list_member_faults(
         &self,
         member: &str,
@@ -84,9 +61,8 @@ impl<'a> Schedule<'a> {
     ) -> impl Iterator<Item = &&'a Fault> {
         self.gateway_faults.iter().chain(&self.collector_faults).filter(move |fault| {
             get_member_name(&fault.process) == member
-                && !matches!(fault.kind, FaultKind::ClockJump | FaultKind::GroupPartition)
-                && fault.start_ms <= *interval_ms.end()
-                && *interval_ms.start() <= get_end_ms(fault)
+                && fault.kind != FaultKind::GroupPartition
+                && is_overlapping(fault, &interval_ms)
         })
     }
 

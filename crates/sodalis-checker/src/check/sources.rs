@@ -7,7 +7,7 @@ use ipnet::IpNet;
 
 use super::run::Run;
 use super::{Promise, Report};
-use crate::history::{Entry, Status};
+use crate::history::{Entry, FaultKind, Status};
 use crate::workload::SHARED_PORT;
 
 const MIN_REPORTERS: usize = 3;
@@ -64,7 +64,34 @@ fn compute_votes(run: &Run, entry: &Entry) -> HashMap<IpNet, Votes> {
             votes.kind = kind;
         }
     }
+    let timely = select_members(&|member| run.has_timely_edge_probes(member, epoch));
+    let late_before = select_members(&|member| !run.has_timely_edge_probes(member, epoch - 1));
+    let misdated = select_members(&|member| may_misdate_records(run, entry, member));
+    for closing_epoch in [epoch - 1, epoch] {
+        for probe in run.workload.list_edge_probes(closing_epoch) {
+            let (possible_members, certain_members) =
+                match (closing_epoch == epoch, probe.is_before_close) {
+                    (true, true) | (false, false) => (possible, certain & timely),
+                    (false, true) => (possible & (late_before | misdated), 0),
+                    (true, false) => (possible & misdated, 0),
+                };
+            for prefix in list_levels(probe.address) {
+                let votes = votes.entry(prefix).or_default();
+                votes.possible |= possible_members & 1 << probe.member_index;
+                votes.certain |= certain_members & 1 << probe.member_index;
+                votes.kind = "scan";
+            }
+        }
+    }
     votes
+}
+
+/// Whether `entry` marks `member` as partial, while one of its clocks was wrong. A right clock
+/// misdates no record under any other fault.
+fn may_misdate_records(run: &Run, entry: &Entry, member: &String) -> bool {
+    let mut faults = run.schedule.list_member_faults(member, run.get_lifetime_ms(entry.epoch));
+    entry.partial_contributors.contains(member)
+        && faults.any(|fault| fault.kind == FaultKind::ClockJump)
 }
 
 fn list_levels(address: IpAddr) -> impl Iterator<Item = IpNet> {

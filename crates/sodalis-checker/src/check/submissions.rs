@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use super::excuses::may_lose_shares;
 use super::gateway_disk::RecordHistory;
 use super::run::Run;
 use super::unacknowledged::is_unacknowledged_loss;
 use super::{Promise, Report};
-use crate::history::{Endpoint, Entry, FaultKind, Status, Submission};
+use crate::history::{Endpoint, Entry, Status, Submission};
 
 pub fn check_submissions(run: &Run, report: &mut Report) {
     for (&(epoch, member), answers) in &run.submissions {
@@ -79,7 +80,7 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
             {
                 add_violation(
                     Promise::Durability,
-                    "was acknowledged, but its epoch lost shares although no disk was lost",
+                    "was acknowledged, but its epoch lost shares although a group had a copy",
                 );
             }
         }
@@ -115,17 +116,6 @@ fn is_missing_on_intact_disk(run: &Run, history: &RecordHistory, answers: &[&Sub
     run.epochs.contains(&last_answer.epoch)
         && last_answer.time_ms < read_ms
         && !history.find_loss_since(last_answer, read_ms).record
-}
-
-/// Whether a node lost synced data during the epoch, or was still unavailable at its result.
-fn may_lose_shares(run: &Run, epoch: u64) -> bool {
-    use FaultKind::{CorruptDisk, EmptyDisk, OldDisk, Replacement};
-    let (start_ms, result_ms) = run.get_lifetime_ms(epoch).into_inner();
-    run.schedule.node_faults.iter().any(|fault| {
-        let is_data_lost = matches!(fault.kind, OldDisk | EmptyDisk | CorruptDisk | Replacement);
-        let min_end_ms = if is_data_lost { start_ms } else { result_ms };
-        fault.start_ms <= result_ms && fault.healthy_ms.is_none_or(|end_ms| end_ms >= min_end_ms)
-    })
 }
 
 /// Counts the groups that accepted, or else refused, exactly this submission.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::availability::is_epoch_protected;
 use super::run::Run;
+use super::schedule::is_overlapping;
 use super::unacknowledged::is_unacknowledged_loss;
 use crate::history::Status;
 
@@ -72,6 +73,7 @@ pub fn summarize_run(run: &Run) -> String {
     lines.push(format!("epochs {:?}: {status_counts:?}", run.epochs));
     let excused_epochs = run.epochs.clone().filter(|&epoch| is_unacknowledged_loss(run, epoch));
     lines.push(format!("epochs that lost unacknowledged shares: {}", excused_epochs.count()));
+    lines.extend(describe_coverage(run));
     lines.push(describe_faulty_members(run));
     lines.push(format!("records sent: {record_count}"));
     lines.push(format!(
@@ -79,6 +81,26 @@ pub fn summarize_run(run: &Run) -> String {
     ));
     lines.push(format!("their close to result: {}", describe_durations(latencies_ms)));
     lines.join("\n") + "\n"
+}
+
+/// Counts the epochs that faults hit, those without any mark, and the edge probes that were on time.
+fn describe_coverage(run: &Run) -> [String; 3] {
+    let (faults, members) = (run.schedule.list_faults(), &run.workload.members);
+    let published = run.list_entries().filter(|entry| entry.status == Status::Published);
+    let faulty_entries = published.filter(|entry| {
+        let interval_ms = run.get_lifetime_ms(entry.epoch);
+        faults.iter().any(|fault| is_overlapping(fault, &interval_ms))
+    });
+    let entries: Vec<_> = run.list_entries().collect();
+    let unmarked_entries = (entries.iter().rev())
+        .take_while(|entry| members.iter().all(|member| entry.is_unmarked_contributor(member)));
+    let traffic = run.traffic.values().flatten();
+    let late_count = traffic.clone().filter(|traffic| traffic.has_late_edge_probes).count();
+    [
+        format!("published epochs with a fault: {}", faulty_entries.count()),
+        format!("epochs since the last absence or mark: {}", unmarked_entries.count()),
+        format!("collector-epochs with late edge probes: {late_count} of {}", traffic.count()),
+    ]
 }
 
 fn describe_faulty_members(run: &Run) -> String {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::availability::is_epoch_protected;
 use super::run::Run;
-use super::schedule::get_end_ms;
+use super::schedule::{get_group_name, is_overlapping};
 use crate::history::{Fault, FaultKind};
 
 /// The time after the close by which a timely upload has reached every group.
@@ -20,12 +20,12 @@ const ACKNOWLEDGEMENT_MS: u64 = 1250;
 pub fn is_unacknowledged_loss(run: &Run, epoch: u64) -> bool {
     let close_ms = run.get_close_ms(epoch);
     let window_ms = run.get_upload_ms(epoch)..=close_ms + ACKNOWLEDGEMENT_MS;
-    let node_faults = run.schedule.node_faults.iter().filter(|fault| {
-        is_unavailable(fault)
-            && fault.start_ms <= *window_ms.end()
-            && *window_ms.start() <= get_end_ms(fault)
-    });
-    let losing_groups: BTreeSet<_> = node_faults.map(|fault| &fault.process[..1]).collect();
+    let node_faults = run
+        .schedule
+        .node_faults
+        .iter()
+        .filter(|fault| is_unavailable(fault) && is_overlapping(fault, &window_ms));
+    let losing_groups: BTreeSet<_> = node_faults.map(|fault| get_group_name(fault)).collect();
     let is_cause = |fault: &&Fault| {
         let mut answers = run.submissions.get(&(epoch, &fault.process)).into_iter().flatten();
         // A contributor is in two seals, so its interrupted upload misses at most one group.
@@ -41,11 +41,6 @@ pub fn is_unacknowledged_loss(run: &Run, epoch: u64) -> bool {
 }
 
 fn is_unavailable(fault: &Fault) -> bool {
-    use FaultKind::{
-        ClockJump, FullDisk, GroupPartition, PacketLoss, SlowDisk, SlowLink, Starvation,
-    };
-    !matches!(
-        fault.kind,
-        ClockJump | FullDisk | GroupPartition | PacketLoss | SlowDisk | SlowLink | Starvation
-    )
+    use FaultKind::{ClockJump, FullDisk, GroupPartition};
+    !fault.kind.slows_process() && !matches!(fault.kind, ClockJump | FullDisk | GroupPartition)
 }

@@ -1,13 +1,9 @@
 //! P2: a result marks each contributor whose scan window a fault has shortened, and no other.
 
 use super::run::Run;
+use super::schedule::is_overlapping;
 use super::{Promise, Report};
 use crate::history::FaultKind;
-
-/// The default `scan_window_seconds`.
-const SCAN_WINDOW_MS: u64 = 600_000;
-/// The scan window, and a vote lifetime that is no longer than it.
-const MAX_GAP_MS: u64 = 2 * SCAN_WINDOW_MS;
 
 pub fn check_window_gaps(run: &Run, report: &mut Report) {
     for entry in run.list_entries() {
@@ -32,7 +28,8 @@ pub fn check_window_gaps(run: &Run, report: &mut Report) {
 /// Returns an earlier epoch of the window in which `member` was partial, or had a process end.
 fn find_loss_in_window(run: &Run, member: &String, epoch: u64) -> Option<u64> {
     let epoch_ms = run.workload.epoch_ms;
-    let epochs = (epoch + 1).saturating_sub(SCAN_WINDOW_MS.div_ceil(epoch_ms))..epoch;
+    let epochs =
+        (epoch + 1).saturating_sub(run.consortium.scan_window_ms.div_ceil(epoch_ms))..epoch;
     let partial_epochs = (run.entries.range(epochs.clone()))
         .filter(|(_, variants)| variants[0].1.partial_contributors.contains(member))
         .map(|(epoch, _)| *epoch);
@@ -42,13 +39,19 @@ fn find_loss_in_window(run: &Run, member: &String, epoch: u64) -> Option<u64> {
     partial_epochs.chain(exit_epochs).find(|epoch| epochs.contains(epoch))
 }
 
-/// Whether the cluster's start, a fault of `member` or a jump of a node's clock is recent.
+/// Whether the cluster's start, a fault of `member` or an outage with wrong clocks is recent.
 fn may_have_gap(run: &Run, member: &str, epoch: u64) -> bool {
-    let end_ms = *run.get_lifetime_ms(epoch).end();
-    let start_ms = epoch * run.workload.epoch_ms - MAX_GAP_MS;
+    // The scan window, and a vote lifetime that is no longer than it.
+    let start_ms =
+        (epoch * run.workload.epoch_ms).saturating_sub(2 * run.consortium.scan_window_ms);
+    let interval_ms = start_ms..=*run.get_lifetime_ms(epoch).end();
     let mut node_faults = run.schedule.node_faults.iter();
     run.get_close_ms(*run.epochs.start()) >= start_ms
-        || run.schedule.list_member_faults(member, start_ms..=end_ms).next().is_some()
-        || node_faults
-            .any(|fault| fault.kind == FaultKind::ClockJump && fault.repair_ms >= start_ms)
+        || run.schedule.list_member_faults(member, interval_ms.clone()).next().is_some()
+        || node_faults.any(|fault| {
+            let mut outages = run.schedule.list_outages(fault.start_ms..=fault.repair_ms);
+            fault.kind == FaultKind::ClockJump
+                && is_overlapping(fault, &interval_ms)
+                && outages.next().is_some()
+        })
 }

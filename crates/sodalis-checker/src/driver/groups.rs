@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use toml::Table;
 
 use super::machine::run_command;
+use crate::cluster::load_config;
 
 /// Each group's name, node count and voter count.
 pub const GROUP_SIZES: [(&str, u8, u8); 3] = [("a", 5, 3), ("b", 3, 3), ("c", 5, 5)];
@@ -51,10 +52,4 @@ pub fn create_cluster_files(
         }
     }
     Ok(fs::write(topology_path, topology.to_string())?)
-}
-
-pub fn load_config(process_directory: &Path) -> Result<Table> {
-    let path = process_directory.join("config.toml");
-    let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()));
-    Ok(text?.parse()?)
 }

@@ -7,19 +7,27 @@ use std::fs::{self, File};
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::Rng;
 use rand::rngs::StdRng;
 
 use super::disk::fill_disk;
+use super::fault_library::{FaultLibrary, Setting};
+use super::link_proxy::{LinkProxy, Shaping};
 use super::process::ChildGuard;
 use crate::history::{FaultKind, Recorder};
 
-const BRIDGE_NAMESPACE: &str = "bridge";
+pub const BRIDGE_NAMESPACE: &str = "bridge";
 /// The rate of a machine in the reference cluster, in each direction.
 const LINK_RATE: &str = "700mbit";
 const SLOW_LINK_RATES: [&str; 3] = ["2mbit", "10mbit", "100mbit"];
+const SLOW_PORT_KILOBITS_PER_SECOND: [u64; 5] = [100_000, 30_000, 10_000, 2000, 100];
+const LINK_DELAYS_MS: [u64; 7] = [10, 40, 90, 150, 300, 700, 1500];
+const SYNC_DELAYS_MS: [i64; 5] = [20, 80, 300, 1500, 5000];
+/// The last is within the two days by which a new certificate is backdated.
+const CLOCK_OFFSETS_MS: [i64; 6] = [80, 150, 400, 900, 7000, 3_600_000];
 const GROUP_SUBNET_COUNT: u8 = 3;
 const DISK_BYTES: u64 = 1 << 30;
 /// The dynamic linker expands `$LIB`.
@@ -33,6 +41,12 @@ pub struct Machine {
     pub disk_directory: PathBuf,
     /// Chooses the parameters of each fault.
     pub random: StdRng,
+    pub fault_library: Option<FaultLibrary>,
+    /// The port on which a node accepts connections.
+    pub listen_port: Option<u16>,
+    /// The delay of the machine's outbound packets outside faults.
+    pub link_delay: Duration,
+    pub link_proxy: Option<LinkProxy>,
 }
 
 /// Subnets 0 to 2 hold the groups, subnet 3 the gateways, and subnet 4 the separate collectors.
@@ -50,8 +64,8 @@ pub fn create_bridge() -> Result<()> {
 }
 
 impl Machine {
-    pub fn create_devices(&self) -> Result<()> {
-        let Self { name, address, .. } = self;
+    pub fn create_devices(&mut self) -> Result<()> {
+        let Self { name, address, .. } = &*self;
         run_command(Command::new("ip").args(["netns", "add", name]))?;
         run_in_namespace(
             BRIDGE_NAMESPACE,
@@ -66,15 +80,19 @@ impl Machine {
         ] {
             run_in_namespace(name, command_line)?;
         }
+        self.reset_link_shaping()?;
         self.set_clock_offset(0)?;
         fs::create_dir(&self.disk_directory)?;
         self.format_disk()?;
         self.mount_disk()
     }
 
-    /// Returns the variables with which libfaketime shifts only the wall clock.
-    /// A collector gets none, because the kernel's timestamps of its datagrams would not be shifted.
+    /// Returns the variables of `fault_library`, or else those with which libfaketime shifts only the
+    /// wall clock. That would not shift the timestamps of datagrams, so a collector does not get it.
     pub fn get_environment(&self) -> Vec<(&'static str, String)> {
+        if let Some(library) = &self.fault_library {
+            return library.get_environment();
+        }
         if !self.is_node() {
             return Vec::new();
         }
@@ -101,7 +119,7 @@ impl Machine {
             }
             FaultKind::ClockJump => {
                 let offset_seconds = if self.random.random() { 3600 } else { -3600 };
-                self.set_clock_offset(offset_seconds)?;
+                self.set_clock_offset(offset_seconds * 1000)?;
                 recorder.sleep_until(repair_ms);
                 self.set_clock_offset(0)?;
                 Ok(format!("{offset_seconds} s"))
@@ -113,6 +131,27 @@ impl Machine {
                 self.set_link_rate(LINK_RATE)?;
                 Ok(rate.into())
             }
+            FaultKind::LinkDelay => {
+                let delay = Duration::from_millis(self.choose_value(&LINK_DELAYS_MS));
+                let (slow, fast) = (Shaping { delay, ..Shaping::default() }, Shaping::default());
+                let shaping = self.choose_value(&[(slow, fast), (fast, slow), (slow, slow)]);
+                self.shape_link_until(shaping, repair_ms, recorder)
+            }
+            FaultKind::SlowPort => {
+                let kilobits_per_second = Some(self.choose_value(&SLOW_PORT_KILOBITS_PER_SECOND));
+                let port = Some(self.listen_port.context("the process has no listening port")?);
+                let shaping = Shaping { kilobits_per_second, port, ..Shaping::default() };
+                self.shape_link_until((shaping, shaping), repair_ms, recorder)
+            }
+            FaultKind::SlowDisk | FaultKind::HungDisk => {
+                let is_hung = kind == FaultKind::HungDisk;
+                let delay_ms = if is_hung { i64::MAX } else { self.choose_value(&SYNC_DELAYS_MS) };
+                let library = self.fault_library.as_ref().context("no --fault-library")?;
+                library.write_setting(Setting::SyncDelay, delay_ms)?;
+                recorder.sleep_until(repair_ms);
+                library.write_setting(Setting::SyncDelay, 0)?;
+                Ok(format!("{delay_ms} ms for each sync"))
+            }
             _ => {
                 let filters = self.choose_filters(kind)?;
                 self.drop_packets(&filters)?;
@@ -121,6 +160,40 @@ impl Machine {
                 Ok(filters.join(", "))
             }
         }
+    }
+
+    /// Returns the clock's new offset.
+    pub fn set_wrong_clock(&mut self) -> Result<i64> {
+        let offset_ms = self.choose_value(&CLOCK_OFFSETS_MS) * self.choose_value(&[1, -1]);
+        self.set_clock_offset(offset_ms)?;
+        Ok(offset_ms)
+    }
+
+    fn choose_value<T: Copy>(&mut self, values: &[T]) -> T {
+        values[self.random.random_range(0..values.len())]
+    }
+
+    fn shape_link_until(
+        &mut self,
+        (outbound, inbound): (Shaping, Shaping),
+        repair_ms: u64,
+        recorder: &Recorder,
+    ) -> Result<String> {
+        self.link_proxy.take().map_or(Ok(()), LinkProxy::detach_from_machine)?;
+        let proxy = LinkProxy::attach_to_machine(&self.name, outbound, inbound)?;
+        recorder.sleep_until(repair_ms);
+        proxy.detach_from_machine()?;
+        self.reset_link_shaping()?;
+        Ok(format!("outbound {outbound:?}, inbound {inbound:?}"))
+    }
+
+    fn reset_link_shaping(&mut self) -> Result<()> {
+        if !self.link_delay.is_zero() {
+            let outbound = Shaping { delay: self.link_delay, ..Shaping::default() };
+            let proxy = LinkProxy::attach_to_machine(&self.name, outbound, Shaping::default())?;
+            self.link_proxy = Some(proxy);
+        }
+        Ok(())
     }
 
     /// Kills the stopped `child` without a packet to its peers, and drops its unsynced writes, renames and
@@ -190,9 +263,12 @@ impl Machine {
         run_in_namespace(&self.name, &format!("tc qdisc replace dev eth0 {shaper}"))
     }
 
-    fn set_clock_offset(&self, offset_seconds: i32) -> Result<()> {
+    pub fn set_clock_offset(&self, offset_ms: i64) -> Result<()> {
+        if let Some(library) = &self.fault_library {
+            return library.write_setting(Setting::ClockOffset, offset_ms);
+        }
         let temporary_path = self.get_state_path("new-clock");
-        fs::write(&temporary_path, format!("{offset_seconds:+}\n"))?;
+        fs::write(&temporary_path, format!("{:+}\n", offset_ms / 1000))?;
         Ok(fs::rename(temporary_path, self.get_state_path("clock"))?)
     }
 
@@ -219,7 +295,7 @@ impl Machine {
 }
 
 /// `ip netns exec` would copy all mounts, and so keep a disk in use after its `umount`.
-fn run_in_namespace(name: &str, command_line: &str) -> Result<()> {
+pub fn run_in_namespace(name: &str, command_line: &str) -> Result<()> {
     let option = format!("--net={}", get_namespace_path(name).display());
     run_command(Command::new("nsenter").arg(option).args(command_line.split(' ')))
 }

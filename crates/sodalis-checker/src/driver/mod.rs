@@ -1,16 +1,20 @@
 //! Runs a local cluster, an agent and a seeded sequence of faults.
 
 mod disk;
+pub mod fault_library;
 pub mod groups;
 pub mod host;
+mod link_proxy;
 mod machine;
 mod machine_rounds;
 pub mod namespaces;
+mod new_version;
 mod plan;
 pub mod power_loss;
 mod process;
 mod rounds;
 pub mod sync_stall;
+mod timing_rounds;
 mod usage;
 mod windows;
 
@@ -28,6 +32,7 @@ use crate::agent::{TrafficOptions, run_agent};
 use crate::cluster::Cluster;
 use crate::history::{Event, Recorder, load_events};
 use crate::http::HttpClient;
+use new_version::Operators;
 use power_loss::SyncRecorder;
 use process::{ChildGuard, ManagedProcess, wait_until};
 use rounds::Driver;
@@ -71,6 +76,12 @@ pub struct RunOptions {
     /// The library of the example `sync_recorder`, for `power-loss` and `stragglers` rounds
     #[arg(long, conflicts_with = "namespaces")]
     pub sync_recorder: Option<PathBuf>,
+    /// The library of the example `machine_faults`, for `wrong-clocks` and `slow-nodes` rounds. It replaces libfaketime
+    #[arg(long, requires = "namespaces")]
+    pub fault_library: Option<PathBuf>,
+    /// The delay of every packet between two machines, which excuses nothing
+    #[arg(long, default_value_t = 0, requires = "namespaces")]
+    pub link_delay_ms: u64,
     /// Options for `sodalis cluster up`, or for `cluster init` with `--namespaces`
     #[arg(last = true)]
     pub cluster_arguments: Vec<String>,
@@ -80,7 +91,15 @@ pub struct RunOptions {
 pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
     ensure!(
         options.namespaces || !options.rounds.iter().any(|round| round.needs_namespaces()),
-        "the rounds node-machines, all-machines, site and blackout need --namespaces"
+        "the rounds node-machines, all-machines, site, blackout, link-delays and new-version need --namespaces"
+    );
+    ensure!(
+        options.fault_library.is_some()
+            || !options
+                .rounds
+                .iter()
+                .any(|round| matches!(round, Round::WrongClocks | Round::SlowNodes)),
+        "the rounds wrong-clocks and slow-nodes need --fault-library"
     );
     ensure!(
         options.namespaces
@@ -109,17 +128,22 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
         recorder: recorder.clone(),
         random: StdRng::seed_from_u64(options.traffic.seed),
         epoch_ms: cluster.epoch_ms,
-        max_seal_deadline_ms: cluster.max_seal_deadline_ms,
+        max_seal_deadline_ms: cluster.consortium.max_seal_deadline_ms,
         max_downtime_ms: options.max_downtime_ms,
         max_offset_ms: options.max_offset_ms,
         node_fault_count: 0,
+        operators: Operators {
+            binary: options.sodalis.clone(),
+            cluster_directory: cluster_directory.clone(),
+        },
         has_machines: options.namespaces,
     };
     let stop_file = options.dir.join("stop");
     let start_ms = recorder.get_time_ms() + cluster.epoch_ms;
+    let traffic = TrafficOptions { has_edge_probes: true, ..options.traffic.clone() };
     thread::scope(|scope| {
         let agent = scope.spawn(|| {
-            run_agent(&cluster_directory, &options.traffic, start_ms, &stop_file, recorder.clone())
+            run_agent(&cluster_directory, &traffic, start_ms, &stop_file, recorder.clone())
         });
         recorder.sleep_until(start_ms + 2 * cluster.epoch_ms);
         let result = options

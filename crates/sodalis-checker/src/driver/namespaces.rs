@@ -1,8 +1,10 @@
 //! Starts a cluster in which each process has an emulated [`Machine`].
 
+use std::net::SocketAddr;
 use std::os::unix::process::parent_id;
 use std::path::Path;
 use std::process::{Command, ExitStatus};
+use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
@@ -12,12 +14,13 @@ use serde_json::json;
 use toml::{Table, Value};
 
 use super::RunOptions;
-use super::groups::{GROUP_SIZES, create_cluster_files, load_config};
+use super::fault_library::FaultLibrary;
+use super::groups::{GROUP_SIZES, create_cluster_files};
 use super::machine::{
     CLOCK_LIBRARY, Machine, create_bridge, get_address, get_namespace_path, run_command,
 };
 use super::process::ManagedProcess;
-use crate::cluster::{Assignment, Process, get_member_name, load_assignments};
+use crate::cluster::{Assignment, Process, get_member_name, load_assignments, load_config};
 
 const ISOLATION_VARIABLE: &str = "SODALIS_CHECKER_IS_ISOLATED";
 /// The roles of a member's processes, and their subnets.
@@ -46,7 +49,10 @@ pub fn start_cluster(options: &RunOptions, directory: &Path) -> Result<Vec<Manag
     ensure!(is_isolated(), "--namespaces must not change this machine's own namespaces");
     // The dynamic linker only warns about a missing library.
     let probe = Command::new("true").env("LD_PRELOAD", CLOCK_LIBRARY).output()?;
-    ensure!(probe.stderr.is_empty(), "--namespaces needs libfaketime at {CLOCK_LIBRARY}");
+    ensure!(
+        probe.stderr.is_empty() || options.fault_library.is_some(),
+        "--namespaces needs libfaketime at {CLOCK_LIBRARY}"
+    );
     // libfaketime leaves files in /dev/shm when its process is killed.
     for mount_point in ["/run", "/dev/shm"] {
         run_command(Command::new("mount").args(["-t", "tmpfs", "tmpfs", mount_point]))?;
@@ -61,8 +67,20 @@ pub fn start_cluster(options: &RunOptions, directory: &Path) -> Result<Vec<Manag
     let mut start_machine = |role: &str, name: String, address, config: Table| -> Result<()> {
         let process_directory = directory.join(format!("{role}s/{name}"));
         let disk_directory = process_directory.join("disk");
-        let machine =
-            Machine { name, address, disk_directory, random: StdRng::from_rng(&mut random) };
+        let control_path = format!("/run/{name}.control");
+        let fault_library = (options.fault_library.as_deref())
+            .map(|library| FaultLibrary::create_control_file(library, control_path.into()));
+        let listen_address = config.get("listen").and_then(Value::as_str).map(str::parse);
+        let mut machine = Machine {
+            name,
+            address,
+            disk_directory,
+            random: StdRng::from_rng(&mut random),
+            fault_library: fault_library.transpose()?,
+            listen_port: listen_address.transpose()?.map(|address: SocketAddr| address.port()),
+            link_delay: Duration::from_millis(options.link_delay_ms),
+            link_proxy: None,
+        };
         machine.create_devices()?;
         let mut process = configure_process(&options.sodalis, role, &machine, config)?;
         let member = get_member_name(&machine.name);

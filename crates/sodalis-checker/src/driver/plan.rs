@@ -6,8 +6,8 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::rounds::{DELAY_FAULTS, GROUPS, PROCESS_FAULTS};
-use crate::cluster::Assignment;
+use super::rounds::{DELAY_FAULTS, PROCESS_FAULTS};
+use crate::cluster::{Assignment, GROUPS};
 use crate::history::FaultKind;
 
 /// The longest time by which a fault precedes the close that it is aimed at.

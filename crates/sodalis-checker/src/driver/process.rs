@@ -138,6 +138,18 @@ impl ManagedProcess {
         self.repair_fault(recorder)
     }
 
+    /// Restarts the process with a wrong wall clock, which is corrected at `repair_ms`.
+    pub fn restart_with_wrong_clock(&mut self, repair_ms: u64, recorder: &Recorder) -> Result<()> {
+        let start_ms = recorder.get_time_ms();
+        self.start_fault(FaultKind::Restart, recorder)?;
+        let offset_ms = self.machine.as_mut().context("no --namespaces")?.set_wrong_clock()?;
+        writeln!(self.open_log()?, "sodalis-checker: start with a clock offset of {offset_ms} ms")?;
+        self.repair_fault(recorder)?;
+        recorder.sleep_until(repair_ms);
+        self.machine.iter().try_for_each(|machine| machine.set_clock_offset(0))?;
+        self.record_recovery(FaultKind::ClockJump, start_ms, recorder)
+    }
+
     /// Lets the process run only for `STARVATION_SLICE_MS` at a time, until `repair_ms`.
     fn starve_process(&self, repair_ms: u64, recorder: &Recorder) -> Result<()> {
         let start_ms = recorder.get_time_ms();

@@ -11,11 +11,12 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 
 use super::machine_rounds::MACHINE_FAULTS;
+use super::new_version::Operators;
 use super::plan::{MAX_LEAD_MS, choose_interval_near_close};
 use super::process::ManagedProcess;
+use crate::cluster::GROUPS;
 use crate::history::{FaultKind, Recorder};
 
-pub const GROUPS: [&str; 3] = ["a", "b", "c"];
 pub const PROCESS_FAULTS: [FaultKind; 6] = [
     FaultKind::Kill,
     FaultKind::OldDisk,
@@ -28,7 +29,7 @@ pub const PROCESS_FAULTS: [FaultKind; 6] = [
 /// close is the one that can move a vote.
 pub const DELAY_FAULTS: [FaultKind; 4] =
     [FaultKind::Pause, FaultKind::Pause, FaultKind::Pause, FaultKind::Starvation];
-const MEMBER_FAULT_COUNT: usize = 2;
+pub const MEMBER_FAULT_COUNT: usize = 2;
 
 /// Faults that overlap. The next round starts when all processes are healthy.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -63,11 +64,24 @@ pub enum Round {
     Site,
     /// Cuts the power of all nodes and gateways
     Blackout,
+    /// Lets one epoch pass without a fault
+    Idle,
+    /// Pauses one node in each group, and two gateways or separate collectors, for under 0.9 s around a close
+    ShortPauses,
+    /// Delays one direction or both of a node's link, and of two gateways' or separate collectors'
+    LinkDelays,
+    /// Restarts as many with wrong clocks, which are corrected after three to five epochs
+    WrongClocks,
+    /// One node in each group has a slow listening port, a delayed link, or a slow or hung disk
+    SlowNodes,
+    /// Starts a configuration version while one node in each group and one gateway have full disks
+    NewVersion,
 }
 
 impl Round {
     pub fn needs_namespaces(self) -> bool {
-        matches!(self, Self::NodeMachines | Self::AllMachines | Self::Site | Self::Blackout)
+        use Round::{AllMachines, Blackout, LinkDelays, NewVersion, NodeMachines, Site};
+        matches!(self, NodeMachines | AllMachines | Site | Blackout | LinkDelays | NewVersion)
     }
 }
 
@@ -86,6 +100,7 @@ pub struct Driver {
     pub max_downtime_ms: u64,
     pub max_offset_ms: u64,
     pub node_fault_count: usize,
+    pub operators: Operators,
     pub has_machines: bool,
 }
 
@@ -153,15 +168,42 @@ impl Driver {
                 let interval_ms = self.choose_interval(round, close_ms);
                 create_faults(0..self.processes.len(), &[FaultKind::PowerLoss], interval_ms)
             }
+            Round::Idle => {
+                self.recorder.sleep_until(self.recorder.get_time_ms() + self.epoch_ms);
+                return Ok(());
+            }
+            Round::ShortPauses => self.plan_short_pauses(&groups),
+            Round::LinkDelays => self.plan_time_faults(&groups, FaultKind::LinkDelay),
+            Round::WrongClocks => {
+                let faults = self.plan_time_faults(&groups, FaultKind::ClockJump);
+                return self.apply_plan(&faults, |process, _, repair_ms, recorder| {
+                    process.restart_with_wrong_clock(repair_ms, recorder)
+                });
+            }
+            Round::SlowNodes => self.plan_slow_nodes(&groups),
+            Round::NewVersion => return self.run_new_version(&groups),
             Round::Stragglers => return self.run_stragglers(),
             Round::PowerLoss => return self.run_power_loss(),
             Round::LostCopy => return self.run_lost_copy(),
         };
+        self.inject_faults(&faults)
+    }
+
+    pub(super) fn inject_faults(&mut self, faults: &BTreeMap<usize, PlannedFault>) -> Result<()> {
+        self.apply_plan(faults, ManagedProcess::inject_fault)
+    }
+
+    /// Calls `inject` at the start of each fault, with its kind and the time of its repair.
+    fn apply_plan(
+        &mut self,
+        faults: &BTreeMap<usize, PlannedFault>,
+        inject: impl Fn(&mut ManagedProcess, FaultKind, u64, &Recorder) -> Result<()> + Sync,
+    ) -> Result<()> {
         let indices: Vec<_> = faults.keys().copied().collect();
         self.run_in_parallel(&indices, |index, process, recorder| {
             let PlannedFault { kind, interval_ms } = &faults[&index];
             recorder.sleep_until(interval_ms.start);
-            process.inject_fault(*kind, interval_ms.end, recorder)
+            inject(process, *kind, interval_ms.end, recorder)
         })
     }
 
@@ -191,9 +233,7 @@ impl Driver {
         let close_ms = (self.recorder.get_time_ms() + MAX_LEAD_MS).next_multiple_of(self.epoch_ms);
         let machine_faults: &[_] = if self.has_machines { &MACHINE_FAULTS } else { &[] };
         let kinds = [&PROCESS_FAULTS[..], &DELAY_FAULTS, machine_faults].concat();
-        let indices = (0..self.processes.len())
-            .filter(|&index| self.processes[index].process.group.is_none())
-            .choose_multiple(&mut self.random, MEMBER_FAULT_COUNT);
+        let indices = self.choose_member_processes();
         let plan_fault = |index| {
             let kind = kinds[self.random.random_range(0..kinds.len())];
             let interval_ms = choose_interval_near_close(&mut self.random, close_ms, self.epoch_ms);

@@ -10,9 +10,9 @@ use nix::sys::signal::Signal;
 use serde_json::Value;
 
 use super::process::{wait_until, wait_until_deadline};
-use super::rounds::{Driver, GROUPS};
+use super::rounds::Driver;
 use super::sync_stall::SyncStall;
-use crate::cluster::UPLOAD_OFFSET_MS;
+use crate::cluster::{GROUPS, UPLOAD_OFFSET_MS};
 use crate::history::{Event, FaultKind};
 use crate::http::HttpClient;
 

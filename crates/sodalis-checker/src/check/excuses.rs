@@ -1,0 +1,73 @@
+//! Which faults excuse a failed epoch or an absent member.
+
+use std::collections::BTreeSet;
+
+use super::availability::is_epoch_protected;
+use super::outages::count_nodes;
+use super::run::Run;
+use super::schedule::{get_end_ms, get_group_name, is_overlapping};
+use crate::history::{Entry, Fault, FaultKind};
+
+/// The most by which a group's time is ahead of both other groups'.
+const MAX_CLOCK_LEAD_MS: u64 = 1000;
+
+pub fn is_failure_excused(run: &Run, entry: &Entry) -> bool {
+    let epoch = entry.epoch;
+    let has_outage = !is_epoch_protected(run, epoch);
+    let (start_ms, result_ms) = run.get_lifetime_ms(epoch).into_inner();
+    match entry.reason.as_ref().and_then(|reason| reason.as_str()) {
+        Some("timeout") => {
+            let deadline_ms = run.get_close_ms(epoch) + run.consortium.vote_deadline_ms;
+            has_outage && result_ms >= deadline_ms - MAX_CLOCK_LEAD_MS
+        }
+        Some("overload" | "late_configuration") => has_outage,
+        Some("lost_shares") => has_outage || may_lose_shares(run, epoch),
+        // A majority with old disks may contradict its votes.
+        Some("disagreement") => exceeds_fault_limit(run, |fault| {
+            fault.kind.loses_data() && is_overlapping(fault, &(start_ms..=result_ms))
+        }),
+        _ => false,
+    }
+}
+
+/// Whether every node of a group that held a copy of some shares may have lost its data during the
+/// epoch, or may still have been unavailable at its result.
+pub fn may_lose_shares(run: &Run, epoch: u64) -> bool {
+    let (start_ms, result_ms) = run.get_lifetime_ms(epoch).into_inner();
+    exceeds_fault_limit(run, |fault| {
+        let min_end_ms = if fault.kind.loses_data() { start_ms } else { result_ms };
+        fault.kind != FaultKind::ClockJump
+            && fault.start_ms <= result_ms
+            && get_end_ms(fault) >= min_end_ms
+    })
+}
+
+/// Whether `predicate` holds for the faults of more nodes of one group than that group tolerates.
+fn exceeds_fault_limit(run: &Run, predicate: impl Fn(&Fault) -> bool) -> bool {
+    run.consortium.groups.iter().any(|(name, group)| {
+        let is_selected = |fault: &Fault| get_group_name(fault) == name && predicate(fault);
+        count_nodes(&run.schedule.node_faults, is_selected) > group.get_fault_limit()
+    })
+}
+
+/// Whether `member` may be missing from the contributors of `epoch`.
+pub fn is_absence_excused(run: &Run, member: &String, epoch: u64) -> bool {
+    let close_ms = run.get_close_ms(epoch);
+    let result_ms = *run.get_lifetime_ms(epoch).end();
+    // The groups do not wait for a member that was absent, so a recovered one may lose one epoch.
+    let was_contributor = (run.entries.get(&(epoch - 1)))
+        .is_some_and(|variants| variants[0].1.contributors.contains(member));
+    let start_ms = if was_contributor { close_ms } else { run.get_close_ms(epoch - 1) };
+    // The seal of a group without a majority is later than its deadline.
+    let has_outage = !is_epoch_protected(run, epoch);
+    let deadline_ms = close_ms + run.consortium.max_seal_deadline_ms;
+    let end_ms = if has_outage { result_ms } else { result_ms.min(deadline_ms) };
+    let is_gateway_faulty = (run.schedule.list_gateway_faults(member, start_ms..=end_ms))
+        .any(|fault| fault.kind != FaultKind::FullDisk);
+    // Two seals make a contributor, so the outage of one group alone leaves out no member.
+    let faulty_groups: BTreeSet<_> = (run.schedule.node_faults.iter())
+        .filter(|fault| is_overlapping(fault, &(close_ms..=result_ms)))
+        .map(|fault| get_group_name(fault))
+        .collect();
+    is_gateway_faulty || has_outage && faulty_groups.len() > 1
+}
