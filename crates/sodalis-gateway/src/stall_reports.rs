@@ -29,10 +29,12 @@ impl Gateway {
             let restored_groups = self.report_late_entry(&peers, is_ledger_uploaded).await;
             if restored_groups.len() >= MIN_RESTORED_GROUP_COUNT {
                 last_restore = Some((restored_groups, report_time));
-            } else {
-                last_restore.take_if(|(_, time)| {
-                    is_ledger_uploaded || time.elapsed() > UPLOAD_RETRY_DURATION
-                });
+            } else if last_restore
+                .take_if(|(_, time)| is_ledger_uploaded || time.elapsed() > UPLOAD_RETRY_DURATION)
+                .is_some()
+            {
+                // Other gateways may have returned results that this one found at no node.
+                self.ledger.request_backfill();
             }
             peers.retain(|peer| {
                 last_restore.as_ref().is_some_and(|(groups, _)| groups.contains(&peer.party))

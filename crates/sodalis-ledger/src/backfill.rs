@@ -8,18 +8,26 @@ use std::time::Duration;
 use sodalis_net::Peer;
 use sodalis_net::timeouts::MAX_ENTRY_POLL_DURATION;
 use sodalis_protocol::Epoch;
-use tokio::time::sleep;
+use tokio::time::timeout;
 
 use crate::follower::Follower;
 use crate::survey::ResultPart;
-use crate::{LedgerError, fetch_entries};
+use crate::{Ledger, LedgerError, fetch_entries};
 
 const BACKFILL_INTERVAL: Duration = Duration::from_secs(300);
+
+impl Ledger {
+    /// Makes [`Self::follow_peers`] look for the skipped results at once.
+    pub fn request_backfill(&self) {
+        self.storage.backfill_request.notify_one();
+    }
+}
 
 impl Follower {
     pub(crate) async fn backfill_periodically(&self) -> Infallible {
         loop {
-            sleep(BACKFILL_INTERVAL).await;
+            let _ =
+                timeout(BACKFILL_INTERVAL, self.ledger.storage.backfill_request.notified()).await;
             if let Err(error) = self.backfill_entries().await {
                 tracing::warn!(%error, "cannot fill the gaps in the ledger");
             }

@@ -54,6 +54,8 @@ pub(crate) struct Storage {
     write_error: watch::Sender<Option<String>>,
     /// Wakes [`Ledger::save_continuously`].
     save_request: Notify,
+    /// See [`Ledger::request_backfill`].
+    pub backfill_request: Notify,
     /// See [`Ledger::get_contradiction`].
     contradiction: Mutex<Option<String>>,
     /// The argument of [`Ledger::enforce_retention`].
@@ -271,6 +273,7 @@ impl Storage {
             next_saved_epoch: Mutex::default(),
             write_error: watch::Sender::default(),
             save_request: Notify::new(),
+            backfill_request: Notify::new(),
             contradiction: Mutex::default(),
             retention: Mutex::default(),
             bodies,

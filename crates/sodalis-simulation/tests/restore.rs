@@ -234,18 +234,26 @@ fn check_upload(upload_delay: Duration, prepare: impl FnOnce(&Machine)) {
         sleep(upload_delay).await;
         set_paused(false);
         check_continuation(&cluster, &cluster.gateways[1], &expected).await;
+        cluster.gateways[0].file_system.lock().is_full = false;
         check_refill(&cluster, &backup).await;
     });
 }
 
-/// Requires that the last gateway gets every body that `backup` lacks from the groups.
+/// Requires every body at the first gateway, and at the last one after a restore from `backup`.
 async fn check_refill(cluster: &Cluster, backup: &Backup) {
     let gateway = cluster.gateways.last().unwrap();
     restore_ledger(gateway, backup);
     gateway.start_process();
     sleep(Duration::from_secs(30)).await;
     let list_bodies = |it: &Machine| it.get_disk().list_directory(BODY_DIRECTORY).unwrap();
-    assert_eq!(list_bodies(gateway), list_bodies(&cluster.gateways[1]));
+    let expected = list_bodies(&cluster.gateways[1]);
+    assert_eq!(list_bodies(gateway), expected);
+    // A slow disk may lack the newest body.
+    let bodies = list_bodies(&cluster.gateways[0]);
+    assert!(
+        bodies.starts_with(&expected[..expected.len() - 1]),
+        "the first gateway has {bodies:?}"
+    );
 }
 
 #[test]
