@@ -1,6 +1,7 @@
 """A webhook that needs over 60 s for the current listings is sent back to the beginning at every compaction, forever.
 
 The receiver answers each request with 200 after 5 ms an event, which is about 7.5 s. --control keeps the default retention instead of 1 minute.
+The first compaction deletes undelivered events, so one new start is right, and the receiver needs about 180 s.
 """
 
 import time
@@ -29,7 +30,7 @@ def check_webhook():
         send_traffic(cluster, 18)
         gateway.restart_with_config(f'{tables}[[webhooks]]\nurl = "{receiver.url}"', retention)
         start_time = time.time()
-        for _ in range(15):
+        for _ in range(24):
             send_traffic(cluster, 10)
             entries = wait_until(gateway.get_entries, 10, "the blocklist")
             missing_count = len(set(entries) - set(receiver.rules))

@@ -13,6 +13,7 @@ use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 use sodalis_history::{EventCursor, EventType};
 use sodalis_protocol::Digest;
+use tokio::time::Instant;
 use ureq::http::{Uri, header};
 use ureq::tls::{RootCerts, TlsConfig};
 
@@ -23,7 +24,8 @@ use crate::metrics::add_metric;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
-/// A request takes batches until it has this many bytes. Receivers commonly refuse 1 MB.
+/// A request takes batches until it has this many bytes, or fewer for a slow receiver. Receivers
+/// commonly refuse 1 MB.
 const TARGET_REQUEST_BYTES: usize = 512 << 10;
 
 /// One `[[webhooks]]` table of `gateway.toml`.
@@ -131,8 +133,16 @@ impl Webhook {
     pub async fn deliver_events(&self, frontend: &Frontend) -> Infallible {
         let mut backoff = frontend.gateway.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         let (mut appends, mut cursor) = (frontend.events.watch_last_id(), None);
+        let mut target_bytes = TARGET_REQUEST_BYTES;
         loop {
-            let result = self.deliver_next_events(frontend, &mut cursor).await;
+            let start = Instant::now();
+            let result = self.deliver_next_events(frontend, &mut cursor, target_bytes).await;
+            // The same request would time out again.
+            if start.elapsed() >= REQUEST_TIMEOUT {
+                target_bytes = target_bytes.div_ceil(4);
+            } else if matches!(result, Ok(false)) {
+                target_bytes = TARGET_REQUEST_BYTES;
+            }
             self.record_error(result.as_ref().err().map(|error| format!("{error:#}")));
             match result {
                 Ok(true) => backoff.reset_delay(),
@@ -156,6 +166,7 @@ impl Webhook {
         &self,
         frontend: &Frontend,
         acknowledged: &mut Option<EventCursor>,
+        target_bytes: usize,
     ) -> anyhow::Result<bool> {
         let (feed, name) = (&frontend.events, self.cursor_name.clone());
         let start = match *acknowledged {
@@ -164,7 +175,7 @@ impl Webhook {
         };
         let (mut cursor, mut events, mut has_gap) = (start, String::new(), false);
         let types = &self.receiver.settings.types;
-        while events.len() < TARGET_REQUEST_BYTES {
+        while events.len() < target_bytes {
             let batch = feed.use_log(move |log| log.read_batch(cursor.after_id)).await?;
             // The stored cursor is as old as the log, so the receiver may have lost events too.
             if batch.loss_id != cursor.loss_id || !cursor.advance_past(&batch) {

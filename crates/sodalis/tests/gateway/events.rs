@@ -180,6 +180,27 @@ fn own_source_count_exceeds_the_limit_of_the_status() {
     assert_contains(&gateway.fetch_text("/metrics"), "sodalis_gateway_own_sources 120\n");
 }
 
+/// It takes 10 s, after which the first request has timed out.
+#[test]
+fn webhook_that_times_out_on_a_full_request_gets_smaller_ones() {
+    let received_count = Arc::new(Mutex::new(0));
+    let shared_count = received_count.clone();
+    let receive = async move |axum::Json(body): axum::Json<Value>| {
+        let event_count = body["events"].as_array().unwrap().len();
+        if event_count > 600 {
+            std::future::pending::<()>().await;
+        }
+        *shared_count.lock().unwrap() += event_count;
+    };
+    let router = axum::Router::new().route("/", axum::routing::post(receive));
+    let server = HttpServer::start_router(router);
+    let gateway = TestGateway::start_gateway(&format!("[[webhooks]]\nurl = '{}/'", server.url));
+    gateway.publish_sources(create_scanners(2000));
+    wait_until("the receiver has every event", || {
+        (*received_count.lock().unwrap() >= 2000).then_some(())
+    });
+}
+
 #[test]
 fn webhook_loses_no_event_to_a_failing_receiver_or_a_restart() {
     let state = Arc::new(Mutex::new((StatusCode::OK, Vec::new())));
