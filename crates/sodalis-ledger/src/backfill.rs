@@ -8,16 +8,18 @@ use std::time::Duration;
 use sodalis_net::Peer;
 use sodalis_net::timeouts::MAX_ENTRY_POLL_DURATION;
 use sodalis_protocol::Epoch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::follower::Follower;
 use crate::survey::ResultPart;
 use crate::{Ledger, LedgerError, fetch_entries};
 
 const BACKFILL_INTERVAL: Duration = Duration::from_secs(300);
+/// Covers the gateways' uploads after a restore, which start once a node has skipped the same gap.
+const REQUESTED_BACKFILL_DELAY: Duration = Duration::from_secs(5);
 
 impl Ledger {
-    /// Makes [`Self::follow_peers`] look for the skipped results at once.
+    /// Makes [`Self::follow_peers`] look for the skipped results after `REQUESTED_BACKFILL_DELAY`.
     pub fn request_backfill(&self) {
         self.storage.backfill_request.notify_one();
     }
@@ -26,8 +28,10 @@ impl Ledger {
 impl Follower {
     pub(crate) async fn backfill_periodically(&self) -> Infallible {
         loop {
-            let _ =
-                timeout(BACKFILL_INTERVAL, self.ledger.storage.backfill_request.notified()).await;
+            let request = self.ledger.storage.backfill_request.notified();
+            if timeout(BACKFILL_INTERVAL, request).await.is_ok() {
+                sleep(REQUESTED_BACKFILL_DELAY).await;
+            }
             if let Err(error) = self.backfill_entries().await {
                 tracing::warn!(%error, "cannot fill the gaps in the ledger");
             }

@@ -261,6 +261,7 @@ impl Follower {
             return GapPolicy::Reject;
         }
         tracing::warn!("no group retains the epochs from {expected} until {received}");
+        self.ledger.request_backfill();
         GapPolicy::Allow
     }
 
