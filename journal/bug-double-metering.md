@@ -3,10 +3,10 @@
 - **Found by:** An [audit](audit.md) of the decoders against the specifications.
 - **Symptom:** Rates and probe counts were doubled, beside a warning.
 - **Cause:** Every record counted. [Removing egress records by interface](audit.md#packets-that-are-metered-twice) had lost traffic.
-- **Fix:** A 5-tuple counts in the direction in which its exporter reports it first. Two samplers rarely select the same short flow. So once an input
+- **Fix:** A 5-tuple counts in the direction in which its exporter reports it first, until it [moves to ingress](bug-egress-record-hides-flood.md). Two samplers rarely select the same short flow. So once an input
   interface has had a duplicate, its egress records are also removed where their destination /24 and protocol have ingress records, at no higher interval.
   A biflow's reverse record, which passes any `direction`, takes part with the direction of its forward record.
-- **Cost:** 12 MiB a listener. An exporter with duplicates is decoded whole, with up to five table lookups a record (not measured). After a meter is removed,
+- **Cost:** 14 MiB a listener. An exporter with duplicates is decoded whole, with up to five table lookups a record (not measured). After a meter is removed,
   its flows are missing for up to 65 s.
 - **Open:** Two exporters, and exports without a direction, still need `external_interfaces`. Equal records of two routers may be the halves of a
   load-balanced flow, and may reach different collectors.

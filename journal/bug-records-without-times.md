@@ -5,7 +5,8 @@
 - **Cause:** An unknown duration was read as 0.
 - **Fix:** Such a record covers the time since its flow's previous one, or else the exporter's last measured active timeout. A warning names
   the fields. Until one flow has had two records, a record of 8 packets or more covers 60 s.
-- **Cost:** Until then, a flood behind a short timeout shows late, or not at all if it lasts for one record. The checker's records now state a duration.
+- **Cost:** Until then, a flood behind a short timeout shows late, or not at all if it lasts for one record. 0.2.0 showed it (`reproductions/formats/short-flood-without-times.py`),
+  but its records equal those of an ordinary sender behind a timeout of 60 s. The checker's records now state a duration.
 - **Open:** An exporter's first datagram in a file still counts in one epoch: a file of one export has no other epoch, and would show no flood.
 - **Test:** `continued_flows::record_without_times_covers_the_active_timeout`, `first_record_without_times_is_no_burst`,
   and the expected failure `misread_feeds::first_datagram_of_a_file_without_times_is_no_burst` in `sodalis-flow`.

@@ -5,5 +5,5 @@
 - **Cause:** `drops` was not used, because it may be the total of the whole agent.
 - **Fix:** A data source's drops raise the intervals of its next samples, as far as its `sample_pool` confirms them. The factor is a mean over 256 samples,
   and ends 1 s after the last drop, so that no innocent sample stands for a burst.
-- **Cost:** 6 MiB a listener. The factor is at most 16, and agents without a true pool are not corrected.
+- **Cost:** 8 MiB a listener. The factor is at most 16, and agents without a true pool are not corrected.
 - **Test:** `agent_drops` in `sodalis-flow`.

@@ -9,17 +9,29 @@ use std::net::IpAddr;
 use crate::bounded_map::BoundedMap;
 use crate::{Direction, FlowRecord};
 
-/// About 12 MiB.
+/// About 14 MiB.
 const MAX_ENTRIES: usize = 1 << 18;
 /// A meter that sees a flow exports it within the longest documented active timeout.
 const MAX_AGE_MILLIS: u64 = crate::health::LONG_FLOW_MILLIS as u64;
+/// A record with fewer sampled packets is too imprecise to show a loss between the meters.
+const MIN_COMPARED_PACKETS: u32 = 8;
 
 /// The latest record of a flow, an interface or a path.
 #[derive(Clone, Copy)]
 struct Sighting {
     unix_millis: u64,
     sampling_interval: u32,
+    packets: u32,
     direction: Direction,
+}
+
+impl Sighting {
+    /// Returns whether `other` lacks most of this record's packets.
+    fn is_far_larger(&self, other: &Self) -> bool {
+        let [own_count, other_count] =
+            [self, other].map(|it| u64::from(it.packets) * u64::from(it.sampling_interval));
+        self.packets >= MIN_COMPARED_PACKETS && own_count / 2 > other_count
+    }
 }
 
 #[derive(Hash)]
@@ -53,7 +65,8 @@ impl MeterTable {
     ) -> bool {
         let Some(direction) = record.direction.or(record.forward_direction) else { return false };
         let sampling_interval = record.sampling_interval.map_or(1, u32::from);
-        let new = Sighting { unix_millis, sampling_interval, direction };
+        let packets = record.packets.unwrap_or(1).try_into().unwrap_or(u32::MAX);
+        let new = Sighting { unix_millis, sampling_interval, packets, direction };
         // The two ends of a connection may take turns as the source of its biflows.
         let meter = (exporter, record.direction.is_none());
         let ports = [record.src_port, record.dst_port];
@@ -72,11 +85,17 @@ impl MeterTable {
         }
         let is_duplicate = match (self.find_sighting(flow, unix_millis), hashes) {
             (Some(counted), _) if counted.direction == direction => false,
-            (Some(_), _) => {
+            (Some(counted), _) => {
                 if let Some([interface, _]) = hashes {
                     self.store_sighting(interface, new);
                 }
-                true
+                // The egress meter lacks what a saturated link or a policer has dropped, so a flow
+                // moves to the ingress meter unless that samples less.
+                let is_ingress = direction == Direction::Ingress;
+                if is_ingress && sampling_interval <= counted.sampling_interval {
+                    self.store_sighting(flow, new);
+                }
+                !(is_ingress && new.is_far_larger(&counted))
             }
             // Two samplers rarely select the same short flow. A lower interval shows more scans.
             (None, Some([interface, path])) if direction == Direction::Egress => {

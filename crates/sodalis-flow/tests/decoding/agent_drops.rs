@@ -39,3 +39,29 @@ fn no_sample_stands_for_a_burst_of_drops_or_for_an_earlier_overload() {
     // After a restart of the agent.
     assert_eq!(decode_interval(&mut decoder, 1200, 500, 2), 100);
 }
+
+#[test]
+fn steady_drops_do_not_prolong_an_earlier_overload() {
+    // The overload directly precedes the steady drops, or lies in an outage of 5 minutes.
+    for (start_millis, burst_count, first_checked_index) in [(10, 100_000, 11), (300_000, 3000, 10)]
+    {
+        let mut decoder = TestDecoder::create_for_member();
+        decode_interval(&mut decoder, 0, 100, 1);
+        let intervals = Vec::from_iter((0..100).map(|index| {
+            let drops = burst_count + index;
+            decode_interval(&mut decoder, start_millis + 100 * index, 100 * (drops + index), drops)
+        }));
+        assert_eq!(intervals[first_checked_index..].iter().max(), Some(&200), "{intervals:?}");
+    }
+}
+
+#[test]
+fn counters_of_two_samplers_with_one_data_source_show_no_drops() {
+    let mut decoder = TestDecoder::create_for_member();
+    for number in 1..100 {
+        let intervals = [(10_000_000, 9000), (0, 7)].map(|(first_pool, drops)| {
+            decode_interval(&mut decoder, 100 * number, first_pool + 100 * number, drops)
+        });
+        assert_eq!(intervals, [100; 2], "number={number}");
+    }
+}

@@ -26,6 +26,7 @@ fn packet_that_is_metered_on_ingress_and_egress_counts_once() {
     }
 }
 
+/// An ingress meter may see only part of an interface's packets, such as those without MPLS labels.
 #[test]
 fn ingress_record_removes_no_egress_record_of_another_flow_of_its_interface() {
     let mut decoder = TestDecoder::create_for_member();
@@ -78,5 +79,26 @@ fn biflow_whose_source_changes_is_no_duplicate() {
             count_records(&mut decoder, direction, 1, &[&counters[..], &swapped].concat()),
             2
         );
+    }
+}
+
+#[test]
+fn packets_that_are_dropped_before_the_egress_meter_count() {
+    for interval in [10, 100, 1000] {
+        let mut decoder = TestDecoder::create_for_member();
+        for expected in [[1, 1], [0, 1]] {
+            let egress_count = count_records(&mut decoder, EGRESS, 1, &[(2, 4, 10)]);
+            let fields = [(2, 4, 5000), (34, 4, interval)];
+            let ingress_count = count_records(&mut decoder, INGRESS, 1, &fields);
+            assert_eq!([egress_count, ingress_count], expected, "interval={interval}");
+        }
+    }
+}
+
+#[test]
+fn samples_of_a_flow_move_to_the_ingress_meter() {
+    let mut decoder = TestDecoder::create_for_member();
+    for (direction, expected) in [(EGRESS, 1), (INGRESS, 0), (INGRESS, 1), (EGRESS, 0)] {
+        assert_eq!(count_records(&mut decoder, direction, 1, &[(2, 4, 1)]), expected);
     }
 }

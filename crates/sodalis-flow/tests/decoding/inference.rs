@@ -123,7 +123,6 @@ fn encode_metered_flow(direction: u64, input_interface: u64) -> Vec<u8> {
     encode_ipfix(&encode_flow(&[(61, 1, direction), (10, 4, input_interface), (14, 4, 9)]))
 }
 
-/// An ingress meter may see only part of an interface's packets, such as those without MPLS labels.
 #[test]
 fn direction_of_a_probe_with_one_interface_removes_no_record() {
     for settings in ["", "external_interfaces = [9]"] {
