@@ -56,6 +56,8 @@ impl Node {
         let initial_state = ReplicatedState(GroupState::new(consortium.borrow().get_genesis()));
         let replica =
             Replica::start_raft(host.clone(), client.clone(), router, replica, initial_state)?;
+        let states = replica.watch_state();
+        ledger.observe_group_state(move || states.borrow().0.clone());
         let context = Arc::new(NodeContext {
             group,
             name,

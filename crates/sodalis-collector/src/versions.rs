@@ -48,10 +48,7 @@ impl VersionFollower {
     /// Appends those of `versions` that are new.
     pub(crate) fn append_versions(&self, versions: &[SignedConfiguration]) -> anyhow::Result<()> {
         let known_version = self.get_version();
-        let mut extended = Consortium::clone(&self.consortium.borrow());
-        for signed in versions.iter().filter(|it| it.configuration.version > known_version) {
-            extended.append_version(signed.clone())?;
-        }
+        let extended = self.consortium.borrow().create_extension(versions)?;
         if extended.get_latest().version > known_version {
             tracing::info!("accepted configuration version {}", extended.get_latest().version);
             self.consortium.send_replace(Arc::new(extended));

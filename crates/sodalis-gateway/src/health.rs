@@ -101,6 +101,8 @@ impl Gateway {
 
     fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 11] {
         let is_absent = self.result_health.lock().is_absent;
+        let contradiction =
+            self.ledger.get_contradiction().or(self.ledger.get_configuration_fork());
         let absence = "the newest result lacks this member; /v1/submissions/{epoch} has the cause";
         [
             ("groups_unreachable", self.check_groups()),
@@ -113,7 +115,7 @@ impl Gateway {
             ("member_absent", is_absent.then(|| (absence.to_owned(), false))),
             ("sources_out_of_scope", self.check_scope()),
             ("disk_failing", self.check_disk()),
-            ("ledger_contradicted", self.ledger.get_contradiction().map(|message| (message, true))),
+            ("ledger_contradicted", contradiction.map(|message| (message, true))),
         ]
     }
 

@@ -2,13 +2,14 @@
 
 use std::convert::Infallible;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sodalis_host::Host;
+use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::ledger::{ChainHead, Entry, EntryError};
 use sodalis_protocol::{Consortium, Epoch};
 use tokio::sync::{Notify, watch};
@@ -17,6 +18,7 @@ use tokio::time::timeout;
 use crate::bodies::BodyStore;
 use crate::compression::{decompress_body, hash_content};
 use crate::entries::EntryStore;
+use crate::versions::ForkState;
 use crate::{BodyId, LedgerError};
 
 /// The encoded size at which [`Ledger::read_entries`] ends a batch.
@@ -33,7 +35,11 @@ const MAX_UNSAVED_ENTRY_COUNT: usize = 25_920;
 pub struct Ledger {
     pub(crate) host: Arc<dyn Host>,
     pub(crate) storage: Arc<Storage>,
+    pub(crate) fork: Arc<Mutex<ForkState>>,
+    group_state: Arc<OnceLock<GroupStateReader>>,
 }
+
+type GroupStateReader = Box<dyn Fn() -> GroupState + Send + Sync>;
 
 /// The blocking half of a [`Ledger`]. Each change is one job, so cancellation cannot split it.
 pub(crate) struct Storage {
@@ -80,7 +86,17 @@ impl Ledger {
         let storage_host = host.clone();
         let storage =
             host.run_blocking(move || Storage::open_on_host(storage_host, consortium)).await?;
-        Ok(Self { host, storage: Arc::new(storage) })
+        let (fork, group_state) = Default::default();
+        Ok(Self { host, storage: Arc::new(storage), fork, group_state })
+    }
+
+    /// Shows a node's configuration history the entries that its group is about to sign or store.
+    pub fn observe_group_state(&self, get_state: impl Fn() -> GroupState + Send + Sync + 'static) {
+        self.group_state.get_or_init(|| Box::new(get_state));
+    }
+
+    pub(crate) fn find_group_state(&self) -> Option<GroupState> {
+        self.group_state.get().map(|get_state| get_state())
     }
 
     /// Makes [`Self::follow_peers`] serve each verified result before it writes it, and from memory

@@ -131,13 +131,52 @@ impl Participant {
         self.versions.add_routes(router);
     }
 
-    /// Takes up new signing keys, and new configuration versions from the file and the groups.
+    /// Takes up new signing keys and certificates, and new configuration versions from the file and the groups.
     pub async fn follow_changes(&self, ledger: &Ledger) -> Infallible {
         let client = self.create_client();
         tokio::select! {
             never = self.versions.follow_groups(&client, ledger) => never,
             never = self.reload_files(ledger) => never,
+            never = self.reload_certificate() => never,
         }
+    }
+
+    /// A group of three voters could not restart one for a renewal while another is down.
+    async fn reload_certificate(&self) -> Infallible {
+        let path = self.key_directory.join(Credentials::CERTIFICATE_FILE);
+        let (mut loaded_time, mut last_error) = (None, String::new());
+        loop {
+            let time = path.metadata().and_then(|metadata| metadata.modified()).ok();
+            if time != loaded_time {
+                match self.renew_certificate().await.map_err(|error| format!("{error:#}")) {
+                    Ok(()) => (loaded_time, last_error) = (time, String::new()),
+                    Err(error) if error == last_error => {}
+                    Err(error) => {
+                        tracing::warn!("not using the new {} yet: {error}", path.display());
+                        last_error = error;
+                    }
+                }
+            }
+            tokio::time::sleep(RELOAD_INTERVAL).await;
+        }
+    }
+
+    /// Fails unless the version in effect has the authority. Members may lack a pending one.
+    async fn renew_certificate(&self) -> anyhow::Result<()> {
+        let key_directory = self.key_directory.clone();
+        let credentials =
+            self.host.run_blocking(move || Credentials::load_directory(&key_directory)).await?;
+        let history = self.watch_consortium().borrow().clone();
+        let version = history.get_configuration(history.get_epoch_at(self.host.get_unix_millis()));
+        let party = &self.transport.get_identity().party;
+        let trust =
+            TrustStore::new(version.get_authorities(party).iter().map(|pem| (party.clone(), pem)))?;
+        let is_new = (self.transport.renew_credentials(&credentials, &trust))
+            .with_context(|| format!("version {} is in effect", version.version))?;
+        if is_new {
+            tracing::info!("using the renewed certificate");
+        }
+        Ok(())
     }
 
     async fn reload_files(&self, ledger: &Ledger) -> Infallible {

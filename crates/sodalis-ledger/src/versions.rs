@@ -4,6 +4,9 @@
 //! aggregator nodes. The stored copy pins the history: nothing that contradicts it is accepted.
 
 mod admission;
+mod fork;
+#[cfg(test)]
+mod fork_tests;
 #[cfg(test)]
 mod outage_tests;
 mod proof;
@@ -17,7 +20,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use futures::FutureExt;
 use futures::future::select_all;
 use parking_lot::Mutex;
@@ -32,6 +35,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use self::admission::Source;
+pub(crate) use self::fork::ForkState;
 use self::proof::VersionProof;
 use self::service::{GetNextVersions, POLL_DURATION};
 pub use self::service::{GetVersionReport, VersionReport};
@@ -152,8 +156,10 @@ impl VersionStore {
         }
         self.set_installed(Arc::new(installed.clone()));
         let mut known_version = stored.get_latest().version;
-        while let versions @ [.., last] = installed.get_next_versions(known_version) {
+        while let [.., last] = installed.get_next_versions(known_version) {
             known_version = last.configuration.version;
+            // The file may have the signatures of a known version that was abandoned.
+            let versions = &installed.get_versions()[..known_version as usize];
             while let Err(error) =
                 self.offer_versions(versions, Source::InstalledFile, ledger).await
             {
@@ -177,9 +183,9 @@ impl VersionStore {
             self.retry_failed_writes().boxed(),
             self.distrust_refused_file(ledger).boxed(),
             self.offer_proofs(client, ledger).boxed(),
+            self.withdraw_refused_versions(client, ledger).boxed(),
         ];
         if let Party::Group(group) = self.party {
-            tasks.push(self.withdraw_refused_versions(client, ledger).boxed());
             tasks.push(self.accept_proofs(ledger).boxed());
             let endpoint_count = self.list_endpoints(group).len();
             targets.extend((0..endpoint_count).map(|index| (group, Some(index))));
@@ -231,6 +237,12 @@ impl VersionStore {
                 response = client.call_rpc(&peer, &request, POLL_TIMEOUT) => response,
             };
             let is_accepted = match response.as_deref() {
+                Ok(versions @ [.., last])
+                    if let Err(error) = self.check_fork(versions, ledger).await =>
+                {
+                    self.report_refusal(last.configuration.version, &error);
+                    false
+                }
                 Ok(versions @ [.., last]) => match self.record_served_version(group, last) {
                     Some(source) => {
                         self.offer_versions(versions, source, ledger).await.is_ok()
@@ -289,31 +301,21 @@ impl VersionStore {
         ledger: &Ledger,
     ) -> anyhow::Result<()> {
         let known = self.consortium.borrow().clone();
-        let mut extended = (*known).clone();
-        for signed in versions.iter().filter(|signed| !known.get_versions().contains(signed)) {
-            let version = signed.configuration.version;
-            // Anybody can sign a version without a known base.
-            if let Some(known_hash) = known.find_hash(version)
-                && known.find_base(&signed.configuration).is_some()
-                && let hash = known.verify_signatures(signed)?
-                && hash != known_hash
-            {
-                bail!(
-                    "the history has forked: the operators have signed both {hash} and \
-                     {known_hash}, which this process uses; on the side that the ledger does not \
-                     follow, replace the installed and the stored {STORED_CONSORTIUM_FILE}, and restart"
-                );
-            }
-            extended.append_version(signed.clone())?;
-        }
+        let extended = known.create_extension(versions)?;
         let Some(changed_epoch) = extended.find_first_changed_epoch(known.get_latest().version)
         else {
             return Ok(());
         };
-        let current_epoch = known.get_epoch_at(self.host.get_unix_millis());
+        let (version, first_epoch) =
+            (extended.get_latest().version, extended.get_latest().first_epoch);
+        let (wall_epoch, head) =
+            (known.get_epoch_at(self.host.get_unix_millis()), ledger.get_head());
+        // The ledger shows that an epoch has started, also if this process's clock is behind.
+        let current_epoch =
+            if head == known.get_genesis() { wall_epoch } else { wall_epoch.max(head.next_epoch) };
         let installed = self.trusted.borrow().installed.clone();
         // Installing a version is a member's approval of it, whoever then offers it.
-        let is_installed = installed.get_versions().starts_with(extended.get_versions());
+        let is_installed = installed.find_hash(version) == extended.find_hash(version);
         let source = match self.party {
             Party::Member(_) if is_installed => Source::InstalledFile,
             _ => source,
@@ -323,13 +325,13 @@ impl VersionStore {
             extended: &extended,
             changed_epoch,
             current_epoch,
-            next_ledger_epoch: ledger.get_head().next_epoch,
+            next_ledger_epoch: head.next_epoch,
+            conflicting_epoch: (ledger.find_group_state())
+                .and_then(|state| Some(state.list_conflicting_epochs(&extended).next()?.0)),
         };
         change.check_admission(&self.party, source)?;
         let remedy = change.describe_remedy();
 
-        let (version, first_epoch) =
-            (extended.get_latest().version, extended.get_latest().first_epoch);
         self.replace_history(extended, changed_epoch, ledger)
             .await?
             .with_context(|| format!("the ledger has continued without it; {remedy}"))?;

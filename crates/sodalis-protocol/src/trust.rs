@@ -1,5 +1,6 @@
 //! Derives the network layer's trust from the configuration history.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use sodalis_base::trust::{TrustSet, TrustSource};
@@ -62,11 +63,24 @@ impl TrustedHistories {
 }
 
 impl TrustSource for TrustedHistories {
+    /// The consortium may have refused the installed versions. So an authority that `accepted` has
+    /// revoked can serve them at its group's addresses, but cannot call this process.
     fn get_trust_set(&self, unix_millis: u64) -> TrustSet {
         let mut trusted = self.accepted.get_trust_set(unix_millis);
         if let Some(installed) = self.find_extension() {
             let added = installed.get_trust_set(unix_millis);
-            trusted.authorities.extend(added.authorities);
+            let signed_versions =
+                self.accepted.get_versions().iter().filter(|it| it.signatures.is_some());
+            let known: BTreeSet<_> = signed_versions
+                .flat_map(|it| it.configuration.list_authorities().map(|(_, pem)| pem))
+                .collect();
+            for (party, pem) in added.authorities {
+                if !known.contains(pem.as_str()) {
+                    trusted.authorities.push((party, pem));
+                } else if trusted.authorities.iter().all(|(_, current)| *current != pem) {
+                    trusted.server_authorities.push((party, pem));
+                }
+            }
             for (group, networks) in added.networks {
                 trusted.networks.entry(group).or_default().extend(networks);
             }

@@ -22,7 +22,9 @@ impl NodeContext {
     /// Succeeds if the node is ready, live and not demoted, its ledger is current, and it knows live
     /// nodes of both other groups.
     pub fn check_health(&self) -> Result<(), CallError> {
-        if let Some(contradiction) = self.ledger.get_contradiction() {
+        if let Some(contradiction) =
+            self.ledger.get_contradiction().or(self.ledger.get_configuration_fork())
+        {
             return Err(CallError::Unavailable(contradiction));
         }
         let state = self.get_current_state()?;

@@ -1,6 +1,6 @@
 //! Which validly signed extensions of its history a process accepts.
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use sodalis_protocol::{Consortium, Epoch, GroupId, Party};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -21,6 +21,8 @@ pub(super) struct Change<'a> {
     pub current_epoch: Epoch,
     /// The first epoch without an entry in this process's ledger.
     pub next_ledger_epoch: Epoch,
+    /// An epoch from `changed_epoch` on that this node's group evaluates or has committed.
+    pub conflicting_epoch: Option<Epoch>,
 }
 
 impl Change<'_> {
@@ -56,6 +58,12 @@ impl Change<'_> {
                      it, and this node's ledger ends before epoch {}",
                     self.next_ledger_epoch
                 );
+                // That group can also withhold its signature of a result, and give it to the third.
+                if let Some(epoch) = self.conflicting_epoch.filter(|_| source != Source::Proof) {
+                    bail!(
+                        "epoch {epoch} may still get a result without it, and only one group serves it"
+                    );
+                }
             }
         }
         Ok(())

@@ -13,7 +13,10 @@ use tokio::time::timeout;
 use super::*;
 
 /// Returns `history` with a further version, which has started.
-fn extend_history(history: &Consortium, change: impl FnOnce(&mut Configuration)) -> Consortium {
+pub(super) fn extend_history(
+    history: &Consortium,
+    change: impl FnOnce(&mut Configuration),
+) -> Consortium {
     let mut successor = history.get_latest().create_successor(history.get_latest().first_epoch + 9);
     change(&mut successor);
     let mut extended = history.clone();
@@ -21,12 +24,12 @@ fn extend_history(history: &Consortium, change: impl FnOnce(&mut Configuration))
     extended
 }
 
-fn create_history() -> Consortium {
+pub(super) fn create_history() -> Consortium {
     (*TestConsortium::with_changes(5, |it| it.first_epoch = Epoch(1000)).consortium).clone()
 }
 
 /// Opens the store of a process that has accepted `stored`, and restarts with `installed`.
-async fn restart_process(
+pub(super) async fn restart_process(
     party: Party,
     stored: &Consortium,
     installed: &Consortium,
@@ -40,9 +43,9 @@ async fn restart_process(
 }
 
 /// Serves the newest version of `history` at that version's endpoints of `groups`.
-struct MockGroups {
-    history: Consortium,
-    groups: &'static [GroupId],
+pub(super) struct MockGroups {
+    pub history: Consortium,
+    pub groups: &'static [GroupId],
 }
 
 #[async_trait::async_trait]
@@ -60,7 +63,7 @@ impl Transport for MockGroups {
 }
 
 /// Follows `groups` until `is_done`.
-async fn follow_until(
+pub(super) async fn follow_until(
     (store, ledger, _): &(VersionStore, Ledger, TempDir),
     groups: MockGroups,
     is_done: impl Fn(&VersionStore) -> bool,
@@ -77,7 +80,7 @@ async fn follow_until(
     }
 }
 
-fn get_version(store: &VersionStore) -> u32 {
+pub(super) fn get_version(store: &VersionStore) -> u32 {
     store.consortium.borrow().get_latest().version
 }
 
@@ -92,6 +95,25 @@ async fn installed_file_adds_authorities_only_if_it_extends_the_accepted_history
         assert_eq!(trusted.authorities.iter().any(|(_, pem)| pem == "added"), expected);
         assert_eq!(**store.watch_consortium().borrow(), *stored);
     }
+}
+
+#[test]
+fn installed_file_lets_no_revoked_authority_call_the_process() {
+    let first = create_history();
+    let set_authority = |history: &Consortium, pem: &str| {
+        extend_history(history, |it| {
+            it.groups.b.authorities = vec![format!("group {pem}")];
+            it.members.values_mut().next().unwrap().authorities = vec![format!("member {pem}")];
+        })
+    };
+    let accepted = set_authority(&set_authority(&first, "revoked"), "current");
+    let installed = Arc::new(set_authority(&accepted, "revoked"));
+    let trusted =
+        TrustedHistories { accepted: accepted.into(), installed }.get_trust_set(get_unix_millis());
+    let count_revoked =
+        |list: &[(Party, String)]| list.iter().filter(|(_, pem)| pem.ends_with("revoked")).count();
+    assert_eq!(count_revoked(&trusted.authorities), 0);
+    assert_eq!(count_revoked(&trusted.server_authorities), 2);
 }
 
 #[tokio::test]
@@ -192,40 +214,9 @@ async fn gateway_takes_the_cancellation_of_a_key_but_no_return_to_a_retired_one(
     let mut returning = cancelling.get_versions()[2].configuration.clone();
     returning.base_version = None;
     let mut signed = TestConsortium::sign_configuration(returning);
-    signed.signatures.b = rotated_key.sign_digest(signed.configuration.compute_hash());
+    signed.signatures.as_mut().unwrap().b =
+        rotated_key.sign_digest(signed.configuration.compute_hash());
     let mut offered = second.clone();
     offered.append_version(signed).unwrap();
     assert!(!check_gateway_acceptance(&second, &offered).await);
-}
-
-/// Returns two histories with different versions 2, as `sign --abandon` allows.
-fn create_fork() -> [Consortium; 2] {
-    [6, 7].map(|count| extend_history(&create_history(), |it| it.monitored_prefix_count = count))
-}
-
-#[tokio::test]
-async fn node_names_a_fork_only_if_the_operators_signed_it() {
-    let [own, other] = create_fork();
-    let (store, ledger, _directory) = restart_process(Party::Group(GroupId::A), &own, &own).await;
-    let signed = other.get_versions()[1].clone();
-    let mut edited = signed.clone();
-    edited.configuration.monitored_prefix_count += 1;
-    let without_base = Configuration { base_version: Some(0), ..signed.configuration.clone() };
-    let self_signed = TestConsortium::sign_configuration(without_base);
-    for (version, expected) in [(signed, true), (edited, false), (self_signed, false)] {
-        store.offer_versions(&[version], Source::OtherGroup, &ledger).await.unwrap_err();
-        let refusal = store.report.lock().refusal.clone().unwrap();
-        assert_eq!(refusal.contains("the history has forked"), expected, "{refusal}");
-    }
-}
-
-/// Nothing in the second proposal says that it replaces the abandoned one.
-#[tokio::test]
-#[should_panic(expected = "the node keeps the abandoned version")]
-async fn node_leaves_an_abandoned_version_that_the_last_signer_has_completed() {
-    let [abandoned, second] = create_fork();
-    let (store, ledger, _directory) =
-        restart_process(Party::Group(GroupId::A), &abandoned, &abandoned).await;
-    let offered = store.offer_versions(second.get_versions(), Source::TrustedPeers, &ledger).await;
-    assert!(offered.is_ok(), "the node keeps the abandoned version");
 }

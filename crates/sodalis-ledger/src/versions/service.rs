@@ -16,7 +16,7 @@ use tokio::time::timeout;
 pub(super) const POLL_DURATION: Duration = Duration::from_secs(20);
 
 /// Returns [`Consortium::get_next_versions`], after waiting up to [`POLL_DURATION`] for one. If the
-/// node's own version `known_version` has another hash, returns that version as proof of a fork.
+/// node's own version `known_version` has another hash, returns the versions from it on, as proof.
 #[derive(Serialize, Deserialize)]
 pub(super) struct GetNextVersions {
     pub known_version: u32,
@@ -69,7 +69,7 @@ pub(super) fn add_routes(
             .wait_for(|known| known.get_latest().version > known_version || is_forked(known));
         let Ok(Ok(known)) = timeout(POLL_DURATION, known).await else { return Ok(Vec::new()) };
         if is_forked(&known) {
-            return Ok(vec![known.get_versions()[known_version as usize - 1].clone()]);
+            return Ok(known.get_next_versions(known_version - 1).to_vec());
         }
         Ok(known.get_next_versions(known_version).to_vec())
     });

@@ -144,6 +144,7 @@ fn installed_version_never_changes_a_started_epoch() {
                 for current_epoch in epochs() {
                     assert_eq!(is_unchanged(current_epoch), current_epoch < changed_epoch);
                     let change = admission::Change {
+                        conflicting_epoch: None,
                         known: &known,
                         extended: &extended,
                         changed_epoch,
@@ -179,6 +180,7 @@ fn one_group_cannot_give_a_withheld_version_to_a_node_whose_ledger_is_behind() {
         (Source::TrustedPeers, 100, 0, true),
     ] {
         let change = admission::Change {
+            conflicting_epoch: None,
             known: &known,
             extended: &extended,
             changed_epoch,
@@ -227,7 +229,8 @@ fn cancelled_handover_keeps_earlier_signatures_valid_and_has_no_other_authority(
     handover.groups.c.signing_key = successor_key.get_public_key();
     handover.groups.c.authorities.push("the successor's authority".to_owned());
     let mut signed = TestConsortium::sign_configuration(handover);
-    signed.signatures.c = successor_key.sign_digest(signed.configuration.compute_hash());
+    signed.signatures.as_mut().unwrap().c =
+        successor_key.sign_digest(signed.configuration.compute_hash());
     history.append_version(signed).unwrap();
 
     let replaced = extend_history(&history, 1, first_epoch + 10);

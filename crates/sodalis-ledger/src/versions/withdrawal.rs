@@ -1,8 +1,8 @@
-//! Withdraws the versions of a node that the consortium has continued without.
+//! Withdraws the versions of a process that the consortium has continued without.
 //!
-//! A node with an empty disk starts from its installed file, which may end in versions that all
-//! other nodes refused as too late. The evidence is an entry that all three groups signed under an
-//! earlier version, so no two groups can cause a withdrawal.
+//! Its installed file may end in versions that the nodes refused as too late, or a faulty group may
+//! have served one while it withheld its signature of a result. The evidence is an entry that all
+//! three groups signed under an earlier version, so no two groups can cause a withdrawal.
 
 use std::convert::Infallible;
 
@@ -26,9 +26,15 @@ impl VersionStore {
             let head = ledger.get_head();
             sleep(RETRY_INTERVAL).await;
             let (known, epoch) = (self.consortium.borrow().clone(), head.next_epoch);
+            // Gateways are many, so they ask only for an epoch that must be sealed.
+            let delay_millis = match self.party {
+                Party::Group(_) => 0,
+                Party::Member(_) => known.get_configuration(epoch).timing.max_seal_deadline_ms,
+            };
             if known.get_latest().version == 1
                 || ledger.get_head() != head
-                || self.host.get_unix_millis() < known.get_close_millis(epoch)
+                || self.host.get_unix_millis()
+                    < known.get_close_millis(epoch).saturating_add(delay_millis)
             {
                 continue;
             }
@@ -41,7 +47,15 @@ impl VersionStore {
                     .map(move |address| Peer { party: Party::Group(group), address })
             }));
             let peer = &peers[self.host.generate_public_random() as usize % peers.len()];
-            let entries = fetch_entries(client, peer, epoch, POLL_TIMEOUT).await;
+            // If every honest node has the version, no ledger has the entry.
+            let adopted = ledger.find_group_state().and_then(|state| {
+                let entry = &state.get_final_epochs().get(&epoch)?.entry;
+                is_contradicted(&known, entry).then(|| vec![entry.clone()])
+            });
+            let entries = match adopted {
+                Some(entries) => Ok(entries),
+                None => fetch_entries(client, peer, epoch, POLL_TIMEOUT).await,
+            };
             let contradiction =
                 entries.iter().flatten().find(|entry| is_contradicted(&known, entry));
             if let Some(entry) = contradiction
@@ -77,6 +91,8 @@ impl VersionStore {
         let Some(earlier) = find_earlier_history(&known, entry) else { return Ok(()) };
         let changed_epoch = known.find_first_changed_epoch(earlier.get_latest().version);
         self.replace_history(earlier, changed_epoch.unwrap_or(entry.epoch), ledger).await??;
+        // Once stored, the entry refuses the versions, which other nodes may still serve.
+        let _ = ledger.publish_then_save(vec![entry.clone()]).await;
         let cause = anyhow!("the consortium has continued without it in epoch {}", entry.epoch);
         self.report_refusal(known.get_latest().version, &cause);
         Ok(())

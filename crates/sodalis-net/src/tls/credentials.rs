@@ -4,8 +4,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
+use parking_lot::Mutex;
+use rustls::SignatureScheme;
+use rustls::client::ResolvesClientCert;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use sodalis_host::{parse_file, parse_private_file};
 
@@ -14,6 +18,32 @@ use super::verifier::create_provider;
 /// What a process authenticates itself with, as a client and as a server.
 #[derive(Clone)]
 pub struct Credentials(pub(super) Arc<CertifiedKey>);
+
+/// The credentials of a process's next handshakes.
+#[derive(Debug)]
+pub(super) struct CurrentCredentials(pub Mutex<Arc<CertifiedKey>>);
+
+impl CurrentCredentials {
+    pub fn new(credentials: &Credentials) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(credentials.0.clone())))
+    }
+}
+
+impl ResolvesServerCert for CurrentCredentials {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.lock().clone())
+    }
+}
+
+impl ResolvesClientCert for CurrentCredentials {
+    fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.lock().clone())
+    }
+
+    fn has_certs(&self) -> bool {
+        true
+    }
+}
 
 impl Credentials {
     pub const CERTIFICATE_FILE: &str = "tls.pem";

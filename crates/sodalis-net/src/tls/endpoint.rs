@@ -14,11 +14,13 @@ use tokio::net::TcpStream;
 use tokio::time::Instant;
 use tokio_rustls::{TlsAcceptor, TlsConnector, server};
 
+use super::credentials::CurrentCredentials;
 use super::frame::{FrameHeader, FrameKind, Purpose, create_protocol_error};
 use super::metrics::TransportMetrics;
 use super::resolver::Resolver;
 use super::socket::Socket;
 use super::threads::IoThreads;
+use super::trust::Role;
 use super::verifier::{PROTOCOL_NAME, create_configs};
 use super::writer::{Outgoing, Pacer};
 use super::{Credentials, TrustStore};
@@ -40,6 +42,7 @@ pub struct Endpoint {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
     resolver: Resolver,
+    pub credentials: Arc<CurrentCredentials>,
     pub trust: TrustStore,
     pub metrics: TransportMetrics,
     pub threads: IoThreads,
@@ -63,12 +66,14 @@ impl Endpoint {
         trust: TrustStore,
         pacing_mbit_per_second: Option<NonZeroU32>,
     ) -> Self {
-        let (client, server) = create_configs(credentials, &own_party, &trust);
+        let credentials = CurrentCredentials::new(credentials);
+        let (client, server) = create_configs(credentials.clone(), &own_party, &trust);
         Self {
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
             resolver: Resolver::new(),
             start_time: Instant::now(),
+            credentials,
             trust,
             metrics: TransportMetrics::default(),
             threads: IoThreads::new(own_party),
@@ -125,7 +130,7 @@ impl Endpoint {
         let handshake = self.connector.connect(socket_address.ip().into(), carrier);
         let mut stream = handshake.await.map_err(explain_handshake_error)?;
         stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_LENGTH));
-        let (remote, certificate) = self.identify_remote(stream.get_ref().1)?;
+        let (remote, certificate) = self.identify_remote(stream.get_ref().1, Role::Server)?;
         if remote.party != *party {
             return Err(create_protocol_error(format!(
                 "the server's certificate belongs to {}, expected {party}",
@@ -144,7 +149,7 @@ impl Endpoint {
         let handshake = self.acceptor.accept(Socket::new(socket)?);
         let mut stream = Box::new(handshake.await.map_err(explain_handshake_error)?);
         stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_LENGTH));
-        let (remote, certificate) = self.identify_remote(stream.get_ref().1)?;
+        let (remote, certificate) = self.identify_remote(stream.get_ref().1, Role::Client)?;
         let header = FrameHeader::read_from(&mut stream).await?;
         if header.kind != FrameKind::Open {
             return Err(header.create_unexpected_error());
@@ -158,13 +163,14 @@ impl Endpoint {
     fn identify_remote(
         &self,
         session: &CommonState,
+        role: Role,
     ) -> io::Result<(Caller, CertificateDer<'static>)> {
         let (Some(PROTOCOL_NAME), Some([certificate, ..])) =
             (session.alpn_protocol(), session.peer_certificates())
         else {
             return Err(create_version_error());
         };
-        let remote = self.trust.identify_certificate(certificate, UnixTime::now());
+        let remote = self.trust.identify_certificate(certificate, role, UnixTime::now());
         Ok((remote.map_err(create_protocol_error)?, certificate.clone()))
     }
 }

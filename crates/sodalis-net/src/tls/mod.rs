@@ -33,7 +33,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use rustls::pki_types::UnixTime;
 use sodalis_base::Party;
@@ -58,8 +58,7 @@ pub struct TlsTransport {
     links: Arc<TlsLinks>,
     paths: Arc<PathSelector>,
     identity: Caller,
-    credentials: Credentials,
-    expiry_seconds: i64,
+    expiry_seconds: Gauge,
 }
 
 impl TlsTransport {
@@ -70,7 +69,11 @@ impl TlsTransport {
         trust: TrustStore,
         pacing_mbit_per_second: Option<NonZeroU32>,
     ) -> Result<Arc<Self>, TrustError> {
-        let identity = trust.identify_certificate(&credentials.0.cert[0], UnixTime::now())?;
+        let identity = trust.identify_certificate(
+            &credentials.0.cert[0],
+            trust::Role::Server,
+            UnixTime::now(),
+        )?;
         Self::with_identity(credentials, identity, trust, pacing_mbit_per_second)
     }
 
@@ -89,7 +92,11 @@ impl TlsTransport {
 
     /// Returns the owner of this process's certificate by the authorities that are trusted now.
     pub fn identify_own_certificate(&self) -> Result<Caller, TrustError> {
-        self.endpoint.trust.identify_certificate(&self.credentials.0.cert[0], UnixTime::now())
+        self.endpoint.trust.identify_certificate(
+            &self.endpoint.credentials.0.lock().cert[0],
+            trust::Role::Server,
+            UnixTime::now(),
+        )
     }
 
     fn with_identity(
@@ -98,13 +105,33 @@ impl TlsTransport {
         trust: TrustStore,
         pacing_mbit_per_second: Option<NonZeroU32>,
     ) -> Result<Arc<Self>, TrustError> {
-        let expiry_seconds = trust::parse_expiry_seconds(&credentials.0.cert[0])?;
+        let expiry_seconds = Gauge::default();
+        expiry_seconds.set(trust::parse_expiry_seconds(&credentials.0.cert[0])?);
         let party = identity.party.clone();
         let endpoint = Arc::new(Endpoint::new(credentials, party, trust, pacing_mbit_per_second));
         let links = Arc::new(TlsLinks { endpoint: endpoint.clone(), links: Mutex::default() });
         let paths = PathSelector::new(links.clone());
-        let credentials = credentials.clone();
-        Ok(Arc::new(Self { endpoint, links, paths, identity, credentials, expiry_seconds }))
+        Ok(Arc::new(Self { endpoint, links, paths, identity, expiry_seconds }))
+    }
+
+    /// Presents `credentials` in later handshakes, and returns whether they are new. New ones must
+    /// have this process's identity by `trust`. Connections stay open while their certificate is valid.
+    pub fn renew_credentials(
+        &self,
+        credentials: &Credentials,
+        trust: &TrustStore,
+    ) -> anyhow::Result<bool> {
+        let (current, certificate) = (&self.endpoint.credentials.0, &credentials.0.cert[0]);
+        if current.lock().cert[0] == *certificate {
+            return Ok(false);
+        }
+        let owner =
+            trust.identify_certificate(certificate, trust::Role::Client, UnixTime::now())?;
+        let Caller { party, name } = &self.identity;
+        anyhow::ensure!(owner == self.identity, "it does not belong to {name} of {party}");
+        self.expiry_seconds.set(trust::parse_expiry_seconds(certificate)?);
+        *current.lock() = credentials.0.clone();
+        Ok(true)
     }
 
     /// Runs handshakes, tunnels, and the bulk and long-poll lanes with their handlers on
@@ -143,12 +170,12 @@ impl TlsTransport {
 
     /// Returns the Unix time at which this process's certificate expires.
     pub fn get_expiry_seconds(&self) -> i64 {
-        self.expiry_seconds
+        self.expiry_seconds.get()
     }
 
     pub fn register_metrics(&self, registry: &mut Registry) {
         let (name, help) = ("certificate_expiry_timestamp_seconds", "When the certificate expires");
-        registry.register(name, help, ConstGauge::new(self.expiry_seconds));
+        registry.register(name, help, self.expiry_seconds.clone());
         self.endpoint.metrics.register_counters(registry);
         let help = "Paths to nodes that are tunnelled, slow or down";
         registry.register("network_degraded_paths", help, DegradedPathCounts(self.paths.clone()));

@@ -18,6 +18,7 @@ use super::frame::Purpose;
 use super::handshakes::{Eviction, HandshakeTable};
 use super::links::TlsLinks;
 use super::threads::Workload;
+use super::trust::Role;
 use crate::Router;
 use crate::limits::{Quota, Reservation, ServerLimits};
 use crate::listener::get_descriptor_limit;
@@ -134,7 +135,7 @@ impl Server {
         };
         tokio::select! {
             biased;
-            () = self.endpoint.trust.wait_for_revocation(&certificate, &remote) => Ok(()),
+            () = self.endpoint.trust.wait_for_revocation(&certificate, Role::Client, &remote) => Ok(()),
             result = serve => result,
         }
     }

@@ -46,11 +46,20 @@ pub struct TrustStore {
     upload_bytes: Arc<AtomicUsize>,
 }
 
+/// The side of a connection that presents a certificate.
+#[derive(Clone, Copy)]
+pub(super) enum Role {
+    Client,
+    Server,
+}
+
 /// `anchors[index]` belongs to `parties[index]`.
 #[derive(Debug, Default)]
 struct Authorities {
     parties: Vec<Party>,
     anchors: Vec<TrustAnchor<'static>>,
+    /// How many of the last `anchors` are [`TrustSet::server_authorities`].
+    server_anchor_count: usize,
     /// Where the nodes of each group may be. A group without an entry may be anywhere.
     networks: BTreeMap<GroupId, Vec<IpNet>>,
 }
@@ -101,18 +110,24 @@ impl TrustStore {
     pub(super) fn identify_certificate(
         &self,
         certificate: &CertificateDer<'_>,
+        role: Role,
         now: UnixTime,
     ) -> Result<Caller, TrustError> {
         let authorities = self.authorities.borrow();
+        let Authorities { anchors, server_anchor_count, .. } = &*authorities;
+        let anchors = match role {
+            Role::Client => &anchors[..anchors.len() - server_anchor_count],
+            Role::Server => &anchors[..],
+        };
         let certificate =
             EndEntityCert::try_from(certificate).map_err(TrustError::InvalidCertificate)?;
         let (algorithms, usage) = (webpki::ALL_VERIFICATION_ALGS, KeyUsage::client_auth());
         let path = certificate
-            .verify_for_usage(algorithms, &authorities.anchors, &[], now, usage, None, None)
+            .verify_for_usage(algorithms, anchors, &[], now, usage, None, None)
             .map_err(|error| match error {
-                webpki::Error::UnknownIssuer => TrustError::UnknownAuthority,
-                error => TrustError::InvalidCertificate(error),
-            })?;
+            webpki::Error::UnknownIssuer => TrustError::UnknownAuthority,
+            error => TrustError::InvalidCertificate(error),
+        })?;
         let party = authorities.find_party(path.anchor()).ok_or(TrustError::UnknownAuthority)?;
         Ok(Caller { party: party.clone(), name: parse_name(&certificate)? })
     }
@@ -129,13 +144,14 @@ impl TrustStore {
     pub(super) async fn wait_for_revocation(
         &self,
         certificate: &CertificateDer<'_>,
+        role: Role,
         owner: &Caller,
     ) {
         let mut changes = self.authorities.subscribe();
         let Ok(expiry_seconds) = parse_expiry_seconds(certificate) else { return };
         loop {
             let now = UnixTime::now();
-            if self.identify_certificate(certificate, now).as_ref() != Ok(owner) {
+            if self.identify_certificate(certificate, role, now).as_ref() != Ok(owner) {
                 return;
             }
             // The certificate is valid throughout the second `expiry_seconds`.
@@ -162,9 +178,14 @@ impl Authorities {
     /// Skips an unusable authority, so that one party's mistake does not lock out the others.
     fn parse_set(trusted: &TrustSet) -> Self {
         let mut authorities = Self { networks: trusted.networks.clone(), ..Self::default() };
-        for (party, pem) in &trusted.authorities {
-            if let Err(error) = authorities.add_authority(party.clone(), pem) {
-                tracing::error!(%error, "ignoring a certificate authority");
+        for (list, is_for_servers) in
+            [(&trusted.authorities, false), (&trusted.server_authorities, true)]
+        {
+            for (party, pem) in list {
+                match authorities.add_authority(party.clone(), pem) {
+                    Ok(()) => authorities.server_anchor_count += usize::from(is_for_servers),
+                    Err(error) => tracing::error!(%error, "ignoring a certificate authority"),
+                }
             }
         }
         authorities
@@ -225,7 +246,7 @@ mod tests {
         let identify_with_offset = |hours: i64| {
             let seconds = UnixTime::now().as_secs().saturating_add_signed(hours * 3600);
             let now = UnixTime::since_unix_epoch(Duration::from_secs(seconds));
-            trust.identify_certificate(&certificate, now)
+            trust.identify_certificate(&certificate, Role::Client, now)
         };
         for hours in [-24, -1, 0, 1, 24] {
             assert_eq!(
@@ -248,7 +269,7 @@ mod tests {
             issue_with_validity(&authority.key_pem, &owner.name, Duration::from_secs(1)).unwrap();
         let certificate =
             CertificateDer::from_pem_slice(issued.certificate_pem.as_bytes()).unwrap();
-        let revocation = trust.wait_for_revocation(&certificate, &owner);
+        let revocation = trust.wait_for_revocation(&certificate, Role::Client, &owner);
         timeout(Duration::from_secs(30), revocation)
             .await
             .expect("the certificate is still in use");
@@ -281,7 +302,7 @@ mod tests {
         let trusted = TrustSet {
             authorities: vec![(PARTY, authority.certificate_pem)],
             networks: [(GroupId::A, vec!["127.0.9.0/24".parse().unwrap()])].into(),
-            upload_bytes: 0,
+            ..TrustSet::default()
         };
         let trust = TrustStore::follow_consortium(watch::channel(Arc::new(trusted)).1);
         let credentials = Credentials::from_pem(&issued.certificate_pem, &issued.key_pem).unwrap();

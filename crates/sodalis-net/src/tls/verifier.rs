@@ -8,14 +8,15 @@ use rustls::crypto::aws_lc_rs::cipher_suite;
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::sign::SingleCertAndKey;
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, OtherError,
     ServerConfig, SignatureScheme,
 };
 use sodalis_base::Party;
 
-use super::{Credentials, TrustError, TrustStore};
+use super::credentials::CurrentCredentials;
+use super::trust::Role;
+use super::{TrustError, TrustStore};
 
 /// The version of the framing in [`super::frame`], negotiated by ALPN.
 pub const PROTOCOL_NAME: &[u8] = b"sodalis/3";
@@ -30,7 +31,7 @@ pub fn create_provider() -> CryptoProvider {
 
 /// Session resumption is off, because a resumed handshake skips certificate verification.
 pub fn create_configs(
-    credentials: &Credentials,
+    resolver: Arc<CurrentCredentials>,
     own_party: &Party,
     trust: &TrustStore,
 ) -> (ClientConfig, ServerConfig) {
@@ -38,7 +39,6 @@ pub fn create_configs(
     let algorithms = provider.signature_verification_algorithms;
     let verifier =
         Arc::new(Verifier { trust: trust.clone(), own_party: own_party.clone(), algorithms });
-    let resolver = Arc::new(SingleCertAndKey::from(credentials.0.clone()));
 
     let mut client = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])
@@ -72,9 +72,10 @@ impl Verifier {
     fn verify_certificate(
         &self,
         certificate: &CertificateDer<'_>,
+        role: Role,
         now: UnixTime,
     ) -> Result<Party, Error> {
-        match self.trust.identify_certificate(certificate, now) {
+        match self.trust.identify_certificate(certificate, role, now) {
             Ok(owner) => Ok(owner.party),
             Err(TrustError::UnknownAuthority) => Err(CertificateError::UnknownIssuer.into()),
             Err(error) => Err(CertificateError::Other(OtherError(Arc::new(error))).into()),
@@ -123,7 +124,8 @@ impl ServerCertVerifier for Verifier {
         _ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.verify_certificate(certificate, now).map(|_| ServerCertVerified::assertion())
+        self.verify_certificate(certificate, Role::Server, now)
+            .map(|_| ServerCertVerified::assertion())
     }
 
     implement_signature_verification!();
@@ -141,7 +143,7 @@ impl ClientCertVerifier for Verifier {
         _intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        let party = self.verify_certificate(certificate, now)?;
+        let party = self.verify_certificate(certificate, Role::Client, now)?;
         if matches!(self.own_party, Party::Member(_)) && party != self.own_party {
             let error = TrustError::OtherParty { party, expected: self.own_party.clone() };
             return Err(CertificateError::Other(OtherError(Arc::new(error))).into());

@@ -2,6 +2,9 @@
 //!
 //! The chain only grows, so two valid copies never fork. A version replaces others by naming an
 //! earlier `base_version`. The newest version and its bases are *effective*, the rest *cancelled*.
+//!
+//! An operator signs one proposal for each number. One that does not get all signatures is
+//! *abandoned*: it takes its place in the chain unsigned, and a later version cancels it.
 
 use std::collections::BTreeSet;
 use std::str::FromStr;
@@ -12,14 +15,17 @@ use super::{Configuration, ConfigurationError};
 use crate::ledger::ChainHead;
 use crate::{Digest, Epoch, GroupId, Party, PerGroup, PublicKey, Signature, SigningKey};
 
-const FILE_FORMAT: u32 = 1;
+const FILE_FORMAT: u32 = 2;
+/// The format of a history without abandoned versions.
+const SIGNED_FILE_FORMAT: u32 = 1;
 
 /// A configuration with each group's signature over its hash; see
 /// [`Configuration::get_approving_key`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SignedConfiguration {
-    pub signatures: PerGroup<Signature>,
+    /// `None` for an abandoned version, which the next one covers with its `previous_hash`.
+    pub signatures: Option<PerGroup<Signature>>,
     #[serde(serialize_with = "super::version1::serialize_signed_fields")]
     pub configuration: Configuration,
 }
@@ -28,7 +34,12 @@ impl SignedConfiguration {
     /// Signs with all three keys, which only a test cluster has in one process.
     pub fn sign_locally(configuration: Configuration, keys: PerGroup<&SigningKey>) -> Self {
         let hash = configuration.compute_hash();
-        Self { signatures: PerGroup::from_fn(|group| keys[group].sign_digest(hash)), configuration }
+        let signatures = PerGroup::from_fn(|group| keys[group].sign_digest(hash));
+        Self { signatures: Some(signatures), configuration }
+    }
+
+    pub fn create_abandoned(configuration: Configuration) -> Self {
+        Self { signatures: None, configuration }
     }
 }
 
@@ -55,8 +66,40 @@ impl Consortium {
         }
         let mut consortium =
             Self { versions: Vec::new(), hashes: Vec::new(), effective: Vec::new() };
-        versions.into_iter().try_for_each(|version| consortium.append_version(version))?;
+        versions.into_iter().try_for_each(|version| consortium.push_version(version))?;
+        consortium.check_signed(consortium.get_latest().version)?;
         Ok(consortium)
+    }
+
+    /// Returns this history with those of `versions` that it lacks, and with their signatures for
+    /// its abandoned versions.
+    pub fn create_extension(
+        &self,
+        versions: &[SignedConfiguration],
+    ) -> Result<Self, ConfigurationError> {
+        let mut extended = self.clone();
+        for offered in versions {
+            let version = offered.configuration.version;
+            if extended.find_version(version) != Some(&offered.configuration) {
+                extended.push_version(offered.clone())?;
+            } else if offered.signatures.is_some() && extended.is_abandoned(version) {
+                extended.verify_signatures(offered)?;
+                extended.versions[version as usize - 1] = offered.clone();
+            }
+        }
+        extended.check_signed(extended.get_latest().version)?;
+        Ok(extended)
+    }
+
+    /// Checks that `proposal` can follow this history and `abandoned`.
+    pub fn check_proposal(
+        &self,
+        abandoned: &[Configuration],
+        proposal: &Configuration,
+    ) -> Result<(), ConfigurationError> {
+        let mut extended = self.clone();
+        (abandoned.iter().chain([proposal]).cloned())
+            .try_for_each(|it| extended.push_version(SignedConfiguration::create_abandoned(it)))
     }
 
     /// Validates `version` as the successor of the latest version, and appends it.
@@ -64,9 +107,18 @@ impl Consortium {
         &mut self,
         version: SignedConfiguration,
     ) -> Result<(), ConfigurationError> {
+        *self = self.create_extension(&[version])?;
+        Ok(())
+    }
+
+    /// Also accepts an abandoned version, in which no history may end.
+    fn push_version(&mut self, version: SignedConfiguration) -> Result<(), ConfigurationError> {
         let configuration = &version.configuration;
         configuration.check_successor_of((!self.versions.is_empty()).then_some(self))?;
-        let hash = self.verify_signatures(&version)?;
+        let hash = match version.signatures {
+            Some(_) => self.verify_signatures(&version)?,
+            None => self.find_signed_base(configuration).map(|_| configuration.compute_hash())?,
+        };
         self.versions.push(version);
         self.hashes.push(hash);
         let bases = self.list_bases(self.get_latest().version);
@@ -81,8 +133,10 @@ impl Consortium {
         version: &SignedConfiguration,
     ) -> Result<Digest, ConfigurationError> {
         let configuration = &version.configuration;
-        let (base, hash) = (self.find_base(configuration), configuration.compute_hash());
-        for (id, signature) in version.signatures.iter_by_group() {
+        let (base, hash) = (self.find_signed_base(configuration)?, configuration.compute_hash());
+        let signatures = version.signatures.as_ref();
+        let signatures = signatures.ok_or(ConfigurationError::Unsigned(configuration.version))?;
+        for (id, signature) in signatures.iter_by_group() {
             if !configuration.get_approving_key(id, base).is_valid_signature(hash, signature) {
                 return Err(configuration.create_error(format!(
                     "the signature of group {id} is invalid; was the file edited after signing?"
@@ -90,6 +144,24 @@ impl Consortium {
             }
         }
         Ok(hash)
+    }
+
+    /// Fails for an abandoned base, whose keys nobody may have approved.
+    fn find_signed_base(
+        &self,
+        configuration: &Configuration,
+    ) -> Result<Option<&Configuration>, ConfigurationError> {
+        let base = self.find_base(configuration);
+        base.map_or(Ok(()), |base| self.check_signed(base.version))?;
+        Ok(base)
+    }
+
+    fn check_signed(&self, version: u32) -> Result<(), ConfigurationError> {
+        if self.is_abandoned(version) { Err(ConfigurationError::Unsigned(version)) } else { Ok(()) }
+    }
+
+    fn is_abandoned(&self, version: u32) -> bool {
+        self.versions[version as usize - 1].signatures.is_none()
     }
 
     pub fn find_hash(&self, version: u32) -> Option<Digest> {
@@ -166,7 +238,9 @@ impl Consortium {
 
     /// Returns the contents of `consortium.toml`, which [`FromStr`] reads.
     pub fn encode_file(&self) -> String {
-        let file = ConsortiumFile { format: FILE_FORMAT, versions: self.versions.clone() };
+        let is_signed = self.versions.iter().all(|version| version.signatures.is_some());
+        let format = if is_signed { SIGNED_FILE_FORMAT } else { FILE_FORMAT };
+        let file = ConsortiumFile { format, versions: self.versions.clone() };
         toml::to_string(&file).expect("a configuration is representable in TOML")
     }
 
@@ -236,6 +310,7 @@ impl Consortium {
             configuration.replaced_group == Some(group)
                 && configuration.first_epoch > epoch
                 && !self.is_effective(configuration.version)
+                && !self.is_abandoned(configuration.version)
         })
     }
 
@@ -285,7 +360,7 @@ impl FromStr for Consortium {
 
     fn from_str(text: &str) -> Result<Self, ConfigurationError> {
         let file: ConsortiumFile = toml::from_str(text)?;
-        if file.format != FILE_FORMAT {
+        if !(SIGNED_FILE_FORMAT..=FILE_FORMAT).contains(&file.format) {
             return Err(ConfigurationError::UnsupportedFormat(file.format));
         }
         Self::new(file.versions)

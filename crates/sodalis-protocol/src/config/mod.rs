@@ -105,8 +105,13 @@ impl fmt::Debug for LayoutKey {
 pub enum ConfigurationError {
     #[error(transparent)]
     Syntax(#[from] toml::de::Error),
-    #[error("format {0} is not supported; this release reads format 1")]
+    #[error("format {0} is not supported; this release reads formats 1 and 2")]
     UnsupportedFormat(u32),
+    #[error(
+        "configuration version {0} has no signatures, so a later one must cancel it; if the nodes \
+         use it, install the consortium.toml from a node's data directory"
+    )]
+    Unsigned(u32),
     #[error("the consortium has no configuration version")]
     NoVersion,
     #[error(

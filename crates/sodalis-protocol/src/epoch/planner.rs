@@ -77,6 +77,9 @@ impl Planner<'_> {
     ///
     /// The group that signs a version last decides when it spreads. Just before a close, it could
     /// let chosen gateways learn of it in time, and the other submissions would be refused.
+    ///
+    /// The roster never drops a version. So it waits while the group has committed a result under the
+    /// previous one: the last signer can still complete that, and all nodes then withdraw the version.
     fn plan_new_version(&self) -> Vec<Record> {
         let roster = self.state.get_roster(self.group);
         let known_version = roster.get_configuration_version();
@@ -90,10 +93,16 @@ impl Planner<'_> {
         let vote = LocalVote::Abort(AbortReason::LateConfiguration);
         let roster =
             roster.create_successor(roster.nodes.clone(), latest_version, self.unix_millis);
+        let has_committed = self
+            .state
+            .list_conflicting_epochs(self.consortium)
+            .any(|(_, open)| open.vote.is_some());
+        let open_epochs = self.state.get_open_epochs();
         ((window.start.0..end_epoch.0).map(Epoch))
             .filter(|&epoch| changed_epoch.is_some_and(|changed_epoch| epoch >= changed_epoch))
+            .filter(|epoch| open_epochs.get(epoch).is_none_or(|open| open.vote.is_none()))
             .map(|epoch| Record::Vote { epoch, vote })
-            .chain([Record::SetRoster { group: self.group, roster }])
+            .chain((!has_committed).then_some(Record::SetRoster { group: self.group, roster }))
             .collect()
     }
 

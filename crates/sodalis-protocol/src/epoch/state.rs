@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{LocalVote, Participation, Record, Roster, UnsignedEntry};
 use crate::ledger::{ChainHead, Contributors, Entry, Manifest, Outcome};
 use crate::submission::Verdict;
-use crate::{Digest, Epoch, Gap, Gaps, GroupId, Name, PerGroup};
+use crate::{Consortium, Digest, Epoch, Gap, Gaps, GroupId, Name, PerGroup};
 
 /// How many epochs past the ledger head a group keeps state for. It bounds memory while the
 /// ledger is blocked, and is the batch size in which the epochs of an outage are failed.
@@ -77,6 +77,19 @@ impl GroupState {
             rosters: PerGroup::default(),
             logical_millis: 0,
         }
+    }
+
+    /// Returns the open epochs that may still get a result under another version than `consortium`
+    /// has for them.
+    pub fn list_conflicting_epochs<'a>(
+        &'a self,
+        consortium: &'a Consortium,
+    ) -> impl Iterator<Item = (Epoch, &'a EpochState)> {
+        self.open_epochs.iter().map(|(&epoch, open)| (epoch, &**open)).filter(|(epoch, open)| {
+            let expected_hash = consortium.get_configuration_hash(*epoch);
+            let manifest = open.manifest.as_ref().filter(|_| !open.is_abandoned());
+            manifest.is_some_and(|manifest| manifest.configuration_hash != expected_hash)
+        })
     }
 
     /// Applies a committed record. Depends on nothing but the state and the record.

@@ -3,7 +3,7 @@
 use ipnet::IpNet;
 use sodalis_protocol::config::SignedConfiguration;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Configuration, Consortium, PerGroup, SigningKey};
+use sodalis_protocol::{Configuration, Consortium, GroupId, Party, PerGroup, SigningKey};
 
 const FIRST_RELEASE_HISTORY: &str =
     include_str!("../../../../fixtures/0.1.0/deployment/consortium.toml");
@@ -105,4 +105,32 @@ fn sketch_size_limit_exempts_the_first_hash_version() {
     assert!(error.contains("at most 33554432 bytes"), "{error}");
     successor.hash_version = 1;
     successor.check_successor_of(Some(&consortium)).unwrap();
+}
+
+#[test]
+fn abandoned_version_is_covered_by_its_successor_and_approves_nothing() {
+    let first = TestConsortium::new(5).consortium;
+    let (epoch, party) = (TestConsortium::FIRST_EPOCH, Party::Group(GroupId::C));
+    let mut handover = first.get_latest().create_successor(epoch + 5);
+    handover.replaced_group = Some(GroupId::C);
+    handover.groups.c.signing_key = TestConsortium::get_rotated_key(&party).get_public_key();
+    let mut next = handover.create_successor(epoch + 9);
+    next.groups = first.get_latest().groups.clone();
+    let abandoned = SignedConfiguration::create_abandoned(handover);
+
+    let mut on_abandoned = TestConsortium::sign_configuration(next.clone());
+    on_abandoned.signatures.as_mut().unwrap().c =
+        TestConsortium::get_rotated_key(&party).sign_digest(next.compute_hash());
+    for versions in [vec![abandoned.clone()], vec![abandoned.clone(), on_abandoned]] {
+        let error = first.create_extension(&versions).unwrap_err().to_string();
+        assert!(error.contains("version 2 has no signatures"), "{error}");
+    }
+    next.base_version = Some(1);
+    let mut versions = [abandoned, TestConsortium::sign_configuration(next)];
+    let history = first.create_extension(&versions).unwrap();
+    assert_eq!(history.encode_file().parse::<Consortium>().unwrap(), history);
+    assert_eq!(history.get_configuration(epoch + 5).version, 1);
+    assert_eq!(history.list_signing_keys(&party, epoch), first.list_signing_keys(&party, epoch));
+    versions[0].configuration.monitored_prefix_count += 1;
+    assert!(first.create_extension(&versions).is_err());
 }

@@ -135,6 +135,45 @@ fn group_aborts_the_epochs_that_started_before_it_knew_their_version() {
     }
 }
 
+#[test]
+fn roster_takes_no_version_while_the_group_has_committed_a_result_without_it() {
+    let mut groups = GroupId::ALL.map(Group::new);
+    let group = &mut groups[0];
+    let (name, address) = ("a1".parse().unwrap(), "a1.invalid:7400".to_owned());
+    let node =
+        RosterNode { name, address, is_voter: true, live_since: Some(FIRST), slow_resource: None };
+    let roster = Roster::default().create_successor(vec![node], 1, 0);
+    let manifest = TestConsortium::new(20).create_manifest(SECOND);
+    for record in [
+        Record::SetRoster { group: GroupId::A, roster },
+        Record::Seal { epoch: SECOND },
+        Record::Manifest(manifest),
+        Record::Vote { epoch: SECOND, vote: LocalVote::Withhold },
+    ] {
+        group.state.apply_record(record);
+    }
+    let version = group.consortium.get_latest().create_successor(SECOND);
+    let consortium = Arc::make_mut(&mut group.consortium);
+    consortium.append_version(TestConsortium::sign_configuration(version)).unwrap();
+    let unix_millis = consortium.get_close_millis(SECOND) + 20_000;
+
+    group.apply_planned_records(unix_millis);
+    assert_eq!(group.state.get_roster(GroupId::A).get_configuration_version(), 1);
+    let abort = Some(LocalVote::Abort(AbortReason::LateConfiguration));
+    assert_eq!(group.state.get_open_epochs()[&(SECOND + 2)].vote, abort);
+    assert!(
+        group
+            .plan_records(unix_millis, u64::MAX)
+            .iter()
+            .all(|it| !matches!(it, Record::Vote { .. }))
+    );
+
+    // Group b aborts the epoch.
+    groups[1].consortium = groups[0].consortium.clone();
+    exchange_statement_sets(&mut groups[..2], 8, unix_millis);
+    assert_eq!(groups[0].state.get_roster(GroupId::A).get_configuration_version(), 2);
+}
+
 fn replace_group_c(groups: &mut [Group; 3]) {
     let mut consortium = (*groups[0].consortium).clone();
     let successor_key = SigningKey::generate_random();
@@ -142,7 +181,8 @@ fn replace_group_c(groups: &mut [Group; 3]) {
     handover.replaced_group = Some(GroupId::C);
     handover.groups.c.signing_key = successor_key.get_public_key();
     let mut signed = TestConsortium::sign_configuration(handover);
-    signed.signatures.c = successor_key.sign_digest(signed.configuration.compute_hash());
+    signed.signatures.as_mut().unwrap().c =
+        successor_key.sign_digest(signed.configuration.compute_hash());
     consortium.append_version(signed).unwrap();
     groups[2] = Group { keyring: Keyring::new([successor_key]), ..Group::new(GroupId::C) };
     groups.iter_mut().for_each(|group| group.consortium = Arc::new(consortium.clone()));

@@ -4,12 +4,14 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
+use sodalis_protocol::config::SignedConfiguration;
 use sodalis_protocol::ledger::{Entry, Outcome};
 use sodalis_protocol::rpc::{decode_value, encode_value};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Digest, Gap, Gaps};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
+const ABANDONED_FILE: &str = "abandoned-version.toml";
 
 fn create_gaps(partial_count: usize) -> Gaps {
     let get_gap = |index| if index < partial_count { Gap::Epoch } else { Gap::Window };
@@ -33,6 +35,25 @@ fn entries_with_gaps_of_every_release_that_has_them_verify() {
 }
 
 #[test]
+fn history_with_an_abandoned_version_of_every_release_that_has_one_opens() {
+    let releases = fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().path());
+    let paths = releases.map(|release| release.join("ledger").join(ABANDONED_FILE));
+    let texts = Vec::from_iter(paths.filter_map(|path| fs::read_to_string(path).ok()));
+    assert!(!texts.is_empty());
+    for history in texts.iter().map(|text| text.parse::<Consortium>().unwrap()) {
+        assert!(history.list_effective_versions().map(|it| it.version).eq([1, 3]));
+    }
+}
+
+fn create_abandoning_history(first: &Consortium) -> Consortium {
+    let abandoned = first.get_latest().create_successor(TestConsortium::FIRST_EPOCH + 1);
+    let mut next = abandoned.create_successor(abandoned.first_epoch);
+    next.base_version = Some(1);
+    let abandoned = SignedConfiguration::create_abandoned(abandoned);
+    first.create_extension(&[abandoned, TestConsortium::sign_configuration(next)]).unwrap()
+}
+
+#[test]
 #[ignore = "writes this version's fixture, unless it exists"]
 fn write_fixture() {
     let directory = Path::new(FIXTURES).join(env!("CARGO_PKG_VERSION")).join("ledger");
@@ -49,6 +70,8 @@ fn write_fixture() {
     let withheld = Outcome::Withheld { manifest: create_manifest(5) };
     fs::create_dir_all(&directory).unwrap();
     fs::write(directory.join("consortium.toml"), keys.consortium.encode_file()).unwrap();
+    let history = create_abandoning_history(&keys.consortium);
+    fs::write(directory.join(ABANDONED_FILE), history.encode_file()).unwrap();
     for (name, outcome) in [("published-entry", published), ("withheld-entry", withheld)] {
         let entry = keys.create_entry(keys.consortium.get_genesis(), outcome);
         fs::write(directory.join(name), encode_value(&entry)).unwrap();

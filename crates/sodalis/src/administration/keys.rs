@@ -12,8 +12,10 @@ use sodalis_host::{IfExists, write_private_file};
 use sodalis_host::{parse_file, parse_private_file, read_toml_file};
 use sodalis_net::certificates::{create_authority, issue_certificate};
 use sodalis_net::tls::Credentials;
-use sodalis_protocol::{Configuration, Digest, Name, Party, PublicKey, SigningKey};
+use sodalis_protocol::{Digest, Name, Party, PublicKey, SigningKey};
 use zeroize::Zeroizing;
+
+use super::proposal::Proposal;
 
 const PUBLIC_FILE_FORMAT: u32 = 1;
 
@@ -117,29 +119,40 @@ impl KeyDirectory {
         })
     }
 
-    /// Records that the party signs `proposal`. Fails if it has signed another one with that version
-    /// number, unless that is `abandoned`: the group that signs last could complete both.
+    /// Records that the party signs `proposal`. Fails if it has signed another version with one of
+    /// its numbers: the group that signs last could complete both.
+    ///
+    /// With `is_last_signer`, only the proposal's own number must be new. One of the other two
+    /// signers is honest, and has not signed the other version, so nobody can complete that one.
     pub fn record_signed_proposal(
         &self,
-        proposal: &Configuration,
-        abandoned: Option<Digest>,
+        proposal: &Proposal,
+        is_last_signer: bool,
     ) -> anyhow::Result<()> {
-        let (version, fingerprint) = (proposal.version, proposal.compute_hash());
-        let path = self.0.join(format!("signed-v1/{}-{version}", proposal.consortium_id));
-        let mut if_exists = IfExists::Fail;
-        if path.exists() {
-            let signed: Digest =
-                parse_file(&path, |text| text.trim().parse().map_err(io::Error::other))?;
-            ensure!(
-                signed == fingerprint || Some(signed) == abandoned,
-                "this group has signed another version {version}, and two signatures can fork the \
-                 history; assemble that one and cancel it with version {}, or, if another operator \
-                 refuses it for good, add `--abandon {signed}`",
-                version + 1
-            );
-            if_exists = IfExists::Replace;
+        let mut records = Vec::new();
+        for configuration in proposal.list_versions() {
+            let (version, fingerprint) = (configuration.version, configuration.compute_hash());
+            let path = self.0.join(format!("signed-v1/{}-{version}", configuration.consortium_id));
+            let parse_hash = |text: &str| text.trim().parse::<Digest>().map_err(io::Error::other);
+            let signed = path.exists().then(|| parse_file(&path, parse_hash)).transpose()?;
+            if let Some(signed) = signed.filter(|signed| *signed != fingerprint) {
+                ensure!(
+                    version < proposal.configuration.version,
+                    "this group has signed another version {version}, {signed}, and two signatures \
+                     can fork the history; propose this one again with `--abandon` and the file of \
+                     that proposal"
+                );
+                ensure!(
+                    is_last_signer,
+                    "the proposal abandons another version {version} than {signed}, which this \
+                     group has signed; sign last, with `--after` and both other signature files"
+                );
+            }
+            let if_exists = if signed.is_some() { IfExists::Replace } else { IfExists::Fail };
+            records.push((path, format!("{fingerprint}\n"), if_exists));
         }
-        write_private_file(&path, &format!("{fingerprint}\n"), if_exists)
+        (records.into_iter())
+            .try_for_each(|(path, text, if_exists)| write_private_file(&path, &text, if_exists))
     }
 
     fn add_key(&self, kind: &str, contents: &str) -> anyhow::Result<()> {

@@ -22,6 +22,49 @@ const SETTINGS: [&str; 6] = [
     "detection",
 ];
 
+/// The key of [`Proposal::abandoned`] in a proposal's file, whose other keys are the version's.
+const ABANDONED_KEY: &str = "abandoned";
+
+pub struct Proposal {
+    /// The incompletely signed proposals between the history and `configuration`.
+    pub abandoned: Vec<Configuration>,
+    pub configuration: Configuration,
+}
+
+impl Proposal {
+    /// Returns the versions that it adds to the history.
+    pub fn list_versions(&self) -> impl Iterator<Item = &Configuration> {
+        self.abandoned.iter().chain([&self.configuration])
+    }
+
+    pub fn encode_file(&self) -> anyhow::Result<String> {
+        #[derive(serde::Serialize)]
+        struct ProposalFile<'a> {
+            #[serde(flatten)]
+            configuration: &'a Configuration,
+            #[serde(skip_serializing_if = "<[_]>::is_empty")]
+            abandoned: &'a [Configuration],
+        }
+        let Self { abandoned, configuration } = self;
+        Ok(toml::to_string(&ProposalFile { configuration, abandoned })?)
+    }
+
+    fn check_successor_of(&self, history: Option<&Consortium>) -> anyhow::Result<()> {
+        if let Some(history) = history {
+            return Ok(history.check_proposal(&self.abandoned, &self.configuration)?);
+        }
+        ensure!(self.abandoned.is_empty(), "version 1 abandons no proposal; propose it again");
+        Ok(self.configuration.check_successor_of(None)?)
+    }
+
+    pub fn print_differences(&self, history: Option<&Consortium>) -> anyhow::Result<()> {
+        for abandoned in &self.abandoned {
+            println!("abandons version {}, {}", abandoned.version, abandoned.compute_hash());
+        }
+        print_differences(&self.configuration, history)
+    }
+}
+
 /// What a proposal changes.
 pub struct Changes {
     /// Parties to add, or whose keys and endpoints to replace.
@@ -33,31 +76,35 @@ pub struct Changes {
     pub start: Timestamp,
     /// The version to change; see [`select_base`] for the default.
     pub base_version: Option<u32>,
+    /// See [`Proposal::abandoned`].
+    pub abandoned: Vec<Configuration>,
 }
 
 /// Returns the next version of `history`, or else the first.
 pub fn create_proposal(
     history: Option<&Consortium>,
     changes: &Changes,
-) -> anyhow::Result<Configuration> {
+) -> anyhow::Result<Proposal> {
     let base = history.map(|history| select_base(history, changes)).transpose()?;
     let mut proposal = apply_changes(base, changes)?;
     proposal.first_epoch = compute_first_epoch(&proposal, changes.start)?;
-    if let Some((latest, base)) = history.map(Consortium::get_latest).zip(base) {
+    let latest = changes.abandoned.last().or(history.map(Consortium::get_latest));
+    if let Some((latest, base)) = latest.zip(base) {
         (proposal.version, proposal.previous_hash) = (latest.version + 1, latest.compute_hash());
         proposal.base_version = (base.version != latest.version).then_some(base.version);
     }
+    let proposal = Proposal { abandoned: changes.abandoned.clone(), configuration: proposal };
     proposal.check_successor_of(history)?;
-    check_authorities(&proposal)?;
+    check_authorities(&proposal.configuration)?;
     if let Some(history) = history.filter(|_| changes.base_version.is_none())
-        && let Some(party) = list_parties_losing_authorities(&proposal, history)
+        && let Some(party) = list_parties_losing_authorities(&proposal.configuration, history)
             .find(|party| !changes.parties.iter().any(|file| file.party == *party))
     {
         bail!(
             "the proposal cancels a version with a new authority of {party}, whose certificates may \
              be in use already; name the public file of {party} to keep it, or drop it with \
              `--base-version {}`",
-            proposal.base_version.unwrap_or_default()
+            proposal.configuration.base_version.unwrap_or_default()
         );
     }
     Ok(proposal)
@@ -186,12 +233,22 @@ fn apply_settings(configuration: &Configuration, settings: Table) -> anyhow::Res
 }
 
 /// Reads a proposal, and checks that it can follow `history`.
-pub fn read_proposal(path: &Path, history: Option<&Consortium>) -> anyhow::Result<Configuration> {
-    let proposal: Configuration = sodalis_host::read_toml_file(path)?;
+pub fn read_proposal(path: &Path, history: Option<&Consortium>) -> anyhow::Result<Proposal> {
+    let mut table: Table = sodalis_host::read_toml_file(path)?;
+    let abandoned = table.remove(ABANDONED_KEY).map_or(Ok(Vec::new()), Value::try_into);
+    let describe_error = || format!("{} is not a proposal", path.display());
+    let mut proposal = Proposal {
+        abandoned: abandoned.with_context(describe_error)?,
+        configuration: table.try_into().with_context(describe_error)?,
+    };
+    // An abandoned proposal may have been completed and installed since.
+    proposal
+        .abandoned
+        .retain(|it| history.and_then(|own| own.find_version(it.version)) != Some(it));
     proposal.check_successor_of(history).with_context(|| {
         format!("{} does not continue the history that --consortium names", path.display())
     })?;
-    check_authorities(&proposal)?;
+    check_authorities(&proposal.configuration)?;
     Ok(proposal)
 }
 

@@ -16,7 +16,8 @@ use sodalis_protocol::{
 
 use crate::administration::keys::{KeyDirectory, PublicFile};
 use crate::administration::proposal::{
-    Changes, check_issuing_authority, create_proposal, find_base, print_differences, read_proposal,
+    Changes, Proposal, check_issuing_authority, create_proposal, find_base, print_differences,
+    read_proposal,
 };
 
 #[derive(clap::Args)]
@@ -44,10 +45,10 @@ enum Action {
         /// The directory of this party's private keys
         #[arg(long, value_name = "DIR", default_value = "keys")]
         keys: PathBuf,
-        /// Sign although this group has signed this other proposal with the same version number.
-        /// Whoever can get all three signatures of that one can then fork the history
-        #[arg(long, value_name = "HASH")]
-        abandon: Option<Digest>,
+        /// Both other groups' signatures on the proposal. They are needed if this group has signed
+        /// another proposal than the one that it abandons
+        #[arg(long, value_name = "FILE", num_args = 2)]
+        after: Vec<PathBuf>,
         /// The signature file to write
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
@@ -96,6 +97,9 @@ struct ProposeArguments {
     /// unless it made the same changes]
     #[arg(long, value_name = "VERSION")]
     base_version: Option<u32>,
+    /// Replace this proposal, which some operator has signed. The new one gets the next number
+    #[arg(long, value_name = "PROPOSAL")]
+    abandon: Option<PathBuf>,
     /// The proposal to write
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -117,34 +121,36 @@ pub fn run_command(Arguments { consortium: path, action }: Arguments) -> anyhow:
     match action {
         Action::Propose(arguments) => propose_version(history, arguments),
         Action::Compare { proposal } => {
-            print_differences(&read_proposal(&proposal, history)?, history)
+            read_proposal(&proposal, history)?.print_differences(history)
         }
-        Action::Sign { proposal, keys, abandon, output } => {
+        Action::Sign { proposal, keys, after, output } => {
             let proposal = read_proposal(&proposal, history)?;
-            print_differences(&proposal, history)?;
-            let file = sign_proposal(&proposal, find_base(history, &proposal), keys.clone())?;
+            proposal.print_differences(history)?;
+            let configuration = &proposal.configuration;
+            let file =
+                sign_proposal(configuration, find_base(history, configuration), keys.clone())?;
             let keys = KeyDirectory(keys);
             if let Some(history) = history {
-                check_issuing_authority(&proposal, history, &keys.read_public_file()?)?;
+                check_issuing_authority(configuration, history, &keys.read_public_file()?)?;
             }
-            keys.record_signed_proposal(&proposal, abandon)?;
+            let is_last_signer = !after.is_empty();
+            if is_last_signer {
+                let mut signatures = read_signatures(&after, file.fingerprint)?;
+                signatures[file.group] = Some(file.signature);
+                assemble_history(history, &proposal, signatures)?;
+            }
+            keys.record_signed_proposal(&proposal, is_last_signer)?;
             write_private_file(&output, &toml::to_string(&file)?, IfExists::Replace)
         }
         Action::Assemble { proposal, signatures, output } => {
-            let configuration = read_proposal(&proposal, history)?;
-            let signatures = read_signatures(&signatures, configuration.compute_hash())?;
-            let mut versions =
-                history.into_iter().flat_map(Consortium::get_versions).cloned().collect::<Vec<_>>();
-            versions.push(SignedConfiguration { signatures, configuration });
-            write_private_file(
-                &output,
-                &Consortium::new(versions)?.encode_file(),
-                IfExists::Replace,
-            )
+            let proposal = read_proposal(&proposal, history)?;
+            let signatures = read_signatures(&signatures, proposal.configuration.compute_hash())?;
+            let assembled = assemble_history(history, &proposal, signatures)?;
+            write_private_file(&output, &assembled.encode_file(), IfExists::Replace)
         }
         Action::Install { history: source, fingerprint, keys } => {
             let approved: Consortium = parse_file(&source, str::parse)?;
-            check_installation(&approved, history, fingerprint)?;
+            let approved = merge_histories(approved, history, fingerprint)?;
             check_member_keys(&approved, history, keys)?;
             print_differences(approved.get_latest(), history)?;
             write_private_file(&path, &approved.encode_file(), IfExists::Replace)
@@ -172,10 +178,14 @@ fn propose_version(
             .unwrap_or_default(),
         start: Timestamp::now().checked_add(arguments.start_in)?,
         base_version: arguments.base_version,
+        abandoned: match arguments.abandon {
+            Some(path) => read_proposal(&path, history)?.list_versions().cloned().collect(),
+            None => Vec::new(),
+        },
     };
     let proposal = create_proposal(history, &changes)?;
-    print_differences(&proposal, history)?;
-    write_private_file(&arguments.output, &toml::to_string(&proposal)?, IfExists::Replace)
+    proposal.print_differences(history)?;
+    write_private_file(&arguments.output, &proposal.encode_file()?, IfExists::Replace)
 }
 
 fn sign_proposal(
@@ -242,37 +252,54 @@ fn check_member_keys(
     Ok(())
 }
 
-fn read_signatures(paths: &[PathBuf], fingerprint: Digest) -> anyhow::Result<PerGroup<Signature>> {
+fn read_signatures(
+    paths: &[PathBuf],
+    fingerprint: Digest,
+) -> anyhow::Result<PerGroup<Option<Signature>>> {
     let mut signatures = PerGroup::default();
     for path in paths.iter().map(Path::new) {
         let file: SignatureFile = read_toml_file(path)?;
         ensure!(file.fingerprint == fingerprint, "{} signs another proposal", path.display());
         signatures[file.group] = Some(file.signature);
     }
-    match signatures {
-        PerGroup { a: Some(a), b: Some(b), c: Some(c) } => Ok(PerGroup { a, b, c }),
-        _ => bail!("a version needs the signatures of groups a, b and c"),
-    }
+    Ok(signatures)
 }
 
-fn check_installation(
-    approved: &Consortium,
+fn assemble_history(
+    history: Option<&Consortium>,
+    Proposal { abandoned, configuration }: &Proposal,
+    signatures: PerGroup<Option<Signature>>,
+) -> anyhow::Result<Consortium> {
+    let PerGroup { a: Some(a), b: Some(b), c: Some(c) } = signatures else {
+        bail!("a version needs the signatures of groups a, b and c");
+    };
+    let (signatures, configuration) = (Some(PerGroup { a, b, c }), configuration.clone());
+    let versions = (history.into_iter().flat_map(Consortium::get_versions).cloned())
+        .chain(abandoned.iter().cloned().map(SignedConfiguration::create_abandoned))
+        .chain([SignedConfiguration { signatures, configuration }]);
+    Ok(Consortium::new(versions.collect())?)
+}
+
+/// Returns the history to install. An older one counts only for the signatures of a version that
+/// `current` has abandoned.
+fn merge_histories(
+    approved: Consortium,
     current: Option<&Consortium>,
     fingerprint: Digest,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Consortium> {
     let latest = approved.get_latest();
     ensure!(
         latest.compute_hash() == fingerprint,
         "version {} does not have the fingerprint {fingerprint}",
         latest.version
     );
-    if let Some(current) = current {
-        current.check_consistency(approved)?;
-        let installed_version = current.get_latest().version;
-        ensure!(
-            installed_version <= latest.version,
-            "the later version {installed_version} is installed"
-        );
-    }
-    Ok(())
+    let Some(current) = current else { return Ok(approved) };
+    current.check_consistency(&approved)?;
+    let merged = current.create_extension(approved.get_versions())?;
+    let installed_version = current.get_latest().version;
+    ensure!(
+        installed_version <= latest.version || merged != *current,
+        "the later version {installed_version} is installed"
+    );
+    Ok(merged)
 }

@@ -1,9 +1,11 @@
 //! Commands that need no running process.
 
 use std::fs;
+use std::time::Duration;
 
 use sodalis_ledger::{Ledger, Participant};
-use sodalis_protocol::{GroupId, Party};
+use sodalis_protocol::{Consortium, GroupId, Party};
+use tokio::time::{sleep, timeout};
 
 use super::{Guide, INSTALL};
 
@@ -40,30 +42,84 @@ fn party_sees_the_fingerprints_that_operators_compare() {
     }
 }
 
+/// Returns the fingerprint of the new proposal `../NAME`.
+fn propose_version(guide: &Guide, name: &str, options: &str) -> String {
+    let command = format!("sodalis consortium propose {options} --output ../{name}");
+    guide.try_script("a", &command, &[]).unwrap().split_whitespace().last().unwrap().to_owned()
+}
+
+fn sign_proposal(guide: &Guide, group: &str, name: &str, options: &str) -> Result<String, String> {
+    let command = format!("sodalis consortium sign ../{name} --output ../{name}.{group} {options}");
+    guide.try_script(group, &command, &[])
+}
+
+fn assemble_history(guide: &Guide, name: &str) -> Consortium {
+    let command =
+        format!("sodalis consortium assemble ../{name} ../{name}.? --output ../{name}.toml");
+    guide.try_script("c", &command, &[]).unwrap();
+    fs::read_to_string(guide.get_path(&format!("{name}.toml"))).unwrap().parse().unwrap()
+}
+
 #[test]
-fn operator_signs_only_one_proposal_for_a_version_unless_it_abandons_the_first() {
-    let (mut guide, comparison) = set_up_member();
-    guide.run_block(
-        "a",
-        INSTALL,
-        &[("FINGERPRINT", comparison.split_whitespace().last().unwrap())],
-    );
-    let run_command =
-        |arguments: &str| guide.try_script("a", &format!("sodalis consortium {arguments}"), &[]);
-    let [first, second] = ["2h", "3h"].map(|start_in| {
-        let output = run_command(&format!("propose --start-in {start_in} --output {start_in}"));
-        output.unwrap().split_whitespace().last().unwrap().to_owned()
-    });
-    for _ in 0..2 {
-        run_command("sign 2h --output first").unwrap();
+fn last_signer_cannot_fork_the_history_with_an_abandoned_proposal() {
+    let guide = set_up_operators();
+    let first = propose_version(&guide, "first", "--start-in 2h");
+    propose_version(&guide, "rival", "--start-in 3h");
+    for group in ["a", "a", "b", "c"] {
+        sign_proposal(&guide, group, "first", "").unwrap();
     }
-    for option in [String::new(), format!("--abandon {second}")] {
-        let error = run_command(&format!("sign 3h --output second {option}")).unwrap_err();
-        assert!(error.contains("signed another version 2") && error.contains(&first), "{error}");
-        assert!(!guide.get_path("a/second").exists());
+    let error = sign_proposal(&guide, "a", "rival", "").unwrap_err();
+    assert!(error.contains("signed another version 2") && error.contains(&first), "{error}");
+    assert!(!guide.get_path("rival.a").exists());
+
+    let second = propose_version(&guide, "second", "--start-in 3h --abandon ../first");
+    for group in ["a", "b", "c"] {
+        assert!(sign_proposal(&guide, group, "second", "").unwrap().contains(&first));
     }
-    run_command(&format!("sign 3h --output second --abandon {first}")).unwrap();
-    assert!(run_command("sign 2h --output first").unwrap_err().contains(&second));
+    let [completed, abandoning] = ["first", "second"].map(|name| assemble_history(&guide, name));
+    completed.check_consistency(&abandoning).unwrap();
+    assert!(abandoning.list_effective_versions().map(|it| it.version).eq([1, 3]));
+
+    // If the nodes have started the first one, the operators continue from it.
+    let install_history = |name, fingerprint| {
+        let command =
+            format!("sodalis consortium install ../{name}.toml --fingerprint {fingerprint}");
+        guide.try_script("a", &command, &[])
+    };
+    install_history("second", &second).unwrap();
+    let propose = "sodalis consortium propose --start-in 4h --base-version 2 --output ../third";
+    let error = guide.try_script("a", propose, &[]).unwrap_err();
+    assert!(error.contains("version 2 has no signatures"), "{error}");
+    install_history("first", &first).unwrap();
+    assert!(guide.try_script("a", propose, &[]).unwrap().starts_with("version 4"));
+    assert!(install_history("first", &first).unwrap_err().contains("later version 3"));
+}
+
+#[test]
+fn operator_that_has_signed_a_rival_of_the_abandoned_proposal_signs_last() {
+    let guide = set_up_operators();
+    for (group, name, start_in) in [("a", "first", "2h"), ("b", "rival", "3h")] {
+        propose_version(&guide, name, &format!("--start-in {start_in}"));
+        sign_proposal(&guide, group, name, "").unwrap();
+    }
+    propose_version(&guide, "second", "--start-in 4h --abandon ../first");
+    for group in ["a", "c"] {
+        sign_proposal(&guide, group, "second", "").unwrap();
+    }
+    assert!(sign_proposal(&guide, "c", "rival", "").unwrap_err().contains("another version 2"));
+
+    let signature = fs::read_to_string(guide.get_path("second.c")).unwrap();
+    fs::write(guide.get_path("forged"), signature.replace("\"c\"", "\"a\"")).unwrap();
+    for (options, expected) in [
+        ("", "sign last"),
+        ("--after ../second.c ../second.c", "needs the signatures"),
+        ("--after ../forged ../second.c", "group a is invalid"),
+    ] {
+        let error = sign_proposal(&guide, "b", "second", options).unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+    sign_proposal(&guide, "b", "second", "--after ../second.a ../second.c").unwrap();
+    assert_eq!(assemble_history(&guide, "second").get_latest().version, 3);
 }
 
 /// Lets the operators sign the proposal of `arguments`, and installs it for them and member `m1`.
@@ -147,6 +203,41 @@ async fn node_with_an_outdated_file_starts_and_accepts_its_certificate_with_the_
     tokio::select! {
         never = node.follow_changes(&ledger) => match never {},
         checked = node.check_certificate() => checked.unwrap(),
+    }
+}
+
+#[tokio::test]
+async fn node_takes_up_a_renewed_certificate_once_its_authority_is_in_effect() {
+    let guide = set_up_operators();
+    guide.try_script("a", "sodalis keys issue a1 --output a1/keys", &[]).unwrap();
+    let [history, keys, data] =
+        ["a/consortium.toml", "a/a1/keys", "a/a1/data"].map(|path| guide.get_path(path));
+    let party = Party::Group(GroupId::A);
+    let node = Participant::open_for_party(&party, &history, &keys, &data, None).unwrap();
+    let ledger = Ledger::open_on_host(node.host.clone(), node.watch_consortium()).await.unwrap();
+    // Certificates differ in their expiry, which has whole seconds.
+    let issue_certificate = async |name: &str| {
+        sleep(Duration::from_millis(1100)).await;
+        guide.try_script("a", &format!("sodalis keys issue {name} --output a1/keys"), &[]).unwrap();
+    };
+    let check_renewals = async {
+        let first_expiry = node.transport.get_expiry_seconds();
+        issue_certificate("a1").await;
+        while node.transport.get_expiry_seconds() == first_expiry {
+            sleep(Duration::from_millis(50)).await;
+        }
+        let second_expiry = node.transport.get_expiry_seconds();
+        issue_certificate("a2").await;
+        guide.try_script("a", "sodalis keys rotate --authority", &[]).unwrap();
+        agree_on_version(&guide, "keys/public.toml --start-in 200d");
+        node.watch_consortium().wait_for(|it| it.get_latest().version == 2).await.unwrap();
+        issue_certificate("a1").await;
+        sleep(Duration::from_millis(1500)).await;
+        assert_eq!(node.transport.get_expiry_seconds(), second_expiry);
+    };
+    tokio::select! {
+        never = node.follow_changes(&ledger) => match never {},
+        checked = timeout(Duration::from_secs(120), check_renewals) => checked.unwrap(),
     }
 }
 

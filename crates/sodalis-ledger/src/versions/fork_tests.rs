@@ -1,0 +1,188 @@
+//! What the group that signs last can do with a version that it withholds.
+
+use sodalis_host::get_unix_millis;
+use sodalis_net::{CallError, Message, Request, Transport};
+use sodalis_protocol::Configuration;
+use sodalis_protocol::epoch::{GroupState, LocalVote, Record};
+use sodalis_protocol::ledger::{AbortReason, Entry, Outcome};
+use sodalis_protocol::rpc::{Rpc, encode_value};
+use sodalis_protocol::testing::TestConsortium;
+use tokio::time::timeout;
+
+use super::outage_tests::{
+    MockGroups, create_history, extend_history, follow_until, get_version, restart_process,
+};
+use super::*;
+use crate::{BodyOffer, EntryBatch, GetEntries};
+
+const NODE: Party = Party::Group(GroupId::A);
+
+/// Appends withheld entries under `history` up to `epoch`, and returns the one of `epoch` unstored.
+async fn fill_ledger(ledger: &Ledger, history: &Consortium, epoch: Epoch) -> Entry {
+    let signer = TestConsortium { consortium: Arc::new(history.clone()) };
+    loop {
+        let head = ledger.get_head();
+        let outcome = Outcome::Withheld { manifest: signer.create_manifest(head.next_epoch) };
+        let entry = signer.create_entry(head, outcome);
+        if entry.epoch == epoch {
+            return entry;
+        }
+        ledger.append_entries(vec![entry]).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn node_leaves_an_abandoned_version_that_the_last_signer_has_completed() {
+    let first = create_history();
+    let completed = extend_history(&first, |it| it.monitored_prefix_count = 6);
+    let abandoned = completed.get_latest().clone();
+    let mut second = abandoned.create_successor(abandoned.first_epoch);
+    (second.base_version, second.monitored_prefix_count) = (Some(1), 7);
+    let versions = [
+        SignedConfiguration::create_abandoned(abandoned),
+        TestConsortium::sign_configuration(second),
+    ];
+    let expected = first.create_extension(&versions).unwrap();
+
+    for known in [&first, &completed] {
+        let (store, ledger, _directory) = restart_process(NODE, known, known).await;
+        let next_versions = expected.get_next_versions(known.get_latest().version);
+        store.offer_versions(next_versions, Source::TrustedPeers, &ledger).await.unwrap();
+        // The last signer serves the abandoned one again.
+        store.check_fork(completed.get_versions(), &ledger).await.unwrap();
+        store.offer_versions(completed.get_versions(), Source::OtherGroup, &ledger).await.unwrap();
+        let history = store.consortium.borrow().clone();
+        assert!(history.list_effective_versions().eq(expected.list_effective_versions()));
+    }
+}
+
+/// Returns two histories with different versions 2.
+fn create_fork() -> [Consortium; 2] {
+    [6, 7].map(|count| extend_history(&create_history(), |it| it.monitored_prefix_count = count))
+}
+
+#[tokio::test]
+async fn node_names_a_fork_only_if_the_operators_signed_it() {
+    let [own, other] = create_fork();
+    let (store, ledger, _directory) = restart_process(NODE, &own, &own).await;
+    let signed = other.get_versions()[1].clone();
+    let mut edited = signed.clone();
+    edited.configuration.monitored_prefix_count += 1;
+    let without_base = Configuration { base_version: Some(0), ..signed.configuration.clone() };
+    let self_signed = TestConsortium::sign_configuration(without_base);
+    let unsigned = SignedConfiguration::create_abandoned(signed.configuration.clone());
+    for (version, expected) in
+        [(edited, false), (self_signed, false), (unsigned, false), (signed, true)]
+    {
+        let versions = [version];
+        assert_eq!(store.check_fork(&versions, &ledger).await.is_err(), expected);
+        assert_eq!(ledger.get_configuration_fork().is_some(), expected);
+        store.offer_versions(&versions, Source::TrustedPeers, &ledger).await.unwrap_err();
+    }
+}
+
+#[tokio::test]
+async fn fork_that_one_group_serves_fails_the_health_check_unless_the_ledger_has_decided_it() {
+    let [own, other] = create_fork();
+    for party in [NODE, Party::Member(TestConsortium::get_member_name(0))] {
+        for is_decided in [false, true] {
+            let process = restart_process(party.clone(), &own, &own).await;
+            fill_ledger(&process.1, &own, own.get_latest().first_epoch + is_decided.into()).await;
+            let groups = MockGroups { history: other.clone(), groups: &[GroupId::C] };
+            follow_until(&process, groups, |store| {
+                store.report.lock().refusal.as_ref().is_some_and(|it| it.contains("has forked"))
+            })
+            .await;
+            assert_eq!(process.1.get_configuration_fork().is_some(), !is_decided, "{party}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn node_takes_no_version_from_one_group_while_an_epoch_may_get_a_result_without_it() {
+    let set_timing = |it: &mut Configuration| {
+        it.timing.epoch_seconds = 3600;
+        it.first_epoch = Epoch(it.timing.get_epoch_at(get_unix_millis()).0 - 10);
+    };
+    let keys = TestConsortium::with_changes(5, set_timing);
+    let (first, second) = (&*keys.consortium, extend_history(&keys.consortium, |_| {}));
+    let epoch = second.get_latest().first_epoch;
+    for (vote, expected) in [
+        (None, false),
+        (Some(LocalVote::Withhold), false),
+        (Some(LocalVote::Abort(AbortReason::Timeout)), true),
+    ] {
+        let (store, ledger, _directory) = restart_process(NODE, first, first).await;
+        fill_ledger(&ledger, first, epoch).await;
+        let mut state = GroupState::new(ledger.get_head());
+        [Record::Seal { epoch }, Record::Manifest(keys.create_manifest(epoch))]
+            .into_iter()
+            .chain(vote.map(|vote| Record::Vote { epoch, vote }))
+            .for_each(|record| state.apply_record(record));
+        ledger.observe_group_state(move || state.clone());
+        let offered =
+            store.offer_versions(second.get_versions(), Source::OtherGroup, &ledger).await;
+        assert_eq!(offered.is_ok(), expected, "vote={vote:?}: {offered:?}");
+    }
+}
+
+#[tokio::test]
+async fn node_with_a_slow_clock_refuses_a_file_that_is_late_by_its_ledger() {
+    let first = TestConsortium::with_changes(5, |it| {
+        it.first_epoch = it.timing.get_epoch_at(get_unix_millis()) + 1000;
+    })
+    .consortium;
+    let second = extend_history(&first, |_| {});
+    for (lead_epoch_count, expected_version) in [(1, 1), (2, 2)] {
+        let (store, ledger, _directory) = restart_process(NODE, &first, &first).await;
+        fill_ledger(&ledger, &first, Epoch(second.get_latest().first_epoch.0 - lead_epoch_count))
+            .await;
+        store.offer_installed(&second, &ledger).await;
+        assert_eq!(get_version(&store), expected_version);
+    }
+}
+
+/// Serves `entries`, and no version.
+struct MockLedger {
+    entries: Vec<Entry>,
+}
+
+#[async_trait::async_trait]
+impl Transport for MockLedger {
+    async fn send_request(&self, _: &Peer, request: Request) -> Result<Message, CallError> {
+        if request.method != GetEntries::METHOD {
+            std::future::pending::<()>().await;
+        }
+        let entries = self.entries.iter().map(|entry| (entry.clone(), BodyOffer::None)).collect();
+        let batch = EntryBatch { entries, next_epoch: Epoch(0) };
+        Ok(Message { body: encode_value(&batch).into(), attachments: Vec::new() })
+    }
+}
+
+#[tokio::test]
+async fn process_withdraws_a_version_once_the_last_signer_completes_a_result_without_it() {
+    let first = create_history();
+    let second = extend_history(&first, |_| {});
+    for party in [NODE, Party::Member(TestConsortium::get_member_name(0))] {
+        let (store, ledger, _directory) = restart_process(party.clone(), &second, &first).await;
+        let entry = fill_ledger(&ledger, &first, second.get_latest().first_epoch).await;
+        let mut entries = vec![entry.clone()];
+        if party == NODE {
+            let mut state = GroupState::new(ledger.get_head());
+            entries.drain(..).for_each(|entry| state.apply_record(Record::Adopt(entry)));
+            ledger.observe_group_state(move || state.clone());
+        }
+        let client = Client::new(Arc::new(MockLedger { entries }));
+        tokio::select! {
+            never = store.follow_groups(&client, &ledger) => match never {},
+            waited = timeout(Duration::from_secs(30), ledger.wait_for_epoch(entry.epoch)) => {
+                assert!(waited.is_ok(), "{party} keeps the version");
+            }
+        }
+        store
+            .offer_versions(second.get_versions(), Source::TrustedPeers, &ledger)
+            .await
+            .unwrap_err();
+        assert_eq!(get_version(&store), 1);
+    }
+}
