@@ -101,6 +101,15 @@ impl Detector {
         }
     }
 
+    /// Learns the ordinary senders that only the later settings `pending` could report, until the next
+    /// [`Self::update_settings`]. In a flood at their start, such senders would otherwise look new.
+    pub fn add_pending_settings(&mut self, pending: &DetectionSettings, member: &MemberSettings) {
+        let pending = Rules::new(pending, &member.detection, self.rules.epoch_seconds);
+        let (sampled_packets, packets) = &mut self.rules.lowest_sender_thresholds;
+        *sampled_packets = pending.flood_min_sampled_packets.min(*sampled_packets);
+        *packets = pending.flood_min_source_packets.min(*packets);
+    }
+
     /// Adds `counts` to the open epoch. A call that reaches the memory limit rewrites the epoch's
     /// tables, so this must not run on a thread that reads a socket.
     pub fn add_counts(&mut self, counts: &Counts) {

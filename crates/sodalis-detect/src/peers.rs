@@ -304,10 +304,11 @@ impl Peers {
         let epoch_weight = 1.0 / rules.baseline_epochs as f32;
         let epoch_count = rotation.map_or(1, |_| ROTATION_EPOCHS as u16);
         let weight = (epoch_weight * f32::from(epoch_count)).min(1.0);
-        let min_count = rules.get_flood_min_count() / PEER_DIVISOR;
+        let (min_sampled_packets, min_packets) = rules.lowest_sender_thresholds;
+        let min_count = u64::from(min_sampled_packets) * COUNT_SCALE / PEER_DIVISOR;
         let is_heavy = |rows: &&[Row<F>]| {
             sum_counts(rows) >= min_count
-                && sum_estimated_packets(rows) >= rules.flood_min_source_packets / PEER_DIVISOR
+                && sum_estimated_packets(rows) >= min_packets / PEER_DIVISOR
         };
         let max_source_count =
             rules.get_budget_bytes(Structure::Peers) / size_of::<Peer>() / F::PARTITION_COUNT;

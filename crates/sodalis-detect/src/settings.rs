@@ -158,6 +158,9 @@ pub(crate) struct Rules {
     pub flood_noise_packets: f64,
     /// `flood_min_source_packets_per_second`, for an epoch.
     pub flood_min_source_packets: u64,
+    /// The lowest `flood_min_sampled_packets` and `flood_min_source_packets` of these rules and of
+    /// pending ones. Peers are learned by them.
+    pub lowest_sender_thresholds: (u32, u64),
     pub vote_lifetime_epochs: u32,
     pub vote_repeat_percent: u32,
     pub allowlist: Vec<IpNet>,
@@ -178,21 +181,24 @@ impl Rules {
         for entry in &mut overrides {
             entry.flood_min_packets_per_second = entry.flood_min_packets_per_second.max(min_rate);
         }
+        let flood_min_sampled_packets = raise_to_minimum(
+            consortium.flood_min_sampled_packets,
+            policy.flood_min_sampled_packets,
+        );
+        let flood_min_source_packets =
+            consortium.flood_min_source_packets_per_second.saturating_mul(epoch_seconds.into());
         Self {
             epoch_seconds,
             window_epochs: consortium.scan_window_seconds.div_ceil(epoch_seconds),
             scan_min_probes: raise_to_minimum(consortium.scan_min_probes, policy.scan_min_probes),
-            flood_min_sampled_packets: raise_to_minimum(
-                consortium.flood_min_sampled_packets,
-                policy.flood_min_sampled_packets,
-            ),
+            flood_min_sampled_packets,
             scan_min_destinations: consortium.scan_min_destinations,
             scan_used_space: consortium.scan_used_space,
             baseline_epochs: consortium.flood_baseline_seconds.div_ceil(epoch_seconds),
             flood_noise_packets: consortium.flood_noise_packets_per_second as f64
                 * f64::from(epoch_seconds),
-            flood_min_source_packets: (consortium.flood_min_source_packets_per_second)
-                .saturating_mul(epoch_seconds.into()),
+            flood_min_source_packets,
+            lowest_sender_thresholds: (flood_min_sampled_packets, flood_min_source_packets),
             vote_lifetime_epochs: consortium.vote_lifetime_seconds.div_ceil(epoch_seconds),
             vote_repeat_percent: consortium.vote_repeat_percent,
             allowlist: allowlist.copied().map(canonicalize_prefix).collect(),

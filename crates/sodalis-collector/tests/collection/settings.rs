@@ -55,10 +55,11 @@ async fn raised_threshold_of_the_consortium_disables_no_allowlist() {
 #[tokio::test(start_paused = true)]
 async fn rule_that_needs_discarded_records_is_a_window_gap() {
     type Change = fn(&mut DetectionSettings);
-    let cases: [(Change, u64); 5] = [
+    let cases: [(Change, u64); 6] = [
         (|detection| detection.scan_min_probes = 20, WINDOW_EPOCHS - 1),
         (|detection| detection.scan_min_destinations = 9, WINDOW_EPOCHS - 1),
         (|detection| detection.scan_used_space = true, WINDOW_EPOCHS - 1),
+        (|detection| detection.flood_baseline_seconds = 300, WINDOW_EPOCHS - 1),
         (|detection| detection.scan_window_seconds *= 2, 2 * WINDOW_EPOCHS - 1),
         (|detection| detection.scan_min_probes = 4, 0),
     ];
@@ -73,5 +74,27 @@ async fn rule_that_needs_discarded_records_is_a_window_gap() {
             let expected = Vec::from_iter(has_gap.then_some(LossCause::WindowGap));
             assert!(index < first_index - 1 || causes == expected, "index={index}: {causes:?}");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lowered_sender_threshold_lists_no_ordinary_sender_in_a_flood() {
+    let gateway = TestGateway::start_with_detection(DetectionSettings {
+        flood_min_packets_per_second: 100,
+        flood_min_sampled_packets: 1000,
+        flood_baseline_seconds: 10 * EPOCH_SECONDS as u32,
+        ..DetectionSettings::create_plain()
+    });
+    let first_epoch = FIRST_EPOCH + 15;
+    add_version(&gateway, first_epoch, |detection| detection.flood_min_sampled_packets = 10);
+    for epoch in (FIRST_EPOCH.0..=first_epoch.0).map(Epoch) {
+        // Only epochs within the gateway's uptime end the warm-up.
+        tokio::time::sleep(Duration::from_secs(EPOCH_SECONDS)).await;
+        gateway.intake.push_counts(epoch, count_syns("45.8.1.1", "10.0.1.1", 1, 100));
+        if epoch == first_epoch {
+            gateway.intake.push_counts(epoch, count_syns("45.9.1.1", "10.0.1.1", 1, 200_000));
+        }
+        let expected = Vec::from_iter((epoch == first_epoch).then_some("45.9.1.0/24"));
+        assert_eq!(run_epoch(&gateway, epoch, &[]).await, expected, "epoch={epoch}");
     }
 }

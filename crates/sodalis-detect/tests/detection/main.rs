@@ -25,6 +25,7 @@ mod reference;
 mod scan_patterns;
 mod scan_rule;
 mod scenario;
+mod setting_changes;
 mod settings;
 mod small_spoofing;
 mod spoofing;

@@ -102,8 +102,8 @@ fn check_contributors(history: &History, consortium: &Consortium) -> Result<(), 
     Ok(())
 }
 
-/// Exactly the hosts that 3 contributors reported are released. Only a partial one may lack votes.
-fn check_released_sources(history: &History, _: &Consortium) -> Result<(), String> {
+/// Exactly the hosts that `min_reporters` contributors reported are released. Only a partial one may lack votes.
+fn check_released_sources(history: &History, consortium: &Consortium) -> Result<(), String> {
     for Delivery { entry, findings, .. } in history.list_distinct_results() {
         let Some((manifest, findings)) = entry.outcome.get_manifest().zip(findings.as_ref()) else {
             continue;
@@ -111,12 +111,13 @@ fn check_released_sources(history: &History, _: &Consortium) -> Result<(), Strin
         let hosts = findings.sources.iter().flat_map(|source| &source.hosts);
         let released: BTreeSet<_> = hosts.map(|host| host.addr()).collect();
         let (epoch, contributors) = (entry.epoch, manifest.contributors.keys());
-        let permitted = list_expected_hosts(contributors.clone(), epoch);
+        let min_reporters = consortium.get_configuration(epoch).min_reporters;
+        let permitted = list_expected_hosts(contributors.clone(), epoch, min_reporters);
         let false_hosts = Vec::from_iter(released.difference(&permitted));
         ensure!(false_hosts.is_empty(), "epoch {epoch}: {false_hosts:?} are wrongly released");
         let full_contributors =
             contributors.filter(|member| manifest.gaps.get(member) != Some(&Gap::Epoch));
-        let required = list_expected_hosts(full_contributors, epoch);
+        let required = list_expected_hosts(full_contributors, epoch, min_reporters);
         let missing_hosts = Vec::from_iter(required.difference(&released));
         ensure!(missing_hosts.is_empty(), "epoch {epoch}: {missing_hosts:?} are missing");
         ensure!(

@@ -70,14 +70,15 @@ impl ReportSource for GeneratedReports {
     }
 }
 
-/// Returns the hosts that at least 3 of `members` reported, without using the product's code.
+/// Returns the hosts that at least `min_reporters` of `members` reported, without using the product's code.
 pub fn list_expected_hosts<'a>(
     members: impl Iterator<Item = &'a Name>,
     epoch: Epoch,
+    min_reporters: usize,
 ) -> BTreeSet<IpAddr> {
     let votes: Vec<_> = members.flat_map(|member| list_reported_hosts(member, epoch)).collect();
     let count_votes = |host: &IpAddr| votes.iter().filter(|vote| *vote == host).count();
-    votes.iter().copied().filter(|host| count_votes(host) >= 3).collect()
+    votes.iter().copied().filter(|host| count_votes(host) >= min_reporters).collect()
 }
 
 /// Returns the plaintext merge of the contributors' sketches.
