@@ -119,4 +119,22 @@ mod tests {
             );
         }
     }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a congested link makes the member partial")]
+    async fn flood_that_congests_the_link_makes_no_member_partial() {
+        let start_time = Instant::now();
+        let read_millis = || SEND_MILLIS + start_time.elapsed().as_millis() as u64;
+        let mut clock = RemoteClock::add_reading(None, SEND_MILLIS.into(), start_time, SEND_MILLIS);
+        while start_time.elapsed() < Duration::from_secs(2 * 3600) {
+            let (sent_at, reading) = (Instant::now(), read_millis().into());
+            tokio::time::advance(Duration::from_millis(600)).await;
+            clock = RemoteClock::add_reading(Some(clock), reading, sent_at, read_millis());
+            assert!(
+                clock.take_reading().accuracy == Accurate,
+                "a congested link makes the member partial after {:?}",
+                start_time.elapsed()
+            );
+        }
+    }
 }

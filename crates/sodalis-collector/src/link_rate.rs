@@ -1,8 +1,8 @@
 //! The rate to which a collector pads its link. No I/O.
 //!
 //! It is the configured rate until a backlog threatens to miss a close. It then rises in coarse
-//! steps, which last for minutes. The backlog that causes a step is secret, and new after each, so
-//! that a prober who fills the link cannot subtract its own records from a known limit.
+//! steps, which last for minutes. The backlog that causes a step is secret, and new after each, so a
+//! prober who fills the link needs many steps to subtract its own records from the limit.
 
 use std::num::NonZeroU16;
 use std::ops::Range;
@@ -64,4 +64,44 @@ impl LinkRate {
 
 fn compute_frame_bytes(mbit_per_second: usize) -> usize {
     mbit_per_second * COUNT_FRAME_INTERVAL.as_micros() as usize / 8
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the burst of a prober that raises the rate, on top of `ordinary_bytes`.
+    fn find_raising_burst(rate: &mut LinkRate, ordinary_bytes: usize) -> usize {
+        (0..).step_by(2000).find(|burst| rate.raise_for_backlog(ordinary_bytes + burst)).unwrap()
+    }
+
+    /// The prober observes the link, and causes one step in each `STEP_DURATION` of a day.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the prober beats guessing")]
+    async fn steps_hide_the_ordinary_backlog_from_a_prober() {
+        const STEP_COUNT: usize = 288;
+        let secrets = Vec::from_iter((0..100_000).step_by(500));
+        let (mut squared_error, mut squared_guessing_error) = (0.0, 0.0);
+        for &ordinary_bytes in &secrets {
+            let mut rate = LinkRate::new(crate::LinkSettings::default().mbit_per_second);
+            let mut bursts = Vec::new();
+            for _ in 0..STEP_COUNT {
+                bursts.push(find_raising_burst(&mut rate, ordinary_bytes) as f64);
+                tokio::time::advance(STEP_DURATION).await;
+                rate.lower_if_due();
+            }
+            bursts.sort_by(f64::total_cmp);
+            let mean_frames = BACKLOG_FRAME_COUNTS.start.midpoint(BACKLOG_FRAME_COUNTS.end);
+            let estimate = mean_frames * rate.get_frame_bytes() as f64
+                - bursts[0].midpoint(bursts[STEP_COUNT - 1]);
+            squared_error += (estimate - ordinary_bytes as f64).powi(2);
+            squared_guessing_error += (50_000.0 - ordinary_bytes as f64).powi(2);
+        }
+        let [error, guessing_error] =
+            [squared_error, squared_guessing_error].map(|sum| (sum / secrets.len() as f64).sqrt());
+        assert!(
+            error > 0.85 * guessing_error,
+            "the prober beats guessing: error={error:.0}, guessing_error={guessing_error:.0}"
+        );
+    }
 }

@@ -270,6 +270,20 @@ fn partial_mark_after_a_pause_does_not_depend_on_traffic() {
 }
 
 #[test]
+#[should_panic(expected = "the partial mark shows whether the traffic filled the socket")]
+fn partial_mark_after_a_short_pause_does_not_depend_on_traffic() {
+    let [light, heavy] = [0, 7].map(|drop_count| {
+        let start = ListenerStart { buffer_bytes: 1 << 20, has_templates: true };
+        let mut listener = TestListener::read_until_idle(TestListener::from_start(start));
+        listener.change_state(|state| (state.millis, state.drop_count) = (15_300, drop_count));
+        listener.read_batch(&[15_001], true);
+        let get_gap = |event| if let Loss(_, cause) = event { cause.get_gap() } else { None };
+        listener.take_losses().into_iter().filter_map(get_gap).max()
+    });
+    assert_eq!(light, heavy, "the partial mark shows whether the traffic filled the socket");
+}
+
+#[test]
 fn sequence_gap_is_no_further_loss_if_the_socket_dropped_the_datagrams() {
     let mut listener = TestListener::create_idle();
     listener.change_state(|state| (state.millis, state.drop_count) = (15_025, 7));
@@ -292,15 +306,16 @@ fn backlog_from_before_the_first_reading_is_partial_in_all_its_epochs() {
 
 #[test]
 fn step_of_the_wall_clock_is_a_loss_only_during_a_backlog_near_a_close() {
-    let lost = [Loss(2, ClockStepped), Loss(1, ClockStepped)];
+    // The pause that causes the backlog is a loss of its own.
+    let paused = [Loss(1, CollectorSuspended)];
+    let lost = [CollectorSuspended, ClockStepped].map(|cause| [Loss(2, cause), Loss(1, cause)]);
+    let lost = lost.as_flattened();
     for step_millis in [-10_000, 10_000] {
-        for (millis, expected) in [(15_020, &[][..]), (15_900, &[]), (20_500, &lost)] {
+        for (millis, expected) in [(15_020, &[][..]), (15_900, &paused), (20_500, lost)] {
             let mut listener = TestListener::create_idle();
             listener.change_state(|it| (it.millis, it.wall_step_millis) = (millis, step_millis));
             listener.read_batch(&[], true);
-            let mut losses = listener.take_losses();
-            losses.retain(|loss| !matches!(loss, Loss(_, CollectorSuspended)));
-            assert_eq!(losses, expected, "step_millis={step_millis}");
+            assert_eq!(listener.take_losses(), expected, "step_millis={step_millis}");
         }
     }
 }

@@ -118,6 +118,59 @@ async fn flood_that_fills_a_link_of_the_configured_rate_is_awaited() {
     assert_eq!(gateway.close_epoch(FIRST_EPOCH + 1).await.0, 1_500_000);
 }
 
+/// Returns whether epoch `index`, with `probe_count` in every 100 ms, has the loss `SlowLink`.
+async fn run_flooded_epoch(
+    gateway: &TestGateway,
+    uplink: &Uplink,
+    index: u64,
+    probe_count: usize,
+) -> bool {
+    let epoch = FIRST_EPOCH + index;
+    uplink.advance_watermark(LISTENER, epoch);
+    for _ in 0..100 {
+        push_probes(uplink, epoch, probe_count);
+        sleep(EPOCH_DURATION / 100).await;
+    }
+    uplink.advance_watermark(LISTENER, epoch + 1);
+    gateway.list_loss_causes(epoch).await.contains(&SlowLink)
+}
+
+#[tokio::test(start_paused = true)]
+async fn flood_names_no_member_while_its_link_carries_the_configured_rate() {
+    for (rate, delay_millis) in [(41, 50), (45, 250), (60, 100)] {
+        let gateway = TestGateway::start_gateway();
+        *gateway.link.bottleneck.lock() = Some((rate, Instant::now()));
+        *gateway.link.delay.lock() = Duration::from_millis(delay_millis);
+        let (uplink, _task) = gateway.connect_uplink().await;
+        run_flooded_epoch(&gateway, &uplink, 0, 0).await;
+        let probe_count = 500 * rate as usize;
+        for index in 1..7 {
+            let is_slow = run_flooded_epoch(&gateway, &uplink, index, probe_count).await;
+            assert!(!is_slow, "rate={rate} delay_millis={delay_millis} index={index}");
+        }
+        if delay_millis == 50 {
+            *gateway.link.bottleneck.lock() = Some((10, Instant::now()));
+            run_flooded_epoch(&gateway, &uplink, 7, probe_count).await;
+            assert!(run_flooded_epoch(&gateway, &uplink, 8, probe_count).await, "a slow link");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the partial mark shows whether the traffic filled the link")]
+async fn partial_mark_on_a_slow_link_does_not_depend_on_traffic() {
+    let mut gaps = Vec::new();
+    for probe_count in [10_000, 1_500_000] {
+        let gateway = TestGateway::start_gateway();
+        *gateway.link.bottleneck.lock() = Some((20, Instant::now()));
+        let (uplink, _task) = gateway.connect_uplink().await;
+        run_epoch(&gateway, &uplink, 0, 0).await;
+        let (_, causes) = run_epoch(&gateway, &uplink, 1, probe_count).await;
+        gaps.push(causes.into_iter().filter_map(LossCause::get_gap).max());
+    }
+    assert_eq!(gaps[0], gaps[1], "the partial mark shows whether the traffic filled the link");
+}
+
 #[tokio::test(start_paused = true)]
 async fn delay_of_a_slow_link_without_a_backlog_names_no_member() {
     for (rate, delay_millis) in [(20, 250), (2, 250), (5, 100), (30, 400), (1000, 250)] {

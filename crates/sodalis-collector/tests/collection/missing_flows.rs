@@ -7,7 +7,7 @@ use std::net::{SocketAddr, UdpSocket};
 use prometheus_client::registry::Registry;
 use sodalis_collector::CollectorSettings;
 use sodalis_generator::{DatagramSink, Exporter, FlowRecord, Format, UdpSink};
-use sodalis_protocol::LossCause::*;
+use sodalis_protocol::LossCause::{self, *};
 
 use crate::sockets::*;
 use crate::support::*;
@@ -27,8 +27,8 @@ impl DatagramSink for LossySink<'_> {
     }
 }
 
-#[tokio::test]
-async fn gap_in_the_sequence_numbers_of_an_exporter_is_a_loss() {
+/// Returns the losses of an epoch in which the second of three datagrams does not arrive.
+async fn list_causes_after_a_lost_datagram() -> Vec<LossCause> {
     let gateway = TestGateway::start_gateway();
     let (_collector, address) = start_embedded(&gateway, &create_settings());
     let is_down = &Cell::new(false);
@@ -44,10 +44,24 @@ async fn gap_in_the_sequence_numbers_of_an_exporter_is_a_loss() {
     send_batch();
     wait_for_records(&gateway, 20).await;
     assert_eq!(list_listeners(&gateway)[0].exporters[0].counters.sequence_gaps, 1);
-    let causes = gateway.list_loss_causes(FIRST_EPOCH).await;
-    // A pause of a loaded machine would account for the gap.
-    assert!(causes.contains(&SequenceGap) || causes.contains(&CollectorSuspended), "{causes:?}");
+    gateway.list_loss_causes(FIRST_EPOCH).await
+}
+
+#[tokio::test]
+async fn gap_in_the_sequence_numbers_of_an_exporter_is_a_loss() {
     assert_eq!(SequenceGap.get_gap(), None);
+    for _ in 0..10 {
+        let causes = list_causes_after_a_lost_datagram().await;
+        if causes.contains(&SequenceGap) {
+            return;
+        }
+        // Only a pause of a loaded machine may account for the gap.
+        assert!(
+            causes.contains(&CollectorSuspended),
+            "the lost datagram marks nothing: {causes:?}"
+        );
+    }
+    panic!("every attempt had a pause, and none a sequence gap");
 }
 
 /// Returns whether the series exists on which the alert `SodalisExporterSilent` depends.
