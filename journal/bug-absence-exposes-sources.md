@@ -1,6 +1,6 @@
 # A member's absence exposes sources that it reported (open, no fix possible)
 
-- **Found by** an independent model that reviewed the privacy claims. [Measured](vote-lifetime.md): 21% of its sources after 200 absences.
+- **Found by** an independent model that reviewed the privacy claims. [Measured](vote-lifetime.md): 21% of its sources after 200 absences, with 90% precision, on modelled votes.
 - **Argument.** Let a steady source have exactly `k` reporters. In an epoch without member M, P2 names M as absent. If M is a reporter, P3 forbids the release. If it is not,
   a right result requires it. So the result shows which holds. The only way out is to publish no epoch from which a member is absent, and with 40 members some member
   nearly always is. Repeating the absent member's last votes moves votes to another epoch.
@@ -8,3 +8,4 @@
   go on without one that is down. Anyone who can flood a member's link has the same power, so the defence is upstream filtering.
 - **What narrows it:** bands instead of totals, and `vote_lifetime_seconds = 0`.
 - **Test,** expected to fail: `absence_does_not_show_what_a_member_reported`.
+- **Checked** by an independent model: the argument holds. A margin on the threshold only moves it: a rule that hides M must treat `r - 1` and `r` reporters alike for every `r`.

@@ -1,11 +1,12 @@
 # Forged probes show whether a named member reported a source (open, no fix possible)
 
-- **Found by** an independent model that reviewed the privacy claims. [Measured](result-leakage.md): 99% of the guesses were right.
+- **Found by** an independent model that reviewed the privacy claims. [Measured](../docs/concepts/privacy.md#to-a-member-that-adds-votes) by `report_forged_votes` in `experiments/sketch`: 99% of the guesses were right.
 - **Premises:**
   1. A source is released exactly if `k` members report it, where `k` is `min_reporters`. "Only if" is P3, and "if" is the definition of a right result.
   2. A member reports a source that sent enough probes to its monitored space.
   3. A forged probe and a real one leave the same flow record. Unused space does not answer, so there is no handshake.
   4. The prober knows a monitored address of each member, which its own probes show.
+  5. The prober reads the results, and knows a source with `k - 1` reporters, which its own [sweep](bug-sweep-exposes-sources.md) shows.
 - **Argument.** Take a source with `k - 1` reporters, and two worlds with equal results. Member M is one of the reporters in the first, and is not in the
   second. The prober forges probes from the source to M. In the first world M's vote is unchanged, so 1 forbids the release. In the second, 2 and 3 give a
   `k`th reporter, so 1 requires it. The results now differ in whether M had reported the source, whatever protocol computes them.
@@ -19,3 +20,4 @@
   | Filter forged sources | Happens in the forger's network, not at the members. |
 
 - **Test,** expected to fail: `forged_probes_do_not_show_who_reported_a_source`.
+- **Checked** by an independent model: the argument holds with premise 5, which it added. It did not repeat the measurement.

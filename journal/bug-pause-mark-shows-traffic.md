@@ -7,4 +7,4 @@
 - **Open:** after a shorter pause with a small buffer, or starvation in slices, the mark still follows the drops. Marking every delay of 60 ms would
   name healthy members, and starvation shows only under load.
 - **Cost:** a process that pauses for 0.5 s and loses nothing is partial, and then has a window gap.
-- **Test:** `partial_mark_after_a_pause_does_not_depend_on_traffic` in the collector's `epoch_counter/tests.rs`.
+- **Test:** `partial_mark_after_a_pause_does_not_depend_on_traffic` in the collector's `epoch_counter/tests.rs`. `partial_mark_after_a_short_pause_does_not_depend_on_traffic` is expected to fail.

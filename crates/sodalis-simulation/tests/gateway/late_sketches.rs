@@ -56,6 +56,19 @@ fn first_upload_of_a_new_member_has_no_votes_from_before_its_membership() {
 }
 
 #[test]
+#[should_panic(expected = "the upload's time shows the member's load")]
+fn upload_time_does_not_depend_on_the_duration_of_the_report() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        let epochs = [FIRST_EPOCH, FIRST_EPOCH + 1];
+        fixture.state.lock().report_delays.insert(epochs[1], Duration::from_millis(500));
+        fixture.sleep_until(epochs[1], 9000).await;
+        let [light, heavy] = epochs.map(|epoch| fixture.list_uploads(epoch)[0].offset_millis);
+        assert!(light.abs_diff(heavy) < 100, "the upload's time shows the member's load");
+    });
+}
+
+#[test]
 fn slow_report_leaves_in_a_fixed_slot_of_its_own_epoch_or_never() {
     let [on_time, late] = [ON_TIME_MILLIS, LATE_SLOT_MILLIS].map(Some);
     let cases = [

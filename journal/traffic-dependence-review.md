@@ -1,0 +1,48 @@
+# Do the marks and calls of 0.3.0 depend on traffic?
+
+## Method
+
+An independent model read the changes since 0.2.0 to the loss causes, the collector and its link, the gateway's clock, delivery and health, the
+uploader, and the nodes' readiness and replacement of evaluators. For each input it asked who sees the output, and whether a member's traffic or
+a sender of packets moves it. Suspects were run in virtual time. No cluster ran, and no real timing was measured. The changes to ingestion,
+replication, restores and the nodes' probes were not read.
+
+## Findings
+
+| Finding | Size | State | Test |
+|---|---|---|---|
+| A flood made a member partial on a link that carries its configured rate | 7 of 25 links, all of 41 to 60 Mbit/s with 50 to 250 ms each way | [Fixed](bug-flood-marks-slow-link.md) | `flood_names_no_member_while_its_link_carries_the_configured_rate` |
+| The link's limit is drawn anew for each step, so a prober who observes the link averages it out | 288 steps, one day: an error of 1.3 kB in a backlog of 0 to 100 kB, against 29 kB. The modelled prober has exact timing. | Open | `steps_hide_the_ordinary_backlog_from_a_prober` |
+| `clock_uncertain` follows a link's delay, which a flood raises | A delay of 0.6 s marks a collector with a right clock after 5,000 s. A gateway has the same bounds. | Open | `flood_that_congests_the_link_makes_no_member_partial` |
+| `slow_link` needs a backlog as well as a slow link | One bit an epoch | Open | `partial_mark_on_a_slow_link_does_not_depend_on_traffic` |
+| A pause under 0.5 s marks only if the socket overflowed | One bit an epoch | [Open](bug-pause-mark-shows-traffic.md) | `partial_mark_after_a_short_pause_does_not_depend_on_traffic` |
+| A report that takes longer leaves in the late slot | 1.6 bits an epoch | Open | `upload_time_does_not_depend_on_the_duration_of_the_report` |
+| `template_lost` can be forged after a start without templates | One bit an epoch | [Open](bug-forged-datagram-withholds-epoch.md) | `forged_datagram_after_a_start_with_an_empty_disk_makes_no_member_partial` |
+| A frame is encoded before it leaves, and decoded before its response | Not measured | Open | None |
+
+The open findings' tests are expected to fail. These fixes were set aside on paper:
+
+- **A limit that lasts for the process** hides the backlog's level, but shows each change of it exactly.
+- **No mark for an uncertain clock** would move votes to another epoch unmarked.
+- **Marking every epoch of a slow link** would make a member partial that loses nothing.
+
+## No dependence found
+
+| Mechanism | Why |
+|---|---|
+| `sequence_gap` | It only votes secretly for `incomplete_reports`. |
+| `collector_list_lost`, `record_lost`, a version's window gap, collectors with one name | They follow disks, processes and the public configuration. |
+| Sizes of frames, heartbeats and their responses | They are padded or fixed, and a repeated frame takes an ordinary interval. An assignment's size follows the blocklist. |
+| `ReportStall` | It has the ledger's end, a flag and the wall clock, and follows late entries. Its timing is like a poll's. |
+| The gateway's writes | The record's size shows the loss causes, but the upload runs beside the writes and waits for none. |
+| The held header, and relayed shards | They follow the link's delay for uploads of a fixed size. A flood on that link moves them, as it does the upload. |
+| Replacement of evaluators | Step counts follow the circuits, and so the result. Another group can cause one, which moves only shards. |
+| A node's readiness and health | The inputs are its disk, keys, versions, clock and ledger. |
+| A gateway's new health states | They follow its ledger and disk, and go to no other party. |
+
+## Leaks without a test that is expected to fail
+
+- **Measured:** the monitored addresses, a flooded /24, a member's size by its absence, repeated absences, the IPv6 sweep, the busy host, raising a sketch's
+  baseline, members above its cap, a change of the count, heavy senders in the first two epochs, and a /24 whose rate varies.
+- **Not measured either:** the extent of scattered space, the sampling interval, that 16 addresses are a member's, that a forged address has been sending,
+  `incomplete_reports` and `min_packets`, a wall clock's step that meets a backlog, and the times of polls and frames.
