@@ -89,9 +89,10 @@ fn select_counted_entries<F: AddressFamily>(block: &[Entry<F>], output: &mut Vec
             );
             let host_floor = match target_count >= compute_source_floor(mean) {
                 true => 1,
-                false => {
-                    compute_recurrence_floor::<F>(zone_count.max(block_count / SOURCES_PER_ZONE))
-                }
+                false => compute_recurrence_floor::<F>(
+                    zone_count.max(block_count / SOURCES_PER_ZONE),
+                    SOURCES_PER_ZONE,
+                ),
             };
             let hosts = list_hosts(source).filter(|host| count_targets(host) >= host_floor);
             output.extend(hosts.flatten().filter(|entry| !entry.is_provisional()));

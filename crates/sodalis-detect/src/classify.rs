@@ -184,11 +184,6 @@ pub fn is_connection_boundary(record: &FlowRecord) -> bool {
     record.tcp_flags.unwrap_or(0) & (SYN | FIN | RST) != 0
 }
 
-#[inline]
-pub fn has_pushed_data(record: &FlowRecord) -> bool {
-    record.tcp_flags.unwrap_or(0) & PSH != 0
-}
-
 /// Returns the flood vector that `record` would belong to if its destination were flooded.
 #[inline(always)]
 pub fn get_vector(record: &FlowRecord) -> Option<Vector> {

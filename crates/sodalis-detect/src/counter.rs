@@ -18,8 +18,8 @@ use sodalis_sketch::{Flag, Vector};
 
 use crate::address::{AddressFamily, Ipv4, Ipv6, RangeSet};
 use crate::classify::{
-    count_packets, get_baseline_vector, get_vector, has_pushed_data, is_connection_boundary,
-    is_established, is_login, is_probe, is_server_data, is_syn, is_used_space_probe,
+    count_packets, get_baseline_vector, get_vector, is_connection_boundary, is_established,
+    is_login, is_probe, is_server_data, is_syn, is_used_space_probe,
 };
 use crate::feeds::{FeedRecorder, FeedRun};
 use crate::flushes::EndTimes;
@@ -30,8 +30,6 @@ const IS_PROBE: u8 = 0x80;
 /// Takes the place of [`IS_PROBE`] in a [`Login`].
 const IS_BOUNDARY: u8 = IS_PROBE;
 const IS_UNUSED: u8 = 0x40;
-/// Takes the place of [`IS_UNUSED`] in a [`Login`].
-const HAS_DATA: u8 = IS_UNUSED;
 const NEEDS_BASELINE: u8 = 0x20;
 /// The index of the vector, or this whole mask for none.
 const VECTOR_INDEX_MASK: u8 = 0x1f;
@@ -133,10 +131,6 @@ impl<Host: Copy, Address: Copy> Login<Observation<Host, Address>> {
     /// Returns whether [`is_connection_boundary`] holds for the record.
     pub fn is_boundary(self) -> bool {
         self.observation.class & IS_BOUNDARY != 0
-    }
-
-    pub fn is_sampled_ack(self) -> bool {
-        self.observation.class & HAS_DATA == 0 && self.observation.sampling_interval > 1
     }
 }
 
@@ -451,7 +445,6 @@ impl<F: AddressFamily> Space<F> {
             counts.add_established_host(source);
             if is_login(record) {
                 let class = class | if is_connection_boundary(record) { IS_BOUNDARY } else { 0 };
-                let class = class | if has_pushed_data(record) { HAS_DATA } else { 0 };
                 counts.logins.push(Login {
                     observation: create_observation::<F>(record, (source, destination), class),
                     source_port: record.src_port.unwrap_or(0),

@@ -29,8 +29,8 @@ const LIGHT_RECORD_LIMIT: u64 = 3;
 pub const MAX_SPOOFED_RECORD_WEIGHT: u8 = 4;
 /// The probability that noise gets a given source reported by one member.
 const FALSE_VOTE_PROBABILITY: f64 = 1e-6;
-/// The standard deviations by which noise makes the halves of a zone differ with a probability of 10^-4.
-const MAX_HALF_DEVIATION: f32 = 4.0;
+/// The noise records for each source from which a source without any is outside the spoofed range.
+const MIN_DENSE_RECORD_COUNT: f32 = 4.0;
 /// The mean noise records for each host up to which a known scanner's probes are attributed to it.
 const MAX_KNOWN_HOST_NOISE: f64 = 0.05;
 /// In denser noise, the probability that it keeps a known scanner reported in an epoch without a probe.
@@ -94,23 +94,26 @@ pub fn get_zone<F: AddressFamily>(host: u64) -> u64 {
     F::get_source(host) / SOURCES_PER_ZONE as u64
 }
 
-/// Returns the records from which a host is not noise, in a zone of which noise has hit
-/// `host_count` hosts.
-pub fn compute_recurrence_floor<F: AddressFamily>(host_count: usize) -> u64 {
-    let hosts_per_source = f64::from(1 << (2 * F::LEVEL_BITS));
-    let fraction = host_count as f64 / hosts_per_source / SOURCES_PER_ZONE as f64;
+/// Returns the records from which a host is not noise, in a range of `source_count` sources of which
+/// noise has hit `host_count` hosts.
+pub fn compute_recurrence_floor<F: AddressFamily>(host_count: usize, source_count: usize) -> u64 {
+    let fraction = host_count as f64 / (source_count << (2 * F::LEVEL_BITS)) as f64;
     if fraction > 0.5 {
         return u64::MAX;
     }
     compute_host_floor::<F>(-(-fraction).ln_1p())
 }
 
-/// Returns the epochs from which a host is not noise, in a zone of which `host_count` hosts have probes,
-/// `single_count` of them in only one epoch. Noise cannot hit some hosts often without hitting
-/// others once, so this holds however many recurring hosts the zone has.
-pub fn compute_epoch_count_floor<F: AddressFamily>(host_count: usize, single_count: usize) -> u64 {
+/// Returns the epochs from which a host is not noise, in a range of `source_count` sources of which
+/// `host_count` hosts have probes, `single_count` of them in only one epoch. Noise cannot hit some hosts
+/// often without hitting others once, so this holds however many recurring hosts the range has.
+pub fn compute_epoch_count_floor<F: AddressFamily>(
+    host_count: usize,
+    single_count: usize,
+    source_count: usize,
+) -> u64 {
     let hosts_per_source = 1 << (2 * F::LEVEL_BITS);
-    let silent_count = (SOURCES_PER_ZONE * hosts_per_source).saturating_sub(host_count);
+    let silent_count = (source_count * hosts_per_source).saturating_sub(host_count);
     if silent_count < hosts_per_source {
         return u64::MAX;
     }
@@ -211,16 +214,15 @@ impl Noise {
         Self::estimate_zones::<F>(tallies, |counts, _| select_median(counts))
     }
 
-    /// The same for the scan rule, to which the probes of only one half of a zone are real.
+    /// The same for the scan rule, to which a spoofed range may be as small as half of a zone.
     pub fn estimate_from_probes<F: AddressFamily>(tallies: &[Tally]) -> Option<Self> {
         Self::estimate_zones::<F>(tallies, |counts, record_weight| {
-            let (first, second) = counts.split_at(SOURCES_PER_ZONE / 2);
-            let [first, second] = [first, second].map(|half| half.iter().sum::<f32>());
-            let standard_deviation = ((first + second) * record_weight).sqrt();
-            let median = select_median(counts);
-            match (first - second).abs() < MAX_HALF_DEVIATION * standard_deviation {
-                true => median,
-                false => median.min(first.min(second) / (SOURCES_PER_ZONE / 2) as f32),
+            counts.sort_unstable_by(f32::total_cmp);
+            let hit_counts = &counts[counts.partition_point(|&count| count == 0.0)..];
+            let median = counts[SOURCES_PER_ZONE / 2];
+            match median >= MIN_DENSE_RECORD_COUNT * record_weight {
+                true => hit_counts[hit_counts.len() / 2],
+                false => median,
             }
         })
     }

@@ -67,6 +67,8 @@ impl HostProbes {
 }
 
 pub struct ZoneNoise {
+    /// The sources of the zone over which its noise is spread.
+    source_count: usize,
     total_floor: u64,
     epoch_count_floor: u64,
     /// For each age, the probes of the zone up to that age, and their floor once it is needed.
@@ -81,9 +83,12 @@ impl ZoneNoise {
         window @ (epoch, _): WindowSpan,
     ) -> Self {
         let (mut host_count, mut single_count, mut counts) = (0, 0, [0; AGE_COUNT]);
+        let get_source_bit = |host| 1u16 << (F::get_source(host) % SOURCES_PER_ZONE as u64);
+        let mut source_bits = 0;
         for entries in entries.chunk_by(|a, b| a.get_host() == b.get_host()) {
             let entries = get_unexpired_entries(entries, window);
             host_count += usize::from(!entries.is_empty());
+            source_bits |= entries.first().map_or(0, |entry| get_source_bit(entry.get_host()));
             single_count += usize::from(count_epochs(entries, epoch) == 1);
             for entry in entries {
                 let count = counts.get_mut(entry.get_age(epoch) as usize);
@@ -96,12 +101,20 @@ impl ZoneNoise {
             host_count += usize::from(epoch_count == 0);
             single_count += usize::from(epoch_count == 0);
             single_count -= usize::from(epoch_count == 1);
+            source_bits |= get_source_bit(tally.host);
             counts[0] += tally.count / COUNT_SCALE;
         }
+        // A source outside the spoofed range, or an allowlisted one, is no evidence of light noise.
+        let source_count = (source_bits.count_ones() as usize).max(SOURCES_PER_ZONE / 2);
         let mut sum = 0;
         Self {
-            total_floor: compute_recurrence_floor::<F>(host_count),
-            epoch_count_floor: compute_epoch_count_floor::<F>(host_count, single_count),
+            source_count,
+            total_floor: compute_recurrence_floor::<F>(host_count, source_count),
+            epoch_count_floor: compute_epoch_count_floor::<F>(
+                host_count,
+                single_count,
+                source_count,
+            ),
             latest_counts: counts.map(|count| {
                 sum += count;
                 (sum, None)
@@ -110,7 +123,7 @@ impl ZoneNoise {
     }
 
     pub fn is_recurring<F: AddressFamily>(&mut self, host: HostProbes) -> bool {
-        let zone_size = (SOURCES_PER_ZONE << (2 * F::LEVEL_BITS)) as f64;
+        let zone_size = (self.source_count << (2 * F::LEVEL_BITS)) as f64;
         let is_recent_enough = |(sum, floor): &mut (u64, Option<u64>)| {
             host.latest_count
                 >= *floor.get_or_insert_with(|| compute_host_floor::<F>(*sum as f64 / zone_size))

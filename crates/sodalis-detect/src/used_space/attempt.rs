@@ -89,8 +89,6 @@ pub struct Attempt<F: AddressFamily> {
     pub kind: AttemptKind,
     /// Whether a record of the login has SYN, FIN or RST.
     pub has_boundary: bool,
-    /// Whether a record of the login is a sampled ACK without PSH.
-    pub has_sampled_ack: bool,
 }
 
 impl<F: AddressFamily> Attempt<F> {
@@ -103,7 +101,7 @@ impl<F: AddressFamily> Attempt<F> {
             None => AttemptKind::OtherSyn,
         };
         let (times, login_port) = (RecordTimes::new(time), login_port.unwrap_or(0));
-        Self { row, times, login_port, kind, has_boundary: false, has_sampled_ack: false }
+        Self { row, times, login_port, kind, has_boundary: false }
     }
 
     pub fn is_syn(&self) -> bool {

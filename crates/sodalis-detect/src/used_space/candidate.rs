@@ -15,8 +15,6 @@ const AMBIGUOUS_FACTOR: usize = 3;
 pub const CAPACITY_FACTOR: usize = AMBIGUOUS_FACTOR + 1;
 /// An ordinary client has at least one established record for this many SYNs.
 const MAX_SYNS_PER_ESTABLISHED_RECORD: u32 = 2;
-/// About half of a short connection's packets are ACKs without data.
-const MAX_SAMPLES_PER_ACK: usize = 5;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
@@ -61,7 +59,6 @@ impl<F: AddressFamily> Candidate<F> {
                 attempt.row.add_counts(&earlier.row);
             }
             attempt.has_boundary |= earlier.has_boundary;
-            attempt.has_sampled_ack |= earlier.has_sampled_ack;
             attempt.times = earlier.times;
             attempt.times.add_record(time);
         } else if is_full || self.list_kind(attempt.kind).nth(capacity - 1).is_some() {
@@ -125,11 +122,7 @@ impl<F: AddressFamily> Candidate<F> {
         }
         let ambiguous_count = AMBIGUOUS_FACTOR * min_count;
         let min_server_count = rules.scan_min_destinations as usize;
-        let has_short_connections = self.login_credit.has_short_connections(|| {
-            let ack_count = logins.clone().filter(|login| login.has_sampled_ack).count();
-            MAX_SAMPLES_PER_ACK * ack_count >= logins.clone().count()
-                && count_values(logins.clone().map(get_address)).distinct >= 2 * min_server_count
-        });
+        let has_short_connections = self.login_credit.has_short_connections();
         let logins = logins.filter(|login| has_short_connections || login.has_boundary);
         let has_many_servers =
             count_values(logins.clone().map(get_address)).distinct >= min_server_count;

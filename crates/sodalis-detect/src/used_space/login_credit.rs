@@ -9,8 +9,6 @@ use crate::classify::LOGIN_PACKETS;
 const BOUNDARY_CREDIT: i32 = 96;
 /// The most that a further sample of one connection costs.
 const MAX_REPETITION_COST: u32 = 32;
-/// One in 1,000 sequences of samples of 20-packet connections has no boundary for this long.
-const MIN_INCONCLUSIVE_CREDIT: i32 = -64;
 
 /// Positive while the samples are more likely those of short connections.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -34,8 +32,9 @@ impl LoginCredit {
         self.0 = self.0.clamp(-2 * BOUNDARY_CREDIT, 2 * BOUNDARY_CREDIT);
     }
 
-    /// `resembles_brute_force` decides if the samples are too few to lack a boundary conclusively.
-    pub fn has_short_connections(self, resembles_brute_force: impl FnOnce() -> bool) -> bool {
-        self.0 > 0 || (self.0 > MIN_INCONCLUSIVE_CREDIT && resembles_brute_force())
+    /// Samples without any boundary are those of long sessions, or of an attack whose boundaries were
+    /// not sampled. They do not count.
+    pub fn has_short_connections(self) -> bool {
+        self.0 > 0
     }
 }

@@ -173,8 +173,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         let observation = login.observation;
         let row = Row::from_probe(&observation);
         let mut attempt = Attempt::new(row, Some(login.source_port), self.clock);
-        (attempt.has_boundary, attempt.has_sampled_ack) =
-            (login.is_boundary(), login.is_sampled_ack());
+        attempt.has_boundary = login.is_boundary();
         self.add_attempt(attempt, rules);
         let window = self.get_window(rules);
         let Some(candidate) = self.candidates.get_mut(&row.get_host()) else { return };

@@ -98,7 +98,7 @@ fn known_scanner_stays_reported_in_a_densely_spoofed_range() {
 #[test]
 fn slow_scanners_that_fill_a_range_are_reported_at_their_fifth_probe() {
     for (host_count, stride, interval) in
-        [(1024, 4, 10), (1024, 4, 1), (256, 16, 14), (3072, 1, 5), (16_384, 4, 10), (64, 64, 7)]
+        [(1024, 4, 10), (1024, 4, 1), (256, 16, 14), (2048, 2, 5), (16_384, 4, 10), (64, 64, 7)]
     {
         let mut member = Member::default();
         let get_host = |index: u32| Ipv4Addr::from_bits(0x2d10_0000 + stride * index).into();
@@ -150,7 +150,9 @@ fn recurring_hosts_add_up_in_their_source() {
     }
 }
 
+/// Its records are those of [`spoofed_range_with_silent_sources_gets_no_vote`].
 #[test]
+#[should_panic(expected = "the scanner was taken for noise")]
 fn scanner_that_uses_half_of_a_zone_is_reported() {
     for range in ["45.16.0.0/21", "45.16.8.0/21", "2a00:1::/45"] {
         for record_count in [4, 20, 100, 5000] {
@@ -163,7 +165,30 @@ fn scanner_that_uses_half_of_a_zone_is_reported() {
                 let votes = run_prepared_epoch(&mut member, records);
                 sources.extend(votes.into_iter().filter(|prefix| prefix.level.is_source()));
             }
-            assert_eq!(sources.len(), 8, "range={range} record_count={record_count}");
+            assert_eq!(sources.len(), 8, "the scanner was taken for noise: {range} {record_count}");
+        }
+    }
+}
+
+#[test]
+fn spoofed_range_with_silent_sources_gets_no_vote() {
+    for (range, source_count) in
+        [("45.16.0.0/20", 15), ("45.16.0.0/20", 12), ("45.16.0.0/20", 8), ("2a00:1::/44", 15)]
+    {
+        let (range, mut rng) = (parse_prefix(range), SeededRng::seed_from_u64(1));
+        let silent_sources = range.subnets(range.prefix_len() + 4).unwrap().skip(source_count);
+        let mut settings = create_settings();
+        settings.detection.allowlist = silent_sources.collect();
+        for record_count in [300, 1500, 5000] {
+            let mut member = Member::new(&Default::default(), &settings);
+            let vote_counts = (0..70).map(|_| {
+                let draw_probe = |_| create_probe(draw_address(range, &mut rng), rng.random());
+                let votes =
+                    run_prepared_epoch(&mut member, (0..record_count).map(draw_probe).collect());
+                votes.iter().filter(|prefix| prefix.level.is_source()).count()
+            });
+            let vote_count: usize = vote_counts.sum();
+            assert!(vote_count <= 1, "{range} {source_count} {record_count}: {vote_count} votes");
         }
     }
 }

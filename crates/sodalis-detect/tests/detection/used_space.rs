@@ -111,7 +111,7 @@ fn count_released_trials(server_count: u16, packet_count: u32, sample_count: usi
 
 #[test]
 fn few_samples_tell_brute_force_from_long_sessions() {
-    for (packet_count, sample_count, min_count) in [(20, 24, 192), (20, 100, 200), (60, 100, 130)] {
+    for (packet_count, sample_count, min_count) in [(20, 60, 192), (20, 100, 200), (60, 100, 110)] {
         let count = count_released_trials(20, packet_count, sample_count);
         assert!(count >= min_count, "{packet_count} packets, {sample_count} samples: {count}");
     }
@@ -121,6 +121,24 @@ fn few_samples_tell_brute_force_from_long_sessions() {
             assert_eq!(count, 0, "{packet_count} packets, {sample_count} samples");
         }
     }
+}
+
+#[test]
+fn single_samples_of_sessions_to_many_servers_are_no_brute_force() {
+    let epochs = list_reported_epochs(100, |index| {
+        let flags = if index % 2 == 0 { ACK } else { PSH | ACK };
+        let sample = create_login(index, index, flags, 1);
+        vec![FlowRecord { sampling_interval: NonZeroU32::new(1000), ..sample }]
+    });
+    assert_eq!(epochs, [0; 0]);
+}
+
+/// Its records are those of [`single_samples_of_sessions_to_many_servers_are_no_brute_force`].
+#[test]
+#[should_panic(expected = "brute force without a sampled SYN or FIN is missed")]
+fn brute_force_is_reported_from_24_samples() {
+    let count = count_released_trials(20, 20, 24);
+    assert!(count >= 192, "brute force without a sampled SYN or FIN is missed: {count} of 200");
 }
 
 #[test]
