@@ -24,8 +24,8 @@ use super::machine::{BRIDGE_NAMESPACE, get_namespace_path, run_in_namespace};
 /// A frame that would wait longer than this for the rate limit is dropped.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
 const IDLE_TIMEOUT: Duration = Duration::from_millis(20);
-/// Above the devices' MTU. Without offloads, the kernel segments larger packets first.
-const MAX_FRAME_BYTES: usize = 2048;
+/// Above the size of an unsegmented TCP packet.
+const MAX_FRAME_BYTES: usize = 1 << 17;
 const ETHERNET_HEADER_BYTES: usize = 14;
 
 /// What the proxy does to the frames of one direction.
@@ -88,10 +88,17 @@ pub struct LinkProxy {
 impl LinkProxy {
     pub fn attach_to_machine(name: &str, outbound: Shaping, inbound: Shaping) -> Result<Self> {
         let (inner_name, outer_name) = (format!("i-{name}"), format!("o-{name}"));
+        // Unsegmented packets take far less CPU time, but are too large for a rate limit.
+        let has_offloads = [outbound, inbound]
+            .iter()
+            .all(|shaping| shaping.kilobits_per_second.is_none() && shaping.port.is_none());
         // A device belongs to the namespace of the thread that opens it.
         let open_devices = || -> Result<_> {
             setns(File::open(get_namespace_path(BRIDGE_NAMESPACE))?, CloneFlags::CLONE_NEWNET)?;
-            Ok((open_tap_device(&inner_name)?, open_tap_device(&outer_name)?))
+            Ok((
+                open_tap_device(&inner_name, has_offloads)?,
+                open_tap_device(&outer_name, has_offloads)?,
+            ))
         };
         let (inner, outer) = thread::scope(|scope| scope.spawn(open_devices).join())
             .expect("the thread that opens the devices panicked")?;
@@ -135,7 +142,7 @@ fn forward_frames(
 ) -> io::Result<()> {
     // A device that is not up yet refuses the frame, like a link without a carrier.
     let mut send_frame = |frame: &[u8]| drop(destination.write(frame));
-    let mut buffer = [0; MAX_FRAME_BYTES];
+    let mut buffer = vec![0; MAX_FRAME_BYTES];
     while !is_stopped.load(Ordering::Relaxed) {
         while let Some(frame) = queue.pop_due_frame(Instant::now()) {
             send_frame(&frame);
@@ -156,19 +163,26 @@ fn forward_frames(
     Ok(())
 }
 
-/// The kernel removes the device when its last descriptor is closed.
+/// The kernel removes the device when its last descriptor is closed. With `has_offloads`, a virtio
+/// header precedes each frame.
 #[allow(unsafe_code)]
-fn open_tap_device(name: &str) -> Result<File> {
+fn open_tap_device(name: &str, has_offloads: bool) -> Result<File> {
     let file = (File::options().read(true).write(true).custom_flags(libc::O_NONBLOCK))
         .open("/dev/net/tun")
         .context("cannot open /dev/net/tun")?;
     let mut request = [0; size_of::<libc::ifreq>()];
     request[..name.len()].copy_from_slice(name.as_bytes());
-    let flags = (libc::IFF_TAP | libc::IFF_NO_PI) as u16;
+    let header_flag = if has_offloads { libc::IFF_VNET_HDR } else { 0 };
+    let flags = (libc::IFF_TAP | libc::IFF_NO_PI | header_flag) as u16;
     request[libc::IFNAMSIZ..][..2].copy_from_slice(&flags.to_ne_bytes());
     // SAFETY: `TUNSETIFF` reads and writes one `ifreq`, and `request` has that size.
     let code = unsafe { libc::ioctl(file.as_raw_fd(), libc::TUNSETIFF, request.as_mut_ptr()) };
     Errno::result(code).with_context(|| format!("cannot create the TAP device {name}"))?;
+    if has_offloads {
+        let offloads = libc::c_ulong::from(libc::TUN_F_CSUM | libc::TUN_F_TSO4);
+        // SAFETY: `TUNSETOFFLOAD` takes its argument by value.
+        Errno::result(unsafe { libc::ioctl(file.as_raw_fd(), libc::TUNSETOFFLOAD, offloads) })?;
+    }
     Ok(file)
 }
 
