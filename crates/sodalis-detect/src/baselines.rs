@@ -195,6 +195,8 @@ impl Baselines {
         self.last_epoch = Some(epoch);
         // A plain mean from the second epoch on, until there are as many as the time constant has.
         let weight = 1.0 / f64::from(self.epoch_count.clamp(1, rules.baseline_epochs));
+        let min_weight = 1.0 / f64::from(rules.baseline_epochs);
+        let lacks_whole_epoch = self.epoch_count == 0;
         if coverage == Coverage::Whole {
             self.epoch_count = self.epoch_count.saturating_add(1);
             self.removed_region_packets.values_mut().for_each(|packets| *packets *= 1.0 - weight);
@@ -214,6 +216,11 @@ impl Baselines {
             let threshold = rules.get_flood_min_packets::<F>(key.0) as f64;
             let (packets, surge) = (destinations.get_packets(key), surges.find_surge(key));
             let has_recent_attack = self.attacks.contains_key(&key);
+            // A partial epoch does not reduce the weight of a young baseline, so recurring faults would
+            // repeat its fast rise without end. Only ordinary traffic before the first whole epoch needs it.
+            let is_learning = lacks_whole_epoch && !surge.is_some_and(Surge::is_flooded);
+            let weight =
+                if coverage == Coverage::Whole || is_learning { weight } else { min_weight };
             baseline.add_packets(packets, surge, has_recent_attack, threshold, weight, coverage);
             if let Some(&packets) = surges.initial_packets.get(&key) {
                 baseline.add_initial_packets(packets, surge, threshold);

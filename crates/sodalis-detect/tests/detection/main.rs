@@ -21,6 +21,7 @@ mod preparation;
 mod prober;
 mod probing;
 mod pulses;
+mod recurring_faults;
 mod reference;
 mod scan_patterns;
 mod scan_rule;
