@@ -2,8 +2,8 @@
 //!
 //! Marker sources belong to one epoch. Every member is in triples, which vanish if its contribution
 //! is lost, and in pairs, which appear if it is counted twice. It also sees sources one epoch before
-//! two other members do, which appear if its vote is stale. Each source has a top-level prefix of its
-//! own, so counts of different sources never add up.
+//! two other members do, which appear if its vote is stale. Each source has an IPv4 /24 or an
+//! IPv6 /32 of its own.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 

@@ -1,6 +1,6 @@
 //! P2 and P3: every opened prefix against the votes of the listed contributors.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
@@ -8,9 +8,11 @@ use ipnet::IpNet;
 use super::run::Run;
 use super::{Promise, Report};
 use crate::history::{Entry, FaultKind, Status};
-use crate::workload::SHARED_PORT;
+use crate::workload::{Behavior, SCAN_THRESHOLD, SHARED_PORT, Sighting, Workload};
 
 const MIN_REPORTERS: usize = 3;
+/// The default `scan_window_seconds`.
+const SCAN_WINDOW_MS: u64 = 600_000;
 
 /// The members that report a prefix, as bit sets.
 #[derive(Default)]
@@ -28,9 +30,58 @@ impl Votes {
     }
 }
 
+/// The probes from each IPv6 /24 to each member. Only there can different sources add up.
+#[derive(Default)]
+struct RootWindow {
+    next_epoch: u64,
+    probe_counts: BTreeMap<u64, HashMap<(IpNet, usize), u32>>,
+}
+
+impl RootWindow {
+    /// Returns the /24s and members with a probe in `epoch`, and a scan's worth in its window.
+    fn list_scans(&mut self, workload: &Workload, epoch: u64) -> Vec<(IpNet, usize)> {
+        let first_epoch = epoch.saturating_sub(SCAN_WINDOW_MS.div_ceil(workload.epoch_ms));
+        for next_epoch in self.next_epoch.max(first_epoch + 1)..=epoch + 1 {
+            for Sighting { member_index, address, behavior, .. } in
+                workload.list_sightings(next_epoch)
+            {
+                if let Behavior::Scan { probe_count, previous_probe_count } = behavior
+                    && address.is_ipv6()
+                {
+                    let key = (IpNet::new_assert(address, 24).trunc(), member_index);
+                    for (epoch, count) in
+                        [(next_epoch - 1, previous_probe_count), (next_epoch, probe_count)]
+                    {
+                        *self.probe_counts.entry(epoch).or_default().entry(key).or_default() +=
+                            count;
+                    }
+                }
+            }
+        }
+        self.next_epoch = epoch + 2;
+        let count_probes = |key| -> u32 {
+            self.probe_counts
+                .range(first_epoch..=epoch)
+                .filter_map(|(_, counts)| counts.get(key))
+                .sum()
+        };
+        let current = self.probe_counts.get(&epoch).into_iter().flatten();
+        let scans =
+            current.filter(|&(key, &count)| count > 0 && count_probes(key) >= SCAN_THRESHOLD);
+        scans.map(|(&key, _)| key).collect()
+    }
+}
+
 pub fn check_sources(run: &Run, report: &mut Report) {
+    let next_epoch = run.list_entries().next().map_or(0, |entry| entry.epoch);
+    let mut window = RootWindow { next_epoch, ..RootWindow::default() };
     for entry in run.list_entries().filter(|entry| entry.status == Status::Published) {
-        let votes = compute_votes(run, entry);
+        let mut votes = compute_votes(run, entry);
+        for (prefix, member_index) in window.list_scans(&run.workload, entry.epoch) {
+            if entry.contributors.contains(&run.workload.members[member_index]) {
+                votes.entry(prefix).or_default().possible |= 1 << member_index;
+            }
+        }
         check_opened_prefixes(entry, &votes, report);
         check_attributes(entry, &votes, report);
     }
@@ -160,5 +211,31 @@ fn check_attributes(entry: &Entry, votes: &HashMap<IpNet, Votes>, report: &mut R
             entry.truncated, entry.invalid_shards
         );
         report.add_violation(Promise::Contributors, entry.epoch, description);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sources_below_the_threshold_add_up_in_their_ipv6_root() {
+        let workload = Workload {
+            seed: 1,
+            members: (1..=7).map(|number| format!("m{number:02}")).collect(),
+            epoch_ms: 2000,
+            collector_count: 2,
+            bulk_source_count: 0,
+            has_edge_probes: false,
+        };
+        let (epoch, root): (_, IpNet) = (899_717_791, "240f:cb00::/24".parse().unwrap());
+        let mut sightings = workload.list_sightings(epoch).into_iter();
+        assert!(
+            !sightings
+                .any(|it| root.contains(&it.address) && it.behavior.get_reported_kind().is_some())
+        );
+        let mut window = RootWindow { next_epoch: epoch - 17, ..RootWindow::default() };
+        let scans = window.list_scans(&workload, epoch);
+        assert!(scans.iter().filter(|scan| scan.0 == root).count() >= MIN_REPORTERS, "{scans:?}");
     }
 }
