@@ -57,6 +57,15 @@ fn is_within_growth(count: f64, mean_count: f64, max_growth: f64) -> bool {
     count <= max_growth * mean_count + get_max_deviation(mean_count)
 }
 
+/// How the new peers of an epoch start.
+#[derive(Clone, Copy)]
+pub struct Admission {
+    pub probation_epochs: u16,
+    /// The `lowest_sender_thresholds` of the previous epoch. The ordinary rows of a peer that was
+    /// too light for them are initial, because it could not have been learned.
+    pub old_thresholds: (u32, u64),
+}
+
 /// What a row's destination says about the row.
 #[derive(Clone, Copy)]
 pub enum RowClass {
@@ -298,24 +307,30 @@ impl Peers {
         rotation: Option<Rotation>,
         classify_row: impl Fn(&Row<F>) -> RowClass + Copy,
         coverage: Coverage,
-        probation_epochs: u16,
+        Admission { probation_epochs, old_thresholds }: Admission,
         rules: &Rules,
     ) {
         let epoch_weight = 1.0 / rules.baseline_epochs as f32;
         let epoch_count = rotation.map_or(1, |_| ROTATION_EPOCHS as u16);
         let weight = (epoch_weight * f32::from(epoch_count)).min(1.0);
-        let (min_sampled_packets, min_packets) = rules.lowest_sender_thresholds;
-        let min_count = u64::from(min_sampled_packets) * COUNT_SCALE / PEER_DIVISOR;
-        let is_heavy = |rows: &&[Row<F>]| {
-            sum_counts(rows) >= min_count
-                && sum_estimated_packets(rows) >= min_packets / PEER_DIVISOR
+        let get_min_count =
+            |sampled_packets| u64::from(sampled_packets) * COUNT_SCALE / PEER_DIVISOR;
+        let is_admitted = |rows: &[Row<F>], (sampled_packets, packets): (u32, u64)| {
+            sum_counts(rows) >= get_min_count(sampled_packets)
+                && sum_estimated_packets(rows) >= packets / PEER_DIVISOR
         };
+        let is_heavy = |rows: &&[Row<F>]| is_admitted(rows, rules.lowest_sender_thresholds);
+        let min_count = get_min_count(rules.lowest_sender_thresholds.0);
         let max_source_count =
             rules.get_budget_bytes(Structure::Peers) / size_of::<Peer>() / F::PARTITION_COUNT;
         for (level, peers) in self.0.iter_mut().enumerate() {
             let get_index = |row: &Row<F>| get_level_index::<F>(row.get_host(), level);
             // The rows of a source that is not selected are a lower bound, and only seed its counts.
-            let add_rows = |peer: &mut Peer, rows: &[Row<F>]| {
+            let add_rows = |peer: &mut Peer, rows: &[Row<F>], is_initial: bool| {
+                let classify_row = |row: &Row<F>| match classify_row(row) {
+                    RowClass::Ordinary if is_initial => RowClass::Initial,
+                    class => class,
+                };
                 let source = peer.index >> (level as u32 * F::LEVEL_BITS);
                 let is_selected = rotation.is_none_or(|rotation| rotation.is_selected(source));
                 let weights = if is_selected { (weight, epoch_count) } else { (0.0, 0) };
@@ -323,7 +338,7 @@ impl Peers {
             };
             let mut remaining_rows = rows;
             for peer in &mut *peers {
-                add_rows(peer, take_group(&mut remaining_rows, peer.index, get_index));
+                add_rows(peer, take_group(&mut remaining_rows, peer.index, get_index), false);
             }
             let old_peer_count = peers.len();
             for rows in rows.chunk_by(|a, b| get_index(a) == get_index(b)).filter(is_heavy) {
@@ -331,7 +346,7 @@ impl Peers {
                 if peers[..old_peer_count].binary_search_by_key(&index, |peer| peer.index).is_err()
                 {
                     let mut peer = Peer { index, probation_epochs, ..Peer::default() };
-                    add_rows(&mut peer, rows);
+                    add_rows(&mut peer, rows, !is_admitted(rows, old_thresholds));
                     peers.push(peer);
                 }
             }

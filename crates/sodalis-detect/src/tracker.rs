@@ -18,7 +18,7 @@ use crate::long_flows::{LongFlows, count_spread_epochs, get_epoch_share};
 use crate::open_epoch::{OpenEpoch, ShrinkContext};
 use crate::output::Output;
 use crate::partition::{count_rows, create_partitions, get_partition};
-use crate::peers::{Peers, count_probation_epochs};
+use crate::peers::{Admission, Peers, count_probation_epochs};
 use crate::rotation::Rotation;
 use crate::row::Row;
 use crate::saved_window::SavedFamily;
@@ -62,6 +62,8 @@ pub struct Tracker<F: AddressFamily> {
     baselines: Baselines,
     /// By vector and partition. A vector that has had no rows may have no partitions.
     peers: Vec<Vec<Peers>>,
+    /// The `lowest_sender_thresholds` by which `peers` were last learned.
+    peer_thresholds: (u32, u64),
     ordinary_shares: [OrdinaryShares; Vector::ALL.len()],
     /// The surges of `last_epoch`, and those of them that were spoofed floods.
     surged: DestinationSet,
@@ -93,6 +95,7 @@ impl<F: AddressFamily> Tracker<F> {
             used_space: UsedSpace::default(),
             baselines: Baselines::default(),
             peers: Vec::new(),
+            peer_thresholds: rules.lowest_sender_thresholds,
             ordinary_shares: Default::default(),
             surged: DestinationSet::default(),
             spoofed: DestinationSet::default(),
@@ -502,7 +505,10 @@ impl<F: AddressFamily> Tracker<F> {
         ClosedEpoch { tables, surges, coverage }: &mut ClosedEpoch<F>,
         rules: &Rules,
     ) {
-        let probation_epochs = count_probation_epochs(self.baselines.get_age(), rules);
+        let admission = Admission {
+            probation_epochs: count_probation_epochs(self.baselines.get_age(), rules),
+            old_thresholds: mem::replace(&mut self.peer_thresholds, rules.lowest_sender_thresholds),
+        };
         let rotation = Some(tables.rotation).filter(Rotation::is_active);
         self.peers.resize_with(Vector::ALL.len(), Vec::new);
         for ((&vector, tables), peers) in
@@ -529,7 +535,7 @@ impl<F: AddressFamily> Tracker<F> {
                     rotation,
                     classify_row,
                     *coverage,
-                    probation_epochs,
+                    admission,
                     rules,
                 );
             }

@@ -15,7 +15,8 @@ use crate::traffic::*;
 
 /// The index of the version's first epoch. The warm-up and the first window have ended before it.
 const CHANGE_INDEX: u64 = 40;
-const PENDING_EPOCH_COUNT: u64 = 12;
+/// The members learn of the version one epoch before the first flood.
+const PENDING_EPOCH_COUNT: u64 = 3;
 const EPOCH_COUNT: u64 = CHANGE_INDEX + 16;
 
 /// Returns the settings before the change, and other values for each. A new setting must be added here.
