@@ -14,7 +14,7 @@ const SAMPLING_INTERVAL: usize = 16;
 /// One sample may be of a reflector's few real connections.
 const MIN_SAMPLE_COUNT: usize = 2;
 /// A server has one record of data for at most this many sampled SYN-ACKs. The limit of each host is
-/// secret, so that forged SYN-ACKs do not measure its records.
+/// secret, so that forged SYN-ACKs measure its records only to a factor of 3.
 const MAX_SYN_ACKS_PER_RECORD: [f64; 2] = [3.0, 9.0];
 
 /// By partition, the source of one in [`SAMPLING_INTERVAL`] records of servers' data.

@@ -110,6 +110,32 @@ fn new_server_that_answers_many_connections_is_not_listed() {
 }
 
 #[test]
+#[should_panic(expected = "the prober beats guessing")]
+fn forged_syn_acks_do_not_measure_the_records_of_a_server() {
+    let record_counts = Vec::from_iter((1..=20).map(|index| 200 * index));
+    let (mut squared_error, mut squared_guessing_error) = (0.0, 0.0);
+    for (index, &record_count) in (0..).zip(&record_counts) {
+        let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
+        let server = IpAddr::from([46, index, 0, 7]);
+        // The forged SYN-ACKs grow by a tenth in each epoch, until the server is listed.
+        let listed_count =
+            (0..60).map(|step| (300.0 * 1.1_f64.powi(step)) as usize).find(|&count| {
+                let records = create_answers(server, [count, record_count], &mut rng);
+                !list_hosts(&run_records(&mut member, records)).is_empty()
+            });
+        let estimate = listed_count.map_or(2100.0, |count| count as f64 / 6.0);
+        squared_error += (estimate - record_count as f64).powi(2);
+        squared_guessing_error += (2100.0 - record_count as f64).powi(2);
+    }
+    let [error, guessing_error] = [squared_error, squared_guessing_error]
+        .map(|sum| (sum / record_counts.len() as f64).sqrt());
+    assert!(
+        error > 0.85 * guessing_error,
+        "the prober beats guessing: error={error:.0}, guessing_error={guessing_error:.0}"
+    );
+}
+
+#[test]
 fn reflector_with_few_real_connections_is_listed_beside_a_new_server() {
     let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
     for _ in 0..20 {
