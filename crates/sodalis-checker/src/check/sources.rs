@@ -77,7 +77,7 @@ pub fn check_sources(run: &Run, report: &mut Report) {
     let mut window = RootWindow { next_epoch, ..RootWindow::default() };
     for entry in run.list_entries().filter(|entry| entry.status == Status::Published) {
         let mut votes = compute_votes(run, entry);
-        for (prefix, member_index) in window.list_scans(&run.workload, entry.epoch) {
+        for (prefix, member_index) in window.list_scans(run.workload, entry.epoch) {
             if entry.contributors.contains(&run.workload.members[member_index]) {
                 votes.entry(prefix).or_default().possible |= 1 << member_index;
             }
