@@ -10,3 +10,4 @@
 - **Open:** An exporter's first datagram in a file still counts in one epoch: a file of one export has no other epoch, and would show no flood.
 - **Test:** `continued_flows::record_without_times_covers_the_active_timeout`, `first_record_without_times_is_no_burst`,
   and the expected failure `misread_feeds::first_datagram_of_a_file_without_times_is_no_burst` in `sodalis-flow`.
+- **Also expected to fail:** `continued_flows::short_flood_without_times_counts_in_its_epoch`.

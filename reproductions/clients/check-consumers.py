@@ -261,6 +261,8 @@ class Subject:
         with self.stop_gateway():
             self.erase_disk()
             self.has_loss, self.allowlist = True, {}
+        # A backup would keep the allowlist and the events that the model has now forgotten.
+        shutil.rmtree(self.cluster.directory / f"backup-{self.name}", ignore_errors=True)
 
     def inject_restore(self):
         backup = self.cluster.directory / f"backup-{self.name}"

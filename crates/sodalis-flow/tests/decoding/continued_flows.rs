@@ -183,3 +183,13 @@ fn first_record_without_times_is_no_burst() {
     let records = decoder.decode_at(50, &encode_flow(&[(2, 4, 600), (7, 2, 2)]));
     assert!(records[0].duration_millis >= Some(50_000), "a minute of packets counts at once");
 }
+
+/// Known issue: an ordinary sender behind a 60 s active timeout leaves the same record.
+#[test]
+#[should_panic(expected = "the flood is spread over a minute")]
+fn short_flood_without_times_counts_in_its_epoch() {
+    let mut decoder = TestDecoder::create_for_member();
+    decoder.decode_at(0, &encode_flow(&[(2, 4, 1), (7, 2, 1)]));
+    let records = decoder.decode_at(5, &encode_flow(&[(2, 4, 2_000_000), (7, 2, 2)]));
+    assert!(records[0].duration_millis <= Some(10_000), "the flood is spread over a minute");
+}
