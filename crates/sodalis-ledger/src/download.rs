@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::follower::Follower;
+use crate::ledger::Storage;
 use crate::{Ledger, LedgerError};
 
 /// Must exceed the timeouts after which a survey disregards a peer.
@@ -40,6 +41,17 @@ pub struct Omissions {
     pub bodiless_epochs: Vec<Range<Epoch>>,
 }
 
+impl Storage {
+    pub fn list_omissions(&self, end_epoch: Epoch) -> Result<Omissions, LedgerError> {
+        let mut gaps = self.list_gaps()?;
+        gaps.retain(|gap| gap.start < end_epoch);
+        let epochs = self.bodies.index.borrow().list_absent_before(end_epoch);
+        let runs = epochs.chunk_by(|&previous, &next| previous + 1 == next);
+        let bodiless_epochs = runs.map(|run| run[0]..run[0] + run.len() as u64).collect();
+        Ok(Omissions { gaps, bodiless_epochs })
+    }
+}
+
 impl Ledger {
     /// Returns once everything that `peers` have of the epochs before `end_epoch` is verified and
     /// durable. It fetches damaged bodies again.
@@ -65,12 +77,7 @@ impl Ledger {
     }
 
     pub async fn list_omissions(&self, end_epoch: Epoch) -> Result<Omissions, LedgerError> {
-        let mut gaps = self.run_job(|storage| storage.list_gaps()).await?;
-        gaps.retain(|gap| gap.start < end_epoch);
-        let epochs = self.storage.bodies.index.borrow().list_absent_before(end_epoch);
-        let runs = epochs.chunk_by(|&previous, &next| previous + 1 == next);
-        let bodiless_epochs = runs.map(|run| run[0]..run[0] + run.len() as u64).collect();
-        Ok(Omissions { gaps, bodiless_epochs })
+        self.run_job(move |storage| storage.list_omissions(end_epoch)).await
     }
 
     /// Verifies and durably stores entries with their bodies. They are in the order of their epochs,

@@ -1,5 +1,6 @@
 //! The ledger of one process: verification, order and retention.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use sodalis_host::Host;
 use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::ledger::{ChainHead, Entry, EntryError};
-use sodalis_protocol::{Consortium, Epoch};
+use sodalis_protocol::{Consortium, Epoch, Party};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -62,6 +63,8 @@ pub(crate) struct Storage {
     save_request: Notify,
     /// See [`Ledger::request_backfill`].
     pub backfill_request: Notify,
+    /// See [`Ledger::run_job_for_party`].
+    party_locks: Mutex<BTreeMap<Party, Arc<tokio::sync::Mutex<()>>>>,
     /// See [`Ledger::get_contradiction`].
     contradiction: Mutex<Option<String>>,
     /// The argument of [`Ledger::enforce_retention`].
@@ -269,6 +272,22 @@ impl Ledger {
         let storage = self.storage.clone();
         self.host.run_blocking(move || job(&storage)).await
     }
+
+    /// Runs one job of `party` at a time, so that its requests occupy at most one thread. The job
+    /// holds the lock, because it outlasts a cancelled request.
+    pub(crate) async fn run_job_for_party<T: Send + 'static>(
+        &self,
+        party: Party,
+        job: impl FnOnce(&Storage) -> T + Send + 'static,
+    ) -> T {
+        let lock = self.storage.party_locks.lock().entry(party).or_default().clone();
+        let guard = lock.lock_owned().await;
+        self.run_job(move |storage| {
+            let _guard = guard;
+            job(storage)
+        })
+        .await
+    }
 }
 
 impl Storage {
@@ -290,6 +309,7 @@ impl Storage {
             write_error: watch::Sender::default(),
             save_request: Notify::new(),
             backfill_request: Notify::new(),
+            party_locks: Mutex::default(),
             contradiction: Mutex::default(),
             retention: Mutex::default(),
             bodies,
@@ -412,8 +432,13 @@ impl Storage {
         let end_epoch = self.head.borrow().next_epoch;
         let gap_policy = if end_epoch == next_epoch { GapPolicy::Allow } else { GapPolicy::Reject };
         let earlier_epochs = self.get_first_retained_epoch()..end_epoch;
-        let results = entries.iter().cloned().zip(bodies.iter().cloned().map(Some));
-        self.insert_results(results.filter(|it| earlier_epochs.contains(&it.0.epoch)).collect())?;
+        let mut omitted_results = Vec::new();
+        for (entry, body) in entries.iter().zip(&bodies) {
+            if earlier_epochs.contains(&entry.epoch) && self.is_result_omitted(entry.epoch)? {
+                omitted_results.push((entry.clone(), Some(body.clone())));
+            }
+        }
+        self.insert_results(omitted_results)?;
         let mut valid_entries = entries.clone();
         let verification = self.retain_valid_entries(&mut valid_entries, gap_policy);
         for (entry, body) in entries.iter().zip(bodies) {
@@ -425,6 +450,15 @@ impl Storage {
             }
         }
         self.append_entries(valid_entries, gap_policy).and(verification)
+    }
+
+    /// Returns whether the entry or the body of `epoch`, which precedes the head, is absent.
+    fn is_result_omitted(&self, epoch: Epoch) -> Result<bool, LedgerError> {
+        let body_id = self.bodies.index.borrow().find_reference(epoch);
+        Ok(match body_id {
+            Some(id) => !self.bodies.index.borrow().is_available(id),
+            None => self.read_entries(epoch, 1)?.first().is_none_or(|it| it.epoch != epoch),
+        })
     }
 
     pub fn is_write_behind(&self) -> bool {

@@ -67,6 +67,7 @@ impl Rpc for GetOmissions {
 impl Ledger {
     pub(crate) async fn receive_results(
         self,
+        party: Party,
         RestoreResults { next_epoch, entries }: RestoreResults,
         bodies: Vec<Bytes>,
     ) -> Result<(Epoch, Vec<Bytes>), CallError> {
@@ -77,8 +78,13 @@ impl Ledger {
                 bodies.len()
             )));
         }
-        let restoration =
-            self.run_job(move |storage| storage.restore_results(next_epoch, entries, bodies));
+        // Repeating an entry whose body is absent would multiply the cost of its check.
+        if !entries.is_sorted_by(|previous, next| previous.epoch < next.epoch) {
+            return Err(CallError::Invalid("the entries' epochs are not ascending".to_owned()));
+        }
+        let restoration = self.run_job_for_party(party, move |storage| {
+            storage.restore_results(next_epoch, entries, bodies)
+        });
         restoration.await.map_err(CallError::from_unavailability)?;
         Ok((self.get_head().next_epoch, Vec::new()))
     }
@@ -188,6 +194,7 @@ impl Follower {
 impl Ledger {
     pub(crate) async fn list_final_omissions(
         self,
+        party: Party,
         GetOmissions { end_epoch }: GetOmissions,
     ) -> Result<Option<Omissions>, CallError> {
         if self.get_head().next_epoch < end_epoch
@@ -195,7 +202,9 @@ impl Ledger {
         {
             return Ok(None);
         }
-        self.list_omissions(end_epoch).await.map(Some).map_err(CallError::from_unavailability)
+        let omissions =
+            self.run_job_for_party(party, move |storage| storage.list_omissions(end_epoch));
+        omissions.await.map(Some).map_err(CallError::from_unavailability)
     }
 
     /// Uploads the earlier entries and bodies that one of `peers` has found at no node. Returns `Some`
@@ -255,5 +264,74 @@ impl Ledger {
         }
         entries.truncate(bodies.len());
         Some((entries, bodies))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use futures::FutureExt;
+    use sodalis_host::SystemHost;
+    use sodalis_protocol::ledger::{Outcome, compute_body_hash};
+    use sodalis_protocol::testing::TestConsortium;
+    use tempfile::TempDir;
+    use tokio::sync::watch;
+
+    use super::*;
+
+    fn get_member(index: usize) -> Party {
+        Party::Member(TestConsortium::get_member_name(index))
+    }
+
+    async fn open_ledger(fixture: &TestConsortium) -> (Ledger, TempDir) {
+        let directory = tempfile::tempdir().unwrap();
+        let host = SystemHost::open_directory(directory.path()).unwrap();
+        let consortium = watch::channel(fixture.consortium.clone()).1;
+        (Ledger::open_on_host(host, consortium).await.unwrap(), directory)
+    }
+
+    /// The check of one entry can decompress 256 MiB.
+    #[tokio::test]
+    async fn uploaded_result_is_checked_only_while_it_is_omitted() {
+        let fixture = TestConsortium::new(5);
+        let (ledger, _directory) = open_ledger(&fixture).await;
+        let (genesis, body) = (fixture.consortium.get_genesis(), Bytes::from("body"));
+        let manifest = fixture.create_manifest(genesis.next_epoch);
+        let outcome = Outcome::Published { manifest, body_hash: compute_body_hash(&body) };
+        let entry = fixture.create_entry(genesis, outcome);
+        ledger.append_entries(vec![entry.clone()]).await.unwrap();
+        let forged_entry = Entry { previous_hash: entry.get_head().hash, ..entry.clone() };
+        let upload_entry = |entry: &Entry| {
+            let request =
+                RestoreResults { next_epoch: entry.epoch + 1, entries: vec![entry.clone()] };
+            ledger.clone().receive_results(get_member(0), request, vec![body.clone()])
+        };
+        upload_entry(&forged_entry).await.unwrap_err();
+        let request =
+            RestoreResults { next_epoch: entry.epoch + 1, entries: vec![entry.clone(); 2] };
+        let upload = ledger.clone().receive_results(get_member(0), request, vec![body.clone(); 2]);
+        upload.await.expect_err("a repeated entry was accepted");
+        upload_entry(&entry).await.unwrap();
+        assert_eq!(ledger.list_omissions(entry.epoch + 1).await.unwrap(), Omissions::default());
+        upload_entry(&forged_entry).await.expect("a stored result was checked again");
+        assert_eq!(ledger.read_entry(entry.epoch).await.unwrap(), Some(entry));
+    }
+
+    #[tokio::test]
+    async fn cancelled_job_delays_the_uploads_of_its_member_only() {
+        let (ledger, _directory) = open_ledger(&TestConsortium::new(5)).await;
+        let (sender, receiver) = mpsc::channel::<()>();
+        let job = ledger.run_job_for_party(get_member(0), move |_| receiver.recv());
+        assert!(job.now_or_never().is_none());
+        let upload_nothing = |index| {
+            let request = RestoreResults { next_epoch: Epoch(0), entries: Vec::new() };
+            ledger.clone().receive_results(get_member(index), request, Vec::new())
+        };
+        upload_nothing(1).await.unwrap();
+        let upload = timeout(Duration::from_millis(200), upload_nothing(0)).await;
+        assert!(upload.is_err(), "two jobs of one member ran at once");
+        drop(sender);
+        upload_nothing(0).await.unwrap();
     }
 }

@@ -132,10 +132,12 @@ impl Ledger {
     /// Serves [`GetEntries`], [`GetBody`], [`PollBody`], [`StoreBody`], `GetInventory`,
     /// `GetOmissions` and `RestoreResults`.
     pub fn add_routes(&self, router: &mut Router) {
-        router.add_route_with_attachments(self, |ledger, _, request, bodies| {
-            ledger.receive_results(request, bodies)
+        router.add_route_with_attachments(self, |ledger, caller, request, bodies| {
+            ledger.receive_results(caller.party, request, bodies)
         });
-        router.add_route(self, |ledger, _, request| ledger.list_final_omissions(request));
+        router.add_route(self, |ledger, caller, request| {
+            ledger.list_final_omissions(caller.party, request)
+        });
         router.add_route(self, |ledger, _, request| serve_inventory(ledger, request));
         router.add_route_with_attachments(self, |ledger, caller, request, _| {
             serve_entries(ledger, caller, request)

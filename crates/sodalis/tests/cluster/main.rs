@@ -16,6 +16,7 @@ mod member_faults;
 mod replay;
 #[path = "../common/requirements.rs"]
 mod requirements;
+mod restore;
 mod submissions;
 mod support;
 mod thresholds;

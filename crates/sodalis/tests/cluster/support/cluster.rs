@@ -138,6 +138,12 @@ impl TestCluster {
     }
 
     pub fn restart_with_environment(&mut self, name: &str, environment: &[(&str, &str)]) {
+        self.spawn_process(name, environment);
+        wait_until("the process is healthy", || self.fetch_text(name, "/healthz"));
+    }
+
+    /// Starts the killed process `name` without waiting for its health.
+    pub fn spawn_process(&mut self, name: &str, environment: &[(&str, &str)]) {
         let log = File::options().append(true).open(self.get_process_path(name, "log")).unwrap();
         let process = self.processes.get_mut(name).unwrap();
         let child = Command::new(&process.command[0])
@@ -148,7 +154,6 @@ impl TestCluster {
             .unwrap();
         process.pid = child.id();
         self.restarted_children.insert(name.to_owned(), child);
-        wait_until("the process is healthy", || self.fetch_text(name, "/healthz"));
     }
 
     /// Returns the body of `path` at the process `name`, unless the request fails.
