@@ -9,6 +9,10 @@ use super::Route;
 use crate::Peer;
 use crate::timeouts::MAX_TUNNEL_SEARCH_INTERVAL;
 
+/// Joins any two nodes whose groups are each connected, and both have a link to one node of the
+/// third: one forwarder in each group.
+const MAX_FORWARDER_COUNT: usize = GroupId::ALL.len();
+
 /// A node from its group's roster or configured endpoints.
 #[derive(Clone, Debug)]
 pub struct NodeAddress {
@@ -24,7 +28,7 @@ pub struct Directory {
     nodes: PerGroup<BTreeMap<String, bool>>,
     /// When a direct probe of each peer last failed or was too slow.
     failure_times: BTreeMap<Peer, Instant>,
-    /// The tunnels in use that have a single forwarder.
+    /// The tunnels in use that one more forwarder can extend.
     tunnels: BTreeMap<Peer, Route>,
     /// The gateways that call the nodes at the same time.
     pub member_count: usize,
@@ -53,7 +57,7 @@ impl Directory {
     }
 
     pub fn record_tunnel(&mut self, peer: &Peer, route: Option<&Route>) {
-        match route.filter(|route| route.forwarders.len() == 1) {
+        match route.filter(|route| route.forwarders.len() < MAX_FORWARDER_COUNT) {
             Some(route) => self.tunnels.insert(peer.clone(), route.clone()),
             None => self.tunnels.remove(peer),
         };

@@ -29,7 +29,7 @@ use crate::{CallError, Message, Peer, Request, Router};
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Route {
     pub peer: Peer,
-    /// The one or two nodes that carry the tunnel, the nearest first. The direct path has none.
+    /// The one to three nodes that carry the tunnel, the nearest first. The direct path has none.
     pub forwarders: Vec<Peer>,
 }
 

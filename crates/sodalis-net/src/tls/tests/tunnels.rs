@@ -90,17 +90,20 @@ async fn tunnel_reaches_only_a_listed_address_that_authenticates_as_its_group() 
 }
 
 #[tokio::test]
-async fn tunnel_passes_two_forwarders_of_which_only_the_last_knows_its_target() {
+async fn tunnel_passes_three_forwarders_of_which_only_the_last_knows_its_target() {
     let fixture = Fixture::start_servers(|_| {}).await;
     let (first, first_peer) = start_forwarder(&fixture, ServerLimits::default()).await;
     let (second, second_peer) = start_forwarder(&fixture, ServerLimits::default()).await;
+    let (third, third_peer) = start_forwarder(&fixture, ServerLimits::default()).await;
     register_node(&first, &second_peer);
-    register_node(&second, &fixture.peer);
+    register_node(&second, &third_peer);
+    register_node(&third, &fixture.peer);
     let links = fixture.create_transport(&get_member(0)).links.clone();
     links.probe_route(&create_tunnel(&fixture.peer, &first_peer)).await.unwrap_err();
-    let chain = create_tunnel(&second_peer, &first_peer).extend_to(&fixture.peer);
+    let chain =
+        create_tunnel(&second_peer, &first_peer).extend_to(&third_peer).extend_to(&fixture.peer);
     links.probe_route(&chain).await.unwrap();
-    assert!([first, second].iter().all(|it| it.endpoint.metrics.forwarded_bytes.get() > 0));
+    assert!([first, second, third].iter().all(|it| it.endpoint.metrics.forwarded_bytes.get() > 0));
 }
 
 #[tokio::test]
