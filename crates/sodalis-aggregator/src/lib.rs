@@ -13,6 +13,7 @@ mod result;
 mod server;
 mod stages;
 mod store;
+mod task_monitor;
 mod ticks;
 mod waiting;
 

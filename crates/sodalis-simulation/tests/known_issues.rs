@@ -1,6 +1,5 @@
 //! Faults that break a promise. Each test asserts the promise, and is expected to fail.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use sodalis_collector::{ClockAccuracy, ClockReading, MAX_TIME_ERROR_MILLIS};
@@ -8,7 +7,7 @@ use sodalis_gateway::ConsortiumClock;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Epoch, GroupId};
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape};
-use sodalis_simulation::world::{Machine, run_simulation};
+use sodalis_simulation::world::run_simulation;
 use tokio::time::Instant;
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
@@ -34,38 +33,6 @@ fn run_starved_nodes(competitor_count: u32) -> Vec<String> {
 fn starved_nodes_deliver_each_result_within_30_seconds() {
     assert_eq!(run_starved_nodes(20), [""; 0]);
     assert_eq!(run_starved_nodes(200), [""; 0], "starved nodes miss P8");
-}
-
-/// Blocks all links between groups a and b, and if `isolates_leaders`, those between their leaders
-/// and group c. Returns the violations.
-fn run_blocked_links(isolates_leaders: bool) -> Vec<String> {
-    let report = run_simulation(0, async |world| {
-        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
-        cluster.wait_for_result(FIRST_EPOCH).await;
-        let block_links = |node: &Machine, others: &[Arc<Machine>]| {
-            for other in others {
-                world.set_link_blocked(node, other, true);
-                world.set_link_blocked(other, node, true);
-            }
-        };
-        cluster.nodes.a.iter().for_each(|node| block_links(node, &cluster.nodes.b));
-        if isolates_leaders {
-            for group in [GroupId::A, GroupId::B] {
-                block_links(&cluster.find_leader(group).unwrap(), &cluster.nodes.c);
-            }
-        }
-        let epoch = cluster.get_current_epoch();
-        cluster.check_promises(epoch..epoch + 3).await;
-    });
-    report.violations
-}
-
-/// A majority of each group still reaches group c, but the path between the leaders has three forwarders.
-#[test]
-#[should_panic(expected = "blocked links fail an epoch")]
-fn blocked_links_in_two_groups_fail_no_epoch() {
-    assert_eq!(run_blocked_links(false), [""; 0]);
-    assert_eq!(run_blocked_links(true), [""; 0], "blocked links fail an epoch");
 }
 
 /// The responses cannot tell this from a right wall clock and delayed requests.

@@ -329,11 +329,9 @@ fn start_with_the_clocks_of_two_groups_ahead_spends_no_future_epoch() {
     });
 }
 
-/// Known issue: each group guesses which of its nodes is at fault, and all must be right at once.
 #[test]
-#[should_panic(expected = "failed: Some(")]
 fn evaluators_without_progress_in_all_three_groups_fail_no_epoch() {
-    for indices in [[0, 1, 2], [2, 0, 1], [1, 2, 0], [2, 1, 0]] {
+    (0..27).into_par_iter().map(|case| [case / 9, case / 3 % 3, case % 3]).for_each(|indices| {
         check_cluster(start_small_cluster, async |cluster| {
             for (group, index) in GroupId::ALL.into_iter().zip(indices) {
                 cluster.nodes[group][index]
@@ -342,7 +340,50 @@ fn evaluators_without_progress_in_all_three_groups_fail_no_epoch() {
             }
             run_epochs(cluster, 3).await
         });
-    }
+    });
+}
+
+/// No node of group a reaches group b, and their leaders reach only their own groups.
+#[test]
+fn blocked_links_in_two_groups_fail_no_epoch() {
+    [false, true].into_par_iter().for_each(|isolates_leaders| {
+        check_cluster(start_small_cluster, async |cluster| {
+            let block_links = |node: &Machine, others: &[Arc<Machine>]| {
+                for other in others {
+                    cluster.world.set_link_blocked(node, other, true);
+                    cluster.world.set_link_blocked(other, node, true);
+                }
+            };
+            cluster.nodes.a.iter().for_each(|node| block_links(node, &cluster.nodes.b));
+            if isolates_leaders {
+                for group in [GroupId::A, GroupId::B] {
+                    block_links(&cluster.find_leader(group).unwrap(), &cluster.nodes.c);
+                }
+            }
+            run_epochs(cluster, 3).await
+        });
+    });
+}
+
+#[test]
+fn first_epoch_to_close_after_starvation_is_published() {
+    [50, 200, 2000].into_par_iter().for_each(|competitor_count| {
+        let (shape, options) = (ClusterShape::SMALLEST, ClusterOptions::default());
+        check_cluster(
+            |world| Cluster::start_with_capacity(world, shape, options),
+            async |cluster| {
+                let set_competitor_count = |count| {
+                    for node in GroupId::ALL.iter().flat_map(|&group| &cluster.nodes[group]) {
+                        node.conditions.send_modify(|it| it.cpu_competitor_count = count);
+                    }
+                };
+                set_competitor_count(competitor_count);
+                sleep(Duration::from_secs(64)).await;
+                set_competitor_count(0);
+                run_epochs(cluster, 2).await
+            },
+        );
+    });
 }
 
 /// Known issue: the restarted voter cannot tell its disk from an old one.

@@ -18,7 +18,7 @@ use sodalis_net::timeouts::{
     PREDECESSOR_PROBE_TIMEOUT, PROBE_INTERVAL, PROBE_TIMEOUT,
 };
 use sodalis_net::{CallError, Caller, ClockBounds, Peer};
-use sodalis_protocol::epoch::{Measurement, NodeObservation, Round, SpeedHistory};
+use sodalis_protocol::epoch::{Measurement, NodeObservation, NodeProgress, Round, SpeedHistory};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, Name};
 use tokio::sync::watch;
@@ -60,7 +60,7 @@ pub struct ProbeResponse {
     is_caught_up: bool,
     is_ready: bool,
     configuration_version: u32,
-    evaluation_step_count: u64,
+    progress: NodeProgress,
     /// The first epoch that the node's ledger lacks.
     next_stored_epoch: Epoch,
     speed: SpeedHistory,
@@ -132,11 +132,11 @@ impl Probes {
         status.members.iter().cloned().map(observe_node).collect()
     }
 
-    pub fn list_step_counts(&self) -> BTreeMap<Name, u64> {
-        let find_count = |(name, observation): (&Name, &Observation)| {
-            Some((name.clone(), observation.last_response.as_ref()?.0.evaluation_step_count))
+    pub fn list_progress_reports(&self) -> BTreeMap<Name, NodeProgress> {
+        let find_report = |(name, observation): (&Name, &Observation)| {
+            Some((name.clone(), observation.last_response.as_ref()?.0.progress))
         };
-        self.observations.lock().iter().filter_map(find_count).collect()
+        self.observations.lock().iter().filter_map(find_report).collect()
     }
 
     /// Returns whether so many voters failed their last probe that the rest are no majority.
@@ -262,7 +262,7 @@ async fn create_response(
         is_caught_up: context.replica.get_status().is_caught_up,
         is_ready: context.check_readiness().is_ok(),
         configuration_version: context.get_consortium().get_latest().version,
-        evaluation_step_count: context.probes.progress.get_step_count(),
+        progress: context.probes.progress.create_report(),
         next_stored_epoch: context.ledger.get_next_saved_epoch(),
         speed: context.probes.own_speed.borrow().clone(),
     }
@@ -412,7 +412,7 @@ mod tests {
             clock_lag_millis: 0,
             is_ready: true,
             configuration_version: 1,
-            evaluation_step_count: 0,
+            progress: NodeProgress::default(),
             unix_millis: clock_millis,
             hold_duration: IDLE_PROBE_INTERVAL,
             is_caught_up: true,

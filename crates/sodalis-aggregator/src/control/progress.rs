@@ -7,10 +7,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sodalis_net::timeouts::{COUNTERPART_TIMEOUT, STALLED_EVALUATION_DELAY_PER_MEMBER};
 use sodalis_protocol::config::ClockKind;
-use sodalis_protocol::epoch::{GroupState, NodeObservation, StallDetector};
+use sodalis_protocol::epoch::{GroupState, NodeObservation, NodeProgress, StallDetector};
 
 use crate::context::NodeContext;
 use crate::evaluation::ShardId;
+use crate::task_monitor::TaskMonitor;
+
+/// Shorter than `compute_stall_timeout`, so that the leader has the report when it replaces a node.
+const HUNG_COMPUTATION_DURATION: Duration = COUNTERPART_TIMEOUT.checked_div(2).unwrap();
 
 #[derive(Default)]
 pub struct EvaluationProgress {
@@ -18,6 +22,7 @@ pub struct EvaluationProgress {
     step_count: AtomicU64,
     /// The shards of open epochs whose findings have reached this node.
     reported_shards: Mutex<BTreeSet<ShardId>>,
+    pub computations: TaskMonitor,
 }
 
 impl EvaluationProgress {
@@ -25,8 +30,11 @@ impl EvaluationProgress {
         self.step_count.fetch_add(1, Ordering::Relaxed);
     }
 
-    pub(super) fn get_step_count(&self) -> u64 {
-        self.step_count.load(Ordering::Relaxed)
+    pub(super) fn create_report(&self) -> NodeProgress {
+        NodeProgress {
+            step_count: self.step_count.load(Ordering::Relaxed),
+            has_hung_computation: self.computations.compute_max_delay() > HUNG_COMPUTATION_DURATION,
+        }
     }
 
     pub fn record_report(&self, shard_id: ShardId, state: &GroupState) {
@@ -56,7 +64,7 @@ pub fn detect_stalls(
     if consortium.get_latest().timing.clock == ClockKind::Logical {
         return;
     }
-    detector.record_progress(context.probes.list_step_counts(), now);
+    detector.record_progress(context.probes.list_progress_reports(), now);
     let shards = &context.probes.progress.reported_shards;
     let is_reported = |epoch, shard| shards.lock().contains(&ShardId { epoch, shard });
     let (view, timeout) = ((context.group, state, &*consortium), compute_stall_timeout(context));

@@ -273,6 +273,7 @@ impl Session {
             Ok(())
         }
         .remote_handle();
+        let engine = self.context.probes.progress.computations.monitor_task(engine);
         self.context.host.spawn_compute(Box::pin(engine));
         outcome.await
     }

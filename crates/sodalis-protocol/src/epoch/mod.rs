@@ -37,7 +37,7 @@ pub use record::{LocalVote, Record, UnsignedEntry};
 pub use roster::{MAX_NODE_COUNT, NodeWeights, Resource, Roster, RosterNode};
 pub use sealing::{Abstain, Abstention, Participation};
 pub use stall_report::ReportStall;
-pub use stalls::{Stall, StallDetector};
+pub use stalls::{NodeProgress, Stall, StallDetector};
 pub use state::{EPOCH_WINDOW, EpochState, FinalEpoch, GroupState};
 pub use statement_store::StatementStore;
 pub use statements::{

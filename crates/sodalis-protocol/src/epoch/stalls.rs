@@ -1,7 +1,8 @@
 //! Takes the shards from an evaluator that makes no progress, whatever the cause.
 //!
-//! A group cannot tell whether its own evaluator or a counterpart is at fault, so all three replace
-//! theirs, and no node is reported as unhealthy. Another group can therefore cause a replacement.
+//! Unless an evaluator reports that its own computation hangs, a group cannot tell whether it or a
+//! counterpart is at fault. So all three replace theirs, and no node is reported as unhealthy.
+//! Another group can therefore cause a replacement.
 //! That chooses no contributor: it moves only the shards of sealed epochs, and those of epochs whose
 //! uploads have not started. It affects at most a third of the nodes.
 
@@ -9,12 +10,22 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::node_speed::DEMOTED_SHARE_DIVISOR;
 use super::{GroupState, Placement};
 use crate::{Consortium, Epoch, GroupId, Name};
 
 /// How long a replaced evaluator gets no shards, so that a lasting fault delays few epochs.
 const EXCLUSION_DURATION: Duration = Duration::from_secs(60);
+
+/// What a node reports about its evaluations.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct NodeProgress {
+    pub step_count: u64,
+    /// Whether a computation has the input for its next step, and does not complete that step.
+    pub has_hung_computation: bool,
+}
 
 /// What a replacement changes in a node's place in the roster.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,23 +46,22 @@ struct Replacement {
 /// The state of one leader. All times are durations since its election.
 #[derive(Default)]
 pub struct StallDetector {
-    /// Each node's last step count, and when that was first seen.
-    progress: BTreeMap<Name, (u64, Duration)>,
+    /// Each node's last report, and when its step count was first seen.
+    progress: BTreeMap<Name, (NodeProgress, Duration)>,
     /// The oldest epoch in evaluation, and when it became that or last had a replacement.
     evaluation: Option<(Epoch, Duration)>,
-    /// Newest first.
+    /// Those with a hung computation at the last replacement first, and then the newest.
     replacements: VecDeque<Replacement>,
     max_excluded_count: usize,
 }
 
 impl StallDetector {
-    /// Records the number of evaluation steps that each node has reported.
-    pub fn record_progress(&mut self, step_counts: BTreeMap<Name, u64>, now: Duration) {
-        let add_time = |(name, count): (Name, u64)| {
-            let known = self.progress.get(&name).filter(|(known, _)| *known == count);
-            (name, known.copied().unwrap_or((count, now)))
+    pub fn record_progress(&mut self, reports: BTreeMap<Name, NodeProgress>, now: Duration) {
+        let add_time = |(name, report): (Name, NodeProgress)| {
+            let known = self.progress.get(&name).filter(|it| it.0.step_count == report.step_count);
+            (name, (report, known.map_or(now, |(_, time)| *time)))
         };
-        self.progress = step_counts.into_iter().map(add_time).collect();
+        self.progress = reports.into_iter().map(add_time).collect();
     }
 
     /// Returns how long no node has made progress.
@@ -84,21 +94,28 @@ impl StallDetector {
         }
         let layout = consortium.get_configuration(epoch).create_layout(epoch);
         let placement = Placement::new(group, roster, &layout, epoch);
+        let is_guess =
+            |name: &Name| self.progress.get(name).is_none_or(|it| !it.0.has_hung_computation);
+        // A guess must not return the shards to a node that is known to be at fault.
+        let known_count = self.replacements.iter().filter(|it| !is_guess(&it.name)).count();
+        let allows_guess = known_count < self.max_excluded_count;
         let stalled = (0..layout.get_shard_count())
             .filter(|&shard| !is_reported(epoch, shard))
             .filter_map(|shard| {
                 let name = &placement.find_evaluator(shard)?.name;
                 let (_, time) = self.progress.get(name)?;
-                (now - *time >= timeout).then_some((*time, name))
+                let is_due = now - *time >= timeout && (allows_guess || !is_guess(name));
+                is_due.then_some((is_guess(name), *time, name))
             });
-        // The node at fault is most likely the one that stopped first.
+        // Without a hung computation, the node at fault is most likely the one that stopped first.
         let stalled = BTreeSet::from_iter(stalled).into_iter().take(self.max_excluded_count);
-        let names = Vec::from_iter(stalled.map(|(_, name)| name.clone()));
+        let names = Vec::from_iter(stalled.map(|(.., name)| name.clone()));
         let sealed_count = (0..).take_while(|&offset| state.is_sealed(epoch + offset)).count();
         for name in &names {
             let epochs = epoch..epoch + sealed_count as u64;
             self.replacements.retain(|older| older.name != *name);
             self.replacements.push_front(Replacement { name: name.clone(), time: now, epochs });
+            self.replacements.make_contiguous().sort_by_key(|it| is_guess(&it.name));
             self.evaluation = Some((epoch, now));
         }
         names
