@@ -8,7 +8,7 @@ Found by an independent model that checked the core.
 writes that returned were checked.
 
 **Fix.** One task writes entries and recent bodies, and no download or reader at the head waits for it. A write of over
-10 s counts as failed. Each epoch's shares still stay in memory until the disk returns.
+10 s counts as failed.
 
 **Cost.** None.
 

@@ -96,11 +96,23 @@ impl Gateway {
     ) {
         // The record comes first, because its losses cannot be derived from the shares.
         let change = RecordChange::Open(record.clone());
+        // A job that waits for a hung disk must not keep the shares.
+        let (epoch, submission) = (record.epoch, Arc::new(submission));
+        let weak_submission = Arc::downgrade(&submission);
         let write_files = move |outbox: &Outbox| {
             let record_result = outbox.write_record(change);
-            outbox.write_shares(&submission).and(record_result)
+            let submission = weak_submission.upgrade();
+            submission.map_or(Ok(()), |it| outbox.write_shares(&it)).and(record_result)
         };
-        let storage = self.update_outbox(record.epoch, write_files);
+        let storage = async move {
+            let mut write = std::pin::pin!(self.update_outbox(epoch, write_files));
+            tokio::select! {
+                biased;
+                () = &mut write => return,
+                () = self.wait_until_obsolete(epoch) => drop(submission),
+            }
+            write.await;
+        };
         self.deliver_submission(record, Some(receipts), storage).await;
     }
 
