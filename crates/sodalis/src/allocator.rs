@@ -5,7 +5,8 @@ use libmimalloc_sys::{mi_collect, mi_option_purge_delay, mi_option_set_default};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Keeps freed pages for an hour instead of a second, unless `MIMALLOC_PURGE_DELAY` is set.
+/// Keeps freed pages for four hours instead of four seconds, unless `MIMALLOC_PURGE_DELAY` is set.
+/// mimalloc multiplies that delay by 4.
 ///
 /// An aggregator or a gateway needs the same hundreds of megabytes in every epoch, and the kernel
 /// would otherwise zero them again each time. Call it before the process starts a thread.
