@@ -70,6 +70,8 @@ fn check_restore(groups: &[GroupId], missing_count: u64, disk_delay: Duration) {
             let last = results.last().unwrap();
             assert_eq!((last.epoch, last.status), (last_epoch, Status::Published));
         }
+        // A gateway shows a result before it has written the body.
+        sleep(Duration::from_secs(1)).await;
         let restored_bodies =
             cluster.gateways[4].get_disk().list_directory(BODY_DIRECTORY).unwrap();
         let bodies = cluster.gateways[0].get_disk().list_directory(BODY_DIRECTORY).unwrap();
