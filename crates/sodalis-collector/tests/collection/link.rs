@@ -183,6 +183,18 @@ async fn delay_of_a_slow_link_without_a_backlog_names_no_member() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the close must precede the late slot")]
+async fn long_delay_of_one_link_does_not_keep_the_whole_member_out() {
+    let gateway = TestGateway::start_gateway();
+    let (uplink, _task) = gateway.connect_uplink().await;
+    run_epoch(&gateway, &uplink, 0, 0).await;
+    *gateway.link.delay.lock() = Duration::from_millis(1500);
+    for index in 1..10 {
+        run_epoch(&gateway, &uplink, index, 0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn link_regains_its_rate_after_its_delay_has_risen() {
     let gateway = TestGateway::start_gateway();
     let (uplink, _task) = gateway.connect_uplink().await;
