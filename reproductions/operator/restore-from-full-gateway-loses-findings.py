@@ -58,7 +58,8 @@ def run_restore(consortium):
     shutil.rmtree(refilled_gateway.directory / "data")
     refilled_gateway.start_process()
     wait_until(refilled_gateway.is_healthy, 40, "health of m6")
-    poll_until(lambda: expected_epochs <= list_published_epochs(refilled_gateway), 20)
+    # The gateway whose disk was full backfills 5 s after the restore.
+    poll_until(lambda: all(expected_epochs <= list_published_epochs(consortium.gateways[member]) for member in ("m6", "m7")), 20)
     log("backup:", consortium.run_command("a", "backup", "--config", consortium.nodes["a1"].config_path, "--output", "backup").stdout)
     missing = {member: len(expected_epochs - list_published_epochs(consortium.gateways[member])) for member in ("m1", "m6", "m7")}
     subprocess.run(["umount", "--lazy", full_gateway_data], check=True)
