@@ -1,4 +1,4 @@
-//! Error responses: a status code and `{"error": "<cause>"}`.
+//! Error responses: a status code, and the cause in JSON.
 
 use axum::Json;
 use axum::http::{StatusCode, header};
@@ -48,6 +48,8 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let is_temporary = self.0 == StatusCode::SERVICE_UNAVAILABLE;
         let headers = is_temporary.then_some([(header::RETRY_AFTER, RETRY_AFTER_SECONDS)]);
-        (self.0, headers, Json(serde_json::json!({ "error": self.1 }))).into_response()
+        // CrowdSec's bouncers read `message`, and crash without it.
+        let body = serde_json::json!({ "error": self.1, "message": self.1 });
+        (self.0, headers, Json(body)).into_response()
     }
 }

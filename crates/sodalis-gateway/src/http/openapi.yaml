@@ -517,7 +517,12 @@ components:
       description: The entry. The change is durable, and the blocklist reflects it.
       content: { application/json: { schema: { $ref: "#/components/schemas/AllowlistEntry" } } }
   schemas:
-    Error: { type: object, required: [error], properties: { error: { type: string } } }
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: { type: string }
+        message: { type: string, description: "The same text, for CrowdSec's bouncers." }
     Strings: { type: array, items: { type: string } }
     Kind: { enum: [scan, flood] }
     Status: { enum: [published, withheld, failed] }

@@ -80,6 +80,28 @@ fn firewall_bouncer_follows_extensions_exemptions_and_restarts() {
     });
 }
 
+#[test]
+fn firewall_bouncer_survives_an_error_response() {
+    let programs = find_program("crowdsec-firewall-bouncer").and(find_program("nft"));
+    let Some(namespace) = programs.and_then(|_| Namespace::create_isolated()) else { return };
+    namespace.run_inside(|| {
+        let gateway = TestGateway::start_gateway(ENFORCED);
+        let epoch = gateway.publish_sources(create_scanners(1));
+        let _bouncer = start_bouncer(&gateway);
+        let wait_for_ban = |address| {
+            wait_until("the bouncer has the ban", || {
+                namespace.run_command("nft list ruleset ip").find(address)
+            })
+        };
+        wait_for_ban("11.0.0.1");
+        let gateway = gateway.restart_after_change(ENFORCED, Groups::Ahead(epoch + 2), |_| {});
+        // The bouncer's poll waits as long as one of these.
+        (0..2).for_each(|_| assert_eq!(gateway.fetch_response("/v1/decisions/stream").0, 503));
+        gateway.publish_sources(create_scanners(2));
+        wait_for_ban("11.0.1.1");
+    });
+}
+
 fn list_values(decisions: &Value) -> Vec<&str> {
     decisions.as_array().into_iter().flatten().map(|ban| ban["value"].as_str().unwrap()).collect()
 }

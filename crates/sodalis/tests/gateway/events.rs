@@ -101,6 +101,8 @@ fn feed_resumes_by_id_or_time_and_reports_a_gap() {
         ["source_listed 11.0.0.1/32", "source_listed 11.0.1.1/32", "source_expired 11.0.0.1/32"];
     let epoch = gateway.publish_sources(vec![create_scanner("11.0.0.1")]);
     wait_for_events(&gateway, &expected[..1]);
+    // The second entry must outlast the test.
+    gateway.append_failed_epochs(30);
     gateway.publish_sources(vec![create_scanner("11.0.1.1")]);
     let first_id = wait_for_events(&gateway, &expected[..2])[0]["id"].to_string();
     let response = gateway.send_with_token("/v1/events/stream", &[("Last-Event-ID", &first_id)]);
