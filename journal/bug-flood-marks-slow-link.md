@@ -4,6 +4,14 @@
 - **Symptom:** in virtual time, five links of 41 to 60 Mbit/s with delays of 50 to 250 ms had `slow_link` during a flood, and not before it. So a sender could
   make the member partial. 0.2.0 has no such cause.
 - **Cause:** the raised rate overshoots the link. The frames then halve, and one second carries under 80% of the configured rate.
-- **Fix:** while the rate is raised, the link is slow only after 30 s without one second at 80%.
-- **Cost:** such a flood makes the upload late or absent, as on any link that it exceeds. So does a link that slows during a flood, for up to 30 s.
-- **Test:** `flood_names_no_member_while_its_link_carries_the_configured_rate` in the collector's `link.rs`.
+- **Failed attempt, undone:** while the rate was raised, the link was slow only after 30 s without one second at 80%. The gateway then waited past its
+  late slot, so the member was absent instead. That names it too, and loses all of its votes. An independent model that checked the link measured it with
+  `reproductions/core/flood-on-link-loses-votes.py`, at 60 Mbit/s, 100 ms each way and 200,000 records a second, in 21 epochs each:
+
+  | | Partial | Absent | Scanners missing, of 210 |
+  |---|---|---|---|
+  | With the attempt | 0 | 3 | 30 |
+  | Without it | 6 | 0 | 6 |
+
+- **Tests,** in the collector's `link.rs`: `flood_names_no_member_while_its_link_carries_the_configured_rate` is expected to fail.
+  `link_that_slows_at_a_raised_rate_makes_the_member_partial_instead_of_absent` fails with the attempt.

@@ -28,9 +28,6 @@ const MAX_GROWTH_DELAY: Duration = Duration::from_millis(50);
 /// A link is slow if it carries less than this share of the configured rate, in any one period.
 const MIN_RATE_PERCENT: usize = 80;
 const RATE_PERIOD: Duration = Duration::from_secs(1);
-/// A raised rate overshoots the link, and the reduction that follows undershoots it. Traffic causes
-/// that, so the link is then slow only once every period of this duration has been.
-const RAISED_RATE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds the time for which the gateway decodes one message.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// A message takes up to this many frames, for which the counts of a close can wait behind it.
@@ -69,8 +66,6 @@ pub(crate) struct FrameSender {
     /// The start of the current `RATE_PERIOD`, and the bytes of the frames that were answered in it.
     period: (Instant, usize),
     was_period_slow: bool,
-    /// The end of the last period that was not slow.
-    full_rate_time: Option<Instant>,
     min_round_trip: Option<Duration>,
     /// Frames from before it do not change the size again.
     reduction_time: Instant,
@@ -100,7 +95,6 @@ impl FrameSender {
             is_probing: true,
             period: (Instant::now(), 0),
             was_period_slow: false,
-            full_rate_time: None,
             min_round_trip: None,
             reduction_time: Instant::now(),
             frame_count: 0,
@@ -117,10 +111,7 @@ impl FrameSender {
 
     /// Returns whether the link carries less than the configured rate.
     pub fn is_link_slow(&self) -> bool {
-        let is_raised = self.rate.get_frame_bytes() > self.rate.get_configured_frame_bytes();
-        let had_full_rate =
-            self.full_rate_time.is_some_and(|it| it.elapsed() < RAISED_RATE_TIMEOUT);
-        self.was_period_slow && !(is_raised && had_full_rate)
+        self.was_period_slow
     }
 
     /// Call it in each interval, with the size of what waits for the next message.
@@ -137,9 +128,6 @@ impl FrameSender {
             let frame_count = duration.div_duration_f32(COUNT_FRAME_INTERVAL) as usize;
             let expected_bytes = frame_count * self.rate.get_configured_frame_bytes();
             self.was_period_slow = 100 * byte_count < MIN_RATE_PERCENT * expected_bytes;
-            if !self.was_period_slow {
-                self.full_rate_time = Some(Instant::now());
-            }
             self.period = (Instant::now(), 0);
         }
     }

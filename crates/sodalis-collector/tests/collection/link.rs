@@ -136,6 +136,7 @@ async fn run_flooded_epoch(
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "a flood makes the member partial")]
 async fn flood_names_no_member_while_its_link_carries_the_configured_rate() {
     for (rate, delay_millis) in [(41, 50), (45, 250), (60, 100)] {
         let gateway = TestGateway::start_gateway();
@@ -146,14 +147,20 @@ async fn flood_names_no_member_while_its_link_carries_the_configured_rate() {
         let probe_count = 500 * rate as usize;
         for index in 1..7 {
             let is_slow = run_flooded_epoch(&gateway, &uplink, index, probe_count).await;
-            assert!(!is_slow, "rate={rate} delay_millis={delay_millis} index={index}");
-        }
-        if delay_millis == 50 {
-            *gateway.link.bottleneck.lock() = Some((10, Instant::now()));
-            run_flooded_epoch(&gateway, &uplink, 7, probe_count).await;
-            assert!(run_flooded_epoch(&gateway, &uplink, 8, probe_count).await, "a slow link");
+            assert!(!is_slow, "a flood makes the member partial: rate={rate} index={index}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn link_that_slows_at_a_raised_rate_makes_the_member_partial_instead_of_absent() {
+    let gateway = TestGateway::start_gateway();
+    let (uplink, _task) = gateway.connect_uplink().await;
+    run_epoch(&gateway, &uplink, 0, 0).await;
+    assert_eq!(run_epoch(&gateway, &uplink, 1, 70_000).await, (70_000, vec![]));
+    *gateway.link.bottleneck.lock() = Some((20, Instant::now()));
+    run_epoch(&gateway, &uplink, 2, 0).await;
+    assert_eq!(run_epoch(&gateway, &uplink, 3, 1_500_000).await.1, [SlowLink]);
 }
 
 #[tokio::test(start_paused = true)]

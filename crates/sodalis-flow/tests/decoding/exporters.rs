@@ -93,6 +93,16 @@ fn only_forward_jumps_are_sequence_gaps() {
 }
 
 #[test]
+#[should_panic(expected = "reordered datagrams count as lost")]
+fn reordered_datagrams_are_no_loss() {
+    let mut decoder = TestDecoder::new();
+    for sequence_number in [1, 2, 4, 3, 5] {
+        decoder.decode_record(&encode_ipfix_message(1, sequence_number, &encode_flow(&[])));
+    }
+    assert_eq!(decoder.0.take_loss_start(), None, "reordered datagrams count as lost");
+}
+
+#[test]
 fn warnings_name_each_fault() {
     let list_warnings = |flows: &[&[Field]]| {
         let mut decoder = TestDecoder::new();
