@@ -142,14 +142,21 @@ async fn node_with_a_slow_clock_refuses_a_file_that_is_late_by_its_ledger() {
     }
 }
 
-/// Serves `entries`, and no version.
+/// Serves `entries`, and `versions` unless it is empty.
 struct MockLedger {
     entries: Vec<Entry>,
+    versions: Vec<SignedConfiguration>,
 }
 
 #[async_trait::async_trait]
 impl Transport for MockLedger {
     async fn send_request(&self, _: &Peer, request: Request) -> Result<Message, CallError> {
+        if request.method == GetNextVersions::METHOD && !self.versions.is_empty() {
+            return Ok(Message {
+                body: encode_value(&self.versions).into(),
+                attachments: Vec::new(),
+            });
+        }
         if request.method != GetEntries::METHOD {
             std::future::pending::<()>().await;
         }
@@ -172,7 +179,7 @@ async fn process_withdraws_a_version_once_the_last_signer_completes_a_result_wit
             entries.drain(..).for_each(|entry| state.apply_record(Record::Adopt(entry)));
             ledger.observe_group_state(move || state.clone());
         }
-        let client = Client::new(Arc::new(MockLedger { entries }));
+        let client = Client::new(Arc::new(MockLedger { entries, versions: Vec::new() }));
         tokio::select! {
             never = store.follow_groups(&client, &ledger) => match never {},
             waited = timeout(Duration::from_secs(30), ledger.wait_for_epoch(entry.epoch)) => {
@@ -184,5 +191,32 @@ async fn process_withdraws_a_version_once_the_last_signer_completes_a_result_wit
             .await
             .unwrap_err();
         assert_eq!(get_version(&store), 1);
+    }
+}
+
+#[tokio::test]
+async fn process_without_the_signatures_of_an_abandoned_version_follows_a_ledger_that_uses_it() {
+    let first = create_history();
+    let completed = extend_history(&first, |_| {});
+    let abandoned = completed.get_latest().clone();
+    let epoch = abandoned.first_epoch;
+    let second = Configuration { base_version: Some(1), ..abandoned.create_successor(epoch + 5) };
+    let versions = [
+        SignedConfiguration::create_abandoned(abandoned),
+        TestConsortium::sign_configuration(second),
+    ];
+    let refused = first.create_extension(&versions).unwrap();
+    for party in [NODE, Party::Member(TestConsortium::get_member_name(0))] {
+        let (store, ledger, _directory) = restart_process(party.clone(), &refused, &refused).await;
+        let entries = vec![fill_ledger(&ledger, &completed, epoch).await];
+        let versions = completed.get_next_versions(1).to_vec();
+        let client = Client::new(Arc::new(MockLedger { entries, versions }));
+        tokio::select! {
+            never = store.follow_groups(&client, &ledger) => match never {},
+            waited = timeout(Duration::from_secs(30), ledger.wait_for_epoch(epoch)) => {
+                assert!(waited.is_ok(), "{party} keeps the refused version");
+            }
+        }
+        assert_eq!(**store.consortium.borrow(), completed);
     }
 }

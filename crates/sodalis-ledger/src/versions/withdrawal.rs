@@ -8,10 +8,12 @@ use std::convert::Infallible;
 
 use anyhow::anyhow;
 use sodalis_net::{Client, Peer};
+use sodalis_protocol::config::SignedConfiguration;
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::{Consortium, GroupId, Party};
 use tokio::time::sleep;
 
+use super::service::GetNextVersions;
 use super::{POLL_TIMEOUT, RETRY_INTERVAL, VersionStore};
 use crate::{Ledger, fetch_entries};
 
@@ -58,9 +60,9 @@ impl VersionStore {
             };
             let contradiction =
                 entries.iter().flatten().find(|entry| is_contradicted(&known, entry));
-            if let Some(entry) = contradiction
-                && let Err(error) = self.withdraw_versions(entry, ledger).await
-            {
+            let Some(entry) = contradiction else { continue };
+            let completed = fetch_completed_version(client, peer, &known, entry).await;
+            if let Err(error) = self.withdraw_versions(entry, completed, ledger).await {
                 tracing::warn!("cannot withdraw a refused configuration version: {error:#}");
             }
         }
@@ -84,11 +86,18 @@ impl VersionStore {
         }
     }
 
-    /// Does nothing unless `entry` is valid under an earlier state of the history only.
-    async fn withdraw_versions(&self, entry: &Entry, ledger: &Ledger) -> anyhow::Result<()> {
+    /// Does nothing unless `entry` is valid under an earlier state of the history only, to which
+    /// `completed` may add the signatures of an abandoned version.
+    async fn withdraw_versions(
+        &self,
+        entry: &Entry,
+        completed: Option<SignedConfiguration>,
+        ledger: &Ledger,
+    ) -> anyhow::Result<()> {
         let _guard = self.append_lock.lock().await;
         let known = self.consortium.borrow().clone();
-        let Some(earlier) = find_earlier_history(&known, entry) else { return Ok(()) };
+        let signed = known.create_extension(completed.as_slice())?;
+        let Some(earlier) = find_earlier_history(&signed, entry) else { return Ok(()) };
         let changed_epoch = known.find_first_changed_epoch(earlier.get_latest().version);
         self.replace_history(earlier, changed_epoch.unwrap_or(entry.epoch), ledger).await??;
         // Once stored, the entry refuses the versions, which other nodes may still serve.
@@ -97,6 +106,24 @@ impl VersionStore {
         self.report_refusal(known.get_latest().version, &cause);
         Ok(())
     }
+}
+
+/// Returns the copy that `peer` has of the version of `entry`, if `known` has it as abandoned. Its last
+/// signer may have completed it, and no history may end in it without the signatures.
+async fn fetch_completed_version(
+    client: &Client,
+    peer: &Peer,
+    known: &Consortium,
+    entry: &Entry,
+) -> Option<SignedConfiguration> {
+    let hash = entry.outcome.get_manifest()?.configuration_hash;
+    let abandoned = known.get_versions().iter().find(|it| {
+        it.signatures.is_none() && known.find_hash(it.configuration.version) == Some(hash)
+    })?;
+    let known_version = abandoned.configuration.version - 1;
+    let request = GetNextVersions { known_version, known_hash: known.find_hash(known_version) };
+    let versions = client.call_rpc(peer, &request, POLL_TIMEOUT).await.ok()?;
+    versions.into_iter().find(|it| it.configuration == abandoned.configuration)
 }
 
 fn is_contradicted(history: &Consortium, entry: &Entry) -> bool {
