@@ -14,3 +14,4 @@
   proposal, none can sign first; one must destroy its signature, if nobody has it, and delete its record in `keys/signed-v1/`.
 - **Test:** `last_signer_cannot_fork_the_history_with_an_abandoned_proposal` and `operator_that_has_signed_a_rival_of_the_abandoned_proposal_signs_last`
   in `crates/sodalis/tests/cluster/deployment/commands.rs`, `crates/sodalis-ledger/src/versions/fork_tests.rs`, and `reproductions/operator/abandon-forks-history.py`.
+  `operators_that_have_signed_three_different_proposals_replace_them` is expected to fail.

@@ -124,6 +124,8 @@ impl KeyDirectory {
     ///
     /// With `is_last_signer`, only the proposal's own number must be new. One of the other two
     /// signers is honest, and has not signed the other version, so nobody can complete that one.
+    ///
+    /// Keeps a copy of `proposal`, without which the operators could not abandon it.
     pub fn record_signed_proposal(
         &self,
         proposal: &Proposal,
@@ -133,14 +135,17 @@ impl KeyDirectory {
         for configuration in proposal.list_versions() {
             let (version, fingerprint) = (configuration.version, configuration.compute_hash());
             let path = self.0.join(format!("signed-v1/{}-{version}", configuration.consortium_id));
+            let get_copy_path = |hash: Digest| self.0.join(format!("signed-v1/{hash}.toml"));
             let parse_hash = |text: &str| text.trim().parse::<Digest>().map_err(io::Error::other);
             let signed = path.exists().then(|| parse_file(&path, parse_hash)).transpose()?;
             if let Some(signed) = signed.filter(|signed| *signed != fingerprint) {
+                // Release 0.2.0 kept no copy.
+                let copy_path = Some(get_copy_path(signed)).filter(|path| path.exists());
                 ensure!(
                     version < proposal.configuration.version,
                     "this group has signed another version {version}, {signed}, and two signatures \
-                     can fork the history; propose this one again with `--abandon` and the file of \
-                     that proposal"
+                     can fork the history; propose this one again with `--abandon {}`",
+                    copy_path.unwrap_or_else(|| "FILE_OF_THAT_PROPOSAL".into()).display()
                 );
                 ensure!(
                     is_last_signer,
@@ -149,6 +154,7 @@ impl KeyDirectory {
                 );
             }
             let if_exists = if signed.is_some() { IfExists::Replace } else { IfExists::Fail };
+            records.push((get_copy_path(fingerprint), proposal.encode_file()?, IfExists::Replace));
             records.push((path, format!("{fingerprint}\n"), if_exists));
         }
         (records.into_iter())

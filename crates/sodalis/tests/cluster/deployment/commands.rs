@@ -122,6 +122,38 @@ fn operator_that_has_signed_a_rival_of_the_abandoned_proposal_signs_last() {
     assert_eq!(assemble_history(&guide, "second").get_latest().version, 3);
 }
 
+#[test]
+fn operators_abandon_a_signed_proposal_whose_file_was_overwritten() {
+    let guide = set_up_operators();
+    let first = propose_version(&guide, "next", "--start-in 2h");
+    for group in ["a", "b"] {
+        sign_proposal(&guide, group, "next", "").unwrap();
+    }
+    propose_version(&guide, "next", "--start-in 3h");
+    let error = sign_proposal(&guide, "a", "next", "").unwrap_err();
+    let option = error.split('`').find(|text| text.starts_with("--abandon ")).expect(&error);
+    propose_version(&guide, "next", &format!("--start-in 3h {option}"));
+    for group in ["a", "b", "c"] {
+        assert!(sign_proposal(&guide, group, "next", "").unwrap().contains(&first));
+    }
+    assert_eq!(assemble_history(&guide, "next").get_latest().version, 3);
+}
+
+/// Operators b and c must both sign last.
+#[test]
+#[should_panic(expected = "no operator can sign second")]
+fn operators_that_have_signed_three_different_proposals_replace_them() {
+    let guide = set_up_operators();
+    for (group, start_in) in [("a", "2h"), ("b", "3h"), ("c", "4h")] {
+        propose_version(&guide, start_in, &format!("--start-in {start_in}"));
+        sign_proposal(&guide, group, start_in, "").unwrap();
+    }
+    propose_version(&guide, "next", "--start-in 5h --abandon ../2h");
+    sign_proposal(&guide, "a", "next", "").unwrap();
+    let results = ["b", "c"].map(|group| sign_proposal(&guide, group, "next", ""));
+    assert!(results.iter().any(Result::is_ok), "no operator can sign second: {results:?}");
+}
+
 /// Lets the operators sign the proposal of `arguments`, and installs it for them and member `m1`.
 fn agree_on_version(guide: &Guide, arguments: &str) {
     let run_command = |party, arguments: &str| {
