@@ -95,23 +95,33 @@ fn known_scanner_stays_reported_in_a_densely_spoofed_range() {
     }
 }
 
+fn check_slow_scanners(host_count: u32, stride: u32, interval: u32) {
+    let mut member = Member::default();
+    let get_host = |index: u32| Ipv4Addr::from_bits(0x2d10_0000 + stride * index).into();
+    for epoch_index in 0..8 * interval {
+        let indices = (0..host_count).filter(|it| it % interval == epoch_index % interval);
+        let probes =
+            Vec::from_iter(indices.map(|it| create_probe(get_host(it), epoch_index as u8)));
+        let expected = if epoch_index < 4 * interval { 0 } else { probes.len() };
+        let votes = run_prepared_epoch(&mut member, probes);
+        let reported_count = votes.iter().filter(|prefix| prefix.level.is_host()).count();
+        assert_eq!(reported_count, expected, "host_count={host_count} epoch={epoch_index}");
+    }
+}
+
 #[test]
 fn slow_scanners_that_fill_a_range_are_reported_at_their_fifth_probe() {
     for (host_count, stride, interval) in
         [(1024, 4, 10), (1024, 4, 1), (256, 16, 14), (2048, 2, 5), (16_384, 4, 10), (64, 64, 7)]
     {
-        let mut member = Member::default();
-        let get_host = |index: u32| Ipv4Addr::from_bits(0x2d10_0000 + stride * index).into();
-        for epoch_index in 0..8 * interval {
-            let indices = (0..host_count).filter(|it| it % interval == epoch_index % interval);
-            let probes =
-                Vec::from_iter(indices.map(|it| create_probe(get_host(it), epoch_index as u8)));
-            let expected = if epoch_index < 4 * interval { 0 } else { probes.len() };
-            let votes = run_prepared_epoch(&mut member, probes);
-            let reported_count = votes.iter().filter(|prefix| prefix.level.is_host()).count();
-            assert_eq!(reported_count, expected, "host_count={host_count} epoch={epoch_index}");
-        }
+        check_slow_scanners(host_count, stride, interval);
     }
+}
+
+#[test]
+#[should_panic(expected = "host_count=3072")]
+fn slow_scanners_on_every_address_of_a_range_are_reported_at_their_fifth_probe() {
+    check_slow_scanners(3072, 1, 5);
 }
 
 #[test]

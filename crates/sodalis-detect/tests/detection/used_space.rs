@@ -142,6 +142,13 @@ fn brute_force_is_reported_from_24_samples() {
 }
 
 #[test]
+#[should_panic(expected = "brute force with 60 packets a connection is missed")]
+fn brute_force_of_long_connections_is_reported_from_100_samples() {
+    let count = count_released_trials(20, 60, 100);
+    assert!(count >= 130, "brute force with 60 packets a connection is missed: {count} of 200");
+}
+
+#[test]
 fn samples_of_long_sessions_hide_no_whole_connections() {
     let connections = (0..16).map(|index| create_login(index, index, SYN | ACK | PSH, 20));
     let samples = vec![create_login(99, 99, ACK, 1); 5000];

@@ -97,8 +97,9 @@ async fn installed_file_adds_authorities_only_if_it_extends_the_accepted_history
     }
 }
 
-#[test]
-fn installed_file_lets_no_revoked_authority_call_the_process() {
+/// Returns how many revoked authorities of an installed file are trusted in both roles, and how many
+/// for servers only.
+fn count_revoked_authorities() -> (usize, usize) {
     let first = create_history();
     let set_authority = |history: &Consortium, pem: &str| {
         extend_history(history, |it| {
@@ -112,8 +113,19 @@ fn installed_file_lets_no_revoked_authority_call_the_process() {
         TrustedHistories { accepted: accepted.into(), installed }.get_trust_set(get_unix_millis());
     let count_revoked =
         |list: &[(Party, String)]| list.iter().filter(|(_, pem)| pem.ends_with("revoked")).count();
-    assert_eq!(count_revoked(&trusted.authorities), 0);
-    assert_eq!(count_revoked(&trusted.server_authorities), 2);
+    (count_revoked(&trusted.authorities), count_revoked(&trusted.server_authorities))
+}
+
+#[test]
+fn installed_file_lets_no_revoked_authority_call_the_process() {
+    assert_eq!(count_revoked_authorities(), (0, 2));
+}
+
+/// A process that was down during a valid cancellation has the same two histories.
+#[test]
+#[should_panic(expected = "a revoked authority identifies a server")]
+fn refused_file_lets_no_revoked_authority_identify_a_server() {
+    assert_eq!(count_revoked_authorities().1, 0, "a revoked authority identifies a server");
 }
 
 #[tokio::test]
