@@ -8,3 +8,16 @@
 - **Cost:** Histories that an earlier checker recorded no longer load.
 - **Not covered:** Edge probes on several machines, whose clocks differ. A wrong clock together with a delay on one path, which is a known issue.
 - **Test:** `crates/sodalis-checker/tests/excuses.rs`, and the tests of receipts and edge probes in `tests/faults.rs`.
+
+## Runs
+
+With 8 members, 2 collectors each, a small sketch, epochs of 2 s, a scan window of 20 s, and a debug build on 4 cores:
+
+| Faults | Epochs | Result |
+| --- | --- | --- |
+| None | 153 | Exact; no mark or absence in the last 145 |
+| 20 ms in each direction of every link | 115 | Exact; no mark or absence in the last 107 |
+| 528 records of short pauses, link delays and wrong clocks | 329, 326 with a fault | No wrong or missing source. [11 absences](bug-delayed-collector-keeps-member-out.md), and one partial mark in the epoch that began 0.1 s after a link's repair |
+
+A first run under those faults found [an absorbed flood](bug-recurring-faults-absorb-flood.md). A first run with delay failed 93 of 118 epochs while the
+proxies copied segmented packets. They now pass unsegmented ones, and the cores are then still 63% busy.

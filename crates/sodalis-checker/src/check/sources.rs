@@ -11,8 +11,6 @@ use crate::history::{Entry, FaultKind, Status};
 use crate::workload::{Behavior, SCAN_THRESHOLD, SHARED_PORT, Sighting, Workload};
 
 const MIN_REPORTERS: usize = 3;
-/// The default `scan_window_seconds`.
-const SCAN_WINDOW_MS: u64 = 600_000;
 
 /// The members that report a prefix, as bit sets.
 #[derive(Default)]
@@ -33,6 +31,7 @@ impl Votes {
 /// The probes from each IPv6 /24 to each member. Only there can different sources add up.
 #[derive(Default)]
 struct RootWindow {
+    window_ms: u64,
     next_epoch: u64,
     probe_counts: BTreeMap<u64, HashMap<(IpNet, usize), u32>>,
 }
@@ -40,7 +39,7 @@ struct RootWindow {
 impl RootWindow {
     /// Returns the /24s and members with a probe in `epoch`, and a scan's worth in its window.
     fn list_scans(&mut self, workload: &Workload, epoch: u64) -> Vec<(IpNet, usize)> {
-        let first_epoch = epoch.saturating_sub(SCAN_WINDOW_MS.div_ceil(workload.epoch_ms));
+        let first_epoch = epoch.saturating_sub(self.window_ms.div_ceil(workload.epoch_ms));
         for next_epoch in self.next_epoch.max(first_epoch + 1)..=epoch + 1 {
             for Sighting { member_index, address, behavior, .. } in
                 workload.list_sightings(next_epoch)
@@ -74,7 +73,11 @@ impl RootWindow {
 
 pub fn check_sources(run: &Run, report: &mut Report) {
     let next_epoch = run.list_entries().next().map_or(0, |entry| entry.epoch);
-    let mut window = RootWindow { next_epoch, ..RootWindow::default() };
+    let mut window = RootWindow {
+        window_ms: run.consortium.scan_window_ms,
+        next_epoch,
+        ..RootWindow::default()
+    };
     for entry in run.list_entries().filter(|entry| entry.status == Status::Published) {
         let mut votes = compute_votes(run, entry);
         for (prefix, member_index) in window.list_scans(run.workload, entry.epoch) {
@@ -234,7 +237,8 @@ mod tests {
             !sightings
                 .any(|it| root.contains(&it.address) && it.behavior.get_reported_kind().is_some())
         );
-        let mut window = RootWindow { next_epoch: epoch - 17, ..RootWindow::default() };
+        let mut window =
+            RootWindow { window_ms: 600_000, next_epoch: epoch - 17, ..RootWindow::default() };
         let scans = window.list_scans(&workload, epoch);
         assert!(scans.iter().filter(|scan| scan.0 == root).count() >= MIN_REPORTERS, "{scans:?}");
     }
