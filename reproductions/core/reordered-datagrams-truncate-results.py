@@ -1,6 +1,6 @@
 """Two datagrams of an exporter change places at three members. Nothing is lost, but the result is `truncated`.
 
-Each epoch has one other ordinary event in all four protocols. `--control` leaves the reordering out.
+Each epoch has one other ordinary event in all four protocols. `--control` leaves out the reordering, and the reboot after 2^31.
 """
 
 import struct
@@ -34,7 +34,7 @@ def encode_datagrams(stream_id, number):
 
 
 def run_test(cluster, is_control):
-    cases = {name: numbers for name, numbers in CASES.items() if not (is_control and name == "reordering")}
+    cases = {name: numbers for name, numbers in CASES.items() if not (is_control and name in ("reordering", "reboot after 2^31"))}
     first_epoch = start_cluster(cluster) + 1
     for index, numbers in enumerate(cases.values()):
         sleep_until(cluster.get_close(first_epoch + index - 1) + 0.5)
