@@ -18,7 +18,7 @@ const IPV4_SHARD: usize = 0;
 const IPV6_SHARD: usize = 1;
 
 /// The IPv4 root is the smallest that is merged linearly.
-fn create_layout_parameters() -> LayoutParameters {
+pub fn create_layout_parameters() -> LayoutParameters {
     LayoutParameters {
         ipv4_scope: "10.0.0.0/7".parse().unwrap(),
         ipv4_shard_count: Some(1),
@@ -109,7 +109,7 @@ impl Evaluation {
 }
 
 /// Returns sketches of which the last three report an IPv4 and an IPv6 host.
-fn build_sparse_sketches(consortium: &Consortium, member_count: usize) -> Vec<Sketch> {
+pub fn build_sparse_sketches(consortium: &Consortium, member_count: usize) -> Vec<Sketch> {
     let mut reports = vec![Report::default(); member_count];
     for report in &mut reports[member_count - 3..] {
         for host in ["11.2.3.4", "2a01:2:3:4::"] {

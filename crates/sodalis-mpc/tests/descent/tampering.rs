@@ -13,6 +13,7 @@ use sodalis_mpc::{
 };
 use sodalis_sketch::{Findings, LayoutParameters, Report, Sketch, SplitShard, split_sketch};
 
+use crate::methods::{build_sparse_sketches, create_layout_parameters};
 use crate::support::{Consortium, draw_reports};
 
 /// More than the rounds of any descent, so a party that is still pending waits for a lost message.
@@ -170,6 +171,17 @@ fn no_altered_message_of_a_descent_changes_the_findings() {
     let scenario = Scenario::new(&consortium, 0, &sketches, 9);
     assert_eq!(scenario.expected.invalid_shards.len(), 2);
     scenario.assert_no_wrong_findings(rng);
+}
+
+/// From 96 members on, a root with a threshold of 3 is merged with two products a cell.
+#[test]
+fn no_altered_message_of_a_linear_root_changes_the_findings() {
+    let parameters = LayoutParameters { ipv4_row_capacity: 4, ..create_layout_parameters() };
+    let consortium = Consortium::new(&parameters, 3, 0);
+    let sketches = build_sparse_sketches(&consortium, 96);
+    let scenario = Scenario::new(&consortium, 0, &sketches, sketches.len());
+    assert_eq!(scenario.expected.sources.len(), 1);
+    scenario.assert_no_wrong_findings(&mut StdRng::seed_from_u64(0));
 }
 
 /// With linear rows, the attributes' branch splits again. Each capacity selects other steps.
