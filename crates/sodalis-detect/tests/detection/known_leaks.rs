@@ -1,12 +1,26 @@
-//! Limits of the detector that show ordinary traffic. Each test asserts the privacy promise, and is
-//! expected to fail.
+//! What the detector's votes show a prober. Each test asserts the privacy promise, and is expected to
+//! fail. With `--nocapture`, it prints the size of its leak.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZeroU32;
+
+use rand::{Rng, SeedableRng};
+use sodalis_flow::FlowRecord;
+use sodalis_protocol::DetectionSettings;
 
 use crate::limit_probers::REMAINING_PROBERS;
+use crate::prober::{Errors, Prober, Signal, measure_errors};
+use crate::traffic::*;
+
+const PROBER: IpAddr = IpAddr::V4(Ipv4Addr::new(45, 0, 0, 1));
+
+fn assert_guessing_is_as_good(errors: Errors) {
+    assert!(errors.probing > 0.85 * errors.guessing, "the prober beats guessing: {errors:?}");
+}
 
 fn assert_secret_is_hidden(name_prefix: &str) {
     let prober = REMAINING_PROBERS.iter().find(|prober| prober.name.starts_with(name_prefix));
-    let errors = prober.unwrap().measure_errors(40);
-    assert!(errors.probing > 0.85 * errors.guessing, "the prober beats guessing: {errors:?}");
+    assert_guessing_is_as_good(prober.unwrap().measure_errors(40));
 }
 
 #[test]
@@ -31,4 +45,124 @@ fn late_listing_hides_the_bare_acks() {
 #[should_panic(expected = "the prober beats guessing")]
 fn noise_floor_hides_the_rate_of_a_prefix() {
     assert_secret_is_hidden("A /24's sampled SYNs from one /14");
+}
+
+#[test]
+#[should_panic(expected = "the prober beats guessing")]
+fn warm_up_hides_the_rate_of_a_heavy_sender() {
+    let signal = Signal::ListingBesideHeavySender;
+    let prober =
+        Prober { signal, max_rate: 80_000, quiet_epoch_count: 0, probe_count: 2, trial_count: 200 };
+    assert_guessing_is_as_good(prober.measure_errors(&DetectionSettings::default()));
+}
+
+#[test]
+#[should_panic(expected = "the prober beats guessing")]
+fn noise_hides_the_rate_of_a_prefix_that_varies_by_more() {
+    let prober = Prober {
+        signal: Signal::ListingBesideHeavySender,
+        max_rate: 500_000,
+        quiet_epoch_count: 30,
+        probe_count: 100,
+        trial_count: 60,
+    };
+    assert_guessing_is_as_good(prober.measure_errors(&DetectionSettings::default()));
+}
+
+/// Returns the samples, at 1 in `interval`, of `packet_count` SYNs to random addresses of `range`.
+fn sample_syns(
+    source: IpAddr,
+    range: &str,
+    (packet_count, interval): (u32, u32),
+    rng: &mut SeededRng,
+) -> Vec<FlowRecord> {
+    let sample_count = (0..packet_count).filter(|_| rng.random_ratio(1, interval)).count();
+    let create_sample = |_| FlowRecord {
+        sampling_interval: NonZeroU32::new(interval),
+        ..create_syn(source, draw_address(parse_prefix(range), rng), 80)
+    };
+    (0..sample_count).map(create_sample).collect()
+}
+
+fn is_prober_reported(member: &mut Member, records: Vec<FlowRecord>) -> bool {
+    list_sources(&member.run_epoch(records).report).contains(&"45.0.0.0/24".into())
+}
+
+/// The prober takes its own listing for a secret bit, from which `create_records` makes an epoch.
+fn assert_bit_is_hidden(create_records: fn(bool, &mut SeededRng) -> Vec<FlowRecord>) {
+    let is_guess_right = |&seed: &u64| {
+        let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(seed));
+        member.set_noise_seed(seed);
+        let client = parse_address("80.0.0.1");
+        for _ in 0..3 {
+            member.run_epoch([create_syn(client, get_used_address(client, 1, 1), 443)]);
+        }
+        let secret = seed % 2 == 1;
+        is_prober_reported(&mut member, create_records(secret, &mut rng)) == secret
+    };
+    let percent = (0..200).filter(is_guess_right).count() / 2;
+    assert!(percent < 60, "the prober beats guessing: {percent}% are right");
+}
+
+#[test]
+#[should_panic(expected = "the prober beats guessing")]
+fn probes_do_not_show_whether_a_prefix_is_monitored() {
+    assert_bit_is_hidden(|is_monitored, rng| {
+        let range = if is_monitored { "198.18.128.0/24" } else { "198.18.1.0/24" };
+        sample_syns(PROBER, range, (10_000, 1000), rng)
+    });
+}
+
+#[test]
+#[should_panic(expected = "the prober beats guessing")]
+fn probes_do_not_show_whether_used_addresses_belong_to_a_member() {
+    assert_bit_is_hidden(|is_own, rng| {
+        let range = if is_own { "198.18.1.0/24" } else { "198.19.1.0/24" };
+        sample_syns(PROBER, range, (30_000, 1000), rng)
+    });
+}
+
+#[test]
+#[should_panic(expected = "the prober beats guessing")]
+fn probes_do_not_show_whether_an_address_is_flooded() {
+    assert_bit_is_hidden(|is_flooded, rng| {
+        let attacker = parse_address("46.0.0.1");
+        let flood = create_syn(attacker, get_used_address(attacker, 1, 1), 80);
+        let mut records = sample_syns(PROBER, "198.18.1.1/32", (20_000, 1000), rng);
+        records.extend(is_flooded.then_some(FlowRecord { packets: Some(2000), ..flood }));
+        records
+    });
+}
+
+/// Each of 32 sources sends 25% more packets than the last. The errors are of the natural logarithm.
+#[test]
+#[should_panic(expected = "the prober beats guessing")]
+fn probes_do_not_show_the_sampling_interval() {
+    assert_guessing_is_as_good(measure_errors(60, |seed| {
+        let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(seed));
+        let interval = 10_f64.powf(rng.random_range(2.0..4.0));
+        for index in 0..32 {
+            let sampling = ((200.0 * 1.25_f64.powi(index.into())) as u32, interval as u32);
+            let source = [45, index, 0, 1].into();
+            member.add_records(sample_syns(source, "198.18.128.0/18", sampling, &mut rng));
+        }
+        (interval.ln(), [list_sources(&member.run_epoch([]).report).len() as f64])
+    }));
+}
+
+/// The address has 0 to 4 records in the scan window. The prober forges it until it is reported.
+#[test]
+#[should_panic(expected = "the prober beats guessing")]
+fn forged_probes_do_not_show_the_records_of_an_unreported_address() {
+    assert_guessing_is_as_good(measure_errors(400, |seed| {
+        let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(seed));
+        let record_count = (seed % 5) as u8;
+        let create_record = |index| create_syn(PROBER, get_unused_address(PROBER, index), 80);
+        member.run_epoch((0..record_count).map(create_record));
+        let is_unreported = |_: &u32| {
+            let records = sample_syns(PROBER, "198.18.128.0/18", (500, 1000), &mut rng);
+            !is_prober_reported(&mut member, records)
+        };
+        (record_count.into(), [(0..50).take_while(is_unreported).count() as f64])
+    }));
 }

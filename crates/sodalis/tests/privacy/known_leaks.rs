@@ -1,8 +1,9 @@
 //! What results disclose against the privacy promise. Each test asserts the promise, and is expected
 //! to fail. They run the default detector, sketch and merge in this process.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::NonZeroU32;
+use std::ops::Range;
 
 use sodalis_detect::{Counter, Detector, MemberSettings};
 use sodalis_flow::{FlowRecord, protocol};
@@ -16,9 +17,9 @@ use sodalis_sketch::{
 const SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::new(11, 7, 93, 1));
 const MIN_REPORTERS: usize = 3;
 
-/// Returns the report of a member whose unused space got 10,000 packets from each of `sources`,
+/// Returns the detector of a member whose unused space got 10,000 packets from each of `sources`,
 /// sampled at 1 in 1,000. A forged packet and a real one have the same record.
-fn detect_probes(sources: &[IpAddr]) -> Report {
+fn count_probes(sources: &[IpAddr], consortium: &DetectionSettings) -> Detector {
     let settings = MemberSettings {
         address_space: vec!["198.18.0.0/16".parse().unwrap()],
         unused_space: vec!["198.18.128.0/18".parse().unwrap()],
@@ -39,10 +40,14 @@ fn detect_probes(sources: &[IpAddr]) -> Report {
     for &source in sources {
         counter.add_records(&Vec::from_iter((0..10).map(|index| create_probe(source, index))));
     }
-    let mut detector = Detector::new(&DetectionSettings::default(), &settings, 10).unwrap();
+    let mut detector = Detector::new(consortium, &settings, 10).unwrap();
     detector.set_noise_key([1; 32]);
     detector.add_counts(&counter.take_counts());
-    detector.close_epoch(Epoch(1)).report
+    detector
+}
+
+fn detect_probes(sources: &[IpAddr]) -> Report {
+    count_probes(sources, &DetectionSettings::default()).close_epoch(Epoch(1)).report
 }
 
 /// Returns the reports of six members, of which those at `reporter_indices` saw [`SOURCE`].
@@ -61,14 +66,18 @@ fn list_sources(reports: &[Report]) -> Vec<String> {
     merge_reports(reports).sources.iter().map(|source| source.prefix.to_string()).collect()
 }
 
-/// Returns a report with a vote for every /24 of 11.0.0.0/12.
-fn create_sweep() -> Report {
-    let mut report = Report::default();
-    for index in 0..1 << 12 {
+/// Returns `report` with heavy votes for the /24s at `indices`, counted from 11.0.0.0.
+fn add_sources(mut report: Report, indices: Range<u32>) -> Report {
+    for index in indices {
         let address = Ipv4Addr::from_bits((11 << 24) + (index << 8));
-        report.add_host(address.into(), 1, Attributes::default());
+        report.add_host(address.into(), 1 << 20, Attributes::default());
     }
     report
+}
+
+/// Returns a report with a vote for every /24 of 11.0.0.0/12.
+fn create_sweep() -> Report {
+    add_sources(Report::default(), 0..1 << 12)
 }
 
 #[test]
@@ -92,6 +101,43 @@ fn absence_does_not_show_what_a_member_reported() {
     assert_eq!(first, second, "the absence of member 5 shows whether it reported the source");
 }
 
+#[test]
+#[should_panic(expected = "the absence of member 5 shows how many sources it reports")]
+fn absence_does_not_show_the_size_of_a_member() {
+    let cases = [10, 90].map(|source_count| {
+        let indices = [0..100, 0..100, 0..0, 0..0, source_count..100, 0..source_count];
+        indices.map(|indices| add_sources(Report::default(), indices))
+    });
+    assert_eq!(merge_reports(&cases[0]), merge_reports(&cases[1]), "with all members");
+    let [small, large] = cases.map(|reports| list_sources(&reports[..5]).len());
+    assert_eq!(small, large, "the absence of member 5 shows how many sources it reports");
+}
+
+/// [`SOURCE`] sends in epoch 1 only, and its reporters repeat their votes at random.
+#[test]
+#[should_panic(expected = "repeated absences show whether member 5 reported the source")]
+fn repeated_absences_do_not_show_what_one_absence_hides() {
+    let consortium = DetectionSettings {
+        vote_lifetime_seconds: 600,
+        vote_repeat_percent: 50,
+        ..DetectionSettings::default()
+    };
+    let [first, second] = [4, 5].map(|reporter_index| {
+        let mut detectors = [0, 1, 2, 3, 4].map(|index| {
+            let sources = Vec::from_iter([0, 1, reporter_index].contains(&index).then_some(SOURCE));
+            let mut detector = count_probes(&sources, &consortium);
+            detector.set_noise_key([index; 32]);
+            detector.close_epoch(Epoch(1));
+            detector
+        });
+        Vec::from_iter((2..22).map(|epoch| {
+            list_sources(&detectors.each_mut().map(|it| it.close_epoch(Epoch(epoch)).report))
+        }))
+    });
+    assert_eq!(first[0], second[0], "after one absence");
+    assert_eq!(first, second, "repeated absences show whether member 5 reported the source");
+}
+
 /// Returns the sources that are released only because the first `sweeper_count` members sweep.
 fn expose_sources(sweeper_count: usize, reporter_indices: &[usize]) -> Vec<String> {
     let mut reports = create_reports(reporter_indices);
@@ -112,6 +158,45 @@ fn sweep_of_one_member_exposes_no_source_with_two_reporters() {
 fn sweeps_of_two_members_expose_no_source_with_one_reporter() {
     let sources = expose_sources(2, &[5]);
     assert!(sources.is_empty(), "{:?} has one reporter, and is exposed", sources[0]);
+}
+
+#[test]
+#[should_panic(expected = r#"a sweep of a known /40 exposes ["2a00:1:5d::/48"]"#)]
+fn sweep_of_a_known_ipv6_prefix_exposes_no_source_with_two_reporters() {
+    let mut reports = create_reports(&[]);
+    let mut add_source = |member_index: usize, segment| {
+        let address = Ipv6Addr::new(0x2a00, 1, segment, 0, 0, 0, 0, 1);
+        reports[member_index].add_host(address.into(), 1, Attributes::default());
+    };
+    (4..6).for_each(|member_index| add_source(member_index, 0x5d));
+    (0..256).for_each(|segment| add_source(0, segment));
+    let sources = list_sources(&reports);
+    assert!(sources.is_empty(), "a sweep of a known /40 exposes {sources:?}");
+}
+
+/// Returns the findings if member 5, which reports [`SOURCE`], has fewer and more sources than rows.
+/// Members 0 and 1 vote for that source, and for `incomplete_reports`.
+fn merge_below_and_above_capacity() -> [Findings; 2] {
+    [60_000, 90_000].map(|source_count| {
+        let mut reports = create_reports(&[0, 1, 5]);
+        reports[..2].iter_mut().for_each(|report| report.activity.is_incomplete = true);
+        reports[5] = add_sources(detect_probes(&[SOURCE]), 1 << 16..(1 << 16) + source_count);
+        merge_reports(&reports)
+    })
+}
+
+#[test]
+#[should_panic(expected = "incomplete_reports shows that a third member is over capacity")]
+fn two_members_do_not_learn_that_a_third_is_over_capacity() {
+    let [below, above] = merge_below_and_above_capacity().map(|it| it.activity.incomplete_reports);
+    assert_eq!(below, above, "incomplete_reports shows that a third member is over capacity");
+}
+
+#[test]
+#[should_panic(expected = "min_packets shows that a reporter is over capacity")]
+fn min_packets_does_not_show_that_a_reporter_is_over_capacity() {
+    let [below, above] = merge_below_and_above_capacity().map(|it| it.sources[0].min_packets);
+    assert_eq!(below, above, "min_packets shows that a reporter is over capacity");
 }
 
 #[test]

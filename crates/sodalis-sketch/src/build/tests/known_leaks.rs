@@ -1,6 +1,7 @@
 //! Probers that estimate a member's number of sources despite its secret limits. Each test asserts
 //! the privacy promise, and is expected to fail.
 
+use super::long_runs::{Table, count_sources};
 use super::member::*;
 use crate::Parallelism;
 
@@ -9,11 +10,11 @@ const MAX_SOURCE_COUNT: u64 = 600;
 /// More than the stated and the spare rows of a level of sources.
 const FILLING_COUNT: u64 = 5600;
 
-fn assert_count_is_hidden(take_reading: fn(Member) -> f64) {
+/// `take_reading` gets a member's key, and a secret count of up to `max_count`.
+fn assert_count_is_hidden(max_count: u64, take_reading: fn(Option<[u8; 32]>, u64) -> f64) {
     let pairs = Parallelism::new(4).map_tasks(0..MEMBER_COUNT, |number| {
-        let source_count = 1 + number * MAX_SOURCE_COUNT / MEMBER_COUNT;
-        let member = Member::new(Some(create_key(number)), IPV4_SHARD, source_count);
-        (source_count as f64, take_reading(member))
+        let count = 1 + number * max_count / MEMBER_COUNT;
+        (count as f64, take_reading(Some(create_key(number)), count))
     });
     let (guessing_error, error) = compute_errors(&pairs);
     assert!(
@@ -25,7 +26,8 @@ fn assert_count_is_hidden(take_reading: fn(Member) -> f64) {
 #[test]
 #[should_panic(expected = "the prober beats guessing")]
 fn source_count_is_hidden_from_a_prober_at_the_first_start() {
-    assert_count_is_hidden(|mut member| {
+    assert_count_is_hidden(MAX_SOURCE_COUNT, |key, count| {
+        let mut member = Member::new(key, IPV4_SHARD, count);
         member.probe_rows(&member.list_probes(FILLING_COUNT), LIGHT_WEIGHT)
     });
 }
@@ -34,13 +36,42 @@ fn source_count_is_hidden_from_a_prober_at_the_first_start() {
 #[test]
 #[should_panic(expected = "the prober beats guessing")]
 fn source_count_is_hidden_from_a_prober_that_forges_the_published_sources() {
-    assert_count_is_hidden(|member| {
-        let mut member = member.learn_baselines();
+    assert_count_is_hidden(MAX_SOURCE_COUNT, |key, count| {
+        let mut member = Member::new(key, IPV4_SHARD, count).learn_baselines();
         let own_sources = member.list_probes(FILLING_COUNT);
         let numbers = FIRST_ORDINARY_NUMBER..FIRST_ORDINARY_NUMBER + MAX_SOURCE_COUNT;
         let published = numbers.map(|number| get_source(&member.layout, IPV4_SHARD, number));
         let all_sources = Vec::from_iter(own_sources.iter().copied().chain(published));
         member.probe_rows(&all_sources, LIGHT_WEIGHT)
             - member.probe_rows(&own_sources, LIGHT_WEIGHT)
+    });
+}
+
+/// The baseline is an hour old, and the prober raises it for 10 hours.
+#[test]
+#[should_panic(expected = "the prober beats guessing")]
+fn source_count_is_hidden_from_a_prober_that_raises_the_baseline() {
+    assert_count_is_hidden(MAX_SOURCE_COUNT, |key, count| {
+        let table = Table::new(key, IPV4_SHARD, count_sources(count));
+        table.learn_baseline(360, 0).raise_baseline(3600)
+    });
+}
+
+#[test]
+#[should_panic(expected = "the prober beats guessing")]
+fn source_count_above_the_cap_of_the_baseline_is_hidden() {
+    assert_count_is_hidden(3 * MAX_SOURCE_COUNT, |key, count| {
+        Table::new(key, IPV4_SHARD, count_sources(count)).learn_baseline(360, 0).average_readings(1)
+    });
+}
+
+#[test]
+#[should_panic(expected = "the prober beats guessing")]
+fn change_of_the_source_count_is_hidden() {
+    assert_count_is_hidden(MAX_SOURCE_COUNT, |key, added_count| {
+        let mut table = Table::new(key, IPV4_SHARD, count_sources(200)).learn_baseline(100, 0);
+        let reading = table.average_readings(1);
+        table.sources = count_sources(200 + added_count);
+        reading - table.average_readings(1)
     });
 }

@@ -16,26 +16,26 @@ fn get_class(weight: u64) -> usize {
     Rank::new(weight as u32, 0).get_class()
 }
 
-fn count_sources(source_count: u64) -> Histogram {
+pub fn count_sources(source_count: u64) -> Histogram {
     Histogram::from_ranks(
         (0..source_count).map(|index| Rank::new(get_ordinary_weight(index) as u32, 0)),
     )
 }
 
 /// One level of the sources of one shard.
-struct Table {
+pub struct Table {
     key: Option<[u8; 32]>,
     shard: usize,
     level: Level,
     spare_count: usize,
     baselines: Arc<CountBaselines>,
-    sources: Histogram,
+    pub sources: Histogram,
     epoch: u64,
     probe_weight: u64,
 }
 
 impl Table {
-    fn new(key: Option<[u8; 32]>, shard: usize, sources: Histogram) -> Self {
+    pub fn new(key: Option<[u8; 32]>, shard: usize, sources: Histogram) -> Self {
         let level = if shard == IPV6_SHARD { Level::V6Slash48 } else { Level::V4Slash24 };
         let spare_count = get_family(&create_layout(0), shard).spare_row_count;
         let baselines = Arc::new(CountBaselines::default().redistribute_shards([16, 1]));
@@ -52,7 +52,7 @@ impl Table {
     }
 
     /// Runs epochs in which a prober adds `probe_count` heavy sources, and stays within the capacity.
-    fn learn_baseline(mut self, epoch_count: u64, probe_count: u32) -> Self {
+    pub fn learn_baseline(mut self, epoch_count: u64, probe_count: u32) -> Self {
         let mut histogram = self.sources.clone();
         histogram.0[get_class(HEAVY_WEIGHT)] += probe_count;
         let baseline =
@@ -83,9 +83,17 @@ impl Table {
             - f64::from(sources.0[..class].iter().sum::<u32>())
     }
 
-    fn average_readings(&mut self, epoch_count: u64) -> f64 {
+    pub fn average_readings(&mut self, epoch_count: u64) -> f64 {
         let sources = self.sources.clone();
         (0..epoch_count).map(|_| self.take_reading(&sources)).sum::<f64>() / epoch_count as f64
+    }
+
+    /// Raises the baseline for `epoch_count`, and returns the heavy probes' rows minus the light ones'.
+    pub fn raise_baseline(self, epoch_count: u64) -> f64 {
+        let mut table = self.learn_baseline(epoch_count, 3000);
+        let light_reading = table.average_readings(60);
+        table.probe_weight = HEAVY_WEIGHT / 2;
+        table.average_readings(60) - light_reading
     }
 }
 
@@ -203,11 +211,7 @@ fn measure_long_probers() {
         for (age_days, day_count) in [(1, 1), (1, 10), (60, 30), (60, 90), (60, 180)] {
             let name = format!("{day_count} days of raising a baseline of {age_days} days");
             print_errors(&name, max_count, &|table, _| {
-                let mut table =
-                    table.learn_baseline(8640 * age_days, 0).learn_baseline(8640 * day_count, 3000);
-                let light_reading = table.average_readings(60);
-                table.probe_weight = HEAVY_WEIGHT / 2;
-                table.average_readings(60) - light_reading
+                table.learn_baseline(8640 * age_days, 0).raise_baseline(8640 * day_count)
             });
         }
         for pair_count in [1, 10] {
