@@ -321,6 +321,28 @@ fn step_of_the_wall_clock_is_a_loss_only_during_a_backlog_near_a_close() {
 }
 
 #[test]
+#[should_panic(expected = "the partial mark shows whether the traffic caused a backlog")]
+fn partial_mark_after_a_step_of_the_wall_clock_does_not_depend_on_traffic() {
+    let [light, heavy] = [true, false].map(|is_drained| {
+        let mut listener = TestListener::create_idle();
+        listener.idle_until(19_000);
+        // The listener has a whole core, and no pause. Heavy traffic leaves it a backlog of 450 ms.
+        for step in 1..=36 {
+            let millis = 19_000 + 25 * step;
+            listener.change_state(|state| (state.millis, state.cpu_millis) = (millis, 25 * step));
+            listener
+                .read_batch(&[if is_drained { millis } else { 19_000 + 12 * step }], is_drained);
+        }
+        assert_eq!(listener.take_losses(), [], "before the step");
+        listener.change_state(|state| state.wall_step_millis = 10_000);
+        listener.read_batch(&[], is_drained);
+        let get_gap = |event| if let Loss(_, cause) = event { cause.get_gap() } else { None };
+        listener.take_losses().into_iter().filter_map(get_gap).max()
+    });
+    assert_eq!(light, heavy, "the partial mark shows whether the traffic caused a backlog");
+}
+
+#[test]
 fn step_of_the_consortium_time_is_a_loss_of_every_epoch_that_it_skips() {
     for (step_millis, epochs) in
         [(20_000, &[3, 2, 1][..]), (-10_000, &[1, 0]), (-900, &[1]), (150, &[1]), (90, &[])]

@@ -193,4 +193,21 @@ mod tests {
         assert!(whole[0] < 512 && whole[7] >= 512, "{whole:?}");
         assert!(whole.iter().all(|index| *index >= 512 || shrunk.contains(index)));
     }
+
+    /// Known leak. Every third /24 of an extent of 256 to 4,096 is unused, and probes find the sample.
+    #[test]
+    #[should_panic(expected = "the sample shows the extent of scattered space")]
+    fn sample_of_scattered_space_hides_its_extent() {
+        let compute_relative_error = |seed: u8| {
+            let extent = 256 * u32::from(seed);
+            let create_prefix =
+                |index| IpNet::new_assert(Ipv4Addr::from_bits(index << 8).into(), 24);
+            let space = Vec::from_iter((0..extent).step_by(3).map(create_prefix));
+            let sample = draw_sample(&space, 64, Digest([seed; 32])).unwrap();
+            let [first, last] = [0, 63].map(|index| space.binary_search(&sample[index]).unwrap());
+            (1.0 - (3 * (last - first)) as f64 / f64::from(extent)).abs()
+        };
+        let error = (1..=16).map(compute_relative_error).sum::<f64>() / 16.0;
+        assert!(error > 0.25, "the sample shows the extent of scattered space: error={error:.3}");
+    }
 }
