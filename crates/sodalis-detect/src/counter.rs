@@ -14,6 +14,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_flow::protocol::{ICMP, TCP, UDP};
 use sodalis_flow::{FlowRecord, OmittedRecords, visit_matching_records};
+use sodalis_protocol::Epoch;
 use sodalis_sketch::{Flag, Vector};
 
 use crate::address::{AddressFamily, Ipv4, Ipv6, RangeSet};
@@ -23,6 +24,7 @@ use crate::classify::{
 };
 use crate::feeds::{FeedRecorder, FeedRun};
 use crate::flushes::EndTimes;
+use crate::short_timeouts::ShortTimeouts;
 
 const _: () = assert!(cfg!(target_endian = "little"), "observations are sent as little-endian");
 
@@ -39,6 +41,9 @@ pub const CODED_PROTOCOLS: [u8; 4] = [0, TCP, UDP, ICMP];
 pub const TCP_CODE: u8 = 1;
 const UDP_CODE: u8 = 2;
 const ICMP_CODE: u8 = 3;
+/// The bits of [`Observation::protocol_code`] from this one on hold the deferred fraction.
+const DEFERRED_SHIFT: u32 = 2;
+const DEFERRED_DENOMINATOR: u8 = 1 << (u8::BITS - DEFERRED_SHIFT);
 
 /// Single TCP segments of a feed with a lower interval are sampled down to about this one. A source
 /// at the default `flood_min_source_packets_per_second` keeps three times the samples that it needs.
@@ -61,7 +66,7 @@ pub struct Observation<Host, Address> {
     /// The destination port, of TCP or UDP.
     pub port: u16,
     /// The index in [`CODED_PROTOCOLS`] of TCP or UDP for a record with ports, and of ICMP for
-    /// either ICMP version.
+    /// either ICMP version. The high 6 bits hold [`Self::get_deferred_fraction`].
     pub protocol_code: u8,
     class: u8,
 }
@@ -89,6 +94,21 @@ impl<Host, Address> Observation<Host, Address> {
 
     pub fn get_vector(&self) -> Option<Vector> {
         Vector::ALL.get(usize::from(self.class & VECTOR_INDEX_MASK)).copied()
+    }
+
+    /// Returns the fraction of its packets that counts in the next epoch, if there is one.
+    pub fn get_deferred_fraction(&self) -> Option<f64> {
+        let numerator = self.protocol_code >> DEFERRED_SHIFT;
+        (numerator > 0).then(|| f64::from(numerator) / f64::from(DEFERRED_DENOMINATOR))
+    }
+
+    #[inline(always)]
+    fn defer_excess(mut self, record: &FlowRecord, timeouts: &mut ShortTimeouts) -> Self {
+        if let Some(fraction) = timeouts.find_deferred_fraction(record) {
+            let numerator = (fraction * f64::from(DEFERRED_DENOMINATOR)).round() as u8;
+            self.protocol_code |= numerator.min(DEFERRED_DENOMINATOR - 1) << DEFERRED_SHIFT;
+        }
+        self
     }
 
     pub fn estimate_packets(&self) -> u64 {
@@ -264,6 +284,7 @@ pub struct Counter {
     ipv6: Space<Ipv6>,
     counts: Counts,
     feed_recorder: FeedRecorder,
+    timeouts: ShortTimeouts,
     call_count: u64,
 }
 
@@ -276,6 +297,7 @@ impl Counter {
             ipv6: Space::new(address_space, unused_space),
             counts: Counts::default(),
             feed_recorder: FeedRecorder::new(address_space, unused_space),
+            timeouts: ShortTimeouts::default(),
             call_count: 0,
         }
     }
@@ -283,6 +305,13 @@ impl Counter {
     /// States that the following records are from `exporter`. A new one gets a warm-up of its own.
     pub fn set_exporter(&mut self, exporter: IpAddr) {
         self.feed_recorder.set_exporter(exporter);
+        self.timeouts.exporter = Some(exporter);
+    }
+
+    /// States that the following records belong to `epoch`. Without it, an active timeout below
+    /// `epoch_seconds` can raise a flow's rate in some epochs.
+    pub fn set_epoch(&mut self, epoch: Epoch, epoch_seconds: u64) {
+        self.timeouts.set_epoch(epoch, epoch_seconds);
     }
 
     /// States that all records are from the file at `path`. Files share their exporters' warm-ups,
@@ -320,8 +349,8 @@ impl Counter {
             records,
             |record| !is_server_data(record),
             |record| match record.dst_addr {
-                IpAddr::V4(_) => self.ipv4.add_record(record, ipv4, anomalies),
-                IpAddr::V6(_) => self.ipv6.add_record(record, ipv6, anomalies),
+                IpAddr::V4(_) => self.ipv4.add_record(record, ipv4, anomalies, &mut self.timeouts),
+                IpAddr::V6(_) => self.ipv6.add_record(record, ipv6, anomalies, &mut self.timeouts),
             },
         );
         if has_omitted || !records.is_empty() {
@@ -418,6 +447,7 @@ impl<F: AddressFamily> Space<F> {
         record: &FlowRecord,
         counts: &mut FamilyCounts<F>,
         anomalies: &mut Anomalies,
+        timeouts: &mut ShortTimeouts,
     ) {
         let (Some(source), Some(destination)) =
             (F::from_ip_address(record.src_addr), F::from_ip_address(record.dst_addr))
@@ -430,7 +460,7 @@ impl<F: AddressFamily> Space<F> {
         {
             let class = Vector::Syn as u8 | IS_PROBE | space;
             let observation = create_observation::<F>(record, (source, destination), class);
-            return counts.observations.push(observation);
+            return counts.observations.push(observation.defer_excess(record, timeouts));
         }
         if !self.all.contains_value(destination) {
             return self.add_outbound_record(record, anomalies);
@@ -473,7 +503,7 @@ impl<F: AddressFamily> Space<F> {
         if class & !IS_UNUSED != VECTOR_INDEX_MASK {
             let mut observation = create_observation::<F>(record, (source, destination), class);
             observation.sampling_interval *= stride;
-            counts.observations.push(observation);
+            counts.observations.push(observation.defer_excess(record, timeouts));
         }
     }
 }

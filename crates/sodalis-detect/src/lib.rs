@@ -35,6 +35,7 @@ mod secret;
 mod senders;
 mod servers;
 mod settings;
+mod short_timeouts;
 mod shrink;
 mod sorting;
 mod source_index;

@@ -51,13 +51,20 @@ pub fn get_epoch_share<F: AddressFamily>(
     let mut count = sampled_packets * COUNT_SCALE;
     let mut estimated_packets = observation.estimate_packets();
     let mut is_last = true;
-    if elapsed_epochs > 0 || duration_millis > epoch_millis {
+    let mut fraction = None;
+    if let Some(deferred_fraction) = observation.get_deferred_fraction() {
+        fraction =
+            Some(*[1.0 - deferred_fraction, deferred_fraction].get(elapsed_epochs as usize)?);
+        is_last = elapsed_epochs == 1;
+    } else if elapsed_epochs > 0 || duration_millis > epoch_millis {
         let spread_millis = duration_millis.min(MAX_SPREAD_MILLIS.max(epoch_millis));
         let remaining_millis = spread_millis
             .checked_sub(elapsed_epochs.saturating_mul(epoch_millis))
             .filter(|&millis| millis > 0)?;
         is_last = remaining_millis <= epoch_millis;
-        let fraction = remaining_millis.min(epoch_millis) as f64 / duration_millis as f64;
+        fraction = Some(remaining_millis.min(epoch_millis) as f64 / duration_millis as f64);
+    }
+    if let Some(fraction) = fraction {
         count = (count as f64 * fraction).round() as u64;
         estimated_packets = (estimated_packets as f64 * fraction).round() as u64;
     }
@@ -141,6 +148,7 @@ impl<F: AddressFamily> LongFlows<F> {
         let is_divisible = |flow: &FamilyObservation<F>| {
             flow.sampled_packets >= MIN_DEFERRED_RECORD_PACKETS
                 && u64::from(flow.duration_millis) < MAX_SPREAD_MILLIS
+                && flow.get_deferred_fraction().is_none()
         };
         let get_key = |flow: &FamilyObservation<F>| {
             (flow.host, flow.destination, flow.port, flow.get_vector(), flow.sampling_interval)

@@ -231,6 +231,7 @@ impl Reader {
                 if !buffered.contains_key(&epoch) {
                     self.extend_span(epoch, path)?;
                 }
+                counter.set_epoch(epoch, timing.epoch_seconds);
                 counter.add_records(records);
                 buffered_byte_count += counter.get_byte_count();
                 buffered.entry(epoch).or_default().merge_counts(counter.take_counts());
