@@ -32,6 +32,9 @@ fn decode_with_policy(version: &[u8], mut input: &[u8], policy: ExporterPolicy) 
             &mut records,
         );
         assert!(records.len() <= body.len(), "{} records in {} bytes", records.len(), body.len());
+        if body.len() % 4 == 1 {
+            decoder.take_loss_start(arrival_millis);
+        }
     }
     decoder
 }

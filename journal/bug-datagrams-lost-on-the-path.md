@@ -6,7 +6,5 @@
 - **Fix:** it is `sequence_gap`, unless the socket's own drops explain it. A sender can forge a gap, or congest the path, so it sets only the secret vote.
 - **Limits:** the gap shows with the next datagram, which can be after the close. A stream that always jumps, or has stepped back in the last
   minute, shows no loss: otherwise an exporter with its own numbering would make every report incomplete.
-- **Cost, open:** reordered datagrams make a report incomplete, as does an exporter's restart at a number above 2^31. An independent model that checked the link
-  showed both with `reproductions/core/reordered-datagrams-truncate-results.py`. `reordered_datagrams_are_no_loss` is expected to fail. No fix was tried:
-  waiting for the missing datagram would hold back the close, or mark the wrong epoch.
+- **Cost:** at first, [reordered datagrams counted as lost](bug-reordered-datagrams.md).
 - **Tests:** `gap_in_the_sequence_numbers_of_an_exporter_is_a_loss` in the collector's `missing_flows.rs`, and `only_a_jump_in_a_regular_stream_is_a_loss` in `sodalis-flow`.

@@ -146,8 +146,8 @@ async fn supervise_listener(
         health.rejections = snapshot.rejections;
         health.forward_failures = snapshot.forward_failures;
         health.kernel_drops = drop_counter.read_count();
-        let mut counters = health.exporters.iter().map(|exporter| &exporter.counters);
-        template_file.update_completeness(counters.any(|it| it.sets_without_template > 0));
+        let counters = health.exporters.iter().map(|exporter| &exporter.counters);
+        template_file.update_completeness(counters.map(|it| it.sets_without_template).sum());
         template_file.save_templates(snapshot.templates).await;
     }
 }

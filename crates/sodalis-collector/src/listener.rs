@@ -93,7 +93,7 @@ impl Listener {
             self.counter.start_batch();
             self.update_address_space();
             self.count_datagrams(&buffers);
-            self.counter.finish_batch(is_drained.then_some(start));
+            self.counter.finish_batch(is_drained.then_some(start), &mut self.decoder);
             if last_snapshot.elapsed() >= SNAPSHOT_INTERVAL {
                 self.publish_snapshot();
                 last_snapshot = Instant::now();
@@ -127,8 +127,11 @@ impl Listener {
             let since_1970 = arrival.unwrap_or_else(|| UNIX_EPOCH.elapsed().unwrap_or_default());
             let wall_millis = since_1970.as_millis();
             if previous_millis.replace(wall_millis) != Some(wall_millis) {
-                arrival_millis =
-                    self.counter.add_arrival(UNIX_EPOCH + since_1970, &mut self.records);
+                arrival_millis = self.counter.add_arrival(
+                    UNIX_EPOCH + since_1970,
+                    &mut self.records,
+                    &mut self.decoder,
+                );
             }
             self.counter.set_exporter(source.ip(), &mut self.records);
             for datagram in payload.chunks(segment_length) {
@@ -147,9 +150,6 @@ impl Listener {
                 }
                 if self.decoder.take_has_skipped_data() {
                     self.counter.report_missing_template();
-                }
-                if let Some(millis) = self.decoder.take_loss_start() {
-                    self.counter.report_sequence_gap(millis);
                 }
                 if self.records.records.len() >= CLASSIFY_RECORD_COUNT {
                     self.counter.count_records(&mut self.records);

@@ -34,7 +34,7 @@ const ARRIVAL_TOLERANCE: Duration = Duration::from_millis(MAX_TIME_ERROR_MILLIS)
 pub(crate) const MAX_TEMPLATE_DELAY: Duration = Duration::from_secs(30 * 60);
 /// An exporter whose template was lost sends more data within this time: an active timeout of a
 /// minute, and a margin.
-const MAX_SKIPPED_DATA_INTERVAL: Duration = Duration::from_secs(90);
+pub(crate) const MAX_SKIPPED_DATA_INTERVAL: Duration = Duration::from_secs(90);
 
 /// What a listener had when it started.
 #[derive(Clone, Copy, Default)]

@@ -12,6 +12,8 @@ use sodalis_protocol::Digest;
 use sodalis_protocol::rpc::{decode_value, encode_value};
 use tokio::time::Instant;
 
+use crate::loss_monitor::MAX_SKIPPED_DATA_INTERVAL;
+
 /// Precedes a hash with `HASH_CONTEXT` of the rest: the encoded time of writing and the templates.
 const FORMAT_TAG: &[u8] = b"sodalis templates 3\n";
 const HASH_CONTEXT: &str = "sodalis templates v3";
@@ -30,7 +32,8 @@ pub(super) struct TemplateFile {
     path: String,
     /// The time and content of the last write.
     saved: (u64, SavedTemplates),
-    start_time: Instant,
+    /// The data sets that have lacked their template, and the time of the last one.
+    skipped: (u64, Instant),
     is_complete: bool,
 }
 
@@ -41,7 +44,7 @@ impl TemplateFile {
             host,
             path,
             saved: Default::default(),
-            start_time: Instant::now(),
+            skipped: (0, Instant::now()),
             is_complete: false,
         }
     }
@@ -51,9 +54,15 @@ impl TemplateFile {
         self.is_complete
     }
 
-    /// `has_skipped_data` states whether any data has lacked its template since the start.
-    pub fn update_completeness(&mut self, has_skipped_data: bool) {
-        self.is_complete |= !has_skipped_data && self.start_time.elapsed() >= MAX_EXPORT_INTERVAL;
+    /// `skipped_count` data sets have lacked their template since the start. Such data may be forged,
+    /// so it counts only for as long as it does for `template_lost`.
+    pub fn update_completeness(&mut self, skipped_count: u64) {
+        if skipped_count != self.skipped.0 {
+            self.skipped = (skipped_count, Instant::now());
+        }
+        let interval =
+            if skipped_count == 0 { MAX_EXPORT_INTERVAL } else { MAX_SKIPPED_DATA_INTERVAL };
+        self.is_complete |= self.skipped.1.elapsed() >= interval;
     }
 
     /// Returns nothing if the file is absent or unreadable, and only the sampling intervals if it is
@@ -192,13 +201,31 @@ mod tests {
             let mut file = open_file();
             assert!(!file.is_complete());
             tokio::time::advance(Duration::from_secs(uptime_seconds)).await;
-            file.update_completeness(has_skipped_data);
+            file.update_completeness(has_skipped_data.into());
             file.save_templates(SavedTemplates::default()).await;
             assert_eq!(
                 open_file().is_complete(),
                 expected,
                 "uptime_seconds={uptime_seconds} has_skipped_data={has_skipped_data}"
             );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn forged_datagram_after_the_first_start_does_not_affect_later_starts() {
+        for (skipped_counts, expected) in [([1, 1, 1], true), ([1, 2, 3], false)] {
+            let directory = tempfile::tempdir().unwrap();
+            let host = SystemHost::open_directory(directory.path()).unwrap();
+            let open_file = || TemplateFile::new(host.clone(), ([127, 0, 0, 1], 2055).into());
+            let mut file = open_file();
+            for skipped_count in skipped_counts {
+                tokio::time::advance(Duration::from_secs(50)).await;
+                file.update_completeness(skipped_count);
+                file.save_templates(SavedTemplates::default()).await;
+            }
+            let mut file = open_file();
+            file.load_templates();
+            assert_eq!(file.is_complete(), expected, "skipped_counts={skipped_counts:?}");
         }
     }
 

@@ -1,5 +1,6 @@
 //! The entry point for datagrams: admission, protocol dispatch and accounting.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
@@ -10,11 +11,12 @@ use crate::address_space::AddressSpace;
 use crate::agent_drops::DropTable;
 use crate::bounded_map::BoundedMap;
 use crate::double_metering::MeterTable;
-use crate::durations::DurationTable;
+use crate::durations::{DurationTable, TOLERANCE_MILLIS};
 use crate::exporter::{Arrival, Exporter, RecordTables};
 use crate::health::SkipReason;
 use crate::selection::Selection;
-use crate::sequence::Sequence;
+use crate::sequence::{Order, SequenceTable};
+use crate::shared_flows::SharedFlowTable;
 use crate::templated::{FlowTable, TemplatedDecoder, Version};
 use crate::{
     DatagramError, ExporterCounters, ExporterHealth, ExporterPolicy, FileFormat, FlowRecord,
@@ -22,7 +24,6 @@ use crate::{
 };
 
 pub(crate) const MAX_EXPORTERS: usize = 4096;
-const MAX_STREAMS: usize = 16_384;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum ExportProtocol {
@@ -95,7 +96,12 @@ impl ExporterTable {
     fn find_exporter(&mut self, source: IpAddr, address: IpAddr) -> Option<&mut Exporter> {
         self.exporters.get_or_try_insert_with((address.into(), source.into()), || {
             let settings = self.policy.find_settings(source, address)?;
-            Some(Exporter::new(address, settings, self.policy.allows_inference, self.is_file))
+            let mut exporter =
+                Exporter::new(address, settings, self.policy.allows_inference, self.is_file);
+            if let Some(&millis) = self.policy.measured_timeouts.get(&address) {
+                (exporter.has_later_export, exporter.active_timeout_millis) = (true, millis);
+            }
+            Some(exporter)
         })
     }
 }
@@ -111,12 +117,11 @@ pub struct Decoder {
     templated: TemplatedDecoder,
     tables: RecordTables,
     drops: DropTable,
-    expected_sequence_numbers: BoundedMap<(AddressKey, u16, ExportProtocol, u32), Sequence>,
+    sequences: SequenceTable<(AddressKey, u16, ExportProtocol, u32)>,
     rejections: Rejections,
     first_arrival_unix_millis: Option<u64>,
     pub(crate) last_arrival_unix_millis: u64,
     has_skipped_data: bool,
-    loss_start_unix_millis: Option<u64>,
 }
 
 impl Decoder {
@@ -131,14 +136,17 @@ impl Decoder {
                 exporters: BoundedMap::new(MAX_EXPORTERS),
             },
             templated,
-            tables: RecordTables { durations: DurationTable::new(), meters: MeterTable::new() },
+            tables: RecordTables {
+                durations: DurationTable::new(),
+                meters: MeterTable::new(),
+                shared_flows: SharedFlowTable::new(),
+            },
             drops: DropTable::new(),
-            expected_sequence_numbers: BoundedMap::new(MAX_STREAMS),
+            sequences: SequenceTable::new(),
             rejections: Rejections::default(),
             first_arrival_unix_millis: None,
             last_arrival_unix_millis: 0,
             has_skipped_data: false,
-            loss_start_unix_millis: None,
         }
     }
 
@@ -169,15 +177,31 @@ impl Decoder {
         })
     }
 
+    /// Returns whether a record without times has lacked its exporter's active timeout.
+    pub(crate) fn lacks_timeout(&self) -> bool {
+        self.tables.durations.lacks_timeout
+    }
+
+    /// Returns the `measured_timeouts` of an [`ExporterPolicy`] for the same file.
+    pub(crate) fn list_measured_timeouts(&self) -> BTreeMap<IpAddr, Option<u32>> {
+        let timeouts = self.table.exporters.iter_entries().filter_map(|(_, exporter)| {
+            let [first_millis, last_millis] = exporter.export_span_unix_millis?;
+            (last_millis - first_millis >= TOLERANCE_MILLIS)
+                .then_some((exporter.health.address, exporter.first_timeout_millis))
+        });
+        timeouts.collect()
+    }
+
     /// Returns whether a data set has lacked its template since the previous call.
     pub fn take_has_skipped_data(&mut self) -> bool {
         std::mem::take(&mut self.has_skipped_data)
     }
 
-    /// If a sequence number has shown lost datagrams since the previous call, returns the arrival
-    /// time of the datagram before them.
-    pub fn take_loss_start(&mut self) -> Option<u64> {
-        self.loss_start_unix_millis.take()
+    /// Declares the datagrams lost that are missing from a sequence at `now_unix_millis`, except the
+    /// latest ones of a stream that reorders. If any are new, returns the arrival time of the datagram
+    /// before the last of them. Call it at each close.
+    pub fn take_loss_start(&mut self, now_unix_millis: u64) -> Option<u64> {
+        self.sequences.take_loss_start(now_unix_millis)
     }
 
     /// Appends the datagram's records to `records`. After an error, which is also counted, the
@@ -205,7 +229,7 @@ impl Decoder {
     ) -> Result<(), DatagramError> {
         self.first_arrival_unix_millis.get_or_insert(arrival_unix_millis);
         self.last_arrival_unix_millis = arrival_unix_millis;
-        let allows_inference = self.allows_inference();
+        let (allows_inference, is_file) = (self.allows_inference(), self.table.is_file);
         // A dual-stack socket reports IPv4 senders as IPv4-mapped addresses.
         let source_address = match &source {
             SocketAddr::V4(source) => IpAddr::V4(*source.ip()),
@@ -227,7 +251,7 @@ impl Decoder {
         let first_index = records.len();
         let address_space = self.address_space.as_ref();
         let is_new_exporter = exporter.is_new_at(arrival_unix_millis);
-        let first_totals = omitted.totals;
+        let (first_totals, first_source_count) = (omitted.totals, omitted.tcp_sources.len());
         let selection = selector.filter(|_| exporter.start_selection()).map(|selector| {
             let (settings, state) = (&*exporter.settings, &mut exporter.selection_state);
             Selection { selector, omitted, settings, state }
@@ -255,6 +279,17 @@ impl Decoder {
             };
             Ok((protocol, summary?))
         });
+        let order = result.as_ref().ok().map(|(protocol, summary)| {
+            let stream = (address.into(), port, *protocol, summary.stream_id);
+            let (number, increment) = (summary.sequence_number, summary.sequence_increment);
+            self.sequences.add_datagram(stream, number, increment, datagram, arrival_unix_millis)
+        });
+        // A capture's copies are removed before, by their packet headers.
+        if order == Some(Order::Copy) && allows_inference && !is_file {
+            records.truncate(first_index);
+            omitted.totals = first_totals;
+            omitted.tcp_sources.truncate(first_source_count);
+        }
         exporter.sends_sflow = protocol == Some(ExportProtocol::Sflow);
         let export_seconds = result.as_ref().ok().and_then(|(_, it)| it.export_unix_seconds);
         let export_unix_millis = (export_seconds.filter(|&seconds| seconds != 0))
@@ -277,18 +312,11 @@ impl Decoder {
             let arrival_seconds = (arrival_unix_millis / 1000) as i64;
             health.clock_skew_seconds = Some(i64::from(export_seconds) - arrival_seconds);
         }
-        let stream = (address.into(), port, protocol, summary.stream_id);
-        let sequence = self.expected_sequence_numbers.get_or_insert_with(stream, Sequence::default);
-        let (number, increment) = (summary.sequence_number, summary.sequence_increment);
+        health.counters.sequence_gaps += u64::from(order == Some(Order::ForwardJump));
         if let ExportProtocol::Templated(version) = protocol {
             let stream = (address, port, version, summary.stream_id);
-            let is_consecutive = sequence.is_expected(number);
+            let is_consecutive = order == Some(Order::Consecutive);
             self.templated.check_announcements(stream, arrival_unix_millis, is_consecutive);
-        }
-        if let Some(gap) = sequence.add_datagram(number, increment, arrival_unix_millis) {
-            health.counters.sequence_gaps += 1;
-            self.loss_start_unix_millis =
-                self.loss_start_unix_millis.max(gap.loss_start_unix_millis);
         }
         Ok(())
     }
@@ -377,5 +405,6 @@ impl Decoder {
 
     pub(crate) fn continue_flows(&mut self, flows: TrackedFlows) {
         TrackedFlows(self.templated.flows, self.tables.durations) = flows;
+        self.tables.durations.lacks_timeout = false;
     }
 }

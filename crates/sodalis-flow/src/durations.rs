@@ -13,7 +13,7 @@ const MAX_FLOWS: usize = 1 << 18;
 /// A shorter record lies within about one epoch, wherever it starts.
 const MIN_TRACKED_DURATION_MILLIS: u32 = 4000;
 /// Times that are converted from uptimes vary by this much, and one export lasts this long.
-const TOLERANCE_MILLIS: u64 = 1000;
+pub(crate) const TOLERANCE_MILLIS: u64 = 1000;
 /// The longest documented active timeout.
 const MAX_ACTIVE_TIMEOUT_MILLIS: u32 = 60_000;
 /// A flow without a record for longer has probably ended.
@@ -50,6 +50,8 @@ pub(crate) struct DurationTable {
     hasher: foldhash::quality::RandomState,
     /// Whether the duration of any record has followed from an earlier one.
     pub has_continuations: bool,
+    /// Whether a stream's record had no times before its exporter's active timeout was measured.
+    pub lacks_timeout: bool,
 }
 
 impl DurationTable {
@@ -58,6 +60,7 @@ impl DurationTable {
             flows: BoundedMap::new(MAX_FLOWS),
             hasher: Default::default(),
             has_continuations: false,
+            lacks_timeout: false,
         }
     }
 
@@ -144,7 +147,10 @@ impl DurationTable {
             });
             if is_stream {
                 exporter.active_timeout_millis = elapsed_millis;
+                exporter.first_timeout_millis = exporter.first_timeout_millis.or(elapsed_millis);
             }
+            self.lacks_timeout |=
+                packets >= MIN_STREAM_PACKETS && exporter.active_timeout_millis.is_none();
             // Until the timeout is measured, the longest one gives no false flood. A file may consist
             // of one export, whose packets would then fall into epochs that it does not have.
             let may_be_stream = packets >= MIN_STREAM_PACKETS && !exporter.is_at_file_start();

@@ -10,6 +10,7 @@ use crate::durations::DurationTable;
 use crate::health::MAX_USUAL_INTERVAL;
 use crate::packet::Tunnel;
 use crate::selection::SelectionState;
+use crate::shared_flows::SharedFlowTable;
 use crate::{Coverage, DirectionFilter, ExporterHealth, ExporterSettings, FlowRecord};
 
 /// The highest default of a known device, that of Arista's sFlow agent.
@@ -38,6 +39,7 @@ pub(crate) struct Arrival {
 pub(crate) struct RecordTables {
     pub durations: DurationTable,
     pub meters: MeterTable,
+    pub shared_flows: SharedFlowTable,
 }
 
 /// Returns whether `interval` is more probably an exporter's fault than its setting. NetFlow and
@@ -55,6 +57,10 @@ pub(crate) struct Exporter {
     pub selection_state: SelectionState,
     /// The time between the records of a stream, if they have no times.
     pub active_timeout_millis: Option<u32>,
+    /// The first value of `active_timeout_millis`.
+    pub first_timeout_millis: Option<u32>,
+    /// Whether an earlier pass over its file has found more than one export.
+    pub has_later_export: bool,
     /// Positive if its flows' consecutive records mostly start anew, and negative if they keep the start.
     pub start_reset_balance: i8,
     /// Whether it has metered some flow both on ingress and on egress.
@@ -62,6 +68,8 @@ pub(crate) struct Exporter {
     allows_inference: bool,
     is_in_file: bool,
     first_arrival_unix_millis: Option<u64>,
+    /// The times of its earliest and latest export in a file.
+    pub export_span_unix_millis: Option<[u64; 2]>,
     /// The datagrams and rows so far.
     unit_count: u64,
 }
@@ -80,11 +88,14 @@ impl Exporter {
             sends_sflow: false,
             selection_state: SelectionState::default(),
             active_timeout_millis: None,
+            first_timeout_millis: None,
+            has_later_export: false,
             start_reset_balance: 0,
             has_duplicates: false,
             allows_inference,
             is_in_file,
             first_arrival_unix_millis: None,
+            export_span_unix_millis: None,
             unit_count: 0,
         }
     }
@@ -95,9 +106,9 @@ impl Exporter {
         arrival_unix_millis.saturating_sub(first_millis) <= MAX_ACTIVE_TIMEOUT_MILLIS
     }
 
-    /// Returns whether the next datagram or row is its first one in a file.
+    /// Returns whether the next datagram or row starts its only known export in a file.
     pub fn is_at_file_start(&self) -> bool {
-        self.is_in_file && self.unit_count == 0
+        self.is_in_file && self.unit_count == 0 && !self.has_later_export
     }
 
     /// Returns whether records of the next datagram may be omitted. An inspected one is decoded
@@ -138,6 +149,9 @@ impl Exporter {
         }
         if self.allows_inference {
             if self.is_in_file {
+                let millis = arrival.export_unix_millis;
+                let [first, last] = self.export_span_unix_millis.get_or_insert([millis; 2]);
+                (*first, *last) = (millis.min(*first), millis.max(*last));
                 self.replace_implausible_times(&mut records[first_index..], arrival);
             }
             self.remove_duplicates(records, first_index, arrival, &mut tables.meters);
@@ -154,6 +168,11 @@ impl Exporter {
         }
         if let Some(weight) = self.find_inspection_weight() {
             self.inspect_records(new_records, weight, address_space);
+            // Its operator has stated that these interfaces see no packet of another exporter.
+            if self.allows_inference && self.settings.external_interfaces.is_empty() {
+                let health = &mut self.health;
+                tables.shared_flows.inspect_records(new_records, arrival.unix_millis, health);
+            }
         }
         self.unit_count += 1;
         self.health.counters.records += new_records.len() as u64;

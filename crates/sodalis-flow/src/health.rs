@@ -12,6 +12,8 @@ pub(crate) const MAX_USUAL_INTERVAL: u32 = 65_536;
 const MAX_CLOCK_SKEW_SECONDS: u64 = 60;
 /// An exporter with this many ICMP records of type 0, and no others, does not export the type.
 const MIN_ZERO_TYPE_COUNT: u64 = 16;
+/// Fewer records of flows that two exporters report may be from a change of routes.
+const MIN_SHARED_FLOW_COUNT: u64 = 16;
 /// No documented active timeout explains a longer record.
 pub(crate) const LONG_FLOW_MILLIS: u32 = 65_000;
 
@@ -21,7 +23,7 @@ pub(crate) const LONG_FLOW_MILLIS: u32 = 65_000;
 pub struct ExporterCounters {
     pub datagrams: u64,
     pub malformed_datagrams: u64,
-    /// Forward jumps of a sequence number, each of which is at least one lost datagram.
+    /// Forward jumps of a sequence number, each of which is at least one lost or late datagram.
     pub sequence_gaps: u64,
     /// The highest total of dropped samples that an sFlow agent has reported.
     pub agent_drops: u64,
@@ -53,6 +55,8 @@ pub struct ExporterCounters {
     pub totals_without_start: u64,
     pub ingress_records: u64,
     pub egress_records: u64,
+    /// A lower bound on the records whose flow another exporter reports for the same time.
+    pub records_of_shared_flows: u64,
     pub long_records: u64,
     pub tcp_records: u64,
     pub tcp_records_without_flags: u64,
@@ -139,6 +143,8 @@ pub struct ExporterHealth {
     pub sampling_interval: Option<NonZeroU32>,
     /// The latest exported interval that was implausible.
     pub implausible_interval: Option<NonZeroU32>,
+    /// The latest other exporter that has reported one of its flows.
+    pub overlapping_exporter: Option<IpAddr>,
     pub coverage: Coverage,
     pub last_error: Option<String>,
 }
@@ -152,6 +158,7 @@ impl ExporterHealth {
             clock_skew_seconds: None,
             sampling_interval: None,
             implausible_interval: None,
+            overlapping_exporter: None,
             coverage: Coverage::Unknown,
             last_error: None,
         }
@@ -171,10 +178,16 @@ impl ExporterHealth {
              `sampling_interval`",
             self.implausible_interval.map_or(0, u32::from)
         );
+        let shared = self.overlapping_exporter.map_or_else(String::new, |other| {
+            format!(
+                "records of flows that exporter {other} also reports, so packets that pass both \
+                 count twice; set `external_interfaces`"
+            )
+        });
         let count_if = |condition, count| if condition { count } else { 0 };
         let counted_faults = [
             (counters.malformed_datagrams, malformed.as_str()),
-            (counters.sequence_gaps, "sequence gaps: datagrams were lost"),
+            (counters.sequence_gaps, "sequence gaps: datagrams were lost or reordered"),
             (
                 counters.agent_drops,
                 "samples dropped by the sFlow agent since its start, so rates may be too low; raise \
@@ -264,6 +277,13 @@ impl ExporterHealth {
                 count_if(counters.ingress_records > 0, counters.egress_records),
                 "egress records beside ingress records, so packets may count twice; set \
                  `external_interfaces` or `direction`",
+            ),
+            (
+                count_if(
+                    counters.records_of_shared_flows >= MIN_SHARED_FLOW_COUNT,
+                    counters.records_of_shared_flows,
+                ),
+                shared.as_str(),
             ),
             (counters.long_records, "records longer than a minute; shorten the active timeout"),
             (

@@ -22,6 +22,7 @@ mod record;
 mod selection;
 mod sequence;
 mod sflow;
+mod shared_flows;
 mod templated;
 mod uptime;
 

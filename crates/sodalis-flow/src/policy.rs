@@ -1,5 +1,6 @@
 //! Which exporters are accepted, and how their records are corrected and filtered.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -100,6 +101,9 @@ pub struct ExporterPolicy {
     /// templates and intervals from other messages, and normalizes biflows, events and totals.
     pub(crate) allows_inference: bool,
     pub(crate) address_space: Option<AddressSpace>,
+    /// Of an earlier pass over a file: the exporters with several exports, and the active timeout
+    /// that was first measured for each.
+    pub(crate) measured_timeouts: BTreeMap<IpAddr, Option<u32>>,
 }
 
 impl Default for ExporterPolicy {
@@ -109,6 +113,7 @@ impl Default for ExporterPolicy {
             accepts_unlisted: true,
             allows_inference: false,
             address_space: None,
+            measured_timeouts: BTreeMap::new(),
         }
     }
 }
@@ -119,7 +124,7 @@ impl ExporterPolicy {
     pub fn new(mut exporters: Vec<ExporterSettings>) -> Self {
         exporters.sort_by_key(|settings| std::cmp::Reverse(settings.address.prefix_len()));
         let exporters = exporters.into_iter().map(Arc::new).collect();
-        Self { exporters, accepts_unlisted: false, allows_inference: true, address_space: None }
+        Self { exporters, accepts_unlisted: false, allows_inference: true, ..Self::default() }
     }
 
     /// Makes the decoder read the packets inside the member's tunnels, and warn about an exporter

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use sodalis_detect::Counter;
-use sodalis_flow::{FlowRecord, OmittedRecords};
+use sodalis_flow::{Decoder, FlowRecord, OmittedRecords};
 use sodalis_protocol::{Epoch, LossCause};
 
 use crate::arrival_clock::ArrivalClock;
@@ -170,6 +170,7 @@ impl EpochCounter {
         &mut self,
         arrival: SystemTime,
         earlier_records: &mut DecodedRecords,
+        decoder: &mut Decoder,
     ) -> u64 {
         let Some(PendingCounts { reading, .. }) = self.pending else {
             return self.arrival_clock.get_past_millis(self.system.read_instant(), Duration::ZERO);
@@ -177,7 +178,7 @@ impl EpochCounter {
         let age = reading.wall_time.duration_since(arrival).unwrap_or_default();
         if let Some(epoch) = self.limit_age(age) {
             self.count_records(earlier_records);
-            self.switch_epoch(epoch);
+            self.switch_epoch(epoch, decoder);
         }
         self.arrival_clock.get_past_millis(reading.instant, self.max_age)
     }
@@ -198,6 +199,7 @@ impl EpochCounter {
             if let Some(exporter) = *exporter {
                 pending.counter.set_exporter(exporter);
             }
+            pending.counter.set_epoch(pending.epoch, pending.assignment.timing.epoch_seconds);
             pending.counter.add_selected_records(records, omitted);
             if let Some(watched) = &pending.assignment.watched_sources {
                 pending.traffic += watched.measure_records(records, omitted.totals);
@@ -208,7 +210,7 @@ impl EpochCounter {
     }
 
     /// If the batch drained the socket, `drain_time` is an instant before it was received.
-    pub fn finish_batch(&mut self, drain_time: Option<Instant>) {
+    pub fn finish_batch(&mut self, drain_time: Option<Instant>, decoder: &mut Decoder) {
         let Some(pending) = &mut self.pending else { return };
         let now = pending.reading.instant;
         if pending.is_flush_due() {
@@ -218,7 +220,7 @@ impl EpochCounter {
             self.losses.record_drain();
         }
         if let Some(epoch) = drain_time.and_then(|time| self.limit_age(now - time)) {
-            self.switch_epoch(epoch);
+            self.switch_epoch(epoch, decoder);
         }
     }
 
@@ -230,8 +232,8 @@ impl EpochCounter {
         }
     }
 
-    /// Reports that datagrams are missing between the last arrival and one at `start_millis`.
-    pub fn report_sequence_gap(&mut self, start_millis: u64) {
+    /// Reports that datagrams are missing after one that arrived at `start_millis`.
+    fn report_sequence_gap(&mut self, start_millis: u64) {
         if let Some(PendingCounts { epoch, .. }) = self.pending
             && !self.losses.has_loss_since(self.arrival_clock.convert_to_instant(start_millis))
         {
@@ -274,7 +276,13 @@ impl EpochCounter {
         }
     }
 
-    fn switch_epoch(&mut self, epoch: Epoch) {
+    /// The loss of the datagrams that `decoder` still lacks precedes the watermark.
+    fn switch_epoch(&mut self, epoch: Epoch, decoder: &mut Decoder) {
+        let Some(PendingCounts { reading, .. }) = self.pending else { return };
+        let now_millis = self.arrival_clock.get_past_millis(reading.instant, self.max_age);
+        if let Some(start_millis) = decoder.take_loss_start(now_millis) {
+            self.report_sequence_gap(start_millis);
+        }
         let Some(pending) = &mut self.pending else { return };
         pending.flush_counts(&*self.sink);
         pending.epoch = epoch;

@@ -98,6 +98,7 @@ impl CountSink for Machine {
 
 struct TestListener {
     counter: EpochCounter,
+    decoder: Decoder,
     machine: Arc<Machine>,
 }
 
@@ -120,7 +121,7 @@ impl TestListener {
         let machine = Arc::new(Machine { assignment, origin: Instant::now(), state });
         let address = ([127, 0, 0, 1], 2055).into();
         let counter = EpochCounter::new(address, machine.clone(), Box::new(machine.clone()), start);
-        Self { counter, machine }
+        Self { counter, decoder: Decoder::new(Default::default()), machine }
     }
 
     /// Returns a listener whose socket was empty at 15 s.
@@ -147,7 +148,7 @@ impl TestListener {
         let (start, mut records) = (self.machine.read_instant(), DecodedRecords::default());
         self.counter.start_batch();
         for &millis in arrival_millis {
-            self.counter.add_arrival(convert_to_wall_time(millis), &mut records);
+            self.counter.add_arrival(convert_to_wall_time(millis), &mut records, &mut self.decoder);
             records.records.push(FlowRecord {
                 src_addr: [11, 0, 0, 7].into(),
                 dst_addr: [10, 0, 0, 1].into(),
@@ -158,7 +159,7 @@ impl TestListener {
             });
         }
         self.counter.count_records(&mut records);
-        self.counter.finish_batch(is_drained.then_some(start));
+        self.counter.finish_batch(is_drained.then_some(start), &mut self.decoder);
     }
 
     /// Reads an empty socket every 25 ms, until `end_millis`.
@@ -284,6 +285,23 @@ fn partial_mark_after_a_short_pause_does_not_depend_on_traffic() {
 }
 
 #[test]
+fn sequence_gap_is_a_loss_of_its_epoch_unless_it_is_filled_before_the_close() {
+    for (numbers, expected) in
+        [([1, 3, 2], &[Watermark(2)][..]), ([1, 3, 4], &[Loss(1, SequenceGap), Watermark(2)])]
+    {
+        let mut listener = TestListener::create_idle();
+        for (number, millis) in numbers.into_iter().zip([15_100, 15_200, 19_000]) {
+            listener.idle_until(millis);
+            let datagram = [9 << 16, 0, 0, number, 1].map(u32::to_be_bytes).concat();
+            let source = ([192, 0, 2, 1], 1).into();
+            listener.decoder.decode_datagram(source, millis, &datagram, &mut Vec::new()).unwrap();
+        }
+        listener.idle_until(20_025);
+        assert_eq!(listener.take_events(), expected, "numbers={numbers:?}");
+    }
+}
+
+#[test]
 fn sequence_gap_is_no_further_loss_if_the_socket_dropped_the_datagrams() {
     let mut listener = TestListener::create_idle();
     listener.change_state(|state| (state.millis, state.drop_count) = (15_025, 7));
@@ -393,7 +411,7 @@ fn burst_that_overflows_the_small_buffer_of_an_idle_listener_names_no_member() {
             let (instant, millis) = (listener.machine.read_instant(), 15_000 + index * wait_millis);
             listener.change_state(|state| (state.millis, state.drop_count) = (millis, index / 4));
             listener.counter.start_batch();
-            listener.counter.finish_batch(Some(instant));
+            listener.counter.finish_batch(Some(instant), &mut listener.decoder);
         }
         assert_eq!(listener.take_losses(), [Loss(1, SocketFull)], "wait_millis={wait_millis}");
     }
@@ -449,7 +467,8 @@ fn step_of_the_wall_clock_does_not_reach_the_decoder() {
         listener.change_state(|it| (it.millis, it.wall_step_millis) = (15_040, step_millis));
         listener.counter.start_batch();
         let arrival = convert_to_wall_time(15_030_u64.strict_add_signed(step_millis));
-        assert_eq!(listener.counter.add_arrival(arrival, &mut DecodedRecords::default()), 15_030);
+        let (records, decoder) = (&mut DecodedRecords::default(), &mut listener.decoder);
+        assert_eq!(listener.counter.add_arrival(arrival, records, decoder), 15_030);
         assert_eq!(listener.counter.get_offset_millis(), 0);
     }
 }

@@ -4,9 +4,9 @@
 
 use std::collections::VecDeque;
 
-use super::{FileError, FlowFile};
+use super::FlowFile;
+use crate::Decoder;
 use crate::templated::SCANNED_MILLIS;
-use crate::{Decoder, ExporterPolicy};
 
 /// A second reader of a file, which stays ahead of the first once data has lacked its template or
 /// its sampling interval.
@@ -17,27 +17,10 @@ pub(super) struct Lookahead {
 }
 
 impl Lookahead {
-    /// Returns a reader of `file` that has a lookahead, and is at unit `unit_index`.
-    pub fn reopen_file(
-        file: &FlowFile,
-        policy: &ExporterPolicy,
-        unit_index: u64,
-    ) -> Result<FlowFile, FileError> {
-        let open_file = || {
-            let reopened = FlowFile::open_path(&file.path, policy.clone())?;
-            Ok(FlowFile { lookahead_policy: None, ..reopened })
-        };
-        let (mut scanned, mut reopened) = (open_file()?, open_file()?);
+    /// `scanned` must be unread.
+    pub fn new(mut scanned: FlowFile) -> Self {
         scanned.decoder.start_lookahead();
-        if let Some(flows) = &file.earlier_flows {
-            reopened.decoder.continue_flows(flows.clone());
-        }
-        reopened.lookahead = Some(Box::new(Self { scanned, arrivals: VecDeque::new() }));
-        let mut records = Vec::new();
-        while reopened.unit_count < unit_index && reopened.read_unit(&mut records) {
-            records.clear();
-        }
-        Ok(reopened)
+        Self { scanned, arrivals: VecDeque::new() }
     }
 
     /// Gives `decoder` the definitions that apply to unit `unit_index`.

@@ -101,10 +101,13 @@ pub struct FlowFile {
     decoder: Decoder,
     /// The units that have been read from `source`.
     unit_count: u64,
-    /// Present until `lookahead` starts, if the file can be read again and may hold templates.
-    lookahead_policy: Option<ExporterPolicy>,
+    /// Present if the file can be read again for inference.
+    rereading_policy: Option<ExporterPolicy>,
+    may_hold_templates: bool,
+    /// Whether `rereading_policy` has its `measured_timeouts`.
+    has_measured_timeouts: bool,
     lookahead: Option<Box<Lookahead>>,
-    /// The flows at the start of the file, which a reader with a lookahead needs again.
+    /// The flows at the start of the file, which each further pass needs again.
     earlier_flows: Option<TrackedFlows>,
     /// An error that is returned once the records before it have been.
     deferred_cause: Option<String>,
@@ -128,11 +131,10 @@ impl FlowFile {
                     .into(),
             )
         })?;
-        let has_templates = matches!(format, FileFormat::Ipfix | FileFormat::Capture);
-        let lookahead_policy = (policy.allows_inference && has_templates && metadata.is_file())
-            .then(|| policy.clone());
+        let rereading_policy =
+            (policy.allows_inference && metadata.is_file()).then(|| policy.clone());
         let flow_file = Self::from_reader(path, format, file, policy)?;
-        Ok(Self { total_byte_count: metadata.len(), lookahead_policy, ..flow_file })
+        Ok(Self { total_byte_count: metadata.len(), rereading_policy, ..flow_file })
     }
 
     /// Reads from `reader`. Errors name `path`.
@@ -160,7 +162,9 @@ impl FlowFile {
             source: Some(source),
             decoder: Decoder::create_for_file(policy, format),
             unit_count: 0,
-            lookahead_policy: None,
+            rereading_policy: None,
+            may_hold_templates: matches!(format, FileFormat::Ipfix | FileFormat::Capture),
+            has_measured_timeouts: false,
             lookahead: None,
             earlier_flows: None,
             deferred_cause: None,
@@ -174,7 +178,7 @@ impl FlowFile {
     /// that a running total counts only its increase.
     pub fn continue_file(&mut self, previous: Self) {
         let flows = previous.decoder.into_tracked_flows();
-        self.earlier_flows = self.lookahead_policy.is_some().then(|| flows.clone());
+        self.earlier_flows = self.rereading_policy.is_some().then(|| flows.clone());
         self.decoder.continue_flows(flows);
     }
 
@@ -190,14 +194,57 @@ impl FlowFile {
         records.extend(&mut self.unread_records);
         let (first_index, first_unit) = (records.len(), self.unit_count);
         while records.len() < BATCH_RECORD_COUNT && self.read_unit(records) {}
-        if let Some(policy) = self.lookahead_policy.take_if(|_| self.decoder.lacks_definitions()) {
-            *self = Lookahead::reopen_file(self, &policy, first_unit)?;
+        while let Some(reopened) = self.reopen_if_needed(first_unit)? {
+            *self = reopened;
             records.truncate(first_index);
             while records.len() < BATCH_RECORD_COUNT && self.read_unit(records) {}
         }
         match self.deferred_cause.take_if(|_| records.is_empty()) {
             Some(cause) => Err(FileError { path: self.path.clone(), cause }),
             None => Ok(!records.is_empty()),
+        }
+    }
+
+    /// If data has lacked something that a later part of the file may state, returns a reader that has
+    /// it, at unit `unit_index`. That happens once for definitions, and once for active timeouts.
+    fn reopen_if_needed(&self, unit_index: u64) -> Result<Option<Self>, FileError> {
+        let Some(policy) = &self.rereading_policy else { return Ok(None) };
+        let has_lookahead = self.lookahead.is_some();
+        let (mut reopened, has_measured_timeouts) =
+            if self.may_hold_templates && !has_lookahead && self.decoder.lacks_definitions() {
+                (self.reopen_file(policy, true)?, self.has_measured_timeouts)
+            } else if !self.has_measured_timeouts && self.decoder.lacks_timeout() {
+                let mut scanned = self.reopen_file(policy, has_lookahead)?;
+                scanned.skip_units(u64::MAX);
+                let mut policy = policy.clone();
+                policy.measured_timeouts = scanned.decoder.list_measured_timeouts();
+                (self.reopen_file(&policy, has_lookahead)?, true)
+            } else {
+                return Ok(None);
+            };
+        reopened.has_measured_timeouts = has_measured_timeouts;
+        reopened.skip_units(unit_index);
+        Ok(Some(reopened))
+    }
+
+    fn reopen_file(&self, policy: &ExporterPolicy, has_lookahead: bool) -> Result<Self, FileError> {
+        let mut reopened = Self::open_path(&self.path, policy.clone())?;
+        if let Some(flows) = &self.earlier_flows {
+            reopened.decoder.continue_flows(flows.clone());
+            reopened.earlier_flows = Some(flows.clone());
+        }
+        if has_lookahead {
+            let scanned = Self::open_path(&self.path, policy.clone())?;
+            reopened.lookahead = Some(Box::new(Lookahead::new(scanned)));
+        }
+        Ok(reopened)
+    }
+
+    /// Reads up to unit `unit_index`, or to an error, and discards the records.
+    fn skip_units(&mut self, unit_index: u64) {
+        let mut records = Vec::new();
+        while self.unit_count < unit_index && self.read_unit(&mut records) {
+            records.clear();
         }
     }
 

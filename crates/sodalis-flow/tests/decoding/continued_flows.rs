@@ -184,6 +184,22 @@ fn first_record_without_times_is_no_burst() {
     assert!(records[0].duration_millis >= Some(50_000), "a minute of packets counts at once");
 }
 
+#[test]
+fn first_records_of_a_file_without_times_cover_the_timeout_that_later_exports_show() {
+    for (gap_seconds, last_port, expected_millis) in
+        [(1, 1, 1000), (30, 1, 30_000), (30, 3, 60_000)]
+    {
+        let exports = [(0, 1), (0, 2), (gap_seconds, last_port)].map(|(seconds, port)| {
+            let mut message = encode_ipfix(&encode_flow(&[(2, 4, 600), (7, 2, port)]));
+            message[4..8].copy_from_slice(&(EXPORT_SECONDS + seconds).to_be_bytes());
+            message
+        });
+        let records = read_with_policy("a.ipfix", &exports.concat(), parse_policy(&[])).unwrap();
+        let durations = Vec::from_iter(records.iter().map(|record| record.duration_millis));
+        assert_eq!(durations, [Some(expected_millis); 3], "gap_seconds={gap_seconds}");
+    }
+}
+
 /// Known issue: an ordinary sender behind a 60 s active timeout leaves the same record.
 #[test]
 #[should_panic(expected = "the flood is spread over a minute")]

@@ -102,3 +102,17 @@ fn samples_of_a_flow_move_to_the_ingress_meter() {
         assert_eq!(count_records(&mut decoder, direction, 1, &[(2, 4, 1)]), expected);
     }
 }
+
+#[test]
+fn warning_names_two_exporters_that_report_the_same_flows() {
+    for (port_offset, expected) in [(0, true), (100, false)] {
+        let mut decoder = TestDecoder::create_for_member();
+        for (source, offset) in [("192.0.2.1:1", 0), ("192.0.2.2:1", port_offset)] {
+            for port in offset..offset + 50 {
+                decoder.decode_from(source, &encode_ipfix(&encode_flow(&[(7, 2, port)])));
+            }
+        }
+        let warnings = decoder.0.get_exporter_health()[1].list_warnings().join("\n");
+        assert_eq!(warnings.contains("exporter 192.0.2.1 also reports"), expected, "{warnings}");
+    }
+}

@@ -93,13 +93,46 @@ fn only_forward_jumps_are_sequence_gaps() {
 }
 
 #[test]
-#[should_panic(expected = "reordered datagrams count as lost")]
 fn reordered_datagrams_are_no_loss() {
-    let mut decoder = TestDecoder::new();
-    for sequence_number in [1, 2, 4, 3, 5] {
-        decoder.decode_record(&encode_ipfix_message(1, sequence_number, &encode_flow(&[])));
+    let encoders: [fn(u32) -> Vec<u8>; 4] = [
+        |number| [encode_words(&[5 << 16 | 1, 0, 0, 0, number, 0]), vec![1; 48]].concat(),
+        |number| encode_words(&[9 << 16, 0, 0, number, 1]),
+        |number| encode_ipfix_message(1, number, &encode_flow(&[])),
+        |number| encode_words(&[5, 1, 0xc633_6401, 0, number, 0, 0]),
+    ];
+    for (numbers, expected) in [
+        ([1, 2, 4, 3, 5], None),
+        ([1, 2, 3, 2, 4], None),
+        ([3 << 30, (3 << 30) + 1, 0, 1, 2], None),
+        ([1, 2, 4, 5, 6], Some(EXPORT_MILLIS)),
+        ([1, 3, 2, 2, 5], Some(EXPORT_MILLIS)),
+    ] {
+        for (index, encode_datagram) in encoders.iter().enumerate() {
+            let mut decoder = TestDecoder::new();
+            for number in numbers {
+                decoder.decode_from(ROUTER, &encode_datagram(number));
+            }
+            let loss_start = decoder.0.take_loss_start(EXPORT_MILLIS + 1000);
+            assert_eq!(loss_start, expected, "numbers={numbers:?} protocol index={index}");
+        }
     }
-    assert_eq!(decoder.0.take_loss_start(), None, "reordered datagrams count as lost");
+}
+
+#[test]
+fn duplicate_of_a_numbered_datagram_counts_once() {
+    // Each datagram has a sequence number and a source port.
+    for (datagrams, expected) in [
+        (&[(1, 1), (2, 2), (2, 2), (3, 3), (1, 1), (5, 5), (4, 4), (4, 4)][..], 5),
+        (&[(1, 1), (2, 2), (2, 3)], 3),
+        (&[(1, 1), (1, 1), (1, 1)], 3),
+    ] {
+        let mut decoder = TestDecoder::create_for_member();
+        for &(number, port) in datagrams {
+            let message = encode_ipfix_message(1, number, &encode_flow(&[(7, 2, port)]));
+            decoder.decode_from(ROUTER, &message);
+        }
+        assert_eq!(decoder.get_counters().records, expected, "datagrams={datagrams:?}");
+    }
 }
 
 #[test]

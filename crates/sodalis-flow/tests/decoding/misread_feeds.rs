@@ -17,7 +17,7 @@ fn few_nfdump_rows_at_twice_the_interval_are_single_samples() {
 
 #[test]
 #[should_panic(expected = "the record counts in one epoch")]
-fn first_datagram_of_a_file_without_times_is_no_burst() {
+fn only_export_of_a_file_without_times_is_no_burst() {
     let message = encode_ipfix(&encode_flow(&[(2, 4, 600)]));
     let records = read_with_policy("a.ipfix", &message, parse_policy(&[])).unwrap();
     assert_eq!(records[0].duration_millis, Some(60_000), "the record counts in one epoch");
