@@ -18,7 +18,7 @@ replication, restores and the nodes' probes were not read.
 | A pause under 0.5 s marks only if the socket overflowed | One bit an epoch | [Open](bug-pause-mark-shows-traffic.md) | `partial_mark_after_a_short_pause_does_not_depend_on_traffic` |
 | A report that takes longer leaves in the late slot | 1.6 bits an epoch | Open | `upload_time_does_not_depend_on_the_duration_of_the_report` |
 | `template_lost` can be forged after a start without templates | One bit an epoch | [Open](bug-forged-datagram-withholds-epoch.md) | `forged_datagram_after_a_start_with_an_empty_disk_makes_no_member_partial` |
-| A frame is encoded before it leaves, and decoded before its response | Not measured | Open | None |
+| A frame is encoded before it leaves, and decoded before its response | [A few microseconds](#the-other-leaks) | Open | None |
 
 The open findings' tests are expected to fail. These fixes were set aside on paper:
 
@@ -40,9 +40,20 @@ The open findings' tests are expected to fail. These fixes were set aside on pap
 | A node's readiness and health | The inputs are its disk, keys, versions, clock and ledger. |
 | A gateway's new health states | They follow its ledger and disk, and go to no other party. |
 
-## Leaks without a test that is expected to fail
+## The other leaks
 
-- **Measured:** the monitored addresses, a flooded /24, a member's size by its absence, repeated absences, the IPv6 sweep, the busy host, raising a sketch's
-  baseline, members above its cap, a change of the count, heavy senders in the first two epochs, and a /24 whose rate varies.
-- **Not measured either:** the extent of scattered space, the sampling interval, that 16 addresses are a member's, that a forged address has been sending,
-  `incomplete_reports` and `min_packets`, a wall clock's step that meets a backlog, and the times of polls and frames.
+The review listed 18 leaks without a test that is expected to fail. All are real, and 16 now have one:
+
+| Leaks | Tests |
+|---|---|
+| The monitored addresses, a flooded /24, that 16 addresses are a member's, the sampling interval, that a forged address has been sending, heavy senders in the first two epochs, and a /24 whose rate varies | `known_leaks.rs` of `sodalis-detect` |
+| Raising a sketch's baseline, members above its cap, and a change of the count | `known_leaks.rs` of `sodalis-sketch` |
+| A member's size by its absence, repeated absences, the IPv6 sweep, and `incomplete_reports` and `min_packets` | `known_leaks.rs` of the `privacy` tests |
+| The extent of scattered space | `sample_of_scattered_space_hides_its_extent` |
+| A wall clock's step that meets a backlog | `partial_mark_after_a_step_of_the_wall_clock_does_not_depend_on_traffic` |
+
+The other two are CPU time, which takes no virtual time, so no deterministic test shows them:
+
+- **The busy host** was [measured](upload-timing.md#priorities-with-slots) for uploads. A gateway's polls follow only its clock and the ledger, and should shift like them; they were not measured.
+- **A frame** leaves after its counts are encoded, and is answered after they are decoded. For 0, 1,000 and 5,000 probe records, which fill a default frame, encoding took 0.1, 1.6 and 3.4 µs, and decoding 0.2, 1.1 and 4.2 µs.
+  These are medians of 201 calls with warm caches. The further copies, and whether an observer can resolve that, were not measured.

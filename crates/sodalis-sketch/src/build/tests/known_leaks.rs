@@ -1,7 +1,7 @@
 //! Probers that estimate a member's number of sources despite its secret limits. Each test asserts
 //! the privacy promise, and is expected to fail.
 
-use super::long_runs::{Table, count_sources};
+use super::long_runs::{Table, count_sources, test_forged_source};
 use super::member::*;
 use crate::Parallelism;
 
@@ -74,4 +74,11 @@ fn change_of_the_source_count_is_hidden() {
         table.sources = count_sources(200 + added_count);
         reading - table.average_readings(1)
     });
+}
+
+#[test]
+#[should_panic(expected = "the prober beats guessing")]
+fn chosen_source_is_hidden_from_a_prober_that_forges_it() {
+    let accuracy = test_forged_source(IPV6_SHARD, MEMBER_COUNT, 2000);
+    assert!(accuracy < 0.62, "the prober beats guessing: accuracy={accuracy:.2}");
 }

@@ -132,6 +132,17 @@ fn test_chosen_source(
     }))
 }
 
+/// The prober forges the chosen source in every second epoch, which adds a row unless it is reported.
+pub fn test_forged_source(shard: usize, member_count: u64, epoch_count: u64) -> f64 {
+    compute_accuracy(run_members(member_count, |number| {
+        let (sources, with_source) = (count_sources(60 + number % 2), count_sources(61));
+        let mut table =
+            Table::new(Some(create_key(number)), shard, sources.clone()).learn_baseline(100, 0);
+        let take_pair = |_| table.take_reading(&sources) - table.take_reading(&with_source);
+        ((number % 2) as f64, (0..epoch_count / 2).map(take_pair).sum())
+    }))
+}
+
 #[test]
 fn cut_of_a_limit_is_what_a_built_shard_shows() {
     let mut member = Member::new(Some(create_key(0)), IPV4_SHARD, 300).learn_baselines();
@@ -188,6 +199,7 @@ fn measure_long_probers() {
                 .map(|is_new| test_chosen_source(true, shard, is_new, member_count, epoch_count));
             println!("shard {shard}, {epoch_count} epochs: steady and new source {accuracies:?}");
         }
+        println!("shard {shard}, a day: forged source {}", test_forged_source(shard, 100, 8640));
         let errors = [1, 60, 2160].map(|epoch_count| estimate_change(shard, 100, epoch_count));
         println!("shard {shard}: error of a change after 1, 60 and 2,160 epochs {errors:.1?}");
         let print_errors =
