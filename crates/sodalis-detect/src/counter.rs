@@ -174,12 +174,9 @@ pub struct FamilyCounts<F: AddressFamily> {
     pub observations: Vec<FamilyObservation<F>>,
     #[serde(with = "pod_bytes")]
     pub logins: Vec<Login<FamilyObservation<F>>>,
-    /// The source of each established TCP record of a client.
+    /// The source of each established TCP record of a client, and of some of the servers'.
     #[serde(with = "pod_bytes")]
     pub established_hosts: Vec<Unaligned<F::Host>>,
-    /// The same for a sample of the servers' data.
-    #[serde(with = "pod_bytes")]
-    pub server_hosts: Vec<Unaligned<F::Host>>,
 }
 
 impl<F: AddressFamily> FamilyCounts<F> {
@@ -187,14 +184,12 @@ impl<F: AddressFamily> FamilyCounts<F> {
         self.observations.extend(other.observations);
         self.logins.extend(other.logins);
         self.established_hosts.extend(other.established_hosts);
-        self.server_hosts.extend(other.server_hosts);
     }
 
     fn get_byte_count(&self) -> usize {
         size_of_val(&*self.observations)
             + size_of_val(&*self.logins)
             + size_of_val(&*self.established_hosts)
-            + size_of_val(&*self.server_hosts)
     }
 
     /// The next interval is probably similar, so its vectors get a capacity that saves copying.
@@ -203,7 +198,6 @@ impl<F: AddressFamily> FamilyCounts<F> {
             observations: Vec::with_capacity(self.observations.len() * 9 / 8),
             logins: Vec::new(),
             established_hosts: Vec::with_capacity(self.established_hosts.len() * 9 / 8),
-            server_hosts: Vec::with_capacity(self.server_hosts.len() * 9 / 8),
         };
         mem::replace(self, next)
     }
@@ -249,14 +243,10 @@ impl Counts {
     }
 
     #[inline(always)]
-    fn add_server_host(&mut self, source: IpAddr) {
+    fn add_established_host(&mut self, source: IpAddr) {
         match source {
-            IpAddr::V4(source) => {
-                self.ipv4.server_hosts.push(Unaligned(Ipv4::get_host(source.to_bits())))
-            }
-            IpAddr::V6(source) => {
-                self.ipv6.server_hosts.push(Unaligned(Ipv6::get_host(source.to_bits())))
-            }
+            IpAddr::V4(source) => self.ipv4.add_established_host(source.to_bits()),
+            IpAddr::V6(source) => self.ipv6.add_established_host(source.to_bits()),
         }
     }
 
@@ -328,7 +318,7 @@ impl Counter {
     /// Adds `records`, and `omitted`, whose keys all meet [`crate::is_omittable`].
     pub fn add_selected_records(&mut self, records: &[FlowRecord], omitted: &OmittedRecords) {
         let has_omitted = omitted.totals.record_count > 0;
-        omitted.tcp_sources.iter().for_each(|&source| self.counts.add_server_host(source));
+        omitted.tcp_sources.iter().for_each(|&source| self.counts.add_established_host(source));
         let Counts { ipv4, ipv6, feed_runs, anomalies, has_records } = &mut self.counts;
         let old_counts = [ipv4.observations.len(), ipv6.observations.len()];
         *has_records |= has_omitted || !records.is_empty();
@@ -369,7 +359,7 @@ impl Counter {
         };
         visit_matching_records(records, is_sampled, |record| {
             if is_established(record) & is_server_data(record) {
-                self.counts.add_server_host(record.src_addr);
+                self.counts.add_established_host(record.src_addr);
             }
         });
     }

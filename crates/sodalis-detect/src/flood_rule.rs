@@ -13,7 +13,6 @@ use crate::peers::{LEVEL_COUNT, Peers, get_level_index};
 use crate::row::{Row, sum_counts, sum_estimated_packets};
 use crate::secret::NoiseKey;
 use crate::senders::{Attribution, Sender, can_be_spoofed};
-use crate::servers::ServerSamples;
 use crate::settings::Rules;
 use crate::sorting::take_group;
 use crate::spoofed_hosts::mark_spoofed_hosts;
@@ -71,7 +70,6 @@ impl<F: AddressFamily> Survey<F> {
 struct SenderContext<'a, F: AddressFamily> {
     peers: Option<&'a Peers>,
     surges: &'a VectorSurges,
-    servers: &'a ServerSamples<F>,
     /// The partition's sorted rows to any destination.
     all_rows: &'a [Row<F>],
 }
@@ -83,7 +81,6 @@ impl FloodRule<'_> {
         &self,
         tables: &mut [Table<F>],
         probes: &[Table<F>],
-        servers: &mut ServerSamples<F>,
         surges: &mut VectorSurges,
         output: &mut Output,
     ) {
@@ -104,10 +101,6 @@ impl FloodRule<'_> {
                 return;
             }
         }
-        if vector == Vector::SynAck {
-            servers.sort_hosts(self.parallelism);
-        }
-        let servers = &*servers;
         let low_bits =
             surges.prefixes.keys().fold(0u128, |bits, prefix| bits | 1 << (prefix % 128));
         let select_rows = |(table, probes): (&mut Table<F>, &Table<F>)| {
@@ -136,7 +129,7 @@ impl FloodRule<'_> {
                     None => &select_rows((table, &probes[partition])),
                 };
                 let (peers, all_rows) = (self.peers.get(partition), table.get_rows());
-                let context = SenderContext { peers, surges, servers, all_rows };
+                let context = SenderContext { peers, surges, all_rows };
                 self.survey_table(copy, context, is_noisy, &mut survey);
             }
             survey
@@ -294,16 +287,7 @@ impl FloodRule<'_> {
             return;
         }
         self.add_new_rows(survey, &source_rows, 0, context);
-        let mut rows = survey.rows.split_off(start);
-        if self.vector == Vector::SynAck {
-            for host_rows in std::mem::take(&mut rows).chunk_by(|a, b| a.get_host() == b.get_host())
-            {
-                match context.servers.is_server(host_rows, self.noise_key) {
-                    true => survey.attribute_rows(host_rows, Sender::Resumed(1.0)),
-                    false => rows.extend_from_slice(host_rows),
-                }
-            }
-        }
+        let rows = survey.rows.split_off(start);
         if !is_heavy(&rows) {
             return;
         }

@@ -33,7 +33,6 @@ mod saved_window;
 mod scan_rule;
 mod secret;
 mod senders;
-mod servers;
 mod settings;
 mod short_timeouts;
 mod shrink;

@@ -10,7 +10,6 @@ use crate::partition::{count_rows, create_partitions, get_partition};
 use crate::rotation::Rotation;
 use crate::row::Row;
 use crate::scan_rule::ScanOutcome;
-use crate::servers::ServerSamples;
 use crate::settings::Rules;
 use crate::shrink::{
     Loss, RuleTables, ShrinkStep, drop_all_noise, drop_scattered_rows, list_shrink_steps,
@@ -34,7 +33,6 @@ pub struct OpenEpoch<F: AddressFamily> {
     /// The tables of each vector. They lack the rows that `probes` shares with them.
     pub floods: [Vec<Table<F>>; Vector::ALL.len()],
     pub destinations: Destinations,
-    pub servers: ServerSamples<F>,
     /// The initial records that are heavy by themselves.
     pub initial_rows: Vec<(Vector, Row<F>)>,
     pub probe_count: u64,
@@ -58,7 +56,6 @@ impl<F: AddressFamily> OpenEpoch<F> {
             probes: create_partitions::<F, _>(),
             floods: std::array::from_fn(|_| create_partitions::<F, _>()),
             destinations: Destinations::default(),
-            servers: ServerSamples::default(),
             initial_rows: Vec::new(),
             probe_count: 0,
             dropped_entry_count: 0,

@@ -27,7 +27,7 @@ pub enum Sender {
     Flow,
     /// An ordinary peer, or a media relay. This fraction of its packets is above its mean count.
     Ordinary(f64),
-    /// The same for a peer that is back at its former rate, or was rerouted, and for a new server.
+    /// The same for a peer that is back at its former rate, or was rerouted.
     Resumed(f64),
 }
 

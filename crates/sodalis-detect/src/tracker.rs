@@ -137,9 +137,6 @@ impl<F: AddressFamily> Tracker<F> {
         }
         self.used_space.expire_hosts(&self.spoofed, &self.noise_key, rules);
         self.used_space.draw_limit(&self.noise_key, rules);
-        if rules.has_baselines() {
-            self.open_epoch.servers.add_hosts(&counts.server_hosts, rules);
-        }
         let mut spoofed_key = None;
         for (index, observation) in counts.observations.iter().enumerate() {
             let later = counts.observations.get(index + PREFETCH_DISTANCE).unwrap_or(observation);
@@ -176,7 +173,6 @@ impl<F: AddressFamily> Tracker<F> {
                 }
             }
             self.used_space.add_established_hosts(&counts.established_hosts, rules);
-            self.used_space.add_established_hosts(&counts.server_hosts, rules);
         }
     }
 
@@ -464,11 +460,10 @@ impl<F: AddressFamily> Tracker<F> {
                 noise_key: &self.noise_key,
                 parallelism: self.parallelism,
             };
-            let OpenEpoch { floods, probes, servers, .. } = closed;
+            let OpenEpoch { floods, probes, .. } = closed;
             flood_rule.apply_to_tables(
                 &mut floods[index],
                 probes,
-                servers,
                 &mut surges.vectors[index],
                 output,
             );

@@ -95,7 +95,10 @@ fn create_answers(server: IpAddr, counts: [usize; 2], rng: &mut SeededRng) -> Ve
     flags.into_iter().map(create_record).collect()
 }
 
+/// Only the records of data tell it from a reflector. A rule that reads them lets a prober measure
+/// them: see [`forged_syn_acks_do_not_measure_the_records_of_a_server`].
 #[test]
+#[should_panic(expected = "the new server is listed")]
 fn new_server_that_answers_many_connections_is_not_listed() {
     for (server_count, counts) in [(1, [400, 400]), (1, [3000, 2000]), (20, [50, 200])] {
         let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
@@ -103,14 +106,13 @@ fn new_server_that_answers_many_connections_is_not_listed() {
             let servers = (0..server_count).map(|index| IpAddr::from([46, index, 0, 7]));
             let records = servers.flat_map(|server| create_answers(server, counts, &mut rng));
             let report = run_records(&mut member, records);
-            assert_eq!(list_sources(&report), [""; 0], "{counts:?} index={index}");
+            assert_eq!(list_sources(&report), [""; 0], "the new server is listed: {counts:?}");
             assert!(report.activity.flood_rates.is_empty(), "{counts:?} index={index}");
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
 fn forged_syn_acks_do_not_measure_the_records_of_a_server() {
     let record_counts = Vec::from_iter((1..=20).map(|index| 200 * index));
     let (mut squared_error, mut squared_guessing_error) = (0.0, 0.0);
@@ -136,12 +138,13 @@ fn forged_syn_acks_do_not_measure_the_records_of_a_server() {
 }
 
 #[test]
-fn reflector_with_few_real_connections_is_listed_beside_a_new_server() {
-    let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
-    for _ in 0..20 {
-        let mut records = create_answers(parse_address("45.0.0.7"), [1000, 20], &mut rng);
-        records.extend(create_answers(parse_address("45.0.0.8"), [400, 400], &mut rng));
-        assert_eq!(list_hosts(&run_records(&mut member, records)), ["45.0.0.7"]);
+fn reflector_is_listed_whatever_data_it_sends() {
+    for data_count in [0, 20, 1000, 10_000] {
+        let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
+        for _ in 0..20 {
+            let records = create_answers(parse_address("45.0.0.7"), [1000, data_count], &mut rng);
+            assert_eq!(list_hosts(&run_records(&mut member, records)), ["45.0.0.7"], "{data_count}");
+        }
     }
 }
 
