@@ -113,6 +113,9 @@ impl Detector {
     /// Adds `counts` to the open epoch. A call that reaches the memory limit rewrites the epoch's
     /// tables, so this must not run on a thread that reads a socket.
     pub fn add_counts(&mut self, counts: &Counts) {
+        if self.ipv4.is_finish_due() || self.ipv6.is_finish_due() {
+            self.finish_close();
+        }
         self.ipv4.add_counts(&counts.ipv4, &self.rules);
         self.ipv6.add_counts(&counts.ipv6, &self.rules);
         if self.rules.has_baselines() {
@@ -225,6 +228,9 @@ impl Detector {
             (Output::default(), mem::replace(&mut self.coverage, Coverage::Empty));
         self.feeds.close_epoch(epoch, coverage, &self.rules);
         self.exports.close_epoch(coverage);
+        self.finish_close();
+        // Each window's contents show through its own limit already, so this shows a prober nothing new.
+        self.ipv6.other_window_bytes = self.ipv4.count_window_bytes();
         let dropped_entry_count = self.ipv4.close_epoch(epoch, coverage, &self.rules, &mut output)
             + self.ipv6.close_epoch(epoch, coverage, &self.rules, &mut output);
         output.add_probe_activity();

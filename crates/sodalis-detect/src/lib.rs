@@ -29,6 +29,7 @@ mod peers;
 mod recurrence;
 mod rotation;
 mod row;
+mod saved_entries;
 mod saved_window;
 mod scan_rule;
 mod secret;

@@ -122,6 +122,18 @@ impl<F: AddressFamily> OpenEpoch<F> {
         self.row_count = self.list_rules().flat_map(|(_, tables)| tables).map(filter_table).sum();
     }
 
+    /// Gives a large table that is not partitioned the capacity for all rows. Doubling would exceed that,
+    /// and leave as much again in freed blocks.
+    pub fn reserve_rows(&mut self) {
+        let max_row_count = self.max_row_count;
+        if F::PARTITION_COUNT == 1 {
+            let tables = self.list_rules().flat_map(|(_, tables)| tables);
+            for table in tables.filter(|table| table.count_rows() >= max_row_count / 4) {
+                table.reserve_capacity(max_row_count);
+            }
+        }
+    }
+
     #[inline]
     pub fn is_full(&self) -> bool {
         self.row_count >= self.max_row_count

@@ -10,6 +10,7 @@ use crate::address::{AddressFamily, Ipv4, Ipv6};
 use crate::baselines::{Baselines, BaselinesV2};
 use crate::feeds::Feeds;
 use crate::peers::{Peers, PeersV2};
+use crate::saved_entries::{SavedEntries, SavedEntry};
 use crate::secret::NoiseKey;
 use crate::targets::Target;
 use crate::used_space::{UsedSpace, UsedSpaceV2};
@@ -34,7 +35,7 @@ pub(crate) struct SavedFamily<F: AddressFamily> {
     pub last_epoch: Option<Epoch>,
     pub last_noisy_epoch: Option<Epoch>,
     pub last_evicted_epoch: Option<Epoch>,
-    pub entries: Vec<SavedEntry>,
+    pub entries: SavedEntries<F>,
     pub used_space: UsedSpace<F>,
     pub baselines: Baselines,
     /// By vector and partition.
@@ -42,22 +43,12 @@ pub(crate) struct SavedFamily<F: AddressFamily> {
     pub noise_key: NoiseKey,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct SavedEntry {
-    pub host: u64,
-    /// The epochs from the entry's own to the last closed one.
-    pub age: u32,
-    pub probe_count: u16,
-    pub target: u64,
-    pub is_provisional: bool,
-}
-
 #[derive(Deserialize)]
 #[serde(bound = "")]
 struct SavedFamilyV2<F: AddressFamily> {
     last_epoch: Option<Epoch>,
     last_noisy_epoch: Option<Epoch>,
-    entries: Vec<SavedEntry>,
+    entries: SavedEntries<F>,
     used_space: UsedSpaceV2<F>,
     baselines: BaselinesV2,
     peers: Vec<Vec<PeersV2>>,

@@ -6,6 +6,8 @@
 //! the close votes on it. If a block that already has votes gets a floor, the close starts again.
 
 use std::hash::BuildHasher;
+use std::mem;
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
@@ -19,7 +21,7 @@ use crate::noise::{
     count_noise_candidates, get_block,
 };
 use crate::output::{Output, PrefixVote};
-use crate::partition::{PARTITIONS_PER_TASK, count_dropped_sources, count_rows, create_partitions};
+use crate::partition::{PARTITIONS_PER_TASK, count_dropped_sources, count_rows};
 use crate::row::COUNT_SCALE;
 use crate::settings::Rules;
 use crate::source_index::SourceIndex;
@@ -35,8 +37,9 @@ const PROVISIONAL_DIVISOR: usize = 4;
 pub struct ScanRule<'a, F: AddressFamily> {
     pub epoch: Epoch,
     pub rules: &'a Rules,
-    /// The partitions of the window before `epoch`.
-    pub windows: &'a [Window<F>],
+    /// The partitions of the window before `epoch`. The close may empty them.
+    pub windows: &'a mut [Window<F>],
+    pub max_entry_count: usize,
     /// The latest epoch in which the probes of the epoch or of the window were noisy.
     pub last_noisy_epoch: Option<Epoch>,
     pub parallelism: Parallelism,
@@ -129,13 +132,17 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         }
         // With much noise, most blocks would be deferred.
         let is_noisy = self.sort_tables(tables) >= MIN_NOISE_RECORD_COUNT || self.was_noisy();
-        (!is_noisy).then(|| self.compute_outcome(tables, Pass::Preparation))
+        let windows = self
+            .windows
+            .iter()
+            .map(|window| Window { entries: window.entries.clone(), patches: Vec::new() });
+        (!is_noisy).then(|| self.compute_outcome(tables, windows.collect(), Pass::Preparation))
     }
 
     /// Adds the epoch's votes to `output`. In a block whose epoch is noisy, only the hosts that stand
     /// out count in the window, and the threshold is also applied to the epoch alone.
     pub fn apply_to_tables(
-        &self,
+        self,
         tables: &mut [Table<F>],
         earlier: Option<ScanOutcome<F>>,
         output: &mut Output,
@@ -145,7 +152,8 @@ impl<F: AddressFamily> ScanRule<'_, F> {
                 self.drop_last_noise(tables);
                 let noise_record_count = self.sort_tables(tables);
                 let has_all_noise = self.has_all_noise(tables, noise_record_count);
-                self.compute_outcome(tables, Pass::Close { has_all_noise })
+                let windows = self.windows.iter_mut().map(mem::take).collect();
+                self.compute_outcome(tables, windows, Pass::Close { has_all_noise })
             });
         output.merge_output(total.output);
         total.epoch_zones.merge_zones(total.window_zones);
@@ -173,7 +181,7 @@ impl<F: AddressFamily> ScanRule<'_, F> {
 
     /// Returns whether `tables` have all the epoch's noise, and the window has room for it.
     fn has_all_noise(&self, tables: &[Table<F>], noise_record_count: f64) -> bool {
-        let max_count = Window::<F>::get_max_entry_count(self.rules) / PROVISIONAL_DIVISOR;
+        let max_count = self.max_entry_count / PROVISIONAL_DIVISOR;
         // Noise takes one entry for each host.
         let count_hosts = || {
             let parallelism = self.limit_parallelism(tables);
@@ -191,7 +199,7 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         let has_dropped_noise = tables.iter().any(Table::has_dropped_noise);
         let has_dropped_sources = count_dropped_sources(tables) > 0;
         self.limit_parallelism(tables).map_tasks(
-            tables.iter_mut().zip(self.windows),
+            tables.iter_mut().zip(&*self.windows),
             |(table, window)| {
                 if has_dropped_noise {
                     table.drop_scattered_rows(window.list_counted_hosts());
@@ -216,15 +224,22 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         noise_counts.iter().sum()
     }
 
-    fn compute_outcome(&self, tables: &mut [Table<F>], pass: Pass) -> ScanOutcome<F> {
+    /// Drops each of `windows` once its successor is built, so that the next one can reuse its memory.
+    fn compute_outcome(
+        &self,
+        tables: &mut [Table<F>],
+        windows: Vec<Window<F>>,
+        pass: Pass,
+    ) -> ScanOutcome<F> {
+        let create_partition = |window| PartitionOutcome { window, ..PartitionOutcome::default() };
         let mut outcome = ScanOutcome {
             epoch: self.epoch,
-            partitions: create_partitions::<F, _>(),
+            partitions: windows.into_iter().map(create_partition).collect(),
             total: TaskOutput::default(),
         };
-        self.update_partitions(tables, &mut outcome, |table, window, partition, task| {
+        self.update_partitions(tables, &mut outcome, |table, _, partition, task| {
             let (votes, window) =
-                self.vote_on_partition(table, window, pass, &mut partition.blocks, task);
+                self.vote_on_partition(table, &partition.window, pass, &mut partition.blocks, task);
             task.output.add_votes(&votes);
             let digests = digest_sources::<F>(&votes).map(|(source, digest, _)| (source, digest));
             partition.digests = Vec::from_iter(digests);
@@ -277,7 +292,9 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         outcome: &mut ScanOutcome<F>,
         update: impl Fn(&mut Table<F>, &Window<F>, &mut PartitionOutcome<F>, &mut TaskOutput) + Sync,
     ) {
-        let parallelism = self.limit_parallelism(tables);
+        let entry_count =
+            outcome.partitions.iter().map(|it| it.window.entries.len()).sum::<usize>();
+        let parallelism = self.parallelism.limit_to_elements(count_rows(tables) + entry_count);
         let tasks = (tables.chunks_mut(PARTITIONS_PER_TASK))
             .zip(self.windows.chunks(PARTITIONS_PER_TASK))
             .zip(outcome.partitions.chunks_mut(PARTITIONS_PER_TASK));
@@ -326,7 +343,10 @@ impl<F: AddressFamily> ScanRule<'_, F> {
                 task.output.add_votes(votes);
             }
         }
-        partition.window.patches.push(Patch { sources, entries: changed_window.entries });
+        partition
+            .window
+            .patches
+            .push(Patch { sources, entries: Arc::unwrap_or_clone(changed_window.entries) });
 
         // Noise is estimated from whole blocks, so it is measured again in those that may have some.
         blocks.retain(|&block| {
@@ -357,10 +377,10 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         let sources = Vec::from_iter(blocks.iter().flat_map(list_sources));
         let table = table.copy_sources(&mut partition.cursor, &sources);
         let entries = blocks.iter().flat_map(|&block| window.get_block_entries(block));
-        let window = Window { entries: entries.copied().collect(), patches: Vec::new() };
+        let window = Window { entries: Arc::new(entries.copied().collect()), patches: Vec::new() };
         let (votes, window) =
             self.vote_on_partition(&table, &window, pass, &mut partition.blocks, task);
-        (votes, Patch { sources, entries: window.entries })
+        (votes, Patch { sources, entries: Arc::unwrap_or_clone(window.entries) })
     }
 
     /// Returns the votes and the new window. A preparation updates `blocks`.
@@ -375,7 +395,9 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         let threshold = self.get_threshold();
         let create_voter = || Voter::new(None, threshold, table.dropped_source_count);
         let (mut epoch_voter, mut window_voter) = (create_voter(), create_voter());
-        let mut update = WindowUpdate::new(window, self.epoch, self.rules);
+        let max_noise_count = self.max_entry_count / PROVISIONAL_DIVISOR;
+        let added_count = table.count_rows().min(max_noise_count / F::PARTITION_COUNT);
+        let mut update = WindowUpdate::new(window, added_count, self.epoch, self.rules);
         let mut targets = TargetSet::new(self.rules.scan_min_destinations);
         let mut tallies = Vec::new();
         let measure_zones = |noise: Option<Noise>| {
@@ -469,7 +491,7 @@ impl<F: AddressFamily> PartitionOutcome<F> {
         });
         let entries = entry_index.copy_items(&window.entries, sources, Entry::get_source);
         let digests = digest_index.copy_items(&self.digests, sources, get_source);
-        (digests, Window { entries, patches: Vec::new() })
+        (digests, Window { entries: Arc::new(entries), patches: Vec::new() })
     }
 }
 

@@ -52,6 +52,8 @@ pub struct Tracker<F: AddressFamily> {
     incomplete_epoch_count: u64,
     /// One window for each partition.
     windows: Vec<Window<F>>,
+    /// The bytes of the other family's window that count towards the budget of `windows`.
+    pub other_window_bytes: usize,
     /// Probes of closed epochs that are not in `windows` yet.
     late_entries: Vec<Entry<F>>,
     /// The latest epoch of which a probe had no room in `windows`.
@@ -89,6 +91,7 @@ impl<F: AddressFamily> Tracker<F> {
             flushed: FlushedPackets::default(),
             incomplete_epoch_count: 0,
             windows: create_partitions::<F, _>(),
+            other_window_bytes: 0,
             late_entries: Vec::new(),
             last_evicted_epoch: None,
             last_noisy_epoch: None,
@@ -125,18 +128,21 @@ impl<F: AddressFamily> Tracker<F> {
             F::Host::try_from(host).is_ok_and(|host| !self.excluded_hosts.contains_value(host))
         };
         for window in &mut self.windows {
-            window.entries.retain(|entry| is_retained(entry.get_host()));
+            window.retain_hosts(is_retained);
         }
         self.open_epoch.retain_hosts(is_retained);
         self.used_space.retain_hosts(is_retained);
     }
 
+    /// Returns whether the open epoch needs the memory that [`Self::finish_close`] frees.
+    pub fn is_finish_due(&self) -> bool {
+        self.open_epoch.is_quarter_full() && self.closed_epoch.is_some()
+    }
+
     pub fn add_counts(&mut self, counts: &FamilyCounts<F>, rules: &Rules) {
-        if self.open_epoch.is_quarter_full() && self.closed_epoch.is_some() {
-            self.finish_close(rules);
-        }
         self.used_space.expire_hosts(&self.spoofed, &self.noise_key, rules);
         self.used_space.draw_limit(&self.noise_key, rules);
+        self.open_epoch.reserve_rows();
         let mut spoofed_key = None;
         for (index, observation) in counts.observations.iter().enumerate() {
             let later = counts.observations.get(index + PREFETCH_DISTANCE).unwrap_or(observation);
@@ -228,7 +234,7 @@ impl<F: AddressFamily> Tracker<F> {
         if self.last_epoch.is_none_or(|last_epoch| epoch > last_epoch) {
             return;
         }
-        let max_count = Window::<F>::get_max_entry_count(rules) / LATE_ENTRY_DIVISOR;
+        let max_count = self.get_max_entry_count(rules) / LATE_ENTRY_DIVISOR;
         let is_noisy = self.last_noisy_epoch.is_some_and(|noisy_epoch| noisy_epoch >= epoch);
         let probes = counts.observations.iter().filter(|observation| {
             observation.is_unused_space_probe()
@@ -248,6 +254,15 @@ impl<F: AddressFamily> Tracker<F> {
     pub fn count_window_probes(&self, address: IpAddr) -> u32 {
         let host = F::from_ip_address(address).map(F::get_host).map(Into::into);
         host.map_or(0, |host| self.windows[get_partition::<F>(host)].count_probes(host) as u32)
+    }
+
+    /// Must follow [`Self::finish_close`].
+    pub fn count_window_bytes(&self) -> usize {
+        Window::count_entries(&self.windows) * size_of::<Entry<F>>()
+    }
+
+    fn get_max_entry_count(&self, rules: &Rules) -> usize {
+        Window::<F>::get_max_entry_count(self.other_window_bytes, rules)
     }
 
     pub fn save_window(&self) -> SavedFamily<F> {
@@ -354,9 +369,11 @@ impl<F: AddressFamily> Tracker<F> {
     }
 
     fn prepare_scan_outcome(&mut self, epoch: Epoch, rules: &Rules) {
-        let &mut Self { ref windows, last_noisy_epoch, parallelism, .. } = self;
+        let max_entry_count = self.get_max_entry_count(rules);
+        let &mut Self { ref mut windows, last_noisy_epoch, parallelism, .. } = self;
         let OpenEpoch { probes, scan_outcome, .. } = &mut self.open_epoch;
-        let scan_rule = ScanRule { epoch, rules, windows, last_noisy_epoch, parallelism };
+        let scan_rule =
+            ScanRule { epoch, rules, windows, max_entry_count, last_noisy_epoch, parallelism };
         *scan_outcome = scan_rule.prepare_outcome(probes, scan_outcome.take());
     }
 
@@ -399,8 +416,10 @@ impl<F: AddressFamily> Tracker<F> {
         output.evidence.probe_count += closed.probe_count;
         self.add_initial_peers(&closed, &surges, rules);
 
-        let &mut Self { ref windows, last_noisy_epoch, parallelism, .. } = self;
-        let scan_rule = ScanRule { epoch, rules, windows, last_noisy_epoch, parallelism };
+        let max_entry_count = self.get_max_entry_count(rules);
+        let &mut Self { ref mut windows, last_noisy_epoch, parallelism, .. } = self;
+        let scan_rule =
+            ScanRule { epoch, rules, windows, max_entry_count, last_noisy_epoch, parallelism };
         let ClosedWindow { windows, is_noisy, has_lost_probes } =
             scan_rule.apply_to_tables(&mut closed.probes, closed.scan_outcome.take(), output);
         self.windows = windows;
@@ -413,6 +432,8 @@ impl<F: AddressFamily> Tracker<F> {
         output.report.activity.is_incomplete |= (self.last_evicted_epoch)
             .is_some_and(|last| epoch.0.wrapping_sub(last.0) < rules.window_epochs.into());
         self.apply_flood_rules(&mut closed, &mut surges, rules, output);
+        // The other family's close reuses their memory.
+        closed.probes = Vec::new();
         output.report.activity.is_incomplete |=
             surges.list_flooded_keys().any(|key| dropped_flow_totals.contains_key(key));
         output.evidence.flooded_destinations.extend(surges.list_floods::<F>(rules));
@@ -479,7 +500,9 @@ impl<F: AddressFamily> Tracker<F> {
             self.open_epoch.scan_outcome = None;
         }
         let Some(mut closed) = self.closed_epoch.take() else { return };
-        let (dropped_count, dropped_epoch) = Window::enforce_limit(&mut self.windows, epoch, rules);
+        let max_entry_count = self.get_max_entry_count(rules);
+        let (dropped_count, dropped_epoch) =
+            Window::enforce_limit(&mut self.windows, max_entry_count, epoch, rules);
         self.open_epoch.dropped_entry_count += dropped_count;
         self.last_evicted_epoch = self.last_evicted_epoch.max(dropped_epoch);
         self.used_space.expire_hosts(&self.spoofed, &self.noise_key, rules);

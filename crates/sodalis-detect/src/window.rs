@@ -1,17 +1,21 @@
 //! The probes of each host in the trailing scan window.
 
+use std::sync::Arc;
+
 use sodalis_protocol::Epoch;
 
 use crate::address::AddressFamily;
 use crate::noise::get_block;
 use crate::partition::get_partition;
-use crate::saved_window::SavedEntry;
+use crate::saved_entries::SavedEntries;
 use crate::settings::{Rules, Structure};
 use crate::sorting::replace_groups;
 use crate::targets::Target;
 
 const IS_PROVISIONAL: u64 = 1 << Target::BITS;
 const PROBE_COUNT_SHIFT: u32 = Target::BITS + 1;
+/// A window has at least this part of its budget, whatever the other family's takes.
+const MIN_BUDGET_DIVISOR: usize = 4;
 
 /// Some probes of one host in one epoch.
 #[derive(Clone, Copy)]
@@ -73,7 +77,8 @@ fn sum_probes<F: AddressFamily>(entries: &[Entry<F>]) -> u64 {
 /// One partition's entries of the closed epochs, sorted by host and then newest first.
 #[derive(Default)]
 pub struct Window<F: AddressFamily> {
-    pub entries: Vec<Entry<F>>,
+    /// [`SavedEntries`] share them until they are encoded.
+    pub entries: Arc<Vec<Entry<F>>>,
     /// What a close has left to [`Self::apply_patches`], oldest first. Only [`Self::count_probes`]
     /// may be called before that.
     pub patches: Vec<Patch<F>>,
@@ -89,7 +94,7 @@ impl<F: AddressFamily> Window<F> {
     pub fn count_probes(&self, host: u64) -> u64 {
         let mut patches = self.patches.iter().rev();
         let patch = patches.find(|patch| patch.sources.binary_search(&F::get_source(host)).is_ok());
-        let entries = patch.map_or(&self.entries, |patch| &patch.entries);
+        let entries = patch.map_or(&*self.entries, |patch| &patch.entries);
         let start = entries.partition_point(|entry| entry.get_host() < host);
         let end = entries.partition_point(|entry| entry.get_host() <= host);
         sum_probes(&entries[start..end])
@@ -97,7 +102,7 @@ impl<F: AddressFamily> Window<F> {
 
     pub fn apply_patches(&mut self) {
         for Patch { sources, entries } in std::mem::take(&mut self.patches) {
-            replace_groups(&mut self.entries, &sources, &entries, Entry::get_source);
+            replace_groups(Arc::make_mut(&mut self.entries), &sources, &entries, Entry::get_source);
         }
     }
 
@@ -115,7 +120,8 @@ impl<F: AddressFamily> Window<F> {
 
     /// Forgets that targets were enough for a lower `scan_min_destinations`.
     pub fn forget_scan_verdicts(&mut self) {
-        for entry in self.entries.iter_mut().filter(|entry| entry.get_target() == Target::ENOUGH) {
+        let entries = Arc::make_mut(&mut self.entries).iter_mut();
+        for entry in entries.filter(|entry| entry.get_target() == Target::ENOUGH) {
             entry.bits ^= Target::ENOUGH.0 ^ Target::UNKNOWN.0;
         }
     }
@@ -130,33 +136,22 @@ impl<F: AddressFamily> Window<F> {
         &entries[..entries.partition_point(|entry| get_block::<F>(entry.get_host()) == block)]
     }
 
-    pub fn get_max_entry_count(rules: &Rules) -> usize {
-        rules.get_budget_bytes(Structure::Window) / size_of::<Entry<F>>()
+    /// Returns the entries that fit beside `other_byte_count` of the other family's window.
+    pub fn get_max_entry_count(other_byte_count: usize, rules: &Rules) -> usize {
+        let budget = rules.get_budget_bytes(Structure::Window);
+        budget.saturating_sub(other_byte_count).max(budget / MIN_BUDGET_DIVISOR)
+            / size_of::<Entry<F>>()
     }
 
     /// Returns the entries of `windows`, with their ages at `epoch`.
-    pub fn save_entries(windows: &[Self], epoch: Epoch) -> Vec<SavedEntry> {
-        let mut entries = Vec::with_capacity(Self::count_entries(windows));
-        entries.extend(windows.iter().flat_map(|window| &window.entries).map(|entry| SavedEntry {
-            host: entry.get_host(),
-            age: entry.get_age(epoch),
-            probe_count: entry.count_probes() as u16,
-            target: entry.get_target().0,
-            is_provisional: entry.is_provisional(),
-        }));
-        entries
+    pub fn save_entries(windows: &[Self], epoch: Epoch) -> SavedEntries<F> {
+        SavedEntries::new(windows.iter().map(|window| window.entries.clone()).collect(), epoch)
     }
 
     /// The inverse of [`Self::save_entries`]. The next close drops the entries that have expired.
-    pub fn restore_entries(windows: &mut [Self], saved: Vec<SavedEntry>, epoch: Epoch) {
+    pub fn restore_entries(windows: &mut [Self], saved: SavedEntries<F>, epoch: Epoch) {
         windows.fill_with(Self::default);
-        let entries = saved.into_iter().filter_map(|saved| {
-            let entry_epoch = Epoch(epoch.0.wrapping_sub(saved.age.into()));
-            let (host, target) =
-                (saved.host.try_into().ok()?, Target(saved.target % IS_PROVISIONAL));
-            let entry = Entry::new(host, entry_epoch, target, saved.probe_count.into());
-            Some(entry.with_provisional(saved.is_provisional))
-        });
+        let entries = saved.list_entries().filter_map(|saved| saved.to_entry(epoch));
         Self::insert_entries(windows, entries, epoch);
     }
 
@@ -167,11 +162,16 @@ impl<F: AddressFamily> Window<F> {
         last_epoch: Epoch,
     ) {
         for entry in entries {
-            windows[get_partition::<F>(entry.get_host())].entries.push(entry);
+            Arc::make_mut(&mut windows[get_partition::<F>(entry.get_host())].entries).push(entry);
         }
         for window in windows {
-            window.entries.sort_by_key(|entry| (entry.get_host(), entry.get_age(last_epoch)));
+            Arc::make_mut(&mut window.entries)
+                .sort_by_key(|entry| (entry.get_host(), entry.get_age(last_epoch)));
         }
+    }
+
+    pub fn retain_hosts(&mut self, is_retained: impl Fn(u64) -> bool) {
+        Arc::make_mut(&mut self.entries).retain(|entry| is_retained(entry.get_host()));
     }
 
     /// Returns the host of each entry that is not provisional.
@@ -200,17 +200,17 @@ impl<F: AddressFamily> Window<F> {
         })
     }
 
-    /// Enforces the memory limit on all `windows`, which end with `epoch`. Returns the number of
+    /// Enforces `max_entry_count` on all `windows`, which end with `epoch`. Returns the number of
     /// dropped entries, and the latest epoch among them.
     ///
     /// Hosts are dropped by lowest count and then by age. Among spoofed hosts that shortens the
     /// window uniformly, so the remaining noise is still Poisson distributed.
     pub fn enforce_limit(
         windows: &mut [Self],
+        max_entry_count: usize,
         epoch: Epoch,
         rules: &Rules,
     ) -> (usize, Option<Epoch>) {
-        let max_entry_count = Self::get_max_entry_count(rules);
         let old_entry_count = Self::count_entries(windows);
         if old_entry_count <= max_entry_count {
             return (0, None);
@@ -228,17 +228,18 @@ impl<F: AddressFamily> Window<F> {
         let rank_limit = fitting_ranks.count().max(1);
         let (mut remaining_count, mut min_dropped_age) = (max_entry_count, u32::MAX);
         for window in &mut *windows {
-            let mut retained_entries = Vec::new();
+            let mut is_retained = Vec::with_capacity(window.entries.len());
             for (rank, entries) in window.rank_entries(epoch, rules) {
                 let quota = if rank < rank_limit { remaining_count } else { 0 };
                 let (retained, dropped) = entries.split_at(entries.len().min(quota));
-                retained_entries.extend_from_slice(retained);
+                is_retained.extend((0..entries.len()).map(|index| index < retained.len()));
                 remaining_count -= retained.len();
                 if let Some(entry) = dropped.first() {
                     min_dropped_age = min_dropped_age.min(entry.get_age(epoch));
                 }
             }
-            window.entries = retained_entries;
+            let mut is_retained = is_retained.into_iter();
+            Arc::make_mut(&mut window.entries).retain(|_| is_retained.next() == Some(true));
         }
         let dropped_epoch = Epoch(epoch.0.saturating_sub(min_dropped_age.into()));
         (old_entry_count - Self::count_entries(windows), Some(dropped_epoch))

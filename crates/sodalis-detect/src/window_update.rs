@@ -37,10 +37,11 @@ struct HostEntries {
 }
 
 impl<'a, F: AddressFamily> WindowUpdate<'a, F> {
-    pub fn new(window: &'a Window<F>, epoch: Epoch, rules: &'a Rules) -> Self {
+    /// Reserves room for `added_count` more entries than `window` has, so that a full one is not doubled.
+    pub fn new(window: &'a Window<F>, added_count: usize, epoch: Epoch, rules: &'a Rules) -> Self {
         Self {
             old_entries: &window.entries,
-            new_entries: Vec::with_capacity(window.entries.len()),
+            new_entries: Vec::with_capacity(window.entries.len() + added_count),
             epoch,
             rules,
             targets: TargetSet::new(rules.scan_min_destinations),
@@ -161,7 +162,7 @@ impl<'a, F: AddressFamily> WindowUpdate<'a, F> {
     }
 
     pub fn finish_window(self) -> Window<F> {
-        Window { entries: self.new_entries, patches: Vec::new() }
+        Window { entries: self.new_entries.into(), patches: Vec::new() }
     }
 
     fn is_unexpired(&self, entry: &Entry<F>) -> bool {

@@ -67,6 +67,10 @@ impl<F: AddressFamily> Table<F> {
         self.rows.shrink_to(2 * self.rows.len());
     }
 
+    pub fn reserve_capacity(&mut self, row_count: usize) {
+        self.rows.reserve_exact(row_count.saturating_sub(self.rows.len()));
+    }
+
     pub fn has_dropped_noise(&self) -> bool {
         !self.dropped_noise.is_empty()
     }
@@ -191,7 +195,9 @@ impl<F: AddressFamily> Table<F> {
         is_selected: impl Fn(&Row<F>) -> bool,
     ) -> Self {
         let (sorted_rows, new_rows) = self.rows.split_at(self.sorted_count);
-        let rows: Vec<_> = sorted_rows.iter().copied().filter(&is_selected).collect();
+        // The one table of IPv6 would be copied each time it doubles.
+        let mut rows = Vec::with_capacity(self.rows.len() + probes.map_or(0, Self::count_rows));
+        rows.extend(sorted_rows.iter().copied().filter(&is_selected));
         let dropped_noise = mem::take(&mut self.dropped_noise);
         let mut table = Self { sorted_count: rows.len(), rows, dropped_noise, ..*self };
         table.rows.extend(new_rows.iter().copied().filter(&is_selected));

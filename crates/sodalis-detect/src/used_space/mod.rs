@@ -6,6 +6,7 @@
 
 mod attempt;
 mod candidate;
+mod early_hosts;
 mod isolated_syns;
 mod login_credit;
 mod spoofed_range;
@@ -36,6 +37,7 @@ use crate::table::{Detail, Table};
 use crate::voter::Voter;
 use attempt::{Attempt, AttemptKind, TrailingWindow};
 use candidate::{CAPACITY_FACTOR, Candidate, get_min_attempt_count};
+use early_hosts::EarlyHosts;
 use isolated_syns::IsolatedSyns;
 use spoofed_range::compute_attempt_floor;
 use target_sample::TargetSample;
@@ -118,7 +120,7 @@ pub struct UsedSpace<F: AddressFamily> {
     isolated_syns: IsolatedSyns<F>,
     /// The sources of the epoch's established records that preceded their host's second SYN.
     #[serde(skip)]
-    early_hosts: Vec<F::Host>,
+    early_hosts: EarlyHosts<F>,
     /// The hosts that got their second SYN in the epoch, and are not credited with `early_hosts` yet.
     #[serde(skip)]
     uncredited_hosts: Vec<u64>,
@@ -309,8 +311,8 @@ impl<F: AddressFamily> UsedSpace<F> {
                     && candidate.syn_count > 1
                 {
                     candidate.established_count = candidate.established_count.saturating_add(1);
-                } else if self.early_hosts.len() < max_count {
-                    self.early_hosts.push(host);
+                } else if self.early_hosts.count_hosts() < max_count {
+                    self.early_hosts.add_host(host);
                 }
             }
         }
@@ -326,7 +328,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         }
         let filter = HostFilter::from_iter(hosts.iter().copied());
         let mut counts = HashMap::from_iter(hosts.into_iter().map(|host| (host, 0)));
-        for host in self.early_hosts.iter().map(|&host| host.into()) {
+        for host in self.early_hosts.list_hosts().map(|&host| host.into()) {
             if filter.may_contain_host(host) {
                 counts.get_mut(&host).into_iter().for_each(|count| *count += 1);
             }
@@ -340,7 +342,9 @@ impl<F: AddressFamily> UsedSpace<F> {
 
     fn mark_first_syns_of_clients(&mut self) {
         let filter = HostFilter::from_iter(self.first_syns.keys().map(|&host| host.into()));
-        for host in self.early_hosts.iter().filter(|&&host| filter.may_contain_host(host.into())) {
+        for host in
+            self.early_hosts.list_hosts().filter(|&&host| filter.may_contain_host(host.into()))
+        {
             self.first_syns.get_mut(host).into_iter().for_each(|syn| syn.is_client = true);
         }
     }
@@ -467,8 +471,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         }
         self.match_early_hosts(|_, _| true);
         self.mark_first_syns_of_clients();
-        self.early_hosts.shrink_to(2 * self.early_hosts.len());
-        self.early_hosts.clear();
+        self.early_hosts = EarlyHosts::default();
         let has_spoofed_flood = [Vector::Syn, Vector::Icmp, Vector::Udp]
             .map(|vector| spoofed.has_vector(vector))
             .contains(&true);

@@ -143,7 +143,11 @@ fn reflector_is_listed_whatever_data_it_sends() {
         let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
         for _ in 0..20 {
             let records = create_answers(parse_address("45.0.0.7"), [1000, data_count], &mut rng);
-            assert_eq!(list_hosts(&run_records(&mut member, records)), ["45.0.0.7"], "{data_count}");
+            assert_eq!(
+                list_hosts(&run_records(&mut member, records)),
+                ["45.0.0.7"],
+                "{data_count}"
+            );
         }
     }
 }

@@ -124,6 +124,21 @@ fn slow_scanners_on_every_address_of_a_range_are_reported_at_their_fifth_probe()
     check_slow_scanners(3072, 1, 5);
 }
 
+/// The low bits of a linear congruential generator take each value once in a period. So this flood has
+/// the records of [`slow_scanners_on_every_address_of_a_range_are_reported_at_their_fifth_probe`].
+#[test]
+fn spoofed_probes_that_hit_each_address_in_turn_get_no_vote() {
+    let (mut member, mut state) = (Member::default(), 1_u32);
+    for epoch_index in 0..40 {
+        let draw_probe = |_| {
+            state = state.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+            create_probe(Ipv4Addr::from_bits(0x2d10_0000 | state & 0xfff).into(), epoch_index)
+        };
+        let votes = run_prepared_epoch(&mut member, (0..820).map(draw_probe).collect());
+        assert!(votes.is_empty(), "epoch_index={epoch_index}");
+    }
+}
+
 #[test]
 fn scanner_of_one_probe_an_epoch_stands_out_from_dense_noise() {
     let (range, scanner) = (parse_prefix("45.16.0.0/16"), parse_address("45.16.7.7"));
