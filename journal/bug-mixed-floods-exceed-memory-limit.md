@@ -1,17 +1,21 @@
 # Several spoofed floods at once exceed the memory limit
 
 - **Found by:** An independent model that checked the detector's new tables.
-- **Symptom:** The peak resident memory of the detector alone, at the default of 1,024 MiB:
+- **Symptom:** The detector alone took twice `memory_limit_mib`, and a gateway also copied the window after each close to save it. Below, each family gets 100,000 SYNs to port 443
+  and 100,000 probes a second for 10 minutes, and then also 2.2M bare ACKs, all from random sources. The limit is 1,024 MiB, and the allocator keeps freed pages, as in a gateway.
 
-| Records with random sources | MiB |
-| --- | ---: |
-| 5M a second of one kind and family: SYNs, bare ACKs, data or probes | 220 to 535 |
-| Bare ACKs of both families, 2.5M a second each | 902 |
-| IPv4: 10 minutes of 200,000 SYNs to port 443 and 100,000 probes a second, then also 4.7M bare ACKs | 1,395 |
-| Both families: 10 minutes of 100,000 SYNs and 100,000 probes a second each | 1,431 |
-| About the same, then also 4.5M bare ACKs | 1,972 |
+| Peak MiB | Before, without saving | Now, with saving |
+| --- | ---: | ---: |
+| Live heap, before the ACKs | 1,183 | 704 |
+| Resident | 1,420 | 1,006 |
+| Live heap, with the ACKs | 1,892 | 1,307 |
+| Resident | 2,026 | 1,490 |
 
-- **Cause:** Each table of each family has its own part of the limit, and the parts add up to more than the whole. The established records and the
-  [isolated SYNs](bug-slow-https-scanner.md) add to that. With a limit of 64 MiB, `sodalis evaluate` grew by 130 MiB in 0.2.0, 143 before those two, and 168 with them.
-- **Still open:** No fix was tried. Smaller parts would lower the stated capacities, and a shared budget would let one table's load be measured through another's limit.
-- **Test:** `reproductions/detection/mixed-floods-exceed-memory-limit.py`.
+- **Cause:** Each table of each family has its own part of the limit, and the parts add up to more than the whole. Copies came on top.
+- **Fix:** The saved window shares the entries, and is encoded into a buffer of its exact size. A close frees each old partition of the window as it goes, and then the probes. Eviction works in place.
+  The established records are in chunks, and a large IPv6 table gets its final capacity at once. The IPv6 window takes what the IPv4 one leaves of one part, and at least a quarter.
+- **Cost:** Beside a full IPv4 window, the IPv6 one holds 1.7M probes instead of 6.7M. A report is incomplete while it lacks one. Saving reads the window twice.
+- **Still open:** The tables alone exceed the limit. The stated capacities take 341 MiB of rows and 160 of window, this load's established records 260, and the hosts of used space and their
+  [isolated SYNs](bug-slow-https-scanner.md) about 400. Dropping established records would list clients, dropping SYNs would miss scanners without a mark, and a limit on the total would let a prober
+  measure the tables whose own limits are secret. Floods of a million destination prefixes add up to 256 MiB a family, which was not measured.
+- **Test:** `sodalis-detect/tests/memory.rs`, where `mixed_floods_stay_within_the_limit` is expected to fail. `reproductions/detection/mixed-floods-exceed-memory-limit.py` shows the resident memory.

@@ -1,10 +1,14 @@
-# A large new server was listed as a reflector
+# A large new server is listed as a reflector
 
-- **Found by** the manual's list of wrong listings.
-- **Symptom:** a new server that answered 40,000 connections a second was published as a `syn_ack` flood for 90 minutes.
-- **Cause:** the flood rule did not see that its connections carried data.
-- **Fix:** a host with a record of data for every 3 to 9 sampled SYN-ACKs is a server (`servers.rs`). The limit is secret for each host, so forged SYN-ACKs measure its records only to a factor of 3.
-- **Identical records:** new tunnels and resolvers have no such second kind of record. They leave those of a flood, and any rule that spared them would miss every flood of their vector.
-- **Cost:** up to 16 MiB for each family and epoch, sorted at the close while SYN-ACKs surge. A reflector that also sends that much data to the member is not listed.
-- **Open:** that measurement is a new leak, with an error of 750 in 200 to 4,000 records, against 1,150 by guessing. `forged_syn_acks_do_not_measure_the_records_of_a_server` is expected to fail.
-- **Test:** `new_server_that_answers_many_connections_is_not_listed` and `reflector_with_few_real_connections_is_listed_beside_a_new_server` in `sodalis-detect/tests/detection/attribution.rs`. The first replaces a test whose clients all had one port, which the sample of servers takes whole or not at all.
+- **Found by** the manual's list of wrong listings. Still open, as in 0.2.0.
+- **Symptom:** a new server that answers 40,000 connections a second at each of three members is published as a `syn_ack` flood for 90 minutes, so its SYN-ACKs are rate-limited.
+- **Cause:** the flood rule does not see that its connections carry data.
+- **Fix, undone:** a host with a record of data for every 3 to 9 sampled SYN-ACKs, by a secret limit, counted as a server. A prober that forged its SYN-ACKs until it was listed
+  estimated 200 to 4,000 records with an error of 750, against 1,150 by guessing. The rule also missed every reflector that sent the member that much data.
+- **No fix is free of that leak.** Only the data tell the server from a reflector. Forged SYN-ACKs give any named host the records of a large new server if it sends much data, and those of a reflector if it
+  sends little. A detector that spares the first and lists the second shows which applies. Privacy comes first.
+- **Set aside on paper:** a fixed count of data records is measured by forging data. Counting only their rise hides a steady server's mean, but not its sampling noise or a new server's traffic.
+  The member's outbound SYNs would cancel the real SYN-ACKs, but only in feeds that meter both directions.
+- **Identical records:** new tunnels and resolvers have no second kind of record at all.
+- **Test:** `forged_syn_acks_do_not_measure_the_records_of_a_server` and `reflector_is_listed_whatever_data_it_sends`, in `sodalis-detect/tests/detection/attribution.rs`.
+  `new_server_that_answers_many_connections_is_not_listed` is expected to fail.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use sodalis_detect::SavedWindow;
 use sodalis_host::{ignore_not_found, write_durably};
-use sodalis_protocol::rpc::{decode_value, encode_value};
+use sodalis_protocol::rpc::decode_value;
 use sodalis_protocol::{Digest, Epoch};
 
 use super::Intake;
@@ -20,6 +20,13 @@ const HASH_CONTEXT: &str = "sodalis scan window v1";
 /// The time from a report to the save, by which the upload has normally ended. A crash before it
 /// loses the closed epoch's probes from the window.
 const MAX_SAVE_DELAY_MILLIS: u64 = 1000;
+
+/// Allocates the exact size. A vector that doubles would take up to three times that of a full window.
+fn encode_window(window: &SavedWindow) -> Vec<u8> {
+    postcard::experimental::serialized_size(window)
+        .and_then(|byte_count| postcard::to_extend(window, Vec::with_capacity(byte_count)))
+        .expect("a window has no fallible serializer")
+}
 
 impl Intake {
     /// Loads the window of an earlier process, if it is intact. Call it before the first close.
@@ -71,7 +78,7 @@ impl Intake {
         let encode = move || {
             let window = merger.save_window();
             drop(merger);
-            let body = encode_value(&window);
+            let body = encode_window(&window);
             (Digest::hash_bytes(HASH_CONTEXT, &body), body)
         };
         let (hash, body) = host.run_compute(encode).await;

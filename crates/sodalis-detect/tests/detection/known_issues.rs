@@ -1,6 +1,7 @@
 //! Floods that are missed or misattributed. Each test asserts the promise, and is expected to fail.
 
 use rand::SeedableRng;
+use rand::seq::IndexedRandom;
 use sodalis_sketch::Vector;
 
 use crate::flood_traffic::*;
@@ -58,4 +59,40 @@ fn resolver_that_starts_during_a_flood_of_its_client_is_not_listed() {
         [create_senders(Vector::Dns, 45, 1, 300_000), create_senders(Vector::Dns, 46, 1, 1000)];
     let hosts = list_hosts(&run_records(&mut create_idle_member(), records.concat()));
     assert_eq!(hosts, ["45.0.0.7"], "the new resolver is listed");
+}
+
+/// Returns whether any of `source_count` sources is listed within `epoch_count` epochs. `get_rate` maps
+/// the seconds since their start to their total packets a second.
+fn is_growth_listed(source_count: u8, epoch_count: u32, get_rate: fn(f64) -> f64) -> bool {
+    let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+    run_idle_epochs(&mut member, 60);
+    let samples = create_senders(Vector::Dns, 45, source_count, 100);
+    (0..epoch_count).any(|index| {
+        let sample_count = get_rate((index * EPOCH_SECONDS).into()) as u32 / 100;
+        let records = (0..sample_count).map(|_| *samples.choose(&mut rng).unwrap());
+        !list_hosts(&run_records(&mut member, records)).is_empty()
+    })
+}
+
+#[test]
+#[should_panic(expected = "the doubling flood is missed")]
+fn light_sources_that_double_every_10_minutes_are_listed_at_twice_the_threshold() {
+    let is_listed = is_growth_listed(50, 520, |seconds| 500.0 * (seconds / 600.0).exp2());
+    assert!(is_listed, "the doubling flood is missed");
+}
+
+#[test]
+#[should_panic(expected = "the growing flood is missed")]
+fn many_light_sources_that_grow_by_50_packets_a_second_each_second_are_listed() {
+    assert!(is_growth_listed(200, 600, |seconds| 50.0 * seconds), "the growing flood is missed");
+}
+
+#[test]
+#[should_panic(expected = "the returning sources are missed")]
+fn sources_that_return_at_three_times_their_learned_rate_are_listed() {
+    let mut member = create_member();
+    (0..60).for_each(|_| _ = run_records(&mut member, create_senders(Vector::Dns, 45, 10, 5000)));
+    run_idle_epochs(&mut member, 180);
+    let report = run_records(&mut member, create_senders(Vector::Dns, 45, 10, 15_000));
+    assert_eq!(list_hosts(&report).len(), 10, "the returning sources are missed");
 }
