@@ -16,6 +16,6 @@
   The established records are in chunks, and a large IPv6 table gets its final capacity at once. The IPv6 window takes what the IPv4 one leaves of one part, and at least a quarter.
 - **Cost:** Beside a full IPv4 window, the IPv6 one holds 1.7M probes instead of 6.7M. A report is incomplete while it lacks one. Saving reads the window twice.
 - **Still open:** The tables alone exceed the limit. The stated capacities take 341 MiB of rows and 160 of window, this load's established records 260, and the hosts of used space and their
-  [isolated SYNs](bug-slow-https-scanner.md) about 400. Dropping established records would list clients, dropping SYNs would miss scanners without a mark, and a limit on the total would let a prober
+  [isolated SYNs](bug-slow-https-scanner.md) about 350. Dropping established records would list clients, dropping SYNs would miss scanners without a mark, and a limit on the total would let a prober
   measure the tables whose own limits are secret. Floods of a million destination prefixes add up to 256 MiB a family, which was not measured.
 - **Test:** `sodalis-detect/tests/memory.rs`, where `mixed_floods_stay_within_the_limit` is expected to fail. `reproductions/detection/mixed-floods-exceed-memory-limit.py` shows the resident memory.
