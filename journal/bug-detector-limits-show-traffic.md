@@ -16,7 +16,7 @@ Each is a policy in `experiments/sketch/limit-policies.patch`, on the real detec
 | `rows-up` | The limit on rows is a secret 1 to 1.5 times the stated one, and two thirds of that are new in each epoch. | SYN records: from 7,500 to 210,000 for one fill, and from 75,000 to 177,000 for 10 pairs of an early and a late fill. Guessing has 217,000. | It only raises the number of fills, because a pair cancels the constant part and the rest averages out. The rows take up to half more memory, and floods [already exceed](bug-mixed-floods-exceed-memory-limit.md) the limit. A range below the stated limit would lower the capacity. |
 | `warm-up` | No destination is flooded in its warm-up. | A heavy sender's rate: from 15,000 to 21,800, which is guessing | It closes that leak, but 5 of 57 tests fail: floods that run at a start are missed. |
 | `noise` | The flood threshold has three times the noise, with the same cut. | A /24 that varies: from 115,000 to 114,000, against 147,000 | No gain, and a test misses a growing flood. Noise above the cut would reach a threshold of zero. |
-| `floor` | Each noise floor gets a secret, constant mean of 0 to 3 records a source. | A /24's SYNs: from 109 to 177, against 173. A prober that subtracts a range without clients: from 143 to 152. | The second prober cancels the constant. The 57 tests pass, but by calculation the floor of sparse noise rises from 5 to as much as 16 samples, which drops attackers that the rule reports from 10. |
+| `floor` | Each noise floor gets a secret, constant mean of 0 to 3 records a source. | A /24's SYNs: from 109 to 177, against 173. A prober that subtracts a range without clients: from 143 to 152. | The second prober cancels the constant. The 57 tests pass, but by calculation the floor of sparse noise rises from 5 to as much as 15 samples, which drops attackers that the rule reports from 10. |
 
 So a limit that is equal at every member hides the traffic only if it is zero, which loses attackers.
 
