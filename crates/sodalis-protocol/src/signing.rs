@@ -142,7 +142,7 @@ impl<T: Statement> Signed<T> {
     /// Checks the signature with the signer's key in the statement's epoch.
     pub fn verify_signature(&self, consortium: &Consortium) -> Result<(), SignatureError> {
         let digest = self.compute_digest(consortium);
-        let keys = list_public_keys(&self.statement, consortium)?;
+        let keys = list_public_keys(&self.statement, consortium, Consortium::list_signing_keys)?;
         if !keys.iter().any(|key| key.is_valid_signature(digest, &self.signature)) {
             let (signer, epoch) = (self.get_signer(), self.get_epoch());
             return Err(SignatureError::Invalid { signer, epoch });
@@ -162,9 +162,10 @@ impl<T> Deref for Signed<T> {
 fn list_public_keys(
     statement: &impl Statement,
     consortium: &Consortium,
+    list_keys: fn(&Consortium, &Party, Epoch) -> Vec<PublicKey>,
 ) -> Result<Vec<PublicKey>, SignatureError> {
     let (signer, epoch) = (statement.get_signer(), statement.get_epoch());
-    let keys = consortium.list_signing_keys(&signer, epoch);
+    let keys = list_keys(consortium, &signer, epoch);
     if keys.is_empty() { Err(SignatureError::UnknownSigner { signer, epoch }) } else { Ok(keys) }
 }
 
@@ -181,13 +182,15 @@ impl Keyring {
         self.0.iter().find(|key| key.get_public_key() == public_key)
     }
 
-    /// Signs with the key that the configuration of the statement's epoch names.
+    /// Signs with the key that the configuration of the statement's epoch names. The successor in a
+    /// cancelled handover signs nothing more, because it would contradict the group that continues.
     pub fn sign_statement<T: Statement>(
         &self,
         statement: T,
         consortium: &Consortium,
     ) -> Result<Signed<T>, SignatureError> {
-        let public_keys = list_public_keys(&statement, consortium)?;
+        let public_keys =
+            list_public_keys(&statement, consortium, Consortium::list_effective_keys)?;
         let Some(key) = public_keys.into_iter().find_map(|key| self.find_key(key)) else {
             let (signer, epoch) = (statement.get_signer(), statement.get_epoch());
             return Err(SignatureError::MissingKey { signer, epoch });

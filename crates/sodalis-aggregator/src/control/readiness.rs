@@ -101,7 +101,7 @@ impl NodeContext {
         let next_epoch = self.replica.get_state().get_head().next_epoch;
         let keyring = self.keyring.borrow();
         for epoch in [next_epoch, consortium.get_epoch_at(group_millis).max(next_epoch)] {
-            let public_keys = consortium.list_signing_keys(&Party::Group(self.group), epoch);
+            let public_keys = consortium.list_effective_keys(&Party::Group(self.group), epoch);
             if public_keys.into_iter().all(|key| keyring.find_key(key).is_none()) {
                 return Err(ReadinessError::MissingKey(epoch));
             }

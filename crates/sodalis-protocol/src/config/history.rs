@@ -314,14 +314,22 @@ impl Consortium {
         })
     }
 
-    /// Returns the keys with which `party` may sign statements about `epoch`. The successor of a
+    /// Returns the keys with which `party` may sign new statements about `epoch`. The successor of a
     /// group signs for the epochs that its predecessor left open.
-    pub fn list_signing_keys(&self, party: &Party, epoch: Epoch) -> Vec<PublicKey> {
+    pub fn list_effective_keys(&self, party: &Party, epoch: Epoch) -> Vec<PublicKey> {
         let mut keys = Vec::from_iter(self.get_configuration(epoch).find_signing_key(party));
         if let Party::Group(group) = *party {
-            let handovers = self
-                .list_later_handovers(group, epoch)
-                .chain(self.list_cancelled_handovers(group, epoch));
+            let handovers = self.list_later_handovers(group, epoch);
+            keys.extend(handovers.map(|handover| handover.groups[group].signing_key));
+        }
+        keys
+    }
+
+    /// Returns the keys under which a statement of `party` about `epoch` is valid.
+    pub fn list_signing_keys(&self, party: &Party, epoch: Epoch) -> Vec<PublicKey> {
+        let mut keys = self.list_effective_keys(party, epoch);
+        if let Party::Group(group) = *party {
+            let handovers = self.list_cancelled_handovers(group, epoch);
             keys.extend(handovers.map(|handover| handover.groups[group].signing_key));
         }
         keys

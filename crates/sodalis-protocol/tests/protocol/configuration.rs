@@ -2,8 +2,11 @@
 
 use ipnet::IpNet;
 use sodalis_protocol::config::SignedConfiguration;
+use sodalis_protocol::ledger::{AbortReason, Decision, Vote};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Configuration, Consortium, GroupId, Party, PerGroup, SigningKey};
+use sodalis_protocol::{
+    Configuration, Consortium, GroupId, Keyring, Party, PerGroup, SignatureError, SigningKey,
+};
 
 const FIRST_RELEASE_HISTORY: &str =
     include_str!("../../../../fixtures/0.1.0/deployment/consortium.toml");
@@ -133,4 +136,29 @@ fn abandoned_version_is_covered_by_its_successor_and_approves_nothing() {
     assert_eq!(history.list_signing_keys(&party, epoch), first.list_signing_keys(&party, epoch));
     versions[0].configuration.monitored_prefix_count += 1;
     assert!(first.create_extension(&versions).is_err());
+}
+
+#[test]
+fn successor_in_a_cancelled_handover_signs_nothing_more() {
+    let first = TestConsortium::new(5).consortium;
+    let (epoch, group) = (TestConsortium::FIRST_EPOCH, GroupId::C);
+    let successor_key = TestConsortium::get_rotated_key(&Party::Group(group));
+    let mut handover = first.get_latest().create_successor(epoch + 1000);
+    handover.replaced_group = Some(group);
+    handover.groups.c.signing_key = successor_key.get_public_key();
+    let mut cancellation = handover.create_successor(epoch + 500);
+    (cancellation.base_version, cancellation.groups) = (Some(1), first.get_latest().groups.clone());
+    let mut signed = TestConsortium::sign_configuration(handover);
+    signed.signatures.as_mut().unwrap().c =
+        successor_key.sign_digest(signed.configuration.compute_hash());
+    let pending = first.create_extension(&[signed]).unwrap();
+    let cancelled =
+        pending.create_extension(&[TestConsortium::sign_configuration(cancellation)]).unwrap();
+
+    let keyring = Keyring::new([successor_key]);
+    let vote = Vote { epoch, group, decision: Decision::Abort(AbortReason::Timeout) };
+    let earlier_vote = keyring.sign_statement(vote.clone(), &pending).unwrap();
+    assert_eq!(earlier_vote.verify_signature(&cancelled), Ok(()));
+    let expected = SignatureError::MissingKey { signer: Party::Group(group), epoch };
+    assert_eq!(keyring.sign_statement(vote, &cancelled), Err(expected));
 }
