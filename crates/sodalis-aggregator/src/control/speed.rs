@@ -22,6 +22,10 @@ use crate::context::{NodeContext, create_peer};
 
 /// Divides the link and disk durations that are measured during an epoch, whose own load lengthens them.
 const LOAD_ALLOWANCE: u32 = 2;
+/// Bounds [`Meter::get_timeout_factor`].
+const MAX_TIMEOUT_FACTOR: u32 = 10;
+/// For both calls of a transfer. The measuring node cancels them earlier.
+const TRANSFER_CALL_TIMEOUT: Duration = PROBE_TIMEOUT.saturating_mul(MAX_TIMEOUT_FACTOR);
 /// With 20% loss, two of this many round trips wait for a retransmission in 97% of the probes.
 const ROUND_TRIP_COUNT: u32 = 24;
 /// Hashing `PAYLOAD` this many times takes about `MIN_HASH_DURATION` on a fast core.
@@ -92,7 +96,7 @@ pub async fn answer_transfer(
     attachments: Vec<Bytes>,
 ) -> Result<((), Vec<Bytes>), CallError> {
     let peer = create_peer(context.group, caller_address);
-    context.client.call_with_attachments(&peer, &Echo, attachments, PROBE_TIMEOUT).await
+    context.client.call_with_attachments(&peer, &Echo, attachments, TRANSFER_CALL_TIMEOUT).await
 }
 
 pub struct Meter<'a> {
@@ -124,16 +128,24 @@ impl<'a> Meter<'a> {
         }
     }
 
+    /// Multiplies the timeouts of the link and disk probes. The limits for a demotion rise on shared
+    /// cores, and a probe that ended before its limit would make any link or disk look acceptable.
+    pub fn get_timeout_factor(&self) -> f64 {
+        let factor = self.context.probes.own_speed.borrow().compute_contention_factor();
+        factor.min(MAX_TIMEOUT_FACTOR.into())
+    }
+
     /// Returns `None` if the node is cut off or was paused once, which is a matter of liveness.
     pub async fn measure_resources(&self, kind: RoundKind) -> Option<Measurement> {
         let is_loaded = self.context.compute_time_until_close().is_zero();
+        let factor = self.get_timeout_factor();
         let (links, cpu, disk) = tokio::join!(
             biased;
-            self.measure_links(is_loaded),
+            self.measure_links(is_loaded, factor),
             self.measure_cpu(kind),
-            self.measure_disk(),
+            self.measure_disk(factor),
         );
-        let mut measurement = (links.filter(|_| disk < PROBE_TIMEOUT))
+        let mut measurement = (links.filter(|_| disk < PROBE_TIMEOUT.mul_f64(factor)))
             .or(self.find_repeated_stall().map(|_| Measurement::default()))?;
         measurement[Resource::Disk] = disk;
         if is_loaded {
@@ -155,7 +167,7 @@ impl<'a> Meter<'a> {
     }
 
     /// Replaces a bad result by the better of two more, so that no stall or slow peer counts.
-    async fn measure_links(&self, is_loaded: bool) -> Option<Measurement> {
+    async fn measure_links(&self, is_loaded: bool, timeout_factor: f64) -> Option<Measurement> {
         let context = self.context;
         let roster = context.replica.get_state().get_roster(context.group).clone();
         let own_index = roster.nodes.iter().position(|node| node.name == context.name);
@@ -165,8 +177,9 @@ impl<'a> Meter<'a> {
         // With a single peer, its slow link would count as this node's.
         nodes.sort_by_key(|node| !node.is_usable());
         nodes.truncate(nodes.iter().filter(|node| node.is_usable()).count().max(2));
-        let mut links = (nodes.iter().cycle())
-            .map(|node| self.measure_link(create_peer(context.group, &node.address), is_loaded));
+        let mut links = (nodes.iter().cycle()).map(|node| {
+            self.measure_link(create_peer(context.group, &node.address), is_loaded, timeout_factor)
+        });
         if let Ok(Some(result)) = timeout(TOLERATED_STALL, links.next()?).await
             && result.is_acceptable()
         {
@@ -187,12 +200,18 @@ impl<'a> Meter<'a> {
     }
 
     /// Returns `None` if `peer` does not answer within `PROBE_TIMEOUT`, or a connection fails.
-    async fn measure_link(&self, peer: Peer, is_loaded: bool) -> Option<Measurement> {
+    async fn measure_link(
+        &self,
+        peer: Peer,
+        is_loaded: bool,
+        timeout_factor: f64,
+    ) -> Option<Measurement> {
         let client = &self.context.client;
         let call_control_echo = || client.call_rpc(&peer, &ControlEcho, PROBE_TIMEOUT);
         let (mut result, start_time) = (Measurement::default(), Instant::now());
         // A late epoch waits no longer once the link is known to be slow, but not cut off.
         let limit = 2 * LOAD_ALLOWANCE * Resource::LinkRate.get_acceptable_duration();
+        let limit = limit.mul_f64(timeout_factor);
         let is_conclusive = || is_loaded && start_time.elapsed() >= limit;
         tokio::select! {
             biased;
@@ -206,11 +225,12 @@ impl<'a> Meter<'a> {
         }
         let request = Transfer { caller_address: self.context.address.clone() };
         let payload = vec![Bytes::from_static(&PAYLOAD)];
-        let transfer = client.call_with_attachments(&peer, &request, payload, PROBE_TIMEOUT);
+        let transfer =
+            client.call_with_attachments(&peer, &request, payload, TRANSFER_CALL_TIMEOUT);
         // In a late epoch, it ends as soon as its duration suffices for a demotion.
         let transfer_timeout =
             if is_loaded { MEASUREMENT_TIMEOUT * 3 / 5 } else { MEASUREMENT_TIMEOUT };
-        timeout(transfer_timeout, transfer).await.ok().transpose().ok()?;
+        timeout(transfer_timeout.mul_f64(timeout_factor), transfer).await.ok().transpose().ok()?;
         result[Resource::LinkRate] = start_time.elapsed().saturating_sub(3 * first_round_trip);
         let is_conclusive = is_conclusive();
         let (start_time, mut count) = (Instant::now(), 1);
@@ -273,10 +293,14 @@ impl<'a> Meter<'a> {
     }
 
     /// A slow write is repeated once. A failed one counts by its time too: it makes the node unready.
-    async fn measure_disk(&self) -> Duration {
+    async fn measure_disk(&self, timeout_factor: f64) -> Duration {
         let measure_write = async || {
             let (start_time, probe) = (Instant::now(), &self.context.probes.disk);
-            let _ = timeout(MEASUREMENT_TIMEOUT, probe.write_probe(self.context)).await;
+            let _ = timeout(
+                MEASUREMENT_TIMEOUT.mul_f64(timeout_factor),
+                probe.write_probe(self.context),
+            )
+            .await;
             start_time.elapsed()
         };
         match measure_write().await {

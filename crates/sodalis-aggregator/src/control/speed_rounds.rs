@@ -27,6 +27,8 @@ const INITIAL_ALLOWANCE_FACTOR: u32 = 3;
 /// Where such epochs are usual, only one round in this many loads the cores.
 const CPU_LOAD_INTERVAL_ROUNDS: u64 = 6;
 const RECENT_EPOCH_COUNT: usize = 3;
+/// A loaded transfer's timeout is 2.5 times its limit, which leaves room for this and its round trips.
+const MAX_CONTENTION_GROWTH: f64 = 1.4;
 
 pub async fn measure_periodically(context: Arc<NodeContext>) {
     let timing = context.get_consortium().get_latest().timing;
@@ -129,10 +131,16 @@ async fn measure_while_demoted(context: &NodeContext, meter: &Meter<'_>) {
 
 async fn run_round(context: &NodeContext, meter: &Meter<'_>, round: Round) {
     let (start_time, generation) = (Instant::now(), context.get_own_roster().generation);
+    let timeout_factor = meter.get_timeout_factor();
     let mut measurement = meter.measure_resources(round.kind).await;
     // A lossy link can pass by chance, but then one of the probes has stalled.
+    let has_passed = |first: Measurement| Measurement(first.0.map(|it| it * 2 / 3)).is_acceptable();
+    // The timeouts may have been too short for the contention that this round has found.
+    let is_cut_short = |first: Measurement| {
+        first.compute_contention_factor() > timeout_factor * MAX_CONTENTION_GROWTH
+    };
     if round.kind == RoundKind::DuringEpoch
-        && measurement.is_none_or(|first| Measurement(first.0.map(|it| it * 2 / 3)).is_acceptable())
+        && measurement.is_none_or(|first| has_passed(first) || is_cut_short(first))
         && start_time.elapsed() > TOLERATED_STALL
     {
         // A new roster sends shards again, which would slow the probes of the healthy nodes.

@@ -58,6 +58,11 @@ impl Measurement {
     pub fn is_acceptable(&self) -> bool {
         Resource::ALL.iter().all(|&resource| self[resource] <= resource.get_acceptable_duration())
     }
+
+    /// Returns the factor by which the link and disk limits rise if this CPU probe is the median.
+    pub fn compute_contention_factor(&self) -> f64 {
+        compute_contention_factor(self[Resource::Cpu])
+    }
 }
 
 impl Index<Resource> for Measurement {
@@ -113,6 +118,11 @@ impl SpeedHistory {
 
     pub fn find_latest(&self) -> Option<Measurement> {
         self.latest.first().map(|(_, measurement)| *measurement)
+    }
+
+    /// Returns the largest [`Measurement::compute_contention_factor`] of the latest measurements.
+    pub fn compute_contention_factor(&self) -> f64 {
+        self.latest.iter().map(|(_, own)| own.compute_contention_factor()).fold(1.0, f64::max)
     }
 
     fn find_measurement(&self, round: Round) -> Option<Measurement> {
@@ -289,7 +299,7 @@ fn compute_limits(
     cpu_durations.resize(node_count.max(cpu_durations.len()), slowest);
     let cpu_median = find_median(cpu_durations.into_iter()).unwrap_or_default();
     // Where most nodes wait for a core, those waits scatter the link and disk probes too.
-    let contention = cpu_median.div_duration_f64(UNCONTENDED_CPU_DURATION).max(1.0) as u32;
+    let contention = compute_contention_factor(cpu_median) as u32;
     Measurement(Resource::ALL.map(|resource| {
         let acceptable = resource.get_acceptable_duration();
         if resource == Resource::Cpu {
@@ -298,6 +308,10 @@ fn compute_limits(
         let median = find_median(list_durations(resource)).unwrap_or_default();
         median.saturating_mul(DEMOTION_RATIO).max(acceptable.saturating_mul(contention))
     }))
+}
+
+fn compute_contention_factor(cpu_duration: Duration) -> f64 {
+    cpu_duration.div_duration_f64(UNCONTENDED_CPU_DURATION).max(1.0)
 }
 
 /// Returns the lower of two middle values, so that one of two nodes can count as slow.
