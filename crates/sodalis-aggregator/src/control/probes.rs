@@ -101,6 +101,8 @@ pub struct Probes {
     pub progress: EvaluationProgress,
     /// When this node's ledger last grew, or the node started.
     pub ledger_progress_time: Mutex<Option<Instant>>,
+    /// When this node last told another group that its own is new or restored.
+    pub empty_state_time: Mutex<Option<Instant>>,
 }
 
 impl Probes {

@@ -32,8 +32,10 @@ pub struct QueryRestoration;
 pub struct RestorationStatus {
     /// The end of the node's ledger, or of its group's final epochs if that is later.
     next_epoch: Epoch,
-    /// Whether the group is neither new nor restored, and so has the newest ledger.
+    /// Whether the group is neither new nor restored.
     has_continued: bool,
+    /// Whether it may have started from old disks. Otherwise a continued group has the newest ledger.
+    may_be_rolled_back: bool,
 }
 
 impl Rpc for QueryRestoration {
@@ -59,6 +61,19 @@ impl NodeContext {
         let (state, genesis) = (self.replica.get_state(), self.get_consortium().get_genesis());
         let first_epoch = state.get_open_epochs().get(&genesis.next_epoch);
         state.get_head() == genesis && first_epoch.is_none_or(|open| open.unsigned_entry.is_none())
+    }
+
+    /// Returns whether a majority of the voters has started with an earlier state since `next_epoch`
+    /// closed.
+    fn may_be_rolled_back(&self, next_epoch: Epoch) -> bool {
+        let Ok(now_millis) = self.get_group_millis() else { return true };
+        let find_epoch = |time: Option<Instant>| {
+            let millis = now_millis.saturating_sub(time?.elapsed().as_millis() as u64);
+            Some(self.get_consortium().get_epoch_at(millis))
+        };
+        let restarts = self.replica.get_majority_restarts();
+        let empty_time = restarts.last_without_log.max(*self.probes.empty_state_time.lock());
+        find_epoch(restarts.last) > find_epoch(empty_time).max(Some(next_epoch))
     }
 
     /// Returns whether this node's ledger has entries of which the replicated state knows nothing.
@@ -91,9 +106,15 @@ pub async fn answer_query(
     _: QueryRestoration,
 ) -> Result<RestorationStatus, CallError> {
     let next_epoch = context.get_current_state()?.get_head().next_epoch;
+    let next_epoch = next_epoch.max(context.ledger.get_head().next_epoch);
+    let has_continued = !context.is_state_empty();
+    if !has_continued {
+        *context.probes.empty_state_time.lock() = Some(Instant::now());
+    }
     Ok(RestorationStatus {
-        next_epoch: next_epoch.max(context.ledger.get_head().next_epoch),
-        has_continued: !context.is_state_empty(),
+        next_epoch,
+        has_continued,
+        may_be_rolled_back: context.may_be_rolled_back(next_epoch),
     })
 }
 
@@ -135,23 +156,30 @@ pub async fn wait_for_newest_ledger(context: &NodeContext) {
 }
 
 /// Returns the parties that may have results that this node lacks. There are none once it has the
-/// ledger of a group that has continued.
+/// ledger of a group that has continued, and only gateways if that group may be rolled back.
 async fn list_awaited_parties(context: &NodeContext) -> Vec<Party> {
     let query_group = async |group: GroupId| {
         let peers = context.list_live_peers(group);
         let query_node = |peer| context.client.call_rpc(peer, &QueryRestoration, QUERY_TIMEOUT);
         let statuses = join_all(peers.iter().map(query_node)).await.into_iter().flatten();
-        let status = statuses.max_by_key(|status| (status.next_epoch, status.has_continued));
+        let status = statuses.max_by_key(|status| {
+            (status.next_epoch, status.has_continued, status.may_be_rolled_back)
+        });
         (group, status.filter(|status| status.next_epoch <= context.ledger.get_head().next_epoch))
     };
     let mut queries = FuturesUnordered::from_iter(context.group.get_others().map(query_group));
-    let mut parties = Vec::new();
+    let (mut parties, mut has_continued_group) = (Vec::new(), false);
     while let Some((group, level_status)) = queries.next().await {
         match level_status {
-            Some(status) if status.has_continued => return Vec::new(),
-            Some(_) => {}
+            Some(status) if status.has_continued && !status.may_be_rolled_back => {
+                return Vec::new();
+            }
+            Some(status) => has_continued_group |= status.has_continued,
             None => parties.push(Party::Group(group)),
         }
+    }
+    if has_continued_group {
+        parties.clear();
     }
     let (consortium, next_epoch) = (context.get_consortium(), context.ledger.get_head().next_epoch);
     let configuration = consortium.get_configuration(context.get_wall_epoch());
