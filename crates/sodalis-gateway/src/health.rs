@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use serde::Serialize;
 use sodalis_collector::intake::{FlowHistory, Intake};
-use sodalis_protocol::Epoch;
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::ledger::{Entry, Status};
+use sodalis_protocol::{Epoch, Party};
 use tokio::time::Instant;
 
 use super::Gateway;
@@ -99,7 +99,7 @@ impl Gateway {
         health.withheld_epochs = is_withheld.then_some((first_epoch, entry.epoch));
     }
 
-    fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 11] {
+    fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 12] {
         let is_absent = self.result_health.lock().is_absent;
         let contradiction =
             self.ledger.get_contradiction().or(self.ledger.get_configuration_fork());
@@ -108,6 +108,7 @@ impl Gateway {
             ("groups_unreachable", self.check_groups()),
             ("catching_up", self.check_catch_up().err().map(|message| (message, true))),
             ("ledger_stalled", self.check_ledger_time()),
+            ("signing_key_missing", self.check_signing_key()),
             ("result_awaited", self.check_awaited_results()),
             ("collector_unreachable", check_collectors(intake)),
             ("no_flows", self.check_flows(intake)),
@@ -145,6 +146,18 @@ impl Gateway {
         } else {
             None
         }
+    }
+
+    fn check_signing_key(&self) -> Finding {
+        let consortium = self.get_consortium();
+        let configuration = consortium.get_configuration(self.get_current_epoch());
+        let public_key = configuration.find_signing_key(&Party::Member(self.member.clone()))?;
+        let message = format!(
+            "key_directory lacks the member's signing key of configuration version {}; run `sodalis \
+             keys issue` again",
+            configuration.version
+        );
+        self.keyring.borrow().find_key(public_key).is_none().then_some((message, true))
     }
 
     fn check_awaited_results(&self) -> Finding {

@@ -15,6 +15,7 @@ use jiff::Timestamp;
 use serde::Deserialize;
 use sodalis_blocklist::{Decision, DecisionFilter, DecisionLog, Poll};
 use sodalis_host::{Disk, ignore_not_found, write_durably};
+use sodalis_protocol::Digest;
 use sodalis_protocol::rpc::{decode_value, encode_value};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -25,6 +26,8 @@ use crate::Gateway;
 
 /// In the data directory.
 const DECISION_FILE: &str = "decisions-v1";
+/// Starts format 2, and precedes the log's hash and the log. Format 1 is only the log.
+const FORMAT_LINE: &str = "sodalis decisions 2\n";
 /// A response waits this long for the disk.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_BOUNCER_COUNT: usize = 4096;
@@ -84,7 +87,7 @@ pub async fn stream_decisions(
         let may_lack_bans = log.is_none() && !query.startup;
         let log = log.get_or_insert_with(|| read_log(&*disk));
         let encoded_log =
-            log.record_changes(&blocklist, may_lack_bans, time).then(|| encode_value(log));
+            log.record_changes(&blocklist, may_lack_bans, time).then(|| encode_log(log));
         let user_agent = headers.get(header::USER_AGENT).and_then(|value| value.to_str().ok());
         let bouncer_id = hasher.hash_one((client.ip(), user_agent, &filter));
         let connection_id = hasher.hash_one((client.port(), headers.get("x-forwarded-for")));
@@ -129,13 +132,57 @@ async fn write_log(gateway: &Gateway, bouncers: &Bouncers, bytes: Vec<u8>) -> io
     gateway.host.run_blocking(write).await
 }
 
+fn encode_log(log: &DecisionLog) -> Vec<u8> {
+    let bytes = encode_value(log);
+    [FORMAT_LINE.as_bytes(), &Digest::hash_bytes(FORMAT_LINE, &bytes).0, &bytes].concat()
+}
+
+fn decode_log(file: &[u8]) -> anyhow::Result<DecisionLog> {
+    let Some(rest) = file.strip_prefix(FORMAT_LINE.as_bytes()) else {
+        return Ok(decode_value(file)?);
+    };
+    match rest.split_first_chunk() {
+        Some((hash, bytes)) if *hash == Digest::hash_bytes(FORMAT_LINE, bytes).0 => {
+            Ok(decode_value(bytes)?)
+        }
+        _ => anyhow::bail!("the hash does not match the contents"),
+    }
+}
+
 fn read_log(disk: &dyn Disk) -> DecisionLog {
     let read_file = || match ignore_not_found(disk.read_file(DECISION_FILE))? {
-        Some(bytes) => anyhow::Ok(decode_value(&bytes)?),
+        Some(bytes) => decode_log(&bytes),
         None => Ok(DecisionLog::default()),
     };
     read_file().unwrap_or_else(|error| {
         tracing::error!(%error, "ignoring {DECISION_FILE}; bouncers may keep bans until they expire");
         DecisionLog::default()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns a file of format 1 with one ban: its prefix, change, three times and flood flag.
+    fn encode_first_format() -> Vec<u8> {
+        let (prefix, time): (ipnet::IpNet, i64) = ("45.1.2.3/32".parse().unwrap(), 1_800_000_000);
+        encode_value(&vec![(prefix, (0_u8, time, false, time + 600, time + 600))])
+    }
+
+    #[test]
+    fn log_of_format_1_is_read_and_rewritten_unchanged() {
+        let log = decode_log(&encode_first_format()).unwrap();
+        assert_eq!(encode_value(&decode_log(&encode_log(&log)).unwrap()), encode_first_format());
+    }
+
+    #[test]
+    fn log_with_any_inverted_bit_is_refused() {
+        let file = encode_log(&decode_log(&encode_first_format()).unwrap());
+        for bit_index in 0..8 * file.len() {
+            let mut damaged = file.clone();
+            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(decode_log(&damaged).is_err(), "bit_index={bit_index}");
+        }
+    }
 }

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use sodalis_collector::intake::{Intake, IntakeParameters};
 use sodalis_detect::MemberSettings;
 use sodalis_host::Host;
+use sodalis_protocol::SigningKey;
+use sodalis_protocol::testing::TestConsortium;
 use sodalis_simulation::world::run_simulation;
 use tokio::sync::watch;
 
@@ -99,5 +101,18 @@ fn ledger_that_stops_at_an_overdue_epoch_is_critical() {
                 expected
             );
         }
+    });
+}
+
+#[test]
+fn missing_signing_key_is_critical() {
+    run_simulation(0, async |world| {
+        let keys = TestConsortium::with_changes(5, |configuration| {
+            let member = configuration.members.values_mut().next().unwrap();
+            member.signing_key = SigningKey::from_seed([7; 32]).get_public_key();
+        });
+        let fixture = Fixture::start_with_keys(&world, keys, |_| {});
+        let intake = start_monitor(&fixture, false).await;
+        assert_eq!(list_problems(&fixture, &intake), [("signing_key_missing", true)]);
     });
 }
