@@ -27,7 +27,7 @@ pub use candidates::AnyResponse;
 pub use client::{Client, Transport};
 pub use clock_bounds::ClockBounds;
 pub use listener::{bind_listener, raise_descriptor_limit};
-pub use message::{CallError, Caller, ErrorClass, Message, Peer, Request};
+pub use message::{CallError, Caller, ConnectionFailure, ErrorClass, Message, Peer, Request};
 pub use rate_limiter::RateLimiter;
 pub use router::Router;
 pub use time_budget::TimeBudget;

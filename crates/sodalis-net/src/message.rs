@@ -77,9 +77,24 @@ pub(crate) fn count_bytes(parts: &[Bytes]) -> usize {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{cause}")]
+pub struct ConnectionFailure {
+    pub cause: String,
+    /// Whether a direct connection had completed its handshake, and so may have carried the request.
+    /// A tunnel's failure may be the forwarder's fault, and does not count.
+    pub was_established: bool,
+}
+
+impl From<&str> for ConnectionFailure {
+    fn from(cause: &str) -> Self {
+        Self { cause: cause.to_owned(), was_established: false }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CallError {
     #[error("connection failed: {0}")]
-    Connection(String),
+    Connection(ConnectionFailure),
     #[error("no response within {0} ms")]
     Timeout(u64),
     #[error("not authorized: {0}")]

@@ -21,7 +21,7 @@ use crate::limits::MAX_MESSAGE_BYTES;
 use crate::paths::Route;
 use crate::time_budget::run_within_budget;
 use crate::timeouts::*;
-use crate::{Backoff, CallError, Message};
+use crate::{Backoff, CallError, ConnectionFailure, Message};
 
 /// Dropping it closes the connection.
 pub struct Link {
@@ -67,7 +67,11 @@ impl LinkTask {
             let Err(error) = self.run_connection().await else { return };
             let address = &self.route.peer.address;
             tracing::debug!(address, forwarders = ?self.route.forwarders, %error, "connection failed");
-            self.calls.fail_calls(&CallError::Connection(format!("{address}: {error}")));
+            self.calls.fail_calls(&CallError::Connection(ConnectionFailure {
+                cause: format!("{address}: {error}"),
+                was_established: self.route.is_direct()
+                    && self.calls.get_socket_address().is_some(),
+            }));
             if !self.route.is_direct() {
                 return;
             }

@@ -359,7 +359,12 @@ async fn client_reconnects_after_a_server_restart() {
     let client = fixture.create_client(0);
     let call = fixture.start_blocked_call(&client, 0).await;
     fixture.server.take().unwrap().abort();
-    assert_error_contains(call.await.unwrap(), "connection failed");
+    let find_establishment = |error| match error {
+        Some(CallError::Connection(failure)) => Some(failure.was_established),
+        _ => None,
+    };
+    assert_eq!(find_establishment(call.await.unwrap().err()), Some(true));
+    assert_eq!(find_establishment(fixture.call_echo(&client, 0).await.err()), Some(false));
     fixture.start_server(ServerLimits::default()).await;
     fixture.call_echo(&client, 0).await.unwrap();
 }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use sodalis_net::paths::{Links, PathSelector, Route};
 use sodalis_net::timeouts::{CONNECT_TIMEOUT, CONNECTION_SILENCE_TIMEOUT, SILENCE_CHECK_INTERVAL};
-use sodalis_net::{CallError, Message, Peer, Request, Transport};
+use sodalis_net::{CallError, ConnectionFailure, Message, Peer, Request, Transport};
 use sodalis_protocol::rpc::Lane;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Duration, Instant, sleep_until, timeout};
@@ -78,9 +78,9 @@ impl SimulatedLinks {
         for peer in route.list_hops() {
             let machine = self.machine.world.find_machine(&peer.address);
             let machine = machine.filter(|machine| machine.identity.party == peer.party);
-            hops.0.push(
-                machine.ok_or(CallError::Connection(format!("no server at {}", peer.address)))?,
-            );
+            hops.0.push(machine.ok_or(CallError::Connection(
+                format!("no server at {}", peer.address).as_str().into(),
+            ))?);
         }
         let connection = Arc::new(Connection {
             lane,
@@ -192,10 +192,10 @@ impl Connection {
         };
         outcome.ok_or_else(|| {
             self.failure.cancel();
-            CallError::Connection(format!(
-                "{}: refused, reset or silent",
-                self.get_server().address
-            ))
+            CallError::Connection(ConnectionFailure {
+                cause: format!("{}: refused, reset or silent", self.get_server().address),
+                was_established: self.session.initialized() && self.directions[0].0.0.len() == 2,
+            })
         })
     }
 

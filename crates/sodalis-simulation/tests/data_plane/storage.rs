@@ -24,7 +24,7 @@ const GROUP_A: [&str; 3] = ["a1", "a2", "a3"];
 
 fn block_method(cluster: &Cluster, blocked_method: &'static str) {
     cluster.set_interceptor(move |_, method, _| match method == blocked_method {
-        true => Err(CallError::Connection("blocked".to_owned())),
+        true => Err(CallError::Connection("blocked".into())),
         false => Ok(()),
     });
 }
@@ -182,7 +182,7 @@ fn shard_is_not_lost_at_the_first_answer_after_a_long_outage() {
                     .is_some_and(|time: Instant| time.elapsed() > Duration::from_millis(300))
             };
             if !is_open {
-                return Err(CallError::Connection("blocked".to_owned()));
+                return Err(CallError::Connection("blocked".into()));
             }
             first_fetch_time.get_or_insert_with(Instant::now);
             Ok(())
@@ -347,7 +347,7 @@ fn epoch_ends_although_a_group_stops_after_the_other_two_have_committed() {
         cluster.set_interceptor(|machine, method, _| {
             let is_blocked =
                 method == StoreBody::METHOD && machine.identity.party == Party::Group(C);
-            if is_blocked { Err(CallError::Connection("blocked".to_owned())) } else { Ok(()) }
+            if is_blocked { Err(CallError::Connection("blocked".into())) } else { Ok(()) }
         });
         let _uploads = cluster.start_all_uploads();
         sleep(Duration::from_secs(2)).await;
@@ -364,7 +364,7 @@ fn epoch_that_waits_behind_a_stalled_one_is_published() {
             let is_blocked = method == StoreBody::METHOD
                 && machine.identity.party == Party::Group(C)
                 && start_time.elapsed() < Duration::from_millis(18_500);
-            if is_blocked { Err(CallError::Connection("blocked".to_owned())) } else { Ok(()) }
+            if is_blocked { Err(CallError::Connection("blocked".into())) } else { Ok(()) }
         });
         let _uploads = cluster.start_all_uploads();
         sleep(Duration::from_secs(10)).await;

@@ -69,6 +69,8 @@ struct ShardUpload {
     transmission_limiter: RateLimiter,
     /// Whether the last call to the current node ended with [`CallError::Connection`].
     is_disconnected: bool,
+    /// The calls whose connection failed after it was established.
+    reset_count: u32,
     backoff: Backoff,
 }
 
@@ -124,6 +126,7 @@ impl GroupUpload {
                 f64::from(BURST_TRANSMISSION_COUNT - 1),
             ),
             is_disconnected: false,
+            reset_count: 0,
             backoff: backoff.clone(),
         };
         Self {
@@ -185,12 +188,14 @@ impl GroupUpload {
     pub fn handle_shard_result(&mut self, shard: usize, result: Result<Name, CallError>) {
         let upload = &mut self.shards[shard];
         // Of consecutive connection errors, the first may have carried the shard. The others normally
-        // fail to connect, and `backoff` limits the rest.
+        // fail to connect, and `reset_count` limits the rest, without delaying a move to another node.
         let is_disconnected = matches!(result, Err(CallError::Connection(_)));
         if !(is_disconnected && upload.is_disconnected) {
             upload.count_transmission();
         }
         upload.is_disconnected = is_disconnected;
+        let is_reset = matches!(&result, Err(CallError::Connection(it)) if it.was_established);
+        upload.reset_count += u32::from(is_reset);
         match result {
             Ok(node) => {
                 upload.state = ShardState::Sent { node, poll_index: self.poll_index };
@@ -201,6 +206,10 @@ impl GroupUpload {
                 if let ShardState::InFlight { node, .. } = upload.state.clone() {
                     upload.state = ShardState::Sent { node, poll_index: self.poll_index };
                 }
+            }
+            Err(_) if is_reset && upload.reset_count >= BURST_TRANSMISSION_COUNT => {
+                upload.state = ShardState::Unsent;
+                self.route_shard(shard, SHARD_RESEND_INTERVAL);
             }
             Err(_) => {
                 upload.state = ShardState::Unsent;
@@ -336,8 +345,7 @@ impl GroupUpload {
 
 #[cfg(test)]
 mod tests {
-    mod known_bugs;
-
+    use sodalis_net::ConnectionFailure;
     use sodalis_net::timeouts::{MAX_RETRY_DELAY, MIN_RETRY_DELAY};
     use sodalis_protocol::testing::{TestConsortium, create_roster};
 
@@ -443,10 +451,31 @@ mod tests {
         let mut upload = start_upload();
         for _ in 0..100 {
             tokio::time::advance(take_delays(&mut upload, 0)[0]).await;
-            upload.handle_shard_result(0, Err(CallError::Connection("reset".to_owned())));
+            upload.handle_shard_result(0, Err(CallError::Connection("refused".into())));
         }
         assert!(take_delays(&mut upload, 0)[0] <= MAX_RETRY_DELAY);
         assert_eq!(upload.shards[0].transmission_count, 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn group_that_resets_each_connection_gets_a_bounded_number_of_transmissions() {
+        const INTERVAL_COUNT: u32 = 4;
+        let mut upload = start_upload();
+        let deadline = Instant::now() + INTERVAL_COUNT * SHARD_RESEND_INTERVAL;
+        let mut transmission_count = 0;
+        while let Some(&delay) = take_delays(&mut upload, 0).first()
+            && Instant::now() + delay < deadline
+        {
+            tokio::time::advance(delay).await;
+            // The group reads the whole shard, and then resets the connection.
+            transmission_count += 1;
+            let failure = ConnectionFailure { cause: "reset".to_owned(), was_established: true };
+            upload.handle_shard_result(0, Err(CallError::Connection(failure)));
+        }
+        assert!(
+            transmission_count <= BURST_TRANSMISSION_COUNT + INTERVAL_COUNT,
+            "the group draws the shard beyond its limit: transmission_count={transmission_count}"
+        );
     }
 
     #[tokio::test(start_paused = true)]
