@@ -18,8 +18,24 @@ The node's peaks were up to 35 MiB, and the gateway's 120 with its [reserve](gat
 and in database caches of at most 8 MiB. So the rest of the resident memory is mimalloc's, which assigns chunks of 32 MiB to one class of sizes each.
 
 Wrong guess: that it is only the freed pages, which are kept for four hours. With `MIMALLOC_PURGE_DELAY=250`, the same load on busier cores
-had a node at 129 MiB and a gateway at 309 after 15 minutes, of which 246 were huge pages. That leaves partly used pages, which was not confirmed. No other
-setting or allocator was tried. An earlier gateway [levelled off](gateway-memory.md#after-the-window-is-full) after 11 minutes without faults.
+had a node at 129 MiB and a gateway at 309 after 15 minutes, of which 246 were huge pages. That leaves partly used pages, which was not confirmed. An earlier gateway [levelled off](gateway-memory.md#after-the-window-is-full) after 11 minutes without faults.
+
+## Failed attempts
+
+Each variant ran on a part of one cluster's processes, for 7 minutes of network, pause and disk faults. These are the means of the resident MiB, after 1 minute and at the end.
+
+| Layout | Variant | Node | Gateway |
+| --- | --- | --- | --- |
+| Default | None | 222, 299 | 301, 351 |
+| | No huge pages | 210, 262 | 283, 350 |
+| | The same, and a purge every 8 s | 215, 232 | 260, 316 |
+| | No huge pages, no retained full pages, and reclamation across threads | 227, 297 | 247, 305 |
+| Reduced | None | 127, 152 | 269, 335 |
+| | `mi_collect` between two closes, after each growth by a fifth | 124, 155 | 285, 323 |
+| | The same, without huge pages | 100, 132 | 224, 286 |
+
+No variant is flat, and each has only two or three processes, so none was kept. No other allocator was tried.
+`reproductions/operator/resident-memory-grows.py` shows the growth.
 
 ## The leak on a hung disk
 

@@ -244,6 +244,8 @@ pub enum FaultKind {
     PowerLoss,
     Replacement,
     ClockJump,
+    /// A node's clock is outside the validity of the certificates.
+    DistantClock,
     Partition,
     OneWayPartition,
     PacketLoss,

@@ -14,8 +14,11 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 
-use crate::cluster::configuration_change::run_configuration_change;
+use crate::cluster::configuration_change::{
+    run_configuration_change, run_refused_version, run_version_faults,
+};
 use crate::cluster::large_groups::run_learner_loss;
+use crate::cluster::machine_conditions::{run_clocks_ahead, run_shared_cores, run_starvation};
 use crate::cluster::scenarios::{self, NODE_DEGRADATIONS, NODE_LOSSES};
 use crate::faults::Fault;
 use crate::world::{RunReport, World, run_simulation};
@@ -39,6 +42,18 @@ pub enum Scenario {
     /// One node of each group has a slow listening port, a hung disk or a clock that is days wrong;
     /// every epoch must be complete.
     HiddenFaults,
+    /// All nodes share their cores, and one in each of several groups has a slow listening port or
+    /// disk; every epoch must be complete.
+    SharedCores,
+    /// Whole groups are starved of CPU time; the next epoch must be complete.
+    Starvation,
+    /// The clocks of two groups are ahead for a while; the next epoch must be complete.
+    ClocksAhead,
+    /// One node of each group misses a key rotation or its version, or has a full disk; every epoch
+    /// must be complete.
+    VersionFaults,
+    /// Nodes lose their disks beside a version that they have refused; every epoch must be complete.
+    RefusedVersion,
     /// Two groups, or some members and a group, lose packets or cannot reach each other; every epoch
     /// must be complete.
     Partitions,
@@ -112,6 +127,11 @@ impl Scenario {
                 scenarios::run_node_faults(world.clone(), &Fault::draw_slow_faults(&world)).await
             }
             Self::HiddenFaults => scenarios::run_node_faults(world, scenarios::HIDDEN_FAULTS).await,
+            Self::SharedCores => run_shared_cores(world).await,
+            Self::Starvation => run_starvation(world).await,
+            Self::ClocksAhead => run_clocks_ahead(world).await,
+            Self::VersionFaults => run_version_faults(world).await,
+            Self::RefusedVersion => run_refused_version(world).await,
             Self::Partitions => scenarios::run_partitions(world).await,
             Self::GatewayFaults => scenarios::run_gateway_faults(world).await,
             Self::ConfigurationChange => run_configuration_change(world).await,

@@ -49,6 +49,31 @@ fn node_in_each_group_that_answers_but_cannot_work_fails_no_epoch() {
 }
 
 #[test]
+fn slow_ports_and_disks_on_shared_cores_fail_no_epoch() {
+    check_scenario(Scenario::SharedCores, 1);
+}
+
+#[test]
+fn first_epoch_after_starvation_is_complete() {
+    check_scenario(Scenario::Starvation, 1);
+}
+
+#[test]
+fn first_epoch_after_two_groups_clocks_were_ahead_is_complete() {
+    check_scenario(Scenario::ClocksAhead, 1);
+}
+
+#[test]
+fn node_in_each_group_that_misses_a_rotation_fails_no_epoch() {
+    check_scenario(Scenario::VersionFaults, 1);
+}
+
+#[test]
+fn empty_disk_beside_a_refused_version_fails_no_epoch() {
+    check_scenario(Scenario::RefusedVersion, 1);
+}
+
+#[test]
 fn partition_between_two_parties_fails_no_epoch() {
     check_scenario(Scenario::Partitions, 1);
 }

@@ -28,6 +28,8 @@ const LINK_DELAYS_MS: [u64; 7] = [10, 40, 90, 150, 300, 700, 1500];
 const SYNC_DELAYS_MS: [i64; 5] = [20, 80, 300, 1500, 5000];
 /// The last is within the two days by which a new certificate is backdated.
 const CLOCK_OFFSETS_MS: [i64; 6] = [80, 150, 400, 900, 7000, 3_600_000];
+/// Before a new certificate's validity, and after it.
+const DISTANT_CLOCK_DAYS: [i64; 2] = [-3, 800];
 const GROUP_SUBNET_COUNT: u8 = 3;
 const DISK_BYTES: u64 = 1 << 30;
 /// The dynamic linker expands `$LIB`.
@@ -117,8 +119,12 @@ impl Machine {
                 fill_disk(&self.disk_directory, repair_ms, recorder)?;
                 Ok(format!("{DISK_BYTES} bytes"))
             }
-            FaultKind::ClockJump => {
-                let offset_seconds = if self.random.random() { 3600 } else { -3600 };
+            FaultKind::ClockJump | FaultKind::DistantClock => {
+                let offset_seconds = match kind {
+                    FaultKind::DistantClock => self.choose_value(&DISTANT_CLOCK_DAYS) * 86_400,
+                    _ if self.random.random() => 3600,
+                    _ => -3600,
+                };
                 self.set_clock_offset(offset_seconds * 1000)?;
                 recorder.sleep_until(repair_ms);
                 self.set_clock_offset(0)?;

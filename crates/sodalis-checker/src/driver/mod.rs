@@ -91,7 +91,7 @@ pub struct RunOptions {
 pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
     ensure!(
         options.namespaces || !options.rounds.iter().any(|round| round.needs_namespaces()),
-        "the rounds node-machines, all-machines, site, blackout, link-delays and new-version need --namespaces"
+        "the rounds node-machines, all-machines, site, blackout, link-delays, distant-clocks, clocks-ahead and new-version need --namespaces"
     );
     ensure!(
         options.fault_library.is_some()

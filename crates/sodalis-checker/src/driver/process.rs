@@ -150,6 +150,16 @@ impl ManagedProcess {
         self.record_recovery(FaultKind::ClockJump, start_ms, recorder)
     }
 
+    /// Steps the running process's wall clock by `offset_ms`, and back at `repair_ms`.
+    pub fn step_clock(&self, offset_ms: i64, repair_ms: u64, recorder: &Recorder) -> Result<()> {
+        let (start_ms, machine) =
+            (recorder.get_time_ms(), self.machine.as_ref().context("no --namespaces")?);
+        machine.set_clock_offset(offset_ms)?;
+        recorder.sleep_until(repair_ms);
+        machine.set_clock_offset(0)?;
+        self.record_recovery(FaultKind::ClockJump, start_ms, recorder)
+    }
+
     /// Lets the process run only for `STARVATION_SLICE_MS` at a time, until `repair_ms`.
     fn starve_process(&self, repair_ms: u64, recorder: &Recorder) -> Result<()> {
         let start_ms = recorder.get_time_ms();

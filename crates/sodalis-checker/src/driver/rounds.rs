@@ -30,6 +30,7 @@ pub const PROCESS_FAULTS: [FaultKind; 6] = [
 pub const DELAY_FAULTS: [FaultKind; 4] =
     [FaultKind::Pause, FaultKind::Pause, FaultKind::Pause, FaultKind::Starvation];
 pub const MEMBER_FAULT_COUNT: usize = 2;
+const HOUR_MS: i64 = 3_600_000;
 
 /// Faults that overlap. The next round starts when all processes are healthy.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -72,6 +73,10 @@ pub enum Round {
     LinkDelays,
     /// Restarts as many with wrong clocks, which are corrected after three to five epochs
     WrongClocks,
+    /// The clock of one node in each group is days outside the validity of the certificates
+    DistantClocks,
+    /// All clocks of two groups are an hour ahead, for three to five epochs
+    ClocksAhead,
     /// One node in each group has a slow listening port, a delayed link, or a slow or hung disk
     SlowNodes,
     /// Starts a configuration version while one node in each group and one gateway have full disks
@@ -82,6 +87,7 @@ impl Round {
     pub fn needs_namespaces(self) -> bool {
         use Round::{AllMachines, Blackout, LinkDelays, NewVersion, NodeMachines, Site};
         matches!(self, NodeMachines | AllMachines | Site | Blackout | LinkDelays | NewVersion)
+            || matches!(self, Self::DistantClocks | Self::ClocksAhead)
     }
 }
 
@@ -178,6 +184,18 @@ impl Driver {
                 let faults = self.plan_time_faults(&groups, FaultKind::ClockJump);
                 return self.apply_plan(&faults, |process, _, repair_ms, recorder| {
                     process.restart_with_wrong_clock(repair_ms, recorder)
+                });
+            }
+            Round::DistantClocks => {
+                let nodes = self.choose_nodes(&groups);
+                create_faults(nodes, &[FaultKind::DistantClock], self.choose_long_interval())
+            }
+            Round::ClocksAhead => {
+                let nodes = groups.into_iter().choose_multiple(&mut self.random, 2).concat();
+                let faults =
+                    create_faults(nodes, &[FaultKind::ClockJump], self.choose_long_interval());
+                return self.apply_plan(&faults, |process, _, repair_ms, recorder| {
+                    process.step_clock(HOUR_MS, repair_ms, recorder)
                 });
             }
             Round::SlowNodes => self.plan_slow_nodes(&groups),

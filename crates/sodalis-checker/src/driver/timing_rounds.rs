@@ -74,7 +74,7 @@ impl Driver {
     }
 
     /// Returns a time that starts within an epoch from now, and lasts for three to five epochs.
-    fn choose_long_interval(&mut self) -> Range<u64> {
+    pub(super) fn choose_long_interval(&mut self) -> Range<u64> {
         let start_ms = self.recorder.get_time_ms() + self.random.random_range(0..self.epoch_ms);
         start_ms..start_ms + self.random.random_range(3 * self.epoch_ms..5 * self.epoch_ms)
     }

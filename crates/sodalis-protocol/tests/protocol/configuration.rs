@@ -157,7 +157,7 @@ fn successor_in_a_cancelled_handover_signs_nothing_more() {
 
     let keyring = Keyring::new([successor_key]);
     let vote = Vote { epoch, group, decision: Decision::Abort(AbortReason::Timeout) };
-    let earlier_vote = keyring.sign_statement(vote.clone(), &pending).unwrap();
+    let earlier_vote = keyring.sign_statement(vote, &pending).unwrap();
     assert_eq!(earlier_vote.verify_signature(&cancelled), Ok(()));
     let expected = SignatureError::MissingKey { signer: Party::Group(group), epoch };
     assert_eq!(keyring.sign_statement(vote, &cancelled), Err(expected));

@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use super::scenarios::{NODE_LOSSES, disrupt_gateways, disrupt_one_node_per_group};
 use super::{Cluster, ClusterShape};
+use crate::faults::Fault;
 use crate::world::{Machine, World};
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
@@ -54,6 +55,51 @@ pub async fn run_configuration_change(world: World) {
         disrupt_gateways(&cluster, FAULT_END_TIME),
     );
     cluster.check_promises(FIRST_EPOCH..cluster.get_current_epoch() + 2).await;
+}
+
+/// While a group's key is rotated, one node of each group lacks the key, ignores new versions, or
+/// has a full disk. No epoch fails or leaves out a member.
+pub async fn run_version_faults(world: World) {
+    let shape = ClusterShape::draw_shape(&world);
+    let initial = TestConsortium::new(shape.member_count).consortium;
+    let rotated_party = Party::Group(world.draw_item(&GroupId::ALL));
+    let changed = create_changed_consortium(&initial, &rotated_party);
+    let cluster = Cluster::create_machines(&world, shape, changed.clone());
+    let machines = world.list_machines();
+    machines.iter().for_each(|machine| cluster.install_consortium(machine, &initial));
+    let mut full_nodes = Vec::new();
+    for node in GroupId::ALL.map(|group| cluster.draw_node(group)) {
+        match world.draw_number(0..3) {
+            0 => full_nodes.push(node),
+            1 if node.identity.party == rotated_party => {
+                node.conditions.send_modify(|it| it.lacks_rotated_key = true);
+            }
+            _ => node.conditions.send_modify(|it| it.ignores_versions = true),
+        }
+    }
+    machines.iter().for_each(Machine::start_process);
+    join_all(GroupId::ALL.map(|group| cluster.wait_for_group(group))).await;
+    full_nodes.iter().for_each(|node| node.file_system.lock().is_full = true);
+    let time = world.draw_millis(0..=MAX_INSTALLATION_MILLIS);
+    sleep(time.saturating_sub(world.get_elapsed_time())).await;
+    machines.iter().for_each(|machine| cluster.install_consortium(machine, &changed));
+    cluster.check_promises(FIRST_EPOCH..CHANGE_EPOCH + 2).await;
+}
+
+/// The nodes of one group install a version too late, and refuse it. They then lose their disks, one
+/// at a time. No epoch fails or leaves out a member.
+pub async fn run_refused_version(world: World) {
+    let cluster = Cluster::start_machines(&world, ClusterShape::draw_shape(&world));
+    let group = world.draw_item(&GroupId::ALL);
+    let refused = create_changed_consortium(&cluster.shared.consortium, &Party::Group(group));
+    cluster.wait_for_result(CHANGE_EPOCH).await;
+    cluster.nodes[group].iter().for_each(|node| cluster.install_consortium(node, &refused));
+    for _ in 0..2 {
+        sleep(world.draw_millis(3_000..=13_000)).await;
+        Fault::EmptyDisk.inject_into(&cluster.draw_node(group), world.draw_millis(0..=3_000)).await;
+        cluster.wait_for_group(group).await;
+    }
+    cluster.check_promises(FIRST_EPOCH..cluster.get_current_epoch() + 1).await;
 }
 
 /// Appends a version that adds a member and rotates the key of `rotated_party`.

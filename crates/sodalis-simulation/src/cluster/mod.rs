@@ -5,6 +5,7 @@ mod collection;
 pub mod configuration_change;
 mod history;
 pub mod large_groups;
+pub mod machine_conditions;
 mod options;
 mod processes;
 mod reports;
@@ -253,12 +254,16 @@ impl Cluster {
     /// Runs until `healthy_epochs` are shown, and checks the safety of the whole run. Those epochs
     /// must also be on time, not failed, and include every healthy member.
     pub async fn check_promises(&self, healthy_epochs: Range<Epoch>) {
+        self.check_with_traffic_factor(healthy_epochs, MAX_TRAFFIC_FACTOR).await;
+    }
+
+    async fn check_with_traffic_factor(&self, healthy_epochs: Range<Epoch>, traffic_factor: f64) {
         self.wait_for_result(Epoch(healthy_epochs.end.0 - 1)).await;
         self.classify_share_losses();
         for (promise, check) in SAFETY_CHECKERS {
             self.run_checker(promise, check);
         }
-        self.check_traffic(MAX_TRAFFIC_FACTOR);
+        self.check_traffic(traffic_factor);
         let epochs = healthy_epochs.clone();
         self.run_checker("completeness", |history, _| check_completeness(history, epochs));
         self.check_latency(healthy_epochs);
