@@ -143,7 +143,7 @@ pub fn get_baseline_vector(record: &FlowRecord) -> Option<Vector> {
 }
 
 #[inline]
-fn has_small_packets(record: &FlowRecord) -> bool {
+pub fn has_small_packets(record: &FlowRecord) -> bool {
     let max_bytes = count_packets(record).saturating_mul(MAX_SMALL_PACKET_BYTES);
     record.bytes.is_some_and(|bytes| bytes <= max_bytes)
 }
@@ -163,25 +163,15 @@ pub fn is_used_space_probe(record: &FlowRecord) -> bool {
     }
 }
 
-/// Returns whether the established TCP `record` is a short connection to a login service, or a
-/// sample of any connection to one.
-#[inline(always)]
-pub fn is_login(record: &FlowRecord) -> bool {
-    let (packets, flags) = (count_packets(record), record.tcp_flags.unwrap_or(0));
-    record.dst_port.is_some_and(is_login_port)
-        && has_small_packets(record)
-        && if flags & SYN == 0 { packets <= 2 } else { LOGIN_PACKETS.contains(&packets) }
-}
-
 #[inline(always)]
 pub fn is_login_port(port: u16) -> bool {
     matches!(port, 22 | 23 | 2222 | 2323 | 3389 | 5900)
 }
 
-/// Returns whether the TCP `record` has the start or the end of its connection.
+/// Returns whether the TCP `record` has the start of its connection, and whether it has the end.
 #[inline]
-pub fn is_connection_boundary(record: &FlowRecord) -> bool {
-    record.tcp_flags.unwrap_or(0) & (SYN | FIN | RST) != 0
+pub fn find_connection_boundaries(record: &FlowRecord) -> [bool; 2] {
+    [SYN, FIN | RST].map(|flags| record.tcp_flags.unwrap_or(0) & flags != 0)
 }
 
 /// Returns the flood vector that `record` would belong to if its destination were flooded.

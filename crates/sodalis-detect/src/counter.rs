@@ -19,8 +19,8 @@ use sodalis_sketch::{Flag, Vector};
 
 use crate::address::{AddressFamily, Ipv4, Ipv6, RangeSet};
 use crate::classify::{
-    count_packets, get_baseline_vector, get_vector, is_connection_boundary, is_established,
-    is_login, is_probe, is_server_data, is_syn, is_used_space_probe,
+    count_packets, find_connection_boundaries, get_baseline_vector, get_vector, has_small_packets,
+    is_established, is_login_port, is_probe, is_server_data, is_syn, is_used_space_probe,
 };
 use crate::feeds::{FeedRecorder, FeedRun};
 use crate::flushes::EndTimes;
@@ -29,10 +29,12 @@ use crate::short_timeouts::ShortTimeouts;
 const _: () = assert!(cfg!(target_endian = "little"), "observations are sent as little-endian");
 
 const IS_PROBE: u8 = 0x80;
-/// Takes the place of [`IS_PROBE`] in a [`Login`].
-const IS_BOUNDARY: u8 = IS_PROBE;
 const IS_UNUSED: u8 = 0x40;
 const NEEDS_BASELINE: u8 = 0x20;
+/// These three replace the bits above in a [`Login`].
+const HAS_END: u8 = IS_PROBE;
+const HAS_START: u8 = IS_UNUSED;
+const HAS_LARGE_PACKETS: u8 = NEEDS_BASELINE;
 /// The index of the vector, or this whole mask for none.
 const VECTOR_INDEX_MASK: u8 = 0x1f;
 
@@ -138,7 +140,7 @@ fn create_observation<F: AddressFamily>(
     }
 }
 
-/// A record for which [`is_login`] holds.
+/// An established TCP record to a port for which [`is_login_port`] holds.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
 pub struct Login<Observation> {
@@ -148,9 +150,20 @@ pub struct Login<Observation> {
 }
 
 impl<Host: Copy, Address: Copy> Login<Observation<Host, Address>> {
-    /// Returns whether [`is_connection_boundary`] holds for the record.
+    pub fn has_start(self) -> bool {
+        self.observation.class & HAS_START != 0
+    }
+
+    pub fn has_end(self) -> bool {
+        self.observation.class & HAS_END != 0
+    }
+
     pub fn is_boundary(self) -> bool {
-        self.observation.class & IS_BOUNDARY != 0
+        self.has_start() || self.has_end()
+    }
+
+    pub fn has_large_packets(self) -> bool {
+        self.observation.class & HAS_LARGE_PACKETS != 0
     }
 }
 
@@ -463,8 +476,12 @@ impl<F: AddressFamily> Space<F> {
         let mut class = vector.map_or(VECTOR_INDEX_MASK, |vector| vector as u8);
         if is_established {
             counts.add_established_host(source);
-            if is_login(record) {
-                let class = class | if is_connection_boundary(record) { IS_BOUNDARY } else { 0 };
+            if record.dst_port.is_some_and(is_login_port) {
+                let [has_start, has_end] = find_connection_boundaries(record);
+                let class = class
+                    | (u8::from(has_start) * HAS_START)
+                    | (u8::from(has_end) * HAS_END)
+                    | (u8::from(!has_small_packets(record)) * HAS_LARGE_PACKETS);
                 counts.logins.push(Login {
                     observation: create_observation::<F>(record, (source, destination), class),
                     source_port: record.src_port.unwrap_or(0),

@@ -6,6 +6,7 @@
 
 mod attempt;
 mod candidate;
+mod connections;
 mod early_hosts;
 mod isolated_syns;
 mod login_credit;
@@ -37,6 +38,7 @@ use crate::table::{Detail, Table};
 use crate::voter::Voter;
 use attempt::{Attempt, AttemptKind, TrailingWindow};
 use candidate::{CAPACITY_FACTOR, Candidate, get_min_attempt_count};
+use connections::Connections;
 use early_hosts::EarlyHosts;
 use isolated_syns::IsolatedSyns;
 use spoofed_range::compute_attempt_floor;
@@ -118,6 +120,8 @@ pub struct UsedSpace<F: AddressFamily> {
     first_syns: HashMap<F::Host, FirstSyn<F>>,
     #[serde(skip)]
     isolated_syns: IsolatedSyns<F>,
+    #[serde(skip)]
+    connections: Connections<F>,
     /// The sources of the epoch's established records that preceded their host's second SYN.
     #[serde(skip)]
     early_hosts: EarlyHosts<F>,
@@ -172,6 +176,10 @@ impl<F: AddressFamily> UsedSpace<F> {
     }
 
     pub fn add_login(&mut self, login: Login<FamilyObservation<F>>, rules: &Rules) {
+        let is_full = self.estimate_byte_count() >= self.limits[1];
+        let Some(login) = self.connections.add_record(login, self.clock, is_full) else {
+            return self.overflow_count += usize::from(is_full);
+        };
         let observation = login.observation;
         let row = Row::from_probe(&observation);
         let mut attempt = Attempt::new(row, Some(login.source_port), self.clock);
@@ -362,6 +370,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         // The tables and the vectors may be half empty.
         let byte_count = self.candidates.len() * size_of::<(u64, Candidate<F>)>()
             + self.first_syns.len() * size_of::<(F::Host, FirstSyn<F>)>()
+            + self.connections.count_bytes()
             + self.samples.len() * TargetSample::BYTE_COUNT
             + self.attempt_count * size_of::<Attempt<F>>();
         byte_count + byte_count / 2
@@ -479,6 +488,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         let mut attempt_count = 0;
         let client_lifetime = CLIENT_LIFETIME_SECONDS.div_ceil(rules.epoch_seconds);
         let (https_lifetime, window) = (get_https_lifetime(rules), self.get_window(rules));
+        self.connections.expire_connections(window);
         let mut isolated_syns = Vec::new();
         self.first_syns.retain(|&host, syn| {
             if has_spoofed_flood && is_spoofed_row(&syn.to_attempt(host).row, spoofed) {
@@ -526,6 +536,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         self.draw_limit(key, rules);
         while self.estimate_byte_count() >= self.limits[1] {
             self.first_syns.clear();
+            self.connections = Connections::default();
             self.candidates.retain(|_, candidate| candidate.attempts.len() >= min_count);
             self.samples.retain(|(host, _), _| self.candidates.contains_key(host));
             self.attempt_count =

@@ -155,6 +155,46 @@ fn samples_of_long_sessions_hide_no_whole_connections() {
     assert!(is_reported(&mut Member::default(), connections.chain(samples)));
 }
 
+/// Returns the epochs that report `connection_count` concurrent connections, of which each has one record
+/// in each epoch, with the next of `packet_counts`.
+fn list_epochs_of_cut_connections(connection_count: u16, packet_counts: &[u64]) -> Vec<u16> {
+    let record_count = packet_counts.len() as u16;
+    list_reported_epochs(record_count, |epoch_index| {
+        let start_flag = if epoch_index == 0 { SYN } else { 0 };
+        let end_flag = if epoch_index == record_count - 1 { FIN } else { 0 };
+        let (flags, packets) =
+            (start_flag | end_flag | ACK | PSH, packet_counts[usize::from(epoch_index)]);
+        let create_record = |index| FlowRecord {
+            duration_millis: Some(5000),
+            ..create_login(index % 20, index, flags, packets)
+        };
+        (0..connection_count).map(create_record).collect()
+    })
+}
+
+#[test]
+fn long_sessions_that_an_active_timeout_cuts_are_no_brute_force() {
+    for connection_count in [20, 500] {
+        for packet_counts in
+            [&[25, 12, 200, 700][..], &[25, 1, 2, 300, 2], &[200, 2], &[40, 21], &[4, 2]]
+        {
+            let epochs = list_epochs_of_cut_connections(connection_count, packet_counts);
+            assert_eq!(epochs, [0; 0], "{connection_count} connections of {packet_counts:?}");
+        }
+    }
+}
+
+#[test]
+fn brute_force_that_an_active_timeout_cuts_is_reported_at_its_end() {
+    for connection_count in [16, 500] {
+        for packet_counts in [&[15, 5][..], &[8, 8], &[10, 1], &[14, 3, 2, 3, 3, 4], &[40, 20]] {
+            let epochs = list_epochs_of_cut_connections(connection_count, packet_counts);
+            let expected = [packet_counts.len() as u16 - 1];
+            assert_eq!(epochs, expected, "{connection_count} connections of {packet_counts:?}");
+        }
+    }
+}
+
 #[test]
 fn monitor_of_any_size_is_in_use_from_its_fourth_round() {
     for target_count in [48, 64, 65, 100, 1000, 20_000] {
