@@ -422,6 +422,16 @@ enum DiskState {
 /// Restarts `groups` after five submissions were acknowledged, which the third voter of each never
 /// had. Returns the epoch's status and number of contributors.
 fn restart_after_acknowledgements(groups: &[GroupId], disks: [DiskState; 2]) -> (Status, usize) {
+    restart_with_clock_offset(groups, disks, 0, Duration::ZERO)
+}
+
+/// The first of `groups` starts with clocks that are off by `offset_millis`, and `lead` before the rest.
+fn restart_with_clock_offset(
+    groups: &[GroupId],
+    disks: [DiskState; 2],
+    offset_millis: i64,
+    lead: Duration,
+) -> (Status, usize) {
     let mut outcome = None;
     run_simulation(0, async |world| {
         let shape = ClusterShape { member_count: 8, ..ClusterShape::SMALLEST };
@@ -444,7 +454,14 @@ fn restart_after_acknowledgements(groups: &[GroupId], disks: [DiskState; 2]) -> 
                 DiskState::Old => *node.file_system.lock() = snapshot,
             }
         }
-        groups.into_iter().flatten().for_each(Machine::start_process);
+        for node in groups[0] {
+            node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
+            node.start_process();
+        }
+        if !lead.is_zero() {
+            sleep(lead).await;
+        }
+        groups[1..].iter().copied().flatten().for_each(Machine::start_process);
         sleep(Duration::from_secs(30)).await;
         let results = cluster.list_results(&cluster.gateways[0]);
         let result = results.iter().find(|result| result.epoch == epoch);
@@ -467,6 +484,57 @@ fn groups_that_roll_back_acknowledged_submissions_fail_the_epoch() {
             let message = format!("{groups:?} with {disks:?} dropped acknowledged submissions");
             assert_eq!(outcome, (Status::Failed, 0), "{message}");
         }
+    }
+}
+
+#[test]
+fn clocks_that_are_behind_hide_no_loss_of_acknowledged_submissions() {
+    for disks in [[DiskState::Old; 2], [DiskState::Empty; 2]] {
+        for (offset_millis, lead_seconds) in [(-60_000, 3), (-3_600_000, 5), (-2_500, 4)] {
+            let lead = Duration::from_secs(lead_seconds);
+            let outcome = restart_with_clock_offset(&GroupId::ALL[..2], disks, offset_millis, lead);
+            assert_eq!(outcome, (Status::Failed, 0), "{disks:?}, offset_millis={offset_millis}");
+        }
+    }
+}
+
+#[test]
+fn group_that_once_started_with_clocks_ahead_returns_from_empty_or_old_disks() {
+    for is_empty in [true, false] {
+        run_simulation(0, async |world| {
+            let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+            let (nodes, others) = (&cluster.nodes.a, list_nodes(&cluster, &GroupId::ALL[1..]));
+            let set_offset = |offset_millis| {
+                for node in nodes {
+                    node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
+                }
+            };
+            others.iter().for_each(|node| node.cut_power());
+            set_offset(3_600_000);
+            sleep(Duration::from_secs(5)).await;
+            set_offset(0);
+            others.iter().for_each(Machine::start_process);
+            cluster.wait_for_result(cluster.get_current_epoch() + 2).await;
+            let backups =
+                Vec::from_iter(nodes.iter().map(|it| it.file_system.lock().take_backup()));
+            // Each absence changes the roster twice.
+            for node in nodes {
+                node.cut_power();
+                sleep(Duration::from_secs(3)).await;
+                node.start_process();
+                sleep(Duration::from_secs(7)).await;
+            }
+            for (node, backup) in nodes.iter().zip(backups) {
+                node.cut_power();
+                *node.file_system.lock() = if is_empty { FileSystem::default() } else { backup };
+            }
+            nodes.iter().for_each(Machine::start_process);
+            let epoch = cluster.get_current_epoch() + 3;
+            cluster.wait_for_result(epoch).await;
+            let results = cluster.list_results(&cluster.gateways[0]);
+            let status = results.iter().find(|result| result.epoch == epoch).unwrap().status;
+            assert_eq!(status, Status::Published, "is_empty={is_empty}");
+        });
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use sodalis_consensus::ReplicaStatus;
 use sodalis_protocol::epoch::{
     EvaluationQueue, GroupState, Planner, Record, Roster, RosterNode, StallDetector, StatementSet,
@@ -15,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::ledger_sync::{adopt_stored_entries, publish_adopted_entries};
 use super::log_loss::LogLossGuard;
 use super::progress::{compute_stall_timeout, detect_stalls};
-use super::statements::send_statement_sets;
+use super::statements::{RosterConflict, send_statement_sets};
 use crate::context::NodeContext;
 
 /// The resolution of deadlines. Everything else reacts to events.
@@ -36,15 +37,15 @@ pub async fn lead_group(
         while status.wait_for(|status| status.is_leader).await.is_ok() {
             tracing::info!("leading group {}", context.group);
             let statement_set = watch::Sender::new(StatementSet::default());
-            let guard = LogLossGuard::new(process_start_time);
+            let (guard, conflicts) = (LogLossGuard::new(process_start_time), Mutex::default());
             tokio::select! {
                 biased;
                 _ = status.wait_for(|status| !status.is_leader) => {}
                 () = hand_over_if_unusable(&context) => {}
-                () = send_statement_sets(&context, statement_set.subscribe()) => {}
+                () = send_statement_sets(&context, statement_set.subscribe(), &conflicts) => {}
                 () = adopt_stored_entries(&context) => {}
                 () = guard.collect_final_entries(&context) => {}
-                () = propose_records(&context, &store, &statement_set, &guard, &last_timeline) => {}
+                () = propose_records(&context, &store, &statement_set, &guard, &conflicts, &last_timeline) => {}
             }
         }
     };
@@ -82,6 +83,7 @@ async fn propose_records(
     store: &watch::Sender<StatementStore>,
     statement_set: &watch::Sender<StatementSet>,
     guard: &LogLossGuard,
+    conflicts: &Mutex<Vec<RosterConflict>>,
     last_timeline: &watch::Sender<Option<Timeline>>,
 ) {
     let elected_at = Instant::now();
@@ -117,7 +119,7 @@ async fn propose_records(
             Err(error) if last_error.as_ref() == Some(&error) => {}
             Err(error) => tracing::error!("cannot sign: {}", last_error.insert(error)),
         }
-        let mut records = Vec::new();
+        let (mut records, conflicts) = (Vec::new(), std::mem::take(&mut *conflicts.lock()));
         // A version that the consortium has refused must not reach the roster, which never drops one.
         if let Some((unix_millis, limited_millis)) = times
             && context.check_past_versions().is_ok()
@@ -132,17 +134,16 @@ async fn propose_records(
             if stalls.compute_idle_duration(now) > compute_stall_timeout(context) / 2 {
                 queue.clear();
             }
-            let roster = state
-                .get_roster(context.group)
-                .plan_successor(&observations, &consortium, roster_millis)
+            let committed = state.get_roster(context.group);
+            let roster = (conflicts.into_iter())
+                .filter(|&(sent, _)| sent == committed.generation)
+                .filter_map(|(_, known)| committed.renew_after_conflict(known))
+                .max_by_key(|roster| roster.generation)
+                .or_else(|| committed.plan_successor(&observations, &consortium, roster_millis))
                 .or_else(|| {
-                    state
-                        .get_roster(context.group)
-                        .renew_after_restart(guard.get_restart_millis(), roster_millis)
+                    committed.renew_after_restart(guard.get_restart_millis(), roster_millis)
                 });
-            roster
-                .iter()
-                .for_each(|roster| log_node_changes(state.get_roster(context.group), roster));
+            roster.iter().for_each(|roster| log_node_changes(committed, roster));
             records.extend(roster.map(|roster| Record::SetRoster { group: context.group, roster }));
             records.extend(plan_compaction(context, &state, &status));
             let planner = Planner {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use sodalis_net::timeouts::{IDLE_STATEMENT_INTERVAL, STATEMENT_INTERVAL, STATEMENT_TIMEOUT};
 use sodalis_net::{CallError, Caller, Peer};
 use sodalis_protocol::epoch::{StatementReceipt, StatementSet, StatementStore};
@@ -14,9 +15,16 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::context::{NodeContext, create_peer};
 
+/// A generation of this group's roster, and that of another one which a recipient has kept instead.
+pub type RosterConflict = (u64, u64);
+
 /// Sends every new statement set to all voters of the other groups, so that whichever of them leads
 /// next already has it. Repeats it periodically, which replaces retries.
-pub async fn send_statement_sets(context: &NodeContext, mut sets: watch::Receiver<StatementSet>) {
+pub async fn send_statement_sets(
+    context: &NodeContext,
+    mut sets: watch::Receiver<StatementSet>,
+    conflicts: &Mutex<Vec<RosterConflict>>,
+) {
     let mut calls = FuturesUnordered::new();
     let mut receipts = BTreeMap::<Peer, StatementReceipt>::new();
     loop {
@@ -29,7 +37,11 @@ pub async fn send_statement_sets(context: &NodeContext, mut sets: watch::Receive
             let next_epoch = receipts.get(&peer).map(|receipt| receipt.next_epoch);
             set.last_entry.take_if(|entry| Some(entry.epoch) < next_epoch);
             calls.push(async move {
-                (context.client.call_rpc(&peer, &set, STATEMENT_TIMEOUT).await, peer, send_time)
+                let response = context.client.call_rpc(&peer, &set, STATEMENT_TIMEOUT).await;
+                if let Ok(StatementReceipt { conflicting_generation: Some(known), .. }) = response {
+                    conflicts.lock().push((set.roster.generation, known));
+                }
+                (response, peer, send_time)
             });
         }
         loop {
@@ -97,5 +109,10 @@ pub async fn receive_statement_set(
     Ok(StatementReceipt {
         next_epoch: state.get_head().next_epoch,
         leader_address: status.get_leader_node().map(|leader| leader.address.clone()),
+        conflicting_generation: store.borrow().find_conflicting_generation(
+            sender,
+            &set.roster,
+            &state,
+        ),
     })
 }

@@ -98,6 +98,17 @@ impl Roster {
         })
     }
 
+    /// Returns a copy that supersedes `generation`, which another group has from this group's lost log.
+    ///
+    /// That group may be faulty, so it can change no version, nor make later generations overflow into one.
+    pub fn renew_after_conflict(&self, generation: u64) -> Option<Self> {
+        let half_range = 1 << (TIME_BITS - 1);
+        let is_valid = (self.generation..=self.generation | (half_range - 1)).contains(&generation)
+            && generation & half_range == 0;
+        (is_valid && !self.nodes.is_empty())
+            .then(|| Self { generation: generation + 1, ..self.clone() })
+    }
+
     /// Returns the newest configuration version that the roster's author knew.
     pub fn get_configuration_version(&self) -> u32 {
         (self.generation >> TIME_BITS) as u32

@@ -57,6 +57,18 @@ impl StatementStore {
         Ok(())
     }
 
+    /// Returns the highest generation of a known roster of `sender` that `roster` does not supersede.
+    pub fn find_conflicting_generation(
+        &self,
+        sender: GroupId,
+        roster: &Roster,
+        state: &GroupState,
+    ) -> Option<u64> {
+        let known = [&self.rosters[sender], state.get_roster(sender)].into_iter();
+        let conflicts = known.filter(|it| it.generation >= roster.generation && ***it != *roster);
+        conflicts.map(|it| it.generation).max()
+    }
+
     /// Keeps the statements that this node signed itself, for `group`.
     pub fn insert_own_statement_set(&mut self, group: GroupId, statement_set: &StatementSet) {
         self.restart_epochs[group] = statement_set.restart_epoch;

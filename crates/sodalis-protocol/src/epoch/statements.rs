@@ -67,6 +67,8 @@ pub struct StatementReceipt {
     /// The first epoch that is not final at the receiver.
     pub next_epoch: Epoch,
     pub leader_address: Option<String>,
+    /// The generation of another roster of the sender, which the receiver keeps instead of this one.
+    pub conflicting_generation: Option<u64>,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]

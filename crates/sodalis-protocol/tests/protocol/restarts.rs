@@ -26,3 +26,18 @@ fn renewed_roster_replaces_the_one_that_a_group_has_lost() {
     }
     assert_eq!(**receiver.state.get_roster(GroupId::B), renewed_roster);
 }
+
+#[test]
+fn conflict_that_a_faulty_group_reports_changes_no_configuration_version() {
+    let nodes = sodalis_protocol::testing::create_roster(1, &[]).nodes;
+    let create_roster =
+        |version, millis| Roster::default().create_successor(nodes.clone(), version, millis);
+    let renew_roster = |version, millis| {
+        create_roster(2, 1_000).renew_after_conflict(create_roster(version, millis).generation)
+    };
+    assert_eq!(renew_roster(2, 1_000), Some(create_roster(2, 1_001)));
+    assert_eq!(renew_roster(2, 9_000), Some(create_roster(2, 9_001)));
+    for (version, millis) in [(2, 999), (1, 9_000), (3, 9_000), (2, 1 << 45), (2, u64::MAX)] {
+        assert_eq!(renew_roster(version, millis), None, "version={version}, millis={millis}");
+    }
+}
