@@ -186,6 +186,9 @@ impl Gateway {
         if heads.iter_by_group().filter(|(_, head)| is_reached(head)).count() < 2 {
             return Err("the ledger has not caught up with two groups since the start".to_owned());
         }
+        if self.ledger.is_refilling() {
+            return Err("the ledger was corrupt, and is being refilled".to_owned());
+        }
         Ok(())
     }
 

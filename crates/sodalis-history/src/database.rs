@@ -1,14 +1,15 @@
 //! A redb file that is opened at its first use, and again after an error.
 
-use std::io::ErrorKind::{InvalidData, UnexpectedEof};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
 use redb::{ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sodalis_host::Disk;
+use sodalis_host::{Disk, is_database_corruption};
+use tokio::sync::watch;
 
 const CACHE_BYTES: usize = 8 << 20;
 const COMPRESSION_LEVEL: i32 = 1;
@@ -24,6 +25,9 @@ pub(crate) struct Database {
     path: &'static str,
     create_tables: fn(&WriteTransaction) -> Result<(), redb::TableError>,
     handle: RwLock<Option<redb::Database>>,
+    has_opened: AtomicBool,
+    /// Set if a file that was in use has been replaced by an empty one, until its owner clears it.
+    pub is_replaced: watch::Sender<bool>,
 }
 
 impl Database {
@@ -32,11 +36,29 @@ impl Database {
         path: &'static str,
         create_tables: fn(&WriteTransaction) -> Result<(), redb::TableError>,
     ) -> Self {
-        Self { disk, path, create_tables, handle: RwLock::default() }
+        let (handle, has_opened, is_replaced) = Default::default();
+        Self { disk, path, create_tables, handle, has_opened, is_replaced }
     }
 
     pub fn read_snapshot<T>(&self, read: impl FnOnce(&ReadTransaction) -> Result<T>) -> Result<T> {
         self.use_handle(|database| read(&database.begin_read()?))
+    }
+
+    /// Like [`Self::read_snapshot`], but fails while `is_replaced` is set.
+    pub fn read_for_client<T>(
+        &self,
+        read: impl FnOnce(&ReadTransaction) -> Result<T>,
+    ) -> Result<T> {
+        let output = self.use_handle(|database| {
+            let is_replaced = *self.is_replaced.borrow();
+            (!is_replaced).then(|| read(&database.begin_read()?)).transpose()
+        })?;
+        output.with_context(|| format!("{} was corrupt, and is being rebuilt", self.path))
+    }
+
+    pub async fn wait_for_replacement(&self) {
+        // The sender lives as long as `self`.
+        let _ = self.is_replaced.subscribe().wait_for(|is_replaced| *is_replaced).await;
     }
 
     /// Applies `change` atomically and durably.
@@ -71,20 +93,18 @@ impl Database {
     }
 
     fn open_or_replace(&self) -> Result<redb::Database> {
-        let is_corruption = |error: &redb::Error| match error {
-            redb::Error::Io(error) => matches!(error.kind(), InvalidData | UnexpectedEof),
-            error => matches!(error, redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_)),
-        };
         let database = match self.open_file() {
-            Err(error) if is_corruption(&error) => {
+            Err(error) if is_database_corruption(&error) => {
                 tracing::error!(%error, "{0} is corrupt; moving it to {0}.corrupt", self.path);
                 self.disk.rename_file(self.path, &format!("{}.corrupt", self.path))?;
+                self.is_replaced.send_replace(self.has_opened.load(Ordering::Relaxed));
                 self.open_file()?
             }
             result => result?,
         };
         let format: u32 = read_metadata(&database.begin_read()?, FORMAT_KEY)?;
         ensure!(format <= FORMAT_VERSION, "it has format {format}, which a later release wrote");
+        self.has_opened.store(true, Ordering::Relaxed);
         Ok(database)
     }
 

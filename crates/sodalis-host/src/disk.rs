@@ -5,6 +5,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use crate::checked_file::CheckedFile;
+
 /// Blocking file operations. Paths are relative to the data directory and separated by `/`.
 pub trait Disk: Send + Sync + 'static {
     /// Durably creates `directory` and its parents, if they do not exist.
@@ -159,8 +161,8 @@ impl Disk for SystemDisk {
         path: &str,
         builder: &redb::Builder,
     ) -> Result<redb::Database, redb::DatabaseError> {
-        self.open_private_file(path, false)?;
-        let database = builder.create(self.root.join(path))?;
+        let file = CheckedFile::new(self.open_private_file(path, false)?);
+        let database = builder.create_with_backend(file)?;
         self.sync_path(path.rsplit_once('/').map_or("", |(directory, _)| directory))?;
         Ok(database)
     }

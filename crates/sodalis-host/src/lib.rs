@@ -3,6 +3,7 @@
 //! Server code reaches the operating system only through [`Host`], `sodalis-net` and
 //! `tokio::time`. That makes a whole cluster runnable, deterministically, in one thread.
 
+mod checked_file;
 mod config_file;
 mod cpu_share;
 mod disk;

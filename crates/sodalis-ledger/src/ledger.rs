@@ -57,6 +57,8 @@ pub(crate) struct Storage {
     /// that of `entries`, and is held while `head` changes.
     unsaved_entries: Mutex<Vec<Entry>>,
     next_saved_epoch: Mutex<Epoch>,
+    /// The highest head from before a loss of the database.
+    lost_head_epoch: Mutex<Epoch>,
     /// Is set until every entry and cached body is on the disk.
     write_error: watch::Sender<Option<String>>,
     /// Wakes [`Ledger::save_continuously`].
@@ -123,6 +125,11 @@ impl Ledger {
     /// It moves back only if the database becomes corrupt.
     pub fn get_head(&self) -> ChainHead {
         *self.storage.head.borrow()
+    }
+
+    /// Returns whether the head has moved back, and has not yet returned.
+    pub fn is_refilling(&self) -> bool {
+        self.get_head().next_epoch < *self.storage.lost_head_epoch.lock()
     }
 
     /// Waits until the head is past `epoch`.
@@ -306,6 +313,7 @@ impl Storage {
             is_write_behind: AtomicBool::new(false),
             unsaved_entries: Mutex::default(),
             next_saved_epoch: Mutex::default(),
+            lost_head_epoch: Mutex::default(),
             write_error: watch::Sender::default(),
             save_request: Notify::new(),
             backfill_request: Notify::new(),
@@ -339,9 +347,15 @@ impl Storage {
         let genesis = self.consortium.borrow().get_genesis();
         let (store, summary) = EntryStore::open_on_disk(&*self.host.get_disk(), genesis.hash)?;
         let body_ids = summary.body_hashes.into_iter().map(|(epoch, hash)| BodyId { epoch, hash });
-        *self.next_saved_epoch.lock() =
-            summary.last_entry.as_ref().map_or(genesis, Entry::get_head).next_epoch;
-        let unsaved_entries = self.unsaved_entries.lock();
+        let saved_epoch = summary.last_entry.as_ref().map_or(genesis, Entry::get_head).next_epoch;
+        let mut unsaved_entries = self.unsaved_entries.lock();
+        if saved_epoch < std::mem::replace(&mut *self.next_saved_epoch.lock(), saved_epoch) {
+            // After a gap, readers would take the lost entries for expired ones.
+            unsaved_entries.clear();
+            let head_epoch = self.head.borrow().next_epoch;
+            let mut lost_head_epoch = self.lost_head_epoch.lock();
+            *lost_head_epoch = head_epoch.max(*lost_head_epoch);
+        }
         if unsaved_entries.is_empty() {
             self.publish_head(summary.last_entry, body_ids);
         }
@@ -364,7 +378,7 @@ impl Storage {
         first_epoch: Epoch,
         max_count: usize,
     ) -> Result<Vec<Entry>, LedgerError> {
-        let unsaved: Vec<_> = (self.unsaved_entries.lock().iter())
+        let mut unsaved: Vec<_> = (self.unsaved_entries.lock().iter())
             .skip_while(|entry| entry.epoch < first_epoch)
             .take(max_count)
             .cloned()
@@ -374,6 +388,8 @@ impl Storage {
         }
         let stored =
             self.use_store(|store| store.read_entries(first_epoch, max_count, MAX_BATCH_BYTES))?;
+        // Opening the database may have moved the head back.
+        unsaved.retain(|entry| entry.epoch < self.head.borrow().next_epoch);
         Ok(if stored.is_empty() { unsaved } else { stored })
     }
 

@@ -181,7 +181,12 @@ impl Frontend {
     async fn record_blocklist_events(&self) -> Infallible {
         let mut versions = self.blocklist.follow_versions();
         loop {
-            let version = versions.wait_for_confirmed().await;
+            let version = tokio::select! {
+                version = versions.wait_for_confirmed() => version,
+                () = self.events.log.wait_for_replacement() => {
+                    self.blocklist.follow_versions().wait_for_confirmed().await
+                }
+            };
             let log = self.events.log.clone();
             let read = move || log.find_next_listed_epoch();
             // The gateway was stopped or cut off, or could not write the log.

@@ -57,6 +57,13 @@ impl History {
 
 impl Frontend {
     pub(super) async fn index_results(&self) -> Infallible {
+        loop {
+            self.index_until_replacement().await;
+            self.history.is_loaded.send_replace(false);
+        }
+    }
+
+    async fn index_until_replacement(&self) {
         let index = self.history.addresses.clone();
         let next_epoch = self
             .retry_storage_job("read the address history", move || index.read_next_epoch())
@@ -66,8 +73,11 @@ impl Frontend {
         let mut cursor = EntryCursor::new(self.gateway.get_ledger(), next_epoch);
         loop {
             self.history.is_loaded.send_replace(listed_epoch < Some(cursor.get_next_epoch()));
-            let (result, skipped) =
-                self.wait_for_published(&mut cursor, "the address history").await;
+            let (result, skipped) = tokio::select! {
+                biased;
+                () = self.history.addresses.wait_for_replacement() => return,
+                next = self.wait_for_published(&mut cursor, "the address history") => next,
+            };
             let index = self.history.addresses.clone();
             let add_sources = move || index.add_sources(result.epoch, &result.sources, skipped);
             self.retry_storage_job("extend the address history", add_sources).await;

@@ -157,7 +157,7 @@ pub async fn find_entry(gateway: &Gateway, selector: &str) -> ApiResult<Entry> {
             ))
         })?),
     };
-    ledger.read_entry(epoch).await?.ok_or_else(|| match catch_up {
+    ledger.read_entry(epoch).await?.ok_or_else(|| match catch_up.and(gateway.check_catch_up()) {
         Ok(()) => {
             ApiError::from_missing_resource(format!("no verified result for epoch {selector}"))
         }
@@ -194,10 +194,10 @@ pub async fn list_epochs(
     let end_epoch = ledger.get_head().next_epoch;
     Ok(stream_response(JSON_LINES, |body| async move {
         let mut remaining_count = query.limit.unwrap_or(usize::MAX);
-        while remaining_count > 0
-            && cursor.get_next_epoch() < end_epoch
-            && let Some(entry) = cursor.read_next().await?
-        {
+        while remaining_count > 0 && cursor.get_next_epoch() < end_epoch {
+            let Some(entry) = cursor.read_next().await? else {
+                return api.frontend.gateway.check_catch_up().map_err(anyhow::Error::msg);
+            };
             if let Some(document) = api.find_document(&entry, query.summary).await? {
                 document.send_to_body(&body, "", "\n").await?;
                 remaining_count -= 1;

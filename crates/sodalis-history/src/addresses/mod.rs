@@ -97,9 +97,17 @@ impl AddressIndex {
         Self { database, timing, retained_epoch_count, pending: Mutex::default() }
     }
 
-    /// Returns the first epoch that the file lacks.
+    /// Discards the epochs in memory, and returns the first epoch that the file lacks.
     pub fn read_next_epoch(&self) -> Result<Epoch> {
+        *self.pending.lock() = PendingRows::default();
+        self.database.is_replaced.send_replace(false);
         Ok(self.read_stored_epochs()?.end)
+    }
+
+    /// Waits until a corrupt file has been replaced. Until [`Self::read_next_epoch`], queries then
+    /// fail, and [`Self::add_sources`] has no effect.
+    pub async fn wait_for_replacement(&self) {
+        self.database.wait_for_replacement().await;
     }
 
     /// Adds the `sources` of a published `epoch`, which follows all earlier ones. The results of
@@ -111,6 +119,9 @@ impl AddressIndex {
         sources: &[Source],
         missing_epochs: Option<Range<Epoch>>,
     ) -> Result<()> {
+        if *self.database.is_replaced.borrow() {
+            return Ok(());
+        }
         self.flush_if_due(epoch)?;
         let rows = sources.iter().flat_map(|source| {
             let counts = ReleaseCounts {
@@ -164,6 +175,10 @@ impl AddressIndex {
         all_missing.extend(missing_epochs);
         all_missing.retain(|missing| missing.end > first_epoch);
         self.database.commit_change(|transaction| {
+            // A new file must not start with these epochs, because the earlier ones would be skipped.
+            if *self.database.is_replaced.borrow() {
+                return Ok(());
+            }
             write_metadata(transaction, MISSING_EPOCHS_KEY, &all_missing)?;
             let mut blocks = transaction.open_table(BLOCKS)?;
             blocks.retain_in(..(first_day, 0), |_, _| false)?;
@@ -189,7 +204,7 @@ impl AddressIndex {
             let rows = pending.rows[start..].iter().copied().take_while(is_inside);
             (pending.epochs.clone(), pending.missing_epochs.clone(), Vec::from_iter(rows))
         };
-        self.database.read_snapshot(|transaction| {
+        self.database.read_for_client(|transaction| {
             let mut epochs: Range<Epoch> = read_metadata(transaction, EPOCHS_KEY)?;
             // A flush may have stored the pending rows since they were copied.
             let mut pending_rows = (pending_epochs.end > epochs.end).then_some(pending_rows);

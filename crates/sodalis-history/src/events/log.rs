@@ -80,8 +80,15 @@ impl EventLog {
     ) -> Result<EventId> {
         self.use_tracker(|tracker| {
             tracker.record_blocklist(blocklist, now);
-            self.commit_listings(tracker, next_epoch)
+            let last_id = self.commit_listings(tracker, next_epoch)?;
+            self.database.is_replaced.send_replace(false);
+            Ok(last_id)
         })
+    }
+
+    /// Waits until a corrupt file has been replaced. Readers then fail until [`Self::record_blocklist`].
+    pub async fn wait_for_replacement(&self) {
+        self.database.wait_for_replacement().await;
     }
 
     /// Appends the events of an `epoch` that no recorded blocklist has covered. `blocklist` is the
@@ -157,7 +164,7 @@ impl EventLog {
     /// Returns the first retained events after `after_id`.
     pub fn read_batch(&self, after_id: EventId) -> Result<EventBatch> {
         let served_id = self.load_served_id()?;
-        let mut batch = self.database.read_snapshot(|snapshot| read_batch(snapshot, after_id))?;
+        let mut batch = self.database.read_for_client(|snapshot| read_batch(snapshot, after_id))?;
         batch.is_after_lost_event |= after_id > served_id;
         if !batch.is_after_lost_event {
             self.mark_served(batch.last_id);
@@ -175,7 +182,7 @@ impl EventLog {
     /// `time`, but retains earlier ones.
     pub fn find_cursor_at(&self, time: Timestamp) -> Result<Option<EventCursor>> {
         self.load_served_id()?;
-        self.database.read_snapshot(|snapshot| {
+        self.database.read_for_client(|snapshot| {
             let read_next_event = |after_id| {
                 let lines = read_batch(snapshot, after_id)?.lines;
                 anyhow::Ok(lines.lines().next().map(serde_json::from_str::<Event>).transpose()?)
@@ -260,7 +267,8 @@ impl EventLog {
         let mut slot = self.tracker.lock();
         // Any reader may have found the file corrupt, and replaced it.
         let stored_id = self.read_last_id()?;
-        let current = slot.take().filter(|tracker| tracker.progress.last_id == stored_id);
+        let is_replaced = *self.database.is_replaced.borrow();
+        let current = slot.take().filter(|it| it.progress.last_id == stored_id && !is_replaced);
         let mut tracker = current.map_or_else(|| self.database.read_snapshot(read_tracker), Ok)?;
         let committed_id = self.committed_id.load(Ordering::Relaxed);
         if tracker.progress.last_id < committed_id {

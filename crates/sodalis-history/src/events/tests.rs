@@ -170,6 +170,7 @@ fn file_that_is_replaced_while_in_use_gets_every_listing_again() {
     let old_id = record_hosts(&log, 0..5, 0);
     log.database.read_snapshot(|_| Err::<(), _>(anyhow::anyhow!("damaged page"))).unwrap_err();
     std::fs::write(directory.path().join(EventLog::FILE_NAME), [7; 5000]).unwrap();
+    assert!(log.read_batch(0).is_err(), "the empty log is served");
     record_hosts(&log, 0..6, 1);
     assert_eq!(read_events(&log, 0).len(), 6);
     assert!(log.read_batch(0).unwrap().loss_id > old_id);

@@ -123,6 +123,28 @@ fn database_with_a_damaged_version_byte_is_set_aside() {
 }
 
 #[test]
+fn database_that_is_damaged_while_in_use_is_refilled_without_a_gap() {
+    run_simulation(0, async |world| {
+        let (machine, chain) = (add_member_machine(&world), Chain::new(&[0; 4]));
+        let (process, ledger) = open_ledger(&machine).await;
+        chain.store_in(&ledger, 3).await;
+        // The failed write closes the database, and leaves an unsaved entry.
+        machine.file_system.lock().is_full = true;
+        ledger.publish_then_save(chain.entries[3..].to_vec()).await.unwrap_err();
+        machine.file_system.lock().is_full = false;
+        process.get_disk().write_file("ledger/entries.redb", &[&[7; 5000]]).unwrap();
+
+        assert_eq!(ledger.read_entries(FIRST_EPOCH, 4).await.unwrap(), []);
+        for count in [3, 4] {
+            assert!(ledger.is_refilling());
+            chain.store_in(&ledger, count).await;
+        }
+        assert!(!ledger.is_refilling());
+        assert_eq!(ledger.read_entries(FIRST_EPOCH, 4).await.unwrap(), chain.entries);
+    });
+}
+
+#[test]
 fn retention_frees_space_on_a_full_disk() {
     run_simulation(0, async |world| {
         let machine = add_member_machine(&world);

@@ -1,6 +1,7 @@
 //! The blocklist, events and history after a start with a lost or old disk, and while results lag.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
@@ -338,4 +339,45 @@ fn dry_run_or_exemption_reaches_nftables_although_the_list_is_unknown() {
         }
         wait_for_file(&gateway, "rules", |text| !text.contains("11.0.0.1"));
     }
+}
+
+/// Restarts `gateway`, which empties its caches, and then damages every page of `file_name`.
+fn damage_open_database(gateway: TestGateway, file_name: &str) -> TestGateway {
+    let gateway = gateway.restart_gateway("retention = '1000s'");
+    wait_until("the history is loaded", || {
+        (gateway.fetch_response("/v1/history/13.0.0.1").0 == 200).then_some(())
+    });
+    let path = gateway.get_path(&format!("data/{file_name}"));
+    let file = fs::File::options().write(true).open(path).unwrap();
+    for offset in (4096..file.metadata().unwrap().len()).step_by(4096) {
+        file.write_all_at(b"damage", offset + 20).unwrap();
+    }
+    gateway
+}
+
+/// Requests `path` until the gateway has replaced `file_name`, and then answers. Every answer with
+/// status 200 must have `expected`.
+fn wait_for_rebuild(gateway: &TestGateway, file_name: &str, path: &str, expected: &str) {
+    wait_until("the database is rebuilt", || {
+        let is_replaced = gateway.get_path(&format!("data/{file_name}.corrupt")).exists();
+        let (status, body) = gateway.fetch_response(path);
+        assert!(status == 503 || body.contains(expected), "{status}: {body}");
+        (is_replaced && status == 200).then_some(())
+    });
+}
+
+#[test]
+fn history_that_is_damaged_while_in_use_is_rebuilt() {
+    let gateway = TestGateway::start_gateway("retention = '1000s'");
+    // Their rows fill several pages.
+    let scanners = (0..250).map(|index| create_scanner(&format!("11.{index}.0.1")));
+    let epoch = gateway.publish_sources(scanners.collect());
+    (0..30).for_each(|_| _ = gateway.publish_sources(Vec::new()));
+    wait_until("the history has the last epoch", || {
+        gateway.publish_sources(vec![create_scanner("13.0.0.1")]);
+        gateway.fetch_response("/v1/history/13.0.0.1").1.find("last_epoch")
+    });
+    let gateway = damage_open_database(gateway, "history-v1.redb");
+    let expected = format!("\"first_epoch\":{epoch}");
+    wait_for_rebuild(&gateway, "history-v1.redb", "/v1/history/11.0.0.1", &expected);
 }
