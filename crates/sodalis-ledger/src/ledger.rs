@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use sodalis_host::Host;
 use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::ledger::{ChainHead, Entry, EntryError};
-use sodalis_protocol::{Consortium, Epoch, Party};
+use sodalis_protocol::{Consortium, Epoch, Party, TrustedHistories};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -38,6 +38,7 @@ pub struct Ledger {
     pub(crate) storage: Arc<Storage>,
     pub(crate) fork: Arc<Mutex<ForkState>>,
     group_state: Arc<OnceLock<GroupStateReader>>,
+    pub(crate) histories: Arc<OnceLock<watch::Receiver<Arc<TrustedHistories>>>>,
 }
 
 type GroupStateReader = Box<dyn Fn() -> GroupState + Send + Sync>;
@@ -91,8 +92,8 @@ impl Ledger {
         let storage_host = host.clone();
         let storage =
             host.run_blocking(move || Storage::open_on_host(storage_host, consortium)).await?;
-        let (fork, group_state) = Default::default();
-        Ok(Self { host, storage: Arc::new(storage), fork, group_state })
+        let (fork, group_state, histories) = Default::default();
+        Ok(Self { host, storage: Arc::new(storage), fork, group_state, histories })
     }
 
     /// Shows a node's configuration history the entries that its group is about to sign or store.
@@ -102,6 +103,15 @@ impl Ledger {
 
     pub(crate) fn find_group_state(&self) -> Option<GroupState> {
         self.group_state.get().map(|get_state| get_state())
+    }
+
+    /// Returns the installed history, if it has versions that this process has not accepted, and that
+    /// change no epoch of this ledger. Other processes may be using them.
+    pub fn find_unaccepted_history(&self) -> Option<Arc<Consortium>> {
+        let histories = self.histories.get()?.borrow().clone();
+        let installed = histories.find_extension()?;
+        let epoch = installed.find_first_changed_epoch(histories.accepted.get_latest().version)?;
+        (epoch >= self.get_head().next_epoch).then(|| installed.clone())
     }
 
     /// Makes [`Self::follow_peers`] serve each verified result before it writes it, and from memory

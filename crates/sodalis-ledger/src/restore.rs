@@ -123,7 +123,9 @@ impl Ledger {
             let has_answered =
                 |peer: &Peer| survey.list_ledger_ends().any(|(_, it)| it.party == peer.party);
             if needs_every_group && head != genesis && !peers.iter().all(has_answered) {
-                tracing::warn!("this group has lost its log, and waits for every group's ledger");
+                tracing::warn!(
+                    "this group has lost its log or missed a version, and waits for every group's ledger"
+                );
                 previous_head = None;
             } else if previous_head.replace(head) != Some(head) || self.get_head() != head {
                 progress_time = Instant::now();

@@ -155,7 +155,24 @@ impl VersionStore {
             return self.report_refusal(installed.get_latest().version, &error.into());
         }
         self.set_installed(Arc::new(installed.clone()));
-        let mut known_version = stored.get_latest().version;
+        self.offer_missing_versions(installed, ledger).await;
+    }
+
+    /// A version of the installed file may follow one that a node takes only from its peers.
+    async fn offer_installed_after_changes(&self, ledger: &Ledger) -> Infallible {
+        let mut changes = self.watch_consortium();
+        loop {
+            // `self` has the sender, so the channel stays open.
+            let _ = changes.changed().await;
+            let installed = self.trusted.borrow().find_extension().cloned();
+            if let Some(installed) = installed {
+                self.offer_missing_versions(&installed, ledger).await;
+            }
+        }
+    }
+
+    async fn offer_missing_versions(&self, installed: &Consortium, ledger: &Ledger) {
+        let mut known_version = self.consortium.borrow().get_latest().version;
         while let [.., last] = installed.get_next_versions(known_version) {
             known_version = last.configuration.version;
             // The file may have the signatures of a known version that was abandoned.
@@ -178,6 +195,7 @@ impl VersionStore {
     ///
     /// Also stores a history whose write has failed, withdraws refused versions, and proves lost ones.
     pub async fn follow_groups(&self, client: &Client, ledger: &Ledger) -> Infallible {
+        ledger.histories.get_or_init(|| self.watch_trusted_histories());
         let mut targets = Vec::from(GroupId::ALL.map(|group| (group, None)));
         let mut tasks = vec![
             self.retry_failed_writes().boxed(),
@@ -187,6 +205,7 @@ impl VersionStore {
         ];
         if let Party::Group(group) = self.party {
             tasks.push(self.accept_proofs(ledger).boxed());
+            tasks.push(self.offer_installed_after_changes(ledger).boxed());
             let endpoint_count = self.list_endpoints(group).len();
             targets.extend((0..endpoint_count).map(|index| (group, Some(index))));
         }
@@ -323,6 +342,7 @@ impl VersionStore {
         let change = admission::Change {
             known: &known,
             extended: &extended,
+            is_installed,
             changed_epoch,
             current_epoch,
             next_ledger_epoch: head.next_epoch,

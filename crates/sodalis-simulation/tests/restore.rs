@@ -1,5 +1,8 @@
 //! Groups that lose their Raft logs, and start from a backup of the ledger or from nothing.
 
+#[path = "restore/versions.rs"]
+mod versions;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;

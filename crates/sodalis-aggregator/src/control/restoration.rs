@@ -3,6 +3,7 @@
 //! Such a group has a ledger, but no entry in its replicated state. It stays so, across restarts and
 //! leaders, and signs no seal, vote or entry, until it knows that no process has a longer ledger.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -181,9 +182,13 @@ async fn list_awaited_parties(context: &NodeContext) -> Vec<Party> {
     if has_continued_group {
         parties.clear();
     }
-    let (consortium, next_epoch) = (context.get_consortium(), context.ledger.get_head().next_epoch);
-    let configuration = consortium.get_configuration(context.get_wall_epoch());
-    let members = context.probes.stall_reports.list_possible_holders(configuration, next_epoch);
+    // A member may have joined since the backup.
+    let histories = [Some(context.get_consortium()), context.ledger.find_unaccepted_history()];
+    let members = BTreeSet::from_iter(histories.into_iter().flatten().flat_map(|history| {
+        let configuration = history.get_configuration(context.get_wall_epoch());
+        let next_epoch = context.ledger.get_head().next_epoch;
+        context.probes.stall_reports.list_possible_holders(configuration, next_epoch)
+    }));
     parties.extend(members.into_iter().map(Party::Member));
     parties
 }

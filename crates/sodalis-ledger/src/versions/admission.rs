@@ -16,6 +16,8 @@ pub(super) enum Source {
 pub(super) struct Change<'a> {
     pub known: &'a Consortium,
     pub extended: &'a Consortium,
+    /// Whether the file of this process's administrator has the extension.
+    pub is_installed: bool,
     /// The first epoch that the two histories give different versions.
     pub changed_epoch: Epoch,
     pub current_epoch: Epoch,
@@ -37,21 +39,23 @@ impl Change<'_> {
             (Party::Group(_), Source::InstalledFile) => ensure!(
                 current_epoch + 1 < changed_epoch,
                 "it changes epoch {changed_epoch}, which is less than one epoch away; this node \
-                 takes it once both other groups serve it; if they lack it too, {}",
+                 takes it once another group serves it; if they lack it too, {}",
                 self.describe_remedy()
             ),
             // Retired keys can sign on top of an old base, and a node with an empty ledger has no
-            // entry that contradicts them.
+            // entry that contradicts them. If its operator has installed the extension too, the node
+            // was down when that arrived, or is restored from before.
             (Party::Group(_), Source::OtherGroup | Source::Proof) => {
                 let version = known.get_configuration(current_epoch).version;
                 ensure!(
-                    extended.is_effective(version),
+                    self.is_installed || extended.is_effective(version),
                     "it cancels version {version}, which has started, and only one group serves it"
                 );
                 // The group that signs last can withhold a version until after its start. A node that
                 // accepted it without the entries since then could never verify them.
                 ensure!(
                     source == Source::Proof
+                        || self.is_installed
                         || current_epoch < changed_epoch
                         || self.is_ledger_current(),
                     "it changes epoch {changed_epoch}, which has started, only one group serves \

@@ -152,13 +152,22 @@ async fn installed_file_adds_no_authority_once_the_ledger_contradicts_it() {
 }
 
 #[tokio::test]
-async fn node_takes_a_started_version_from_two_groups_at_the_endpoints_of_its_installed_file() {
+async fn node_takes_a_started_version_from_a_group_at_the_endpoints_of_its_installed_file() {
     let first = create_history();
     let second = extend_history(&first, |it| it.groups.c.endpoints = vec!["successor:1".into()]);
     let process = restart_process(Party::Group(GroupId::B), &first, &second).await;
     process.0.offer_installed(&second, &process.1).await;
     assert_eq!(get_version(&process.0), 1);
 
+    let groups = MockGroups { history: second, groups: &[GroupId::C] };
+    follow_until(&process, groups, |store| get_version(store) == 2).await;
+}
+
+#[tokio::test]
+async fn node_without_the_file_takes_a_started_version_only_from_two_groups() {
+    let first = create_history();
+    let second = extend_history(&first, |_| {});
+    let process = restart_process(Party::Group(GroupId::B), &first, &first).await;
     let groups = MockGroups { history: second.clone(), groups: &[GroupId::A] };
     follow_until(&process, groups, |store| {
         store.report.lock().refusal.as_ref().is_some_and(|it| it.contains("only one group"))

@@ -16,6 +16,7 @@ use sodalis_protocol::{Consortium, GroupId, Party};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use super::withdrawal::is_contradicted;
 use super::{RETRY_INTERVAL, Source, VersionStore};
 use crate::Ledger;
 use crate::service::MAX_ENTRY_COUNT;
@@ -26,7 +27,7 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct VersionProof {
     versions: Vec<SignedConfiguration>,
-    /// Its manifest names the last of `versions`.
+    /// Its manifest names the last of `versions`, or without any, an earlier version.
     entry: Entry,
 }
 
@@ -44,15 +45,14 @@ impl Rpc for OfferVersionProof {
 }
 
 impl VersionProof {
-    /// Proves the version of the first entry with a manifest that is newer than `known_version`.
+    /// Proves the version of the first entry with a manifest that `known_version` cannot verify.
     async fn create_from_ledger(
         history: &Consortium,
         known_version: u32,
         ledger: &Ledger,
     ) -> Option<Self> {
         let later_versions = history.get_versions().get(known_version as usize..)?;
-        let mut first_epoch =
-            history.list_effective_versions().find(|it| it.version > known_version)?.first_epoch;
+        let mut first_epoch = history.find_first_changed_epoch(known_version)?;
         loop {
             let entries = ledger.read_entries(first_epoch, MAX_ENTRY_COUNT).await.ok()?;
             first_epoch = entries.last()?.epoch + 1;
@@ -68,12 +68,9 @@ impl VersionProof {
 
     /// Returns whether the proof is valid, and extends `known`.
     fn is_valid_extension(&self, known: &Consortium) -> bool {
-        let (mut extended, known_version) = (known.clone(), known.get_latest().version);
-        let mut versions =
-            self.versions.iter().filter(|it| it.configuration.version > known_version);
+        let Ok(extended) = known.create_extension(&self.versions) else { return false };
         let manifest = self.entry.outcome.get_manifest();
-        versions.all(|signed| extended.append_version(signed.clone()).is_ok())
-            && extended.get_latest().version > known_version
+        extended.get_latest().version > known.get_latest().version
             && manifest.map(|it| it.configuration_hash)
                 == extended.find_hash(extended.get_latest().version)
             && self.entry.verify_signatures(&extended).is_ok()
@@ -104,9 +101,20 @@ impl VersionStore {
             let _ = proofs.changed().await;
             let (proof, known) =
                 (proofs.borrow_and_update().clone(), self.consortium.borrow().clone());
-            if let Some(proof) = proof.filter(|proof| proof.is_valid_extension(&known)) {
-                // It reports its own error.
-                let _ = self.offer_versions(&proof.versions, Source::Proof, ledger).await;
+            let installed = self.trusted.borrow().find_extension().cloned();
+            match proof {
+                Some(proof) if proof.is_valid_extension(&known) => {
+                    // It reports its own error.
+                    let _ = self.offer_versions(&proof.versions, Source::Proof, ledger).await;
+                }
+                // The installed file cancels a version, and its replacement had not started.
+                Some(VersionProof { entry, .. })
+                    if installed.is_some_and(|it| !is_contradicted(&it, &entry))
+                        && let Err(error) = self.withdraw_versions(&entry, None, ledger).await =>
+                {
+                    tracing::warn!("cannot withdraw a cancelled configuration version: {error:#}");
+                }
+                _ => {}
             }
             sleep(RETRY_INTERVAL).await;
         }
@@ -122,7 +130,7 @@ impl VersionStore {
             let sealed_millis = history
                 .get_close_millis(epoch)
                 .saturating_add(configuration.timing.max_seal_deadline_ms);
-            if configuration.version == 1 || self.host.get_unix_millis() < sealed_millis {
+            if history.get_latest().version == 1 || self.host.get_unix_millis() < sealed_millis {
                 continue;
             }
             let offer_proof = async |group| {

@@ -144,6 +144,7 @@ fn installed_version_never_changes_a_started_epoch() {
                 for current_epoch in epochs() {
                     assert_eq!(is_unchanged(current_epoch), current_epoch < changed_epoch);
                     let change = admission::Change {
+                        is_installed: false,
                         conflicting_epoch: None,
                         known: &known,
                         extended: &extended,
@@ -180,6 +181,7 @@ fn one_group_cannot_give_a_withheld_version_to_a_node_whose_ledger_is_behind() {
         (Source::TrustedPeers, 100, 0, true),
     ] {
         let change = admission::Change {
+            is_installed: false,
             conflicting_epoch: None,
             known: &known,
             extended: &extended,

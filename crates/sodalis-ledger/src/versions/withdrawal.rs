@@ -88,7 +88,7 @@ impl VersionStore {
 
     /// Does nothing unless `entry` is valid under an earlier state of the history only, to which
     /// `completed` may add the signatures of an abandoned version.
-    async fn withdraw_versions(
+    pub(super) async fn withdraw_versions(
         &self,
         entry: &Entry,
         completed: Option<SignedConfiguration>,
@@ -126,7 +126,7 @@ async fn fetch_completed_version(
     versions.into_iter().find(|it| it.configuration == abandoned.configuration)
 }
 
-fn is_contradicted(history: &Consortium, entry: &Entry) -> bool {
+pub(super) fn is_contradicted(history: &Consortium, entry: &Entry) -> bool {
     let expected_hash = history.get_configuration_hash(entry.epoch);
     entry.outcome.get_manifest().is_some_and(|it| it.configuration_hash != expected_hash)
 }
