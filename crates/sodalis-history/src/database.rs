@@ -1,7 +1,7 @@
 //! A redb file that is opened at its first use, and again after an error.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
@@ -16,6 +16,7 @@ const COMPRESSION_LEVEL: i32 = 1;
 /// Absent in format 1, which lacks only metadata that has a default.
 const FORMAT_KEY: &str = "format";
 const FORMAT_VERSION: u32 = 2;
+const COMMIT_COUNT_KEY: &str = "commit count";
 
 /// Values by name, in JSON unless stated otherwise.
 pub(crate) const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
@@ -25,8 +26,9 @@ pub(crate) struct Database {
     path: &'static str,
     create_tables: fn(&WriteTransaction) -> Result<(), redb::TableError>,
     handle: RwLock<Option<redb::Database>>,
-    has_opened: AtomicBool,
-    /// Set if a file that was in use has been replaced by an empty one, until its owner clears it.
+    /// The highest value of [`COMMIT_COUNT_KEY`] in the file in use.
+    commit_count: AtomicU64,
+    /// Set if a file that was in use has been replaced by an empty or older one, until its owner clears it.
     pub is_replaced: watch::Sender<bool>,
 }
 
@@ -36,8 +38,8 @@ impl Database {
         path: &'static str,
         create_tables: fn(&WriteTransaction) -> Result<(), redb::TableError>,
     ) -> Self {
-        let (handle, has_opened, is_replaced) = Default::default();
-        Self { disk, path, create_tables, handle, has_opened, is_replaced }
+        let (handle, commit_count, is_replaced) = Default::default();
+        Self { disk, path, create_tables, handle, commit_count, is_replaced }
     }
 
     pub fn read_snapshot<T>(&self, read: impl FnOnce(&ReadTransaction) -> Result<T>) -> Result<T> {
@@ -71,8 +73,11 @@ impl Database {
             // After a crash, redb would silently roll back a damaged one-phase commit.
             transaction.set_two_phase_commit(true);
             write_metadata(&transaction, FORMAT_KEY, &FORMAT_VERSION)?;
+            let commit_count = read_commit_count(database)? + 1;
+            write_metadata(&transaction, COMMIT_COUNT_KEY, &commit_count)?;
             let output = change(&transaction)?;
             transaction.commit()?;
+            self.commit_count.fetch_max(commit_count, Ordering::Relaxed);
             Ok(output)
         })
     }
@@ -97,14 +102,16 @@ impl Database {
             Err(error) if is_database_corruption(&error) => {
                 tracing::error!(%error, "{0} is corrupt; moving it to {0}.corrupt", self.path);
                 self.disk.rename_file(self.path, &format!("{}.corrupt", self.path))?;
-                self.is_replaced.send_replace(self.has_opened.load(Ordering::Relaxed));
                 self.open_file()?
             }
             result => result?,
         };
         let format: u32 = read_metadata(&database.begin_read()?, FORMAT_KEY)?;
         ensure!(format <= FORMAT_VERSION, "it has format {format}, which a later release wrote");
-        self.has_opened.store(true, Ordering::Relaxed);
+        let commit_count = read_commit_count(&database)?;
+        if commit_count < self.commit_count.swap(commit_count, Ordering::Relaxed) {
+            self.is_replaced.send_replace(true);
+        }
         Ok(database)
     }
 
@@ -121,6 +128,13 @@ impl Database {
         }
         Ok(database)
     }
+}
+
+/// Returns 0 only for a file that has had no change. Format 1 has no count.
+fn read_commit_count(database: &redb::Database) -> Result<u64> {
+    let snapshot = database.begin_read()?;
+    let has_metadata = snapshot.open_table(METADATA)?.first()?.is_some();
+    Ok(read_metadata::<u64>(&snapshot, COMMIT_COUNT_KEY)?.max(has_metadata.into()))
 }
 
 /// Returns the default if `name` has no value.

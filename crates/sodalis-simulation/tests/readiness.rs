@@ -310,6 +310,46 @@ fn results_resume_after_a_power_loss_that_leaves_one_groups_clocks_within_the_ou
     check_restart_with_clock_offset(-45_000);
 }
 
+/// Stops every node for `outage`, and starts groups a and b with `offsets_millis`, 8 s before group c.
+async fn restart_in_stages(cluster: &Cluster, outage: Duration, offsets_millis: [i64; 2]) {
+    GroupId::ALL.iter().flat_map(|&it| &cluster.nodes[it]).for_each(|node| node.kill_process());
+    sleep(outage).await;
+    for (group, offset_millis) in GroupId::ALL.into_iter().zip(offsets_millis) {
+        for node in &cluster.nodes[group] {
+            node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
+            node.start_process();
+        }
+    }
+    sleep(Duration::from_secs(8)).await;
+    cluster.nodes.c.iter().for_each(Machine::start_process);
+    sleep(Duration::from_secs(40)).await;
+}
+
+#[test]
+fn group_that_starts_first_with_clocks_behind_keeps_no_other_at_its_time() {
+    for (outage_seconds, offset_millis) in [(45, -40_000), (300, -200_000), (45, -3_600_000)] {
+        check_cluster(start_small_cluster, async |cluster| {
+            restart_in_stages(cluster, Duration::from_secs(outage_seconds), [offset_millis, 0])
+                .await;
+            run_epochs(cluster, 2).await
+        });
+    }
+}
+
+#[test]
+fn two_groups_that_start_first_with_clocks_ahead_spend_no_future_epoch() {
+    for outage_seconds in [1, 15, 300] {
+        check_cluster(start_small_cluster, async |cluster| {
+            restart_in_stages(cluster, Duration::from_secs(outage_seconds), [600_000; 2]).await;
+            for node in cluster.nodes.a.iter().chain(&cluster.nodes.b) {
+                node.conditions.send_modify(|it| it.clock_offset_millis = 0);
+            }
+            sleep(Duration::from_secs(40)).await;
+            run_epochs(cluster, 2).await
+        });
+    }
+}
+
 #[test]
 fn start_with_the_clocks_of_two_groups_ahead_spends_no_future_epoch() {
     check_cluster(start_small_cluster, async |cluster| {

@@ -5,7 +5,7 @@
 //! false time. One group alone finalizes nothing, so waiting for a second one costs no progress.
 //! Two groups may share that server too, so a large step is also checked on the monotonic clock.
 //!
-//! A starting voter has no such check, so the gateways' clocks decide if one group disputes its time.
+//! A starting voter has no such check, so the gateways' clocks decide unless both other groups confirm its time.
 //!
 //! A voter whose clock is far behind both other groups takes the earlier of their times, which one
 //! faulty group cannot advance. Its group would otherwise seal too late, and fail every epoch.
@@ -73,13 +73,14 @@ impl ClockState {
         let is_small_step = |earlier: u64| millis <= earlier.saturating_add(max_step_millis);
         // The ledger proves such a time wrong, so it disputes nothing.
         let is_refuted = |other: u64| other.saturating_add(max_step_millis) < final_millis;
-        let is_undisputed = others.iter().all(|&other| is_small_step(other) || is_refuted(other));
+        let is_confirmed = others.len() == 2
+            && others.iter().all(|&other| is_small_step(other) || is_refuted(other));
         let expected_millis = self.accepted.map(Sample::get_millis);
-        self.confirmation_time = (is_undisputed && others.len() == 2)
-            .then(|| self.confirmation_time.unwrap_or_else(Instant::now));
+        self.confirmation_time =
+            is_confirmed.then(|| self.confirmation_time.unwrap_or_else(Instant::now));
         let is_plausible_at_start = || {
             self.has_polled
-                && (is_undisputed || have_gateways_passed(millis.saturating_sub(max_step_millis)))
+                && (is_confirmed || have_gateways_passed(millis.saturating_sub(max_step_millis)))
         };
         let is_plausible = is_small_step(close_millis)
             || expected_millis.map_or_else(is_plausible_at_start, is_small_step)
@@ -88,8 +89,10 @@ impl ClockState {
             return expected_millis.unwrap_or(0);
         }
         self.confirmation_time = None;
-        // After a large step back, the return to the right time must not count as a step.
-        if expected_millis.is_none_or(|it| it <= millis.saturating_add(max_step_millis)) {
+        // After a large step back, the return to the right time must not count as a step. Nor must it
+        // after a start at which only a group whose clocks are behind has answered.
+        let is_capped = others.len() == 1 && millis < own_millis;
+        if expected_millis.map_or(!is_capped, |it| it <= millis.saturating_add(max_step_millis)) {
             self.accepted = Some(Sample(millis, Instant::now()));
         }
         millis

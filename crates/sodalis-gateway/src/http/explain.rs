@@ -96,13 +96,15 @@ pub async fn get_history(
 ) -> ApiResult<Json<AddressHistory>> {
     let prefix = parse_prefix(&text).map_err(ApiError::from_invalid_request)?;
     let mut is_loaded = api.frontend.history.is_loaded.subscribe();
-    if timeout(LOAD_TIMEOUT, is_loaded.wait_for(|is_loaded| *is_loaded)).await.is_err() {
-        return Err(ApiError::from_unavailability(
-            "the history is still being read from the ledger",
-        ));
+    if timeout(LOAD_TIMEOUT, is_loaded.wait_for(|is_loaded| *is_loaded)).await.is_ok() {
+        let _guard = api.lookup_lock.lock().await;
+        let history = read_history(&api.frontend, prefix).await?;
+        // A rebuild may have started since.
+        if *is_loaded.borrow() {
+            return Ok(Json(history));
+        }
     }
-    let _guard = api.lookup_lock.lock().await;
-    read_history(&api.frontend, prefix).await.map(Json)
+    Err(ApiError::from_unavailability("the history is still being read from the ledger"))
 }
 
 pub async fn explain_prefix(
