@@ -105,12 +105,16 @@ impl LogLossGuard {
             true => Record::Vote { epoch, vote: LocalVote::Abort(AbortReason::LostShares) },
             false => seal,
         };
+        let mut is_entry_withheld = false;
         let restrict_record = |record| match record {
+            // It would have no effect, and be proposed again at once.
+            Record::Finalize(_) if is_entry_withheld => None,
             Record::Finalize(ref entry)
                 if entry.outcome == Outcome::Failed
                     && (is_final(entry.epoch)
                         || (entry.epoch < end_epoch && !is_ledger_current)) =>
             {
+                is_entry_withheld = true;
                 None
             }
             Record::Vote { epoch, vote: LocalVote::Abort(_) } if is_final(epoch) => None,
