@@ -9,7 +9,7 @@ import socket
 import ssl
 import struct
 
-from consortium_harness import BASE_PORT, IS_CONTROL, SetupError, log, run_scenario
+from consortium_harness import BASE_PORT, IS_CONTROL, SetupError, log, run_scenario, wait_until
 
 COLLECTOR_ADDRESS = f"127.0.0.1:{BASE_PORT + 200}"
 OPEN_FRAME, WINDOW_FRAME, PING_FRAME, PONG_FRAME = 3, 4, 5, 6
@@ -50,7 +50,7 @@ def count_served_connections(key_directory, address, attempt_count):
 
 def run_connections(consortium):
     consortium.found_consortium(gateway_extras={"m1": f'collector_listen = "{COLLECTOR_ADDRESS}"'})
-    consortium.wait_for_publication()
+    wait_until(lambda: all(process.is_healthy() for process in consortium.processes), 30, "healthy cluster")
     own_keys = consortium.gateways["m1"].directory / "keys"
     parties = {"member m2": consortium.gateways["m2"].directory / "keys", "group a": consortium.nodes["a1"].directory / "keys"}
     # A refusal shows nothing unless this client and these certificates are served elsewhere.
