@@ -4,13 +4,12 @@ use sodalis_net::timeouts::COUNT_FRAME_INTERVAL;
 use sodalis_protocol::Party;
 
 use super::Cluster;
-use crate::world::{TRAFFIC_PERIOD, Traffic};
+use crate::world::{FRAME_METHOD, TRAFFIC_PERIOD, Traffic};
 
 /// The limit for a gateway on schedule, to all three groups together.
 const UPLOAD_BYTES: usize = 7_500_000;
-/// A collector's frames to its own gateway have a constant rate, and so a bound of their own.
-const FRAME_METHOD: &str = "intake.push_frame.v1";
-/// At the default of 40 Mbit/s, with the header and the response.
+/// A collector's frames to its own gateway have a constant rate, and so a bound of their own. This is
+/// their size at the default of 40 Mbit/s, with the header and the response.
 const FRAME_BYTES: usize = 100_200;
 
 type Measure = fn(&Traffic) -> usize;

@@ -31,6 +31,7 @@ pub use capacity::Capacity;
 pub use disk::FileSystem;
 pub use machine::{Conditions, Machine, Process};
 pub use network::Exchange;
+pub(crate) use network::FRAME_METHOD;
 
 /// The true time at the start of every run.
 pub const START_UNIX_MILLIS: u64 = 1_800_000_000_000;

@@ -18,6 +18,10 @@ use super::message_size::compute_message_size;
 use super::transmission::{Departure, Failure, Hops};
 use super::{Conditions, Machine, Process};
 
+/// A collector's frames count when they are issued. Those that wait for a connection leave together,
+/// possibly in the next period.
+pub(crate) const FRAME_METHOD: &str = "intake.push_frame.v1";
+
 /// A request that a server has answered, whether or not the answer arrives.
 pub struct Exchange<'a> {
     pub client: &'a Machine,
@@ -31,6 +35,9 @@ pub struct Exchange<'a> {
 impl Transport for Process {
     async fn send_request(&self, peer: &Peer, request: Request) -> Result<Message, CallError> {
         if !self.exited.is_cancelled() {
+            if request.method == FRAME_METHOD {
+                self.machine.world.count_traffic(&self.machine, FRAME_METHOD, 1, 0);
+            }
             let response = self.paths.send_request(peer, request).await;
             if !self.exited.is_cancelled() {
                 return response;
@@ -302,7 +309,8 @@ impl Connection {
                     .await;
             }
             sender.use_cpu(cpu_time, self.lane.is_control()).await;
-            world.count_traffic(sender, method, usize::from(direction_index == 0), 0);
+            let is_call = direction_index == 0 && method != FRAME_METHOD;
+            world.count_traffic(sender, method, usize::from(is_call), 0);
             let on_sent = |chunk_bytes| {
                 world.count_traffic(sender, method, 0, chunk_bytes);
                 // The server reports the progress of a large request.
