@@ -22,6 +22,8 @@ pub enum AbstentionCause {
     ClosedBeforeStart,
     #[error("consortium time stepped during the epoch")]
     ClockStepped,
+    #[error("consortium time is far ahead of both the ledger and this gateway's elapsed time")]
+    CloseUnconfirmed,
     #[error("the sketch was not ready in any of its slots")]
     NotReady,
 }
@@ -70,6 +72,10 @@ impl Gateway {
         }
         tracing::warn!(epoch = epoch.0, "this gateway does not submit: {cause}");
         self.metrics.abstentions.inc();
+        // The groups would not wait for this member when the epoch really closes.
+        if !self.confirm_close(epoch) {
+            return;
+        }
         let (consortium, keyring) = (self.get_consortium(), self.keyring.borrow().clone());
         let abstention = Abstention { epoch, member: self.member.clone() };
         // Signing fails if the configuration lacks this member or its key.
@@ -82,7 +88,7 @@ impl Gateway {
         tokio::select! {
             biased;
             () = self.ledger.wait_for_epoch(epoch) => {}
-            () = self.clock.sleep_until(sealed_millis) => {}
+            () = self.sleep_until_or_step_back(sealed_millis, epoch) => {}
             _ = join_all(GroupId::ALL.map(|group| self.send_abstention(group, &request))) => {}
         }
     }

@@ -183,14 +183,15 @@ impl Gateway {
         self.open_records.lock().remove(&epoch);
     }
 
-    /// Waits until the closed `epoch` is final, or no group can use its shares any more.
+    /// Waits until the closed `epoch` is final, or no group can use its shares any more. After a
+    /// step back, they hold the records of another time, and must not be sent when `epoch` opens.
     async fn wait_until_obsolete(&self, epoch: Epoch) {
         let timing = self.get_consortium().get_configuration(epoch).timing;
         let expiry = async {
             // Until then, the time may be that of a wrong wall clock, but durations are right.
             let max_duration = Duration::from_millis(timing.vote_deadline_ms);
             if timeout(max_duration, self.clock.wait_until_synchronized()).await.is_ok() {
-                self.clock.sleep_until(self.get_expiry_millis(epoch)).await;
+                self.sleep_until_or_step_back(self.get_expiry_millis(epoch), epoch).await;
             }
         };
         tokio::select! {

@@ -119,6 +119,7 @@ impl Gateway {
         }
         let wall_millis = self.host.get_unix_millis();
         self.clock.add_sample(group, status.get_millis_range(), sent_at, wall_millis);
+        self.epoch_limit.lock().record_status(group, status.head.next_epoch, status.unix_millis);
         self.first_reported_heads.lock()[group].get_or_insert(status.head.next_epoch);
         let skew_millis =
             wall_millis as f64 - self.clock.estimate_median_millis(wall_millis) as f64;

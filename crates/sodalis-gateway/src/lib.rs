@@ -13,6 +13,7 @@ mod config;
 mod count_baselines;
 mod deadline;
 mod delivery;
+mod epoch_limit;
 mod frontend;
 mod groups;
 mod health;
@@ -46,6 +47,7 @@ use tokio::sync::watch;
 pub use abstention::AbstentionCause;
 pub use clock::ConsortiumClock;
 pub use config::{DEFAULT_COMPUTE_NICENESS, GatewayConfig};
+use epoch_limit::EpochLimit;
 pub use frontend::{Frontend, WebhookSettings};
 use groups::GroupHealth;
 pub use health::Problem;
@@ -81,6 +83,7 @@ pub struct Gateway {
     settings: SubmissionSettings,
     retention: Duration,
     clock: ConsortiumClock,
+    epoch_limit: Mutex<EpochLimit>,
     ledger: Ledger,
     outbox: Outbox,
     uploader: Uploader,
@@ -135,6 +138,7 @@ impl Gateway {
         Ok(Arc::new(Self {
             first_reported_heads: Mutex::default(),
             clock: ConsortiumClock::new(host.get_unix_millis()),
+            epoch_limit: Mutex::new(EpochLimit::new(host.get_unix_millis())),
             group_health: Mutex::default(),
             open_records: Mutex::new(open_epochs.into_iter().map(|epoch| (epoch, None)).collect()),
             alarms: Mutex::new(alarms.into_iter().map(|a| (a.entry.epoch, a)).collect()),

@@ -3,6 +3,7 @@
 //! A submission holds the report of its own epoch and nothing else. No vote is repeated, and none
 //! is carried into a later epoch.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -66,11 +67,14 @@ impl Gateway {
         for &epoch in &open_epochs {
             tasks.spawn(self.clone().resume_delivery(epoch));
         }
+        let mut submitted_epochs = BTreeSet::from_iter(open_epochs.iter().copied());
         tasks.spawn(self.clone().abstain_before_start(open_epochs));
 
         // Until then, a close or an abstention could be for the epoch of a wrong wall clock.
         self.clock.wait_until_synchronized().await;
-        let (mut epoch, mut first_unsubmitted) = (self.get_current_epoch(), Epoch(0));
+        // An earlier process may have submitted for any final epoch, to which a step back can return.
+        let mut submitted_epochs_start = self.get_first_undecided_epoch();
+        let mut epoch = self.get_current_epoch();
         let missed_epochs = (self.get_start_epoch().0..epoch.0).rev().take(MAX_MISSED_EPOCH_COUNT);
         for missed_epoch in missed_epochs.map(Epoch) {
             if !self.open_records.lock().contains_key(&missed_epoch) {
@@ -87,13 +91,17 @@ impl Gateway {
             let (sender, closed_epoch) = oneshot::channel();
             let _ = close_requests.send((epoch, sender));
 
-            let is_submitted =
-                epoch < first_unsubmitted || self.open_records.lock().contains_key(&epoch);
-            match self.find_abstention_cause(epoch) {
-                _ if is_submitted => {}
+            let next_epoch = self.ledger.get_head().next_epoch;
+            if let Some(last_final) = submitted_epochs.extract_if(..next_epoch, |_| true).last() {
+                submitted_epochs_start = submitted_epochs_start.max(last_final + 1);
+            }
+            // These causes are from before a step back.
+            self.abstentions.lock().split_off(&epoch.max(next_epoch));
+            match self.find_abstention_cause(epoch, submitted_epochs.contains(&epoch)) {
+                _ if epoch < submitted_epochs_start => {}
                 Some(cause) => _ = tasks.spawn(self.clone().abstain_from_epoch(epoch, cause)),
                 None => {
-                    first_unsubmitted = epoch + 1;
+                    submitted_epochs.insert(epoch);
                     tasks.spawn(self.clone().submit_epoch(epoch, prepared_upload, closed_epoch));
                 }
             }
@@ -102,7 +110,8 @@ impl Gateway {
         }
     }
 
-    fn find_abstention_cause(&self, epoch: Epoch) -> Option<AbstentionCause> {
+    /// A group may hold the submission of an epoch that `is_submitted`, so it gets no second one.
+    fn find_abstention_cause(&self, epoch: Epoch, is_submitted: bool) -> Option<AbstentionCause> {
         let consortium = self.get_consortium();
         let is_member = consortium.get_configuration(epoch).members.contains_key(&self.member)
             && epoch >= consortium.get_genesis().next_epoch;
@@ -113,7 +122,8 @@ impl Gateway {
         let causes = [
             (AbstentionCause::NotMember, !is_member),
             (AbstentionCause::ClosedBeforeStart, epoch < self.get_start_epoch()),
-            (AbstentionCause::ClockStepped, has_stepped),
+            (AbstentionCause::ClockStepped, has_stepped || is_submitted),
+            (AbstentionCause::CloseUnconfirmed, !self.confirm_close(epoch)),
         ];
         causes.into_iter().find_map(|(cause, applies)| applies.then_some(cause))
     }

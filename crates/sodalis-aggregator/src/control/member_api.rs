@@ -86,6 +86,9 @@ pub async fn record_abstention(
     }
     (abstention.verify_signature(&context.get_consortium()))
         .map_err(CallError::from_invalid_request)?;
+    if state.is_far_past_seals(context.group, epoch, &context.get_consortium()) {
+        return Err(CallError::Unavailable(format!("epoch {epoch} is not open yet")));
+    }
     let is_new = match state.find_participation(epoch) {
         Some(participation) => !participation.abstained.contains(&member),
         None => state.get_window().contains(&epoch),

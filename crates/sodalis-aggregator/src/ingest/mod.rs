@@ -69,18 +69,20 @@ impl Ingest {
             (self.context.get_consortium(), self.context.get_group_millis()?);
         let vote_deadline_ms = consortium.get_configuration(epoch).timing.vote_deadline_ms;
         let millis_since_close = now_millis.saturating_sub(consortium.get_close_millis(epoch));
-        let cause =
-            if epoch > consortium.get_epoch_at(now_millis) + 1 || epoch >= state.get_window().end {
-                "is not open yet"
-            } else if millis_since_close > vote_deadline_ms {
-                "is past its vote deadline"
-            } else if self.context.are_shares_obsolete(state, epoch)
-                && !self.context.is_before_seal_deadline(epoch)
-            {
-                return Err(CallError::Invalid(format!("epoch {epoch} is decided")));
-            } else {
-                return Ok(());
-            };
+        let cause = if epoch > consortium.get_epoch_at(now_millis) + 1
+            || epoch >= state.get_window().end
+            || state.is_far_past_seals(self.context.group, epoch, &consortium)
+        {
+            "is not open yet"
+        } else if millis_since_close > vote_deadline_ms {
+            "is past its vote deadline"
+        } else if self.context.are_shares_obsolete(state, epoch)
+            && !self.context.is_before_seal_deadline(epoch)
+        {
+            return Err(CallError::Invalid(format!("epoch {epoch} is decided")));
+        } else {
+            return Ok(());
+        };
         Err(CallError::Unavailable(format!("epoch {epoch} {cause}; group time is {now_millis} ms")))
     }
 }

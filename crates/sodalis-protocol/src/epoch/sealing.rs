@@ -9,8 +9,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{EpochState, GroupState, Planner, Record};
+use crate::config::ClockKind;
 use crate::rpc::{Access, Rpc};
-use crate::{Epoch, Name, Party, Signed, Statement, count_partial_members};
+use crate::{Consortium, Epoch, GroupId, Name, Party, Signed, Statement, count_partial_members};
 
 /// A member that missed this many seals without a timely upload between them is a straggler.
 const STRAGGLER_MISS_COUNT: usize = 2;
@@ -68,6 +69,20 @@ impl GroupState {
     fn has_timely_upload(&self, epoch: Epoch, member: &Name) -> bool {
         self.find_accepted(epoch).is_some_and(|accepted| accepted.contains_key(member))
             || self.find_participation(epoch).is_some_and(|known| known.refused.contains(member))
+    }
+
+    /// Returns whether an epoch that closes a vote deadline before `epoch` is still unsealed. The
+    /// leader seals only at a plausible time, so this bounds the time of every node whose clocks are ahead.
+    pub fn is_far_past_seals(&self, group: GroupId, epoch: Epoch, consortium: &Consortium) -> bool {
+        let timing = consortium.get_configuration(epoch).timing;
+        let unix_millis = timing.get_close_millis(epoch).saturating_sub(timing.vote_deadline_ms);
+        // A group does not seal the epochs that it inherits.
+        let is_unsealed = |earlier| {
+            !self.is_sealed(earlier)
+                && consortium.list_later_handovers(group, earlier).next().is_none()
+        };
+        timing.clock == ClockKind::System
+            && timing.get_epoch_at(unix_millis).get_previous().is_some_and(is_unsealed)
     }
 
     /// Returns whether `member` announced itself for `epoch`, or was active in the previous one.

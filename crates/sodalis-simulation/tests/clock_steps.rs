@@ -1,0 +1,115 @@
+//! Gateways follow two groups whose clocks are ahead. After the correction, the epochs of the false
+//! time count their own records.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{Epoch, GroupId};
+use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape};
+use sodalis_simulation::world::{Machine, run_simulation};
+use tokio::time::sleep;
+
+const OFFSET_MILLIS: i64 = 120_000;
+const OFFSET_EPOCH_COUNT: u64 = 12;
+
+/// `test` returns the epochs that must be published on time, with every member.
+fn check_cluster(member_count: usize, test: impl AsyncFnOnce(&Cluster) -> Range<Epoch>) {
+    let report = run_simulation(0, async |world| {
+        let shape = ClusterShape { member_count, learner_count: 1, ..ClusterShape::SMALLEST };
+        let options = ClusterOptions { has_collectors: true, ..ClusterOptions::default() };
+        let cluster = Cluster::start_with_capacity(&world, shape, options);
+        cluster.wait_for_result(TestConsortium::FIRST_EPOCH + 1).await;
+        let epochs = test(&cluster).await;
+        cluster.check_promises(epochs).await;
+    });
+    assert_eq!(report.violations, [""; 0]);
+}
+
+fn set_clock_offset(cluster: &Cluster, gateways: &[Arc<Machine>], offset_millis: i64) {
+    for machine in cluster.nodes.a.iter().chain(&cluster.nodes.b).chain(gateways) {
+        machine.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
+    }
+}
+
+fn restart_machines(machines: &[Arc<Machine>]) {
+    machines.iter().for_each(|machine| machine.kill_process());
+    machines.iter().for_each(Machine::start_process);
+}
+
+/// Stops group c, and advances the clocks of the other groups and of `gateways` for 40 s. `inject_fault`
+/// runs at the start of that time. Returns the epochs from 30 s after the correction to past the false time.
+async fn run_with_false_time(
+    cluster: &Cluster,
+    gateways: &[Arc<Machine>],
+    inject_fault: impl FnOnce(),
+) -> Range<Epoch> {
+    cluster.nodes.c.iter().for_each(|node| node.kill_process());
+    set_clock_offset(cluster, gateways, OFFSET_MILLIS);
+    inject_fault();
+    sleep(Duration::from_secs(40)).await;
+    set_clock_offset(cluster, gateways, 0);
+    cluster.nodes.c.iter().for_each(Machine::start_process);
+    let epoch = cluster.get_current_epoch();
+    sleep(Duration::from_secs(20)).await;
+    epoch + 4..epoch + (OFFSET_EPOCH_COUNT + 2)
+}
+
+fn restart_two_groups(cluster: &Cluster) {
+    [GroupId::A, GroupId::B].iter().for_each(|&group| restart_machines(&cluster.nodes[group]));
+}
+
+#[test]
+fn epochs_of_a_false_time_are_published_with_their_own_records() {
+    let cases = [(false, false), (true, false), (true, true)];
+    cases.into_par_iter().for_each(|(restarts_nodes, restarts_gateways)| {
+        check_cluster(5, async |cluster| {
+            let restart_gateways =
+                || restart_machines(if restarts_gateways { &cluster.gateways } else { &[] });
+            let inject_fault = || {
+                if restarts_nodes {
+                    restart_two_groups(cluster);
+                }
+                restart_gateways();
+            };
+            let epochs = run_with_false_time(cluster, &[], inject_fault).await;
+            restart_gateways();
+            epochs
+        });
+    });
+}
+
+#[test]
+fn running_gateways_that_share_the_false_time_spend_no_future_epoch() {
+    check_cluster(5, async |cluster| run_with_false_time(cluster, &cluster.gateways, || {}).await);
+}
+
+/// That gateway has no evidence against the false time, so it submits.
+#[test]
+fn submission_of_a_gateway_that_starts_at_the_false_time_is_not_counted_later() {
+    [false, true].into_par_iter().for_each(|restarts_again| {
+        check_cluster(7, async |cluster| {
+            let gateways = &cluster.gateways[6..];
+            let inject_fault = || {
+                restart_two_groups(cluster);
+                restart_machines(gateways);
+            };
+            let epochs = run_with_false_time(cluster, gateways, inject_fault).await;
+            restart_machines(if restarts_again { gateways } else { &[] });
+            let false_epochs = epochs.end.0 - 6..epochs.end.0 - 2;
+            cluster.wait_for_result(epochs.end).await;
+            for result in cluster.list_results(&cluster.gateways[0]) {
+                let expected = if false_epochs.contains(&result.epoch.0) { 6 } else { 7 };
+                assert!(
+                    !epochs.contains(&result.epoch) || result.contributors.len() == expected,
+                    "epoch {}: expected {expected} contributors, got {:?}",
+                    result.epoch,
+                    result.contributors
+                );
+            }
+            Epoch(false_epochs.end)..epochs.end
+        });
+    });
+}
