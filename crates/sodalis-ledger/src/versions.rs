@@ -4,6 +4,7 @@
 //! aggregator nodes. The stored copy pins the history: nothing that contradicts it is accepted.
 
 mod admission;
+mod backup;
 mod fork;
 #[cfg(test)]
 mod fork_tests;

@@ -19,11 +19,7 @@ use crate::{Ledger, fetch_entries};
 
 impl VersionStore {
     /// Looks for the evidence whenever `ledger` stays at a closed epoch for `RETRY_INTERVAL`.
-    pub(super) async fn withdraw_refused_versions(
-        &self,
-        client: &Client,
-        ledger: &Ledger,
-    ) -> Infallible {
+    pub async fn withdraw_refused_versions(&self, client: &Client, ledger: &Ledger) -> Infallible {
         loop {
             let head = ledger.get_head();
             sleep(RETRY_INTERVAL).await;

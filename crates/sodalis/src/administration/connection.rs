@@ -98,12 +98,24 @@ impl Connection {
     }
 
     /// Uses `history` if it is longer. Fails if it contradicts the known one.
-    pub fn extend_history(&mut self, history: Consortium) -> anyhow::Result<()> {
+    fn extend_history(&mut self, history: Consortium) -> anyhow::Result<()> {
         history.check_consistency(&self.consortium)?;
         if history.get_latest().version > self.consortium.get_latest().version {
             self.consortium = Arc::new(history);
             let accepted = self.consortium.clone();
             self.trusted_history.send_modify(|trusted| Arc::make_mut(trusted).accepted = accepted);
+        }
+        Ok(())
+    }
+
+    /// Treats `history` as the installed one if it is longer, because it may end in a version that
+    /// the consortium has refused. Fails if it contradicts the known one.
+    pub fn extend_installed_history(&self, history: Consortium) -> anyhow::Result<()> {
+        history.check_consistency(&self.consortium)?;
+        if history.get_latest().version > self.get_histories().installed.get_latest().version {
+            let installed = Arc::new(history);
+            self.trusted_history
+                .send_modify(|trusted| Arc::make_mut(trusted).installed = installed);
         }
         Ok(())
     }

@@ -10,10 +10,9 @@ use serde::Deserialize;
 use sodalis_blocklist::{ALLOWLIST_FILE, AllowlistEntry};
 use sodalis_gateway::GatewayConfig;
 use sodalis_host::{Host, SystemHost, ignore_not_found, lock_directory, write_durably};
-use sodalis_ledger::{Ledger, Omissions, STORED_CONSORTIUM_FILE};
+use sodalis_ledger::{Ledger, Omissions, STORED_CONSORTIUM_FILE, VersionStore};
 use sodalis_net::Peer;
 use sodalis_protocol::{Consortium, Epoch, GroupId, Party};
-use tokio::sync::watch;
 use ureq::Body;
 use ureq::http::Method;
 
@@ -21,7 +20,7 @@ use crate::administration::connection::{Connection, ConnectionArguments};
 use crate::backup::allowlist::copy_allowlist;
 use crate::backup::events::{EVENT_FILE, merge_events};
 use crate::backup::records::{copy_records, fetch_unsaved_records};
-use crate::backup::results::import_results;
+use crate::backup::results::{find_first_evaluated_entry, import_results};
 use crate::gateway_client::send_request;
 
 #[derive(clap::Args)]
@@ -67,7 +66,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         saved_history.map(|it| String::from_utf8_lossy(&it).parse::<Consortium>())
     {
         let describe_failure = || format!("cannot extend {}", output_directory.display());
-        connection.extend_history(saved).with_context(describe_failure)?;
+        connection.extend_installed_history(saved).with_context(describe_failure)?;
     }
     connection.fetch_versions().await?;
 
@@ -153,15 +152,39 @@ impl Backup {
 
     async fn save_results(&self) -> anyhow::Result<()> {
         let Self { connection, host, .. } = self;
-        let consortium = watch::channel(connection.consortium.clone()).1;
-        let ledger = Ledger::open_on_host(host.clone(), consortium).await?;
-        let history = connection.consortium.encode_file();
-        write_durably(&*host.get_disk(), STORED_CONSORTIUM_FILE, &[history.as_bytes()])?;
+        let (party, accepted) =
+            (&connection.transport.get_identity().party, &connection.consortium);
+        let versions =
+            VersionStore::open_on_host(host.clone(), party.clone(), (**accepted).clone())?;
+        let get_history = || versions.watch_consortium().borrow().clone();
+        // `versions` only logs a failed write.
+        let save_history = || {
+            let history = get_history().encode_file();
+            write_durably(&*host.get_disk(), STORED_CONSORTIUM_FILE, &[history.as_bytes()])
+        };
+        let ledger = Ledger::open_on_host(host.clone(), versions.watch_consortium()).await?;
+        versions.take_accepted_versions(accepted, &ledger).await?;
+        let query = |path: &str| Ok(self.query_gateway(path)?.into_reader());
+        // The gateway may have withdrawn a saved version. Without it, the groups have the evidence.
+        if let Some(epoch) = get_history().find_first_changed_epoch(accepted.get_latest().version)
+            && self.is_member()
+            && let Ok(Some(entry)) = find_first_evaluated_entry(accepted, epoch, query)
+        {
+            versions.withdraw_contradicted_versions(&entry, &ledger).await?;
+        }
+        save_history()?;
 
-        let download = self.download_results(&ledger).await;
+        let changes = versions.watch_consortium();
+        let download = tokio::select! {
+            download = self.download_results(&ledger) => download,
+            never = versions.withdraw_refused_versions(&connection.client, &ledger) => match never {},
+        };
+        if changes.has_changed()? {
+            save_history()?;
+        }
         let end_epoch = download.as_ref().map_or(Epoch(u64::MAX), |end_epoch| *end_epoch);
         if self.is_member() {
-            match self.import_from_gateway(&ledger, end_epoch).await {
+            match self.import_from_gateway(&ledger, &get_history(), end_epoch).await {
                 Err(error) if !self.is_gateway_absent(&error) => return download.and(Err(error)),
                 _ => {}
             }
@@ -181,12 +204,17 @@ impl Backup {
     }
 
     /// Takes from the gateway whatever `ledger` lacks before `end_epoch`.
-    async fn import_from_gateway(&self, ledger: &Ledger, end_epoch: Epoch) -> anyhow::Result<()> {
+    async fn import_from_gateway(
+        &self,
+        ledger: &Ledger,
+        history: &Consortium,
+        end_epoch: Epoch,
+    ) -> anyhow::Result<()> {
         let Omissions { gaps, bodiless_epochs } = ledger.list_omissions(end_epoch).await?;
         let later_epochs = ledger.get_head().next_epoch..end_epoch;
         for epochs in gaps.into_iter().chain(bodiless_epochs).chain([later_epochs]) {
             let query = |path: &str| Ok(self.query_gateway(path)?.into_reader());
-            import_results(ledger, &self.connection.consortium, epochs, query).await?;
+            import_results(ledger, history, epochs, query).await?;
         }
         Ok(())
     }
