@@ -161,7 +161,7 @@ impl Participant {
         }
     }
 
-    /// Fails unless the version in effect has the authority. Members may lack a pending one.
+    /// Fails unless the version in effect has one of its authorities. Members may lack a pending one.
     async fn renew_certificate(&self) -> anyhow::Result<()> {
         let key_directory = self.key_directory.clone();
         let credentials =

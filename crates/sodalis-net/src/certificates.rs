@@ -49,18 +49,22 @@ pub fn issue_certificate(
     authority_key_pem: &str,
     name: &Name,
 ) -> Result<CertificateAndKey, CertificateError> {
-    issue_with_validity(authority_key_pem, name, CERTIFICATE_VALIDITY)
+    issue_certificates(&[authority_key_pem], name)
+}
+
+/// Like [`issue_certificate`], with one certificate from each authority, all for one new key.
+pub fn issue_certificates(
+    authority_key_pems: &[&str],
+    name: &Name,
+) -> Result<CertificateAndKey, CertificateError> {
+    issue_with_validity(authority_key_pems, name, CERTIFICATE_VALIDITY)
 }
 
 pub(crate) fn issue_with_validity(
-    authority_key_pem: &str,
+    authority_key_pems: &[&str],
     name: &Name,
     validity: Duration,
 ) -> Result<CertificateAndKey, CertificateError> {
-    let authority_key =
-        KeyPair::from_pem(authority_key_pem).map_err(CertificateError::AuthorityKey)?;
-    let issuer = Issuer::new(describe_authority(&authority_key), authority_key);
-
     let mut parameters = describe_subject(name.as_str(), validity);
     parameters.subject_alt_names =
         vec![SanType::URI(format!("{NAME_URI_PREFIX}{name}").try_into()?)];
@@ -69,11 +73,13 @@ pub(crate) fn issue_with_validity(
         vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
 
     let key = KeyPair::generate_for(&PKCS_ED25519)?;
-    let certificate = parameters.signed_by(&key, &issuer)?;
-    Ok(CertificateAndKey {
-        certificate_pem: certificate.pem(),
-        key_pem: key.serialize_pem().into(),
-    })
+    let mut certificate_pem = String::new();
+    for pem in authority_key_pems {
+        let authority_key = KeyPair::from_pem(pem).map_err(CertificateError::AuthorityKey)?;
+        let issuer = Issuer::new(describe_authority(&authority_key), authority_key);
+        certificate_pem += &parameters.signed_by(&key, &issuer)?.pem();
+    }
+    Ok(CertificateAndKey { certificate_pem, key_pem: key.serialize_pem().into() })
 }
 
 /// The subject is a function of `key`, so the key alone suffices to issue certificates.

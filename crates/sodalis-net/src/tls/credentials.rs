@@ -7,7 +7,7 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use rustls::SignatureScheme;
 use rustls::client::ResolvesClientCert;
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
@@ -15,7 +15,8 @@ use sodalis_host::{parse_file, parse_private_file};
 
 use super::verifier::create_provider;
 
-/// What a process authenticates itself with, as a client and as a server.
+/// What a process authenticates itself with, as a client and as a server: one key, with a
+/// certificate from each authority of its party. It presents all, and a peer needs to trust one.
 #[derive(Clone)]
 pub struct Credentials(pub(super) Arc<CertifiedKey>);
 
@@ -51,29 +52,34 @@ impl Credentials {
 
     /// Reads `tls.pem` and `tls.key`. Fails if other users have access to the key.
     pub fn load_directory(key_directory: &Path) -> anyhow::Result<Self> {
-        let certificate = parse_file(&key_directory.join(Self::CERTIFICATE_FILE), |text| {
-            CertificateDer::from_pem_slice(text.as_bytes())
-        })?;
+        let certificates =
+            parse_file(&key_directory.join(Self::CERTIFICATE_FILE), parse_certificates)?;
         let key = parse_private_file(&key_directory.join(Self::KEY_FILE), |text| {
             // The parser's error may quote a line of the key.
             PrivateKeyDer::from_pem_slice(text.as_bytes())
                 .map_err(|_| std::io::Error::other("expected a PEM private key"))
         })?;
-        Self::from_der(certificate, key).with_context(|| format!("in {}", key_directory.display()))
+        Self::from_der(certificates, key).with_context(|| format!("in {}", key_directory.display()))
     }
 
     pub fn from_pem(certificate_pem: &str, key_pem: &str) -> anyhow::Result<Self> {
-        let certificate = CertificateDer::from_pem_slice(certificate_pem.as_bytes())?;
+        let certificates = parse_certificates(certificate_pem)?;
         let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes()).ok();
-        Self::from_der(certificate, key.context("expected a PEM private key")?)
+        Self::from_der(certificates, key.context("expected a PEM private key")?)
     }
 
     fn from_der(
-        certificate: CertificateDer<'static>,
+        certificates: Vec<CertificateDer<'static>>,
         key: PrivateKeyDer<'static>,
     ) -> anyhow::Result<Self> {
-        let key = CertifiedKey::from_der(vec![certificate], key, &create_provider())
+        let key = CertifiedKey::from_der(certificates, key, &create_provider())
             .context("the private key does not belong to the certificate")?;
         Ok(Self(Arc::new(key)))
     }
+}
+
+fn parse_certificates(text: &str) -> Result<Vec<CertificateDer<'static>>, pem::Error> {
+    let certificates: Vec<_> =
+        CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?;
+    if certificates.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(certificates) }
 }

@@ -54,7 +54,7 @@ pub struct Endpoint {
 pub struct Connection<S: ?Sized = dyn Stream> {
     pub stream: Box<S>,
     pub remote: Caller,
-    pub certificate: CertificateDer<'static>,
+    pub certificates: Vec<CertificateDer<'static>>,
     /// The other end of the TCP connection, which may be a forwarder.
     pub socket_address: SocketAddr,
 }
@@ -130,7 +130,7 @@ impl Endpoint {
         let handshake = self.connector.connect(socket_address.ip().into(), carrier);
         let mut stream = handshake.await.map_err(explain_handshake_error)?;
         stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_LENGTH));
-        let (remote, certificate) = self.identify_remote(stream.get_ref().1, Role::Server)?;
+        let (remote, certificates) = self.identify_remote(stream.get_ref().1, Role::Server)?;
         if remote.party != *party {
             return Err(create_protocol_error(format!(
                 "the server's certificate belongs to {}, expected {party}",
@@ -138,7 +138,7 @@ impl Endpoint {
             )));
         }
         Outgoing::create_frame(FrameKind::Open, 0, &purpose).write_to(&mut stream).await?;
-        Ok(Connection { stream: Box::new(stream), remote, certificate, socket_address })
+        Ok(Connection { stream: Box::new(stream), remote, certificates, socket_address })
     }
 
     pub async fn accept_client(
@@ -149,7 +149,7 @@ impl Endpoint {
         let handshake = self.acceptor.accept(Socket::new(socket)?);
         let mut stream = Box::new(handshake.await.map_err(explain_handshake_error)?);
         stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_LENGTH));
-        let (remote, certificate) = self.identify_remote(stream.get_ref().1, Role::Client)?;
+        let (remote, certificates) = self.identify_remote(stream.get_ref().1, Role::Client)?;
         let header = FrameHeader::read_from(&mut stream).await?;
         if header.kind != FrameKind::Open {
             return Err(header.create_unexpected_error());
@@ -157,21 +157,21 @@ impl Endpoint {
         let purpose: Purpose = header.read_value(&mut stream).await?;
         let (Purpose::Calls(lane) | Purpose::Tunnel(_, lane)) = purpose;
         configure_socket(stream.get_ref().0, lane, None)?;
-        Ok((Connection { stream, remote, certificate, socket_address }, purpose))
+        Ok((Connection { stream, remote, certificates, socket_address }, purpose))
     }
 
     fn identify_remote(
         &self,
         session: &CommonState,
         role: Role,
-    ) -> io::Result<(Caller, CertificateDer<'static>)> {
-        let (Some(PROTOCOL_NAME), Some([certificate, ..])) =
+    ) -> io::Result<(Caller, Vec<CertificateDer<'static>>)> {
+        let (Some(PROTOCOL_NAME), Some(certificates)) =
             (session.alpn_protocol(), session.peer_certificates())
         else {
             return Err(create_version_error());
         };
-        let remote = self.trust.identify_certificate(certificate, role, UnixTime::now());
-        Ok((remote.map_err(create_protocol_error)?, certificate.clone()))
+        let remote = self.trust.identify_certificate(certificates, role, UnixTime::now());
+        Ok((remote.map_err(create_protocol_error)?, certificates.to_vec()))
     }
 }
 

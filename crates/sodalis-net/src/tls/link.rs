@@ -101,13 +101,13 @@ impl LinkTask {
         // A busy server would have to repeat the work of a handshake that is abandoned.
         let is_direct = self.route.is_direct();
         let handshake_timeout = if is_direct { HANDSHAKE_TIMEOUT } else { CONNECT_TIMEOUT };
-        let Connection { stream, remote, certificate, socket_address } =
+        let Connection { stream, remote, certificates, socket_address } =
             timeout(handshake_timeout, connect).await??;
         self.calls.record_connection(socket_address);
         let (reader, writer) = tokio::io::split(stream);
         let pacer = endpoint.find_pacer(&remote.party).filter(|_| self.lane == Lane::Bulk);
         tokio::select! {
-            () = endpoint.trust.wait_for_revocation(&certificate, Role::Server, &remote) => {
+            () = endpoint.trust.wait_for_revocation(&certificates, Role::Server, &remote) => {
                 Err(io::Error::other("the server's certificate is no longer trusted"))
             }
             result = self.detect_silence() => result,

@@ -70,7 +70,7 @@ impl TlsTransport {
         pacing_mbit_per_second: Option<NonZeroU32>,
     ) -> Result<Arc<Self>, TrustError> {
         let identity = trust.identify_certificate(
-            &credentials.0.cert[0],
+            &credentials.0.cert,
             trust::Role::Server,
             UnixTime::now(),
         )?;
@@ -93,7 +93,7 @@ impl TlsTransport {
     /// Returns the owner of this process's certificate by the authorities that are trusted now.
     pub fn identify_own_certificate(&self) -> Result<Caller, TrustError> {
         self.endpoint.trust.identify_certificate(
-            &self.endpoint.credentials.0.lock().cert[0],
+            &self.endpoint.credentials.0.lock().cert,
             trust::Role::Server,
             UnixTime::now(),
         )
@@ -125,8 +125,11 @@ impl TlsTransport {
         if current.lock().cert[0] == *certificate {
             return Ok(false);
         }
-        let owner =
-            trust.identify_certificate(certificate, trust::Role::Client, UnixTime::now())?;
+        let owner = trust.identify_certificate(
+            &credentials.0.cert,
+            trust::Role::Client,
+            UnixTime::now(),
+        )?;
         let Caller { party, name } = &self.identity;
         anyhow::ensure!(owner == self.identity, "it does not belong to {name} of {party}");
         self.expiry_seconds.set(trust::parse_expiry_seconds(certificate)?);

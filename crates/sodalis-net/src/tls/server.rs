@@ -120,7 +120,7 @@ impl Server {
         connection: Connection<ServerStream>,
         purpose: Purpose,
     ) -> io::Result<()> {
-        let Connection { mut stream, remote, certificate, .. } = connection;
+        let Connection { mut stream, remote, certificates, .. } = connection;
         stream.get_mut().0.move_to_current_runtime()?;
         let serve = async {
             match purpose {
@@ -135,7 +135,7 @@ impl Server {
         };
         tokio::select! {
             biased;
-            () = self.endpoint.trust.wait_for_revocation(&certificate, Role::Client, &remote) => Ok(()),
+            () = self.endpoint.trust.wait_for_revocation(&certificates, Role::Client, &remote) => Ok(()),
             result = serve => result,
         }
     }

@@ -106,10 +106,44 @@ impl TrustStore {
         self.upload_bytes.clone()
     }
 
-    /// Verifies that an authority directly issued `certificate`, and returns its owner.
+    /// Verifies that an authority directly issued one of `certificates`, and returns its owner.
     pub(super) fn identify_certificate(
         &self,
-        certificate: &CertificateDer<'_>,
+        certificates: &[CertificateDer<'_>],
+        role: Role,
+        now: UnixTime,
+    ) -> Result<Caller, TrustError> {
+        self.select_certificate(certificates, role, now).map(|(_, owner)| owner)
+    }
+
+    /// Returns the index and owner of the first certificate that names a known authority. It needs
+    /// the key of `certificates[0]`, the only one whose possession a handshake proves. Later ones are
+    /// not tried if it is invalid, which bounds the signature checks.
+    fn select_certificate(
+        &self,
+        certificates: &[CertificateDer<'_>],
+        role: Role,
+        now: UnixTime,
+    ) -> Result<(usize, Caller), TrustError> {
+        let mut first_key = None;
+        for (index, certificate) in certificates.iter().enumerate() {
+            let certificate =
+                EndEntityCert::try_from(certificate).map_err(TrustError::InvalidCertificate)?;
+            let key = certificate.subject_public_key_info();
+            if *first_key.get_or_insert_with(|| key.clone()) != key {
+                break;
+            }
+            match self.verify_certificate(&certificate, role, now) {
+                Err(TrustError::UnknownAuthority) => {}
+                verified => return verified.map(|owner| (index, owner)),
+            }
+        }
+        Err(TrustError::UnknownAuthority)
+    }
+
+    fn verify_certificate(
+        &self,
+        certificate: &EndEntityCert<'_>,
         role: Role,
         now: UnixTime,
     ) -> Result<Caller, TrustError> {
@@ -119,8 +153,6 @@ impl TrustStore {
             Role::Client => &anchors[..anchors.len() - server_anchor_count],
             Role::Server => &anchors[..],
         };
-        let certificate =
-            EndEntityCert::try_from(certificate).map_err(TrustError::InvalidCertificate)?;
         let (algorithms, usage) = (webpki::ALL_VERIFICATION_ALGS, KeyUsage::client_auth());
         let path = certificate
             .verify_for_usage(algorithms, anchors, &[], now, usage, None, None)
@@ -129,7 +161,7 @@ impl TrustStore {
             error => TrustError::InvalidCertificate(error),
         })?;
         let party = authorities.find_party(path.anchor()).ok_or(TrustError::UnknownAuthority)?;
-        Ok(Caller { party: party.clone(), name: parse_name(&certificate)? })
+        Ok(Caller { party: party.clone(), name: parse_name(certificate)? })
     }
 
     /// Returns whether the configuration allows a server of `party` at `address`.
@@ -140,20 +172,19 @@ impl TrustStore {
         })
     }
 
-    /// Returns once `certificate` no longer identifies `owner`: it expired, or its authority left.
+    /// Returns once `certificates` no longer identify `owner`: they expired, or their authorities left.
     pub(super) async fn wait_for_revocation(
         &self,
-        certificate: &CertificateDer<'_>,
+        certificates: &[CertificateDer<'_>],
         role: Role,
         owner: &Caller,
     ) {
         let mut changes = self.authorities.subscribe();
-        let Ok(expiry_seconds) = parse_expiry_seconds(certificate) else { return };
         loop {
             let now = UnixTime::now();
-            if self.identify_certificate(certificate, role, now).as_ref() != Ok(owner) {
-                return;
-            }
+            let selected = self.select_certificate(certificates, role, now).ok();
+            let Some((index, _)) = selected.filter(|(_, caller)| caller == owner) else { return };
+            let Ok(expiry_seconds) = parse_expiry_seconds(&certificates[index]) else { return };
             // The certificate is valid throughout the second `expiry_seconds`.
             let validity = Duration::from_secs(expiry_seconds.abs_diff(now.as_secs() as i64) + 1);
             let _ = timeout(validity.min(MAX_VERIFICATION_INTERVAL), changes.changed()).await;
@@ -225,11 +256,15 @@ fn parse_anchor(pem: &str) -> anyhow::Result<TrustAnchor<'static>> {
 
 #[cfg(test)]
 mod tests {
+    use std::slice::from_ref;
+
     use sodalis_base::rpc::Lane;
 
     use super::*;
     use crate::Peer;
-    use crate::certificates::{create_authority, issue_certificate, issue_with_validity};
+    use crate::certificates::{
+        create_authority, issue_certificate, issue_certificates, issue_with_validity,
+    };
     use crate::paths::Route;
     use crate::tls::{Credentials, Endpoint};
 
@@ -246,7 +281,7 @@ mod tests {
         let identify_with_offset = |hours: i64| {
             let seconds = UnixTime::now().as_secs().saturating_add_signed(hours * 3600);
             let now = UnixTime::since_unix_epoch(Duration::from_secs(seconds));
-            trust.identify_certificate(&certificate, Role::Client, now)
+            trust.identify_certificate(from_ref(&certificate), Role::Client, now)
         };
         for hours in [-24, -1, 0, 1, 24] {
             assert_eq!(
@@ -266,14 +301,36 @@ mod tests {
         let owner = Caller { party: PARTY, name: "node".parse().unwrap() };
         let trust = TrustStore::new([(PARTY, &authority.certificate_pem)]).unwrap();
         let issued =
-            issue_with_validity(&authority.key_pem, &owner.name, Duration::from_secs(1)).unwrap();
+            issue_with_validity(&[&authority.key_pem], &owner.name, Duration::from_secs(1))
+                .unwrap();
         let certificate =
             CertificateDer::from_pem_slice(issued.certificate_pem.as_bytes()).unwrap();
-        let revocation = trust.wait_for_revocation(&certificate, Role::Client, &owner);
+        let revocation = trust.wait_for_revocation(from_ref(&certificate), Role::Client, &owner);
         timeout(Duration::from_secs(30), revocation)
             .await
             .expect("the certificate is still in use");
         assert!(UnixTime::now().as_secs() as i64 > parse_expiry_seconds(&certificate).unwrap());
+    }
+
+    #[test]
+    fn later_certificate_counts_only_with_the_key_of_the_first() {
+        let [known, unknown] = [(); 2].map(|()| create_authority().unwrap());
+        let owner = Caller { party: PARTY, name: "node".parse().unwrap() };
+        let trust = TrustStore::new([(PARTY, &known.certificate_pem)]).unwrap();
+        let [own, foreign] = [(); 2].map(|()| {
+            let issued =
+                issue_certificates(&[&unknown.key_pem, &known.key_pem], &owner.name).unwrap();
+            Credentials::from_pem(&issued.certificate_pem, &issued.key_pem).unwrap().0.cert.clone()
+        });
+        let identify_owner = |certificates: &[_]| {
+            trust.identify_certificate(certificates, Role::Client, UnixTime::now())
+        };
+        assert_eq!(identify_owner(&own), Ok(owner));
+        assert_eq!(identify_owner(&own[..1]), Err(TrustError::UnknownAuthority));
+        assert_eq!(
+            identify_owner(&[own[0].clone(), foreign[1].clone()]),
+            Err(TrustError::UnknownAuthority)
+        );
     }
 
     #[test]

@@ -72,10 +72,12 @@ impl Verifier {
     fn verify_certificate(
         &self,
         certificate: &CertificateDer<'_>,
+        alternatives: &[CertificateDer<'_>],
         role: Role,
         now: UnixTime,
     ) -> Result<Party, Error> {
-        match self.trust.identify_certificate(certificate, role, now) {
+        let certificates = [std::slice::from_ref(certificate), alternatives].concat();
+        match self.trust.identify_certificate(&certificates, role, now) {
             Ok(owner) => Ok(owner.party),
             Err(TrustError::UnknownAuthority) => Err(CertificateError::UnknownIssuer.into()),
             Err(error) => Err(CertificateError::Other(OtherError(Arc::new(error))).into()),
@@ -119,12 +121,12 @@ impl ServerCertVerifier for Verifier {
     fn verify_server_cert(
         &self,
         certificate: &CertificateDer<'_>,
-        _intermediates: &[CertificateDer<'_>],
+        alternatives: &[CertificateDer<'_>],
         _server_name: &ServerName<'_>,
         _ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.verify_certificate(certificate, Role::Server, now)
+        self.verify_certificate(certificate, alternatives, Role::Server, now)
             .map(|_| ServerCertVerified::assertion())
     }
 
@@ -140,10 +142,10 @@ impl ClientCertVerifier for Verifier {
     fn verify_client_cert(
         &self,
         certificate: &CertificateDer<'_>,
-        _intermediates: &[CertificateDer<'_>],
+        alternatives: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        let party = self.verify_certificate(certificate, Role::Client, now)?;
+        let party = self.verify_certificate(certificate, alternatives, Role::Client, now)?;
         if matches!(self.own_party, Party::Member(_)) && party != self.own_party {
             let error = TrustError::OtherParty { party, expected: self.own_party.clone() };
             return Err(CertificateError::Other(OtherError(Arc::new(error))).into());

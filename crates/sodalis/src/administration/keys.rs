@@ -10,7 +10,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_host::{IfExists, write_private_file};
 use sodalis_host::{parse_file, parse_private_file, read_toml_file};
-use sodalis_net::certificates::{create_authority, issue_certificate};
+use sodalis_net::certificates::{create_authority, issue_certificates};
 use sodalis_net::tls::Credentials;
 use sodalis_protocol::{Digest, Name, Party, PublicKey, SigningKey};
 use zeroize::Zeroizing;
@@ -90,19 +90,23 @@ impl KeyDirectory {
         Ok(key.get_public_key())
     }
 
-    /// Returns the certificate of the new authority, which issues all later certificates.
+    /// Returns the certificate of the new authority.
     pub fn add_authority(&self) -> anyhow::Result<String> {
         let authority = create_authority()?;
         self.add_key("authority", &authority.key_pem)?;
         Ok(authority.certificate_pem)
     }
 
-    /// Writes a new certificate for the process `name` to `output_directory`.
+    /// Writes a new key for the process `name` to `output_directory`, with a certificate from each
+    /// authority, newest first. Its peers may not know the newest yet, or have dropped the others.
     pub fn issue_certificate(&self, name: &Name, output_directory: &Path) -> anyhow::Result<()> {
-        let (_, path) = self.list_keys("authority")?.pop().with_context(|| {
-            format!("{} has no authority-N.key; run `sodalis keys create`", self.0.display())
-        })?;
-        let issued = issue_certificate(&read_secret(&path)?, name)?;
+        let paths = self.list_keys("authority")?;
+        let directory = self.0.display();
+        ensure!(!paths.is_empty(), "{directory} has no authority-N.key; run `sodalis keys create`");
+        let keys: Vec<_> =
+            paths.iter().rev().map(|(_, path)| read_secret(path)).collect::<Result<_, _>>()?;
+        let issued = issue_certificates(&Vec::from_iter(keys.iter().map(|key| key.as_str())), name)
+            .with_context(|| format!("cannot use every authority-N.key in {directory}"))?;
         for (file_name, contents) in [
             (Credentials::KEY_FILE, issued.key_pem.as_str()),
             (Credentials::CERTIFICATE_FILE, &issued.certificate_pem),

@@ -4,7 +4,11 @@ use std::fs;
 use std::time::Duration;
 
 use sodalis_ledger::{Ledger, Participant};
+use sodalis_net::tls::{Credentials, ServerLimits, TlsTransport, TrustStore};
+use sodalis_net::{Caller, Client, Peer, Router};
+use sodalis_protocol::rpc::{Access, Rpc};
 use sodalis_protocol::{Consortium, GroupId, Party};
+use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
 use super::{Guide, INSTALL};
@@ -220,8 +224,8 @@ async fn process_starts_with_a_certificate_that_only_its_installed_history_knows
 #[tokio::test]
 async fn node_with_an_outdated_file_starts_and_accepts_its_certificate_with_the_next_version() {
     let guide = set_up_operators();
-    let set_up_node = "sodalis keys rotate --authority; sodalis keys issue a1 --output a1/keys; \
-        cp consortium.toml a1/";
+    let set_up_node = "sodalis keys rotate --authority; rm keys/authority-1.key; \
+        sodalis keys issue a1 --output a1/keys; cp consortium.toml a1/";
     guide.try_script("a", set_up_node, &[]).unwrap();
     agree_on_version(&guide, "keys/public.toml --start-in 200d");
     let [history, keys, data] =
@@ -260,7 +264,8 @@ async fn node_takes_up_a_renewed_certificate_once_its_authority_is_in_effect() {
         }
         let second_expiry = node.transport.get_expiry_seconds();
         issue_certificate("a2").await;
-        guide.try_script("a", "sodalis keys rotate --authority", &[]).unwrap();
+        let replace_authority = "sodalis keys rotate --authority; rm keys/authority-1.key";
+        guide.try_script("a", replace_authority, &[]).unwrap();
         agree_on_version(&guide, "keys/public.toml --start-in 200d");
         node.watch_consortium().wait_for(|it| it.get_latest().version == 2).await.unwrap();
         issue_certificate("a1").await;
@@ -270,6 +275,54 @@ async fn node_takes_up_a_renewed_certificate_once_its_authority_is_in_effect() {
     tokio::select! {
         never = node.follow_changes(&ledger) => match never {},
         checked = timeout(Duration::from_secs(120), check_renewals) => checked.unwrap(),
+    }
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct GetCaller;
+
+impl Rpc for GetCaller {
+    const METHOD: &'static str = "test.get_caller.v1";
+    const ACCESS: Access = Access::Consortium;
+    type Response = (Party, String);
+}
+
+/// Every role loads its key directory in this way when it starts.
+#[tokio::test]
+async fn key_directory_is_accepted_before_and_after_the_change_of_its_authority() {
+    let guide = set_up_operators();
+    let renew = "sodalis keys rotate --authority; sodalis keys issue process --output renewed";
+    let parties = [("a", Party::Group(GroupId::A)), ("m1", Party::Member("m1".parse().unwrap()))];
+    for (directory, _) in &parties {
+        guide.try_script(directory, renew, &[]).unwrap();
+    }
+    for authority_index in [0, 1] {
+        let authorities = parties.clone().map(|(directory, party)| {
+            let text = fs::read_to_string(guide.get_path(directory).join("keys/public.toml"));
+            let file: toml::Table = text.unwrap().parse().unwrap();
+            (party, file["authorities"][authority_index].as_str().unwrap().to_owned())
+        });
+        let [server, client] = parties.clone().map(|(directory, _)| {
+            let credentials =
+                Credentials::load_directory(&guide.get_path(directory).join("renewed"));
+            let trust = TrustStore::new(authorities.clone()).unwrap();
+            TlsTransport::new(&credentials.unwrap(), trust, None).unwrap()
+        });
+        let mut router = Router::new(parties[0].1.clone());
+        router.add_route(&(), async |(), caller: Caller, GetCaller| {
+            Ok((caller.party, caller.name.to_string()))
+        });
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let peer = Peer {
+            party: parties[0].1.clone(),
+            address: listener.local_addr().unwrap().to_string(),
+        };
+        let client = Client::new(client);
+        let caller = tokio::select! {
+            never = server.serve_router(listener, router, ServerLimits::default()) => match never {},
+            response = client.call_rpc(&peer, &GetCaller, Duration::from_secs(60)) => response.unwrap(),
+        };
+        assert_eq!(caller, (parties[1].1.clone(), "process".to_owned()));
     }
 }
 
