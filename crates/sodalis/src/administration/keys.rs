@@ -12,7 +12,7 @@ use sodalis_host::{IfExists, write_private_file};
 use sodalis_host::{parse_file, parse_private_file, read_toml_file};
 use sodalis_net::certificates::{create_authority, issue_certificates};
 use sodalis_net::tls::Credentials;
-use sodalis_protocol::{Digest, Name, Party, PublicKey, SigningKey};
+use sodalis_protocol::{Configuration, Digest, Name, Party, PublicKey, SigningKey};
 use zeroize::Zeroizing;
 
 use super::proposal::Proposal;
@@ -126,14 +126,15 @@ impl KeyDirectory {
     /// Records that the party signs `proposal`. Fails if it has signed another version with one of
     /// its numbers: the group that signs last could complete both.
     ///
-    /// With `is_last_signer`, only the proposal's own number must be new. One of the other two
-    /// signers is honest, and has not signed the other version, so nobody can complete that one.
+    /// An abandoned version may differ from the recorded one if both other groups have signed,
+    /// as `signed_by_others`, proposals that differ from it too. One of them is honest, so nobody can
+    /// complete the recorded one. That holds only because a record never changes.
     ///
     /// Keeps a copy of `proposal`, without which the operators could not abandon it.
     pub fn record_signed_proposal(
         &self,
         proposal: &Proposal,
-        is_last_signer: bool,
+        signed_by_others: [Option<&Proposal>; 2],
     ) -> anyhow::Result<()> {
         let mut records = Vec::new();
         for configuration in proposal.list_versions() {
@@ -151,15 +152,20 @@ impl KeyDirectory {
                      can fork the history; propose this one again with `--abandon {}`",
                     copy_path.unwrap_or_else(|| "FILE_OF_THAT_PROPOSAL".into()).display()
                 );
+                let is_different =
+                    |it: &Configuration| it.version == version && it.compute_hash() != signed;
                 ensure!(
-                    is_last_signer,
+                    (signed_by_others.iter())
+                        .all(|other| other.is_some_and(|it| it.list_versions().any(is_different))),
                     "the proposal abandons another version {version} than {signed}, which this \
-                     group has signed; sign last, with `--after` and both other signature files"
+                     group has signed; sign last, because `--after` needs the signatures of both \
+                     other groups, on this proposal or on a `--rival` without {signed}"
                 );
             }
-            let if_exists = if signed.is_some() { IfExists::Replace } else { IfExists::Fail };
             records.push((get_copy_path(fingerprint), proposal.encode_file()?, IfExists::Replace));
-            records.push((path, format!("{fingerprint}\n"), if_exists));
+            if signed.is_none() {
+                records.push((path, format!("{fingerprint}\n"), IfExists::Fail));
+            }
         }
         (records.into_iter())
             .try_for_each(|(path, text, if_exists)| write_private_file(&path, &text, if_exists))

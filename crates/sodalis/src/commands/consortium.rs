@@ -45,10 +45,13 @@ enum Action {
         /// The directory of this party's private keys
         #[arg(long, value_name = "DIR", default_value = "keys")]
         keys: PathBuf,
-        /// Both other groups' signatures on the proposal. They are needed if this group has signed
-        /// another proposal than the one that it abandons
+        /// Both other groups' signatures on the proposal, or on a --rival. They are needed if this
+        /// group has signed another proposal than the one that it abandons
         #[arg(long, value_name = "FILE", num_args = 2)]
         after: Vec<PathBuf>,
+        /// A third proposal, which a group of --after has signed instead
+        #[arg(long, value_name = "PROPOSAL", requires = "after")]
+        rival: Vec<PathBuf>,
         /// The signature file to write
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
@@ -123,7 +126,7 @@ pub fn run_command(Arguments { consortium: path, action }: Arguments) -> anyhow:
         Action::Compare { proposal } => {
             read_proposal(&proposal, history)?.print_differences(history)
         }
-        Action::Sign { proposal, keys, after, output } => {
+        Action::Sign { proposal, keys, after, rival, output } => {
             let proposal = read_proposal(&proposal, history)?;
             proposal.print_differences(history)?;
             let configuration = &proposal.configuration;
@@ -133,13 +136,13 @@ pub fn run_command(Arguments { consortium: path, action }: Arguments) -> anyhow:
             if let Some(history) = history {
                 check_issuing_authority(configuration, history, &keys.read_public_file()?)?;
             }
-            let is_last_signer = !after.is_empty();
-            if is_last_signer {
-                let mut signatures = read_signatures(&after, file.fingerprint)?;
-                signatures[file.group] = Some(file.signature);
-                assemble_history(history, &proposal, signatures)?;
-            }
-            keys.record_signed_proposal(&proposal, is_last_signer)?;
+            let rivals: Vec<_> =
+                rival.iter().map(|path| read_proposal(path, history)).collect::<Result<_, _>>()?;
+            let signed = find_signed_proposals(&after, &proposal, &rivals, history)?;
+            keys.record_signed_proposal(
+                &proposal,
+                file.group.get_others().map(|group| signed[group]),
+            )?;
             write_private_file(&output, &toml::to_string(&file)?, IfExists::Replace)
         }
         Action::Assemble { proposal, signatures, output } => {
@@ -250,6 +253,32 @@ fn check_member_keys(
         check_own_keys(configuration, find_base(current, configuration), &own, &keyring)?;
     }
     Ok(())
+}
+
+/// Returns which of `proposal` and `rivals` each group has signed, by the signature files `paths`.
+/// The keys are those that approve `proposal`, because a rival may name any for a successor.
+fn find_signed_proposals<'a>(
+    paths: &[PathBuf],
+    proposal: &'a Proposal,
+    rivals: &'a [Proposal],
+    history: Option<&Consortium>,
+) -> anyhow::Result<PerGroup<Option<&'a Proposal>>> {
+    let base = find_base(history, &proposal.configuration);
+    let mut signed = PerGroup::default();
+    for path in paths {
+        let SignatureFile { group, fingerprint, signature } = read_toml_file(path)?;
+        let key = proposal.configuration.get_approving_key(group, base);
+        let name = path.display();
+        let mut candidates = rivals.iter().chain([proposal]);
+        let candidate = (candidates.find(|it| it.configuration.compute_hash() == fingerprint))
+            .with_context(|| format!("{name} signs another proposal; name that with `--rival`"))?;
+        ensure!(
+            key.is_valid_signature(fingerprint, &signature),
+            "{name}: the signature of group {group} is invalid"
+        );
+        signed[group] = Some(candidate);
+    }
+    Ok(signed)
 }
 
 fn read_signatures(

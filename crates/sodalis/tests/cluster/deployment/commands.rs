@@ -143,9 +143,7 @@ fn operators_abandon_a_signed_proposal_whose_file_was_overwritten() {
     assert_eq!(assemble_history(&guide, "next").get_latest().version, 3);
 }
 
-/// Operators b and c must both sign last.
 #[test]
-#[should_panic(expected = "no operator can sign second")]
 fn operators_that_have_signed_three_different_proposals_replace_them() {
     let guide = set_up_operators();
     for (group, start_in) in [("a", "2h"), ("b", "3h"), ("c", "4h")] {
@@ -154,8 +152,31 @@ fn operators_that_have_signed_three_different_proposals_replace_them() {
     }
     propose_version(&guide, "next", "--start-in 5h --abandon ../2h");
     sign_proposal(&guide, "a", "next", "").unwrap();
-    let results = ["b", "c"].map(|group| sign_proposal(&guide, group, "next", ""));
-    assert!(results.iter().any(Result::is_ok), "no operator can sign second: {results:?}");
+    assert!(sign_proposal(&guide, "b", "next", "").unwrap_err().contains("--rival"));
+    sign_proposal(&guide, "b", "next", "--after ../next.a ../4h.c --rival ../4h").unwrap();
+    // Otherwise b and c could each move to the other's proposal, and a could complete both.
+    for name in ["2h", "4h"] {
+        assert!(sign_proposal(&guide, "b", name, "").unwrap_err().contains("another version 2"));
+    }
+    sign_proposal(&guide, "c", "next", "--after ../next.a ../next.b").unwrap();
+    assert_eq!(assemble_history(&guide, "next").get_latest().version, 3);
+}
+
+#[test]
+fn operator_does_not_leave_a_proposal_that_a_faulty_one_can_complete() {
+    let guide = set_up_operators();
+    propose_version(&guide, "first", "--start-in 2h");
+    propose_version(&guide, "shared", "--start-in 3h");
+    propose_version(&guide, "later", "--start-in 4h --abandon ../shared");
+    propose_version(&guide, "next", "--start-in 5h --abandon ../first");
+    for (group, name) in [("a", "next"), ("b", "shared"), ("c", "shared"), ("c", "later")] {
+        sign_proposal(&guide, group, name, "").unwrap();
+    }
+    for name in ["shared", "later"] {
+        let options = format!("--after ../next.a ../{name}.c --rival ../{name}");
+        let error = sign_proposal(&guide, "b", "next", &options).unwrap_err();
+        assert!(error.contains("needs the signatures"), "{error}");
+    }
 }
 
 /// Lets the operators sign the proposal of `arguments`, and installs it for them and member `m1`.
