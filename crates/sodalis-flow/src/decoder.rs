@@ -17,7 +17,7 @@ use crate::health::SkipReason;
 use crate::selection::Selection;
 use crate::sequence::{Order, SequenceTable};
 use crate::shared_flows::SharedFlowTable;
-use crate::templated::{FlowTable, TemplatedDecoder, Version};
+use crate::templated::{Definitions, FlowTable, TemplatedDecoder, Version};
 use crate::{
     DatagramError, ExporterCounters, ExporterHealth, ExporterPolicy, FileFormat, FlowRecord,
     OmittedRecords, RecordSelector, Rejections, SavedTemplates, netflow5, sflow,
@@ -106,9 +106,9 @@ impl ExporterTable {
     }
 }
 
-/// What a decoder knows of the flows that have several records.
+/// What a decoder knows of the flows that have several records, and of a capture's exporters.
 #[derive(Clone)]
-pub(crate) struct TrackedFlows(FlowTable, DurationTable);
+pub(crate) struct TrackedFlows(FlowTable, DurationTable, Option<Definitions>);
 
 /// Decodes datagrams of any supported protocol, from any number of exporters, in bounded memory.
 pub struct Decoder {
@@ -393,18 +393,37 @@ impl Decoder {
         self.templated.adopt_definitions(&mut lookahead.templated, now_unix_millis);
     }
 
-    /// Returns the first and the last arrival, if some record has depended on an earlier one, or may.
+    /// An IPFIX file names no exporter, so its definitions may not be those of the next file.
+    fn shares_definitions(&self) -> bool {
+        !self.templated.applies_withdrawals
+    }
+
+    /// Returns whether some record has depended on an earlier one, or may.
+    pub(crate) fn has_tracked_flows(&self) -> bool {
+        !self.templated.flows.is_empty() || self.tables.durations.has_continuations
+    }
+
+    /// Returns the first and the last arrival, if it has flows or definitions in common with other files.
     pub(crate) fn find_continuable_span(&self) -> Option<RangeInclusive<u64>> {
-        let has_flows = !self.templated.flows.is_empty() || self.tables.durations.has_continuations;
-        Some(self.first_arrival_unix_millis.filter(|_| has_flows)?..=self.last_arrival_unix_millis)
+        let mut exporters = self.table.exporters.iter_entries();
+        let uses_templates = self.templated.has_templates()
+            || exporters.any(|(_, exporter)| exporter.health.counters.sets_without_template > 0);
+        let is_related = self.has_tracked_flows() || self.shares_definitions() && uses_templates;
+        Some(self.first_arrival_unix_millis.filter(|_| is_related)?..=self.last_arrival_unix_millis)
     }
 
     pub(crate) fn into_tracked_flows(self) -> TrackedFlows {
-        TrackedFlows(self.templated.flows, self.tables.durations)
+        let shares_definitions = self.shares_definitions();
+        let (flows, definitions) = self.templated.into_state();
+        TrackedFlows(flows, self.tables.durations, shares_definitions.then_some(definitions))
     }
 
     pub(crate) fn continue_flows(&mut self, flows: TrackedFlows) {
-        TrackedFlows(self.templated.flows, self.tables.durations) = flows;
+        let definitions;
+        TrackedFlows(self.templated.flows, self.tables.durations, definitions) = flows;
+        if let Some(definitions) = definitions.filter(|_| self.shares_definitions()) {
+            self.templated.set_definitions(definitions);
+        }
         self.tables.durations.lacks_timeout = false;
     }
 }

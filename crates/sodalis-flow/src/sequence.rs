@@ -75,6 +75,9 @@ struct Stream {
     /// Whether its numbers have advanced as specified. An exporter that does not number its
     /// datagrams may send equal ones.
     is_numbered: bool,
+    /// Whether a number has proved to exclude its datagram's own records. That of softflowd includes
+    /// them, so it jumps whenever a datagram has more records than the previous one.
+    excludes_own_records: bool,
     recent: [Option<RecentDatagram>; RECENT_NUMBER_COUNT],
     datagram_count: usize,
 }
@@ -227,7 +230,11 @@ impl<K: Hash + Eq> SequenceTable<K> {
                 return order;
             }
         }
-        let missing_count = step.map_or(0, |step| step.max(0).unsigned_abs());
+        let may_be_own_records = increment.is_some_and(|increment| distance <= increment);
+        stream.excludes_own_records |=
+            order == Order::Consecutive && increment.is_some() && !may_be_own_records;
+        let missing_count = (step.filter(|_| stream.excludes_own_records || !may_be_own_records))
+            .map_or(0, |step| step.max(0).unsigned_abs());
         let is_restart = missing_count > number && missing_count / MIN_RESTART_RATIO > number;
         if is_behind || is_restart {
             self.run_count += 1;
@@ -314,6 +321,22 @@ mod tests {
                     "indexes={indexes:?} first_number={first_number}"
                 );
             }
+        }
+    }
+
+    #[test]
+    fn numbers_that_include_their_own_records_are_no_loss() {
+        // Each datagram has a number and a record count.
+        for (datagrams, expected) in [
+            (&[(3, 4), (33, 30), (63, 30)][..], false),
+            (&[(3, 4), (33, 30), (93, 30)], true),
+            (&[(0, 30), (30, 4), (60, 30)], true),
+        ] {
+            let mut table = SequenceTable::new();
+            for &(number, record_count) in datagrams {
+                table.add_datagram((), number, Some(record_count), &[], 0);
+            }
+            assert_eq!(table.take_loss_start(1000).is_some(), expected, "{datagrams:?}");
         }
     }
 

@@ -175,7 +175,7 @@ impl FlowFile {
     }
 
     /// Makes this unread file continue the flows of `previous`, which was recorded before it, so
-    /// that a running total counts only its increase.
+    /// that a running total counts only its increase, and a capture keeps its templates and options.
     pub fn continue_file(&mut self, previous: Self) {
         let flows = previous.decoder.into_tracked_flows();
         self.earlier_flows = self.rereading_policy.is_some().then(|| flows.clone());
@@ -186,6 +186,11 @@ impl FlowFile {
     /// later file may depend on their records.
     pub fn find_continuable_span(&self) -> Option<RangeInclusive<u64>> {
         self.decoder.find_continuable_span()
+    }
+
+    /// Returns whether the records so far may depend on an earlier file, or a later one's on their flows.
+    pub fn needs_continuation(&self) -> bool {
+        self.decoder.has_tracked_flows() || self.lookahead.is_some()
     }
 
     /// Replaces `records` with the next batch. Returns `false` if there are none.

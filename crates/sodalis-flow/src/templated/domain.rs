@@ -12,7 +12,7 @@ use super::template::Template;
 
 const MAX_PORTS: usize = 256;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Port {
     pub options: DomainOptions,
     /// Whether one of its flow templates has a sampler ID.
@@ -27,7 +27,7 @@ pub(super) struct Port {
     pub has_stopped_sampling: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Domain {
     pub ports: BTreeMap<u16, Port>,
     /// Applies where the options of a record's own port state nothing.

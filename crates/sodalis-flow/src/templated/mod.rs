@@ -95,10 +95,19 @@ impl Header {
     }
 }
 
+#[derive(Clone)]
 struct CachedTemplate {
     template: Template,
     /// The arrival of its latest definition. For a restored template, that of its first data set.
     refresh_unix_millis: Option<u64>,
+}
+
+/// The templates and options of a [`TemplatedDecoder`], with their ages.
+#[derive(Clone)]
+pub(crate) struct Definitions {
+    templates: BoundedMap<TemplateKey, CachedTemplate>,
+    domains: BoundedMap<DomainKey, Domain>,
+    shared_samplers: BoundedMap<DomainKey, Domain>,
 }
 
 pub(crate) struct TemplatedDecoder {
@@ -133,6 +142,23 @@ impl TemplatedDecoder {
             domains: BoundedMap::new(MAX_DOMAINS),
             first_definitions: None,
         }
+    }
+
+    pub fn has_templates(&self) -> bool {
+        !self.templates.is_empty()
+    }
+
+    pub fn into_state(self) -> (FlowTable, Definitions) {
+        let Self { flows, templates, domains, shared_samplers, .. } = self;
+        (flows, Definitions { templates, domains, shared_samplers })
+    }
+
+    pub fn set_definitions(&mut self, definitions: Definitions) {
+        Definitions {
+            templates: self.templates,
+            domains: self.domains,
+            shared_samplers: self.shared_samplers,
+        } = definitions;
     }
 
     pub fn start_lookahead(&mut self) {

@@ -22,6 +22,7 @@ const INTERVAL_FIELDS: [Field; 5] =
     [SamplingInterval, RandomInterval, SamplerId, MeteringProcessId, LineCardId];
 
 /// Where the records of a template have what selection reads.
+#[derive(Clone)]
 pub(super) struct KeyLayout {
     offsets: [u16; 6],
     /// Of the destination port, if the records have one.

@@ -100,7 +100,12 @@ impl RefreshHistory {
 
     /// `max_lifetime_millis` also applies while the period is unknown.
     pub fn is_expired(&self, now: ActivityClock, max_lifetime_millis: u64) -> bool {
-        let lifetime_millis = self.find_period().map_or(u64::MAX, compute_lifetime);
+        // An exporter that refreshes after a number of datagrams does so later when it is quiet.
+        let [previous, current] = self.max_set_counts;
+        let is_due = now.set_count - self.last.set_count
+            > LIFETIME_PERIODS as u64 * u64::from(previous.max(current));
+        let lifetime_millis =
+            self.find_period().filter(|_| is_due).map_or(u64::MAX, compute_lifetime);
         now.millis - self.last.millis > lifetime_millis.min(max_lifetime_millis)
     }
 

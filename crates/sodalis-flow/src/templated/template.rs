@@ -72,6 +72,7 @@ impl Definition {
 }
 
 /// A compiled template.
+#[derive(Clone)]
 pub(super) struct Template {
     pub definition: Definition,
     pub needs_normalization: bool,

@@ -62,6 +62,18 @@ fn time_from_a_restart_or_to_an_extra_announcement_is_no_period() {
 }
 
 #[test]
+fn interval_that_is_announced_every_16_datagrams_survives_a_quiet_period() {
+    let mut decoder = TestDecoder::create_for_member();
+    let times = (0..800).map(|index| index / 8).chain((100..400).step_by(6));
+    for (index, seconds) in times.enumerate() {
+        if index % 16 == 0 {
+            decoder.decode_at(seconds, &encode_options(&[SCOPES[0], (34, 4, 400)]));
+        }
+        assert_eq!(decode_interval(&mut decoder, seconds), Some(400), "seconds={seconds}");
+    }
+}
+
+#[test]
 fn interval_survives_an_outage_of_its_exporter() {
     assert_eq!(decode_interval(&mut create_sampling_decoder(SCOPES[0]), 3600), Some(400));
 }

@@ -58,6 +58,8 @@ pub struct RecordedFile {
     epochs: BTreeMap<Epoch, Vec<Extent>>,
     /// See [`FlowFile::find_continuable_span`].
     continuable_span: Option<RangeInclusive<u64>>,
+    /// See [`FlowFile::needs_continuation`].
+    needs_continuation: bool,
 }
 
 impl RecordedFile {
@@ -246,7 +248,16 @@ impl Reader {
         self.spill_counts(buffered, &mut epochs)?;
         let exporters = file.get_exporter_health();
         let (path, continuable_span) = (path.to_owned(), file.find_continuable_span());
-        Ok((RecordedFile { path, record_count, exporters, epochs, continuable_span }, file))
+        let needs_continuation = file.needs_continuation();
+        let recorded = RecordedFile {
+            path,
+            record_count,
+            exporters,
+            epochs,
+            continuable_span,
+            needs_continuation,
+        };
+        Ok((recorded, file))
     }
 
     fn spill_counts(

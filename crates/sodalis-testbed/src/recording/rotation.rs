@@ -7,7 +7,7 @@ const MAX_OVERLAP_MILLIS: u64 = 2000;
 /// The longest usual active timeout, within which an exporter reports each of its flows.
 const MAX_GAP_MILLIS: u64 = 30 * 60_000;
 
-/// Returns each sequence of several `files` that may continue one another's flows, as indexes in the
+/// Returns each sequence of several `files` that may continue one another's flows or templates, as indexes in the
 /// order of time. Of several possible predecessors, that with the most similar name is taken.
 pub(super) fn find_sequences(files: &[RecordedFile]) -> Vec<Vec<usize>> {
     let list_spans = files.iter().map(|file| file.continuable_span.clone()).enumerate();
@@ -32,7 +32,10 @@ pub(super) fn find_sequences(files: &[RecordedFile]) -> Vec<Vec<usize>> {
             None => sequences.push((vec![index], *span.end())),
         }
     }
-    sequences.into_iter().map(|(indexes, _)| indexes).filter(|indexes| indexes.len() > 1).collect()
+    let is_needed = |indexes: &Vec<usize>| {
+        indexes.len() > 1 && indexes.iter().any(|&index| files[index].needs_continuation)
+    };
+    sequences.into_iter().map(|(indexes, _)| indexes).filter(is_needed).collect()
 }
 
 fn share_exporter(first: &RecordedFile, second: &RecordedFile) -> bool {
@@ -70,6 +73,43 @@ mod tests {
             .into_iter()
             .flat_map(u32::to_be_bytes)
             .collect()
+    }
+
+    /// Returns the records of three captures of one minute each, of which only one has the template.
+    fn count_rotated_records(template_index: u32) -> Vec<u64> {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("member.toml"), "address_space = ['10.0.0.0/16']").unwrap();
+        for index in 0..3 {
+            let seconds = START_SECONDS + 60 * index;
+            let template = [2 << 16 | 16, 256 << 16 | 2, 8 << 16 | 4, 12 << 16 | 4];
+            let data = [256 << 16 | 12, 0x0b00_0001, 0x0a00_0002];
+            let sets = [&template[..if index == template_index { 4 } else { 0 }], &data].concat();
+            let length = 16 + 4 * sets.len() as u32;
+            let file_header = [0xa1b2_c3d4, 2 << 16 | 4, 0, 0, 65_535, 101];
+            let packet_header = [seconds, 0, length + 28, length + 28];
+            let ipv4 = [0x4500 << 16 | (length + 28), 0, 0x4011 << 16, 0xc000_0201, 0xc000_0202];
+            let udp = [40_000 << 16 | 2055, (length + 8) << 16];
+            let header = [10 << 16 | length, seconds, index, 1];
+            let words = [&file_header[..], &packet_header, &ipv4, &udp, &header, &sets].concat();
+            let bytes = Vec::from_iter(words.into_iter().flat_map(u32::to_be_bytes));
+            fs::write(directory.path().join(format!("edge-{index}.pcap")), bytes).unwrap();
+        }
+        let member = MemberDirectory::open_path(directory.path(), &DetectionSettings::default());
+        let range = TimeRange { from: None, until: None };
+        let recording = Recording::read_files(&[member.unwrap()], range, directory.path()).unwrap();
+        recording.files[0].iter().map(|file| file.record_count).collect()
+    }
+
+    #[test]
+    fn rotated_capture_keeps_the_templates_of_earlier_files() {
+        assert_eq!(count_rotated_records(0), [1, 1, 1]);
+    }
+
+    /// Known issue: the lookahead ends with its file.
+    #[test]
+    #[should_panic(expected = "the first file has no record")]
+    fn rotated_capture_gets_the_templates_of_later_files() {
+        assert_eq!(count_rotated_records(1), [1, 1, 1], "the first file has no record");
     }
 
     #[test]
