@@ -8,3 +8,6 @@
 - **Rejected:** never following a step. The monotonic clock stops while a machine is suspended, and clocks that were behind get corrected.
 - **Cost:** after a real step, results resume 60 s later. Three groups that share a wrong time for longer are still believed.
 - **Tests:** `clock_jump_of_two_groups_spends_no_future_epoch` and `node_is_unhealthy_while_its_ledger_is_overdue` in `sodalis-simulation/tests/readiness.rs`, and those of `clock_limit.rs`.
+
+On real processes, the checker's new round `clocks-ahead` failed no later epoch. It first reported all members as wrongly partial in the epoch of the correction. That mark is true, because the
+gateways follow two groups' clocks, so the checker now allows it, as it did the window gap.

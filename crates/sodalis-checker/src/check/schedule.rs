@@ -66,6 +66,15 @@ impl<'a> Schedule<'a> {
         })
     }
 
+    /// Whether an outage with wrong clocks overlaps `interval_ms`. Every gateway follows those clocks.
+    pub fn has_clock_outage(&self, interval_ms: &RangeInclusive<u64>) -> bool {
+        self.node_faults.iter().any(|fault| {
+            fault.kind == FaultKind::ClockJump
+                && is_overlapping(fault, interval_ms)
+                && self.list_outages(fault.start_ms..=fault.repair_ms).next().is_some()
+        })
+    }
+
     pub fn list_faults(&self) -> Vec<&'a Fault> {
         [&self.node_faults[..], &self.gateway_faults, &self.collector_faults].concat()
     }

@@ -146,8 +146,12 @@ pub fn check_contributors(run: &Run, report: &mut Report) {
             );
             report.add_violation(Promise::Contributors, epoch, description);
         }
+        // A gateway sees a correction of the groups' clocks at its next poll.
+        let interval_ms = epoch.saturating_sub(1) * run.workload.epoch_ms..=run.get_close_ms(epoch);
+        let has_clock_outage = run.schedule.has_clock_outage(&interval_ms);
         for member in &entry.partial_contributors {
-            if !entry.contributors.contains(member) || run.is_member_healthy(member, epoch) {
+            let is_healthy = run.is_member_healthy(member, epoch) && !has_clock_outage;
+            if !entry.contributors.contains(member) || is_healthy {
                 let description =
                     format!("{member} is partial, but is no contributor with a fault");
                 report.add_violation(Promise::Contributors, epoch, description);

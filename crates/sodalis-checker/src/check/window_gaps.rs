@@ -1,7 +1,6 @@
 //! P2: a result marks each contributor whose scan window a fault has shortened, and no other.
 
 use super::run::Run;
-use super::schedule::is_overlapping;
 use super::{Promise, Report};
 use crate::history::FaultKind;
 
@@ -45,13 +44,7 @@ fn may_have_gap(run: &Run, member: &str, epoch: u64) -> bool {
     let start_ms =
         (epoch * run.workload.epoch_ms).saturating_sub(2 * run.consortium.scan_window_ms);
     let interval_ms = start_ms..=*run.get_lifetime_ms(epoch).end();
-    let mut node_faults = run.schedule.node_faults.iter();
     run.get_close_ms(*run.epochs.start()) >= start_ms
         || run.schedule.list_member_faults(member, interval_ms.clone()).next().is_some()
-        || node_faults.any(|fault| {
-            let mut outages = run.schedule.list_outages(fault.start_ms..=fault.repair_ms);
-            fault.kind == FaultKind::ClockJump
-                && is_overlapping(fault, &interval_ms)
-                && outages.next().is_some()
-        })
+        || run.schedule.has_clock_outage(&interval_ms)
 }
