@@ -14,8 +14,17 @@ SCANNER, INNOCENT_HOST, LATER_SCANNER = "45.1.1.7", "45.1.1.6", "45.1.200.1"
 CONFIG = ("[blocklist]\nexpiry_seconds = 10", 'retention = "100s"')
 
 
+def fetch_history(gateway, address):
+    """Retries while the gateway rebuilds the history."""
+    for _ in range(50):
+        if history := gateway.get_json(f"/v1/history/{address}"):
+            return history
+        time.sleep(0.2)
+    raise SetupError("the history stays unavailable")
+
+
 def get_epoch_counts(gateway):
-    return {address: (gateway.get_json(f"/v1/history/{address}")["total"] or {}).get("epoch_count", 0) for address in (SCANNER, INNOCENT_HOST)}
+    return {address: (fetch_history(gateway, address)["total"] or {}).get("epoch_count", 0) for address in (SCANNER, INNOCENT_HOST)}
 
 
 def check_history():

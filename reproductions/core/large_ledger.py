@@ -19,8 +19,7 @@ def create_large_ledger(cluster, gateway):
     result = cluster.get_result(start_cluster(cluster))
     for process in cluster.processes.values():
         process.stop_process()
-    # Two groups suffice to fail the epochs of the outage.
-    for process in [*cluster.get_group("a"), *cluster.get_group("b"), gateway]:
+    for process in [*(node for group in "abc" for node in cluster.get_group(group)), gateway]:
         set_wall_offset(process, OUTAGE_SECONDS)
         process.start_process()
     last_epoch = cluster.get_epoch() + OUTAGE_SECONDS
