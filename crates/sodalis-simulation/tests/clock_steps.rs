@@ -1,4 +1,4 @@
-//! Gateways follow two groups whose clocks are ahead. After the correction, the epochs of the false
+//! Gateways follow two groups whose clocks are wrong. After the correction, the epochs of the false
 //! time count their own records.
 
 use std::ops::Range;
@@ -111,5 +111,30 @@ fn submission_of_a_gateway_that_starts_at_the_false_time_is_not_counted_later() 
             }
             Epoch(false_epochs.end)..epochs.end
         });
+    });
+}
+
+/// Known issue: a group may hold that submission, so the gateway makes no second one.
+#[test]
+#[should_panic(expected = "leaves out m07")]
+fn gateway_that_starts_at_the_false_time_contributes_to_its_epochs_later() {
+    check_cluster(7, async |cluster| {
+        let gateways = &cluster.gateways[6..];
+        run_with_false_time(cluster, gateways, || restart_machines(gateways)).await
+    });
+}
+
+#[test]
+fn gateway_that_restarts_while_two_groups_are_behind_submits_for_no_final_epoch() {
+    check_cluster(5, async |cluster| {
+        cluster.wait_for_result(TestConsortium::FIRST_EPOCH + 5).await;
+        cluster.nodes.c.iter().for_each(|node| node.kill_process());
+        set_clock_offset(cluster, &[], -50_000);
+        restart_machines(&cluster.gateways);
+        sleep(Duration::from_secs(30)).await;
+        set_clock_offset(cluster, &[], 0);
+        cluster.nodes.c.iter().for_each(Machine::start_process);
+        let epoch = cluster.get_current_epoch();
+        epoch + 4..epoch + 6
     });
 }
