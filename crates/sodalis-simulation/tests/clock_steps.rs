@@ -138,3 +138,25 @@ fn gateway_that_restarts_while_two_groups_are_behind_submits_for_no_final_epoch(
         epoch + 4..epoch + 6
     });
 }
+
+#[test]
+fn gateway_that_is_down_at_the_correction_resends_no_submission_of_the_false_time() {
+    check_cluster(7, async |cluster| {
+        let gateways = &cluster.gateways[6..];
+        let kill_gateway = async {
+            sleep(Duration::from_secs(39)).await;
+            gateways[0].kill_process();
+        };
+        let false_time = run_with_false_time(cluster, gateways, || restart_machines(gateways));
+        let (epochs, ()) = tokio::join!(false_time, kill_gateway);
+        let last_false_epoch = Epoch(epochs.end.0 - 3);
+        while cluster.get_current_epoch() < last_false_epoch {
+            sleep(Duration::from_secs(1)).await;
+        }
+        gateways[0].start_process();
+        cluster.wait_for_result(last_false_epoch).await;
+        let last = cluster.list_results(&cluster.gateways[0]).pop().unwrap();
+        assert_eq!((last.epoch, last.contributors.len()), (last_false_epoch, 6));
+        epochs.end..epochs.end + 1
+    });
+}
