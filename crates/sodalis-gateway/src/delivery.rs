@@ -99,9 +99,11 @@ impl Gateway {
         // A job that waits for a hung disk must not keep the shares.
         let (epoch, submission) = (record.epoch, Arc::new(submission));
         let weak_submission = Arc::downgrade(&submission);
+        // A later process could not tell shares of a false time from those of their epoch.
+        let is_resumable = self.is_time_confirmed();
         let write_files = move |outbox: &Outbox| {
             let record_result = outbox.write_record(change);
-            let submission = weak_submission.upgrade();
+            let submission = weak_submission.upgrade().filter(|_| is_resumable);
             submission.map_or(Ok(()), |it| outbox.write_shares(&it)).and(record_result)
         };
         let storage = async move {

@@ -82,6 +82,13 @@ impl Gateway {
             || self.epoch_limit.lock().confirm_close(epoch, next_epoch, &timing, now_millis)
     }
 
+    /// Returns whether the ledger has confirmed a close since the start. Before that, the time rests
+    /// on wall clocks alone.
+    pub(super) fn is_time_confirmed(&self) -> bool {
+        self.get_consortium().get_latest().timing.clock == ClockKind::Logical
+            || self.epoch_limit.lock().confirmed_sample.is_some()
+    }
+
     /// Returns the first epoch that is not known to be final, even if this gateway lacks entries.
     pub(super) fn get_first_undecided_epoch(&self) -> Epoch {
         let next_epoch = self.ledger.get_head().next_epoch;

@@ -149,7 +149,7 @@ fn gateway_that_is_down_at_the_correction_resends_no_submission_of_the_false_tim
         };
         let false_time = run_with_false_time(cluster, gateways, || restart_machines(gateways));
         let (epochs, ()) = tokio::join!(false_time, kill_gateway);
-        let last_false_epoch = Epoch(epochs.end.0 - 3);
+        let last_false_epoch = Epoch(epochs.end.0 - 4);
         while cluster.get_current_epoch() < last_false_epoch {
             sleep(Duration::from_secs(1)).await;
         }
