@@ -23,6 +23,9 @@ const MIN_FRAME_BYTES: usize = 512;
 const GROWTH_DIVISOR: usize = 64;
 /// One without a queue adds up to this fraction, or doubles the size until a frame is late.
 const FAST_GROWTH_DIVISOR: usize = 4;
+/// A late frame halves the size. Below the configured one it removes only this fraction, unless the
+/// link is slow.
+const REDUCTION_DIVISOR: usize = 16;
 /// A size that exceeds the link shows only after a round trip, in which it may build this queue.
 const MAX_GROWTH_DELAY: Duration = Duration::from_millis(50);
 /// A link is slow if it carries less than this share of the configured rate, in any one period.
@@ -223,7 +226,13 @@ impl FrameSender {
                 self.frame_bytes = frame_bytes.min(self.rate.get_frame_bytes());
             }
         } else if sent_at >= self.reduction_time {
-            self.frame_bytes = MIN_FRAME_BYTES.max(self.frame_bytes / 2);
+            // The queue of a raised rate must not leave the link idle, or a flood would make it slow.
+            let min_bytes = match self.was_period_slow {
+                true => 0,
+                false => (self.frame_bytes - self.frame_bytes / REDUCTION_DIVISOR)
+                    .min(self.rate.get_configured_frame_bytes()),
+            };
+            self.frame_bytes = MIN_FRAME_BYTES.max(min_bytes).max(self.frame_bytes / 2);
             self.is_probing = self.frame_bytes == MIN_FRAME_BYTES;
             self.reduction_time = Instant::now();
         }

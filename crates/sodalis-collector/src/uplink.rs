@@ -36,6 +36,8 @@ use crate::{ClockAccuracy, LinkSettings, VersionFollower};
 const MAX_QUEUE_BYTES: usize = 256 << 20;
 /// The time between two reports of health.
 const HEALTH_INTERVAL: Duration = Duration::from_secs(1);
+/// A listener without a backlog confirms a close within this time.
+const MAX_CONFIRMATION_MILLIS: u64 = 100;
 
 struct State {
     queue: BatchQueue,
@@ -57,6 +59,8 @@ struct State {
     last_outage_epoch: Option<Epoch>,
     /// The last epoch that was counted while the link carried less than its configured rate.
     last_slow_epoch: Option<Epoch>,
+    /// From the last heartbeat's response.
+    gateway_open_epoch: Epoch,
 }
 
 impl State {
@@ -82,6 +86,11 @@ impl State {
         self.progress.watermark.get_previous().unwrap_or_default()
     }
 
+    fn find_expected_watermark(&self) -> Option<Epoch> {
+        let millis = self.clock?.take_reading().unix_millis.saturating_sub(MAX_CONFIRMATION_MILLIS);
+        Some(self.assignment.as_ref()?.1.timing.get_epoch_at(millis))
+    }
+
     /// The overdue counts of an outage are no reason to raise the link's rate.
     fn count_awaited_bytes(&self) -> usize {
         self.queue.count_bytes(self.get_closed_epoch())
@@ -91,7 +100,8 @@ impl State {
     /// Counts that have missed their close go last, so that a backlog costs no later epoch.
     fn take_batches(&mut self, max_byte_count: usize) -> (Vec<(Epoch, Counts)>, Progress) {
         let is_awaited = self.watermark_time.elapsed() < COUNT_PRIORITY_DURATION
-            || self.get_backlog_cause(self.get_closed_epoch()).depends_on_traffic();
+            || self.get_backlog_cause(self.get_closed_epoch()).depends_on_traffic()
+                && self.gateway_open_epoch <= self.get_closed_epoch();
         let first_epoch = match is_awaited {
             true => self.get_closed_epoch(),
             false => self.progress.watermark,
@@ -148,6 +158,7 @@ impl Uplink {
             heartbeat_time: Instant::now(),
             last_outage_epoch: None,
             last_slow_epoch: None,
+            gateway_open_epoch: Epoch(0),
         });
         let (instance, gateway_versions) = (host.generate_public_random(), Default::default());
         Arc::new(Self { state, gateway_versions, instance, settings, host })
@@ -231,7 +242,12 @@ impl Uplink {
                 let progress = state.progress.clone();
                 state.detect_outage(progress.watermark);
                 let backlog_cause = state.get_backlog_cause(state.get_closed_epoch());
-                let state = CollectorState { progress, backlog_cause };
+                let state = CollectorState {
+                    progress,
+                    backlog_cause,
+                    expected_watermark: state.find_expected_watermark().unwrap_or_default(),
+                    mbit_per_second: self.settings.mbit_per_second.get(),
+                };
                 Heartbeat::new(self.instance, collectors.borrow().clone(), &state)
             };
             (Instant::now(), client.call_rpc(gateway, &heartbeat, COUNT_DELIVERY_TIMEOUT).await)
@@ -265,7 +281,7 @@ impl Uplink {
         self.gateway_versions.send_replace(Some(versions));
         let state = &mut *self.state.lock();
         state.detect_outage(state.progress.watermark);
-        state.heartbeat_time = Instant::now();
+        (state.heartbeat_time, state.gateway_open_epoch) = (Instant::now(), response.open_epoch);
         if clock.accuracy != ClockAccuracy::Unsynchronized {
             state.health.discarded_batches +=
                 state.queue.retain_epochs(response.first_usable_epoch..=Epoch(u64::MAX));

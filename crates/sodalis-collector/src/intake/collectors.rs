@@ -1,11 +1,14 @@
 //! The collectors whose counts a gateway expects, and what each has delivered. No I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use serde::Serialize;
-use sodalis_net::timeouts::{COLLECTOR_TIMEOUT, MAX_COUNT_DELAY};
+use sodalis_net::timeouts::{
+    COLLECTOR_HEARTBEAT_INTERVAL, COLLECTOR_TIMEOUT, COUNT_ARRIVAL_TIMEOUT, MAX_COUNT_DELAY,
+};
 use sodalis_protocol::{Epoch, Loss, LossCause, Name};
 
 use super::CollectorState;
@@ -15,6 +18,9 @@ use crate::{CollectorHealth, ListenerHealth};
 
 /// Two of the longest epochs, so that a forgotten process cannot repeat usable counts.
 const INSTANCE_RETENTION: Duration = Duration::from_secs(7200);
+/// Counts are late because of traffic only if they fill this share of the configured rate during
+/// the close. It is below the collector's own limit, which applies to longer periods.
+const MIN_BACKLOG_RATE_PERCENT: u128 = 60;
 
 static EMBEDDED_NAME: LazyLock<Name> =
     LazyLock::new(|| "embedded".parse().expect("the constant is a valid name"));
@@ -54,6 +60,14 @@ pub enum RemovalError {
     Running(Name),
 }
 
+/// How long a close has waited for the separate collectors, while the gateway was running.
+#[derive(Clone, Copy, Default)]
+pub(super) struct CloseWait {
+    pub duration: Duration,
+    /// Whether it no longer waits for traffic that exceeds a link.
+    pub is_backlog_overdue: bool,
+}
+
 /// One process of a collector.
 #[derive(Default)]
 pub(super) struct Instance {
@@ -63,28 +77,74 @@ pub(super) struct Instance {
     /// From its last heartbeat, with the time for which that watermark has been known.
     state: Option<(CollectorState, Duration)>,
     silence: Duration,
+    /// The last epochs that its listeners were seen to confirm late.
+    late_epochs: Range<Epoch>,
+    /// The bytes of its frames since the start of the last close, without padding.
+    pub received_bytes: u64,
 }
 
 impl Instance {
     pub fn update_state(&mut self, state: CollectorState) {
+        if state.progress.watermark < state.expected_watermark {
+            self.late_epochs = state.progress.watermark..state.expected_watermark;
+        }
         let same =
             self.state.take().filter(|old| old.0.progress.watermark == state.progress.watermark);
         self.state = Some((state, same.map_or(Duration::ZERO, |(_, age)| age)));
     }
 
-    /// Returns `None` until `epoch` is delivered, or has been counted and a fault delays it.
-    /// Otherwise one slow link would keep all of the member's votes out.
-    fn list_losses(&self, epoch: Epoch) -> Option<Vec<LossCause>> {
+    /// Returns `None` until `epoch` is delivered, or its link has delayed it for too long.
+    /// Otherwise one link would keep all of the member's votes out.
+    fn list_losses(&self, epoch: Epoch, wait: CloseWait) -> Option<Vec<LossCause>> {
         if self.progress.watermark > epoch {
             return Some(self.progress.list_losses(epoch).collect());
         }
-        let (CollectorState { progress, backlog_cause }, age) = self.state.as_ref()?;
+        let cause =
+            self.find_reported_fault(epoch).or_else(|| self.find_timeout_cause(epoch, wait))?;
+        let counted = self.state.iter().map(|it| &it.0.progress).filter(|it| it.watermark > epoch);
+        Some(counted.flat_map(|progress| progress.list_losses(epoch)).chain([cause]).collect())
+    }
+
+    /// Returns the fault that delays `epoch` by the collector's own account.
+    fn find_reported_fault(&self, epoch: Epoch) -> Option<LossCause> {
+        let (CollectorState { progress, backlog_cause, .. }, age) = self.state.as_ref()?;
         let is_alive = self.silence < COLLECTOR_TIMEOUT;
         let cause = if is_alive { *backlog_cause } else { LossCause::CollectorUnreachable };
         // Only a heartbeat after the deadline shows that the collector has not stopped instead.
         let is_overdue = age.saturating_sub(self.silence) >= MAX_COUNT_DELAY;
-        (progress.watermark > epoch && is_overdue && !cause.depends_on_traffic())
-            .then(|| progress.list_losses(epoch).chain([cause]).collect())
+        (progress.watermark > epoch && is_overdue && !cause.depends_on_traffic()).then_some(cause)
+    }
+
+    /// Returns why a running process has not delivered `epoch`, if `wait` is over. It needs no
+    /// message, because a delayed link delays the heartbeats too.
+    fn find_timeout_cause(&self, epoch: Epoch, wait: CloseWait) -> Option<LossCause> {
+        if wait.duration < COUNT_ARRIVAL_TIMEOUT || self.silence >= COLLECTOR_TIMEOUT {
+            None
+        } else if self.has_traffic_backlog(epoch, wait.duration) {
+            wait.is_backlog_overdue.then_some(LossCause::QueueFull)
+        } else if self.late_epochs.contains(&epoch) {
+            // Load can delay a listener, so that is lateness and no loss.
+            None
+        } else if self.silence > 2 * COLLECTOR_HEARTBEAT_INTERVAL {
+            Some(LossCause::CollectorUnreachable)
+        } else {
+            Some(LossCause::SlowLink)
+        }
+    }
+
+    /// Returns whether both ends see a working link that has been full of counts for `duration`, and
+    /// on which the heartbeat that showed `epoch` as counted was well ahead of them.
+    fn has_traffic_backlog(&self, epoch: Epoch, duration: Duration) -> bool {
+        self.state.as_ref().is_some_and(|(state, age)| {
+            let configured_bits = u128::from(state.mbit_per_second) * duration.as_micros();
+            let is_full = 800 * u128::from(self.received_bytes)
+                >= MIN_BACKLOG_RATE_PERCENT * configured_bits
+                || state.progress.list_losses(epoch).any(|cause| cause == LossCause::QueueFull);
+            is_full
+                && state.progress.watermark > epoch
+                && state.backlog_cause.depends_on_traffic()
+                && *age >= COLLECTOR_HEARTBEAT_INTERVAL
+        })
     }
 }
 
@@ -120,9 +180,11 @@ impl Collector {
     }
 
     /// Returns `None` while a process that may be running has not confirmed the close of `epoch`.
-    fn list_losses(&self, epoch: Epoch) -> Option<Vec<LossCause>> {
-        let (confirmed, unconfirmed): (Vec<_>, Vec<_>) =
-            self.instances.values().partition(|instance| instance.list_losses(epoch).is_some());
+    fn list_losses(&self, epoch: Epoch, wait: CloseWait) -> Option<Vec<LossCause>> {
+        let (confirmed, unconfirmed): (Vec<_>, Vec<_>) = self
+            .instances
+            .values()
+            .partition(|instance| instance.list_losses(epoch, wait).is_some());
         let is_missing = confirmed.len() < self.process_count.max(1);
         if unconfirmed.iter().any(|instance| instance.silence < COLLECTOR_TIMEOUT)
             || is_missing && self.get_silence() < COLLECTOR_TIMEOUT
@@ -130,7 +192,8 @@ impl Collector {
             return None;
         }
         let is_lost = is_missing || unconfirmed.iter().any(|lost| lost.progress.watermark == epoch);
-        let causes = confirmed.iter().filter_map(|instance| instance.list_losses(epoch)).flatten();
+        let causes =
+            confirmed.iter().filter_map(|instance| instance.list_losses(epoch, wait)).flatten();
         Some(causes.chain(is_lost.then_some(LossCause::CollectorUnreachable)).collect())
     }
 }
@@ -239,11 +302,19 @@ impl CollectorTable {
         }
     }
 
+    pub fn start_close(&mut self) {
+        let instances = self.remote.values_mut().flat_map(|it| it.instances.values_mut());
+        instances.for_each(|instance| instance.received_bytes = 0);
+    }
+
     /// Returns what the collectors lost of `epoch`, or `None` while one is still delivering it.
-    pub fn list_losses(&self, epoch: Epoch) -> Option<BTreeSet<Loss>> {
+    pub fn list_losses(&self, epoch: Epoch, wait: CloseWait) -> Option<BTreeSet<Loss>> {
         let mut losses = BTreeSet::new();
-        for (name, collector) in self.iter_collectors() {
-            let causes = collector.list_losses(epoch)?.into_iter();
+        // The embedded collector has no link that could time out.
+        let embedded = self.embedded.iter().map(|it| (&*EMBEDDED_NAME, it, CloseWait::default()));
+        let remote = self.remote.iter().map(|(name, collector)| (name, collector, wait));
+        for (name, collector, wait) in embedded.chain(remote) {
+            let causes = collector.list_losses(epoch, wait)?.into_iter();
             losses.extend(causes.map(|cause| Loss { cause, collector: Some(name.clone()) }));
         }
         if self.remote.is_empty() && (self.has_listener || self.embedded.is_none()) {

@@ -15,7 +15,7 @@ use crate::progress::{MAX_LOSS_COUNT, Progress};
 use crate::{Assignment, ClockReading, CollectorHealth, TrafficTotals};
 
 /// The longest encoding of a [`CollectorState`]. An epoch takes up to 10 bytes, and a cause one.
-const STATE_BYTES: usize = 11 * (MAX_LOSS_COUNT + 3);
+const STATE_BYTES: usize = 11 * (MAX_LOSS_COUNT + 4);
 
 /// Delivers counts, in [`PushFrame`]s. The gateway ignores a message that it has seen, and counts
 /// that its restored window may hold, so neither a retry nor a restart counts them twice.
@@ -78,6 +78,10 @@ pub(crate) struct CollectorState {
     pub progress: Progress,
     /// Why counts of the epoch before its watermark would come too late.
     pub backlog_cause: LossCause,
+    /// By the collector's clock, listeners without a backlog would have reached this watermark.
+    pub expected_watermark: Epoch,
+    /// Its `link_mbit_per_second`.
+    pub mbit_per_second: u16,
 }
 
 impl Heartbeat {
@@ -104,6 +108,8 @@ pub(crate) struct GatewayState {
     pub clock: ClockReading,
     /// The gateway would discard the counts of earlier epochs, if `clock` is synchronized.
     pub first_usable_epoch: Epoch,
+    /// No close waits for the counts of earlier epochs.
+    pub open_epoch: Epoch,
     pub assignment_version: u64,
     pub configuration_version: u32,
     /// Each collector keeps a copy, from which a gateway with a lost disk restores the list.

@@ -36,7 +36,7 @@ use sodalis_protocol::config::Timing;
 use sodalis_protocol::{Consortium, Epoch, Gap, Loss, LossCause, Name};
 use sodalis_sketch::{Parallelism, Report};
 use tokio::sync::{Notify, OwnedMutexGuard, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use collectors::{CollectorStatus, RemovalError};
@@ -47,7 +47,7 @@ pub(crate) use messages::{
 pub(crate) use queue::BatchQueue;
 
 use self::collector_file::SavedCollectors;
-use self::collectors::CollectorTable;
+use self::collectors::{CloseWait, CollectorTable};
 use self::merger::Merger;
 use crate::loss_monitor::MAX_TEMPLATE_DELAY;
 use crate::progress::ListenerWatermarks;
@@ -201,13 +201,19 @@ impl Intake {
         Ok(Self { shared, _tasks: Arc::new(tasks.map(AbortOnDropHandle::new)) })
     }
 
+    /// Like [`Self::close_epoch_within`], for a caller that has no deadline.
+    pub async fn close_epoch(&self, epoch: Epoch) -> ClosedEpoch {
+        self.close_epoch_within(epoch, Duration::MAX).await
+    }
+
     /// Returns the report of `epoch`. Call it at the epoch's close.
     ///
-    /// It waits until each collector has delivered the epoch or is unreachable, and then merges
-    /// all counts. A backlog on a slow link is a loss. With any other, the report is not ready.
-    pub async fn close_epoch(&self, epoch: Epoch) -> ClosedEpoch {
+    /// It waits until each collector has delivered the epoch, and then merges all counts. Counts
+    /// are lost if a faulty link delays them for `COUNT_ARRIVAL_TIMEOUT`, or if traffic that exceeds
+    /// a link does so for `backlog_timeout` too. While a listener is behind, the report is not ready.
+    pub async fn close_epoch_within(&self, epoch: Epoch, backlog_timeout: Duration) -> ClosedEpoch {
         let shared = &self.shared;
-        let mut losses = shared.wait_for_collectors(epoch).await;
+        let mut losses = shared.wait_for_collectors(epoch, backlog_timeout).await;
         let (mut merger, job_shared) = (shared.lock_merger().await, shared.clone());
         let is_whole = shared.has_all_records(epoch, &losses);
         let close = move || job_shared.close_detector(&mut merger, epoch, is_whole);
@@ -386,24 +392,36 @@ impl Shared {
         }
     }
 
-    async fn wait_for_collectors(&self, epoch: Epoch) -> BTreeSet<Loss> {
+    async fn wait_for_collectors(&self, epoch: Epoch, backlog_timeout: Duration) -> BTreeSet<Loss> {
+        self.collectors.send_modify(CollectorTable::start_close);
         let mut table = self.collectors.subscribe();
+        let mut wait = CloseWait::default();
+        let mut steps = tokio::time::interval_at(Instant::now() + SILENCE_STEP, SILENCE_STEP);
+        steps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            if let Some(losses) = table.borrow_and_update().list_losses(epoch) {
+            if let Some(losses) = table.borrow_and_update().list_losses(epoch, wait) {
                 return losses;
             }
-            // The sender lives as long as `self`.
-            let _ = table.changed().await;
+            tokio::select! {
+                biased;
+                _ = steps.tick() => {
+                    wait.duration += SILENCE_STEP;
+                    wait.is_backlog_overdue = wait.duration + SILENCE_STEP > backlog_timeout;
+                }
+                // The sender lives as long as `self`.
+                _ = table.changed() => {}
+            }
         }
     }
 
-    /// Returns whether no fault has removed records of `epoch`, in which the collectors had `losses`.
+    /// Returns whether no fault or queue has removed records of `epoch`, in which the collectors had `losses`.
     fn has_all_records(&self, epoch: Epoch, losses: &BTreeSet<Loss>) -> bool {
         // A forged datagram can lack a template, and must not stop the baselines for good.
         let awaits_templates = self.start_time.elapsed() < MAX_TEMPLATE_DELAY;
         let min_gap = if awaits_templates { Gap::Window } else { Gap::Epoch };
         epoch > self.get_start_epoch()
             && !self.queue_losses.lock().contains(&epoch)
+            && losses.iter().all(|loss| loss.cause != LossCause::QueueFull)
             && losses.iter().all(|loss| loss.cause.get_gap() < Some(min_gap))
     }
 
@@ -434,9 +452,9 @@ impl Shared {
         let first_epoch = consortium.get_configuration(epoch).get_first_input_epoch(epoch);
         let table = self.collectors.borrow();
         let skipped_epochs = (first_unreported.max(first_epoch).0..epoch.0).map(Epoch);
-        let skipped_fault_epoch = skipped_epochs
-            .rev()
-            .find(|&skipped| table.list_losses(skipped).as_ref().is_none_or(has_fault));
+        let skipped_fault_epoch = skipped_epochs.rev().find(|&skipped| {
+            table.list_losses(skipped, CloseWait::default()).as_ref().is_none_or(has_fault)
+        });
         *last_fault_epoch = (self.get_start_epoch().max(*last_fault_epoch))
             .max(skipped_fault_epoch.unwrap_or_default());
         let has_gap = *last_fault_epoch >= first_epoch || consortium.has_rule_gap(epoch);

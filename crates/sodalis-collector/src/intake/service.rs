@@ -38,10 +38,12 @@ impl Shared {
         let (clock, first_usable_epoch) = ((self.clock)(), *self.get_usable_epochs().start());
         let configuration_version = self.consortium.borrow().get_latest().version;
         let assignment_version = self.assignment.lock().version;
+        let open_epoch = *self.open_epoch.lock();
         Ok(GatewayState {
             incarnation: self.incarnation,
             clock,
             first_usable_epoch,
+            open_epoch,
             assignment_version,
             configuration_version,
             expected_collectors: self.collectors.borrow().list_remote_names(),
@@ -55,8 +57,9 @@ impl Shared {
         let mut result = Ok([0; 8]);
         // The lock keeps a later message from advancing the watermark before these counts are queued.
         self.collectors.send_if_modified(|table| {
-            let assembler = &mut table.record_message(&caller.name, frame.instance).assembler;
-            let (offset, messages) = assembler.add_frame(&frame);
+            let instance = table.record_message(&caller.name, frame.instance);
+            instance.received_bytes += u64::from(u32::from_le_bytes(frame.length));
+            let (offset, messages) = instance.assembler.add_frame(&frame);
             result = Ok(offset.to_le_bytes());
             for message in &messages {
                 match decode_value(message) {

@@ -136,7 +136,6 @@ async fn run_flooded_epoch(
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a flood makes the member partial")]
 async fn flood_names_no_member_while_its_link_carries_the_configured_rate() {
     for (rate, delay_millis) in [(41, 50), (45, 250), (60, 100)] {
         let gateway = TestGateway::start_gateway();
@@ -190,7 +189,6 @@ async fn delay_of_a_slow_link_without_a_backlog_names_no_member() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the close must precede the late slot")]
 async fn long_delay_of_one_link_does_not_keep_the_whole_member_out() {
     let gateway = TestGateway::start_gateway();
     let (uplink, _task) = gateway.connect_uplink().await;

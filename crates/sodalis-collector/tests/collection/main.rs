@@ -1,5 +1,6 @@
 //! Tests of the path from datagrams and counts to a member's report.
 
+mod close_timeout;
 mod exporters;
 mod intake;
 mod link;

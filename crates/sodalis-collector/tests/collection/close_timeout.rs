@@ -1,0 +1,116 @@
+//! No link keeps a close from ending before the late slot, and only a fault names the member.
+
+use std::time::Duration;
+
+use sodalis_collector::{CountSink, Uplink};
+use sodalis_protocol::LossCause::{self, *};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::support::*;
+
+/// What a gateway with the default late slot allows.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(916);
+const BATCH_INTERVAL: Duration = Duration::from_millis(101);
+const BATCH_COUNT: usize = 30;
+const EMBEDDED_PROBE_COUNT: usize = 7;
+/// This many probes in each batch take about 1 Mbit/s.
+const PROBES_PER_MBIT: usize = 520;
+
+/// Runs epoch `index`, in which `change_link` precedes the close by `lead_batch_count` batches.
+/// Returns the number of the separate collector's probes that are missing, and the losses.
+async fn run_epoch(
+    gateway: &TestGateway,
+    uplink: &Uplink,
+    index: u64,
+    batch_probe_count: usize,
+    (lead_batch_count, change_link): (usize, &dyn Fn(&Link)),
+) -> (usize, Vec<LossCause>) {
+    let (epoch, counts) = (FIRST_EPOCH + index, count_probes("11.0.0.7", batch_probe_count));
+    let sinks: [&dyn CountSink; 2] = [&gateway.intake, uplink];
+    sinks.iter().for_each(|sink| sink.advance_watermark(LISTENER, epoch));
+    gateway.intake.push_counts(epoch, count_probes("11.0.1.7", EMBEDDED_PROBE_COUNT));
+    for remaining_count in (0..BATCH_COUNT).rev() {
+        sleep(BATCH_INTERVAL).await;
+        uplink.push_counts(epoch, counts.clone());
+        if remaining_count == lead_batch_count {
+            change_link(&gateway.link);
+        }
+    }
+    sinks.iter().for_each(|sink| sink.advance_watermark(LISTENER, epoch + 1));
+    gateway.set_epoch(epoch + 1);
+    let close = timeout(CLOSE_TIMEOUT, gateway.intake.close_epoch_within(epoch, CLOSE_TIMEOUT));
+    let closed = close.await.expect("the close must end within CLOSE_TIMEOUT");
+    let mut causes: Vec<_> = closed.losses.iter().map(|loss| loss.cause).collect();
+    causes.retain(|cause| ![WindowGap, GatewayStarted, CollectorStarted].contains(cause));
+    assert_eq!(closed.report.activity.is_incomplete, causes.contains(&QueueFull));
+    let probe_count = gateway.intake.get_status().evidence.probe_count as usize;
+    assert!(probe_count >= EMBEDDED_PROBE_COUNT, "the embedded collector's votes are missing");
+    (BATCH_COUNT * batch_probe_count + EMBEDDED_PROBE_COUNT - probe_count, causes)
+}
+
+fn is_partial(causes: &[LossCause]) -> bool {
+    causes.iter().any(|cause| cause.get_gap().is_some())
+}
+
+#[tokio::test(start_paused = true)]
+async fn fault_of_a_link_names_the_member_whenever_it_removes_votes() {
+    let delays = [300, 500, 700, 850, 880, 950, 1500, 4000].map(|millis| (millis, None));
+    for (delay_millis, rate) in delays.into_iter().chain([(0, Some(1)), (300, Some(10))]) {
+        for (lead_batch_count, mbit_per_second) in [(0, 1), (3, 1), (12, 1), (1, 30), (12, 30)] {
+            let gateway = TestGateway::start_gateway();
+            let (uplink, _task) = gateway.connect_uplink().await;
+            let start_fault = |link: &Link| {
+                *link.delay.lock() = Duration::from_millis(delay_millis);
+                let mut bottleneck = link.bottleneck.lock();
+                *bottleneck = bottleneck.or(rate.map(|rate| (rate, Instant::now())));
+            };
+            for index in 0..5 {
+                let fault = (lead_batch_count, &start_fault as _);
+                let probe_count = mbit_per_second * PROBES_PER_MBIT;
+                let (missing_count, causes) =
+                    run_epoch(&gateway, &uplink, index, probe_count, fault).await;
+                assert!(
+                    missing_count == 0 || is_partial(&causes),
+                    "delay_millis={delay_millis} rate={rate:?} lead_batch_count={lead_batch_count} \
+                     mbit_per_second={mbit_per_second} index={index}: causes={causes:?}"
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn flood_that_exceeds_a_link_makes_the_member_neither_absent_nor_partial() {
+    for (rate, delay_millis) in [(41, 0), (41, 250), (60, 100), (100, 20)] {
+        let gateway = TestGateway::start_gateway();
+        *gateway.link.bottleneck.lock() = Some((rate, Instant::now()));
+        *gateway.link.delay.lock() = Duration::from_millis(delay_millis);
+        let (uplink, _task) = gateway.connect_uplink().await;
+        let run = async |index, mbit_per_second: u32| {
+            let probe_count = mbit_per_second as usize * PROBES_PER_MBIT;
+            run_epoch(&gateway, &uplink, index, probe_count, (0, &|_| {})).await
+        };
+        for index in 0..3 {
+            run(index, 0).await;
+        }
+        let link = format!("rate={rate} delay_millis={delay_millis}");
+        for index in 3..7 {
+            assert_eq!(run(index, 2 * rate).await.1, [QueueFull], "{link} index={index}");
+        }
+        assert_eq!(run(7, 1).await, (0, vec![]), "{link}: the backlog cost a later epoch");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn epoch_that_starts_after_the_repair_of_a_link_is_whole() {
+    for delay_millis in [300, 700, 1500] {
+        let gateway = TestGateway::start_gateway();
+        let (uplink, _task) = gateway.connect_uplink().await;
+        for (index, millis) in [(0, delay_millis), (1, delay_millis), (2, delay_millis), (3, 0)] {
+            let set_delay = |link: &Link| *link.delay.lock() = Duration::from_millis(millis);
+            run_epoch(&gateway, &uplink, index, PROBES_PER_MBIT, (1, &set_delay)).await;
+        }
+        let actual = run_epoch(&gateway, &uplink, 4, PROBES_PER_MBIT, (0, &|_| {})).await;
+        assert_eq!(actual, (0, vec![]), "delay_millis={delay_millis}");
+    }
+}
