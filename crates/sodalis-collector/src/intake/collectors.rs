@@ -12,6 +12,7 @@ use sodalis_net::timeouts::{
 use sodalis_protocol::{Epoch, Loss, LossCause, Name};
 
 use super::CollectorState;
+use super::handover::ExporterArrivals;
 use crate::frames::FrameAssembler;
 use crate::progress::Progress;
 use crate::{CollectorHealth, ListenerHealth};
@@ -81,6 +82,8 @@ pub(super) struct Instance {
     late_epochs: Range<Epoch>,
     /// The bytes of its frames since the start of the last close, without padding.
     pub received_bytes: u64,
+    /// From its last report of health.
+    exporters: Option<ExporterArrivals>,
 }
 
 impl Instance {
@@ -148,6 +151,14 @@ impl Instance {
     }
 }
 
+/// A second process has joined a collector's only one, and may be its successor.
+struct Overlap {
+    /// The keys of the earlier and the later instance.
+    instances: [u64; 2],
+    /// The last epoch of which records may have been sent to the earlier one, once that has stopped.
+    handover_epoch: Option<Epoch>,
+}
+
 #[derive(Default)]
 struct Collector {
     instances: BTreeMap<u64, Instance>,
@@ -155,6 +166,7 @@ struct Collector {
     age: Duration,
     /// The most processes that have run together at a close, under this one name.
     process_count: usize,
+    overlap: Option<Overlap>,
     health: Arc<CollectorHealth>,
 }
 
@@ -171,12 +183,40 @@ impl Collector {
     }
 
     /// A process and its successor can both seem to run, but never count on both sides of one close.
-    fn count_concurrent_processes(&self) -> usize {
+    /// Returns the start epoch and the key of each, in that order.
+    fn list_concurrent_processes(&self) -> Vec<(Epoch, u64)> {
         let watermark = self.iter_running_instances().map(|it| it.progress.watermark).max();
-        let progresses = self.iter_running_instances().map(|instance| &instance.progress);
-        progresses
-            .filter(|it| Some(it.watermark) == watermark && it.start_epoch < it.watermark)
-            .count()
+        let running = self.instances.iter().filter(|(_, it)| it.silence < COLLECTOR_TIMEOUT);
+        let mut processes: Vec<_> = (running.map(|(key, instance)| (*key, &instance.progress)))
+            .filter(|(_, it)| Some(it.watermark) == watermark && it.start_epoch < it.watermark)
+            .map(|(key, progress)| (progress.start_epoch, key))
+            .collect();
+        processes.sort_unstable();
+        processes
+    }
+
+    /// Returns the epoch that the later process of `overlap` is counting, if the earlier one has
+    /// stopped and all of its exporters have moved.
+    fn find_handover_epoch(&self, overlap: &Overlap) -> Option<Epoch> {
+        let [earlier, later] = overlap.instances.map(|key| self.instances.get(&key));
+        let (earlier, later) = (earlier?, later?);
+        let has_moved = earlier.silence >= COLLECTOR_TIMEOUT
+            && later.silence < COLLECTOR_TIMEOUT
+            && earlier.exporters.as_ref()?.has_moved_to(later.exporters.as_ref()?);
+        has_moved.then_some(later.state.as_ref()?.0.progress.watermark)
+    }
+
+    /// Returns whether it has stopped expecting a process whose successor has all records of `epoch`.
+    fn complete_handover(&mut self, epoch: Epoch) -> bool {
+        let Some(mut overlap) = self.overlap.take() else { return false };
+        overlap.handover_epoch =
+            self.find_handover_epoch(&overlap).map(|now| overlap.handover_epoch.unwrap_or(now));
+        let is_complete = overlap.handover_epoch.is_some_and(|it| it < epoch);
+        match is_complete {
+            true => self.process_count = self.iter_running_instances().count(),
+            false => self.overlap = Some(overlap),
+        }
+        is_complete
     }
 
     /// Returns `None` while a process that may be running has not confirmed the close of `epoch`.
@@ -253,6 +293,7 @@ impl CollectorTable {
             return Err(RemovalError::Running(name.clone()));
         }
         collector.process_count = collector.iter_running_instances().count();
+        collector.overlap = None;
         if collector.process_count == 0 {
             self.remote.remove(name);
             self.removed_names.insert(name.clone());
@@ -272,8 +313,10 @@ impl CollectorTable {
         instance
     }
 
-    pub fn update_health(&mut self, name: Name, health: CollectorHealth) {
-        self.remote.entry(name).or_default().health = Arc::new(health);
+    pub fn update_health(&mut self, name: &Name, instance: u64, health: CollectorHealth) {
+        let exporters = &mut self.record_message(name, instance).exporters;
+        *exporters = Some(ExporterArrivals::from_health(&health, exporters.as_ref()));
+        self.remote.entry(name.clone()).or_default().health = Arc::new(health);
     }
 
     pub fn get_embedded_progress(&mut self) -> &mut Progress {
@@ -288,10 +331,17 @@ impl CollectorTable {
     /// Adds `duration`, during which the gateway was running, to the silence of each collector.
     pub fn add_silence(&mut self, duration: Duration) {
         for (name, collector) in &mut self.remote {
-            let process_count = collector.count_concurrent_processes();
+            let processes = collector.list_concurrent_processes();
+            let process_count = processes.len();
             if process_count > collector.process_count.max(1) {
                 tracing::warn!(collector = %name, process_count, "several processes share this name; all are expected");
                 collector.process_count = process_count;
+                collector.overlap = match processes[..] {
+                    [earlier, later] if earlier.0 < later.0 => {
+                        Some(Overlap { instances: [earlier.1, later.1], handover_epoch: None })
+                    }
+                    _ => None,
+                };
             }
             collector.age += duration;
             collector.instances.retain(|_, instance| {
@@ -302,9 +352,13 @@ impl CollectorTable {
         }
     }
 
-    pub fn start_close(&mut self) {
-        let instances = self.remote.values_mut().flat_map(|it| it.instances.values_mut());
-        instances.for_each(|instance| instance.received_bytes = 0);
+    pub fn start_close(&mut self, epoch: Epoch) {
+        for (name, collector) in &mut self.remote {
+            collector.instances.values_mut().for_each(|instance| instance.received_bytes = 0);
+            if collector.complete_handover(epoch) {
+                tracing::info!(collector = %name, "a successor has replaced the stopped process");
+            }
+        }
     }
 
     /// Returns what the collectors lost of `epoch`, or `None` while one is still delivering it.

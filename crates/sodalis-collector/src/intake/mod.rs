@@ -7,6 +7,7 @@
 
 mod collector_file;
 mod collectors;
+mod handover;
 mod merge_tasks;
 mod merger;
 mod messages;
@@ -393,7 +394,7 @@ impl Shared {
     }
 
     async fn wait_for_collectors(&self, epoch: Epoch, backlog_timeout: Duration) -> BTreeSet<Loss> {
-        self.collectors.send_modify(CollectorTable::start_close);
+        self.collectors.send_modify(|table| table.start_close(epoch));
         let mut table = self.collectors.subscribe();
         let mut wait = CloseWait::default();
         let mut steps = tokio::time::interval_at(Instant::now() + SILENCE_STEP, SILENCE_STEP);

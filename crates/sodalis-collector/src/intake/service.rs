@@ -91,7 +91,7 @@ impl Shared {
         batches.into_iter().for_each(|(epoch, counts)| self.push_batch(epoch, counts));
         *self.traffic.lock() += traffic;
         if let Some(health) = health {
-            table.update_health(name.clone(), health);
+            table.update_health(name, instance, health);
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use sodalis_collector::intake::{FlowHistory, RemovalError};
 use sodalis_collector::{ClockAccuracy, CountSink, ListenerHealth, Uplink};
 use sodalis_detect::Counts;
-use sodalis_flow::{Decoder, ExporterPolicy};
+use sodalis_flow::{Decoder, ExporterHealth, ExporterPolicy};
 use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
 use sodalis_protocol::LossCause::{self, *};
 use sodalis_protocol::testing::TestConsortium;
@@ -400,4 +400,48 @@ async fn successor_that_starts_at_once_is_no_second_process() {
     let (uplink, _task) = gateway.connect_uplink().await;
     run_epoch(&gateway, 3, &[&uplink]).await;
     assert_eq!(run_epoch(&gateway, 4, &[&uplink]).await, [WindowGap]);
+}
+
+/// States that the last datagram of each exporter `192.0.2.INDEX` arrived at the time beside it.
+fn report_exporters(uplink: &Uplink, arrivals: &[(u8, u64)]) {
+    let create_exporter = |&(index, last_arrival_unix_millis): &(u8, u64)| {
+        let mut exporter = ExporterHealth::new([192, 0, 2, index].into());
+        exporter.counters.records = 1;
+        ExporterHealth { last_arrival_unix_millis, ..exporter }
+    };
+    uplink.update_health(ListenerHealth {
+        address: LISTENER,
+        requested_buffer_bytes: 0,
+        granted_buffer_bytes: 0,
+        kernel_drops: None,
+        rejections: Default::default(),
+        forward_failures: 0,
+        exporters: arrivals.iter().map(create_exporter).collect(),
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_that_overlaps_a_close_replaces_a_process_once_all_its_exporters_have_moved() {
+    // The first exporter sends to the successor after its last datagram to the other, or before it.
+    for (first_millis, expected) in [(21, WindowGap), (19, CollectorUnreachable)] {
+        let gateway = TestGateway::start_gateway();
+        let (previous, task) = gateway.connect_uplink().await;
+        report_exporters(&previous, &[(1, 20), (2, 20)]);
+        run_epoch(&gateway, 0, &[&previous]).await;
+        let (successor, _task) = gateway.connect_uplink().await;
+        report_exporters(&successor, &[(1, first_millis)]);
+        run_epoch(&gateway, 1, &[&previous, &successor]).await;
+        sleep(COLLECTOR_TIMEOUT).await;
+        drop(task);
+        for index in 2..8 {
+            if index == 6 {
+                report_exporters(&successor, &[(1, 30), (2, 30)]);
+            }
+            let causes = run_epoch(&gateway, index, &[&successor]).await;
+            // Until epoch 6, the second exporter's records are lost.
+            let is_expected = index > 6 || causes == [CollectorUnreachable];
+            assert!(is_expected, "index={index} causes={causes:?}");
+        }
+        assert_eq!(run_epoch(&gateway, 8, &[&successor]).await, [expected]);
+    }
 }
