@@ -11,7 +11,7 @@ replication, restores and the nodes' probes were not read.
 
 | Finding | Size | State | Test |
 |---|---|---|---|
-| A flood made a member partial on a link that carries its configured rate | 5 of 25 links, all of 41 to 60 Mbit/s with 50 to 250 ms each way | [Open](bug-flood-marks-slow-link.md) | `flood_names_no_member_while_its_link_carries_the_configured_rate` |
+| A flood made a member partial on a link that carries its configured rate | 5 of 25 links, all of 41 to 60 Mbit/s with 50 to 250 ms each way | [Fixed](bug-flood-marks-slow-link.md) | `flood_names_no_member_while_its_link_carries_the_configured_rate` |
 | The link's limit is drawn anew for each step, so a prober who observes the link averages it out | 288 steps, one day: an error of 1.3 kB in a backlog of 0 to 100 kB, against 29 kB. The modelled prober has exact timing. | Open | `steps_hide_the_ordinary_backlog_from_a_prober` |
 | `clock_uncertain` follows a link's delay, which a flood raises | A delay of 0.6 s marks a collector with a right clock after 5,000 s. A gateway has the same bounds. | Open | `flood_that_congests_the_link_makes_no_member_partial` |
 | `slow_link` needs a backlog as well as a slow link | One bit an epoch | Open | `partial_mark_on_a_slow_link_does_not_depend_on_traffic` |

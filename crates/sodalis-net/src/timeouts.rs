@@ -266,6 +266,14 @@ pub const COLLECTOR_HEARTBEAT_INTERVAL: Duration = from_millis(200);
 /// A collector that is silent for this long is down or unreachable. Its gateway then submits
 /// without it, in the late slot at the latest, which is 1.14 s after the close by default.
 pub const COLLECTOR_TIMEOUT: Duration = from_millis(1_000);
+/// Limits TCP's retransmission timeout between a collector and its gateway. It follows the smoothed
+/// round trip, so a loss at the end of a long delay would stall the repaired link for seconds.
+pub const MAX_COLLECTOR_RETRANSMISSION_TIMEOUT: Duration = from_millis(1_500);
+assert_increasing!(
+    COLLECTOR_TIMEOUT,
+    MAX_COLLECTOR_RETRANSMISSION_TIMEOUT,
+    CONNECTION_SILENCE_TIMEOUT
+);
 /// Between the frames that carry a collector's counts.
 pub const COUNT_FRAME_INTERVAL: Duration = from_millis(20);
 /// A frame that takes this much longer than the fastest has met a queue, and the next are smaller.

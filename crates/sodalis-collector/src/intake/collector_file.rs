@@ -4,15 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use sodalis_protocol::Name;
 
 use super::Intake;
 use super::collectors::CollectorTable;
 use crate::saved_file::FileContent;
 
+/// Format 1 has neither the key `format` nor `process_counts`, and is read in the same way.
+const FORMAT: u32 = 2;
+
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct SavedCollectors {
+    #[serde(skip_deserializing, serialize_with = "serialize_format")]
+    format: (),
     collectors: BTreeSet<Name>,
     #[serde(default)]
     removed_collectors: BTreeSet<Name>,
@@ -21,6 +26,10 @@ pub(super) struct SavedCollectors {
     process_counts: BTreeMap<Name, usize>,
     /// Whether any process of this gateway has received a flow record.
     pub has_records: bool,
+}
+
+fn serialize_format<S: Serializer>((): &(), serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_u32(FORMAT)
 }
 
 impl FileContent for SavedCollectors {
@@ -34,7 +43,7 @@ impl FileContent for SavedCollectors {
         let has_records = self.has_records || table.has_records;
         let removed_collectors = table.removed_names.clone();
         let (collectors, process_counts) = (table.list_remote_names(), table.list_process_counts());
-        Self { collectors, removed_collectors, process_counts, has_records }
+        Self { format: (), collectors, removed_collectors, process_counts, has_records }
     }
 }
 

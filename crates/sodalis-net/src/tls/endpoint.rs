@@ -42,6 +42,7 @@ pub struct Endpoint {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
     resolver: Resolver,
+    party: Party,
     pub credentials: Arc<CurrentCredentials>,
     pub trust: TrustStore,
     pub metrics: TransportMetrics,
@@ -72,6 +73,7 @@ impl Endpoint {
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
             resolver: Resolver::new(),
+            party: own_party.clone(),
             start_time: Instant::now(),
             credentials,
             trust,
@@ -117,6 +119,7 @@ impl Endpoint {
         let socket = Socket::new(TcpStream::connect(&addresses[..]).await?)?;
         socket.enable_keepalive()?;
         configure_socket(&socket, lane, self.find_pacer(&peer.party))?;
+        configure_collector_socket(&socket, &peer.party);
         Ok(socket)
     }
 
@@ -157,6 +160,7 @@ impl Endpoint {
         let purpose: Purpose = header.read_value(&mut stream).await?;
         let (Purpose::Calls(lane) | Purpose::Tunnel(_, lane)) = purpose;
         configure_socket(stream.get_ref().0, lane, None)?;
+        configure_collector_socket(stream.get_ref().0, &self.party);
         Ok((Connection { stream, remote, certificates, socket_address }, purpose))
     }
 
@@ -180,6 +184,15 @@ pub fn configure_socket(socket: &Socket, lane: Lane, pacer: Option<&Pacer>) -> i
     #[cfg(target_os = "linux")]
     super::socket_options::set_options(socket.get_stream(), lane, pacer)?;
     Ok(())
+}
+
+/// Only a collector connects to a `server` of a member.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn configure_collector_socket(socket: &Socket, server: &Party) {
+    #[cfg(target_os = "linux")]
+    if matches!(server, Party::Member(_)) {
+        super::socket_options::limit_retransmission_timeout(socket.get_stream());
+    }
 }
 
 fn explain_handshake_error(error: io::Error) -> io::Error {

@@ -13,14 +13,18 @@ use tokio::net::TcpStream;
 
 use super::endpoint::TLS_WRITE_BUFFER_LENGTH;
 use super::writer::Pacer;
+use crate::timeouts::MAX_COLLECTOR_RETRANSMISSION_TIMEOUT;
 
 /// `TC_PRIO_INTERACTIVE`, the highest priority that needs no privilege.
 const CONTROL_PRIORITY: u32 = 6;
 const INITIAL_RECEIVE_WINDOW: usize = 4 << 20;
+/// From `linux/tcp.h`, since Linux 6.15.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
 const SLOW_START_PATH: &str = "/proc/sys/net/ipv4/tcp_slow_start_after_idle";
 
 sockopt_impl!(MaxPacingRate, Both, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, usize);
 sockopt_impl!(ReceiveLowWaterMark, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
+sockopt_impl!(MaxRetransmissionMillis, Both, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, usize);
 
 pub fn set_options(socket: &TcpStream, lane: Lane, pacer: Option<&Pacer>) -> io::Result<()> {
     // Keeps unsent data in the send queue, where it can be overtaken or cancelled.
@@ -37,6 +41,14 @@ pub fn set_options(socket: &TcpStream, lane: Lane, pacer: Option<&Pacer>) -> io:
         setsockopt(socket, MaxPacingRate, &pacer.bytes_per_second.min(i32::MAX as usize))?;
     }
     Ok(())
+}
+
+/// Does nothing on a kernel without the option, where a stall only lasts longer.
+pub fn limit_retransmission_timeout(socket: &TcpStream) {
+    let millis = MAX_COLLECTOR_RETRANSMISSION_TIMEOUT.as_millis() as usize;
+    if let Err(error) = setsockopt(socket, MaxRetransmissionMillis, &millis) {
+        tracing::debug!(%error, "cannot set TCP_RTO_MAX_MS");
+    }
 }
 
 /// By default, Linux resets the window of an idle connection, which costs each epoch four to nine
@@ -61,6 +73,15 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
+
+    #[tokio::test]
+    async fn kernel_limits_the_retransmission_timeout_if_it_has_the_option() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let expected = getsockopt(&socket, MaxRetransmissionMillis).map(|_| 1500);
+        limit_retransmission_timeout(&socket);
+        assert_eq!(getsockopt(&socket, MaxRetransmissionMillis), expected);
+    }
 
     #[tokio::test]
     async fn kernel_gets_the_rate_in_bytes_without_overflow() {
