@@ -17,7 +17,7 @@ With 8 members, 2 collectors each, a small sketch, epochs of 2 s, a scan window 
 | --- | --- | --- |
 | None | 153 | Exact; no mark or absence in the last 145 |
 | 20 ms in each direction of every link | 115 | Exact; no mark or absence in the last 107 |
-| 528 records of short pauses, link delays and wrong clocks | 329, 326 with a fault | No wrong or missing source. [11 absences](bug-delayed-collector-keeps-member-out.md), and one partial mark in the epoch that began 0.1 s after a link's repair |
+| 528 records of short pauses, link delays and wrong clocks | 329, 326 with a fault | No wrong or missing source. [11 absences](bug-delayed-collector-keeps-member-out.md), and [one partial mark](bug-mark-after-link-repair.md) in the epoch that began 0.1 s after a link's repair |
 
 A first run under those faults found [an absorbed flood](bug-recurring-faults-absorb-flood.md). A first run with delay failed 93 of 118 epochs while the
 proxies copied segmented packets. They now pass unsegmented ones, and the cores are then still 63% busy.
