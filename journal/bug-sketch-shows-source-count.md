@@ -27,16 +27,19 @@ The table has the prober's error for 100 members with up to 600 IPv4 sources in 
 
 - `worst-case` opens the leak to every prober, at any time.
 - `prior` lasts only until the baseline has one epoch, and a prober supplies that epoch.
-- `whole-class` hides the most from these probers, but the last still works. And of 5,600 sources of one weight it keeps no row, against 4,316, and it keeps fewer root votes than the stated capacity.
+- `whole-class` hides the most from four of these probers, but lets the fourth beat guessing, and the last still works. And of 5,600 sources of one weight it keeps no row, against 4,316, and it keeps fewer root votes than the stated capacity.
 
 None was adopted.
 
 ## Why the last prober beats every policy
 
-Let it know a set `P` that contains the member's sources `M`, such as the published ones. With its own sources `Q`, the table has `|Q| + |M|` candidates, and
-with `P` forged too, `|Q| + |P|`. Whatever offset a policy derives from its history or its key is the same in both, so the difference of the two readings is `|P| - |M|`. Noise that is new in each
-epoch averages out. Only a policy that tells a forged record of `M` from a real one escapes, and the records are equal. That leaves the policies that do not count
-`P` at all, but the prober may choose any `P`. This argument has not been checked by anyone else.
+Let the prober forge a set `P` beside its own sources `Q`, in every second epoch. If the member has the sources `M`, that adds one candidate for each source of `P` outside `M`.
+Today an offset from the key or the slow baseline cancels between the two readings, and fresh noise averages out. So the prober learns how many sources of `P` are in `M`.
+That is the whole count only if `P` contains `M`, as in the measurements. The published sources lack those with fewer than three reporters.
+
+Another policy could blur that, as `whole-class` does, or charge for records instead of sources. But it must keep everything up to the stated capacity, and cannot beyond the table's size.
+So [at some size of `Q`](spare-capacity.md#what-cannot-be-hidden), one more candidate changes the chance that a probe is kept. A forged source that the member has already is no further
+candidate, and the prober can keep the total of records equal. Exempting some sources only moves the prober to others. This shows a leak under every policy, but not how many epochs it takes.
 
 **It also shows one chosen source,** with `P` as that source alone, forged in every second epoch. After a day, 74% of the guesses for 100 members were right for IPv4, and 96% for IPv6.
 The manual had claimed 49% to 54%, which holds only for a prober that does not forge the source.
@@ -44,4 +47,5 @@ The manual had claimed 49% to 54%, which holds only for a prober that does not f
 **A fix** needs a table that cannot be filled: a row for every /24, which is 190 MB, or rows that are uploaded after the root has opened, at one round trip to the members for each level.
 Root votes, IPv6 and ports would keep their limits even then.
 
+- **Checked** by an independent model, which ran nothing. The conclusion holds. It removed two claims, that the published sources contain the member's and that every policy gives the exact difference, and added the step from the stated capacity.
 - **Tests,** expected to fail: `crates/sodalis-sketch/src/build/tests/known_leaks.rs`.

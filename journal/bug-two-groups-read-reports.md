@@ -29,8 +29,10 @@ buckets of three, are 36 OTs at each group, which leaves 15 ns for each and noth
 
 ## What no fix removes
 
-An operator may also be a member. Two such groups can withhold their receipts from all but three other members, which P1 then keeps out, and P4 still publishes five contributors.
-Their [two sweeps](bug-sweep-exposes-sources.md) release every source that one of the three reported. Other triples in later epochs tell whose the steady ones are. With any sharing, a fix therefore only turns a silent reading
-of all reports into a slow one that the contributor lists show.
+An operator may also be a member. If every group must hold a submission, two such groups can refuse those of all but three other members, and P4 still publishes five contributors.
+Their [two sweeps](bug-sweep-exposes-sources.md), of 9 or more epochs, release every steady IPv4 /24 that one of the three reports. Other triples in later epochs tell whose they are.
+For two operators that are members, a fix therefore turns a silent reading of whole reports into a slow one of steady sources, which the contributor lists show. It does hide
+sources that change, and IPv6 outside known prefixes. Operators that are not members would be left with probes.
 
-An independent model checked the gate count, the budget and the conclusion. The table, the 36 OTs and the last section have not been checked.
+An independent model checked the gate count, the budget and the conclusion. Another checked the table, the 36 OTs and the last section, by calculation. It corrected that section, which
+had P1 exclude unacknowledged submissions, and claimed the slow reading for whole reports and any two operators.

@@ -4,8 +4,11 @@
 
 An independent model read the changes since 0.2.0 to the loss causes, the collector and its link, the gateway's clock, delivery and health, the
 uploader, and the nodes' readiness and replacement of evaluators. For each input it asked who sees the output, and whether a member's traffic or
-a sender of packets moves it. Suspects were run in virtual time. No cluster ran, and no real timing was measured. The changes to ingestion,
-replication, restores and the nodes' probes were not read.
+a sender of packets moves it. Suspects were run in virtual time. No cluster ran, and no real timing was measured.
+
+A second independent model asked the same of the changes to ingestion, replication, restores and the nodes' probes, and of the later fixes: reordering, template loss,
+the timeout of a close, moved collectors, resends after resets, probe timeouts, future submissions and roster conflicts. It only read them, so the last three findings
+follow from the code, and were not run. It did not read the detector's new tables, the TLS changes or the operator's commands.
 
 ## Findings
 
@@ -19,18 +22,23 @@ replication, restores and the nodes' probes were not read.
 | A report that takes longer leaves in the late slot | 1.6 bits an epoch | Open | `upload_time_does_not_depend_on_the_duration_of_the_report` |
 | `template_lost` can be forged after a start without templates | One bit an epoch | [Open](bug-forged-datagram-withholds-epoch.md) | `forged_datagram_after_a_start_with_an_empty_disk_makes_no_member_partial` |
 | A frame is encoded before it leaves, and decoded before its response | [A few microseconds](#the-other-leaks) | Open | None |
+| The [timeout of a close](bug-delayed-collector-keeps-member-out.md) gives `slow_link` to a backlog on a link that carries its rate, but is delayed. A quiet epoch has no mark. | One bit an epoch, at about 0.4 to 0.9 s each way. Such a member was late or absent before. | Open | None |
+| A [flooded link's](bug-flood-marks-slow-link.md) queue is cut at a fixed time, without secret noise. Which of a prober's sources are listed shows the link's capacity minus the ordinary counts. | Not measured. It needs a flood that exceeds the link. Before, the member's absence gave one bit of that an epoch. | Open | None |
+| A [moved collector's](bug-moved-collector.md) mark ends once the successor has a record of each exporter | The epoch of a quiet exporter's next record, once for each move | Open | None |
 
 The open findings' tests are expected to fail. These fixes were set aside on paper:
 
 - **A limit that lasts for the process** hides the backlog's level, but shows each change of it exactly.
 - **No mark for an uncertain clock** would move votes to another epoch unmarked.
-- **Marking every epoch of a slow link** would make a member partial that loses nothing.
+- **Waiting for a flooded link** would remove the cut, and make the member absent again.
+- **Marking every epoch of a slow or delayed link** would make a member partial that loses nothing.
 
 ## No dependence found
 
 | Mechanism | Why |
 |---|---|
-| `sequence_gap` | It only votes secretly for `incomplete_reports`. |
+| `sequence_gap`, with reordered and copied datagrams | It only votes secretly for `incomplete_reports`. A prober could already get that vote by filling a sketch. |
+| The empty template file | A forged datagram delays it by 90 s, which belongs to the finding on `template_lost`. |
 | `collector_list_lost`, `record_lost`, a version's window gap, collectors with one name | They follow disks, processes and the public configuration. |
 | Sizes of frames, heartbeats and their responses | They are padded or fixed, and a repeated frame takes an ordinary interval. An assignment's size follows the blocklist. |
 | `ReportStall` | It has the ledger's end, a flag and the wall clock, and follows late entries. Its timing is like a poll's. |
@@ -38,7 +46,14 @@ The open findings' tests are expected to fail. These fixes were set aside on pap
 | The held header, and relayed shards | They follow the link's delay for uploads of a fixed size. A flood on that link moves them, as it does the upload. |
 | Replacement of evaluators | Step counts follow the circuits, and so the result. Another group can cause one, which moves only shards. |
 | A node's readiness and health | The inputs are its disk, keys, versions, clock and ledger. |
-| A gateway's new health states | They follow its ledger and disk, and go to no other party. |
+| A gateway's new health states | They follow its ledger, disk and keys, and go to no other party. |
+| Standby and durable copies, and the expiry of shares | Shards have a fixed size. Their number and times follow the roster and the uploads' slots. |
+| Restores, backfills and the guard after a lost log | They follow ledgers, restarts and wall clocks. A gateway uploads only final results. |
+| The nodes' probes and their timeouts | They stay within a group, and have fixed payloads. A node's load follows the uploads and the result. |
+| Roster conflicts | They follow the rosters' generations. |
+| Resends after resets, and the limit on a collector's retransmission timeout | They follow failed connections and lost packets, for messages whose size is fixed or padded. |
+| The limit on future submissions, with its abstention | It follows the ledger and the clocks. |
+| A heartbeat's new fields | They are inside the padding. The response's `open_epoch` only reorders counts within padded frames. |
 
 ## The other leaks
 
