@@ -22,3 +22,5 @@ at the start, so adapting it means replacing the library's elections and its che
 
 At 80 and 120 competitors, one gateway sent 289 calls in an epoch, one more than the simulation allows under its faults.
 `starvation` and `clocks-ahead` exceeded that bound of 4 healthy epochs too, by up to a tenth, in 7 of their first 64 seeds. Their bound is therefore 7, which a gateway's resends allow.
+An independent model broke the excess down, and found no busy loop. The bytes are four transmissions to both groups that get more than seeds. The calls, up to 6.3 times the bound,
+are mostly searches for a tunnel to each silent node, with a backoff, then polls and stall reports. Groups stayed below 2.6, so their bound is 4 again.

@@ -12,7 +12,8 @@ use crate::faults::{Fault, Slowness};
 use crate::world::{Conditions, World};
 
 const FAULT_DURATION: Duration = Duration::from_secs(20);
-/// A group that answers, but accepts nothing, gets each shard four times and then every 4 s.
+/// For members only. A group that answers, but accepts nothing, gets each shard four times and then
+/// every 4 s. A gateway also searches for a tunnel to each silent node.
 const MAX_OUTAGE_TRAFFIC_FACTOR: f64 = 7.0;
 
 async fn start_cluster(world: &World, layout_size: LayoutSize) -> Cluster {

@@ -257,13 +257,13 @@ impl Cluster {
         self.check_with_traffic_factor(healthy_epochs, MAX_TRAFFIC_FACTOR).await;
     }
 
-    async fn check_with_traffic_factor(&self, healthy_epochs: Range<Epoch>, traffic_factor: f64) {
+    async fn check_with_traffic_factor(&self, healthy_epochs: Range<Epoch>, member_factor: f64) {
         self.wait_for_result(Epoch(healthy_epochs.end.0 - 1)).await;
         self.classify_share_losses();
         for (promise, check) in SAFETY_CHECKERS {
             self.run_checker(promise, check);
         }
-        self.check_traffic(traffic_factor);
+        self.check_traffic(MAX_TRAFFIC_FACTOR, member_factor);
         let epochs = healthy_epochs.clone();
         self.run_checker("completeness", |history, _| check_completeness(history, epochs));
         self.check_latency(healthy_epochs);

@@ -237,7 +237,7 @@ impl MeasurementPlan {
             () = fault => {}
         }
         if is_healthy {
-            cluster.check_traffic(1.0);
+            cluster.check_traffic(1.0, 1.0);
         }
         cluster.list_latencies(epochs)
     }

@@ -15,8 +15,8 @@ const FRAME_BYTES: usize = 100_200;
 type Measure = fn(&Traffic) -> usize;
 
 impl Cluster {
-    /// Checks that no party sends more than `factor` times the traffic of a healthy epoch, in any epoch.
-    pub fn check_traffic(&self, factor: f64) {
+    /// Checks that no party sends more than its factor times the traffic of a healthy epoch, in any epoch.
+    pub fn check_traffic(&self, group_factor: f64, member_factor: f64) {
         let epoch_seconds = self.shared.consortium.get_latest().timing.epoch_seconds;
         let epochs_per_period = TRAFFIC_PERIOD.as_secs().div_ceil(epoch_seconds) as usize;
         for ((period_index, party), mut by_method) in self.world.get_traffic() {
@@ -32,7 +32,10 @@ impl Cluster {
                 [("calls", |traffic| traffic.call_count), ("bytes", |traffic| traffic.byte_count)];
             for (unit, get_amount) in measures {
                 let amount: usize = by_method.values().map(get_amount).sum();
-                let role = if matches!(party, Party::Group(_)) { "group" } else { "member" };
+                let (role, factor) = match party {
+                    Party::Group(_) => ("group", group_factor),
+                    Party::Member(_) => ("member", member_factor),
+                };
                 let percent = 100 * amount / (epochs_per_period * get_amount(&healthy));
                 self.world.record_maximum(
                     format!("{unit} of a {role}, % of a healthy epoch's bound"),

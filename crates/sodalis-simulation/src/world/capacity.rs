@@ -65,11 +65,23 @@ pub(super) struct Queues {
     link_rates: [f64; 2],
     control_thread: Instant,
     cores: Vec<Instant>,
+    /// The last [`Conditions::cpu_competitor_count`] with which work was appended.
+    competitor_count: u32,
     busy_time: Duration,
     stolen_time: Duration,
 }
 
 impl Queues {
+    /// Work that is still queued runs at full speed once `competitor_count` is 0.
+    fn set_competitor_count(&mut self, competitor_count: u32) {
+        let previous_count = std::mem::replace(&mut self.competitor_count, competitor_count);
+        if previous_count > 0 && competitor_count == 0 {
+            for queue in self.cores.iter_mut().chain([&mut self.control_thread]) {
+                *queue = compute_uncontended_end(*queue, previous_count);
+            }
+        }
+    }
+
     pub fn count_cpu_ticks(&self) -> CpuTicks {
         let count_ticks = |time: Duration| time.div_duration_f64(KERNEL_TICK) as u64;
         CpuTicks { busy: count_ticks(self.busy_time), stolen: count_ticks(self.stolen_time) }
@@ -83,6 +95,7 @@ impl Default for Queues {
             link_rates: [0.0; 2],
             control_thread: Instant::now(),
             cores: Vec::new(),
+            competitor_count: 0,
             busy_time: Duration::ZERO,
             stolen_time: Duration::ZERO,
         }
@@ -98,6 +111,12 @@ pub(super) enum Direction {
 fn append_work(end_time: &mut Instant, duration: Duration) -> Instant {
     *end_time = Instant::now().max(*end_time) + duration;
     *end_time
+}
+
+/// Returns when work that would last until `end_time` ends if its `competitor_count` drops to 0 now.
+fn compute_uncontended_end(end_time: Instant, competitor_count: u32) -> Instant {
+    let now = Instant::now();
+    now + (end_time - now) / (competitor_count + 1)
 }
 
 pub(super) async fn wait_for_queue(end_time: Instant) {
@@ -138,6 +157,7 @@ impl Machine {
     pub(super) async fn use_cpu(&self, cpu_time: Duration, is_control: bool) {
         let Conditions { cpu_competitor_count: competitor_count, steal_ratio, .. } =
             *self.conditions.borrow();
+        self.queues.lock().set_competitor_count(competitor_count);
         let mut end_time = {
             let Queues { control_thread, cores, busy_time, stolen_time, .. } =
                 &mut *self.queues.lock();
@@ -155,6 +175,13 @@ impl Machine {
         };
         if competitor_count > 0 {
             end_time += (TIME_SLICE * competitor_count).mul_f64(self.world.draw_number(0.0..1.0));
+            let mut conditions = self.conditions.subscribe();
+            tokio::select! {
+                biased;
+                () = wait_for_queue(end_time) => return,
+                _ = conditions.wait_for(|it| it.cpu_competitor_count == 0) => {}
+            }
+            end_time = compute_uncontended_end(end_time, competitor_count);
         }
         wait_for_queue(end_time).await;
     }
