@@ -13,3 +13,7 @@ record.
 **Cost.** Such a request takes up to 2 s.
 
 **Test.** `first_answer_after_the_result_has_the_final_state` in `crates/sodalis-simulation/tests/gateway/outbox.rs`.
+
+**Limit.** A paused or cut-off gateway still changes `pending` after other gateways have served the result, until it has the result itself. `inclusion` is then null. It cannot
+know that the epoch is final, so it could avoid this only by never answering `pending`. In 30 faults of `reproductions/core/state-of-lagging-gateway.py`, 6 states changed before
+the gateway's own result, and none after it.
