@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use sodalis_host::Host;
 use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::ledger::{ChainHead, Entry, EntryError};
-use sodalis_protocol::{Consortium, Epoch, Party, TrustedHistories};
+use sodalis_protocol::{Consortium, Epoch, GroupId, Party, TrustedHistories};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -112,6 +112,22 @@ impl Ledger {
         let installed = histories.find_extension()?;
         let epoch = installed.find_first_changed_epoch(histories.accepted.get_latest().version)?;
         (epoch >= self.get_head().next_epoch).then(|| installed.clone())
+    }
+
+    /// Returns whether other processes may expect another signing key of a group after this ledger's
+    /// end, because they use [the installed history](Self::find_unaccepted_history).
+    pub fn may_lack_group_key(&self) -> bool {
+        let Some(installed) = self.find_unaccepted_history() else { return false };
+        let (accepted, epoch) =
+            (self.storage.consortium.borrow().clone(), self.get_head().next_epoch);
+        let first_version = accepted
+            .get_configuration(epoch)
+            .version
+            .min(installed.get_configuration(epoch).version);
+        installed.get_versions()[first_version as usize - 1..].windows(2).any(|pair| {
+            let [old, new] = [&pair[0], &pair[1]].map(|it| &it.configuration.groups);
+            GroupId::ALL.iter().any(|&group| old[group].signing_key != new[group].signing_key)
+        })
     }
 
     /// Makes [`Self::follow_peers`] serve each verified result before it writes it, and from memory

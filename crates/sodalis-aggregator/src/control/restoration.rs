@@ -12,7 +12,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use sodalis_net::{CallError, Caller};
-use sodalis_protocol::ledger::ChainHead;
+use sodalis_protocol::ledger::{ChainHead, Outcome};
 use sodalis_protocol::rpc::{Access, Rpc};
 use sodalis_protocol::{Epoch, GroupId, Party};
 use tokio::time::{Instant, sleep};
@@ -35,7 +35,8 @@ pub struct RestorationStatus {
     next_epoch: Epoch,
     /// Whether the group is neither new nor restored.
     has_continued: bool,
-    /// Whether it may have started from old disks. Otherwise a continued group has the newest ledger.
+    /// Whether it may have started from old disks, or has signed a result that its ledger lacks.
+    /// Otherwise a continued group has the newest ledger.
     may_be_rolled_back: bool,
 }
 
@@ -77,6 +78,13 @@ impl NodeContext {
         find_epoch(restarts.last) > find_epoch(empty_time).max(Some(next_epoch))
     }
 
+    /// Returns whether the group has signed a result from `next_epoch` on, which may be final elsewhere.
+    fn has_signed_result(&self, next_epoch: Epoch) -> bool {
+        (self.replica.get_state().get_open_epochs().range(next_epoch..))
+            .filter_map(|(_, open)| open.unsigned_entry.as_ref())
+            .any(|entry| entry.outcome != Outcome::Failed)
+    }
+
     /// Returns whether this node's ledger has entries of which the replicated state knows nothing.
     pub fn is_restored(&self) -> bool {
         self.is_state_empty() && self.ledger.get_head() != self.get_consortium().get_genesis()
@@ -115,7 +123,8 @@ pub async fn answer_query(
     Ok(RestorationStatus {
         next_epoch,
         has_continued,
-        may_be_rolled_back: context.may_be_rolled_back(next_epoch),
+        may_be_rolled_back: context.may_be_rolled_back(next_epoch)
+            || context.has_signed_result(next_epoch),
     })
 }
 

@@ -5,7 +5,7 @@ use sodalis_net::{CallError, Message, Request, Transport};
 use sodalis_protocol::Configuration;
 use sodalis_protocol::epoch::{GroupState, LocalVote, Record};
 use sodalis_protocol::ledger::{AbortReason, Entry, Outcome};
-use sodalis_protocol::rpc::{Rpc, encode_value};
+use sodalis_protocol::rpc::{Rpc, decode_value, encode_value};
 use sodalis_protocol::testing::TestConsortium;
 use tokio::time::timeout;
 
@@ -13,6 +13,7 @@ use super::outage_tests::{
     MockGroups, create_history, extend_history, follow_until, get_version, restart_process,
 };
 use super::*;
+use crate::service::MAX_ENTRY_COUNT;
 use crate::{BodyOffer, EntryBatch, GetEntries};
 
 const NODE: Party = Party::Group(GroupId::A);
@@ -160,8 +161,12 @@ impl Transport for MockLedger {
         if request.method != GetEntries::METHOD {
             std::future::pending::<()>().await;
         }
-        let entries = self.entries.iter().map(|entry| (entry.clone(), BodyOffer::None)).collect();
-        let batch = EntryBatch { entries, next_epoch: Epoch(0) };
+        let GetEntries { first_epoch, .. } = decode_value(&request.message.body).unwrap();
+        let entries = (self.entries.iter().filter(|entry| entry.epoch >= first_epoch))
+            .take(MAX_ENTRY_COUNT)
+            .map(|entry| (entry.clone(), BodyOffer::None));
+        let next_epoch = self.entries.last().map_or(Epoch(0), |entry| entry.epoch + 1);
+        let batch = EntryBatch { entries: entries.collect(), next_epoch };
         Ok(Message { body: encode_value(&batch).into(), attachments: Vec::new() })
     }
 }
@@ -218,5 +223,33 @@ async fn process_without_the_signatures_of_an_abandoned_version_follows_a_ledger
             }
         }
         assert_eq!(**store.consortium.borrow(), completed);
+    }
+}
+
+#[tokio::test]
+async fn gateway_withdraws_a_refused_key_rotation_after_any_number_of_failed_epochs() {
+    let first = create_history();
+    let rotated_key = TestConsortium::get_rotated_key(&NODE).get_public_key();
+    let second = extend_history(&first, |it| it.groups.a.signing_key = rotated_key);
+    let party = Party::Member(TestConsortium::get_member_name(0));
+    let (store, ledger, _directory) = restart_process(party, &second, &second).await;
+    fill_ledger(&ledger, &first, second.get_latest().first_epoch).await;
+    let signer = TestConsortium { consortium: Arc::new(first) };
+    let (mut head, mut entries) = (ledger.get_head(), Vec::new());
+    for _ in 0..2 * MAX_ENTRY_COUNT + 1 {
+        let entry = signer.create_entry(head, Outcome::Failed);
+        head = entry.get_head();
+        entries.push(entry);
+    }
+    let outcome = Outcome::Withheld { manifest: signer.create_manifest(head.next_epoch) };
+    entries.push(signer.create_entry(head, outcome));
+    let client = Client::new(Arc::new(MockLedger { entries, versions: Vec::new() }));
+    let mut histories = store.watch_consortium();
+    let withdrawal = histories.wait_for(|history| history.get_latest().version == 1);
+    tokio::select! {
+        never = store.follow_groups(&client, &ledger) => match never {},
+        waited = timeout(Duration::from_secs(30), withdrawal) => {
+            assert!(waited.is_ok(), "the gateway keeps the refused version");
+        }
     }
 }

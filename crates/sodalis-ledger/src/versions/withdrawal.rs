@@ -7,15 +7,16 @@
 use std::convert::Infallible;
 
 use anyhow::anyhow;
-use sodalis_net::{Client, Peer};
+use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::config::SignedConfiguration;
 use sodalis_protocol::ledger::Entry;
-use sodalis_protocol::{Consortium, GroupId, Party};
+use sodalis_protocol::{Consortium, Epoch, GroupId, Party};
 use tokio::time::sleep;
 
 use super::service::GetNextVersions;
 use super::{POLL_TIMEOUT, RETRY_INTERVAL, VersionStore};
-use crate::{Ledger, fetch_entries};
+use crate::service::MAX_ENTRY_COUNT;
+use crate::{GetEntries, Ledger, fetch_entries};
 
 impl VersionStore {
     /// Looks for the evidence whenever `ledger` stays at a closed epoch for `RETRY_INTERVAL`.
@@ -52,7 +53,7 @@ impl VersionStore {
             });
             let entries = match adopted {
                 Some(entries) => Ok(entries),
-                None => fetch_entries(client, peer, epoch, POLL_TIMEOUT).await,
+                None => fetch_possible_evidence(client, peer, epoch).await,
             };
             let contradiction =
                 entries.iter().flatten().find(|entry| is_contradicted(&known, entry));
@@ -102,6 +103,23 @@ impl VersionStore {
         self.report_refusal(known.get_latest().version, &cause);
         Ok(())
     }
+}
+
+/// Returns `peer`'s entries from `first_epoch` on, or its newest ones if a whole batch has failed.
+/// Failed entries prove nothing, and a ledger with a refused key cannot advance over them.
+async fn fetch_possible_evidence(
+    client: &Client,
+    peer: &Peer,
+    first_epoch: Epoch,
+) -> Result<Vec<Entry>, CallError> {
+    let request = GetEntries { first_epoch, wait_millis: 0 };
+    let batch = client.call_rpc(peer, &request, POLL_TIMEOUT).await?;
+    let entries = Vec::from_iter(batch.entries.into_iter().take(MAX_ENTRY_COUNT).map(|it| it.0));
+    let recent_epoch = Epoch(batch.next_epoch.0.saturating_sub(MAX_ENTRY_COUNT as u64));
+    if recent_epoch > first_epoch && entries.iter().all(|it| it.outcome.get_manifest().is_none()) {
+        return fetch_entries(client, peer, recent_epoch, POLL_TIMEOUT).await;
+    }
+    Ok(entries)
 }
 
 /// Returns the copy that `peer` has of the version of `entry`, if `known` has it as abandoned. Its last

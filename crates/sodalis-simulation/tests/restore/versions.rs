@@ -129,3 +129,30 @@ fn key_rotation_that_is_installed_while_two_groups_are_down_splits_no_groups() {
         });
     }
 }
+
+#[test]
+fn two_groups_that_have_missed_a_version_without_new_keys_fail_epochs_without_the_third() {
+    run_simulation(0, async |world| {
+        let initial = TestConsortium::new(5).consortium;
+        let changed = extend_history(&initial, FIRST_EPOCH + 4, |_| {});
+        let cluster = Cluster::create_machines(&world, ClusterShape::SMALLEST, changed.clone());
+        for machine in world.list_machines() {
+            cluster.install_consortium(&machine, &initial);
+            machine.start_process();
+        }
+        cluster.wait_for_result(FIRST_EPOCH).await;
+        let nodes = list_nodes(&cluster, &GroupId::ALL);
+        nodes[..6].iter().for_each(|node| node.cut_power());
+        world.list_machines().iter().for_each(|it| cluster.install_consortium(it, &changed));
+        sleep(Duration::from_secs(5)).await;
+        cluster.nodes.c.iter().for_each(|node| node.cut_power());
+        sleep(Duration::from_secs(60)).await;
+        nodes[..6].iter().for_each(Machine::start_process);
+        let epoch = cluster.get_current_epoch();
+        cluster.wait_for_result(epoch).await;
+        let expected = cluster.list_results(&cluster.gateways[0]);
+        assert!(expected.iter().any(|result| result.epoch == epoch), "epoch {epoch} is not final");
+        cluster.nodes.c.iter().for_each(Machine::start_process);
+        check_continuation(&cluster, &cluster.gateways[0], &expected).await;
+    });
+}

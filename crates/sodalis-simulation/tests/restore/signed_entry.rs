@@ -1,0 +1,50 @@
+//! An intact group that has signed a result, and has never received the other signatures.
+
+use super::*;
+
+/// Blocks the links to group c `lead` before a result is due. Returns whether a gateway still got it.
+fn check_restore_after_link_failure(lead: Duration) -> bool {
+    let mut has_result = false;
+    run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        let nodes = list_nodes(&cluster, &GroupId::ALL[..2]);
+        cluster.wait_for_result(FIRST_EPOCH + 1).await;
+        sleep(Duration::from_secs(1)).await;
+        let backup = back_up_ledger(&cluster.nodes.a[0]);
+        // It separates their votes from their signatures of the entry.
+        for node in &nodes {
+            node.conditions.send_modify(|it| it.disk_delay = Duration::from_millis(40));
+        }
+        let epoch = FIRST_EPOCH + 4;
+        cluster.wait_for_result(FIRST_EPOCH + 3).await;
+        let latency = cluster.list_latencies(FIRST_EPOCH + 3..epoch)[0];
+        cluster.sleep_until_offset((latency - lead).as_millis() as i64).await;
+        let set_links_blocked = |is_blocked| {
+            for (source, destination) in
+                nodes.iter().flat_map(|source| cluster.nodes.c.iter().map(move |it| (source, it)))
+            {
+                world.set_link_blocked(source, destination, is_blocked);
+            }
+        };
+        set_links_blocked(true);
+        sleep(Duration::from_millis(400)).await;
+        let expected = cluster.list_results(&cluster.gateways[0]);
+        has_result = expected.last().is_some_and(|result| result.epoch == epoch);
+        cluster.gateways.iter().for_each(|gateway| gateway.cut_power());
+        nodes.iter().for_each(|node| restore_ledger(node, &backup));
+        // The messages in transit expire.
+        sleep(Duration::from_secs(30)).await;
+        set_links_blocked(false);
+        nodes.iter().for_each(Machine::start_process);
+        sleep(Duration::from_secs(40)).await;
+        cluster.gateways.iter().for_each(Machine::start_process);
+        check_continuation(&cluster, &cluster.gateways[0], &expected).await;
+    });
+    has_result
+}
+
+#[test]
+fn restored_groups_wait_for_the_gateways_if_the_third_has_signed_a_further_result() {
+    let results = [20, 45].map(Duration::from_millis).map(check_restore_after_link_failure);
+    assert!(results.contains(&true), "no run has published the epoch");
+}
