@@ -1,4 +1,4 @@
-"""Records what clients of a gateway observe. The same functions as in mixed-load.py."""
+"""Records what clients of a gateway observe."""
 
 import contextlib
 import hashlib
