@@ -23,6 +23,10 @@ use tokio::time::Instant;
 /// a gateway, whose link the honest groups' uploads share.
 const BURST_TRANSMISSION_COUNT: u32 = 4;
 
+/// Errors alone cause at most this many transmissions. The rest of the burst waits for the group's
+/// demand, which shows that it can store the shard.
+const MAX_UNREQUESTED_TRANSMISSION_COUNT: u32 = BURST_TRANSMISSION_COUNT - 1;
+
 /// The header moves to another node after this many polls. A node that cannot apply its group's log
 /// keeps answering, but never with a newer roster or a receipt.
 const MAX_POLLS_PER_NODE: u64 = 5;
@@ -202,7 +206,7 @@ impl GroupUpload {
                 self.acknowledgement_time = Some(Instant::now());
             }
             Err(error) if !error.is_retryable() => upload.state = ShardState::Refused,
-            Err(_) if upload.transmission_count >= BURST_TRANSMISSION_COUNT => {
+            Err(_) if upload.transmission_count >= MAX_UNREQUESTED_TRANSMISSION_COUNT => {
                 if let ShardState::InFlight { node, .. } = upload.state.clone() {
                     upload.state = ShardState::Sent { node, poll_index: self.poll_index };
                 }
@@ -479,9 +483,9 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn failing_shard_is_sent_beyond_its_burst_only_on_demand() {
+    async fn failing_shard_keeps_one_transmission_of_its_burst_for_a_demand() {
         let mut upload = start_upload();
-        for _ in 0..BURST_TRANSMISSION_COUNT {
+        for _ in 1..BURST_TRANSMISSION_COUNT {
             tokio::time::advance(take_delays(&mut upload, 0)[0]).await;
             upload.handle_shard_result(0, Err(CallError::from_unavailability("no majority")));
         }
@@ -489,7 +493,7 @@ mod tests {
         for _ in 0..2 {
             upload.handle_progress(&[0].into(), None, Duration::ZERO);
         }
-        assert_eq!(take_delays(&mut upload, 0).len(), 1);
+        assert_eq!(take_delays(&mut upload, 0), [Duration::ZERO]);
     }
 
     #[test]
