@@ -6,8 +6,8 @@
 - **Cause:** only seals and votes were limited to a plausible time. The scheduler remembered its submissions as one high-water mark.
 - **Fix:** a gateway submits or abstains only if the ledger's head or its monotonic clock confirms the close (`epoch_limit.rs`). It remembers
   each submitted epoch, never submits for one that was final at its start, and stops a delivery after a step back. It stores
-  shares only once the ledger has confirmed its time, so no later process resends those of a false time. A node refuses an upload or
-  an abstention until its group has sealed the epoch that closed a vote deadline earlier. That is in the log, so it holds for non-voters too.
+  shares only once the ledger has confirmed its time, so no later process resends those of a false time. A node refuses an upload, and
+  [ignores an abstention](bug-abstentions-retried-after-outage.md), until its group has sealed the epoch that closed a vote deadline earlier. That is in the log, so it holds for non-voters too.
 - **Cost:** while the ledger is over 20 s late, a gateway does not submit if its time has stepped forward by over 20 s, or if it has just started
   and its wall clock or one group is that far behind. One that starts during such a stall, and crashes again, does not resume its upload.
   After an outage, uploads are retried until their group has sealed the backlog.

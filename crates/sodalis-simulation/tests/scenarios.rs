@@ -168,6 +168,13 @@ fn results_resume_within_one_epoch_after_an_outage() {
 }
 
 #[test]
+fn abstentions_are_not_retried_behind_the_backlog_of_an_outage() {
+    for seed in [9_510_000, 9_510_031] {
+        assert_eq!(Scenario::HourOutage.run_seed(seed).violations, [""; 0], "seed={seed}");
+    }
+}
+
+#[test]
 fn seed_reproduces_a_run_exactly() {
     for scenario in [Scenario::Raft, Scenario::Chaos] {
         let reports = scenario.run_seeds(100..102);

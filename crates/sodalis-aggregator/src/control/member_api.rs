@@ -86,8 +86,9 @@ pub async fn record_abstention(
     }
     (abstention.verify_signature(&context.get_consortium()))
         .map_err(CallError::from_invalid_request)?;
+    // An abstention only shortens a wait. After an error, each gateway would retry it at every node.
     if state.is_far_past_seals(context.group, epoch, &context.get_consortium()) {
-        return Err(CallError::Unavailable(format!("epoch {epoch} is not open yet")));
+        return Ok(());
     }
     let is_new = match state.find_participation(epoch) {
         Some(participation) => !participation.abstained.contains(&member),
