@@ -210,6 +210,27 @@ fn clock_of_one_node_excuses_no_window_gap() {
 }
 
 #[test]
+fn partial_mark_of_a_healthy_member_needs_a_step_of_two_groups_clocks() {
+    let step_clocks = |start_ms, end_ms| {
+        ["a1", "a2", "b1", "b2"].map(|node| ("clock_jump", node, start_ms, end_ms)).to_vec()
+    };
+    let outage = create_faults("kill", &["b1", "b2"]);
+    for (faults, is_excused) in [
+        (step_clocks(-5000, 30_000), true),
+        (step_clocks(-40_000, -5000), true),
+        (step_clocks(-40_000, -15_000), true),
+        (step_clocks(-40_000, -25_000), false),
+        (step_clocks(-40_000, 30_000), false),
+        (step_clocks(-40_000, -5000)[1..].to_vec(), false),
+        ([outage, vec![("clock_jump", "a1", -5000, 5000)]].concat(), false),
+    ] {
+        let mut history = History::with_faults(&faults);
+        history.entry["partial_contributors"] = json!(["m01"]);
+        assert_eq!(history.has_violation("m01 is partial"), !is_excused, "{faults:?}");
+    }
+}
+
+#[test]
 fn stopped_gateway_excuses_no_loss_of_its_acknowledged_shares() {
     let faults = [create_faults("kill", &["b1", "b2", "a1"]), vec![("kill", "m01", 700, 5000)]];
     let mut history = History::with_failure("lost_shares", &faults.concat());

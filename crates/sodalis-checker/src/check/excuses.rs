@@ -50,6 +50,27 @@ fn exceeds_fault_limit(run: &Run, predicate: impl Fn(&Fault) -> bool) -> bool {
     })
 }
 
+/// Whether the median of the groups' clocks, which every gateway follows, may have stepped in `epoch`.
+/// A gateway sees a step of the previous epoch at its next poll.
+pub fn may_step_consortium_time(run: &Run, epoch: u64) -> bool {
+    let first_ms = epoch.saturating_sub(1) * run.workload.epoch_ms;
+    let mut faults = run.schedule.node_faults.clone();
+    faults.retain(|fault| fault.kind == FaultKind::ClockJump);
+    let is_median_wrong = |time_ms| {
+        let wrong_groups = run.consortium.groups.values().filter(|group| {
+            let is_wrong_voter = |fault: &Fault| {
+                group.voters.contains(&fault.process)
+                    && (fault.start_ms..=fault.repair_ms).contains(&time_ms)
+            };
+            count_nodes(&faults, is_wrong_voter) > group.get_fault_limit()
+        });
+        wrong_groups.count() > 1
+    };
+    (faults.iter().flat_map(|fault| [[fault.start_ms; 2], [fault.repair_ms, get_end_ms(fault)]]))
+        .filter(|&[step_ms, end_ms]| step_ms <= run.get_close_ms(epoch) && first_ms <= end_ms)
+        .any(|[step_ms, _]| is_median_wrong(step_ms))
+}
+
 /// Whether `member` may be missing from the contributors of `epoch`.
 pub fn is_absence_excused(run: &Run, member: &String, epoch: u64) -> bool {
     let close_ms = run.get_close_ms(epoch);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::excuses::may_lose_shares;
+use super::excuses::{may_lose_shares, may_step_consortium_time};
 use super::gateway_disk::RecordHistory;
 use super::run::Run;
 use super::unacknowledged::is_unacknowledged_loss;
@@ -146,11 +146,9 @@ pub fn check_contributors(run: &Run, report: &mut Report) {
             );
             report.add_violation(Promise::Contributors, epoch, description);
         }
-        // A gateway sees a correction of the groups' clocks at its next poll.
-        let interval_ms = epoch.saturating_sub(1) * run.workload.epoch_ms..=run.get_close_ms(epoch);
-        let has_clock_outage = run.schedule.has_clock_outage(&interval_ms);
+        let has_clock_step = may_step_consortium_time(run, epoch);
         for member in &entry.partial_contributors {
-            let is_healthy = run.is_member_healthy(member, epoch) && !has_clock_outage;
+            let is_healthy = run.is_member_healthy(member, epoch) && !has_clock_step;
             if !entry.contributors.contains(member) || is_healthy {
                 let description =
                     format!("{member} is partial, but is no contributor with a fault");
