@@ -200,6 +200,30 @@ async fn process_withdraws_a_version_once_the_last_signer_completes_a_result_wit
 }
 
 #[tokio::test]
+async fn refused_file_and_one_group_leave_no_node_with_its_version() {
+    let first = create_history();
+    let second = extend_history(&first, |_| {});
+    for is_stale in [false, true] {
+        let (store, ledger, _directory) = restart_process(NODE, &first, &second).await;
+        let entries = vec![fill_ledger(&ledger, &first, second.get_latest().first_epoch).await];
+        if !is_stale {
+            ledger.append_entries(entries.clone()).await.unwrap();
+        }
+        let offer_version =
+            || store.offer_versions(second.get_versions(), Source::OtherGroup, &ledger);
+        assert_eq!(offer_version().await.is_ok(), is_stale);
+        let client = Client::new(Arc::new(MockLedger { entries, versions: Vec::new() }));
+        let catch_up = ledger.wait_for_epoch(second.get_latest().first_epoch);
+        tokio::select! {
+            never = store.follow_groups(&client, &ledger) => match never {},
+            waited = timeout(Duration::from_secs(30), catch_up) => waited.unwrap(),
+        }
+        offer_version().await.unwrap_err();
+        assert_eq!(get_version(&store), 1, "is_stale={is_stale}");
+    }
+}
+
+#[tokio::test]
 async fn process_without_the_signatures_of_an_abandoned_version_follows_a_ledger_that_uses_it() {
     let first = create_history();
     let completed = extend_history(&first, |_| {});
