@@ -16,4 +16,5 @@ record.
 
 **Limit.** A paused or cut-off gateway still changes `pending` after other gateways have served the result, until it has the result itself. `inclusion` is then null. It cannot
 know that the epoch is final, so it could avoid this only by never answering `pending`. In 30 faults of `reproductions/core/state-of-lagging-gateway.py`, 6 states changed before
-the gateway's own result, and none after it.
+the gateway's own result, and none after it. The manual of 0.2.0 promised more, so this is a known issue, shown by
+`state_at_an_isolated_gateway_is_fixed_once_the_groups_have_the_result`.
