@@ -160,3 +160,23 @@ fn gateway_that_is_down_at_the_correction_resends_no_submission_of_the_false_tim
         epochs.end..epochs.end + 1
     });
 }
+
+/// Known issue: these parties see the same as after a start with clocks that are ahead.
+#[test]
+#[should_panic(expected = "the outage has no results")]
+fn two_groups_and_one_gateway_fail_the_epochs_of_an_outage() {
+    run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(TestConsortium::FIRST_EPOCH + 1).await;
+        world.list_machines().iter().for_each(|machine| machine.kill_process());
+        sleep(Duration::from_secs(60)).await;
+        restart_two_groups(&cluster);
+        restart_machines(&cluster.gateways[..1]);
+        let epoch = cluster.get_current_epoch();
+        sleep(Duration::from_secs(40)).await;
+        let last_epoch = cluster.list_results(&cluster.gateways[0]).pop().map(|it| it.epoch);
+        restart_machines(&cluster.gateways[1..]);
+        cluster.wait_for_result(epoch).await;
+        assert!(last_epoch >= Some(epoch), "the outage has no results: last_epoch={last_epoch:?}");
+    });
+}
