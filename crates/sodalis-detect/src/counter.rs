@@ -37,6 +37,8 @@ const HAS_START: u8 = IS_UNUSED;
 const HAS_LARGE_PACKETS: u8 = NEEDS_BASELINE;
 /// The index of the vector, or this whole mask for none.
 const VECTOR_INDEX_MASK: u8 = 0x1f;
+/// Replaces the vector in a [`Login`].
+const MAY_BE_SAMPLED: u8 = VECTOR_INDEX_MASK;
 
 /// The IP protocol of each [`Observation::protocol_code`].
 pub const CODED_PROTOCOLS: [u8; 4] = [0, TCP, UDP, ICMP];
@@ -160,6 +162,11 @@ impl<Host: Copy, Address: Copy> Login<Observation<Host, Address>> {
 
     pub fn is_boundary(self) -> bool {
         self.has_start() || self.has_end()
+    }
+
+    /// Returns `false` if the record states a sampling interval of 1.
+    pub fn may_be_sampled(self) -> bool {
+        self.observation.class & MAY_BE_SAMPLED != 0
     }
 
     pub fn has_large_packets(self) -> bool {
@@ -478,7 +485,8 @@ impl<F: AddressFamily> Space<F> {
             counts.add_established_host(source);
             if record.dst_port.is_some_and(is_login_port) {
                 let [has_start, has_end] = find_connection_boundaries(record);
-                let class = class
+                let may_be_sampled = record.sampling_interval.is_none_or(|it| it.get() > 1);
+                let class = (u8::from(may_be_sampled) * MAY_BE_SAMPLED)
                     | (u8::from(has_start) * HAS_START)
                     | (u8::from(has_end) * HAS_END)
                     | (u8::from(!has_small_packets(record)) * HAS_LARGE_PACKETS);

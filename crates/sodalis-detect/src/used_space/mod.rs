@@ -177,9 +177,13 @@ impl<F: AddressFamily> UsedSpace<F> {
 
     pub fn add_login(&mut self, login: Login<FamilyObservation<F>>, rules: &Rules) {
         let is_full = self.estimate_byte_count() >= self.limits[1];
-        let Some(login) = self.connections.add_record(login, self.clock, is_full) else {
-            return self.overflow_count += usize::from(is_full);
-        };
+        match self.connections.add_record(login, self.clock, is_full) {
+            Some(login) => self.add_login_attempt(login, rules),
+            None => self.overflow_count += usize::from(is_full),
+        }
+    }
+
+    fn add_login_attempt(&mut self, login: Login<FamilyObservation<F>>, rules: &Rules) {
         let observation = login.observation;
         let row = Row::from_probe(&observation);
         let mut attempt = Attempt::new(row, Some(login.source_port), self.clock);
@@ -360,6 +364,7 @@ impl<F: AddressFamily> UsedSpace<F> {
     pub fn retain_hosts(&mut self, is_retained: impl Fn(u64) -> bool) {
         self.candidates.retain(|&host, _| is_retained(host));
         self.first_syns.retain(|&host, _| is_retained(host.into()));
+        self.connections.retain_hosts(is_retained);
     }
 
     pub fn rebuild_filter(&mut self) {
@@ -488,7 +493,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         let mut attempt_count = 0;
         let client_lifetime = CLIENT_LIFETIME_SECONDS.div_ceil(rules.epoch_seconds);
         let (https_lifetime, window) = (get_https_lifetime(rules), self.get_window(rules));
-        self.connections.expire_connections(window);
+        let idle_logins = self.connections.expire_connections(self.clock, rules);
         let mut isolated_syns = Vec::new();
         self.first_syns.retain(|&host, syn| {
             if has_spoofed_flood && is_spoofed_row(&syn.to_attempt(host).row, spoofed) {
@@ -545,6 +550,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         }
         self.first_syns.shrink_to(4 * self.first_syns.len());
         self.rebuild_filter();
+        idle_logins.into_iter().for_each(|login| self.add_login_attempt(login, rules));
     }
 
     /// Returns a copy of the clients and of the hosts with several attempts, without the open epoch's queue.

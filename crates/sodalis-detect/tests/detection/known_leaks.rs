@@ -166,3 +166,29 @@ fn forged_probes_do_not_show_the_records_of_an_unreported_address() {
         (record_count.into(), [(0..50).take_while(is_unreported).count() as f64])
     }));
 }
+
+/// The sender has 1,000 to 40,000 packets a second. The prober floods its destination, and bisects the
+/// packets that it must forge from the sender's address for that to be listed.
+#[test]
+#[should_panic(expected = "the prober beats guessing")]
+fn forged_packets_do_not_show_the_usual_rate_of_a_heavy_sender() {
+    assert_guessing_is_as_good(measure_errors(100, |seed| {
+        let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(seed));
+        member.set_noise_seed(seed);
+        let (sender, mean_count) = (parse_address("80.0.0.1"), rng.random_range(10..400_u32));
+        let create_record = |source, sample_count| FlowRecord {
+            packets: Some(sample_count),
+            ..create_syn(source, get_used_address(source, 1, 1), 443)
+        };
+        let mut is_listed = |forged_count: u64| {
+            let count = (0..100 * mean_count).filter(|_| rng.random_ratio(1, 100)).count() as u64;
+            let flood = (forged_count > 0).then(|| create_record(PROBER, 3000));
+            let records = flood.into_iter().chain([create_record(sender, count + forged_count)]);
+            list_sources(&member.run_epoch(records).report).contains(&"80.0.0.0/24".into())
+        };
+        (0..30).for_each(|_| _ = is_listed(0));
+        let bisect = |count, step| if is_listed(count) { count - step } else { count + step };
+        let forged_count = [512, 256, 128, 64, 32, 16, 8, 4].into_iter().fold(1024, bisect);
+        (100.0 * f64::from(mean_count), [forged_count as f64])
+    }));
+}

@@ -150,6 +150,26 @@ fn report_is_incomplete_while_the_window_lacks_evicted_probes() {
     assert_eq!([0, 28, 70, 89].map(|index| outcomes[index].1), [false, true, true, false]);
 }
 
+/// With 8 MiB, the window holds 13,107 IPv6 probes beside a full IPv4 window, and 52,428 alone.
+#[test]
+fn ipv6_window_is_exact_up_to_what_the_ipv4_one_leaves_and_then_incomplete() {
+    let (range, scanner) = (parse_prefix("2400::/6"), parse_address("2a02::1"));
+    for (ipv4_count, ipv6_count, is_exact) in
+        [(2200, 450, true), (2200, 500, false), (0, 1800, true), (1100, 1800, false)]
+    {
+        let (mut member, mut rng) = (Member::with_memory_limit(8), SeededRng::seed_from_u64(1));
+        let reports = Vec::from_iter((0..29_u8).map(|index| {
+            member.add_records(index.is_multiple_of(7).then(|| create_probe(scanner, index)));
+            member.add_records(draw_spoofed_probes(ipv4_count, &mut rng));
+            let probes = (0..ipv6_count).map(|_| create_probe(draw_address(range, &mut rng), 0));
+            member.run_epoch(probes).report
+        }));
+        let context = format!("ipv4_count={ipv4_count} ipv6_count={ipv6_count}");
+        assert_eq!(reports[28].activity.is_incomplete, !is_exact, "{context}");
+        assert!(!is_exact || list_sources(&reports[28]) == ["2a02::/48"], "{context}");
+    }
+}
+
 #[test]
 fn report_is_incomplete_if_noise_has_no_room_in_the_window() {
     let (mut member, mut rng) = (Member::with_memory_limit(8), SeededRng::seed_from_u64(1));

@@ -14,6 +14,7 @@ use crate::traffic::*;
 
 const HOST: IpAddr = IpAddr::V4(Ipv4Addr::new(45, 1, 2, 3));
 const FIN: u8 = 0x01;
+const RST: u8 = 0x04;
 
 /// Returns an unsampled SYN to used address `index`.
 fn create_attempt(source: IpAddr, index: u16, port: u16) -> FlowRecord {
@@ -192,6 +193,97 @@ fn brute_force_that_an_active_timeout_cuts_is_reported_at_its_end() {
             let expected = [packet_counts.len() as u16 - 1];
             assert_eq!(epochs, expected, "{connection_count} connections of {packet_counts:?}");
         }
+    }
+}
+
+/// Returns 4 connections of which each has `records`, given as flags, packets and mean packet size.
+fn create_connections(epoch_index: u16, records: &[(u8, u64, u64)]) -> Vec<FlowRecord> {
+    let create_connection = |index: u16| {
+        records.iter().map(move |&(flags, packets, packet_bytes)| FlowRecord {
+            duration_millis: Some(1000),
+            bytes: Some(packets * packet_bytes),
+            ..create_login(index % 20, index, flags | ACK, packets)
+        })
+    };
+    (4 * epoch_index..4 * epoch_index + 4).flat_map(create_connection).collect()
+}
+
+#[test]
+fn brute_force_without_fin_or_rst_is_reported_after_the_idle_timeout() {
+    for records in [&[(SYN, 20, 200)][..], &[(SYN, 6, 200), (PSH, 12, 100), (PSH, 1, 52)]] {
+        let epochs = list_reported_epochs(30, |index| create_connections(index, records));
+        assert_eq!(epochs, Vec::from_iter(22..30), "{records:?}");
+    }
+}
+
+#[test]
+fn idle_sessions_of_a_host_that_opens_no_more_are_no_brute_force() {
+    let epochs = list_reported_epochs(80, |index| {
+        let batches = (0..25).filter(|_| index == 0);
+        batches.flat_map(|batch| create_connections(batch, &[(SYN, 20, 200)])).collect()
+    });
+    assert_eq!(epochs, [0; 0]);
+}
+
+#[test]
+fn two_idle_sessions_to_each_server_are_no_brute_force() {
+    let epochs = list_reported_epochs(80, |index| match index {
+        0..10 | 20..25 => create_connections(index, &[(SYN, 20, 200)]),
+        _ => create_connections(index, &[(SYN, 20, 200), (FIN, 900, 100)]),
+    });
+    assert_eq!(epochs, [0; 0]);
+}
+
+/// Its records are those of [`two_idle_sessions_to_each_server_are_no_brute_force`].
+#[test]
+#[should_panic(expected = "the unclosed connections are missed")]
+fn brute_force_with_one_unclosed_connection_to_each_server_is_reported() {
+    let epochs = list_reported_epochs(80, |index| {
+        let record = create_login(index, index, SYN | PSH | ACK, 20);
+        vec![FlowRecord { duration_millis: Some(1000), ..record }]
+    });
+    assert!(!epochs.is_empty(), "the unclosed connections are missed");
+}
+
+#[test]
+fn unsampled_connection_counts_only_with_its_start() {
+    let cases = [
+        (&[(0_u16, SYN, 900), (72, FIN, 2)][..], false),
+        (&[(0, SYN | FIN, 900), (0, RST, 1)], false),
+        (&[(0, SYN, 25), (1, PSH, 900), (2, PSH, 20), (3, FIN, 2)], false),
+        (&[(3, FIN, 2)], false),
+        (&[(3, FIN, 20)], false),
+        (&[(0, SYN, 9), (1, PSH, 9), (2, FIN, 2)], true),
+        (&[(0, SYN, 20)], true),
+    ];
+    for (records, expected) in cases {
+        let epochs = list_reported_epochs(100, |index| {
+            let records = records.iter().filter(|record| record.0 <= index);
+            (records.flat_map(|&(delay, flags, packets)| {
+                create_connections(index - delay, &[(flags, packets, 100)])
+            }))
+            .map(|record| FlowRecord { sampling_interval: NonZeroU32::new(1), ..record })
+            .collect()
+        });
+        assert_eq!(!epochs.is_empty(), expected, "{records:?}");
+    }
+}
+
+#[test]
+fn continuous_sessions_with_an_active_timeout_of_60_seconds_are_no_brute_force() {
+    let epochs = list_reported_epochs(80, |index| {
+        let continued = index.checked_sub(7).map(|it| create_connections(it, &[(PSH, 200, 100)]));
+        [create_connections(index, &[(SYN, 20, 200)]), continued.unwrap_or_default()].concat()
+    });
+    assert_eq!(epochs, [0; 0]);
+}
+
+#[test]
+fn cut_connection_counts_if_few_of_its_packets_are_large() {
+    for (large_count, expected) in [(3, Vec::from_iter(3..8)), (20, Vec::new())] {
+        let records = [(SYN, 3, 70), (PSH, large_count, 1200), (PSH, 12, 100), (FIN, 2, 52)];
+        let epochs = list_reported_epochs(8, |index| create_connections(index, &records));
+        assert_eq!(epochs, expected, "large_count={large_count}");
     }
 }
 
