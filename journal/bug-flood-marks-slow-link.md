@@ -14,10 +14,11 @@
   | Without it | 6 | 0 | 6 |
 
 - **Fix:** a late frame halves the size only down to the configured one, and then removes a sixteenth, unless the link was slow in the last
-  second. So the link stays busy. If counts are still missing 0.25 s before the late slot, the gateway closes without them. That loss is `queue_full`,
-  which names nobody, only if the collector reports no fault, its heartbeat was 0.2 s ahead, and the counts filled 60% of the configured rate during the close.
-- **Cost:** a flood that exceeds the link now removes some of that collector's votes with only a vote for `incomplete_reports`, where the member was absent.
-  In virtual time that began between 76% and 115% of the link, and at about 60% with 250 ms each way. The same holds for the second or two that a collector needs to notice a
-  fault which starts during traffic above its configured rate. An epoch with `queue_full` does not enter the flood baselines.
-- **Tests,** in the collector: `flood_names_no_member_while_its_link_carries_the_configured_rate`, `flood_that_exceeds_a_link_makes_the_member_neither_absent_nor_partial`,
+  second. So the link stays busy.
+- **Second failed attempt, undone:** the gateway closed 0.25 s before the late slot without the remaining counts, as `queue_full`. Which of a prober's
+  sources were listed then showed the link's capacity minus the ordinary counts, where lateness shows 1.6 bits. It also
+  [hid a collector's stop](bug-stopped-collector-with-backlog.md). Noise in the cut-off time would average out, and was not tried.
+- **Open:** a flood that exceeds the link makes the member late or absent.
+- **Tests,** in the collector: `flood_names_no_member_while_its_link_carries_the_configured_rate`, `close_does_not_truncate_a_backlog_on_a_working_link`,
+  `flood_that_exceeds_a_link_makes_the_member_neither_absent_nor_partial`, which is expected to fail,
   and `link_that_slows_at_a_raised_rate_makes_the_member_partial_instead_of_absent`, which fails with the first attempt.

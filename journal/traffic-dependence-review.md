@@ -7,8 +7,8 @@ uploader, and the nodes' readiness and replacement of evaluators. For each input
 a sender of packets moves it. Suspects were run in virtual time. No cluster ran, and no real timing was measured.
 
 A second independent model asked the same of the changes to ingestion, replication, restores and the nodes' probes, and of the later fixes: reordering, template loss,
-the timeout of a close, moved collectors, resends after resets, probe timeouts, future submissions and roster conflicts. It only read them, so the last three findings
-follow from the code, and were not run. It did not read the detector's new tables, the TLS changes or the operator's commands.
+the timeout of a close, moved collectors, resends after resets, probe timeouts, future submissions and roster conflicts. It only read them. A third model
+reproduced its findings, which are the last three. It did not read the detector's new tables, the TLS changes or the operator's commands.
 
 ## Findings
 
@@ -22,16 +22,15 @@ follow from the code, and were not run. It did not read the detector's new table
 | A report that takes longer leaves in the late slot | 1.6 bits an epoch | Open | `upload_time_does_not_depend_on_the_duration_of_the_report` |
 | `template_lost` can be forged after a start without templates | One bit an epoch | [Open](bug-forged-datagram-withholds-epoch.md) | `forged_datagram_after_a_start_with_an_empty_disk_makes_no_member_partial` |
 | A frame is encoded before it leaves, and decoded before its response | [A few microseconds](#the-other-leaks) | Open | None |
-| The [timeout of a close](bug-delayed-collector-keeps-member-out.md) gives `slow_link` to a backlog on a link that carries its rate, but is delayed. A quiet epoch has no mark. | One bit an epoch, at about 0.4 to 0.9 s each way. Such a member was late or absent before. | Open | None |
-| A [flooded link's](bug-flood-marks-slow-link.md) queue is cut at a fixed time, without secret noise. Which of a prober's sources are listed shows the link's capacity minus the ordinary counts. | Not measured. It needs a flood that exceeds the link. Before, the member's absence gave one bit of that an epoch. | Open | None |
-| A [moved collector's](bug-moved-collector.md) mark ends once the successor has a record of each exporter | The epoch of a quiet exporter's next record, once for each move | Open | None |
+| The [timeout of a close](bug-delayed-collector-keeps-member-out.md) gives `slow_link` to a backlog on a link that carries its rate, but is delayed. A quiet epoch has no mark. | One bit an epoch, at 0.25 to 0.9 s each way | [Fixed](bug-backlog-marks-delayed-link.md), except for a flood that fills a link with over 0.5 s | `raised_rate_on_a_narrow_delayed_link_makes_no_member_partial` |
+| A [flooded link's](bug-flood-marks-slow-link.md) queue is cut at a fixed time, without secret noise. Which of a prober's sources are listed shows the link's capacity minus the ordinary counts. | Not measured. It needs a flood that exceeds the link. | Undone | `close_does_not_truncate_a_backlog_on_a_working_link` |
+| A [moved collector's](bug-moved-collector.md) mark ends once the successor has a record of each exporter | The epoch of a quiet exporter's next record, once for each move | [Undone](bug-forged-record-retires-collector.md) | `forged_record_does_not_end_the_mark_of_a_stopped_process` |
 
 The open findings' tests are expected to fail. These fixes were set aside on paper:
 
 - **A limit that lasts for the process** hides the backlog's level, but shows each change of it exactly.
 - **No mark for an uncertain clock** would move votes to another epoch unmarked.
-- **Waiting for a flooded link** would remove the cut, and make the member absent again.
-- **Marking every epoch of a slow or delayed link** would make a member partial that loses nothing.
+- **Marking every epoch of a slow link** would make a member partial that loses nothing.
 
 ## No dependence found
 

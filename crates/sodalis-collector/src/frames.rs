@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use sodalis_net::timeouts::{COUNT_FRAME_INTERVAL, MAX_FRAME_QUEUE_DELAY};
+use sodalis_protocol::Epoch;
 use tokio::time::Instant;
 
 use crate::intake::PushFrame;
@@ -149,8 +150,8 @@ impl FrameSender {
         self.end_offsets.push_back(self.get_end_offset());
     }
 
-    /// Returns the frame of this interval, unless the link has a queue that does not move.
-    pub fn take_frame(&mut self) -> Option<(FrameId, PushFrame)> {
+    /// Returns the frame of this interval of `epoch`, unless the link has a queue that does not move.
+    pub fn take_frame(&mut self, epoch: Epoch) -> Option<(FrameId, PushFrame)> {
         if self.is_blocked() {
             return None;
         }
@@ -170,6 +171,8 @@ impl FrameSender {
             start_offset: (self.start_offset as u64).to_le_bytes(),
             offset: (part.start as u64).to_le_bytes(),
             length: (part.len() as u32).to_le_bytes(),
+            padded_length: (self.frame_bytes as u32).to_le_bytes(),
+            epoch: epoch.0.to_le_bytes(),
             payload: payload.into(),
         };
         let id = FrameId {
@@ -318,7 +321,7 @@ mod tests {
                     {
                         sender.start_message(&message);
                     }
-                    sender.take_frame()
+                    sender.take_frame(Epoch(0))
                 };
                 let frames: Vec<_> = (0..3).filter_map(take_frame).collect();
                 for (id, frame) in frames.into_iter().rev() {

@@ -86,9 +86,12 @@ impl State {
         self.progress.watermark.get_previous().unwrap_or_default()
     }
 
-    fn find_expected_watermark(&self) -> Option<Epoch> {
-        let millis = self.clock?.take_reading().unix_millis.saturating_sub(MAX_CONFIRMATION_MILLIS);
-        Some(self.assignment.as_ref()?.1.timing.get_epoch_at(millis))
+    /// Returns the epoch of `age_millis` ago.
+    fn find_past_epoch(&self, age_millis: u64) -> Option<Epoch> {
+        let millis = self.clock?.take_reading().unix_millis.saturating_sub(age_millis);
+        let epoch = self.assignment.as_ref()?.1.timing.get_epoch_at(millis);
+        // A correction of the clock does not reopen an epoch.
+        Some(epoch.max(self.progress.watermark))
     }
 
     /// The overdue counts of an outage are no reason to raise the link's rate.
@@ -245,7 +248,9 @@ impl Uplink {
                 let state = CollectorState {
                     progress,
                     backlog_cause,
-                    expected_watermark: state.find_expected_watermark().unwrap_or_default(),
+                    expected_watermark: state
+                        .find_past_epoch(MAX_CONFIRMATION_MILLIS)
+                        .unwrap_or_default(),
                     mbit_per_second: self.settings.mbit_per_second.get(),
                 };
                 Heartbeat::new(self.instance, collectors.borrow().clone(), &state)
@@ -327,7 +332,8 @@ impl Uplink {
                     sender.start_message(&encode_value(&push));
                 }
             }
-            if let Some((id, frame)) = sender.take_frame() {
+            let epoch = self.state.lock().find_past_epoch(0).unwrap_or_default();
+            if let Some((id, frame)) = sender.take_frame(epoch) {
                 calls.push(async move {
                     (id, client.call_rpc(gateway, &frame, COUNT_DELIVERY_TIMEOUT).await)
                 });

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use prometheus_client::registry::Registry;
@@ -25,10 +24,6 @@ use super::{Frontend, Gateway, GatewayConfig, GatewayParameters, ReportSource};
 impl ReportSource for Intake {
     async fn close_epoch(&self, epoch: Epoch) -> ClosedEpoch {
         Intake::close_epoch(self, epoch).await
-    }
-
-    async fn close_epoch_within(&self, epoch: Epoch, timeout: Duration) -> ClosedEpoch {
-        Intake::close_epoch_within(self, epoch, timeout).await
     }
 }
 

@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sodalis_collector::intake::ClosedEpoch;
@@ -30,11 +29,6 @@ pub trait ReportSource: Send + Sync + 'static {
     /// Returns the votes of exactly the records of `epoch` and its window, however long that takes.
     /// Called after the close of `epoch`, one call at a time. A gateway that is behind skips epochs.
     async fn close_epoch(&self, epoch: Epoch) -> ClosedEpoch;
-
-    /// The same, but records that have not reached the gateway after `_timeout` may be a loss.
-    async fn close_epoch_within(&self, epoch: Epoch, _timeout: Duration) -> ClosedEpoch {
-        self.close_epoch(epoch).await
-    }
 }
 
 /// The `[submission]` table.
@@ -59,7 +53,7 @@ impl SubmissionSettings {
     }
 }
 
-type CloseRequest = (Epoch, Duration, oneshot::Sender<ClosedEpoch>);
+type CloseRequest = (Epoch, oneshot::Sender<ClosedEpoch>);
 
 impl Gateway {
     pub(super) async fn submit_epochs(
@@ -95,7 +89,7 @@ impl Gateway {
             epoch = self.wait_for_close(epoch, 0).await;
             // Without a submission, the close still updates the window and the private view.
             let (sender, closed_epoch) = oneshot::channel();
-            let _ = close_requests.send((epoch, prepared_upload.close_timeout, sender));
+            let _ = close_requests.send((epoch, sender));
 
             let next_epoch = self.ledger.get_head().next_epoch;
             if let Some(last_final) = submitted_epochs.extract_if(..next_epoch, |_| true).last() {
@@ -159,10 +153,10 @@ async fn close_epochs(
     source: Arc<dyn ReportSource>,
     mut requests: mpsc::UnboundedReceiver<CloseRequest>,
 ) {
-    while let Some((epoch, timeout, sender)) = requests.recv().await {
+    while let Some((epoch, sender)) = requests.recv().await {
         // Skipping a report that nobody awaits lets a slow source catch up.
         if requests.is_empty() || !sender.is_closed() {
-            let _ = sender.send(source.close_epoch_within(epoch, timeout).await);
+            let _ = sender.send(source.close_epoch(epoch).await);
         }
     }
 }

@@ -23,15 +23,10 @@ use super::Gateway;
 use super::abstention::AbstentionCause;
 use super::delivery::ReceiptStream;
 
-/// Is left for the sketch before the last slot, as between a close and its header by default.
-const BUILD_DURATION: Duration = Duration::from_millis(250);
-
 /// What an upload needs that does not depend on the report.
 pub(super) struct PreparedUpload {
     builder: Arc<SubmissionBuilder>,
     upload: ScheduledUpload<UploadPart>,
-    /// How long after the close the report can wait for counts.
-    pub close_timeout: Duration,
 }
 
 /// A submission that is being built. Dropping it cancels the shards that have not been started.
@@ -78,9 +73,8 @@ impl Gateway {
             UploadSchedule::new(configuration, offset, self.settings.upload_mbit_per_second)
                 .stagger_slots(configuration, &self.member, node_rate)
                 .defer_late_slot(*self.missed_late_slot_count.lock(), &configuration.timing);
-        let close_timeout = schedule.late_slot.unwrap_or(offset).saturating_sub(BUILD_DURATION);
         let upload = ScheduledUpload::new(schedule, builder.create_filler());
-        PreparedUpload { builder: Arc::new(builder), upload, close_timeout }
+        PreparedUpload { builder: Arc::new(builder), upload }
     }
 
     /// Defers the late slot only while no result is published without this member. Every group sees
@@ -136,7 +130,7 @@ impl Gateway {
     /// Returns the submission whose header it has sent, if there is one.
     async fn run_slots(
         self: &Arc<Self>,
-        PreparedUpload { builder, upload, .. }: &mut PreparedUpload,
+        PreparedUpload { builder, upload }: &mut PreparedUpload,
         closed_epoch: Shared<oneshot::Receiver<ClosedEpoch>>,
     ) -> Option<(Box<BuiltSubmission>, ReceiptStream)> {
         let epoch = builder.epoch;

@@ -281,16 +281,16 @@ pub const MAX_FRAME_QUEUE_DELAY: Duration = from_millis(150);
 /// How long a gateway waits for the rest of an epoch that a running collector has counted. One
 /// heartbeat reports the count and another must follow, both before the late slot.
 pub const MAX_COUNT_DELAY: Duration = from_millis(400);
-/// How long after a close a gateway waits for a collector's link, whatever arrives on it. The rest
-/// of the time to the default late slot is for the sketch.
-pub const COUNT_ARRIVAL_TIMEOUT: Duration = from_millis(900);
+/// How long after a close a gateway waits for a collector's slow or delayed link. The rest of the
+/// time to the default late slot is for an ordinary backlog and the sketch.
+pub const COUNT_ARRIVAL_TIMEOUT: Duration = from_millis(800);
 /// After a close, the counts of that epoch precede those of the next for this long.
 pub const COUNT_PRIORITY_DURATION: Duration = from_millis(1_500);
 /// For one frame, and for the first attempt to fetch a collector's settings.
 pub const COUNT_DELIVERY_TIMEOUT: Duration = from_millis(5_000);
 assert_increasing!(COUNT_FRAME_INTERVAL, MAX_FRAME_QUEUE_DELAY, COLLECTOR_HEARTBEAT_INTERVAL);
 assert_increasing!(
-    MAX_COUNT_DELAY.saturating_add(COLLECTOR_HEARTBEAT_INTERVAL.saturating_mul(2)),
+    MAX_COUNT_DELAY.saturating_add(COLLECTOR_HEARTBEAT_INTERVAL),
     COUNT_ARRIVAL_TIMEOUT,
     COLLECTOR_TIMEOUT,
     COUNT_PRIORITY_DURATION,

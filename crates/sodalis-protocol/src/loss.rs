@@ -86,7 +86,7 @@ pub enum LossCause {
     CollectorSuspended,
     #[error("the kernel dropped datagrams at a full socket")]
     SocketFull,
-    #[error("counts were discarded from a full queue, or exceeded the collector's link")]
+    #[error("counts were discarded from a full queue")]
     QueueFull,
     #[error("the detector reached its memory limit")]
     MemoryLimit,
@@ -100,9 +100,7 @@ pub enum LossCause {
     ClockStepped,
     #[error("the time was too uncertain, so records may have counted in another epoch")]
     ClockUncertain,
-    #[error(
-        "counts came too late, because the link was delayed or slower than link_mbit_per_second"
-    )]
+    #[error("the collector's link was slower than link_mbit_per_second, and counts came too late")]
     SlowLink,
     #[error("an exporter's data was skipped, because the collector started without its template")]
     TemplateLost,

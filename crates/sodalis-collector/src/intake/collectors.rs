@@ -11,16 +11,15 @@ use sodalis_net::timeouts::{
 };
 use sodalis_protocol::{Epoch, Loss, LossCause, Name};
 
-use super::CollectorState;
-use super::handover::ExporterArrivals;
+use super::{CollectorState, PushFrame};
 use crate::frames::FrameAssembler;
 use crate::progress::Progress;
 use crate::{CollectorHealth, ListenerHealth};
 
 /// Two of the longest epochs, so that a forgotten process cannot repeat usable counts.
 const INSTANCE_RETENTION: Duration = Duration::from_secs(7200);
-/// Counts are late because of traffic only if they fill this share of the configured rate during
-/// the close. It is below the collector's own limit, which applies to longer periods.
+/// Counts are late because of traffic only if the frames fill this share of the configured rate
+/// during the close. It is below the collector's own limit, which applies to longer periods.
 const MIN_BACKLOG_RATE_PERCENT: u128 = 60;
 
 static EMBEDDED_NAME: LazyLock<Name> =
@@ -61,14 +60,6 @@ pub enum RemovalError {
     Running(Name),
 }
 
-/// How long a close has waited for the separate collectors, while the gateway was running.
-#[derive(Clone, Copy, Default)]
-pub(super) struct CloseWait {
-    pub duration: Duration,
-    /// Whether it no longer waits for traffic that exceeds a link.
-    pub is_backlog_overdue: bool,
-}
-
 /// One process of a collector.
 #[derive(Default)]
 pub(super) struct Instance {
@@ -80,13 +71,18 @@ pub(super) struct Instance {
     silence: Duration,
     /// The last epochs that its listeners were seen to confirm late.
     late_epochs: Range<Epoch>,
-    /// The bytes of its frames since the start of the last close, without padding.
-    pub received_bytes: u64,
-    /// From its last report of health.
-    exporters: Option<ExporterArrivals>,
+    /// The bytes of its frames since the start of the last close, with their padding.
+    received_bytes: u64,
+    /// The epoch in which its last frame left.
+    frame_epoch: Epoch,
 }
 
 impl Instance {
+    pub fn record_frame(&mut self, frame: &PushFrame) {
+        self.received_bytes += u64::from(u32::from_le_bytes(frame.padded_length));
+        self.frame_epoch = Epoch(u64::from_le_bytes(frame.epoch));
+    }
+
     pub fn update_state(&mut self, state: CollectorState) {
         if state.progress.watermark < state.expected_watermark {
             self.late_epochs = state.progress.watermark..state.expected_watermark;
@@ -98,7 +94,7 @@ impl Instance {
 
     /// Returns `None` until `epoch` is delivered, or its link has delayed it for too long.
     /// Otherwise one link would keep all of the member's votes out.
-    fn list_losses(&self, epoch: Epoch, wait: CloseWait) -> Option<Vec<LossCause>> {
+    fn list_losses(&self, epoch: Epoch, wait: Duration) -> Option<Vec<LossCause>> {
         if self.progress.watermark > epoch {
             return Some(self.progress.list_losses(epoch).collect());
         }
@@ -120,43 +116,31 @@ impl Instance {
 
     /// Returns why a running process has not delivered `epoch`, if `wait` is over. It needs no
     /// message, because a delayed link delays the heartbeats too.
-    fn find_timeout_cause(&self, epoch: Epoch, wait: CloseWait) -> Option<LossCause> {
-        if wait.duration < COUNT_ARRIVAL_TIMEOUT || self.silence >= COLLECTOR_TIMEOUT {
-            None
-        } else if self.has_traffic_backlog(epoch, wait.duration) {
-            wait.is_backlog_overdue.then_some(LossCause::QueueFull)
-        } else if self.late_epochs.contains(&epoch) {
-            // Load can delay a listener, so that is lateness and no loss.
+    fn find_timeout_cause(&self, epoch: Epoch, wait: Duration) -> Option<LossCause> {
+        // Load can delay a listener, so that is lateness and no loss.
+        if wait < COUNT_ARRIVAL_TIMEOUT
+            || self.silence >= COLLECTOR_TIMEOUT
+            || self.late_epochs.contains(&epoch)
+        {
             None
         } else if self.silence > 2 * COLLECTOR_HEARTBEAT_INTERVAL {
             Some(LossCause::CollectorUnreachable)
         } else {
-            Some(LossCause::SlowLink)
+            // A truncated backlog would show a prober how many counts preceded its own.
+            (!self.is_link_healthy(epoch, wait)).then_some(LossCause::SlowLink)
         }
     }
 
-    /// Returns whether both ends see a working link that has been full of counts for `duration`, and
-    /// on which the heartbeat that showed `epoch` as counted was well ahead of them.
-    fn has_traffic_backlog(&self, epoch: Epoch, duration: Duration) -> bool {
-        self.state.as_ref().is_some_and(|(state, age)| {
+    /// Returns whether both ends see a link that has carried its rate for `duration`, and a frame
+    /// from after the close of `epoch`. Padding counts too, so a backlog does not change that.
+    fn is_link_healthy(&self, epoch: Epoch, duration: Duration) -> bool {
+        self.state.as_ref().is_some_and(|(state, _)| {
             let configured_bits = u128::from(state.mbit_per_second) * duration.as_micros();
-            let is_full = 800 * u128::from(self.received_bytes)
-                >= MIN_BACKLOG_RATE_PERCENT * configured_bits
-                || state.progress.list_losses(epoch).any(|cause| cause == LossCause::QueueFull);
-            is_full
-                && state.progress.watermark > epoch
+            800 * u128::from(self.received_bytes) >= MIN_BACKLOG_RATE_PERCENT * configured_bits
+                && self.frame_epoch > epoch
                 && state.backlog_cause.depends_on_traffic()
-                && *age >= COLLECTOR_HEARTBEAT_INTERVAL
         })
     }
-}
-
-/// A second process has joined a collector's only one, and may be its successor.
-struct Overlap {
-    /// The keys of the earlier and the later instance.
-    instances: [u64; 2],
-    /// The last epoch of which records may have been sent to the earlier one, once that has stopped.
-    handover_epoch: Option<Epoch>,
 }
 
 #[derive(Default)]
@@ -166,7 +150,6 @@ struct Collector {
     age: Duration,
     /// The most processes that have run together at a close, under this one name.
     process_count: usize,
-    overlap: Option<Overlap>,
     health: Arc<CollectorHealth>,
 }
 
@@ -183,44 +166,16 @@ impl Collector {
     }
 
     /// A process and its successor can both seem to run, but never count on both sides of one close.
-    /// Returns the start epoch and the key of each, in that order.
-    fn list_concurrent_processes(&self) -> Vec<(Epoch, u64)> {
+    fn count_concurrent_processes(&self) -> usize {
         let watermark = self.iter_running_instances().map(|it| it.progress.watermark).max();
-        let running = self.instances.iter().filter(|(_, it)| it.silence < COLLECTOR_TIMEOUT);
-        let mut processes: Vec<_> = (running.map(|(key, instance)| (*key, &instance.progress)))
-            .filter(|(_, it)| Some(it.watermark) == watermark && it.start_epoch < it.watermark)
-            .map(|(key, progress)| (progress.start_epoch, key))
-            .collect();
-        processes.sort_unstable();
-        processes
-    }
-
-    /// Returns the epoch that the later process of `overlap` is counting, if the earlier one has
-    /// stopped and all of its exporters have moved.
-    fn find_handover_epoch(&self, overlap: &Overlap) -> Option<Epoch> {
-        let [earlier, later] = overlap.instances.map(|key| self.instances.get(&key));
-        let (earlier, later) = (earlier?, later?);
-        let has_moved = earlier.silence >= COLLECTOR_TIMEOUT
-            && later.silence < COLLECTOR_TIMEOUT
-            && earlier.exporters.as_ref()?.has_moved_to(later.exporters.as_ref()?);
-        has_moved.then_some(later.state.as_ref()?.0.progress.watermark)
-    }
-
-    /// Returns whether it has stopped expecting a process whose successor has all records of `epoch`.
-    fn complete_handover(&mut self, epoch: Epoch) -> bool {
-        let Some(mut overlap) = self.overlap.take() else { return false };
-        overlap.handover_epoch =
-            self.find_handover_epoch(&overlap).map(|now| overlap.handover_epoch.unwrap_or(now));
-        let is_complete = overlap.handover_epoch.is_some_and(|it| it < epoch);
-        match is_complete {
-            true => self.process_count = self.iter_running_instances().count(),
-            false => self.overlap = Some(overlap),
-        }
-        is_complete
+        let progresses = self.iter_running_instances().map(|instance| &instance.progress);
+        progresses
+            .filter(|it| Some(it.watermark) == watermark && it.start_epoch < it.watermark)
+            .count()
     }
 
     /// Returns `None` while a process that may be running has not confirmed the close of `epoch`.
-    fn list_losses(&self, epoch: Epoch, wait: CloseWait) -> Option<Vec<LossCause>> {
+    fn list_losses(&self, epoch: Epoch, wait: Duration) -> Option<Vec<LossCause>> {
         let (confirmed, unconfirmed): (Vec<_>, Vec<_>) = self
             .instances
             .values()
@@ -293,7 +248,6 @@ impl CollectorTable {
             return Err(RemovalError::Running(name.clone()));
         }
         collector.process_count = collector.iter_running_instances().count();
-        collector.overlap = None;
         if collector.process_count == 0 {
             self.remote.remove(name);
             self.removed_names.insert(name.clone());
@@ -313,10 +267,8 @@ impl CollectorTable {
         instance
     }
 
-    pub fn update_health(&mut self, name: &Name, instance: u64, health: CollectorHealth) {
-        let exporters = &mut self.record_message(name, instance).exporters;
-        *exporters = Some(ExporterArrivals::from_health(&health, exporters.as_ref()));
-        self.remote.entry(name.clone()).or_default().health = Arc::new(health);
+    pub fn update_health(&mut self, name: Name, health: CollectorHealth) {
+        self.remote.entry(name).or_default().health = Arc::new(health);
     }
 
     pub fn get_embedded_progress(&mut self) -> &mut Progress {
@@ -331,17 +283,10 @@ impl CollectorTable {
     /// Adds `duration`, during which the gateway was running, to the silence of each collector.
     pub fn add_silence(&mut self, duration: Duration) {
         for (name, collector) in &mut self.remote {
-            let processes = collector.list_concurrent_processes();
-            let process_count = processes.len();
+            let process_count = collector.count_concurrent_processes();
             if process_count > collector.process_count.max(1) {
                 tracing::warn!(collector = %name, process_count, "several processes share this name; all are expected");
                 collector.process_count = process_count;
-                collector.overlap = match processes[..] {
-                    [earlier, later] if earlier.0 < later.0 => {
-                        Some(Overlap { instances: [earlier.1, later.1], handover_epoch: None })
-                    }
-                    _ => None,
-                };
             }
             collector.age += duration;
             collector.instances.retain(|_, instance| {
@@ -352,20 +297,17 @@ impl CollectorTable {
         }
     }
 
-    pub fn start_close(&mut self, epoch: Epoch) {
-        for (name, collector) in &mut self.remote {
-            collector.instances.values_mut().for_each(|instance| instance.received_bytes = 0);
-            if collector.complete_handover(epoch) {
-                tracing::info!(collector = %name, "a successor has replaced the stopped process");
-            }
-        }
+    pub fn start_close(&mut self) {
+        let instances = self.remote.values_mut().flat_map(|it| it.instances.values_mut());
+        instances.for_each(|instance| instance.received_bytes = 0);
     }
 
     /// Returns what the collectors lost of `epoch`, or `None` while one is still delivering it.
-    pub fn list_losses(&self, epoch: Epoch, wait: CloseWait) -> Option<BTreeSet<Loss>> {
+    /// `wait` is the time since the close for which the gateway was running.
+    pub fn list_losses(&self, epoch: Epoch, wait: Duration) -> Option<BTreeSet<Loss>> {
         let mut losses = BTreeSet::new();
         // The embedded collector has no link that could time out.
-        let embedded = self.embedded.iter().map(|it| (&*EMBEDDED_NAME, it, CloseWait::default()));
+        let embedded = self.embedded.iter().map(|it| (&*EMBEDDED_NAME, it, Duration::ZERO));
         let remote = self.remote.iter().map(|(name, collector)| (name, collector, wait));
         for (name, collector, wait) in embedded.chain(remote) {
             let causes = collector.list_losses(epoch, wait)?.into_iter();

@@ -44,6 +44,10 @@ pub(crate) struct PushFrame {
     pub offset: [u8; 8],
     /// What lies beyond this many bytes of `payload` is padding.
     pub length: [u8; 4],
+    /// With the padding, whether or not that was sent.
+    pub padded_length: [u8; 4],
+    /// The epoch in which it left, by the collector's clock.
+    pub epoch: [u8; 8],
     pub payload: Bytes,
 }
 

@@ -7,7 +7,6 @@
 
 mod collector_file;
 mod collectors;
-mod handover;
 mod merge_tasks;
 mod merger;
 mod messages;
@@ -48,7 +47,7 @@ pub(crate) use messages::{
 pub(crate) use queue::BatchQueue;
 
 use self::collector_file::SavedCollectors;
-use self::collectors::{CloseWait, CollectorTable};
+use self::collectors::CollectorTable;
 use self::merger::Merger;
 use crate::loss_monitor::MAX_TEMPLATE_DELAY;
 use crate::progress::ListenerWatermarks;
@@ -202,19 +201,14 @@ impl Intake {
         Ok(Self { shared, _tasks: Arc::new(tasks.map(AbortOnDropHandle::new)) })
     }
 
-    /// Like [`Self::close_epoch_within`], for a caller that has no deadline.
-    pub async fn close_epoch(&self, epoch: Epoch) -> ClosedEpoch {
-        self.close_epoch_within(epoch, Duration::MAX).await
-    }
-
     /// Returns the report of `epoch`. Call it at the epoch's close.
     ///
     /// It waits until each collector has delivered the epoch, and then merges all counts. Counts
-    /// are lost if a faulty link delays them for `COUNT_ARRIVAL_TIMEOUT`, or if traffic that exceeds
-    /// a link does so for `backlog_timeout` too. While a listener is behind, the report is not ready.
-    pub async fn close_epoch_within(&self, epoch: Epoch, backlog_timeout: Duration) -> ClosedEpoch {
+    /// are lost if a faulty link delays them for `COUNT_ARRIVAL_TIMEOUT`. While a listener or a
+    /// working link has a backlog, the report is not ready.
+    pub async fn close_epoch(&self, epoch: Epoch) -> ClosedEpoch {
         let shared = &self.shared;
-        let mut losses = shared.wait_for_collectors(epoch, backlog_timeout).await;
+        let mut losses = shared.wait_for_collectors(epoch).await;
         let (mut merger, job_shared) = (shared.lock_merger().await, shared.clone());
         let is_whole = shared.has_all_records(epoch, &losses);
         let close = move || job_shared.close_detector(&mut merger, epoch, is_whole);
@@ -393,10 +387,10 @@ impl Shared {
         }
     }
 
-    async fn wait_for_collectors(&self, epoch: Epoch, backlog_timeout: Duration) -> BTreeSet<Loss> {
-        self.collectors.send_modify(|table| table.start_close(epoch));
+    async fn wait_for_collectors(&self, epoch: Epoch) -> BTreeSet<Loss> {
+        self.collectors.send_modify(CollectorTable::start_close);
         let mut table = self.collectors.subscribe();
-        let mut wait = CloseWait::default();
+        let mut wait = Duration::ZERO;
         let mut steps = tokio::time::interval_at(Instant::now() + SILENCE_STEP, SILENCE_STEP);
         steps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -405,10 +399,7 @@ impl Shared {
             }
             tokio::select! {
                 biased;
-                _ = steps.tick() => {
-                    wait.duration += SILENCE_STEP;
-                    wait.is_backlog_overdue = wait.duration + SILENCE_STEP > backlog_timeout;
-                }
+                _ = steps.tick() => wait += SILENCE_STEP,
                 // The sender lives as long as `self`.
                 _ = table.changed() => {}
             }
@@ -454,7 +445,7 @@ impl Shared {
         let table = self.collectors.borrow();
         let skipped_epochs = (first_unreported.max(first_epoch).0..epoch.0).map(Epoch);
         let skipped_fault_epoch = skipped_epochs.rev().find(|&skipped| {
-            table.list_losses(skipped, CloseWait::default()).as_ref().is_none_or(has_fault)
+            table.list_losses(skipped, Duration::ZERO).as_ref().is_none_or(has_fault)
         });
         *last_fault_epoch = (self.get_start_epoch().max(*last_fault_epoch))
             .max(skipped_fault_epoch.unwrap_or_default());

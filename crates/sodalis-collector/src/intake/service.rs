@@ -58,7 +58,7 @@ impl Shared {
         // The lock keeps a later message from advancing the watermark before these counts are queued.
         self.collectors.send_if_modified(|table| {
             let instance = table.record_message(&caller.name, frame.instance);
-            instance.received_bytes += u64::from(u32::from_le_bytes(frame.length));
+            instance.record_frame(&frame);
             let (offset, messages) = instance.assembler.add_frame(&frame);
             result = Ok(offset.to_le_bytes());
             for message in &messages {
@@ -91,7 +91,7 @@ impl Shared {
         batches.into_iter().for_each(|(epoch, counts)| self.push_batch(epoch, counts));
         *self.traffic.lock() += traffic;
         if let Some(health) = health {
-            table.update_health(name, instance, health);
+            table.update_health(name.clone(), health);
         }
     }
 }

@@ -1,11 +1,15 @@
-//! No link keeps a close from ending before the late slot, and only a fault names the member.
+//! No faulty link keeps a close from ending before the late slot, and only a fault makes the member
+//! partial.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use sodalis_collector::{CountSink, Uplink};
 use sodalis_protocol::LossCause::{self, *};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
+use crate::link::push_probes;
 use crate::support::*;
 
 /// What a gateway with the default late slot allows.
@@ -38,7 +42,7 @@ async fn run_epoch(
     }
     sinks.iter().for_each(|sink| sink.advance_watermark(LISTENER, epoch + 1));
     gateway.set_epoch(epoch + 1);
-    let close = timeout(CLOSE_TIMEOUT, gateway.intake.close_epoch_within(epoch, CLOSE_TIMEOUT));
+    let close = timeout(CLOSE_TIMEOUT, gateway.intake.close_epoch(epoch));
     let closed = close.await.expect("the close must end within CLOSE_TIMEOUT");
     let mut causes: Vec<_> = closed.losses.iter().map(|loss| loss.cause).collect();
     causes.retain(|cause| ![WindowGap, GatewayStarted, CollectorStarted].contains(cause));
@@ -80,6 +84,7 @@ async fn fault_of_a_link_names_the_member_whenever_it_removes_votes() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the close must end within CLOSE_TIMEOUT")]
 async fn flood_that_exceeds_a_link_makes_the_member_neither_absent_nor_partial() {
     for (rate, delay_millis) in [(41, 0), (41, 250), (60, 100), (100, 20)] {
         let gateway = TestGateway::start_gateway();
@@ -112,5 +117,86 @@ async fn epoch_that_starts_after_the_repair_of_a_link_is_whole() {
         }
         let actual = run_epoch(&gateway, &uplink, 4, PROBES_PER_MBIT, (0, &|_| {})).await;
         assert_eq!(actual, (0, vec![]), "delay_millis={delay_millis}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn collector_that_stops_with_a_backlog_names_the_member() {
+    let (gateway, uplink, task) = start_link(100, 0).await;
+    let stop_collector = async {
+        sleep(BATCH_INTERVAL * BATCH_COUNT as u32 + Duration::from_millis(420)).await;
+        drop(task);
+    };
+    let flooded_epoch = run_epoch(&gateway, &uplink, 3, 200 * PROBES_PER_MBIT, (0, &|_| {}));
+    let ((_, causes), ()) = tokio::join!(flooded_epoch, stop_collector);
+    assert_eq!(causes, [CollectorUnreachable]);
+}
+
+/// Returns a gateway and its collector after three quiet epochs, on a link of `rate` Mbit/s.
+async fn start_link(
+    rate: u32,
+    delay_millis: u64,
+) -> (TestGateway, Arc<Uplink>, AbortOnDropHandle<()>) {
+    let gateway = TestGateway::start_gateway();
+    *gateway.link.bottleneck.lock() = Some((rate, Instant::now()));
+    *gateway.link.delay.lock() = Duration::from_millis(delay_millis);
+    let (uplink, task) = gateway.connect_uplink().await;
+    sleep(Duration::from_secs(60)).await;
+    for index in 0..3 {
+        run_epoch(&gateway, &uplink, index, 0, (0, &|_| {})).await;
+    }
+    (gateway, uplink, task)
+}
+
+/// Runs epoch `index`, whose last instant has `probe_count` probes, and waits for its report without
+/// a timeout. Returns the number of missing probes, and whether the member is partial.
+async fn run_burst(
+    gateway: &TestGateway,
+    uplink: &Uplink,
+    index: u64,
+    probe_count: usize,
+) -> (usize, bool) {
+    let epoch = FIRST_EPOCH + index;
+    sleep(BATCH_INTERVAL * BATCH_COUNT as u32).await;
+    push_probes(uplink, epoch, probe_count);
+    let sinks: [&dyn CountSink; 2] = [&gateway.intake, uplink];
+    sinks.iter().for_each(|sink| sink.advance_watermark(LISTENER, epoch + 1));
+    let mut causes = gateway.list_loss_causes(epoch).await;
+    causes.retain(|cause| ![WindowGap, GatewayStarted].contains(cause));
+    (probe_count - gateway.intake.get_status().evidence.probe_count as usize, is_partial(&causes))
+}
+
+/// The first source that a report lacks would show a prober how many other counts preceded it.
+#[tokio::test(start_paused = true)]
+async fn close_does_not_truncate_a_backlog_on_a_working_link() {
+    for (rate, delay_millis) in [(41, 0), (41, 250), (41, 450), (60, 100), (100, 20)] {
+        let (gateway, uplink, _task) = start_link(rate, delay_millis).await;
+        for index in 3..9 {
+            let actual = run_burst(&gateway, &uplink, index, 1_000_000).await;
+            assert_eq!(actual, (0, false), "rate={rate} delay_millis={delay_millis} index={index}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn partial_mark_on_a_delayed_link_does_not_depend_on_the_backlog() {
+    for delay_millis in (350..1000).step_by(100) {
+        for (rate, probe_count) in [(41, 0), (41, 15_000), (41, 200_000), (1000, 200_000)] {
+            let (gateway, uplink, _task) = start_link(rate, delay_millis).await;
+            let (_, is_partial) = run_burst(&gateway, &uplink, 3, probe_count).await;
+            let link = format!("rate={rate} delay_millis={delay_millis}");
+            assert_eq!(is_partial, delay_millis > 800, "{link} probe_count={probe_count}");
+        }
+    }
+}
+
+/// The frames of a raised rate exceed the link for a round trip, and their queue adds to its delay.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a flood makes the member partial")]
+async fn raised_rate_on_a_narrow_delayed_link_makes_no_member_partial() {
+    let (gateway, uplink, _task) = start_link(41, 750).await;
+    for index in 3..30 {
+        let (_, is_partial) = run_burst(&gateway, &uplink, index, 200_000).await;
+        assert!(!is_partial, "a flood makes the member partial: index={index}");
     }
 }

@@ -14,7 +14,7 @@ const EPOCH_DURATION: Duration = Duration::from_secs(10);
 const MAX_CLOSE_DURATION: Duration = Duration::from_millis(1100);
 const BATCH_PROBE_COUNT: usize = 5000;
 
-fn push_probes(uplink: &Uplink, epoch: Epoch, probe_count: usize) {
+pub fn push_probes(uplink: &Uplink, epoch: Epoch, probe_count: usize) {
     for _ in 0..probe_count / BATCH_PROBE_COUNT {
         uplink.push_counts(epoch, count_probes("11.0.0.7", BATCH_PROBE_COUNT));
     }
