@@ -15,3 +15,11 @@
   The groups refuse that, but the gateway cannot know that none holds it, so it is absent from those epochs. A second submission would break
   the rule of one for each epoch.
 - **Test:** `clock_steps.rs` of the simulation, and `two_groups_that_start_first_with_clocks_ahead_spend_no_future_epoch`.
+
+An independent model measured the cost on real processes, in one run each against 00cc225:
+
+- After an outage of 3,000 s, with group a and one gateway still at the old time, one more epoch was withheld, without contributors. One group's time
+  stops a starting gateway: `gateways_that_start_during_a_stall_submit_although_one_group_is_behind`, expected to fail. That gateway sees the same if its
+  clock and two groups' are ahead, so without the rule it would be absent later instead.
+- With all nodes back 0.6 s before a close, after 32 s, that epoch was withheld without contributors, and 00cc225 published it. With 2.5 s it was published.
+  The cause was not traced. The simulation of a [later version](bug-unavailable-group-draws-whole-burst.md) publishes it with 0.4 s, and withholds it with 0.2 s.

@@ -180,3 +180,29 @@ fn two_groups_and_one_gateway_fail_the_epochs_of_an_outage() {
         assert!(last_epoch >= Some(epoch), "the outage has no results: last_epoch={last_epoch:?}");
     });
 }
+
+/// Known issue: a gateway sees the same if its own clock and those of two groups are ahead.
+#[test]
+#[should_panic(expected = "the gateways do not submit")]
+fn gateways_that_start_during_a_stall_submit_although_one_group_is_behind() {
+    run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(TestConsortium::FIRST_EPOCH + 1).await;
+        for offset_millis in [0, -50_000] {
+            world.list_machines().iter().for_each(|machine| machine.kill_process());
+            sleep(Duration::from_secs(60)).await;
+            cluster.sleep_until_offset(-4_000).await;
+            for node in &cluster.nodes.a {
+                node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
+            }
+            world.list_machines().iter().for_each(Machine::start_process);
+            let epoch = cluster.get_current_epoch();
+            cluster.wait_for_result(epoch).await;
+            let results = cluster.list_results(&cluster.gateways[0]);
+            let result = results.iter().find(|it| it.epoch == epoch).unwrap();
+            let message =
+                if offset_millis == 0 { "the control fails" } else { "the gateways do not submit" };
+            assert_eq!(result.contributors.len(), 5, "{message}: {:?}", result.status);
+        }
+    });
+}
