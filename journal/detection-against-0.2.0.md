@@ -16,3 +16,5 @@ Both ran on seeds from 880,000, which no fix had used. The probers' seeds were o
 The times are CPU time on shared cores. With these seeds, both versions let the limit on rows show the SYN records with an error of 8,100, against 291,000 by guessing.
 
 A rise of 50 light servers was once listed with the [rotation](detector-limits.md) forced on. With enough real ACKs to start it, at `memory_limit_mib = 4`, 18 runs of `sodalis evaluate` listed none.
+
+Sampled brute force had 741 of 782 with `recall 990000 20`, and 365 of 383 with `recall 7000 10`. So sets of seeds differ by 1.7 points, and the versions by 1.2 on the same seeds.
