@@ -4,7 +4,7 @@
 - **Symptom:** A minute of packets counted in one epoch, without a warning.
 - **Cause:** An unknown duration was read as 0.
 - **Fix:** Such a record covers the time since its flow's previous one, or else the exporter's last measured active timeout. A warning names
-  the fields. Until one flow has had two records, a record of 8 packets or more covers 60 s.
+  the fields. Until one flow has had three records, a record of 8 packets or more covers 60 s.
 - **Cost:** Until then, a flood behind a short timeout shows late, or not at all if it lasts for one record. 0.2.0 showed it (`reproductions/formats/short-flood-without-times.py`),
   but its records equal those of an ordinary sender behind a timeout of 60 s. The checker's records now state a duration.
 - **In a file,** one more pass measures the timeout from later exports, so the first datagram is no burst, and an early short flood is found.

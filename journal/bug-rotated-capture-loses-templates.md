@@ -5,5 +5,6 @@
 - **Cause:** a file continued only the flows of the previous one.
 - **Fix:** a capture also continues its templates and options, with their ages. An IPFIX file does not, because it names no exporter.
 - **Cost:** rotated captures that lack a template or an interval are read again, one after another.
-- **Open:** files before the first template are still skipped, with a warning, because the lookahead ends with its file. No fix was tried.
-- **Tests:** `rotated_capture_keeps_the_templates_of_earlier_files`, and the expected failure `rotated_capture_gets_the_templates_of_later_files`, in `sodalis-testbed`.
+- **Files before the first template** were skipped too, because the lookahead ended with its file. One more pass now collects the first definitions of all
+  files of an [uninterrupted](bug-separate-capture-inherits-interval.md) capture. A lookahead from each file would read 99 files of a minute for each.
+- **Tests:** `rotated_capture_keeps_the_templates_of_earlier_files` and `rotated_capture_gets_the_templates_of_later_files`, in `sodalis-testbed`.

@@ -8,6 +8,6 @@
 - **Rejected** on paper: spreading every record from its arrival, which splits each short flood between two epochs. Keeping the excess for the
   flow's next record, which loses the end of every flow.
 - **Cost:** 8 MiB a listener, and a lookup for each flood-vector record of 2 to 10 s with several samples (not measured). Six spare bits of an observation.
-- **Open:** records under 2 s, and the lightest flows beyond 10,000 to 100,000 a listener, count as before. A single sample does not show that it follows another record.
+- **Open:** the lightest flows beyond 10,000 to 100,000 a listener count like [records under 2 s](bug-short-flush-period.md).
 - **Tests:** `flow_keeps_its_rate_at_any_active_timeout_below_the_epoch` and `parallel_records_and_a_sudden_rise_count_in_their_own_epoch` in `sodalis-detect`.
-  The first replaces an expected failure, and its records now have end times. `single_samples_that_are_exported_every_7_s_are_no_flood` is expected to fail.
+  The first replaces an expected failure, and its records now have end times.

@@ -20,6 +20,7 @@ BASE_PORT = int(os.environ.get("BASE_PORT", "22000"))
 IS_CONTROL = "--control" in sys.argv
 START_SECONDS = 1_790_000_000
 MEMBER_SETTINGS = 'address_space = ["198.18.0.0/16", "2001:db8:100::/40"]\nunused_space = ["198.18.128.0/18"]\n'
+EXACT_THRESHOLD_SETTINGS = "flood_baseline_seconds = 0\nflood_noise_packets_per_second = 0\n"
 # Source and destination address, protocol, ports, TCP flags, packetDeltaCount, octetDeltaCount.
 KEY_FIELDS = [(8, 4), (12, 4), (4, 1), (7, 2), (11, 2), (6, 1)]
 DELTA_FIELDS = KEY_FIELDS + [(2, 4), (1, 8)]
@@ -114,10 +115,14 @@ def create_member(directory, extra_settings=""):
     return member_directory
 
 
-def run_evaluate(member_directory):
+def run_evaluate(member_directory, detection_settings=""):
     """Returns the printed report, and the JSON line of each epoch."""
     output_path = member_directory.parent / "epochs.jsonl"
     command = [BINARY, "evaluate", member_directory, "--output", output_path]
+    if detection_settings:
+        settings_path = member_directory.parent / "detection.toml"
+        settings_path.write_text(detection_settings)
+        command += ["--detection", settings_path]
     process = subprocess.run(command, capture_output=True, text=True, timeout=240)  # noqa: PLW1510
     if process.returncode != 0:
         raise SetupError(f"evaluate exited with {process.returncode}: {process.stderr[-400:]}")

@@ -1,4 +1,4 @@
-"""Until one flow has had two records, a record without times counts for 60 s, which hides a flood behind a short timeout.
+"""Until one flow has had three records, a record without times counts for 60 s, which hides a flood behind a short timeout.
 
 Ten reflectors send 60,000 packets each within one active timeout of 1 s. No ordinary flow lasts for two records.
 With --control one does, from which the timeout is measured.

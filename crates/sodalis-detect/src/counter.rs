@@ -106,15 +106,6 @@ impl<Host, Address> Observation<Host, Address> {
         (numerator > 0).then(|| f64::from(numerator) / f64::from(DEFERRED_DENOMINATOR))
     }
 
-    #[inline(always)]
-    fn defer_excess(mut self, record: &FlowRecord, timeouts: &mut ShortTimeouts) -> Self {
-        if let Some(fraction) = timeouts.find_deferred_fraction(record) {
-            let numerator = (fraction * f64::from(DEFERRED_DENOMINATOR)).round() as u8;
-            self.protocol_code |= numerator.min(DEFERRED_DENOMINATOR - 1) << DEFERRED_SHIFT;
-        }
-        self
-    }
-
     pub fn estimate_packets(&self) -> u64 {
         u64::from(self.sampled_packets) * u64::from(self.sampling_interval)
     }
@@ -140,6 +131,31 @@ fn create_observation<F: AddressFamily>(
         protocol_code,
         class,
     }
+}
+
+#[inline(always)]
+fn defer_excess<F: AddressFamily>(
+    mut observation: FamilyObservation<F>,
+    record: &FlowRecord,
+    timeouts: &mut ShortTimeouts,
+) -> FamilyObservation<F> {
+    let mut fraction = timeouts.find_deferred_fraction(record);
+    if timeouts.flushes.applies_to_duration(observation.duration_millis)
+        && fraction.is_none()
+        && let Some(vector) = observation.get_vector()
+    {
+        let key = (F::get_destination_prefix(observation.destination), vector);
+        fraction = timeouts.flushes.add_record(
+            record.dst_addr.is_ipv6(),
+            key,
+            observation.estimate_packets(),
+        );
+    }
+    if let Some(fraction) = fraction {
+        let numerator = (fraction * f64::from(DEFERRED_DENOMINATOR)).round() as u8;
+        observation.protocol_code |= numerator.min(DEFERRED_DENOMINATOR - 1) << DEFERRED_SHIFT;
+    }
+    observation
 }
 
 /// An established TCP record to a port for which [`is_login_port`] holds.
@@ -324,6 +340,13 @@ impl Counter {
         self.timeouts.set_epoch(epoch, epoch_seconds);
     }
 
+    /// States when the following records arrived, on a monotonic clock. Call it after
+    /// [`Self::set_exporter`] and [`Self::set_epoch`]. Without it, an exporter that flushes every 7 s
+    /// has higher rates in some epochs.
+    pub fn set_arrival(&mut self, arrival_millis: Option<u64>) {
+        self.timeouts.set_arrival(arrival_millis);
+    }
+
     /// States that all records are from the file at `path`. Files share their exporters' warm-ups,
     /// but the records of one do not end the silence of another.
     pub fn set_input_file(&mut self, path: &Path) {
@@ -470,7 +493,7 @@ impl<F: AddressFamily> Space<F> {
         {
             let class = Vector::Syn as u8 | IS_PROBE | space;
             let observation = create_observation::<F>(record, (source, destination), class);
-            return counts.observations.push(observation.defer_excess(record, timeouts));
+            return counts.observations.push(defer_excess::<F>(observation, record, timeouts));
         }
         if !self.all.contains_value(destination) {
             return self.add_outbound_record(record, anomalies);
@@ -518,7 +541,7 @@ impl<F: AddressFamily> Space<F> {
         if class & !IS_UNUSED != VECTOR_INDEX_MASK {
             let mut observation = create_observation::<F>(record, (source, destination), class);
             observation.sampling_interval *= stride;
-            counts.observations.push(observation.defer_excess(record, timeouts));
+            counts.observations.push(defer_excess::<F>(observation, record, timeouts));
         }
     }
 }

@@ -18,6 +18,7 @@ mod detector;
 mod evidence;
 mod feeds;
 mod flood_rule;
+mod flush_periods;
 mod flushes;
 mod host_filter;
 mod long_flows;

@@ -8,6 +8,8 @@ use foldhash::HashMap;
 use sodalis_flow::FlowRecord;
 use sodalis_protocol::Epoch;
 
+use crate::flush_periods::{FlushPeriods, remove_undeferred_time};
+
 /// About 8 MiB.
 const MAX_FLOW_COUNT: usize = 100_000;
 /// Shorter records cannot be told from parallel ones, and vary an epoch's total by little.
@@ -36,6 +38,8 @@ struct Flow {
 pub struct ShortTimeouts {
     /// Keyed by a hash with the map's random seed.
     flows: HashMap<u64, Flow>,
+    /// For the records that continue no flow.
+    pub flushes: FlushPeriods,
     pub exporter: Option<IpAddr>,
     /// The records' epoch and its length. Nothing is deferred while they are unknown.
     timing: Option<(Epoch, u64)>,
@@ -46,6 +50,12 @@ pub struct ShortTimeouts {
 impl ShortTimeouts {
     pub fn set_epoch(&mut self, epoch: Epoch, epoch_seconds: u64) {
         self.timing = Some((epoch, epoch_seconds.saturating_mul(1000)));
+    }
+
+    pub fn set_arrival(&mut self, arrival_millis: Option<u64>) {
+        if let Some(timing) = self.timing {
+            self.flushes.set_arrival(self.exporter, arrival_millis, timing);
+        }
     }
 
     /// Returns the fraction of the packets of `record` that counts in the next epoch, if any.
@@ -100,6 +110,8 @@ impl ShortTimeouts {
                 let steady_fraction = (previous.packets_per_milli / packets_per_milli).min(1.0);
                 let excess_fraction = (excess_millis as f64 / period_millis as f64).min(1.0);
                 fraction = Some(steady_fraction * excess_fraction);
+                flow.counted_millis =
+                    remove_undeferred_time(flow.counted_millis, epoch_millis, steady_fraction);
             }
         }
         *previous = flow;

@@ -170,11 +170,12 @@ impl Decoder {
         self.templated.start_lookahead();
     }
 
-    /// Returns whether any data has lacked its template or its sampling interval.
+    /// Returns whether any data has lacked a template or a sampling interval that a lookahead may find.
     pub(crate) fn lacks_definitions(&self) -> bool {
-        self.table.exporters.iter_entries().any(|(_, Exporter { health, .. })| {
-            health.counters.sets_without_template + health.counters.records_without_interval > 0
-        })
+        !self.templated.has_later_definitions()
+            && self.table.exporters.iter_entries().any(|(_, Exporter { health, .. })| {
+                health.counters.sets_without_template + health.counters.records_without_interval > 0
+            })
     }
 
     /// Returns whether a record without times has lacked its exporter's active timeout.
@@ -393,8 +394,13 @@ impl Decoder {
         self.templated.adopt_definitions(&mut lookahead.templated, now_unix_millis);
     }
 
+    /// Starts a capture that `lookahead` has read to its end.
+    pub(crate) fn start_capture(&mut self, lookahead: Self) {
+        self.templated.start_capture(lookahead.templated);
+    }
+
     /// An IPFIX file names no exporter, so its definitions may not be those of the next file.
-    fn shares_definitions(&self) -> bool {
+    pub(crate) fn shares_definitions(&self) -> bool {
         !self.templated.applies_withdrawals
     }
 

@@ -26,6 +26,8 @@ const MAX_PACKET_RATIO: u64 = 8;
 const MAX_EXPORT_DELAY_MILLIS: u64 = 2000;
 /// In multiples of the flow's mean time between packets.
 const MAX_PACKET_GAPS: u64 = 3;
+/// The TCP flags at which an exporter may expire a flow without a timeout.
+const FIN_OR_RST: u8 = 0x05;
 
 /// The latest record of a flow.
 #[derive(Clone, Copy)]
@@ -139,10 +141,14 @@ impl DurationTable {
             let weight = exporter.find_inspection_weight().unwrap_or(0);
             exporter.health.counters.records_without_times += weight;
             let elapsed_millis = elapsed_millis.map(|millis| millis.min(MAX_ACTIVE_TIMEOUT_MILLIS));
+            // Connections that reuse their ports also have several records, but at no steady period.
             let is_stream = continued.is_some_and(|flow| {
                 packets.min(flow.packets.into()) >= MIN_STREAM_PACKETS
+                    && flow.is_repeated
+                    && record.tcp_flags.unwrap_or(0) & FIN_OR_RST == 0
                     && gap_millis.is_some_and(|gap| {
                         (TOLERANCE_MILLIS..=MAX_RECORD_GAP_MILLIS).contains(&gap)
+                            && gap.abs_diff(flow.period_millis.into()) <= TOLERANCE_MILLIS
                     })
             });
             if is_stream {

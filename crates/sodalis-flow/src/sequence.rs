@@ -16,8 +16,6 @@ const DISORDER_MILLIS: u64 = 60_000;
 const RECENT_NUMBER_COUNT: usize = 32;
 /// An equal datagram after a longer time is no copy by the network.
 const MAX_COPY_DELAY_MILLIS: u32 = 1000;
-/// This many bytes at each end identify a datagram: its header, and parts of two records.
-const FINGERPRINT_LENGTH: usize = 96;
 /// A jump past 2^32 is a restart if it is over this many times as long as the new number.
 const MIN_RESTART_RATIO: u32 = 1024;
 /// A stream counts as reordering for this long after a late datagram.
@@ -198,9 +196,7 @@ impl<K: Hash + Eq> SequenceTable<K> {
         bytes: &[u8],
         unix_millis: u64,
     ) -> Order {
-        let length = bytes.len().min(FINGERPRINT_LENGTH);
-        let ends = (&bytes[..length], &bytes[bytes.len() - length..], bytes.len());
-        let fingerprint = foldhash::fast::FixedState::default().hash_one(ends) as u32;
+        let fingerprint = foldhash::fast::FixedState::default().hash_one(bytes) as u32;
         let arrival_millis = unix_millis as u32;
         let datagram = RecentDatagram { number, fingerprint, arrival_millis, has_copy: false };
         let stream = self.streams.get_or_insert_with(key, || {
@@ -229,6 +225,9 @@ impl<K: Hash + Eq> SequenceTable<K> {
             if let Some(order) = stream.find_repetition(datagram) {
                 return order;
             }
+        } else if distance == 0 && stream.find_repetition(datagram) == Some(Order::Copy) {
+            // The increment of the original is 0 or unknown.
+            return Order::Copy;
         }
         let may_be_own_records = increment.is_some_and(|increment| distance <= increment);
         stream.excludes_own_records |=
@@ -260,7 +259,7 @@ impl<K: Hash + Eq> SequenceTable<K> {
         stream.expected_number = increment.map(|increment| number.wrapping_add(increment));
         (stream.position, stream.arrival_unix_millis) = (position, unix_millis);
         stream.has_jumped = order == Order::ForwardJump;
-        stream.is_numbered |= order == Order::Consecutive && distance > 0;
+        stream.is_numbered |= step.is_none_or(|step| step == 0) && distance as i32 > 0;
         stream.add_recent_datagram(datagram);
         order
     }

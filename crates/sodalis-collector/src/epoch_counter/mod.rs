@@ -200,6 +200,9 @@ impl EpochCounter {
                 pending.counter.set_exporter(exporter);
             }
             pending.counter.set_epoch(pending.epoch, pending.assignment.timing.epoch_seconds);
+            let millis = self.arrival_clock.get_past_millis(pending.reading.instant, self.max_age);
+            let has_records = !records.is_empty() || omitted.totals.record_count > 0;
+            pending.counter.set_arrival(has_records.then_some(millis));
             pending.counter.add_selected_records(records, omitted);
             if let Some(watched) = &pending.assignment.watched_sources {
                 pending.traffic += watched.measure_records(records, omitted.totals);

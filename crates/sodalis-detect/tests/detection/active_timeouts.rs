@@ -83,26 +83,86 @@ fn parallel_records_and_a_sudden_rise_count_in_their_own_epoch() {
     }
 }
 
-/// Returns whether 90 senders of 1,000 packets a second get votes in an epoch with two exports 7 s
-/// apart. Each export has 7 samples of a sender, in records of `packets`.
-fn has_votes_for_light_flows(packets: u64, duration_seconds: u32) -> bool {
-    let mut member = Member::create_plain();
-    run_idle_epochs(&mut member, 20);
-    member.counter.set_epoch(Epoch(0), 10);
-    let senders = create_senders(Vector::Syn, 45, 90, 100 * packets).repeat(7 / packets as usize);
-    let records = [1, 8]
-        .map(|end| senders.iter().map(move |it| create_timed_record(*it, duration_seconds, end)));
-    !list_hosts(&run_records(&mut member, records.into_iter().flatten())).is_empty()
+#[test]
+fn epoch_after_a_rise_keeps_its_whole_record() {
+    for rise_seconds in (90..180).step_by(9) {
+        let mut member = Member::create_plain();
+        for index in 0..rise_seconds / 10 + 4 {
+            member.counter.set_epoch(Epoch(index.into()), 10);
+            let exports = (10 * index..10 * (index + 1)).filter(|second| second % 9 == 0);
+            let records = exports.flat_map(|second| {
+                let rate = if second < rise_seconds { 200 } else { 18_000 };
+                let senders = create_senders(Vector::Syn, 45, 10, rate);
+                senders.into_iter().map(move |it| create_timed_record(it, 9, second))
+            });
+            let is_flooded =
+                run_records(&mut member, records).activity.flooded_destination_count > 0;
+            assert_eq!(
+                is_flooded,
+                index >= rise_seconds / 10,
+                "rise_seconds={rise_seconds} index={index}"
+            );
+        }
+    }
 }
 
 #[test]
 fn light_flows_keep_their_rate_at_an_active_timeout_of_7_s() {
-    assert!(!has_votes_for_light_flows(7, 7));
+    let mut member = Member::create_plain();
+    run_idle_epochs(&mut member, 20);
+    member.counter.set_epoch(Epoch(0), 10);
+    let senders = create_senders(Vector::Syn, 45, 90, 700);
+    let records = [1, 8].map(|end| senders.iter().map(move |it| create_timed_record(*it, 7, end)));
+    assert!(list_hosts(&run_records(&mut member, records.into_iter().flatten())).is_empty());
 }
 
-/// Known issue: a single sample has no duration.
+/// Returns the indices of the epochs with a flood. From epoch 10 on, `sender_count` senders of 1,000
+/// packets a second leave single samples. Each flush lasts 400 ms.
+fn list_flooded_epochs(sender_count: u8, period_millis: u64, phase_millis: u64) -> Vec<u64> {
+    let mut member = Member::create_plain();
+    let senders = create_senders(Vector::Syn, 45, sender_count, 100);
+    let mut samples = senders.into_iter().cycle();
+    let flushes = (phase_millis..).step_by(period_millis as usize);
+    let mut arrivals =
+        flushes.flat_map(|start| [0, 200, 400].map(|delay| (start, start + delay))).peekable();
+    let is_flooded = |&index: &u64| {
+        member.counter.set_epoch(Epoch(index), 10);
+        while let Some((start, millis)) = arrivals.next_if(|it| it.1 < 10_000 * (index + 1)) {
+            let count =
+                if start < 100_000 { 0 } else { u64::from(sender_count) * period_millis / 3000 };
+            member.counter.set_arrival(Some(millis));
+            member.add_records(samples.by_ref().take(count as usize).chain([create_server_data()]));
+        }
+        member.run_epoch([]).report.activity.flooded_destination_count > 0
+    };
+    (0..60).filter(is_flooded).collect()
+}
+
+#[test]
+fn single_samples_keep_their_rate_at_any_flush_period_up_to_the_epoch() {
+    for period_millis in (2000..=10_000).step_by(500) {
+        for phase_millis in (0..period_millis).step_by(1450) {
+            let epochs = list_flooded_epochs(95, period_millis, phase_millis);
+            assert_eq!(epochs, [0; 0], "period_millis={period_millis} phase_millis={phase_millis}");
+            let epochs = list_flooded_epochs(105, period_millis, phase_millis);
+            assert!(
+                epochs.ends_with(&Vec::from_iter(35..60)),
+                "{epochs:?} {period_millis} {phase_millis}"
+            );
+        }
+    }
+}
+
+#[test]
+fn first_flush_of_a_flood_counts_in_its_own_epoch() {
+    for phase_millis in (0..7000).step_by(1000) {
+        assert_eq!(list_flooded_epochs(150, 7000, phase_millis), Vec::from_iter(10..60));
+    }
+}
+
+/// Known issue: a record counts in at most two epochs.
 #[test]
 #[should_panic(expected = "single samples are a flood")]
-fn single_samples_that_are_exported_every_7_s_are_no_flood() {
-    assert!(!has_votes_for_light_flows(1, 0), "single samples are a flood");
+fn single_samples_that_are_flushed_every_13_s_are_no_flood() {
+    assert_eq!(list_flooded_epochs(95, 13_000, 0), [0; 0], "single samples are a flood");
 }

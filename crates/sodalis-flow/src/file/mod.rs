@@ -174,6 +174,30 @@ impl FlowFile {
         })
     }
 
+    /// Returns the predecessor for the first of `paths`, into which one recording was rotated without
+    /// an interruption. It has the flows of `previous`, and the first definitions in all of `paths`.
+    pub fn scan_rotated_files(
+        paths: &[&Path],
+        policy: &ExporterPolicy,
+        previous: Option<Self>,
+    ) -> Result<Option<Self>, FileError> {
+        let Some(first_path) = paths.first() else { return Ok(previous) };
+        let unread = Self::open_path(first_path, policy.clone())?;
+        if !unread.decoder.shares_definitions() {
+            return Ok(previous);
+        }
+        let mut decoder = Decoder::create_for_file(policy.clone(), FileFormat::Capture);
+        decoder.start_lookahead();
+        for path in paths {
+            let mut scanned = Self { decoder, ..Self::open_path(path, policy.clone())? };
+            scanned.skip_units(u64::MAX);
+            decoder = scanned.decoder;
+        }
+        let mut previous = previous.unwrap_or(unread);
+        previous.decoder.start_capture(decoder);
+        Ok(Some(previous))
+    }
+
     /// Makes this unread file continue the flows of `previous`, which was recorded before it, so
     /// that a running total counts only its increase, and a capture keeps its templates and options.
     pub fn continue_file(&mut self, previous: Self) {

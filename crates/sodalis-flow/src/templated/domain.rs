@@ -79,8 +79,13 @@ impl Domain {
     }
 
     /// Records the arrival of a set, and removes the intervals that are no longer announced.
-    pub fn advance_clock(&mut self, now_unix_millis: u64, max_lifetime_millis: u64) {
-        if self.clock.add_arrival(now_unix_millis) {
+    pub fn advance_clock(
+        &mut self,
+        now_unix_millis: u64,
+        message_index: u64,
+        max_lifetime_millis: u64,
+    ) {
+        if self.clock.add_arrival(now_unix_millis, message_index) {
             let port_options = self.ports.values_mut().map(|port| &mut port.options);
             for options in port_options.chain([&mut self.fallback]) {
                 options.expire_intervals(self.clock, max_lifetime_millis);

@@ -8,15 +8,17 @@ use super::domain::Announcement;
 use super::options::{DomainOptions, Precedence, Scope};
 use super::refresh::{MAX_PERIOD_MILLIS, compute_lifetime};
 use super::template::Definition;
-use super::{DomainKey, TemplateKey, TemplatedDecoder};
+use super::{DomainKey, MAX_DOMAINS, TemplateKey, TemplatedDecoder};
 use crate::bounded_map::BoundedMap;
 use crate::decoder::MAX_EXPORTERS;
 
 /// Twice the longest usual default of the refresh interval. A later definition may follow a change
 /// of the exporter's configuration.
 const MAX_LOOKAHEAD_MILLIS: u64 = 60 * 60_000;
+/// A later second announcement shows no refresh period.
+const MAX_GAP_MILLIS: u64 = MAX_PERIOD_MILLIS * 5 / 4;
 /// The excess shows the refresh period of a definition before that applies.
-pub(crate) const SCANNED_MILLIS: u64 = MAX_LOOKAHEAD_MILLIS + MAX_PERIOD_MILLIS * 5 / 4;
+pub(crate) const SCANNED_MILLIS: u64 = MAX_LOOKAHEAD_MILLIS + MAX_GAP_MILLIS;
 const MAX_DEFINITIONS: usize = 1 << 17;
 /// Announcements within this time belong to one refresh.
 const MIN_PERIOD_MILLIS: u64 = 1000;
@@ -24,11 +26,13 @@ const MIN_PERIOD_MILLIS: u64 = 1000;
 /// The domain, the source port and the narrowest scope.
 type OptionsKey = (DomainKey, u16, Option<Scope>);
 
+#[derive(Clone)]
 enum FirstDefinition {
     Template(TemplateKey, Definition),
     Options(OptionsKey, DomainOptions),
 }
 
+#[derive(Clone)]
 pub(super) struct FirstDefinitions {
     templates: BoundedMap<TemplateKey, ()>,
     /// The arrival of the first announcement, and the time to the second.
@@ -62,7 +66,8 @@ impl FirstDefinitions {
         let key = (domain, at.port, options.get_first_scope());
         if let Some((first_millis, period_millis)) = self.options.get_mut(&key) {
             let gap_millis = at.unix_millis.saturating_sub(*first_millis);
-            *period_millis = period_millis.or(Some(gap_millis).filter(|&n| n >= MIN_PERIOD_MILLIS));
+            let is_period = (MIN_PERIOD_MILLIS..=MAX_GAP_MILLIS).contains(&gap_millis);
+            *period_millis = period_millis.or(is_period.then_some(gap_millis));
         } else if options != DomainOptions::default() {
             self.options.insert_entry(key, (at.unix_millis, None));
             self.add_pending(FirstDefinition::Options(key, options), at.unix_millis);
@@ -107,7 +112,31 @@ impl FirstDefinitions {
 impl TemplatedDecoder {
     /// Takes the definitions of `lookahead` that apply at `now_unix_millis`, unless it has its own.
     pub fn adopt_definitions(&mut self, lookahead: &mut Self, now_unix_millis: u64) {
-        let Some(definitions) = &mut lookahead.first_definitions else { return };
+        if let Some(definitions) = &mut lookahead.first_definitions {
+            self.adopt_due_definitions(definitions, now_unix_millis);
+        }
+    }
+
+    /// Starts a capture that `lookahead` has read to its end. Its exporters may have been reconfigured
+    /// since an earlier one, of which only the templates remain that this capture does not define.
+    pub fn start_capture(&mut self, lookahead: Self) {
+        let Some(definitions) = lookahead.first_definitions else { return };
+        for (key, ()) in definitions.templates.iter_entries() {
+            self.templates.remove_entry(key);
+        }
+        [self.domains, self.shared_samplers] = [MAX_DOMAINS; 2].map(BoundedMap::new);
+        self.later_definitions = Some(Box::new(definitions));
+    }
+
+    pub fn has_later_definitions(&self) -> bool {
+        self.later_definitions.is_some()
+    }
+
+    pub(super) fn adopt_due_definitions(
+        &mut self,
+        definitions: &mut FirstDefinitions,
+        now_unix_millis: u64,
+    ) {
         while let Some(definition) = definitions.take_due(now_unix_millis) {
             match definition {
                 FirstDefinition::Template(key, definition) => {

@@ -108,6 +108,7 @@ pub(crate) struct Definitions {
     templates: BoundedMap<TemplateKey, CachedTemplate>,
     domains: BoundedMap<DomainKey, Domain>,
     shared_samplers: BoundedMap<DomainKey, Domain>,
+    later_definitions: Option<Box<FirstDefinitions>>,
 }
 
 pub(crate) struct TemplatedDecoder {
@@ -127,6 +128,9 @@ pub(crate) struct TemplatedDecoder {
     /// Present in a lookahead, which skips flow records, and keeps the first definition of each
     /// template and the first options of each scope.
     first_definitions: Option<FirstDefinitions>,
+    /// The first definitions of a whole rotated capture that do not apply yet.
+    later_definitions: Option<Box<FirstDefinitions>>,
+    message_index: u64,
 }
 
 impl TemplatedDecoder {
@@ -141,6 +145,8 @@ impl TemplatedDecoder {
             templates: BoundedMap::new(MAX_TEMPLATES),
             domains: BoundedMap::new(MAX_DOMAINS),
             first_definitions: None,
+            later_definitions: None,
+            message_index: 0,
         }
     }
 
@@ -149,8 +155,8 @@ impl TemplatedDecoder {
     }
 
     pub fn into_state(self) -> (FlowTable, Definitions) {
-        let Self { flows, templates, domains, shared_samplers, .. } = self;
-        (flows, Definitions { templates, domains, shared_samplers })
+        let Self { flows, templates, domains, shared_samplers, later_definitions, .. } = self;
+        (flows, Definitions { templates, domains, shared_samplers, later_definitions })
     }
 
     pub fn set_definitions(&mut self, definitions: Definitions) {
@@ -158,6 +164,7 @@ impl TemplatedDecoder {
             templates: self.templates,
             domains: self.domains,
             shared_samplers: self.shared_samplers,
+            later_definitions: self.later_definitions,
         } = definitions;
     }
 
@@ -177,6 +184,11 @@ impl TemplatedDecoder {
         let omitted = output.selection.as_ref().map(|selection| &selection.omitted);
         let first_omitted = omitted.map(|omitted| (omitted.totals, omitted.tcp_sources.len()));
         self.flows.history.start_unix_millis.get_or_insert(output.arrival_unix_millis);
+        self.message_index += 1;
+        if let Some(mut definitions) = self.later_definitions.take() {
+            self.adopt_due_definitions(&mut definitions, output.arrival_unix_millis);
+            self.later_definitions = Some(definitions);
+        }
         let result = self.decode_sets(version, session, datagram, output);
         output.counters.evicted_definitions += self.limit_options()
             + std::mem::take(&mut self.templates.evicted_count)
@@ -390,7 +402,11 @@ impl TemplatedDecoder {
             let [domain, shared] = [domain, shared].map(|domain| {
                 let domain = domain?;
                 if self.allows_inference {
-                    domain.advance_clock(now_millis, self.netflow9_lifetime_millis);
+                    domain.advance_clock(
+                        now_millis,
+                        self.message_index,
+                        self.netflow9_lifetime_millis,
+                    );
                     domain.learn_template(key.port, template, now_millis);
                 }
                 Some(&*domain)
@@ -435,7 +451,11 @@ impl TemplatedDecoder {
         let own = (self.domains.get_or_insert_with(key, Domain::default), options);
         for (domain, options) in shared.into_iter().chain([own]) {
             if self.allows_inference {
-                domain.advance_clock(announcement.unix_millis, self.netflow9_lifetime_millis);
+                domain.advance_clock(
+                    announcement.unix_millis,
+                    self.message_index,
+                    self.netflow9_lifetime_millis,
+                );
             }
             domain.learn_options(options, announcement);
         }

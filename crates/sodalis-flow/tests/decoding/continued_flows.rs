@@ -171,8 +171,21 @@ fn record_without_times_covers_the_active_timeout() {
         };
         decode_flow(0, 1);
         assert_eq!(decode_flow(timeout, 1), [(600, timeout as u32)]);
-        assert_eq!(decode_flow(timeout, 2), [(600, timeout as u32)]);
-        assert!(decoder.join_warnings().contains("3 records without start and end times"));
+        assert_eq!(decode_flow(2 * timeout, 1), [(600, timeout as u32)]);
+        assert_eq!(decode_flow(2 * timeout, 2), [(600, timeout as u32)]);
+        assert!(decoder.join_warnings().contains("4 records without start and end times"));
+    }
+}
+
+#[test]
+fn reuse_of_ports_is_no_active_timeout() {
+    for (times, tcp_flags) in [(&[0, 2][..], 0x18), (&[0, 9, 11], 0x18), (&[0, 2, 4, 6], 0x1b)] {
+        let mut decoder = TestDecoder::create_for_member();
+        for &seconds in times {
+            decoder.decode_at(seconds, &encode_flow(&[(2, 4, 50), (4, 1, 6), (6, 1, tcp_flags)]));
+        }
+        let records = decoder.decode_at(50, &encode_flow(&[(2, 4, 600), (7, 2, 2)]));
+        assert_eq!(list_rates(&records), [(600, 60)], "times={times:?}");
     }
 }
 
@@ -189,14 +202,16 @@ fn first_records_of_a_file_without_times_cover_the_timeout_that_later_exports_sh
     for (gap_seconds, last_port, expected_millis) in
         [(1, 1, 1000), (30, 1, 30_000), (30, 3, 60_000)]
     {
-        let exports = [(0, 1), (0, 2), (gap_seconds, last_port)].map(|(seconds, port)| {
+        let exports = [(0, 1), (0, 2), (gap_seconds, 1), (2 * gap_seconds, last_port)];
+        let exports = exports.map(|(seconds, port)| {
             let mut message = encode_ipfix(&encode_flow(&[(2, 4, 600), (7, 2, port)]));
             message[4..8].copy_from_slice(&(EXPORT_SECONDS + seconds).to_be_bytes());
             message
         });
         let records = read_with_policy("a.ipfix", &exports.concat(), parse_policy(&[])).unwrap();
         let durations = Vec::from_iter(records.iter().map(|record| record.duration_millis));
-        assert_eq!(durations, [Some(expected_millis); 3], "gap_seconds={gap_seconds}");
+        let expected = [expected_millis, expected_millis, 1000 * gap_seconds, expected_millis];
+        assert_eq!(durations, expected.map(Some), "gap_seconds={gap_seconds}");
     }
 }
 

@@ -119,6 +119,29 @@ fn reordered_datagrams_are_no_loss() {
 }
 
 #[test]
+fn datagram_that_differs_in_any_record_is_no_duplicate() {
+    for changed_index in 0..20 {
+        let mut decoder = TestDecoder::create_for_member();
+        for (number, port) in [(0, 1), (20, 1), (20, 2)] {
+            let ports = (0..20).map(|index| if index == changed_index { port } else { 0 });
+            let sets = Vec::from_iter(ports.flat_map(|port| encode_flow(&[(7, 2, port)])));
+            decoder.decode_from(ROUTER, &encode_ipfix_message(1, number, &sets));
+        }
+        assert_eq!(decoder.get_counters().records, 60, "changed_index={changed_index}");
+    }
+}
+
+#[test]
+fn duplicate_counts_once_although_one_of_its_sets_has_no_template() {
+    let mut decoder = TestDecoder::create_for_member();
+    let sets = [encode_flow(&[]), encode_set(300, &[0; 8])].concat();
+    for number in [0, 2, 2, 4, 4] {
+        decoder.decode_from(ROUTER, &encode_ipfix_message(1, number, &sets));
+    }
+    assert_eq!(decoder.get_counters().records, 3);
+}
+
+#[test]
 fn duplicate_of_a_numbered_datagram_counts_once() {
     // Each datagram has a sequence number and a source port.
     for (datagrams, expected) in [

@@ -74,6 +74,26 @@ fn interval_that_is_announced_every_16_datagrams_survives_a_quiet_period() {
 }
 
 #[test]
+fn earlier_burst_of_exports_does_not_delay_the_expiry() {
+    for burst_seconds in [0..30, 100..110, 45..200, 270..300] {
+        let mut decoder = TestDecoder::create_for_member();
+        for seconds in 0..420 {
+            if seconds % 30 == 0 && seconds <= 300 {
+                decoder.decode_at(seconds, &encode_options(&[SCOPES[0], (34, 4, 400)]));
+            }
+            for _ in 0..if burst_seconds.contains(&seconds) { 50 } else { 1 } {
+                let interval = decode_interval(&mut decoder, seconds);
+                assert_eq!(
+                    interval,
+                    (seconds <= 405).then_some(400),
+                    "{burst_seconds:?} {seconds}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn interval_survives_an_outage_of_its_exporter() {
     assert_eq!(decode_interval(&mut create_sampling_decoder(SCOPES[0]), 3600), Some(400));
 }

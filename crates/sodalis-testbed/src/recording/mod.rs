@@ -106,11 +106,15 @@ impl Recording {
             // Only the first pass shows which files continue the flows of another.
             for indexes in rotation::find_sequences(&files) {
                 let mut previous = None;
-                for index in indexes {
-                    let path = &member.flow_files[index];
-                    reader.progress.add_to_total(path.metadata()?.len());
-                    let (recorded, file) = reader.read_file(member, path, previous)?;
-                    (files[index], previous) = (recorded, Some(file));
+                for indexes in rotation::split_at_interruptions(&indexes, &files) {
+                    let paths = Vec::from_iter(indexes.iter().map(|&it| &*member.flow_files[it]));
+                    let policy = create_policy(member);
+                    previous = FlowFile::scan_rotated_files(&paths, &policy, previous)?;
+                    for (&index, path) in indexes.iter().zip(paths) {
+                        reader.progress.add_to_total(path.metadata()?.len());
+                        let (recorded, file) = reader.read_file(member, path, previous)?;
+                        (files[index], previous) = (recorded, Some(file));
+                    }
                 }
             }
             Ok(files)
@@ -194,6 +198,11 @@ pub fn format_epoch_start(epoch: Epoch) -> String {
     time.map_or_else(|| format!("{millis} ms after 1970"), |time| time.to_string())
 }
 
+fn create_policy(MemberDirectory { exporters, settings, .. }: &MemberDirectory) -> ExporterPolicy {
+    ExporterPolicy::new(exporters.clone())
+        .with_address_space([&settings.address_space[..], &settings.unused_space].concat())
+}
+
 /// The state that the readers of all files share.
 struct Reader {
     range: TimeRange,
@@ -212,9 +221,7 @@ impl Reader {
         previous: Option<FlowFile>,
     ) -> anyhow::Result<(RecordedFile, FlowFile)> {
         let settings = &member.settings;
-        let policy = ExporterPolicy::new(member.exporters.clone())
-            .with_address_space([&settings.address_space[..], &settings.unused_space].concat());
-        let mut file = FlowFile::open_path(path, policy)?;
+        let mut file = FlowFile::open_path(path, create_policy(member))?;
         if let Some(previous) = previous {
             file.continue_file(previous);
         }
@@ -228,12 +235,19 @@ impl Reader {
         while file.read_batch(&mut records)? {
             records.retain(|record| self.range.contains_record(record));
             record_count += records.len() as u64;
-            for records in records.chunk_by(|a, b| get_epoch(a) == get_epoch(b)) {
+            // Ends that are in order may be times of export, and show the period of a flush.
+            let is_ordered = records.is_sorted_by_key(|record| record.end_unix_millis);
+            let get_chunk_key = |record: &FlowRecord| match is_ordered {
+                true => record.end_unix_millis / 1000,
+                false => get_epoch(record).0,
+            };
+            for records in records.chunk_by(|a, b| get_chunk_key(a) == get_chunk_key(b)) {
                 let epoch = get_epoch(&records[0]);
                 if !buffered.contains_key(&epoch) {
                     self.extend_span(epoch, path)?;
                 }
                 counter.set_epoch(epoch, timing.epoch_seconds);
+                counter.set_arrival(is_ordered.then_some(records[0].end_unix_millis));
                 counter.add_records(records);
                 buffered_byte_count += counter.get_byte_count();
                 buffered.entry(epoch).or_default().merge_counts(counter.take_counts());

@@ -6,6 +6,9 @@ use super::RecordedFile;
 const MAX_OVERLAP_MILLIS: u64 = 2000;
 /// The longest usual active timeout, within which an exporter reports each of its flows.
 const MAX_GAP_MILLIS: u64 = 30 * 60_000;
+/// Two of the longest documented active timeouts, and a margin. After a longer gap the recording has
+/// been interrupted, and may lack the announcement of a change.
+const MAX_SILENCE_MILLIS: u64 = 125_000;
 
 /// Returns each sequence of several `files` that may continue one another's flows or templates, as indexes in the
 /// order of time. Of several possible predecessors, that with the most similar name is taken.
@@ -38,6 +41,21 @@ pub(super) fn find_sequences(files: &[RecordedFile]) -> Vec<Vec<usize>> {
     sequences.into_iter().map(|(indexes, _)| indexes).filter(is_needed).collect()
 }
 
+/// Splits a sequence from [`find_sequences`] into the parts that were recorded without an interruption.
+pub(super) fn split_at_interruptions<'a>(
+    indexes: &'a [usize],
+    files: &[RecordedFile],
+) -> Vec<&'a [usize]> {
+    let is_contiguous = |&first: &usize, &second: &usize| {
+        let spans =
+            files[first].continuable_span.as_ref().zip(files[second].continuable_span.as_ref());
+        spans.is_some_and(|(first, second)| {
+            second.start().saturating_sub(*first.end()) <= MAX_SILENCE_MILLIS
+        })
+    };
+    indexes.chunk_by(is_contiguous).collect()
+}
+
 fn share_exporter(first: &RecordedFile, second: &RecordedFile) -> bool {
     let has_address = |address| first.exporters.iter().any(|exporter| exporter.address == address);
     second.exporters.iter().any(|exporter| has_address(exporter.address))
@@ -55,7 +73,7 @@ mod tests {
 
     use sodalis_protocol::DetectionSettings;
 
-    use crate::recording::{MemberDirectory, Recording, TimeRange};
+    use crate::recording::{MemberDirectory, RecordedFile, Recording, TimeRange};
 
     const START_SECONDS: u32 = 1_800_000_000;
 
@@ -75,15 +93,26 @@ mod tests {
             .collect()
     }
 
-    /// Returns the records of three captures of one minute each, of which only one has the template.
-    fn count_rotated_records(template_index: u32) -> Vec<u64> {
+    const TEMPLATE: &[u32] = &[2 << 16 | 16, 256 << 16 | 2, 8 << 16 | 4, 12 << 16 | 4];
+    const DATA: &[u32] = &[256 << 16 | 12, 0x0b00_0001, 0x0a00_0002];
+    /// An options template, and the interval 1,000 for domain 1.
+    const OPTIONS: &[u32] = &[
+        3 << 16 | 20,
+        257 << 16 | 2,
+        1 << 16 | 149,
+        4 << 16 | 34,
+        4 << 16,
+        257 << 16 | 12,
+        1,
+        1000,
+    ];
+
+    /// Reads captures that are `gap_seconds` apart, each of one message with the given sets.
+    fn read_captures(gap_seconds: u32, captures: &[&[&[u32]]]) -> Vec<RecordedFile> {
         let directory = tempfile::tempdir().unwrap();
         fs::write(directory.path().join("member.toml"), "address_space = ['10.0.0.0/16']").unwrap();
-        for index in 0..3 {
-            let seconds = START_SECONDS + 60 * index;
-            let template = [2 << 16 | 16, 256 << 16 | 2, 8 << 16 | 4, 12 << 16 | 4];
-            let data = [256 << 16 | 12, 0x0b00_0001, 0x0a00_0002];
-            let sets = [&template[..if index == template_index { 4 } else { 0 }], &data].concat();
+        for (index, sets) in (0..).zip(captures) {
+            let (seconds, sets) = (START_SECONDS + gap_seconds * index, sets.concat());
             let length = 16 + 4 * sets.len() as u32;
             let file_header = [0xa1b2_c3d4, 2 << 16 | 4, 0, 0, 65_535, 101];
             let packet_header = [seconds, 0, length + 28, length + 28];
@@ -96,20 +125,41 @@ mod tests {
         }
         let member = MemberDirectory::open_path(directory.path(), &DetectionSettings::default());
         let range = TimeRange { from: None, until: None };
-        let recording = Recording::read_files(&[member.unwrap()], range, directory.path()).unwrap();
-        recording.files[0].iter().map(|file| file.record_count).collect()
+        Recording::read_files(&[member.unwrap()], range, directory.path()).unwrap().files.remove(0)
+    }
+
+    fn list_record_counts(files: &[RecordedFile]) -> Vec<u64> {
+        files.iter().map(|file| file.record_count).collect()
     }
 
     #[test]
     fn rotated_capture_keeps_the_templates_of_earlier_files() {
-        assert_eq!(count_rotated_records(0), [1, 1, 1]);
+        for gap_seconds in [60, 600] {
+            let files = read_captures(gap_seconds, &[&[TEMPLATE, DATA], &[DATA], &[DATA]]);
+            assert_eq!(list_record_counts(&files), [1, 1, 1], "gap_seconds={gap_seconds}");
+        }
     }
 
-    /// Known issue: the lookahead ends with its file.
     #[test]
-    #[should_panic(expected = "the first file has no record")]
     fn rotated_capture_gets_the_templates_of_later_files() {
-        assert_eq!(count_rotated_records(1), [1, 1, 1], "the first file has no record");
+        let files = read_captures(60, &[&[DATA], &[DATA], &[TEMPLATE, DATA], &[DATA]]);
+        assert_eq!(list_record_counts(&files), [1, 1, 1, 1]);
+    }
+
+    #[test]
+    fn interval_applies_to_other_files_unless_the_capture_was_interrupted() {
+        for (gap_seconds, expected) in [(60, [0, 0, 0]), (180, [1, 0, 1]), (1200, [1, 0, 1])] {
+            let files = read_captures(gap_seconds, &[&[TEMPLATE, DATA], &[OPTIONS, DATA], &[DATA]]);
+            let counts = files.iter().map(|it| it.exporters[0].counters.records_without_interval);
+            assert_eq!(Vec::from_iter(counts), expected, "gap_seconds={gap_seconds}");
+        }
+    }
+
+    #[test]
+    fn capture_after_an_interruption_prefers_its_own_template() {
+        let old_template = &[2 << 16 | 20, 256 << 16 | 3, 2 << 16 | 4, 8 << 16 | 4, 12 << 16 | 4];
+        let files = read_captures(600, &[&[old_template], &[DATA, TEMPLATE, DATA]]);
+        assert_eq!(list_record_counts(&files), [0, 2]);
     }
 
     #[test]
