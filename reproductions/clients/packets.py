@@ -12,7 +12,7 @@ ICMP, TCP, UDP, GRE, IPV6_FRAGMENT, ICMPV6 = 1, 6, 17, 47, 44, 58
 COMMON_FIELDS = [(4, 1), (7, 2), (11, 2), (6, 1), (2, 8), (1, 8), (88, 2), (34, 4), (161, 1)]
 
 
-def send_ipfix(cluster, gateway, records):
+def send_ipfix(cluster, gateway, records, sampling_interval=1):
     """Each record is (source, destination, protocol, source_port, destination_port, tcp_flags, packets, bytes, fragment_offset)."""
     for start in range(0, len(records), 20):
         sets = b""
@@ -21,7 +21,7 @@ def send_ipfix(cluster, gateway, records):
             template = struct.pack("!HH", template_id, len(fields)) + b"".join(struct.pack("!HH", *field) for field in fields)
             sets += struct.pack("!HH", 2, 4 + len(template)) + template
             data = b"".join(
-                ipaddress.ip_address(source).packed + ipaddress.ip_address(destination).packed + struct.pack("!BHHBQQHIB", *values, 1, 0)
+                ipaddress.ip_address(source).packed + ipaddress.ip_address(destination).packed + struct.pack("!BHHBQQHIB", *values, sampling_interval, 0)
                 for source, destination, *values in records[start:start + 20] if ipaddress.ip_address(source).version == version)
             if data:
                 sets += struct.pack("!HH", template_id, 4 + len(data)) + data
