@@ -30,6 +30,7 @@ const MIN_MEASURED_DURATION_MILLIS: u32 = 1000;
 const MAX_SYN_ATTEMPTS: u32 = 16;
 /// The TCP flags at which an exporter may expire a flow without a timeout.
 const FIN_OR_RST: u8 = 0x05;
+const ACK: u8 = 0x10;
 
 /// The earliest and the latest end of some records, in Unix seconds by their exporter's clock.
 /// TCP, UDP and the other protocols have an element each, because their idle timeouts may differ.
@@ -57,7 +58,8 @@ impl EndTimes {
         let mut times = Self::default();
         for record in sample {
             let index = match record.protocol {
-                Some(TCP) => 0,
+                // A half-open connection has a timeout of its own.
+                Some(TCP) if record.tcp_flags.is_none_or(|flags| flags & ACK != 0) => 0,
                 Some(UDP) => 1,
                 _ => 2,
             };
