@@ -1,5 +1,7 @@
 # A fragmented flood's vector depends on its rate (open)
 
+**Open.** The code and Rust tests named below are those of 89d3bcfe and 2b12c093, which CI failed and which are reverted. CI runs the script as an expected failure.
+
 - **Found by** an independent model that checked the clients and formats.
 - **Symptom:** 200,000, 200,000 and 40,000 datagrams a second at three members give `monitor`; 0.2.0 gave `rate_limit`. A flood that starts late in an epoch gets `rate_limit`, not `block`.
 - **Cause:** a member relabels `fragment` as the direct vector only if the first fragments reach its threshold too.

@@ -1,5 +1,7 @@
 # `sign --after` on a handover forked the history
 
+**Open.** The code and Rust tests named below are those of 925e89f5, which CI failed and which are reverted. CI runs the script as an expected failure.
+
 - **Found by:** An independent model that tested the operator's tools.
 - **Symptom:** Groups a and b signed X, c withheld its signature, and b was lost. Group c proposed a handover that abandoned Y, and a signed it
   with `--after`. Both histories had all signatures.

@@ -1,5 +1,7 @@
 # A replay spent its warm-up before the capture began
 
+**Open.** The code and Rust tests named below are those of 89d3bcfe and 2b12c093, which CI failed and which are reverted. CI runs the script as an expected failure.
+
 - **Found by** an independent model that checked the clients and formats.
 - **Symptom:** with an inactive timeout of 60 s, 20 of 30 steady tunnels were published. A second router's later capture had no warm-up.
 - **Cause:** records are dated by their ends, so sparse epochs precede the first export. All files of a member were one feed.

@@ -1,5 +1,7 @@
 # Idle timeouts that differ by protocol hid the pulses of a flood
 
+**Open.** The code and Rust tests named below are those of 89d3bcfe and 2b12c093, which CI failed and which are reverted. CI runs the script as an expected failure.
+
 - **Found by** an independent model that checked the clients and formats.
 - **Symptom:** with 45 s for TCP and 15 s for other flows, only the first pulse was listed.
 - **Cause:** the end times of all protocols together spanned over 28 s, like those of a flush.

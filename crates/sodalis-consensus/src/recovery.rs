@@ -15,8 +15,6 @@
 //!
 //! If a majority is starting, committed entries may be gone. Every voter is told so before this node
 //! votes, and a node that starts later learns it from the answers, so every leader knows it.
-//! Learners may have applied those entries. Their votes are adopted too, so that new entries get other
-//! log ids, by which those learners notice the loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -46,16 +44,12 @@ pub async fn recover_node<S: StateMachine>(
     let mut known_leader = None;
     loop {
         let survey = survey_voters(node, log_store, known_leader.clone(), Default::default()).await;
-        let outcome = match node.is_log_obsolete.send_replace(false) {
-            true => Some(Err("the group has lost entries that this node has applied".to_owned())),
-            false => join_leader(node, log_store, &survey).await,
-        };
-        let point = match outcome {
+        let point = match join_leader(node, log_store, &survey).await {
             Some(Ok(log_id)) => Some(RecoveryPoint::from_committed_entry(log_id)),
             Some(Err(reason)) => {
                 tracing::warn!(reason, "discarding the Raft log");
                 log_store.write_change(Change::Clear).await?;
-                node.applied.forget_entries();
+                node.applied.entry_count.send_replace(0);
                 known_leader =
                     survey.find_leader().map(|(id, address)| (id.clone(), address.clone()));
                 continue;
@@ -69,15 +63,9 @@ pub async fn recover_node<S: StateMachine>(
                 && let Some(restarts) = survey.find_majority_restart() =>
             {
                 node.restarts.lock().merge_ages(restarts);
-                let (survey, learner_vote) = tokio::join!(
-                    biased;
-                    survey_voters(node, log_store, known_leader.clone(), restarts),
-                    query_highest_learner_vote(node, &survey.get_highest_log().membership),
-                );
-                survey.find_recovery_point().map(|point| match learner_vote > point.vote {
-                    true => RecoveryPoint { vote: learner_vote, ..point },
-                    false => point,
-                })
+                survey_voters(node, log_store, known_leader.clone(), restarts)
+                    .await
+                    .find_recovery_point()
             }
             None => survey.find_recovery_point(),
         };
@@ -226,21 +214,6 @@ async fn survey_voters<S: StateMachine>(
         }
         survey.reports.extend(join_all(queries).await.into_iter().flatten());
     }
-}
-
-/// Returns the highest vote of the learners that answer, not marked as committed.
-async fn query_highest_learner_vote<S: StateMachine>(
-    node: &Node<S>,
-    membership: &Membership,
-) -> Option<Vote> {
-    let queries = membership.non_write_voter_ids().map(|node_id| async move {
-        let client = node.network.create_client(&node_id, membership.get_node(&node_id)?);
-        let query = QueryLog { restarts: Default::default(), voter: None };
-        let report = client.call_node(query, node.config.timeouts.election).await.ok()?;
-        Some(report.log.vote?.leader_id)
-    });
-    let leader_id = join_all(Vec::from_iter(queries)).await.into_iter().flatten().max()?;
-    Some(Vote { leader_id, committed: false })
 }
 
 /// Asks the leader to commit a new entry. Returns `None` if it does not.

@@ -6,6 +6,7 @@
 
 use std::cell::Cell;
 use std::net::IpAddr;
+use std::path::Path;
 use std::{fmt, mem};
 
 use bytemuck::{Pod, Zeroable};
@@ -285,17 +286,11 @@ impl Counts {
         }
     }
 
-    /// States that all records are from the recorded input `input_index`. Each input has its own silences,
-    /// and gets a warm-up for each value of `start_epoch`.
-    pub fn set_input(&mut self, input_index: u32, start_epoch: Epoch) {
-        self.feed_runs.iter_mut().for_each(|run| run.set_input(input_index, start_epoch));
-    }
-
     pub fn is_empty(&self) -> bool {
         !self.has_records
     }
 
-    /// Returns the serialized size, less a header of under 112 bytes, which has the first feed.
+    /// Returns the serialized size, less a header of under 96 bytes, which has the first feed.
     pub fn get_byte_count(&self) -> usize {
         self.ipv4.get_byte_count()
             + self.ipv6.get_byte_count()
@@ -350,6 +345,13 @@ impl Counter {
     /// has higher rates in some epochs.
     pub fn set_arrival(&mut self, arrival_millis: Option<u64>) {
         self.timeouts.set_arrival(arrival_millis);
+    }
+
+    /// States that all records are from the file at `path`. Files share their exporters' warm-ups,
+    /// but the records of one do not end the silence of another.
+    pub fn set_input_file(&mut self, path: &Path) {
+        let hash = blake3::hash(path.as_os_str().as_encoded_bytes());
+        self.feed_recorder.input = bytemuck::cast::<_, [u32; 8]>(*hash.as_bytes())[0];
     }
 
     pub fn add_records(&mut self, records: &[FlowRecord]) {

@@ -42,15 +42,11 @@ pub enum Coverage {
 #[repr(C, packed)]
 pub struct FeedRun {
     pub feed: u64,
+    /// Distinguishes the files of a replay, which share one feed.
+    pub input: u32,
     pub end_times: EndTimes,
     /// Of IPv4 and of IPv6.
     observation_counts: [u32; 2],
-}
-
-impl FeedRun {
-    pub fn set_input(&mut self, input_index: u32, start_epoch: Epoch) {
-        self.feed ^= (u64::from(input_index) << 32 ^ start_epoch.0) << 1;
-    }
 }
 
 /// Returns each of `runs` with the index ranges of its IPv4 and IPv6 observations.
@@ -66,6 +62,7 @@ pub fn list_run_ranges(runs: &[FeedRun]) -> impl Iterator<Item = (&FeedRun, [Ran
 pub struct FeedRecorder {
     space_hash: u64,
     exporter_hash: u64,
+    pub input: u32,
     /// The feeds that have a run in the pending counts.
     recorded_feeds: HashSet<u64>,
 }
@@ -75,7 +72,7 @@ impl FeedRecorder {
         let spaces = [address_space, unused_space].map(|space| IpNet::aggregate(&space.to_vec()));
         let hash = blake3::hash(format!("{spaces:?}").as_bytes());
         let [space_hash, ..]: [u64; 4] = bytemuck::cast(*hash.as_bytes());
-        Self { space_hash, exporter_hash: 0, recorded_feeds: HashSet::default() }
+        Self { space_hash, exporter_hash: 0, input: 0, recorded_feeds: HashSet::default() }
     }
 
     pub fn set_exporter(&mut self, exporter: IpAddr) {
@@ -107,7 +104,7 @@ impl FeedRecorder {
             self.recorded_feeds.clear();
         }
         if self.recorded_feeds.insert(feed) || observation_counts != [0, 0] {
-            runs.push(FeedRun { feed, end_times, observation_counts });
+            runs.push(FeedRun { feed, input: self.input, end_times, observation_counts });
         }
     }
 }

@@ -6,7 +6,6 @@
 use bytemuck::{Pod, Zeroable};
 use foldhash::HashMap;
 use sodalis_flow::FlowRecord;
-use sodalis_flow::protocol::{TCP, UDP};
 use sodalis_sketch::Vector;
 
 use crate::address::AddressFamily;
@@ -30,20 +29,18 @@ const MIN_MEASURED_DURATION_MILLIS: u32 = 1000;
 const MAX_SYN_ATTEMPTS: u32 = 16;
 /// The TCP flags at which an exporter may expire a flow without a timeout.
 const FIN_OR_RST: u8 = 0x05;
-const ACK: u8 = 0x10;
 
 /// The earliest and the latest end of some records, in Unix seconds by their exporter's clock.
-/// TCP, UDP and the other protocols have an element each, because their idle timeouts may differ.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub struct EndTimes {
-    first: [u32; 3],
-    last: [u32; 3],
+    first: u32,
+    last: u32,
 }
 
 impl Default for EndTimes {
     fn default() -> Self {
-        Self { first: [u32::MAX; 3], last: [0; 3] }
+        Self { first: u32::MAX, last: 0 }
     }
 }
 
@@ -55,32 +52,13 @@ impl EndTimes {
                 && record.tcp_flags.unwrap_or(0) & FIN_OR_RST == 0
         };
         let sample = records.iter().step_by(RECORD_STRIDE).chain(records.last()).filter(is_timed);
-        let mut times = Self::default();
-        for record in sample {
-            let index = match record.protocol {
-                // A half-open connection has a timeout of its own.
-                Some(TCP) if record.tcp_flags.is_none_or(|flags| flags & ACK != 0) => 0,
-                Some(UDP) => 1,
-                _ => 2,
-            };
-            let end_seconds = (record.end_unix_millis / 1000) as u32;
-            times.first[index] = times.first[index].min(end_seconds);
-            times.last[index] = times.last[index].max(end_seconds);
-        }
-        times
+        let seconds = sample.map(|record| (record.end_unix_millis / 1000) as u32);
+        seconds
+            .fold(Self::default(), |times, end| times.merge_times(Self { first: end, last: end }))
     }
 
     pub fn merge_times(self, other: Self) -> Self {
-        Self {
-            first: std::array::from_fn(|index| self.first[index].min(other.first[index])),
-            last: std::array::from_fn(|index| self.last[index].max(other.last[index])),
-        }
-    }
-
-    /// Returns the longest span of one protocol.
-    fn get_span_seconds(self) -> u32 {
-        let bounds = self.last.into_iter().zip(self.first);
-        bounds.map(|(last, first)| last.saturating_sub(first)).fold(0, u32::max)
+        Self { first: self.first.min(other.first), last: self.last.max(other.last) }
     }
 }
 
@@ -107,12 +85,12 @@ struct ExportHistory {
 }
 
 #[derive(Default)]
-pub struct ExportHistories(HashMap<u64, ExportHistory>);
+pub struct ExportHistories(HashMap<(u64, u32), ExportHistory>);
 
 impl ExportHistories {
     /// Adds `run` to the open epoch, and returns whether it is part of a flush.
     pub fn add_run(&mut self, run: &FeedRun, rules: &Rules) -> Option<Flush> {
-        let key = run.feed;
+        let key = (run.feed, run.input);
         if self.0.len() >= MAX_FEED_COUNT && !self.0.contains_key(&key) {
             return Some(Flush::Presumed);
         }
@@ -120,7 +98,7 @@ impl ExportHistories {
         history.active_epochs |= 1;
         history.end_times = history.end_times.merge_times(run.end_times);
         let follows_silence = history.active_epochs.trailing_ones() as usize <= MAX_BURST_EPOCHS;
-        let span_seconds = history.end_times.get_span_seconds();
+        let span_seconds = history.end_times.last.saturating_sub(history.end_times.first);
         let half_epoch_seconds = rules.epoch_seconds.div_ceil(2);
         let margin = if follows_silence { half_epoch_seconds } else { MAX_DELAY_SPREAD_SECONDS };
         if span_seconds > rules.epoch_seconds.saturating_add(margin) {

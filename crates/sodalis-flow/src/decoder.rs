@@ -415,11 +415,7 @@ impl Decoder {
         let uses_templates = self.templated.has_templates()
             || exporters.any(|(_, exporter)| exporter.health.counters.sets_without_template > 0);
         let is_related = self.has_tracked_flows() || self.shares_definitions() && uses_templates;
-        self.find_export_span().filter(|_| is_related)
-    }
-
-    pub(crate) fn find_export_span(&self) -> Option<RangeInclusive<u64>> {
-        Some(self.first_arrival_unix_millis?..=self.last_arrival_unix_millis)
+        Some(self.first_arrival_unix_millis.filter(|_| is_related)?..=self.last_arrival_unix_millis)
     }
 
     pub(crate) fn into_tracked_flows(self) -> TrackedFlows {

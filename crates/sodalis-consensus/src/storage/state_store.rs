@@ -8,7 +8,6 @@ use futures::{Stream, TryStreamExt};
 use openraft::alias::{SnapshotOf, StoredMembershipOf};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, StoredMembership};
-use parking_lot::Mutex;
 use sodalis_base::rpc::{decode_value, encode_value};
 use tokio::sync::watch;
 
@@ -23,37 +22,20 @@ pub struct AppliedState<S> {
     pub entry_count: watch::Sender<u64>,
     /// The number of applied entries up to the last one that learners need at once.
     pub urgent_entry_count: watch::Sender<u64>,
-    /// The last entry that `state` includes.
-    last_log_id: Mutex<Option<LogId>>,
 }
 
 impl<S> AppliedState<S> {
     pub fn new(initial_state: Arc<S>) -> Self {
         let [entry_count, urgent_entry_count] = [0; 2].map(watch::Sender::new);
-        let state = watch::Sender::new(initial_state);
-        Self { state, entry_count, urgent_entry_count, last_log_id: Mutex::default() }
+        Self { state: watch::Sender::new(initial_state), entry_count, urgent_entry_count }
     }
 
     /// Ignores a state that is not newer, which occurs while the log is replayed.
-    fn publish_state(&self, state: &Arc<S>, last_log_id: &Option<LogId>) {
-        let entry_count = last_log_id.next_index();
+    fn publish_state(&self, state: &Arc<S>, entry_count: u64) {
         if entry_count > *self.entry_count.borrow() {
-            self.last_log_id.lock().clone_from(last_log_id);
             self.state.send_replace(state.clone());
             self.entry_count.send_replace(entry_count);
         }
-    }
-
-    /// Returns whether no log can hold both `log_id` and the applied entries.
-    pub fn is_contradicted_by(&self, log_id: &LogId) -> bool {
-        (self.last_log_id.lock().as_ref())
-            .is_some_and(|applied| log_id.cmp(applied) != log_id.index.cmp(&applied.index))
-    }
-
-    /// Lets the state of another log replace this one.
-    pub fn forget_entries(&self) {
-        *self.last_log_id.lock() = None;
-        self.entry_count.send_replace(0);
     }
 
     pub async fn wait_until_applied(&self, log_id: &LogId) {
@@ -77,7 +59,7 @@ impl<S: StateMachine> StateStore<S> {
     }
 
     fn publish_state(&self) {
-        self.applied.publish_state(&self.state, &self.meta.last_log_id);
+        self.applied.publish_state(&self.state, self.meta.last_log_id.next_index());
     }
 }
 

@@ -186,19 +186,3 @@ fn only_reflected_udp_keeps_its_fragments() {
     assert_eq!(list_fragmented_vectors(Vector::Udp), [Vector::Udp]);
     assert_eq!(list_fragmented_vectors(Vector::Dns), [Vector::Fragment, Vector::Dns]);
 }
-
-/// Known issue: the label depends on whether the first fragments reach the member's threshold too.
-#[test]
-#[should_panic(expected = "the rate changes the vectors")]
-fn fragmented_flood_has_the_same_vectors_at_any_rate() {
-    let list_vectors = |first_fragment_rate| {
-        let later = create_senders(Vector::Udp, 45, 10, 100_000).into_iter().map(|first| {
-            FlowRecord { src_port: None, dst_port: None, is_later_fragment: true, ..first }
-        });
-        let flood = later.chain(create_senders(Vector::Udp, 45, 10, first_fragment_rate));
-        let report = create_idle_member().run_epoch(flood).report;
-        let votes = report.get_votes(Level::V4Slash24);
-        votes.fold(0, |bits, vote| bits | vote.attributes.get_vectors().to_bits())
-    };
-    assert_eq!(list_vectors(2000), list_vectors(100_000), "the rate changes the vectors");
-}

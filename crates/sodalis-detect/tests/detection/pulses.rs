@@ -114,23 +114,3 @@ fn outages_of_a_collector_turn_no_flood_into_bursts() {
         }
     }
 }
-
-#[test]
-fn idle_timeouts_that_differ_by_protocol_hide_no_pulse() {
-    for delay_seconds in [30, 60, 285] {
-        let (mut member, flood) = (create_warm_member(), create_senders(Vector::Dns, 45, 10, 5000));
-        for index in 0..120 {
-            let mut server = repeat_with_times(&member, &[create_server_data()], 1);
-            server[0].end_unix_millis -= delay_seconds * 1000;
-            member.add_records(server);
-            let is_pulse = index % 12 == 0;
-            let records = repeat_with_times(&member, &flood, is_pulse.into());
-            let hosts = list_hosts(&member.run_epoch(records).report);
-            assert_eq!(
-                hosts.len(),
-                10 * usize::from(is_pulse),
-                "delay_seconds={delay_seconds} index={index}"
-            );
-        }
-    }
-}

@@ -296,11 +296,6 @@ impl FlowFile {
         (self.read_byte_count.load(Ordering::Relaxed), self.total_byte_count)
     }
 
-    /// Returns the Unix milliseconds of the first and the last datagram so far, unless the file is text.
-    pub fn find_export_span(&self) -> Option<RangeInclusive<u64>> {
-        self.decoder.find_export_span().filter(|_| self.may_hold_templates)
-    }
-
     pub fn get_exporter_health(&self) -> Vec<ExporterHealth> {
         self.decoder.get_exporter_health()
     }

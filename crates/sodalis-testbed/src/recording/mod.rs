@@ -3,7 +3,6 @@
 //! A record belongs to the epoch of its end time wherever it lies in its file. So every file is
 //! first streamed through a counter into a spill file, from which the epochs are then read in order.
 
-mod inputs;
 mod member;
 mod progress;
 mod rotation;
@@ -61,10 +60,6 @@ pub struct RecordedFile {
     continuable_span: Option<RangeInclusive<u64>>,
     /// See [`FlowFile::needs_continuation`].
     needs_continuation: bool,
-    /// See [`FlowFile::find_export_span`].
-    export_span: Option<RangeInclusive<u64>>,
-    /// `None` if it has no record.
-    input: Option<inputs::Input>,
 }
 
 impl RecordedFile {
@@ -122,7 +117,6 @@ impl Recording {
                     }
                 }
             }
-            inputs::assign_inputs(&mut files);
             Ok(files)
         };
         let files: Vec<_> = members.par_iter().map(read_member).collect::<anyhow::Result<_>>()?;
@@ -186,13 +180,10 @@ impl Recording {
         detector: &mut Detector,
     ) -> anyhow::Result<Option<EpochReport>> {
         let mut has_records = false;
-        for file in &self.files[member_index] {
-            let Some((extents, input)) = file.epochs.get(&epoch).zip(file.input) else { continue };
+        for extents in self.files[member_index].iter().filter_map(|file| file.epochs.get(&epoch)) {
             has_records = true;
             for &extent in extents {
-                let mut counts = self.spill.read_counts(extent)?;
-                counts.set_input(input.index, input.start_epoch.min(epoch));
-                detector.add_counts(&counts);
+                detector.add_counts(&self.spill.read_counts(extent)?);
             }
         }
         Ok(has_records.then(|| detector.close_epoch(epoch)))
@@ -235,6 +226,7 @@ impl Reader {
             file.continue_file(previous);
         }
         let mut counter = Counter::new(&settings.address_space, &settings.unused_space);
+        counter.set_input_file(path);
         let timing = Timing::default();
         let get_epoch = |record: &FlowRecord| timing.get_epoch_at(record.end_unix_millis);
         let (mut epochs, mut buffered) = (BTreeMap::new(), BTreeMap::<Epoch, Counts>::new());
@@ -278,8 +270,6 @@ impl Reader {
             epochs,
             continuable_span,
             needs_continuation,
-            export_span: file.find_export_span(),
-            input: None,
         };
         Ok((recorded, file))
     }

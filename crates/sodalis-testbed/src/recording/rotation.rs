@@ -3,9 +3,9 @@
 use super::RecordedFile;
 
 /// Export times are whole seconds, and the domains of one file may be exported out of order.
-pub(super) const MAX_OVERLAP_MILLIS: u64 = 2000;
+const MAX_OVERLAP_MILLIS: u64 = 2000;
 /// The longest usual active timeout, within which an exporter reports each of its flows.
-pub(super) const MAX_GAP_MILLIS: u64 = 30 * 60_000;
+const MAX_GAP_MILLIS: u64 = 30 * 60_000;
 /// Two of the longest documented active timeouts, and a margin. After a longer gap the recording has
 /// been interrupted, and may lack the announcement of a change.
 const MAX_SILENCE_MILLIS: u64 = 125_000;
@@ -62,7 +62,7 @@ fn share_exporter(first: &RecordedFile, second: &RecordedFile) -> bool {
 }
 
 /// Returns the length of the common prefix of the two paths.
-pub(super) fn count_common_bytes(first: &RecordedFile, second: &RecordedFile) -> usize {
+fn count_common_bytes(first: &RecordedFile, second: &RecordedFile) -> usize {
     let [first, second] = [first, second].map(|file| file.path.as_os_str().as_encoded_bytes());
     first.iter().zip(second).take_while(|(first, second)| first == second).count()
 }

@@ -256,7 +256,7 @@ fn check_member_keys(
 }
 
 /// Returns which of `proposal` and `rivals` each group has signed, by the signature files `paths`.
-/// The keys are those of the base version: a successor has no record of what its predecessor signed.
+/// The keys are those that approve `proposal`, because a rival may name any for a successor.
 fn find_signed_proposals<'a>(
     paths: &[PathBuf],
     proposal: &'a Proposal,
@@ -267,16 +267,14 @@ fn find_signed_proposals<'a>(
     let mut signed = PerGroup::default();
     for path in paths {
         let SignatureFile { group, fingerprint, signature } = read_toml_file(path)?;
-        let key = base.unwrap_or(&proposal.configuration).groups[group].signing_key;
+        let key = proposal.configuration.get_approving_key(group, base);
         let name = path.display();
         let mut candidates = rivals.iter().chain([proposal]);
         let candidate = (candidates.find(|it| it.configuration.compute_hash() == fingerprint))
             .with_context(|| format!("{name} signs another proposal; name that with `--rival`"))?;
         ensure!(
             key.is_valid_signature(fingerprint, &signature),
-            "{name}: the signature of group {group} is invalid for its current key {key}; a \
-             successor's does not count, so a handover must `--abandon` the proposal that this \
-             group has signed"
+            "{name}: the signature of group {group} is invalid"
         );
         signed[group] = Some(candidate);
     }

@@ -179,54 +179,6 @@ fn operator_does_not_leave_a_proposal_that_a_faulty_one_can_complete() {
     }
 }
 
-/// Group a signs `first`. Group c and b's successor d sign `next`, which abandons `abandoned`.
-fn set_up_handover(abandoned: &str) -> Guide {
-    let guide = set_up_operators();
-    propose_version(&guide, "first", "--start-in 2h");
-    propose_version(&guide, "rival", "--start-in 3h");
-    sign_proposal(&guide, "a", "first", "").unwrap();
-    let create_successor = "cp -r ../b ../d; cd ../d; sodalis keys rotate";
-    guide.try_script("b", create_successor, &[]).unwrap();
-    let options =
-        format!("../d/keys/public.toml --replace-group b --start-in 4h --abandon ../{abandoned}");
-    propose_version(&guide, "next", &options);
-    for party in ["c", "d"] {
-        sign_proposal(&guide, party, "next", "").unwrap();
-    }
-    guide
-}
-
-#[test]
-fn after_option_needs_the_signature_of_a_replaced_group_and_not_its_successor() {
-    let guide = set_up_handover("rival");
-    let options = "../d/keys/public.toml --replace-group b --start-in 5h --abandon ../next";
-    propose_version(&guide, "later", options);
-    sign_proposal(&guide, "d", "later", "").unwrap();
-    for options in ["--after ../next.c ../next.d", "--after ../next.c ../later.d --rival ../later"]
-    {
-        let error = sign_proposal(&guide, "a", "next", options).unwrap_err();
-        assert!(error.contains("successor's does not count"), "{error}");
-    }
-    sign_proposal(&guide, "b", "rival", "").unwrap();
-    sign_proposal(&guide, "a", "next", "--after ../next.c ../rival.b --rival ../rival").unwrap();
-    assert_eq!(assemble_history(&guide, "next").get_latest().version, 3);
-}
-
-#[test]
-fn handover_abandons_a_half_signed_proposal() {
-    let guide = set_up_handover("first");
-    sign_proposal(&guide, "a", "next", "").unwrap();
-    assert_eq!(assemble_history(&guide, "next").get_latest().version, 3);
-}
-
-#[test]
-#[should_panic(expected = "successor's does not count")]
-fn operators_that_have_signed_different_proposals_replace_a_lost_group() {
-    let guide = set_up_handover("rival");
-    sign_proposal(&guide, "c", "rival", "").unwrap();
-    sign_proposal(&guide, "a", "next", "--after ../next.c ../next.d").unwrap();
-}
-
 /// Lets the operators sign the proposal of `arguments`, and installs it for them and member `m1`.
 fn agree_on_version(guide: &Guide, arguments: &str) {
     let run_command = |party, arguments: &str| {
