@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::endpoint::{Stream, configure_socket};
-use super::server::Server;
+use super::server::{QuotaScope, Server};
 use super::socket::Socket;
 use super::threads::Workload;
 use crate::Peer;
@@ -29,9 +29,10 @@ impl Server {
         let socket = timeout(CONNECT_TIMEOUT, self.connect_to_target(target)).await??;
         configure_socket(&socket, lane, None)?;
         let ((from_caller, to_caller), (from_target, to_target)) = (split(stream), split(socket));
+        let response_scope = QuotaScope::TunnelResponses(caller.clone());
         tokio::select! {
-            result = self.copy_bytes(caller, from_caller, to_target) => result,
-            result = self.copy_bytes(&target.party, from_target, to_caller) => result,
+            result = self.copy_bytes(caller, QuotaScope::OpenedTunnels, from_caller, to_target) => result,
+            result = self.copy_bytes(&target.party, response_scope, from_target, to_caller) => result,
         }
     }
 
@@ -49,10 +50,11 @@ impl Server {
     async fn copy_bytes(
         &self,
         sender: &Party,
+        scope: QuotaScope,
         mut reader: impl AsyncRead + Unpin,
         mut writer: impl AsyncWrite + Unpin,
     ) -> io::Result<()> {
-        let (quota, metrics) = (self.get_quota(sender, Workload::Tunnel), &self.endpoint.metrics);
+        let (quota, metrics) = (self.get_quota(sender, scope), &self.endpoint.metrics);
         let copy = async {
             let mut buffer = Vec::with_capacity(COPY_BUFFER_LENGTH);
             while timeout(FRAME_TIMEOUT, reader.read_buf(&mut buffer)).await?? > 0 {

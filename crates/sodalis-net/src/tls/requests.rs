@@ -18,8 +18,7 @@ use super::frame::{
     FrameHeader, FrameKind, HEADER_LENGTH, Head, PartialMessage, RequestSubject, Status, Window,
     create_protocol_error,
 };
-use super::server::Server;
-use super::threads::Workload;
+use super::server::{QuotaScope, Server};
 use super::writer::{Outgoing, SendQueue, write_messages};
 use crate::limits::{Quota, Reservation};
 use crate::timeouts::{FRAME_TIMEOUT, PROGRESS_NOTICE_INTERVAL};
@@ -67,7 +66,7 @@ impl Notices<'_> {
 impl Server {
     pub async fn serve_calls(&self, stream: Box<dyn Stream>, caller: &Caller) -> io::Result<()> {
         let ((reader, writer), queue) = (tokio::io::split(stream), &SendQueue::default());
-        let quota = self.get_quota(&caller.party, Workload::Control);
+        let quota = self.get_quota(&caller.party, QuotaScope::Calls);
         let (call_count, byte_count) = quota.get_connection_window();
         queue.push_notice(Outgoing::create_frame(
             FrameKind::Window,

@@ -32,9 +32,16 @@ pub struct Server {
     pub paths: Arc<PathSelector>,
     pub router: Router,
     pub limits: ServerLimits,
-    /// For each party, one for its calls and one for its tunnels. A faulty target could otherwise
-    /// use up the quota with which a member uploads to this node.
-    pub quotas: Mutex<BTreeMap<(Party, bool), Arc<Quota>>>,
+    pub quotas: Mutex<BTreeMap<(Party, QuotaScope), Arc<Quota>>>,
+}
+
+/// A party has a quota for each scope, so that no other party can use up the one that it needs.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum QuotaScope {
+    Calls,
+    OpenedTunnels,
+    /// What the party sends as the target of this caller's tunnels.
+    TunnelResponses(Party),
 }
 
 impl Server {
@@ -98,13 +105,17 @@ impl Server {
         let handshake = self.endpoint.accept_client(TcpStream::from_std(socket)?);
         let (connection, purpose) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         let party = &connection.remote.party;
-        let reservation = (self.get_quota(party, purpose.get_workload()).reserve_connection())
+        let scope = match purpose.get_workload() {
+            Workload::Tunnel => QuotaScope::OpenedTunnels,
+            _ => QuotaScope::Calls,
+        };
+        let reservation = (self.get_quota(party, scope).reserve_connection())
             .map_err(|error| io::Error::other(format!("{party}: {error}")))?;
         Ok((connection, purpose, reservation))
     }
 
-    pub fn get_quota(&self, party: &Party, workload: Workload) -> Arc<Quota> {
-        let is_tunnel = workload == Workload::Tunnel;
+    pub fn get_quota(&self, party: &Party, scope: QuotaScope) -> Arc<Quota> {
+        let is_tunnel = scope != QuotaScope::Calls;
         let create_quota = || {
             let limits = match is_tunnel {
                 true => self.limits.select_tunnel_limits(party),
@@ -112,7 +123,7 @@ impl Server {
             };
             Quota::new(limits, self.endpoint.trust.share_upload_size())
         };
-        self.quotas.lock().entry((party.clone(), is_tunnel)).or_insert_with(create_quota).clone()
+        self.quotas.lock().entry((party.clone(), scope)).or_insert_with(create_quota).clone()
     }
 
     async fn serve_connection(

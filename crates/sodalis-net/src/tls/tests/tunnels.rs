@@ -137,3 +137,18 @@ async fn tunnels_have_a_quota_for_each_caller_apart_from_its_calls() {
     second.links.probe_route(&Route::create_direct(&forwarder_peer)).await.unwrap();
     other_member.links.probe_route(&tunnel).await.unwrap();
 }
+
+#[tokio::test]
+async fn responses_to_one_caller_leave_the_tunnel_quota_of_another() {
+    let fixture = Fixture::start_servers(|_| {}).await;
+    let mut limits = ServerLimits::default();
+    limits.infrastructure.max_frames_per_second = 6;
+    let (forwarder, forwarder_peer) = start_forwarder(&fixture, limits).await;
+    register_node(&forwarder, &fixture.peer);
+    let tunnel = create_tunnel(&fixture.peer, &forwarder_peer);
+    let faulty_transports = [(); 60].map(|()| fixture.create_transport(&get_member(0)));
+    let probes = faulty_transports.iter().map(|transport| transport.links.probe_route(&tunnel));
+    let results = futures::future::join_all(probes).await;
+    assert!(results.iter().any(Result::is_err), "the first caller did not exceed the quota");
+    fixture.create_transport(&get_member(1)).links.probe_route(&tunnel).await.unwrap();
+}
