@@ -21,6 +21,7 @@ mod flood_rule;
 mod flush_periods;
 mod flushes;
 mod host_filter;
+mod late_probes;
 mod long_flows;
 mod noise;
 mod open_epoch;

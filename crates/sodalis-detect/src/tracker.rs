@@ -14,6 +14,7 @@ use crate::destinations::DestinationSet;
 use crate::feeds::{Coverage, Feed};
 use crate::flood_rule::FloodRule;
 use crate::flushes::{Flush, FlushedPackets};
+use crate::late_probes::mark_late_noise;
 use crate::long_flows::{LongFlows, count_spread_epochs, get_epoch_share};
 use crate::open_epoch::{OpenEpoch, ShrinkContext};
 use crate::output::Output;
@@ -496,6 +497,7 @@ impl<F: AddressFamily> Tracker<F> {
         let Some(epoch) = self.last_epoch else { return };
         self.windows.iter_mut().for_each(Window::apply_patches);
         if !self.late_entries.is_empty() {
+            mark_late_noise(&mut self.late_entries, &self.windows, epoch, rules);
             Window::insert_entries(&mut self.windows, mem::take(&mut self.late_entries), epoch);
             self.open_epoch.scan_outcome = None;
         }

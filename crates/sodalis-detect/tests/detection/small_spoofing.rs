@@ -270,3 +270,63 @@ fn spoofed_flood_during_the_rotation_gets_no_vote() {
         assert_eq!(list_sources(&report).len(), 0, "epoch_index={epoch_index}");
     }
 }
+
+/// Delivers the records of epochs 1 to `late_epoch_count` after the last of them has closed, in
+/// `batch_count` batches each. Returns the votes of the next 6 epochs.
+fn run_with_late_epochs(
+    late_epoch_count: usize,
+    batch_count: usize,
+    mut create_records: impl FnMut(usize) -> Vec<FlowRecord>,
+) -> Vec<Vec<Prefix>> {
+    let mut member = Member::default();
+    let close_empty_epoch = |_| {
+        member.run_epoch([]);
+        member.epoch
+    };
+    let late_epochs = Vec::from_iter((0..late_epoch_count).map(close_empty_epoch));
+    for (index, epoch) in late_epochs.into_iter().enumerate() {
+        let records = create_records(index);
+        for batch in records.chunks(records.len().div_ceil(batch_count)) {
+            member.counter.add_records(batch);
+            member.detector.add_late_counts(epoch, &member.counter.take_counts());
+            member.detector.finish_close();
+        }
+    }
+    let indices = late_epoch_count..late_epoch_count + 6;
+    indices.map(|index| run_prepared_epoch(&mut member, create_records(index))).collect()
+}
+
+#[test]
+fn spoofed_probes_that_arrive_late_get_no_vote() {
+    for range in ["45.16.0.0/20", "45.16.0.0/18", "45.16.0.0/16", "2a00:1::/44"] {
+        for record_count in [15, 300, 2000, 8000, 20_000, 80_000] {
+            for (late_epoch_count, batch_count) in [(1, 1), (3, 1), (3, 40), (8, 3)] {
+                let mut rng = SeededRng::seed_from_u64(record_count);
+                let votes = run_with_late_epochs(late_epoch_count, batch_count, |_| {
+                    let draw_probe =
+                        |_| create_probe(draw_address(parse_prefix(range), &mut rng), rng.random());
+                    (0..record_count).map(draw_probe).collect()
+                });
+                let vote_count = votes.concat().iter().filter(|it| it.level.is_source()).count();
+                assert_eq!(
+                    vote_count, 0,
+                    "{range} {record_count} {late_epoch_count} {batch_count}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn late_probes_of_a_scanner_count_beside_late_spoofed_ones() {
+    let (range, scanner) = (parse_prefix("45.16.0.0/16"), parse_address("45.16.7.7"));
+    let mut rng = SeededRng::seed_from_u64(1);
+    let votes = run_with_late_epochs(1, 1, |epoch_index| {
+        let draw_probe = |_| create_probe(draw_address(range, &mut rng), rng.random());
+        let mut records = Vec::from_iter((0..300).map(draw_probe));
+        let probe_count = if epoch_index == 0 { 8 } else { 1 };
+        records.extend((0..probe_count).map(|index| create_probe(scanner, index)));
+        records
+    });
+    assert!(votes.iter().all(|votes| votes.iter().any(|it| it.to_network() == scanner.into())));
+}
