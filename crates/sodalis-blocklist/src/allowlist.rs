@@ -6,12 +6,14 @@ use anyhow::{Context, bail, ensure};
 use ipnet::IpNet;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use sodalis_host::{Disk, ignore_not_found, write_durably};
+use sodalis_host::{Disk, decode_json_file, ignore_not_found, write_json_file};
 
 use crate::canonicalize_prefix;
 
 /// In the data directory.
 pub const ALLOWLIST_FILE: &str = "allowlist-v1.json";
+/// Format 1 is the array of the entries, without a checksum.
+const FORMAT: u32 = 2;
 const MAX_REASON_LENGTH: usize = 500;
 pub const MAX_ALLOWLIST_LENGTH: usize = 10_000;
 
@@ -23,6 +25,13 @@ pub struct AllowlistEntry {
     pub added: Timestamp,
     /// `None` for a permanent entry.
     pub expires: Option<Timestamp>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AllowlistFile<E> {
+    format: u32,
+    entries: E,
 }
 
 /// The body of `POST /v1/allowlist`.
@@ -70,7 +79,14 @@ impl AllowlistEntry {
 /// Fails on a damaged file, because an empty allowlist would block what the operator protected.
 pub fn read_allowlist(disk: &dyn Disk) -> anyhow::Result<Vec<AllowlistEntry>> {
     let read_entries = || match ignore_not_found(disk.read_file(ALLOWLIST_FILE))? {
-        Some(bytes) => anyhow::Ok(serde_json::from_slice(&bytes)?),
+        Some(bytes) if bytes.trim_ascii_start().starts_with(b"[") => {
+            Ok(serde_json::from_slice(&bytes)?)
+        }
+        Some(bytes) => {
+            let AllowlistFile { format, entries } = decode_json_file(&bytes)?;
+            ensure!(format == FORMAT, "its format is {format}, expected {FORMAT}");
+            Ok(entries)
+        }
         None => Ok(Vec::new()),
     };
     let mut entries: Vec<AllowlistEntry> = read_entries()
@@ -80,5 +96,30 @@ pub fn read_allowlist(disk: &dyn Disk) -> anyhow::Result<Vec<AllowlistEntry>> {
 }
 
 pub fn write_allowlist(disk: &dyn Disk, entries: &[AllowlistEntry]) -> std::io::Result<()> {
-    write_durably(disk, ALLOWLIST_FILE, &[&serde_json::to_vec_pretty(entries)?])
+    write_json_file(disk, ALLOWLIST_FILE, &AllowlistFile { format: FORMAT, entries })
+}
+
+#[cfg(test)]
+mod tests {
+    use sodalis_host::SystemDisk;
+
+    use super::*;
+
+    #[test]
+    fn inverted_bit_changes_no_entry_unnoticed() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = SystemDisk::open_directory(directory.path()).unwrap();
+        let (prefix, reason) = ("45.1.1.7".to_owned(), "customer".to_owned());
+        let request = AllowlistRequest { prefix, reason, expires_in_seconds: Some(60) };
+        let entries = [AllowlistEntry::from_request(request, Timestamp::UNIX_EPOCH).unwrap()];
+        write_allowlist(&disk, &entries).unwrap();
+        assert_eq!(read_allowlist(&disk).unwrap(), entries);
+        let bytes = disk.read_file(ALLOWLIST_FILE).unwrap();
+        for bit_index in 0..8 * bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+            disk.write_file(ALLOWLIST_FILE, &[&damaged]).unwrap();
+            assert!(read_allowlist(&disk).is_err(), "bit_index={bit_index}");
+        }
+    }
 }

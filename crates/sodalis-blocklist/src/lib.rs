@@ -26,5 +26,7 @@ pub use protection::{
     PrefixSet, Protection, ProtectionReason, canonicalize_prefix, find_overlapping,
     list_protections,
 };
-pub use settings::{BlocklistSettings, OutputSettings, list_member_bands};
+pub use settings::{
+    BlocklistSettings, OutputSettings, find_unreachable_min_members, list_member_bands,
+};
 pub use snapshot::{Blocklist, BlocklistEntry, BlocklistSummary};

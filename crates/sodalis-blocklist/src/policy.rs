@@ -45,6 +45,7 @@ impl OutputPolicy {
             (Vec::from_iter(matches.copied()), blocklist.summary.clone());
         let max_count = self.max_entries.map_or(usize::MAX, NonZeroUsize::get);
         summary.enforce = self.enforce.unwrap_or(summary.enforce);
+        summary.stale = summary.is_stale_for(self.min_members);
         summary.filtered_count += blocklist.entries.len() - entries.len();
         summary.omitted_count += retain_strongest(&mut entries, max_count, |e| e.to_listing());
         summary.entry_count = entries.len();

@@ -1,13 +1,14 @@
 //! The `[blocklist]` table of `gateway.toml`.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::{Configuration, Consortium, Epoch};
-use sodalis_sketch::list_upper_bands;
+use sodalis_sketch::{get_member_band, list_upper_bands};
 
 use crate::{Format, OutputPolicy, parse_root_zone};
 
@@ -68,6 +69,16 @@ pub struct OutputSettings {
 pub fn list_member_bands(configuration: &Configuration) -> Vec<usize> {
     let upper_bands = list_upper_bands(configuration.members.len(), configuration.min_reporters);
     std::iter::once(configuration.min_reporters).chain(upper_bands).collect()
+}
+
+/// Returns the values of `min_members` that a result can meet under `configuration`, but not with
+/// only `contributor_count` contributors.
+pub fn find_unreachable_min_members(
+    configuration: &Configuration,
+    contributor_count: usize,
+) -> Range<u16> {
+    let find_limit = |count| get_member_band(count, count, configuration.min_reporters) + 1;
+    find_limit(contributor_count)..find_limit(configuration.members.len())
 }
 
 impl OutputSettings {

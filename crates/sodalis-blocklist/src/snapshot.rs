@@ -1,5 +1,7 @@
 //! The blocklist at one moment, after the member's policy.
 
+use std::ops::Range;
+
 use ipnet::IpNet;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -42,8 +44,12 @@ pub(crate) fn count_remaining_seconds(expires: Timestamp, now: Timestamp) -> u64
 pub struct BlocklistSummary {
     /// The newest published epoch.
     pub epoch: Option<Epoch>,
-    /// Whether the newest epoch is failed, withheld or overdue, so that sources may be missing.
+    /// Whether the newest epoch is failed, withheld or overdue, or has too few contributors for
+    /// `min_members`, so that sources may be missing.
     pub stale: bool,
+    /// The values of `min_members` that only the absences from `epoch` keep its sources from meeting.
+    #[serde(skip)]
+    pub unreachable_min_members: Range<u16>,
     pub enforce: bool,
     pub entry_count: usize,
     /// Released sources that overlap a protected prefix.
@@ -52,6 +58,13 @@ pub struct BlocklistSummary {
     pub omitted_count: usize,
     /// Entries that an output's policy does not select.
     pub filtered_count: usize,
+}
+
+impl BlocklistSummary {
+    /// Returns whether the sources that meet `min_members` may be missing.
+    pub fn is_stale_for(&self, min_members: u16) -> bool {
+        self.stale || self.unreachable_min_members.contains(&min_members)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

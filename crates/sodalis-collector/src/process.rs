@@ -1,6 +1,6 @@
 //! A collector as its own process.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use prometheus_client::registry::Registry;
 use sodalis_host::SystemHost;
 use sodalis_net::http::{accept_connections, create_monitoring_router};
@@ -15,7 +15,14 @@ pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
     let host = SystemHost::open_directory(&config.data_directory)?;
     let versions = VersionFollower::open_on_host(host.clone(), config.consortium.clone())?;
     let consortium = versions.watch_consortium();
-    let transport = TlsTransport::open_with_keys(&config.key_directory, consortium, None)?;
+    let transport = TlsTransport::open_with_keys(&config.key_directory, consortium, None)
+        .with_context(|| {
+            format!(
+                "cannot load the keys; if the member has a new authority, replace {} with the \
+                 gateway's file",
+                config.consortium.display()
+            )
+        })?;
     let Caller { party, name } = transport.get_identity().clone();
     ensure!(
         matches!(party, Party::Member(_)),

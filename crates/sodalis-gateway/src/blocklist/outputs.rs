@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::process::Stdio;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow, ensure};
 use futures::future::join_all;
@@ -52,6 +52,8 @@ struct OutputState {
     written: Option<Blocklist>,
     /// The hash of the loaded rules, and the clock's origin, on which their timeouts depend.
     loaded: Option<(Digest, u64)>,
+    /// The file's after the last update. Another value shows a withdrawal since.
+    modification_time: Option<SystemTime>,
 }
 
 impl From<&OutputSettings> for OutputHealth {
@@ -115,6 +117,9 @@ impl BlocklistService {
     ) -> anyhow::Result<BlocklistSummary> {
         let origin_millis = self.gateway.clock.get_origin_millis();
         let mut blocklist = output.resolve_policy()?.select_entries(&blocklist, &blocklist.entries);
+        if self.read_modification_time(output).await != state.modification_time {
+            state.loaded = None;
+        }
         let result = self.write_output(output, &blocklist, write_file).await;
         // Only the command reads an nftables file, so it needs no atomic write.
         let is_nftables = output.format == Format::Nftables;
@@ -147,7 +152,13 @@ impl BlocklistService {
             run_command(&output.command).await?;
         }
         state.loaded = loaded.or(Some((hash, origin_millis)));
+        state.modification_time = self.read_modification_time(output).await;
         result
+    }
+
+    async fn read_modification_time(&self, output: &OutputSettings) -> Option<SystemTime> {
+        let path = output.path.clone();
+        self.gateway.host.run_blocking(move || path.metadata()?.modified()).await.ok()
     }
 
     async fn write_output(

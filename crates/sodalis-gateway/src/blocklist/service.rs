@@ -12,7 +12,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use sodalis_blocklist::{
     Action, AllowlistEntry, AllowlistRequest, Blocklist, BlocklistEntry, BlocklistSettings,
-    FormatContext, Listings, PrefixSet, Protection, canonicalize_prefix, list_protections,
+    FormatContext, Listings, PrefixSet, Protection, canonicalize_prefix,
+    find_unreachable_min_members, list_protections,
 };
 use sodalis_collector::intake::Intake;
 use sodalis_detect::MemberSettings;
@@ -63,6 +64,8 @@ struct State {
     listings: Listings,
     newest_epoch: Option<Epoch>,
     newest_published_epoch: Option<Epoch>,
+    /// Of `newest_published_epoch`.
+    contributor_count: usize,
     /// The newest epoch whose result was no longer available.
     missing_epoch: Option<Epoch>,
     readiness: Readiness,
@@ -170,6 +173,7 @@ impl BlocklistService {
             state.newest_epoch = Some(result.epoch);
             if result.status == Status::Published {
                 state.newest_published_epoch = Some(result.epoch);
+                state.contributor_count = result.contributors.len();
                 state.listings.add_sources(result.epoch, &result.sources, window_start, &settings);
             }
         };
@@ -338,7 +342,13 @@ impl BlocklistService {
                 epoch.map(|epoch| get_time_after(epoch + 1, MAX_RESULT_DELAY_MILLIS));
             let overdue_time = overdue_time.filter(|&time| now < time);
             blocklist.summary.epoch = epoch;
-            blocklist.summary.stale = epoch != state.newest_epoch
+            if let Some(epoch) = epoch {
+                let configuration = consortium.get_configuration(epoch);
+                blocklist.summary.unreachable_min_members =
+                    find_unreachable_min_members(configuration, state.contributor_count);
+            }
+            blocklist.summary.stale = blocklist.summary.is_stale_for(settings.min_members)
+                || epoch != state.newest_epoch
                 || overdue_time.is_none()
                 || state.readiness != Readiness::Confirmed
                 || state.missing_epoch >= Some(first_unexpired_epoch);

@@ -87,8 +87,8 @@ impl Api {
 
     async fn load_known_blocklist(&self) -> ApiResult<Arc<Blocklist>> {
         let blocklist = Some(self.wait_for_blocklist().await?).filter(|list| !list.is_unknown());
-        let cause =
-            "the blocklist is unknown, because the newest epoch is failed, withheld or overdue";
+        let cause = "the blocklist is unknown, because the newest epoch is failed, withheld or overdue, \
+             or has too few contributors for blocklist.min_members";
         blocklist.ok_or_else(|| ApiError::from_unavailability(cause))
     }
 
@@ -114,7 +114,10 @@ impl Api {
         let is_enforced = filter.policy.enforce.unwrap_or(blocklist.summary.enforce);
         let headers = [
             ("content-type", format.get_content_type().to_owned()),
-            ("sodalis-stale", blocklist.summary.stale.to_string()),
+            (
+                "sodalis-stale",
+                blocklist.summary.is_stale_for(filter.policy.min_members).to_string(),
+            ),
             ("sodalis-enforce", is_enforced.to_string()),
         ];
         Ok((headers, rendering.into_body()).into_response())

@@ -1,6 +1,7 @@
 //! `/v1/explain` and `/v1/history`: why an address or prefix is or is not in the blocklist.
 
 use std::net::IpAddr;
+use std::path::PathBuf;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
@@ -8,7 +9,7 @@ use ipnet::IpNet;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sodalis_blocklist::{
-    AllowlistEntry, BlocklistEntry, BlocklistSummary, Protection, parse_prefix,
+    AllowlistEntry, BlocklistEntry, BlocklistSummary, OutputSettings, Protection, parse_prefix,
 };
 use sodalis_history::AddressHistory;
 use sodalis_protocol::{Digest, Epoch, GroupId};
@@ -82,6 +83,8 @@ pub struct AppliedPolicy {
     /// The entries that overlap it. `entries` has the first 100.
     pub entry_count: usize,
     pub entries: Vec<BlocklistEntry>,
+    /// The outputs that select one of those entries and are no dry run.
+    pub enforcing_outputs: Vec<PathBuf>,
     /// The protected prefixes that overlap the host.
     pub protections: Vec<Protection>,
     pub allowlist: Vec<AllowlistEntry>,
@@ -213,7 +216,15 @@ async fn describe_policy(frontend: &Frontend, host: IpNet) -> AppliedPolicy {
     protections.retain(|protection| overlaps_host(protection.prefix));
     let blocklist = service.get_blocklist();
     let entries = blocklist.as_ref().map_or(&[][..], |blocklist| blocklist.find_overlapping(host));
+    let is_enforcing = |output: &&OutputSettings| {
+        (blocklist.as_ref().zip(output.resolve_policy().ok())).is_some_and(|(blocklist, policy)| {
+            let selected = policy.select_entries(blocklist, &blocklist.entries);
+            selected.summary.enforce && !selected.find_overlapping(host).is_empty()
+        })
+    };
+    let enforcing_outputs = service.settings.outputs.iter().filter(is_enforcing);
     AppliedPolicy {
+        enforcing_outputs: enforcing_outputs.map(|output| output.path.clone()).collect(),
         entry_count: entries.len(),
         entries: entries.iter().take(MAX_ENTRY_COUNT).copied().collect(),
         entry: blocklist.as_ref().and_then(|blocklist| blocklist.find_entry(host)).cloned(),

@@ -206,7 +206,7 @@ paths:
           headers:
             Sodalis-Enforce: { description: False in a dry run., schema: { type: boolean } }
             Sodalis-Stale:
-              description: Whether the newest epoch is failed, withheld or overdue.
+              description: Whether the newest epoch is failed, withheld or overdue, or has too few contributors for `min_members`.
               schema: { type: boolean }
           content:
             text/csv: { schema: { type: string } }
@@ -386,6 +386,7 @@ paths:
                       entry: { anyOf: [{ $ref: "#/components/schemas/BlocklistEntry" }, { type: "null" }] }
                       entry_count: { type: integer, description: The entries that overlap the host. }
                       entries: { type: array, maxItems: 100, items: { $ref: "#/components/schemas/BlocklistEntry" } }
+                      enforcing_outputs: { type: array, items: { type: string }, description: The paths of the outputs that select one of those entries and are no dry run. }
                       protections: { type: array, items: { type: object, required: [prefix, reason] } }
                       allowlist: { type: array, items: { $ref: "#/components/schemas/AllowlistEntry" } }
         default: { $ref: "#/components/responses/error" }

@@ -73,7 +73,8 @@ mod tests {
         assert!(copy(&other_entries).unwrap());
         assert_eq!(read_allowlist(&backup).unwrap(), other_entries);
         let mut files = fs::read_dir(directories[1].path().join(REPLACED_DIRECTORY)).unwrap();
-        let bytes = fs::read(files.next().unwrap().unwrap().path()).unwrap();
-        assert_eq!(serde_json::from_slice::<Vec<AllowlistEntry>>(&bytes).unwrap(), entries);
+        let replaced_path = files.next().unwrap().unwrap().path();
+        fs::copy(replaced_path, directories[0].path().join(ALLOWLIST_FILE)).unwrap();
+        assert_eq!(read_allowlist(&source).unwrap(), entries);
     }
 }

@@ -1,4 +1,4 @@
-//! The receipts of final epochs, and the alarms.
+//! The receipts and the alarms.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -17,6 +17,7 @@ use tempfile::NamedTempFile;
 
 use crate::gateway_client::MissingResource;
 
+const OPEN_RECORD_DIRECTORY: &str = "outbox-v1";
 const RECORD_DIRECTORY: &str = "submissions-v1";
 const ALARM_DIRECTORY: &str = "alarms-v1";
 
@@ -28,10 +29,29 @@ pub fn copy_records(data_directory: &Path, output_directory: &Path) -> anyhow::R
             format!("cannot copy {} to {}", source.display(), destination.display())
         })
     };
-    let receipts = copy(RECORD_DIRECTORY, |bytes| decode_record(bytes, |record| record));
+    // In this order, because a record moves from the first directory to the second.
+    let [open_receipts, receipts] = [OPEN_RECORD_DIRECTORY, RECORD_DIRECTORY]
+        .map(|name| copy(name, |bytes| decode_record(bytes, |record| record)));
     let alarms =
         copy(ALARM_DIRECTORY, |bytes| decode_record(bytes, |alarm: Alarm| alarm.submission));
-    receipts.and(alarms)
+    let removal = remove_superseded_records(output_directory);
+    open_receipts.and(receipts).and(alarms).and(removal)
+}
+
+/// Removes the saved records of open epochs whose receipts a saved final record has.
+fn remove_superseded_records(output_directory: &Path) -> anyhow::Result<()> {
+    let directory = output_directory.join(OPEN_RECORD_DIRECTORY);
+    let read_record = |path: &Path| decode_record(&fs::read(path).ok()?, |record| record);
+    for entry in ignore_not_found(directory.read_dir())?.into_iter().flatten() {
+        let entry = entry?;
+        let final_path = output_directory.join(RECORD_DIRECTORY).join(entry.file_name());
+        if let Some((open, saved)) = read_record(&entry.path()).zip(read_record(&final_path))
+            && !has_further_receipts(&open, &saved)
+        {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 /// Takes from the gateway's API the alarms, and the final records of `epochs`, that `disk` lacks.
@@ -155,6 +175,27 @@ mod tests {
         let bytes = disk.read_file("submissions-v1/8.json").unwrap();
         assert_eq!(decode_json_file::<SubmissionRecord>(&bytes).unwrap(), final_record);
         fetch_unsaved_records(&disk, Epoch(7)..Epoch(11), query).unwrap_err();
+    }
+
+    #[test]
+    fn open_record_is_saved_without_its_shares_until_it_is_final() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [source, backup] = directories.each_ref().map(|directory| directory.path());
+        let disk = SystemDisk::open_directory(source).unwrap();
+        let save_records = || {
+            copy_records(source, backup).unwrap();
+            let backup = SystemDisk::open_directory(backup).unwrap();
+            [OPEN_RECORD_DIRECTORY, RECORD_DIRECTORY].map(|it| backup.list_directory(it).unwrap())
+        };
+        disk.create_directory(OPEN_RECORD_DIRECTORY).unwrap();
+        disk.create_directory(RECORD_DIRECTORY).unwrap();
+        disk.write_file("outbox-v1/7.shares", &[b"secret"]).unwrap();
+        write_json_file(&disk, "outbox-v1/7.json", &create_record(7, None)).unwrap();
+        assert_eq!(save_records(), [vec!["7.json"], vec![]]);
+
+        let final_record = create_record(7, Some(Inclusion::Included));
+        write_json_file(&disk, "submissions-v1/7.json", &final_record).unwrap();
+        assert_eq!(save_records(), [vec![], vec!["7.json"]]);
     }
 
     #[test]

@@ -62,7 +62,10 @@ fn print_policy(prefix: IpNet, Explanation { policy, history, .. }: &Explanation
     } else {
         println!("{address} is not in the blocklist");
     }
-    if policy.entry_count > 0 && !blocklist.enforce {
+    for path in &policy.enforcing_outputs {
+        println!("  Enforced by the output {}.", path.display());
+    }
+    if policy.entry_count > 0 && !blocklist.enforce && policy.enforcing_outputs.is_empty() {
         println!("  This is a dry run: nothing is dropped until blocklist.enforce is true.");
     }
     for protection in policy.protections.iter().take(MAX_PRINTED_ROW_COUNT) {
@@ -82,7 +85,10 @@ fn print_policy(prefix: IpNet, Explanation { policy, history, .. }: &Explanation
         );
     }
     if blocklist.stale {
-        println!("  The blocklist is stale: the newest epoch is failed, withheld or overdue.");
+        println!(
+            "  The blocklist is stale: the newest epoch is failed, withheld or overdue, \
+             or has too few contributors for min_members."
+        );
     }
 }
 

@@ -88,7 +88,7 @@ fn exemption_that_is_added_under_a_wrong_clock_keeps_its_duration() {
     wait_until("the file has the corrected times", || {
         let stored: Value =
             serde_json::from_str(&gateway.read_file("data/allowlist-v1.json")).unwrap();
-        (stored == entries).then_some(())
+        (stored["entries"] == entries).then_some(())
     });
 }
 

@@ -237,3 +237,61 @@ fn withdrawal_ignores_errors_outside_the_blocklist_table() {
     capture_output(command.args(["gateway", "--withdraw", "--config"]).arg(config_path)).unwrap();
     assert!(!std::fs::read_to_string(output_path).unwrap().contains("11.0.0.1"));
 }
+
+#[test]
+fn running_gateway_loads_its_routes_again_after_a_withdrawal() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let [path, loaded] = ["routes", "loaded"].map(|name| directory.path().join(name));
+    let gateway = TestGateway::start_gateway(&format!(
+        "[[blocklist.outputs]]\nformat = 'bird'\npath = {path:?}\ncommand = ['cp', {path:?}, {loaded:?}]"
+    ));
+    let publish_route = || {
+        let epoch = gateway.publish_sources(create_scanners(1));
+        wait_until("the output has the result", || {
+            let status = gateway.fetch_json("/v1/status");
+            (status["blocklist_outputs"][0]["blocklist"]["epoch"] == epoch.0).then_some(())
+        });
+        assert_contains(&std::fs::read_to_string(&loaded).unwrap(), "11.0.0.1");
+    };
+    publish_route();
+    gateway.run_command("gateway --withdraw").unwrap();
+    assert!(!std::fs::read_to_string(&loaded).unwrap().contains("11.0.0.1"));
+    publish_route();
+}
+
+#[test]
+fn explain_names_the_outputs_that_enforce_an_entry_in_a_dry_run() {
+    let gateway = TestGateway::start_gateway(
+        "blocklist.outputs = [
+            { format = 'text', path = 'counted' },
+            { format = 'text', path = 'enforced', policy = { enforce = true, kinds = ['scan'] } },
+        ]",
+    );
+    let flooder = create_flooder("11.0.1.1", &[Vector::Syn]);
+    gateway.publish_sources(vec![create_scanner("11.0.0.1"), flooder]);
+    let text = gateway.run_command("explain 11.0.0.1").unwrap();
+    assert_contains(&text, &format!("by the output {}.", gateway.get_path("enforced").display()));
+    assert!(!text.contains("dry run") && !text.contains("counted"), "{text}");
+    assert_contains(&gateway.run_command("explain 11.0.1.1").unwrap(), "This is a dry run");
+}
+
+#[test]
+fn list_is_stale_while_an_absence_removes_the_band_of_its_min_members() {
+    for (min_members, is_stale) in [(3, false), (5, true)] {
+        let mut gateway =
+            TestGateway::start_gateway(&format!("blocklist.min_members = {min_members}"));
+        let members = TestConsortium::new(10).consortium.get_latest().members.clone();
+        gateway.add_version(FIRST_EPOCH + 1, |configuration| configuration.members = members);
+        let source = Source { min_members: 5, ..create_scanner("11.0.0.1") };
+        (0..2).for_each(|_| _ = gateway.publish_sources(vec![source.clone()]));
+        let fetch_staleness = || {
+            ["/v1/blocklist", "/v1/blocklist?min_members=5"]
+                .map(|path| gateway.fetch_json(path)["stale"].clone())
+        };
+        assert_eq!(fetch_staleness(), [false, false]);
+        gateway.publish_absence();
+        assert_eq!(fetch_staleness(), [is_stale, true]);
+        gateway.publish_sources(Vec::new());
+        assert_eq!(fetch_staleness(), [false, false]);
+    }
+}

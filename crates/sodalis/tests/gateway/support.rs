@@ -265,6 +265,16 @@ impl TestGateway {
         })
     }
 
+    /// Publishes an epoch without sources, from which the last member is absent.
+    pub fn publish_absence(&self) -> Epoch {
+        let epoch = self.gateway.get_ledger().get_head().next_epoch;
+        let mut manifest = self.keys.create_manifest(epoch);
+        Arc::make_mut(&mut manifest).contributors.pop_last();
+        let body_hash = self.store_findings(epoch, &Findings::default());
+        self.append_outcome(Outcome::Published { manifest, body_hash });
+        self.wait_for_blocklist(epoch, "epoch", epoch.0.into())
+    }
+
     /// The gateway's member is absent from the epoch, and `m02` is a partial contributor.
     pub fn withhold_epoch(&self) -> Epoch {
         let mut manifest =

@@ -368,6 +368,7 @@ fn guide_deploys_and_changes_a_consortium_without_losing_an_epoch() {
             "consortium.toml",
             "events.jsonl",
             "ledger",
+            "outbox-v1",
             "submissions-v1"
         ]
     );
