@@ -1,7 +1,6 @@
 """The set-up of a separate collector, and the last step of an authority's replacement."""
 
 import re
-
 import tomllib
 
 

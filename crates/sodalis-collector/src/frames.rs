@@ -118,6 +118,11 @@ impl FrameSender {
         self.was_period_slow
     }
 
+    /// Returns the bytes that the link carries in `duration`, even if the frames halve.
+    pub fn estimate_capacity(&self, duration: Duration) -> usize {
+        duration.div_duration_f32(COUNT_FRAME_INTERVAL) as usize * self.frame_bytes / 2
+    }
+
     /// Call it in each interval, with the size of what waits for the next message.
     pub fn update_rate(&mut self, queued_bytes: usize) {
         let backlog_bytes = queued_bytes + self.get_end_offset() - self.next_offset;

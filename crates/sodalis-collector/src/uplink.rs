@@ -46,6 +46,8 @@ struct State {
     progress: Progress,
     /// When `progress.watermark` last changed.
     watermark_time: Instant,
+    /// The watermark of the last message.
+    sent_watermark: Epoch,
     /// With the incarnation of the gateway that supplied it.
     assignment: Option<(u64, Arc<Assignment>)>,
     clock: Option<RemoteClock>,
@@ -99,9 +101,19 @@ impl State {
         self.queue.count_bytes(self.get_closed_epoch())
     }
 
+    fn get_time_to_close(&self) -> Duration {
+        let epoch_seconds = self.assignment.as_ref().map_or(0, |it| it.1.timing.epoch_seconds);
+        Duration::from_secs(epoch_seconds).saturating_sub(self.watermark_time.elapsed())
+    }
+
     /// Returns about `max_byte_count` of batches, and the progress that holds once they are delivered.
-    /// Counts that have missed their close go last, so that a backlog costs no later epoch.
-    fn take_batches(&mut self, max_byte_count: usize) -> (Vec<(Epoch, Counts)>, Progress) {
+    /// Counts that have missed their close go last, and only if `sender` can deliver them before the
+    /// next close, so that a backlog costs no later epoch.
+    fn take_batches(
+        &mut self,
+        max_byte_count: usize,
+        sender: &FrameSender,
+    ) -> (Vec<(Epoch, Counts)>, Progress) {
         let is_awaited = self.watermark_time.elapsed() < COUNT_PRIORITY_DURATION
             || self.get_backlog_cause(self.get_closed_epoch()).depends_on_traffic()
                 && self.gateway_open_epoch <= self.get_closed_epoch();
@@ -118,12 +130,16 @@ impl State {
             next_epoch = epoch + 1;
         }
         let mut progress = self.progress.clone();
-        match self.queue.find_first_epoch(first_epoch) {
-            Some(queued_epoch) => progress.watermark = progress.watermark.min(queued_epoch),
-            None => {
-                let overdue = self.queue.take_batches(Epoch(0)..=first_epoch, max_byte_count);
-                batches.splice(..0, overdue);
-            }
+        let queued_epoch = self.queue.find_first_epoch(first_epoch);
+        progress.watermark = progress.watermark.min(queued_epoch.unwrap_or(progress.watermark));
+        // The gateway reads a message's watermark only once it has all of its batches.
+        let is_watermark_sent =
+            std::mem::replace(&mut self.sent_watermark, progress.watermark) == progress.watermark;
+        if queued_epoch.is_none()
+            && is_watermark_sent
+            && self.queue.count_oldest_bytes() <= sender.estimate_capacity(self.get_time_to_close())
+        {
+            batches.splice(..0, self.queue.take_batches(Epoch(0)..=first_epoch, max_byte_count));
         }
         (batches, progress)
     }
@@ -153,6 +169,7 @@ impl Uplink {
             watermarks: ListenerWatermarks::default(),
             progress: Progress::default(),
             watermark_time: Instant::now(),
+            sent_watermark: Epoch(0),
             assignment: None,
             clock: None,
             traffic: TrafficTotals::default(),
@@ -319,7 +336,7 @@ impl Uplink {
                 state.last_slow_epoch = Some(state.progress.watermark);
             }
             if let Some(max_byte_count) = sender.find_message_budget() {
-                let (batches, progress) = self.state.lock().take_batches(max_byte_count);
+                let (batches, progress) = self.state.lock().take_batches(max_byte_count, &sender);
                 let health = (Instant::now() >= next_health_time).then(|| {
                     next_health_time = Instant::now() + HEALTH_INTERVAL;
                     self.get_health()

@@ -118,6 +118,8 @@ struct Shared {
     /// The last closed epoch of which a fault has removed records. No file holds it, because the
     /// epoch of a start is such an epoch.
     last_fault_epoch: Mutex<Epoch>,
+    /// The last closed epoch of which a full socket or queue has removed records.
+    last_overflow: Mutex<Option<(Epoch, Loss)>>,
     /// The open epochs of which the full `queue` has discarded counts.
     queue_losses: Mutex<BTreeSet<Epoch>>,
     /// The last epoch in which this process or a collector's link stood still for
@@ -180,6 +182,7 @@ impl Intake {
             start_time: Instant::now(),
             open_epoch: Mutex::new(open_epoch),
             last_fault_epoch: Mutex::default(),
+            last_overflow: Mutex::default(),
             queue_losses: Mutex::default(),
             last_outage_epoch: Mutex::default(),
             embedded_watermarks: Mutex::default(),
@@ -227,6 +230,7 @@ impl Intake {
         losses.extend(causes.iter().filter(|cause| cause.1).map(|cause| Loss::from(cause.0)));
         losses.extend(shared.take_queue_loss(epoch).map(Loss::from));
         shared.track_faults(first_unreported, epoch, &mut losses);
+        shared.track_overflows(first_unreported, epoch, &mut losses);
         report.activity.is_incomplete = losses.iter().any(|loss| loss.cause.depends_on_traffic());
         let report = Arc::new(report);
         shared.reports.send_replace(Some((epoch, report.clone())));
@@ -417,11 +421,14 @@ impl Shared {
             && losses.iter().all(|loss| loss.cause.get_gap() < Some(min_gap))
     }
 
-    /// Returns why `queue` has discarded counts of `epoch`, and records such a fault of earlier epochs.
+    /// Returns why `queue` has discarded counts of `epoch`, and records such a loss of earlier epochs.
     fn take_queue_loss(&self, epoch: Epoch) -> Option<LossCause> {
         let epochs: Vec<_> = self.queue_losses.lock().extract_if(..=epoch, |_| true).collect();
         let last_outage_epoch = *self.last_outage_epoch.lock();
         let fault_epoch = epochs.iter().copied().rfind(|&lost| Some(lost) <= last_outage_epoch);
+        if let Some(&lost_epoch) = epochs.last().filter(|&&lost| Some(lost) != fault_epoch) {
+            self.record_overflow(lost_epoch, LossCause::QueueFull.into());
+        }
         let mut last_fault_epoch = self.last_fault_epoch.lock();
         *last_fault_epoch = fault_epoch.unwrap_or_default().max(*last_fault_epoch);
         epochs.contains(&epoch).then_some(match fault_epoch == Some(epoch) {
@@ -451,6 +458,32 @@ impl Shared {
             .max(skipped_fault_epoch.unwrap_or_default());
         let has_gap = *last_fault_epoch >= first_epoch || consortium.has_rule_gap(epoch);
         losses.extend(has_gap.then(|| LossCause::WindowGap.into()));
+    }
+
+    fn record_overflow(&self, epoch: Epoch, loss: Loss) {
+        let mut last_overflow = self.last_overflow.lock();
+        *last_overflow = last_overflow.take().max(Some((epoch, loss)));
+    }
+
+    /// Records the overflows from `first_unreported` to `epoch`, which has `losses`, and adds the
+    /// last one for as long as it can affect the votes. Unlike a window gap, it names no member.
+    fn track_overflows(&self, first_unreported: Epoch, epoch: Epoch, losses: &mut BTreeSet<Loss>) {
+        let consortium = self.consortium.borrow().clone();
+        let first_epoch = consortium.get_configuration(epoch).get_first_input_epoch(epoch);
+        let table = self.collectors.borrow();
+        let skipped_losses = (first_unreported.max(first_epoch).0..epoch.0)
+            .filter_map(|it| Some((Epoch(it), table.list_losses(Epoch(it), Duration::ZERO)?)));
+        for (lost_epoch, losses) in skipped_losses.chain([(epoch, losses.clone())]) {
+            let is_overflow =
+                |loss: &Loss| matches!(loss.cause, LossCause::SocketFull | LossCause::QueueFull);
+            if let Some(loss) = losses.into_iter().find(is_overflow) {
+                self.record_overflow(lost_epoch, loss);
+            }
+        }
+        let mut last_overflow = self.last_overflow.lock();
+        // The clock may have stepped back.
+        last_overflow.take_if(|(lost_epoch, _)| !(first_epoch..=epoch).contains(lost_epoch));
+        losses.extend(last_overflow.iter().map(|(_, loss)| loss.clone()));
     }
 
     async fn measure_silence(self: Arc<Self>) -> Infallible {

@@ -51,6 +51,11 @@ impl BatchQueue {
         std::iter::from_fn(take_next).collect()
     }
 
+    /// Returns the size of the counts that [`Self::take_batches`] would remove first.
+    pub fn count_oldest_bytes(&self) -> usize {
+        self.batches.values().next().map_or(0, Counts::get_byte_count)
+    }
+
     /// Returns the size of the counts from `min_epoch` on.
     pub fn count_bytes(&self, min_epoch: Epoch) -> usize {
         self.batches.range((min_epoch, 0)..).map(|(_, counts)| counts.get_byte_count()).sum()

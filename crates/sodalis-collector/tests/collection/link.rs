@@ -75,12 +75,32 @@ async fn backlog_on_a_slow_link_names_the_member_for_its_own_epoch_only() {
         run_epoch(&gateway, &uplink, 0, 0).await;
         assert_eq!(run_epoch(&gateway, &uplink, 1, 10_000).await, (10_000, vec![]), "rate={rate}");
         assert_eq!(run_epoch(&gateway, &uplink, 2, 1_500_000).await.1, [SlowLink], "rate={rate}");
-        if rate > 1 {
-            for index in 3..5 {
-                let actual = run_epoch(&gateway, &uplink, index, 10_000).await;
-                assert_eq!(actual, (10_000, vec![]), "rate={rate} index={index}");
-            }
+        for index in 3..9 {
+            let actual = run_epoch(&gateway, &uplink, index, 10_000).await;
+            assert_eq!(actual, (10_000, vec![]), "rate={rate} index={index}");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_overdue_batches_delay_no_later_close() {
+    for rate in [2, 5] {
+        let gateway = TestGateway::start_gateway();
+        *gateway.link.bottleneck.lock() = Some((rate, Instant::now()));
+        let (uplink, _task) = gateway.connect_uplink().await;
+        for index in 0..4 {
+            uplink.advance_watermark(LISTENER, FIRST_EPOCH + index);
+            sleep(Duration::from_secs(EPOCH_SECONDS) - EPOCH_DURATION).await;
+            // Each has about the 1 MiB at which a listener flushes.
+            for host_index in 0..if index == 2 { 20 } else { 0 } {
+                let counts = count_probes(&format!("11.0.1.{host_index}"), 32_000);
+                uplink.push_counts(FIRST_EPOCH + 1, counts);
+            }
+            let (_, causes) = run_epoch(&gateway, &uplink, index, 0).await;
+            assert!(index == 0 || causes.is_empty(), "rate={rate} index={index}: {causes:?}");
+        }
+        let last_host = "11.0.1.19".parse().unwrap();
+        assert!(gateway.intake.count_window_probes(last_host).await > 0, "rate={rate}");
     }
 }
 

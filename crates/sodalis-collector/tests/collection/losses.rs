@@ -65,7 +65,7 @@ async fn fault_is_a_window_gap_for_the_scan_window_and_the_vote_lifetime() {
 
     // The gateway skips the close of the epoch that has the fault.
     for (index, cause, gap_epoch_count) in
-        [(10, CollectorSuspended, WINDOW_EPOCHS), (20, SocketFull, 1)]
+        [(10, CollectorSuspended, WINDOW_EPOCHS), (20, SequenceGap, 1)]
     {
         uplink.record_loss(FIRST_EPOCH + index, cause);
         let skipped_count = FIRST_EPOCH.0 + index + 1 - gateway.get_epoch().0;
@@ -92,13 +92,22 @@ async fn close_waits_for_a_backlog_but_not_for_an_outage() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn full_socket_is_a_loss_of_its_own_epoch_only() {
-    let gateway = TestGateway::start_gateway();
-    let (uplink, _task) = gateway.connect_uplink().await;
-    run_epoch(&gateway, 0, &[&uplink]).await;
-    uplink.record_loss(FIRST_EPOCH + 1, SocketFull);
-    assert_eq!(run_epoch(&gateway, 1, &[&uplink]).await, [SocketFull, WindowGap]);
-    assert_eq!(run_epoch(&gateway, 2, &[&uplink]).await, [WindowGap]);
+async fn overflow_is_a_loss_for_the_scan_window_and_no_window_gap() {
+    for (cause, is_close_skipped) in [(SocketFull, false), (QueueFull, false), (QueueFull, true)] {
+        let gateway = TestGateway::start_gateway();
+        let (uplink, _task) = gateway.connect_uplink().await;
+        run_epoch(&gateway, 0, &[&uplink]).await;
+        let overflow_index = find_complete_epoch(&gateway, 1, &uplink).await + 1;
+        uplink.record_loss(FIRST_EPOCH + overflow_index, cause);
+        if is_close_skipped {
+            sleep(EPOCH_DURATION).await;
+        }
+        let end_index = overflow_index + WINDOW_EPOCHS;
+        for index in overflow_index + u64::from(is_close_skipped)..end_index {
+            assert_eq!(run_epoch(&gateway, index, &[&uplink]).await, [cause], "index={index}");
+        }
+        assert_eq!(run_epoch(&gateway, end_index, &[&uplink]).await, []);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -197,6 +206,7 @@ async fn full_gateway_queue_names_the_member_only_after_an_outage() {
         (true, WINDOW_EPOCHS, &[CollectorUnreachable]),
         // The gateway skips the close of the epoch that has the loss.
         (true, WINDOW_EPOCHS + 1, &[WindowGap]),
+        (false, WINDOW_EPOCHS + 1, &[QueueFull]),
     ] {
         let gateway = TestGateway::start_gateway();
         let (uplink, _task) = gateway.connect_uplink().await;
