@@ -21,6 +21,8 @@ const DEMOTION_RATIO: u32 = 3;
 const CPU_DEMOTION_PERCENT: u32 = 250;
 /// A demoted node returns after this many measurements below two thirds of the limit.
 const RECOVERY_MEASUREMENT_COUNT: usize = 3;
+/// During an epoch, healthy nodes that probe a slow one can reach this percentage of a limit.
+const MARGINAL_PERCENT: u128 = 200;
 /// The longest CPU probe on cores that the node has to itself.
 const UNCONTENDED_CPU_DURATION: Duration = Duration::from_millis(2);
 /// A weight follows the median of this many measurements of the link, and the latest of the CPU.
@@ -202,6 +204,14 @@ impl Roster {
             (2 * measurements.clone().count() > speeds.len())
                 .then(|| compute_limits(measurements, speeds.len()))
         };
+        let count_unreported_nodes = |round: Round| {
+            let is_unreported = |node: &&NodeObservation| {
+                node.is_live != Some(false)
+                    && node.speed.find_measurement(round).is_none()
+                    && self.find_node(&node.name).is_none_or(|it| it.slow_resource.is_none())
+            };
+            observations.iter().filter(is_unreported).count()
+        };
         let candidates = observations.iter().filter_map(|node| {
             let known_resource = self.find_node(&node.name).and_then(|known| known.slow_resource);
             let (count, limit_percent) = match known_resource {
@@ -231,13 +241,21 @@ impl Roster {
                 && node.speed.latest.first()?.0.kind == RoundKind::DuringEpoch;
             // A node that has just reported is not gone, even if it then missed a probe.
             let is_gone = !is_provisional && node.is_live == Some(false);
+            // The slowest node reports last, and its provisional result could not displace this one.
+            let reserved_count = match is_provisional && rank < MARGINAL_PERCENT {
+                true => count_unreported_nodes(node.speed.latest.first()?.0),
+                false => 0,
+            };
             let rank = (is_provisional, is_gone, Reverse(rank));
-            Some((rank, (node.name.clone(), cause)))
+            Some((rank, reserved_count, (node.name.clone(), cause)))
         });
         let mut candidates: Vec<_> = candidates.collect();
-        candidates.sort_by_key(|(rank, _)| *rank);
-        candidates.truncate(observations.len() / DEMOTED_SHARE_DIVISOR);
-        candidates.into_iter().map(|(_, demotion)| demotion).collect()
+        candidates.sort_by_key(|(rank, ..)| *rank);
+        let max_count = observations.len() / DEMOTED_SHARE_DIVISOR;
+        (candidates.into_iter().enumerate())
+            .filter(|(index, (_, reserved_count, _))| index + reserved_count < max_count)
+            .map(|(_, (.., demotion))| demotion)
+            .collect()
     }
 
     /// A shard's time follows the slower of its transfer and its computation, which overlap.

@@ -231,3 +231,14 @@ fn node_that_returns_during_a_clock_jump_gets_shards_once_the_clock_is_right() {
     }
     assert!(leader.count_shards(0, 1) > 0);
 }
+
+#[test]
+fn marginal_result_from_a_late_epoch_waits_for_the_last_report() {
+    for (last_factor, expected) in [(1.0, [1]), (60.0, [2])] {
+        let mut leader = Leader::new(3);
+        leader.run_round(RoundKind::DuringEpoch, 0..2, &[(1, Resource::LinkRate, 3.5)]);
+        assert_eq!(leader.list_demoted_indexes(), [0; 0]);
+        leader.run_round(RoundKind::DuringEpoch, 2..3, &[(2, Resource::LinkDelay, last_factor)]);
+        assert_eq!(leader.list_demoted_indexes(), expected);
+    }
+}
