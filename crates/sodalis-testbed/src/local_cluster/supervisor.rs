@@ -26,6 +26,9 @@ use super::{
 };
 
 const SUPERVISOR_PID_VARIABLE: &str = "SODALIS_SUPERVISOR_PID";
+/// If it is set, each supervised process starts a session. With Linux's autogroups it then has a CPU
+/// share of its own, as under the systemd unit, and no other process starves its idle-priority threads.
+const SEPARATE_SESSIONS_VARIABLE: &str = "SODALIS_SEPARATE_SESSIONS";
 const WORKER_THREADS_VARIABLE: &str = "TOKIO_WORKER_THREADS";
 /// The cores of a reference machine.
 const MIN_WORKER_THREADS: usize = 4;
@@ -44,6 +47,9 @@ pub fn bind_to_supervisor() -> anyhow::Result<()> {
     if let Ok(supervisor_pid) = std::env::var(SUPERVISOR_PID_VARIABLE) {
         nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
         ensure!(parent_id().to_string() == supervisor_pid, "supervisor {supervisor_pid} has ended");
+        if std::env::var_os(SEPARATE_SESSIONS_VARIABLE).is_some() {
+            nix::unistd::setsid().context("cannot start a session")?;
+        }
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! `sodalis cluster up`.
 
 use nix::sys::signal::Signal;
+use nix::unistd::{Pid, getsid};
 
 use crate::support::{TestCluster, create_command, create_probes, list_prefixes, wait_until};
 
@@ -14,6 +15,17 @@ fn node_without_a_majority_reports_that_it_is_unhealthy() {
     let status = create_command("status").current_dir(cluster.get_path()).output().unwrap();
     assert!(!status.status.success());
     assert!(String::from_utf8(status.stdout).unwrap().contains("group a: unreachable"));
+}
+
+#[test]
+fn started_and_restarted_processes_have_separate_sessions() {
+    let mut cluster = TestCluster::start_processes("");
+    cluster.kill_process("m02");
+    cluster.restart_process("m02");
+    for name in ["a1", "m01", "m02"] {
+        let pid = Pid::from_raw(cluster.get_process(name).pid as i32);
+        assert_eq!(getsid(Some(pid)), Ok(pid), "{name}");
+    }
 }
 
 #[test]

@@ -16,7 +16,8 @@ use tempfile::TempDir;
 use tokio::sync::SemaphorePermit;
 
 use super::{
-    TIMEOUT, acquire_cluster_permit, create_command, list_command_lines, send_signal, wait_until,
+    SEPARATE_SESSIONS_VARIABLE, TIMEOUT, acquire_cluster_permit, create_command,
+    list_command_lines, send_signal, wait_until,
 };
 
 /// The scan window is one epoch, so that no epoch depends on an earlier one. The vote deadline
@@ -148,6 +149,8 @@ impl TestCluster {
         let process = self.processes.get_mut(name).unwrap();
         let child = Command::new(&process.command[0])
             .args(&process.command[1..])
+            .env("SODALIS_SUPERVISOR_PID", std::process::id().to_string())
+            .env(SEPARATE_SESSIONS_VARIABLE, "1")
             .envs(environment.iter().copied())
             .stderr(log)
             .spawn()

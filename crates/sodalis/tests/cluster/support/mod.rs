@@ -23,6 +23,8 @@ seal_deadline_ms = 10000
 vote_deadline_ms = 40000
 ";
 const MAX_CONCURRENT_CLUSTERS: usize = 4;
+/// Without it, a loaded machine starves the gateways' API threads, which have the idle policy.
+const SEPARATE_SESSIONS_VARIABLE: &str = "SODALIS_SEPARATE_SESSIONS";
 
 /// Blocks until another cluster may run. Without a limit, a machine with many cores would start
 /// hundreds of processes at once.
@@ -35,6 +37,7 @@ pub fn acquire_cluster_permit() -> SemaphorePermit<'static> {
 pub fn create_command(arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_sodalis"));
     command.args(arguments.split_whitespace()).env("TOKIO_WORKER_THREADS", "2");
+    command.env(SEPARATE_SESSIONS_VARIABLE, "1");
     command
 }
 
