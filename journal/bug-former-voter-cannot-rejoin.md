@@ -1,7 +1,5 @@
 # A removed voter could not join at a new address
 
-**Open.** The code and Rust tests named below are those of 695278cc, which CI failed and which are reverted. CI runs the script as an expected failure.
-
 - **Found by** an independent model that checked the core. The node never caught up.
 - **Cause:** Running nodes preferred the address that `[voters]` had at their start.
 - **Fix:** An address from a later membership change replaces it.

@@ -45,6 +45,8 @@ enum InstanceError {
     NoLeader,
     #[error("the leader refused this node: {0}")]
     Refused(String),
+    #[error("the leader's log contradicts the applied entries")]
+    ObsoleteLog,
 }
 
 /// Runs one instance after another until shutdown. Each failure is handled like a process restart.
@@ -108,7 +110,13 @@ async fn run_instance<S: StateMachine>(
         tokio::join!(biased; instance.replace_silent_leaders(node), instance.complete_voter_changes());
         Ok(())
     };
-    let (never, ..) = tokio::try_join!(instance.monitor_raft(node), voter_tasks, batches)?;
+    let log_check = async {
+        // The sender is in `node`, so the channel stays open.
+        let _ = node.is_log_obsolete.subscribe().wait_for(|&is_obsolete| is_obsolete).await;
+        Err::<(), _>(InstanceError::ObsoleteLog)
+    };
+    let (never, ..) =
+        tokio::try_join!(instance.monitor_raft(node), voter_tasks, batches, log_check)?;
     Ok(never)
 }
 
@@ -184,6 +192,7 @@ impl<S: StateMachine> RaftInstance<S> {
                 if *metrics.membership_config.log_id() != membership_log_id {
                     membership_log_id.clone_from(metrics.membership_config.log_id());
                     let members = list_members(metrics.membership_config.membership());
+                    record_new_addresses(node, &members);
                     node.status.send_modify(|status| status.members = members);
                 }
                 publish_leadership(node, &metrics);
@@ -229,6 +238,17 @@ fn publish_leadership<S: StateMachine>(node: &Node<S>, metrics: &RaftMetrics<Raf
         (status.leader, status.term) = (leader.clone(), metrics.current_term);
         previous != (status.is_leader, leader, status.term)
     });
+}
+
+/// An address with which a node joins now is newer than a configured or announced one.
+fn record_new_addresses<S: StateMachine>(node: &Node<S>, members: &[GroupNode]) {
+    let status = node.status.borrow();
+    for GroupNode { name, address, .. } in members {
+        let is_known = status.members.iter().any(|it| it.name == *name && it.address == *address);
+        if status.is_caught_up && !is_known && node.config.voters.contains_key(name) {
+            node.network.announced_addresses.lock().insert(NodeId(name.clone()), address.clone());
+        }
+    }
 }
 
 fn list_members(membership: &Membership) -> Arc<[GroupNode]> {

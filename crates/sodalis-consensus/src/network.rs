@@ -37,7 +37,7 @@ pub struct Network {
     pub client: Client,
     pub config: Arc<ReplicaConfig>,
     pub pacing: Arc<Pacing>,
-    /// The address that each configured voter had for itself at its last start.
+    /// The address that each configured voter had for itself at its last start or join.
     pub announced_addresses: Arc<Mutex<BTreeMap<NodeId, String>>>,
 }
 

@@ -27,6 +27,8 @@ pub struct Node<S: StateMachine> {
     /// Present from the end of recovery until Raft stops.
     pub instance: Mutex<Option<Arc<RaftInstance<S>>>>,
     pub restarts: Mutex<MajorityRestarts<Instant>>,
+    /// Whether this node has applied entries that its group has lost.
+    pub is_log_obsolete: watch::Sender<bool>,
     pub shutdown: CancellationToken,
 }
 

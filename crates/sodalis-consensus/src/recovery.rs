@@ -15,6 +15,8 @@
 //!
 //! If a majority is starting, committed entries may be gone. Every voter is told so before this node
 //! votes, and a node that starts later learns it from the answers, so every leader knows it.
+//! Learners may have applied those entries. Their votes are adopted too, so that new entries get other
+//! log ids, by which those learners notice the loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -44,12 +46,16 @@ pub async fn recover_node<S: StateMachine>(
     let mut known_leader = None;
     loop {
         let survey = survey_voters(node, log_store, known_leader.clone(), Default::default()).await;
-        let point = match join_leader(node, log_store, &survey).await {
+        let outcome = match node.is_log_obsolete.send_replace(false) {
+            true => Some(Err("the group has lost entries that this node has applied".to_owned())),
+            false => join_leader(node, log_store, &survey).await,
+        };
+        let point = match outcome {
             Some(Ok(log_id)) => Some(RecoveryPoint::from_committed_entry(log_id)),
             Some(Err(reason)) => {
                 tracing::warn!(reason, "discarding the Raft log");
                 log_store.write_change(Change::Clear).await?;
-                node.applied.entry_count.send_replace(0);
+                node.applied.forget_entries();
                 known_leader =
                     survey.find_leader().map(|(id, address)| (id.clone(), address.clone()));
                 continue;
@@ -63,9 +69,15 @@ pub async fn recover_node<S: StateMachine>(
                 && let Some(restarts) = survey.find_majority_restart() =>
             {
                 node.restarts.lock().merge_ages(restarts);
-                survey_voters(node, log_store, known_leader.clone(), restarts)
-                    .await
-                    .find_recovery_point()
+                let (survey, learner_vote) = tokio::join!(
+                    biased;
+                    survey_voters(node, log_store, known_leader.clone(), restarts),
+                    query_highest_learner_vote(node, &survey.get_highest_log().membership),
+                );
+                survey.find_recovery_point().map(|point| match learner_vote > point.vote {
+                    true => RecoveryPoint { vote: learner_vote, ..point },
+                    false => point,
+                })
             }
             None => survey.find_recovery_point(),
         };
@@ -216,6 +228,21 @@ async fn survey_voters<S: StateMachine>(
     }
 }
 
+/// Returns the highest vote of the learners that answer, not marked as committed.
+async fn query_highest_learner_vote<S: StateMachine>(
+    node: &Node<S>,
+    membership: &Membership,
+) -> Option<Vote> {
+    let queries = membership.non_write_voter_ids().map(|node_id| async move {
+        let client = node.network.create_client(&node_id, membership.get_node(&node_id)?);
+        let query = QueryLog { restarts: Default::default(), voter: None };
+        let report = client.call_node(query, node.config.timeouts.election).await.ok()?;
+        Some(report.log.vote?.leader_id)
+    });
+    let leader_id = join_all(Vec::from_iter(queries)).await.into_iter().flatten().max()?;
+    Some(Vote { leader_id, committed: false })
+}
+
 /// Asks the leader to commit a new entry. Returns `None` if it does not.
 async fn join_leader<S: StateMachine>(
     node: &Node<S>,
@@ -223,10 +250,11 @@ async fn join_leader<S: StateMachine>(
     survey: &Survey,
 ) -> Option<CommandOutcome> {
     let (leader, address) = survey.find_leader()?;
+    let last_log_id = log_store.summarize_log().last_log_id;
     let command = Command::Join {
         node_id: survey.own_id.clone(),
         address: node.config.address.clone(),
-        has_log: log_store.summarize_log().last_log_id.is_some(),
+        has_log: last_log_id.is_some(),
     };
     let timeouts = node.config.timeouts;
     // With a complete survey to fall back on, a leader that cannot commit must not delay the start.
@@ -236,7 +264,11 @@ async fn join_leader<S: StateMachine>(
         tracing::error!(%error, "the leader refused this node");
         tokio::time::sleep(timeouts.proposal).await;
     }
-    response.ok()
+    // The entry is newer than the call, so only a log that the group has lost can reach its id.
+    Some(response.ok()?.and_then(|log_id| match last_log_id.is_some_and(|last| last >= log_id) {
+        true => Err(format!("the leader's new entry {log_id} does not follow this node's log")),
+        false => Ok(log_id),
+    }))
 }
 
 /// Returns the entry that creates the group. Every voter derives the same log id and voters.

@@ -74,6 +74,7 @@ impl<S: StateMachine> Replica<S> {
             log_store: Mutex::default(),
             instance: Mutex::default(),
             restarts: Mutex::default(),
+            is_log_obsolete: watch::Sender::default(),
             shutdown: CancellationToken::new(),
         });
         add_routes(router, &node);
@@ -97,7 +98,8 @@ impl<S: StateMachine> Replica<S> {
         self.node.applied.state.borrow().clone()
     }
 
-    /// Follows the committed state, which never goes backwards while this node stays a member.
+    /// Follows the committed state, which goes backwards only if this node has been removed, or its
+    /// group has lost committed records.
     pub fn watch_state(&self) -> watch::Receiver<Arc<S>> {
         self.node.applied.state.subscribe()
     }

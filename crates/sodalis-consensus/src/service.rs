@@ -13,7 +13,7 @@ use crate::StateMachine;
 use crate::leader::execute_command;
 use crate::messages::{Addressed, InstallSnapshot, LogReport, QueryLog, RequestVote};
 use crate::node::Node;
-use crate::types::RaftTypes;
+use crate::types::{LogId, RaftTypes, Vote};
 
 pub fn add_routes<S: StateMachine>(router: &mut Router, node: &Arc<Node<S>>) {
     add_route(router, node, append_entries);
@@ -40,10 +40,28 @@ where
     });
 }
 
+/// Makes the node discard its log if `log_ids`, from the leader with `vote`, contradict the applied
+/// entries. Raft itself never replaces those. A deposed leader's entries prove nothing.
+fn check_applied_entries<'a, S: StateMachine>(
+    node: &Node<S>,
+    vote: &Vote,
+    log_ids: impl IntoIterator<Item = &'a LogId>,
+) -> Result<(), CallError> {
+    if log_ids.into_iter().any(|log_id| node.applied.is_contradicted_by(vote, log_id))
+        && vote.leader_id >= node.get_instance()?.get_vote().leader_id
+    {
+        node.is_log_obsolete.send_replace(true);
+        return Err(CallError::from_unavailability("this node is discarding its log"));
+    }
+    Ok(())
+}
+
 async fn append_entries<S: StateMachine>(
     node: Arc<Node<S>>,
     request: AppendEntriesRequest<RaftTypes>,
 ) -> Result<StreamAppendResult<RaftTypes>, CallError> {
+    let entry_ids = request.entries.iter().map(|entry| &entry.log_id);
+    check_applied_entries(&node, &request.vote, entry_ids.chain(&request.prev_log_id))?;
     let result = node.get_instance()?.raft.append_entries(request).await;
     Ok(result.map_err(CallError::from_unavailability)?.map_err(Into::into))
 }
@@ -65,6 +83,7 @@ async fn install_snapshot<S: StateMachine>(
     node: Arc<Node<S>>,
     InstallSnapshot { vote, snapshot }: InstallSnapshot,
 ) -> Result<SnapshotResponse<RaftTypes>, CallError> {
+    check_applied_entries(&node, &vote, &snapshot.meta.last_log_id)?;
     let instance = node.get_instance()?;
     instance
         .raft

@@ -1,5 +1,7 @@
 //! Groups that lose their Raft logs, and start from a backup of the ledger or from nothing.
 
+#[path = "restore/learners.rs"]
+mod learners;
 #[path = "restore/signed_entry.rs"]
 mod signed_entry;
 #[path = "restore/versions.rs"]

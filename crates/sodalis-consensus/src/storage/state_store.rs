@@ -8,12 +8,13 @@ use futures::{Stream, TryStreamExt};
 use openraft::alias::{SnapshotOf, StoredMembershipOf};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, StoredMembership};
+use parking_lot::Mutex;
 use sodalis_base::rpc::{decode_value, encode_value};
 use tokio::sync::watch;
 
 use super::{Change, LogStore};
 use crate::StateMachine;
-use crate::types::{LogId, RaftTypes, Snapshot, SnapshotMeta};
+use crate::types::{LogId, RaftTypes, Snapshot, SnapshotMeta, Vote};
 
 /// The state that the application sees. It outlives restarts of Raft within the process.
 pub struct AppliedState<S> {
@@ -22,20 +23,40 @@ pub struct AppliedState<S> {
     pub entry_count: watch::Sender<u64>,
     /// The number of applied entries up to the last one that learners need at once.
     pub urgent_entry_count: watch::Sender<u64>,
+    /// The last entry that `state` includes.
+    last_log_id: Mutex<Option<LogId>>,
 }
 
 impl<S> AppliedState<S> {
     pub fn new(initial_state: Arc<S>) -> Self {
         let [entry_count, urgent_entry_count] = [0; 2].map(watch::Sender::new);
-        Self { state: watch::Sender::new(initial_state), entry_count, urgent_entry_count }
+        let state = watch::Sender::new(initial_state);
+        Self { state, entry_count, urgent_entry_count, last_log_id: Mutex::default() }
     }
 
     /// Ignores a state that is not newer, which occurs while the log is replayed.
-    fn publish_state(&self, state: &Arc<S>, entry_count: u64) {
+    fn publish_state(&self, state: &Arc<S>, last_log_id: &Option<LogId>) {
+        let entry_count = last_log_id.next_index();
         if entry_count > *self.entry_count.borrow() {
+            self.last_log_id.lock().clone_from(last_log_id);
             self.state.send_replace(state.clone());
             self.entry_count.send_replace(entry_count);
         }
+    }
+
+    /// Returns whether no log can hold both `log_id` and the applied entries, although those are not
+    /// from a successor of the leader with `vote`. They can be applied before its vote is on disk.
+    pub fn is_contradicted_by(&self, vote: &Vote, log_id: &LogId) -> bool {
+        self.last_log_id.lock().as_ref().is_some_and(|applied| {
+            vote.leader_id >= applied.leader_id
+                && log_id.cmp(applied) != log_id.index.cmp(&applied.index)
+        })
+    }
+
+    /// Lets the state of another log replace this one.
+    pub fn forget_entries(&self) {
+        *self.last_log_id.lock() = None;
+        self.entry_count.send_replace(0);
     }
 
     pub async fn wait_until_applied(&self, log_id: &LogId) {
@@ -59,7 +80,7 @@ impl<S: StateMachine> StateStore<S> {
     }
 
     fn publish_state(&self) {
-        self.applied.publish_state(&self.state, self.meta.last_log_id.next_index());
+        self.applied.publish_state(&self.state, &self.meta.last_log_id);
     }
 }
 
