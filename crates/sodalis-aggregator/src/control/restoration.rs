@@ -35,9 +35,11 @@ pub struct RestorationStatus {
     next_epoch: Epoch,
     /// Whether the group is neither new nor restored.
     has_continued: bool,
-    /// Whether it may have started from old disks, or has signed a result that its ledger lacks.
-    /// Otherwise a continued group has the newest ledger.
+    /// Whether it may have started from old disks.
     may_be_rolled_back: bool,
+    /// Whether it has signed a result that its ledger lacks. Without either, a continued group has the
+    /// newest ledger.
+    has_signed_result: bool,
 }
 
 impl Rpc for QueryRestoration {
@@ -123,8 +125,8 @@ pub async fn answer_query(
     Ok(RestorationStatus {
         next_epoch,
         has_continued,
-        may_be_rolled_back: context.may_be_rolled_back(next_epoch)
-            || context.has_signed_result(next_epoch),
+        may_be_rolled_back: context.may_be_rolled_back(next_epoch),
+        has_signed_result: context.has_signed_result(next_epoch),
     })
 }
 
@@ -166,37 +168,45 @@ pub async fn wait_for_newest_ledger(context: &NodeContext) {
 }
 
 /// Returns the parties that may have results that this node lacks. There are none once it has the
-/// ledger of a group that has continued, and only gateways if that group may be rolled back.
+/// ledger of a group that has continued, and only gateways if that group may be rolled back or has
+/// signed a further result. Two intact groups need no gateway, because every entry needs one of them.
 async fn list_awaited_parties(context: &NodeContext) -> Vec<Party> {
     let query_group = async |group: GroupId| {
         let peers = context.list_live_peers(group);
         let query_node = |peer| context.client.call_rpc(peer, &QueryRestoration, QUERY_TIMEOUT);
         let statuses = join_all(peers.iter().map(query_node)).await.into_iter().flatten();
         let status = statuses.max_by_key(|status| {
-            (status.next_epoch, status.has_continued, status.may_be_rolled_back)
+            let RestorationStatus { may_be_rolled_back, has_signed_result, .. } = *status;
+            (status.next_epoch, status.has_continued, may_be_rolled_back, has_signed_result)
         });
         (group, status.filter(|status| status.next_epoch <= context.ledger.get_head().next_epoch))
     };
     let mut queries = FuturesUnordered::from_iter(context.group.get_others().map(query_group));
-    let (mut parties, mut has_continued_group) = (Vec::new(), false);
+    let (mut parties, mut continued_count, mut intact_count) = (Vec::new(), 0, 0);
     while let Some((group, level_status)) = queries.next().await {
         match level_status {
-            Some(status) if status.has_continued && !status.may_be_rolled_back => {
-                return Vec::new();
+            Some(status) if status.has_continued => {
+                continued_count += 1;
+                intact_count += usize::from(!status.may_be_rolled_back);
+                if intact_count == 2 || !(status.may_be_rolled_back || status.has_signed_result) {
+                    return Vec::new();
+                }
             }
-            Some(status) => has_continued_group |= status.has_continued,
+            Some(_) => {}
             None => parties.push(Party::Group(group)),
         }
     }
-    if has_continued_group {
+    if continued_count > 0 {
         parties.clear();
     }
+    // Gateways upload their ledgers only if at least two groups are restored.
+    let needs_upload = continued_count < 2;
     // A member may have joined since the backup.
     let histories = [Some(context.get_consortium()), context.ledger.find_unaccepted_history()];
     let members = BTreeSet::from_iter(histories.into_iter().flatten().flat_map(|history| {
         let configuration = history.get_configuration(context.get_wall_epoch());
         let next_epoch = context.ledger.get_head().next_epoch;
-        context.probes.stall_reports.list_possible_holders(configuration, next_epoch)
+        context.probes.stall_reports.list_possible_holders(configuration, next_epoch, needs_upload)
     }));
     parties.extend(members.into_iter().map(Party::Member));
     parties

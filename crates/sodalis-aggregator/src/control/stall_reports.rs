@@ -19,16 +19,17 @@ pub struct StallReports(Mutex<BTreeMap<Name, (ReportStall, Instant)>>);
 
 impl StallReports {
     /// Returns the members whose gateway may have results that the groups lack, whose ledger ends
-    /// before `next_epoch`.
+    /// before `next_epoch`. With `needs_upload`, that includes the bodies of earlier results.
     pub fn list_possible_holders(
         &self,
         configuration: &Configuration,
         next_epoch: Epoch,
+        needs_upload: bool,
     ) -> Vec<Name> {
         let reports = self.0.lock();
         let may_hold = |member: &&Name| {
             reports.get(*member).is_none_or(|(report, _)| {
-                report.next_epoch > next_epoch || !report.is_ledger_uploaded
+                report.next_epoch > next_epoch || (needs_upload && !report.is_ledger_uploaded)
             })
         };
         configuration.members.keys().filter(may_hold).cloned().collect()

@@ -48,3 +48,30 @@ fn restored_groups_wait_for_the_gateways_if_the_third_has_signed_a_further_resul
     let results = [20, 45].map(Duration::from_millis).map(check_restore_after_link_failure);
     assert!(results.contains(&true), "no run has published the epoch");
 }
+
+/// Group c's ledger gets the first entry before its replicated state does, as that of a restored group.
+#[test]
+fn new_group_that_misses_the_first_entry_signs_the_result_that_the_others_have_signed() {
+    for seed in 0..3 {
+        run_simulation(seed, async |world| {
+            let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+            let nodes = list_nodes(&cluster, &GroupId::ALL);
+            let machines = Vec::from_iter(nodes.iter().chain(&cluster.gateways));
+            machines.iter().for_each(|machine| machine.cut_power());
+            // The first epoch fails only after the votes on the second.
+            sleep(Duration::from_secs(16)).await;
+            machines.iter().for_each(|machine| machine.start_process());
+            sleep(Duration::from_secs(6)).await;
+            cluster.nodes.c.iter().for_each(|node| node.kill_process());
+            sleep(Duration::from_secs(5)).await;
+            cluster.nodes.c.iter().for_each(Machine::start_process);
+            cluster.wait_for_result(FIRST_EPOCH + 3).await;
+            let results = cluster.list_results(&cluster.gateways[0]);
+            let statuses = Vec::from_iter(results.iter().map(|result| result.status));
+            assert_eq!(statuses.len(), 4, "seed={seed}: the ledger has stopped");
+            assert_eq!(statuses[0], Status::Failed, "seed={seed}");
+            assert_ne!(statuses[1], Status::Failed, "seed={seed}");
+            assert_eq!(statuses[3], Status::Published, "seed={seed}");
+        });
+    }
+}
