@@ -6,4 +6,4 @@
 - **Failed attempt:** The fix was reverted once, because it changed a simulation's random numbers, which exposed [another bug](bug-healthy-node-takes-demotion.md).
 - **Cost:** A silent non-voter delays a majority's restart by one election timeout.
 - **Limit, by reading:** Ids repeat unnoticed if no non-voter answers then, the same node wins the same lost term, and the new log is longer than the lost one when a non-voter returns. That node then needs an empty Raft log.
-- **Test:** `learners_follow_voters_that_start_from_old_disks`, `learners_that_start_after_their_restored_voters_follow_them`.
+- **Test:** `learners_follow_voters_that_start_from_old_disks`, `learners_that_start_after_their_restored_voters_follow_them`. The second also passes without the check at a join, which rests on reading.
