@@ -23,7 +23,7 @@ tests:
       - { series: sodalis_blocklist_omitted_entries, values: 0x10 }
       - { series: sodalis_webhook_failing, values: 0x10 }
       - { series: sodalis_intake_collector_up, values: 1x10 }
-      - { series: sodalis_collector_records_total, values: 1+1000x10 }
+      - { series: 'sodalis_gateway_problem{kind="no_flows"}', values: 0x10 }
       - { series: sodalis_collector_datagrams_total, values: 0+1000x10 }
       - { series: sodalis_collector_kernel_drops_total, values: 0x10 }
       - { series: sodalis_collector_records_without_interval_total, values: 0x10 }
@@ -57,7 +57,9 @@ tests:
       - { series: sodalis_blocklist_omitted_entries, values: 9x10 }
       - { series: sodalis_webhook_failing, values: 1x10 }
       - { series: sodalis_intake_collector_up, values: 0x10 }
-      - { series: sodalis_collector_records_total, values: _x10 }
+      # A separate collector's records from before the gateway's start.
+      - { series: sodalis_collector_records_total, values: 1000x10 }
+      - { series: 'sodalis_gateway_problem{kind="no_flows"}', values: 1x10 }
       - { series: sodalis_collector_datagrams_total, values: 1000x10 }
       - { series: sodalis_collector_kernel_drops_total, values: 0+1x10 }
       - { series: sodalis_collector_records_without_interval_total, values: 0+1x10 }

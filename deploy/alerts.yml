@@ -83,8 +83,8 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "Collector {{ $labels.collector }} is down, so this member's submissions are partial" }
       - alert: SodalisNoFlows
-        expr: sodalis_gateway_alarms unless on (job, instance) sodalis_collector_records_total > 0
-        for: 2m
+        expr: sodalis_gateway_problem{kind="no_flows"} == 1
+        for: 1m
         labels: { severity: critical }
         annotations: { summary: "No flow record has arrived since the gateway started" }
       - alert: SodalisExporterSilent

@@ -13,6 +13,7 @@ import os
 import pickle
 import random
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -39,7 +40,7 @@ LAYOUT = (
 RESTART_KINDS = ("kill", "term", "power", "power", "empty", "old")
 # Only `--pairs` selects these and the MTU conditions, because some events cannot run during them.
 EXPLICIT_CONDITIONS = ("group-down", "hung-disks", "slow-links")
-OUTAGE_EVENTS = ("group-power", "voter-power", "all-power")
+OUTAGE_EVENTS = ("group-power", "voter-power", "all-power", "repeated-power")
 
 
 def find_leader(cluster, group):
@@ -132,6 +133,83 @@ def limit_rates(processes):
         process.remove_rate_limit()
 
 
+@contextlib.contextmanager
+def drop_connections(cluster, processes, peers):
+    """Drops the packets of the current connections, as a firewall does that has lost its state."""
+    hosts, pairs = {peer.host for peer in peers}, set()
+    for process in processes:
+        for line in process.run_command("ss", "-Htn").stdout.splitlines():
+            local, remote = (field.replace(":", " . ") for field in line.split()[3:5])
+            if remote.split()[0] in hosts:
+                pairs |= {f"{local} . {remote}", f"{remote} . {local}"}
+    match = f"ip saddr . tcp sport . ip daddr . tcp dport {{ {', '.join(pairs)} }} drop"
+    with block_links(cluster, cluster.processes.values(), cluster.processes.values(), match, False):
+        yield
+
+
+@contextlib.contextmanager
+def pause_periodically(cluster, processes, pause_seconds, run_seconds):
+    faults, stop = [record_fault(cluster, p.name, "periodic-pause") for p in processes], threading.Event()
+
+    def pause_until_stopped(process):
+        while not stop.wait(run_seconds * random.uniform(0.5, 1.5)):
+            process.pause_process()
+            time.sleep(pause_seconds * random.uniform(0.5, 1.5))
+            process.resume_process()
+
+    threads = [start_thread(pause_until_stopped, process) for process in processes]
+    yield
+    stop.set()
+    for thread, fault in zip(threads, faults, strict=True):
+        thread.join()
+        finish_fault(fault)
+
+
+@contextlib.contextmanager
+def record_condition(cluster, processes, condition):
+    faults = [record_fault(cluster, process.name, "condition") for process in processes]
+    with condition:
+        yield
+    run_threads((finish_fault, *pair) for pair in zip(faults, processes, strict=True))
+
+
+def list_partial_conditions(cluster, groups, gateway):
+    """Faults after which a process or a group still does part of its work."""
+    first, third = cluster.get_group(groups[0]), cluster.get_group(groups[2])
+    collector, everyone = cluster[gateway.name + "-c1"], list(cluster.processes.values())
+    outsiders = [process for process in everyone if process not in first]
+    syn, large = "tcp flags & (syn | ack) == syn drop", "ip length > 1400 drop"
+
+    def list_leaders():
+        return [find_leader(cluster, group) for group in groups]
+
+    def affect_link(condition):
+        return record_condition(cluster, [collector], condition)
+
+    return {
+        "group-hung-disks": lambda: record_condition(cluster, third, freeze_disks(third)),
+        "group-full-disks": lambda: record_condition(cluster, third, fill_disks(third)),
+        "group-paused": lambda: pause_periodically(cluster, third, 1, 0.5),
+        "group-mtu": lambda: record_condition(cluster, first, block_links(cluster, first, outsiders, large)),
+        "group-no-ingress": lambda: record_condition(cluster, first, block_links(cluster, outsiders, first, syn, False)),
+        "group-no-egress": lambda: record_condition(cluster, first, block_links(cluster, first, outsiders, syn, False)),
+        "group-state-loss": lambda: drop_connections(cluster, first, outsiders),
+        "leaders-state-loss": lambda: drop_connections(cluster, list_leaders(), everyone),
+        "leaders-no-ingress": lambda: block_links(cluster, everyone, list_leaders(), syn, False),
+        "leaders-no-egress": lambda: block_links(cluster, list_leaders(), everyone, syn, False),
+        "leaders-paused": lambda: pause_periodically(cluster, list_leaders(), 0.6, 0.6),
+        "non-voters-paused": lambda: pause_periodically(cluster, list_last_nodes(cluster), 0.45, 0.05),
+        "voter-link": lambda: block_links(cluster, cluster.voters[groups[0]][:1], cluster.voters[groups[0]][1:2]),
+        "gateway-two-groups": lambda: block_links(cluster, [gateway], first + third),
+        "collector-mtu": lambda: affect_link(block_links(cluster, [collector], [gateway], large)),
+        "collector-loss": lambda: affect_link(block_links(cluster, [collector], [gateway], "numgen random mod 100 < 15 drop")),
+        "collector-rate": lambda: affect_link(limit_rates([collector])),
+        "collector-delay": lambda: affect_link(delay_line.delay_packets(collector, random.choice(("from", "to")), random.choice((0.3, 0.6, 0.9)))),
+        "collector-state-loss": lambda: affect_link(drop_connections(cluster, [collector], [gateway])),
+        "collector-reset": lambda: affect_link(block_links(cluster, [collector], [gateway], "numgen random mod 300 < 1 meta l4proto tcp reject with tcp reset")),
+    }
+
+
 def list_minority(cluster, group):
     leader, voters = find_leader(cluster, group), cluster.voters[group]
     return [leader, *random.sample([node for node in voters if node is not leader], len(voters) // 2 - 1)]
@@ -166,6 +244,26 @@ def restart_with_wrong_clock(cluster, processes):
     with shift_clocks(processes, random.choice((-3600, -40, -5, 5, 40, 3600))):
         inject_faults(cluster, processes, ("power",))
         time.sleep(2 * cluster.epoch_seconds)
+
+
+def list_powered_processes(cluster):
+    return [p for p in cluster.processes.values() if p.is_expected_up and p.party != cluster.gateways[-1].name]
+
+
+def cut_power_twice(cluster):
+    """The second loss of power occurs during the recovery from the first."""
+    processes = list_powered_processes(cluster)
+    wait_for_close(cluster)
+    faults = [record_fault(cluster, process.name, "power") for process in processes]
+    for process in processes:
+        process.pause_process()
+    run_threads((power.discard_unsynced_writes, process) for process in processes)
+    for process in processes:
+        process.start_process()
+    time.sleep(random.uniform(0.3, 3))
+    run_threads((inject_fault, cluster, process, "power", random.choice((0, 2))) for process in processes)
+    for fault in faults:
+        finish_fault(fault)
 
 
 def list_conditions(cluster, groups, gateway):
@@ -216,7 +314,8 @@ def list_events(cluster, groups, gateway):
         "member-clock": lambda: restart_with_wrong_clock(cluster, [gateway, collector]),
         "group-power": lambda: inject_faults(cluster, [n for n in cluster.get_group(groups[0]) if n.is_expected_up], ("power",)),
         "voter-power": lambda: inject_faults(cluster, list(itertools.chain(*cluster.voters.values())), ("power",)),
-        "all-power": lambda: inject_faults(cluster, [p for p in cluster.processes.values() if p.is_expected_up and p.party != cluster.gateways[-1].name], ("power",)),
+        "all-power": lambda: inject_faults(cluster, list_powered_processes(cluster), ("power",)),
+        "repeated-power": lambda: cut_power_twice(cluster),
     }
 
 
@@ -224,7 +323,8 @@ def run_episode(cluster, condition, event):
     """Returns the number of violations, or None if the cluster does not recover."""
     groups, gateway = random.sample("abc", 3), random.choice(cluster.gateways[1:-1])
     first_epoch, first_index = cluster.get_epoch(), len(cluster.history)
-    with list_conditions(cluster, groups, gateway)[condition]():
+    conditions = list_conditions(cluster, groups, gateway) | list_partial_conditions(cluster, groups, gateway)
+    with conditions[condition]():
         time.sleep(random.uniform(0, cluster.epoch_seconds))
         list_events(cluster, groups, gateway)[event]()
         epoch = cluster.get_epoch() + ("gateway" in event)

@@ -35,7 +35,7 @@ pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
     let collector = Collector::start_listeners(&config.collector, host, uplink.clone())?;
 
     let mut registry = Registry::default();
-    transport.register_metrics(&mut registry);
+    transport.register_metrics(registry.sub_registry_with_prefix("sodalis"));
     let (metrics_uplink, health_uplink) = (uplink.clone(), uplink.clone());
     register_health_metrics(&mut registry, move || {
         // Any local user can read these metrics. The gateway's have the exporters' counters.

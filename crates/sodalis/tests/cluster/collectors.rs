@@ -53,6 +53,8 @@ fn counts_of_all_collectors_add_up_across_losses_and_restarts() {
     // A collector's own metrics need no token.
     let metrics = cluster.fetch_text("m02-c2", "/metrics").unwrap();
     assert!(metrics.contains("kernel_drops_total{") && !metrics.contains("exporter="), "{metrics}");
+    assert!(metrics.contains("\nsodalis_certificate_expiry_timestamp_seconds "), "{metrics}");
+    assert!(metrics.lines().all(|line| line.starts_with('#') || line.starts_with("sodalis_")));
 }
 
 #[test]
