@@ -37,8 +37,9 @@ const HAS_START: u8 = IS_UNUSED;
 const HAS_LARGE_PACKETS: u8 = NEEDS_BASELINE;
 /// The index of the vector, or this whole mask for none.
 const VECTOR_INDEX_MASK: u8 = 0x1f;
-/// Replaces the vector in a [`Login`].
+/// One of these two, or 0, replaces the vector in a [`Login`].
 const MAY_BE_SAMPLED: u8 = VECTOR_INDEX_MASK;
+const LACKS_ACK: u8 = 1;
 
 /// The IP protocol of each [`Observation::protocol_code`].
 pub const CODED_PROTOCOLS: [u8; 4] = [0, TCP, UDP, ICMP];
@@ -158,7 +159,8 @@ fn defer_excess<F: AddressFamily>(
     observation
 }
 
-/// An established TCP record to a port for which [`is_login_port`] holds.
+/// A TCP record to a port for which [`is_login_port`] holds. It is established, or else it is the
+/// unsampled start or end of a connection.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
 pub struct Login<Observation> {
@@ -182,7 +184,11 @@ impl<Host: Copy, Address: Copy> Login<Observation<Host, Address>> {
 
     /// Returns `false` if the record states a sampling interval of 1.
     pub fn may_be_sampled(self) -> bool {
-        self.observation.class & MAY_BE_SAMPLED != 0
+        self.observation.class & VECTOR_INDEX_MASK == MAY_BE_SAMPLED
+    }
+
+    pub fn has_ack(self) -> bool {
+        self.observation.class & VECTOR_INDEX_MASK != LACKS_ACK
     }
 
     pub fn has_large_packets(self) -> bool {
@@ -241,6 +247,30 @@ impl<F: AddressFamily> FamilyCounts<F> {
     #[inline(always)]
     fn add_established_host(&mut self, source: F::Address) {
         self.established_hosts.push(Unaligned(F::get_host(source)));
+    }
+
+    /// Adds the TCP `record` if it is a [`Login`].
+    #[inline(always)]
+    fn add_login(&mut self, record: &FlowRecord, addresses: (F::Address, F::Address)) {
+        if !record.dst_port.is_some_and(is_login_port) {
+            return;
+        }
+        let [has_start, has_end] = find_connection_boundaries(record);
+        let may_be_sampled = record.sampling_interval.is_none_or(|it| it.get() > 1);
+        let kind = match (is_established(record), may_be_sampled) {
+            (true, true) => MAY_BE_SAMPLED,
+            (true, false) => 0,
+            (false, false) if has_start || has_end => LACKS_ACK,
+            (false, _) => return,
+        };
+        let class = kind
+            | (u8::from(has_start) * HAS_START)
+            | (u8::from(has_end) * HAS_END)
+            | (u8::from(!has_small_packets(record)) * HAS_LARGE_PACKETS);
+        self.logins.push(Login {
+            observation: create_observation::<F>(record, addresses, class),
+            source_port: record.src_port.unwrap_or(0),
+        });
     }
 }
 
@@ -491,6 +521,9 @@ impl<F: AddressFamily> Space<F> {
         if is_syn(record)
             && let Some(space) = self.find_syn_space(destination)
         {
+            if space != IS_UNUSED {
+                counts.add_login(record, (source, destination));
+            }
             let class = Vector::Syn as u8 | IS_PROBE | space;
             let observation = create_observation::<F>(record, (source, destination), class);
             return counts.observations.push(defer_excess::<F>(observation, record, timeouts));
@@ -506,18 +539,12 @@ impl<F: AddressFamily> Space<F> {
         let mut class = vector.map_or(VECTOR_INDEX_MASK, |vector| vector as u8);
         if is_established {
             counts.add_established_host(source);
-            if record.dst_port.is_some_and(is_login_port) {
-                let [has_start, has_end] = find_connection_boundaries(record);
-                let may_be_sampled = record.sampling_interval.is_none_or(|it| it.get() > 1);
-                let class = (u8::from(may_be_sampled) * MAY_BE_SAMPLED)
-                    | (u8::from(has_start) * HAS_START)
-                    | (u8::from(has_end) * HAS_END)
-                    | (u8::from(!has_small_packets(record)) * HAS_LARGE_PACKETS);
-                counts.logins.push(Login {
-                    observation: create_observation::<F>(record, (source, destination), class),
-                    source_port: record.src_port.unwrap_or(0),
-                });
-            }
+        }
+        if record.protocol == Some(TCP)
+            && !record.is_later_fragment
+            && (is_established || !self.unused.contains_value(destination))
+        {
+            counts.add_login(record, (source, destination));
         }
         let mut stride = 1;
         if is_established && count_packets(record) == 1 {

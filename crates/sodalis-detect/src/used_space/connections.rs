@@ -1,4 +1,4 @@
-//! Joining the records into which an exporter's timeouts cut a connection to a login service.
+//! Joining the records into which timeouts or a change of DSCP cut a connection to a login service.
 //!
 //! The first record of a long session looks like a short connection, and its last like a sample of one.
 
@@ -20,124 +20,237 @@ const LARGE_PACKET_DIVISOR: u32 = 3;
 const IDLE_TIMEOUT_SECONDS: u32 = 90;
 /// Fewer idle connections of a host to one server are taken to be sessions that will resume.
 const MIN_IDLE_COUNT: usize = 3;
+/// The part of the hosts' byte limit that the cache of [`Connections`] may take in addition.
+const CACHE_DIVISOR: usize = 8;
 
 /// The host, the server, its port and the source port.
 type Key<F> = ((<F as AddressFamily>::Host, <F as AddressFamily>::Address, u16), u16);
 
+/// The sum of a connection's records. Their order within an epoch has no effect on it.
 struct Connection<F: AddressFamily> {
-    /// Its first record, with the packet count of all.
+    /// A record, with SYN if any has it, and with the packet count of all.
     login: Login<FamilyObservation<F>>,
     large_packet_count: u32,
-    /// The values of the clock at its first and at its latest record.
+    /// The values of the clock when it became open, and at its latest record.
     start_time: u32,
     time: u32,
-    /// Whether its records have SYN, and neither FIN nor RST.
-    is_open: bool,
-    /// Whether its records have SYN, and it has not counted.
-    may_count: bool,
+    has_ack: bool,
+    has_end: bool,
+    /// Whether one of its records looks like a whole connection.
+    has_whole_record: bool,
+    /// Whether its start arrived in a later epoch than its end, so that other records may be pending.
+    is_reordered: bool,
+    is_counted: bool,
+}
+
+/// The effect of a record on its host's attempts.
+pub enum AttemptChange<F: AddressFamily> {
+    /// A short connection, or a record that may be a sample of one.
+    Add(Login<FamilyObservation<F>>),
+    /// A connection that was added, and is no longer short.
+    Remove(Login<FamilyObservation<F>>),
 }
 
 impl<F: AddressFamily> Connection<F> {
     fn from_record(login: Login<FamilyObservation<F>>, time: u32) -> Self {
         let large_packet_count =
             if login.has_large_packets() { login.observation.sampled_packets } else { 0 };
-        let (is_open, may_count) = (login.has_start() && !login.has_end(), login.has_start());
-        Self { login, large_packet_count, start_time: time, time, is_open, may_count }
+        let mut connection = Self {
+            login,
+            large_packet_count,
+            start_time: time,
+            time,
+            has_ack: login.has_ack(),
+            has_end: login.has_end(),
+            has_whole_record: false,
+            is_reordered: false,
+            is_counted: false,
+        };
+        // Without a duration, nothing shows that a timeout has ended the record.
+        let is_untimed = login.observation.duration_millis == 0 && connection.is_short();
+        connection.has_whole_record =
+            login.has_start() && login.has_ack() && (login.has_end() || is_untimed);
+        connection
     }
 
-    fn append_record(&mut self, record: &Self) {
-        let packet_count = self.login.observation.sampled_packets;
-        self.login.observation.sampled_packets =
-            packet_count.saturating_add(record.login.observation.sampled_packets);
+    fn merge_record(&mut self, record: &Self) {
+        let was_open = self.is_open();
+        let packet_count = self.get_packet_count().saturating_add(record.get_packet_count());
+        if record.login.has_start() && !self.login.has_start() {
+            self.is_reordered = self.has_end && self.time < record.time;
+            self.login = record.login;
+        }
+        self.login.observation.sampled_packets = packet_count;
         self.large_packet_count = self.large_packet_count.saturating_add(record.large_packet_count);
         self.time = record.time;
-        self.is_open &= !record.login.has_end();
+        self.has_ack |= record.has_ack;
+        self.has_end |= record.has_end;
+        self.has_whole_record |= record.has_whole_record;
+        if !was_open {
+            self.start_time = record.time;
+        }
+    }
+
+    fn get_packet_count(&self) -> u32 {
+        self.login.observation.sampled_packets
+    }
+
+    fn is_open(&self) -> bool {
+        self.login.has_start() && self.has_ack && !self.is_complete()
+    }
+
+    fn is_complete(&self) -> bool {
+        self.has_whole_record || self.login.has_start() && self.has_end
     }
 
     fn is_short(&self) -> bool {
-        let packet_count = self.login.observation.sampled_packets;
-        LOGIN_PACKETS.contains(&packet_count.into())
+        let packet_count = self.get_packet_count();
+        self.has_ack
+            && LOGIN_PACKETS.contains(&packet_count.into())
             && self.large_packet_count <= packet_count / LARGE_PACKET_DIVISOR
     }
 
-    /// Returns whether it can still count, or a later record could be mistaken for a sample.
-    fn needs_entry(&self) -> bool {
-        let packet_count = u64::from(self.login.observation.sampled_packets);
-        self.login.may_be_sampled() || self.is_open && packet_count <= *LOGIN_PACKETS.end()
+    /// Returns whether `record` is of another connection with the same ports. SYN alone does not show
+    /// that, because an exporter may repeat a flow's earlier flags in each of its records.
+    fn is_replaced_by(&self, record: &Self) -> bool {
+        self.is_complete()
+            && record.login.has_start()
+            && (self.time < record.time || self.is_counted && record.has_whole_record)
     }
 
-    /// Returns the connection if it is short, and at most once.
+    /// Returns whether it can count without a further record, or a later record could be mistaken for
+    /// a sample.
+    fn needs_entry(&self) -> bool {
+        self.login.may_be_sampled() && !self.has_whole_record
+            || self.is_open() && u64::from(self.get_packet_count()) <= *LOGIN_PACKETS.end()
+    }
+
+    /// Returns the connection if it is short, and has not counted.
     fn take_short_login(&mut self) -> Option<Login<FamilyObservation<F>>> {
-        (self.is_short() && mem::take(&mut self.may_count)).then_some(self.login)
+        (self.is_short() && !mem::replace(&mut self.is_counted, true)).then_some(self.login)
+    }
+
+    fn take_change(&mut self) -> Option<AttemptChange<F>> {
+        if !self.is_short() {
+            mem::take(&mut self.is_counted).then_some(AttemptChange::Remove(self.login))
+        } else if self.has_whole_record || self.is_complete() && !self.is_reordered {
+            self.take_short_login().map(AttemptChange::Add)
+        } else {
+            None
+        }
     }
 }
 
 #[derive(Default)]
-pub struct Connections<F: AddressFamily>(HashMap<Key<F>, Connection<F>>);
+pub struct Connections<F: AddressFamily> {
+    /// The connections that meet [`Connection::needs_entry`]. They share the limit of the hosts.
+    entries: HashMap<Key<F>, Connection<F>>,
+    /// The others: those without a start or an ACK, and the long and the ended ones. Each SYN of a
+    /// scan makes one, so they have a limit of their own, and displace no host.
+    cache: HashMap<Key<F>, Connection<F>>,
+}
 
 impl<F: AddressFamily> Connections<F> {
-    /// Returns the short connection that `login` is or ends, or `login` if it may be a sample of one.
-    /// While `is_full`, it follows no further connection.
+    /// While `is_full`, it follows no further connection that needs an entry. `byte_limit` is that of
+    /// the hosts.
     pub fn add_record(
         &mut self,
         login: Login<FamilyObservation<F>>,
         time: u32,
         is_full: bool,
-    ) -> Option<Login<FamilyObservation<F>>> {
+        byte_limit: usize,
+        rules: &Rules,
+    ) -> Option<AttemptChange<F>> {
         let Observation { host, destination, port, sampled_packets, .. } = login.observation;
         let key = ((host, destination, port), login.source_port);
-        let mut record = Connection::from_record(login, time);
-        if login.has_start() {
-            // Without a duration, nothing shows that a timeout has ended the record.
-            if login.has_end() || login.observation.duration_millis == 0 && record.is_short() {
-                return record.take_short_login();
+        let record = Connection::from_record(login, time);
+        let entry = self.entries.remove(&key);
+        let admits_entry = !is_full || entry.is_some();
+        let known = entry.or_else(|| self.cache.remove(&key));
+        let mut connection = match known.filter(|it| !it.is_replaced_by(&record)) {
+            Some(mut connection) => {
+                connection.merge_record(&record);
+                connection
             }
-        } else if let Some(connection) = self.0.get_mut(&key) {
-            connection.append_record(&record);
-            let short_login = if login.has_end() { connection.take_short_login() } else { None };
-            if !connection.needs_entry() {
-                self.0.remove(&key);
+            None if login.has_start() || !login.may_be_sampled() => record,
+            None if sampled_packets <= MAX_SAMPLE_PACKETS && !login.has_large_packets() => {
+                return Some(AttemptChange::Add(login));
             }
-            return short_login;
-        } else if sampled_packets <= MAX_SAMPLE_PACKETS && !login.has_large_packets() {
-            return login.may_be_sampled().then_some(login);
-        } else if login.observation.sampling_interval > 1 {
-            return None;
+            None if login.observation.sampling_interval > 1 => return None,
+            None => record,
+        };
+        let change = connection.take_change();
+        if !connection.needs_entry() {
+            self.limit_cache(byte_limit / CACHE_DIVISOR, time, rules);
+            self.cache.insert(key, connection);
+        } else if admits_entry {
+            self.entries.insert(key, connection);
         }
-        if !is_full && record.needs_entry() {
-            self.0.insert(key, record);
-        }
-        None
+        change
     }
 
-    /// Returns the short, idle connections to each server to which their host has [`MIN_IDLE_COUNT`] such,
-    /// and left another one open in the epoch before `clock`.
+    /// At `byte_limit`, evicts the idle connections, and then the smallest until at most half remain.
+    /// Without the records of a large one, its other records could add up to a short connection.
+    fn limit_cache(&mut self, byte_limit: usize, time: u32, rules: &Rules) {
+        let max_count = byte_limit / size_of::<(Key<F>, Connection<F>)>();
+        if self.cache.len() < max_count {
+            return;
+        }
+        let (idle_epochs, mut min_packet_count) = (get_idle_epochs(rules), 1_u64);
+        while self.cache.len() > max_count / 2 {
+            self.cache.retain(|_, it| {
+                time - it.time <= idle_epochs
+                    && u64::from(it.get_packet_count()) >= min_packet_count
+            });
+            min_packet_count *= 2;
+        }
+    }
+
+    /// Returns the short, idle connections that were reordered, and those to each server to which their
+    /// host has [`MIN_IDLE_COUNT`] open ones, and left another one open in the epoch before `clock`.
     pub fn expire_connections(
         &mut self,
         clock: u32,
         rules: &Rules,
     ) -> Vec<Login<FamilyObservation<F>>> {
-        let idle_epochs = IDLE_TIMEOUT_SECONDS.div_ceil(rules.epoch_seconds);
-        self.0.retain(|_, it| clock - it.time < rules.window_epochs.max(2 * idle_epochs));
-        self.0.shrink_to(4 * self.0.len());
-        let new = self.0.iter().filter(|(_, it)| it.is_open && clock - it.start_time == 1);
+        let idle_epochs = get_idle_epochs(rules);
+        let is_idle = |it: &Connection<F>| clock - it.time > idle_epochs;
+        for table in [&mut self.entries, &mut self.cache] {
+            table.retain(|_, it| clock - it.time < rules.window_epochs.max(2 * idle_epochs));
+            table.shrink_to(4 * table.len());
+        }
+        let new = self.entries.iter().filter(|(_, it)| it.is_open() && clock - it.start_time == 1);
         let servers: HashSet<_> = new.map(|(&(server, _), _)| server).collect();
-        let mut idle = Vec::from_iter(self.0.iter_mut().filter(|((server, _), it)| {
-            it.is_open && clock - it.time > idle_epochs && it.is_short() && servers.contains(server)
+        let mut idle = Vec::from_iter(self.entries.iter_mut().filter(|((server, _), it)| {
+            it.is_open() && is_idle(it) && it.is_short() && servers.contains(server)
         }));
         idle.sort_unstable_by_key(|&(key, _)| key);
-        idle.chunk_by_mut(|(a, _), (b, _)| a.0 == b.0)
-            .filter(|connections| connections.len() >= MIN_IDLE_COUNT)
-            .flatten()
-            .filter_map(|(_, connection)| connection.take_short_login())
-            .collect()
+        let mut logins = Vec::from_iter(
+            idle.chunk_by_mut(|(a, _), (b, _)| a.0 == b.0)
+                .filter(|connections| connections.len() >= MIN_IDLE_COUNT)
+                .flatten()
+                .filter_map(|(_, connection)| connection.take_short_login()),
+        );
+        let all = self.entries.iter_mut().chain(&mut self.cache);
+        let mut reordered =
+            Vec::from_iter(all.filter(|(_, it)| it.is_reordered && !it.is_counted && is_idle(it)));
+        reordered.sort_unstable_by_key(|&(key, _)| key);
+        logins.extend(reordered.into_iter().filter_map(|(_, it)| it.take_short_login()));
+        logins
     }
 
     pub fn retain_hosts(&mut self, is_retained: impl Fn(u64) -> bool) {
-        self.0.retain(|&((host, ..), _), _| is_retained(host.into()));
+        for table in [&mut self.entries, &mut self.cache] {
+            table.retain(|&((host, ..), _), _| is_retained(host.into()));
+        }
     }
 
+    /// Excludes the cache.
     pub fn count_bytes(&self) -> usize {
-        self.0.len() * size_of::<(Key<F>, Connection<F>)>()
+        self.entries.len() * size_of::<(Key<F>, Connection<F>)>()
     }
+}
+
+fn get_idle_epochs(rules: &Rules) -> u32 {
+    IDLE_TIMEOUT_SECONDS.div_ceil(rules.epoch_seconds)
 }

@@ -38,7 +38,7 @@ use crate::table::{Detail, Table};
 use crate::voter::Voter;
 use attempt::{Attempt, AttemptKind, TrailingWindow};
 use candidate::{CAPACITY_FACTOR, Candidate, get_min_attempt_count};
-use connections::Connections;
+use connections::{AttemptChange, Connections};
 use early_hosts::EarlyHosts;
 use isolated_syns::IsolatedSyns;
 use spoofed_range::compute_attempt_floor;
@@ -177,9 +177,18 @@ impl<F: AddressFamily> UsedSpace<F> {
 
     pub fn add_login(&mut self, login: Login<FamilyObservation<F>>, rules: &Rules) {
         let is_full = self.estimate_byte_count() >= self.limits[1];
-        match self.connections.add_record(login, self.clock, is_full) {
-            Some(login) => self.add_login_attempt(login, rules),
-            None => self.overflow_count += usize::from(is_full),
+        match self.connections.add_record(login, self.clock, is_full, self.limits[1], rules) {
+            Some(AttemptChange::Add(login)) => self.add_login_attempt(login, rules),
+            Some(AttemptChange::Remove(login)) => self.remove_login_attempt(login),
+            None => self.overflow_count += usize::from(is_full && login.has_ack()),
+        }
+    }
+
+    fn remove_login_attempt(&mut self, login: Login<FamilyObservation<F>>) {
+        let row = Row::<F>::from_probe(&{ login.observation });
+        let key = Attempt::new(row, Some(login.source_port), self.clock).get_key();
+        if let Some(candidate) = self.candidates.get_mut(&row.get_host()) {
+            candidate.attempts.retain(|attempt| attempt.get_key() != key);
         }
     }
 

@@ -29,6 +29,7 @@ mod scenario;
 mod setting_changes;
 mod settings;
 mod small_spoofing;
+mod split_connections;
 mod spoofing;
 mod traffic;
 mod used_space;

@@ -13,8 +13,8 @@ use sodalis_sketch::{Level, Service};
 use crate::traffic::*;
 
 const HOST: IpAddr = IpAddr::V4(Ipv4Addr::new(45, 1, 2, 3));
-const FIN: u8 = 0x01;
-const RST: u8 = 0x04;
+pub const FIN: u8 = 0x01;
+pub const RST: u8 = 0x04;
 
 /// Returns an unsampled SYN to used address `index`.
 fn create_attempt(source: IpAddr, index: u16, port: u16) -> FlowRecord {
@@ -32,7 +32,12 @@ fn create_pings(indices: Range<u16>) -> Vec<FlowRecord> {
     create_scan(indices, 8 << 8).into_iter().map(convert).collect()
 }
 
-fn create_login(server_index: u16, connection_index: u16, flags: u8, packets: u64) -> FlowRecord {
+pub fn create_login(
+    server_index: u16,
+    connection_index: u16,
+    flags: u8,
+    packets: u64,
+) -> FlowRecord {
     FlowRecord {
         src_port: Some(30_000 + connection_index),
         tcp_flags: Some(flags),
@@ -42,11 +47,11 @@ fn create_login(server_index: u16, connection_index: u16, flags: u8, packets: u6
     }
 }
 
-fn is_reported(member: &mut Member, records: impl IntoIterator<Item = FlowRecord>) -> bool {
+pub fn is_reported(member: &mut Member, records: impl IntoIterator<Item = FlowRecord>) -> bool {
     list_sources(&member.run_epoch(records).report).contains(&"45.1.2.0/24".into())
 }
 
-fn list_reported_epochs(
+pub fn list_reported_epochs(
     epoch_count: u16,
     mut create_records: impl FnMut(u16) -> Vec<FlowRecord>,
 ) -> Vec<u16> {

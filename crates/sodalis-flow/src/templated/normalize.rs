@@ -14,9 +14,11 @@ use crate::decoder::Output;
 pub(super) const NORMALIZED_FIELDS: [Field; 7] =
     [FirewallEvent, NatEvent, ReversePackets, ReverseBytes, SynCount, PacketLength, PostPackets];
 
+const TCP_SYN: u8 = 0x02;
+const TCP_PSH: u8 = 0x08;
 const TCP_ACK: u8 = 0x10;
 const FLAG_COUNTERS: [(Field, u8); 4] =
-    [(FinCount, 0x01), (SynCount, 0x02), (RstCount, 0x04), (AckCount, TCP_ACK)];
+    [(FinCount, 0x01), (SynCount, TCP_SYN), (RstCount, 0x04), (AckCount, TCP_ACK)];
 /// The value of `firewallEvent` for a packet that created no flow.
 const FLOW_DENIED: u64 = 3;
 /// The value of `biflowDirection` if the destination is the initiator.
@@ -62,6 +64,7 @@ impl SetContext<'_> {
                 );
                 let semantics = Semantics { stage, has_total_packets, has_total_bytes };
                 let times = self.convert_times(&record, output.arrival_unix_millis);
+                let stated_packets = record.packets.unwrap_or(0);
                 let reduction = flows.reduce_record(key, semantics, times, &mut record);
                 output.counters.evicted_flows += std::mem::take(&mut flows.evicted_count);
                 match reduction {
@@ -88,6 +91,7 @@ impl SetContext<'_> {
                     }
                     _ => {}
                 }
+                clear_repeated_syn(&mut record, stated_packets);
             }
             output.records.push(record);
         }
@@ -132,6 +136,20 @@ impl SetContext<'_> {
 /// The packets that count of a first total whose increase is unknown: enough for the scan rule, and for
 /// the flood rule to take the flow for a stream.
 pub(super) const MAX_UNTIMED_TOTAL: u64 = 8;
+
+/// The flags of a running total may cover its whole flow. So the rest of a long connection, to which
+/// `record` was reduced from `stated_packets`, would look like a whole short one. SYN stays if at most
+/// [`MAX_UNTIMED_TOTAL`] packets were removed, because their record may have had no flags.
+fn clear_repeated_syn(record: &mut FlowRecord, stated_packets: u64) {
+    let removed_packets = stated_packets.saturating_sub(record.packets.unwrap_or(0));
+    // Without data, the flags may be those of a SYN or SYN-ACK flood.
+    if let Some(flags) = record.get_tcp_flags()
+        && flags & (TCP_PSH | TCP_ACK) == TCP_PSH | TCP_ACK
+        && removed_packets > MAX_UNTIMED_TOTAL
+    {
+        record.tcp_flags = Some(flags & !TCP_SYN);
+    }
+}
 
 /// Returns `None` for an event that describes no packet, such as an alert or a NAT's port block.
 fn read_stage(view: RecordView, record: &FlowRecord) -> Option<Stage> {

@@ -128,3 +128,20 @@ fn flags_and_bytes_follow_from_related_elements() {
     let record = TestDecoder::create_for_member().decode_flow(&fields)[0];
     assert_eq!((record.tcp_flags, record.bytes), (Some(0x12), Some(180)));
 }
+
+#[test]
+fn rest_of_a_long_connection_has_no_syn() {
+    // The cumulative flags, the totals, and the flags after decoding.
+    for (flags, totals, expected) in [
+        (0x1b, [7, 900], [0x1b, 0x1b]),
+        (0x1b, [880, 900], [0x19, 0x19]),
+        (0x12, [880, 900], [0x12, 0x12]),
+        (0x02, [880, 900], [0x02, 0x02]),
+    ] {
+        let mut decoder = TestDecoder::create_for_member();
+        let decoded = totals.map(|total| {
+            decoder.decode_flow(&[(4, 1, 6), (6, 1, flags), (86, 8, total)])[0].tcp_flags.unwrap()
+        });
+        assert_eq!(decoded, expected, "flags={flags:#x}, totals={totals:?}");
+    }
+}

@@ -1,0 +1,145 @@
+//! Connections to a login service that an exporter splits into several records.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZeroU32;
+
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use sodalis_flow::FlowRecord;
+
+use crate::traffic::*;
+use crate::used_space::{FIN, RST, create_login, is_reported, list_reported_epochs};
+
+const ECN_FLAGS: u8 = 0xc0;
+
+fn create_record(connection_index: u16, flags: u8, packet_count: u64) -> FlowRecord {
+    FlowRecord {
+        sampling_interval: NonZeroU32::new(1),
+        duration_millis: Some(if packet_count > 1 { 1000 } else { 0 }),
+        ..create_login(connection_index % 20, connection_index, flags, packet_count)
+    }
+}
+
+/// Returns the flags of each packet of a connection.
+fn draw_packets(rng: &mut SeededRng, packet_count: usize) -> Vec<u8> {
+    let mut packets = vec![PSH | ACK; packet_count];
+    packets[0] = [SYN, SYN | ECN_FLAGS][rng.random_range(0..2)];
+    packets[packet_count - 1] = [FIN | ACK, RST | ACK, RST][rng.random_range(0..3)];
+    packets
+}
+
+/// Returns the flags and the packet count of each record.
+fn split_packets(rng: &mut SeededRng, mut packets: &[u8], is_cumulative: bool) -> Vec<(u8, u64)> {
+    let (mut records, mut flags) = (Vec::new(), 0);
+    let max_length = [1, 4, 20, 1000][rng.random_range(0..4)];
+    while !packets.is_empty() {
+        let length = if rng.random_ratio(1, 4) { 1 } else { rng.random_range(1..=max_length) };
+        let (head, tail) = packets.split_at(length.min(packets.len()));
+        flags = head.iter().fold(if is_cumulative { flags } else { 0 }, |all, it| all | it);
+        records.push((flags, head.len() as u64));
+        packets = tail;
+    }
+    records
+}
+
+#[test]
+fn split_connections_have_the_verdict_of_whole_ones() {
+    for seed in 0..300 {
+        let mut rng = SeededRng::seed_from_u64(seed);
+        let (is_cumulative, short_count) = (rng.random(), rng.random_range(15..=16));
+        let (mut whole_records, mut split_records) = (Vec::new(), Vec::new());
+        for index in 0..40 {
+            let counts = if index < short_count { [11, 12, 30, 60] } else { [10, 61, 80, 300] };
+            let packet_count = counts[rng.random_range(0..4)];
+            let packets = draw_packets(&mut rng, packet_count);
+            let flags = packets.iter().fold(0, |all, it| all | it);
+            whole_records.push(create_record(index, flags, packet_count as u64));
+            let records = split_packets(&mut rng, &packets, is_cumulative).into_iter();
+            split_records.extend(records.map(|(flags, count)| create_record(index, flags, count)));
+        }
+        split_records.shuffle(&mut rng);
+        let verdicts = [whole_records, split_records]
+            .map(|records| is_reported(&mut Member::default(), records));
+        assert_eq!(verdicts, [short_count == 16; 2], "seed={seed}");
+    }
+}
+
+/// Returns the epochs that report `connection_count` new connections an epoch. Each has `records`, given
+/// as the delay in epochs, the flags and the packet count.
+fn list_epochs_of_records(connection_count: u16, records: &[(u16, u8, u64)]) -> Vec<u16> {
+    list_reported_epochs(40, |epoch_index| {
+        // Without an established record, the SYNs of the first epoch would be a scan.
+        let https_record = FlowRecord { dst_port: Some(443), ..create_record(0, PSH | ACK, 20) };
+        let due_records = records.iter().filter(|record| record.0 <= epoch_index);
+        (due_records.flat_map(|&(delay, flags, packet_count)| {
+            let first_index = connection_count * (epoch_index - delay);
+            (first_index..first_index + connection_count)
+                .map(move |index| create_record(index, flags, packet_count))
+        }))
+        .chain(vec![https_record; connection_count.into()])
+        .collect()
+    })
+}
+
+#[test]
+fn long_sessions_are_no_brute_force_across_epochs() {
+    const DATA: u8 = PSH | ACK;
+    for (connection_count, records) in [
+        (20, &[(0, SYN | DATA, 450), (1, SYN | DATA, 430), (2, SYN | FIN | DATA, 20)][..]),
+        (20, &[(0, SYN | DATA, 15), (1, SYN | DATA, 40), (2, SYN | FIN | DATA, 20)]),
+        (20, &[(0, FIN | DATA, 900), (2, SYN | DATA, 15)]),
+        (20, &[(0, DATA, 900), (1, SYN | DATA, 15), (2, FIN | ACK, 2)]),
+        (20, &[(0, FIN | ACK, 2), (1, SYN | DATA, 15), (7, DATA, 900)]),
+        (20, &[(0, SYN, 1), (1, DATA, 900), (2, FIN | DATA, 20)]),
+        (4, &[(0, SYN | DATA, 15), (1, FIN | ACK, 2), (3, DATA, 900)]),
+    ] {
+        assert_eq!(list_epochs_of_records(connection_count, records), [0; 0], "{records:?}");
+    }
+}
+
+/// Until the last record, the records are those of brute force that an active timeout cuts.
+#[test]
+#[should_panic(expected = "sessions with a late middle record are reported")]
+fn sessions_with_a_late_middle_record_are_no_brute_force() {
+    let records = [(0, SYN | PSH | ACK, 15), (1, FIN | ACK, 2), (2, PSH | ACK, 900)];
+    let epochs = list_epochs_of_records(16, &records);
+    assert!(epochs.is_empty(), "sessions with a late middle record are reported: {epochs:?}");
+}
+
+#[test]
+fn split_brute_force_is_reported_across_epochs() {
+    for (records, first_epoch) in [
+        (&[(0, SYN, 1), (1, FIN | PSH | ACK, 19)][..], 1),
+        (&[(0, SYN | PSH | ACK, 8), (1, SYN | FIN | PSH | ACK, 8)], 1),
+        (&[(0, SYN | PSH | ACK, 19), (1, RST, 1)], 1),
+        (&[(0, FIN | PSH | ACK, 19), (1, SYN, 1)], 11),
+        (&[(0, SYN, 1), (1, PSH | ACK, 19)], 13),
+    ] {
+        let expected = Vec::from_iter(first_epoch..40);
+        assert_eq!(list_epochs_of_records(20, records), expected, "{records:?}");
+    }
+}
+
+#[test]
+fn duplicate_of_a_whole_connection_does_not_make_it_long() {
+    let record = (0, SYN | FIN | PSH | ACK, 40);
+    assert_eq!(list_epochs_of_records(16, &[record; 2]), Vec::from_iter(0..40));
+}
+
+#[test]
+fn scan_of_login_ports_evicts_no_long_session() {
+    let scanner = IpAddr::V4(Ipv4Addr::new(46, 1, 2, 3));
+    let create_scan_record = |index: u32| FlowRecord {
+        src_addr: scanner,
+        src_port: Some(index as u16),
+        ..create_record((index >> 16) as u16, SYN, 1)
+    };
+    let create_records =
+        |flags, packet_count| (0..20).map(move |index| create_record(index, flags, packet_count));
+    let records = create_records(SYN | PSH | ACK, 900)
+        .chain((0..1 << 20).map(create_scan_record))
+        .chain(create_records(SYN | FIN | PSH | ACK, 20));
+    let report = Member::default().run_epoch(records).report;
+    assert!(!list_sources(&report).contains(&"45.1.2.0/24".into()));
+    assert!(!report.activity.is_incomplete);
+}

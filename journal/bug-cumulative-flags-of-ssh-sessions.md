@@ -1,0 +1,11 @@
+# Long SSH sessions with cumulative TCP flags counted as brute force
+
+- **Found by:** An independent model that checked the clients.
+- **Symptom:** A client with 20 sessions of 900 packets was blocked if each running total had the flags of its whole flow.
+- **Cause:** Every record with SYN started a new connection. The last one, with SYN, FIN and an increase of 20 packets, looked like a whole one.
+- **Fix:** A record with SYN joins the connection with its ports, unless that has ended. Long connections stay in a cache for that purpose. The decoder also clears SYN in the increase of a total
+  with data, which covers a restart and a session that outlives the cache.
+- **Cost:** The cache takes up to an eighth of the hosts' secret limit in addition. Two exporters of the same cut connection now double its packets.
+  Deltas with cumulative flags still look whole if the gateway lacks all their earlier records.
+- **Test:** `split_connections_have_the_verdict_of_whole_ones`, `long_sessions_are_no_brute_force_across_epochs` and `scan_of_login_ports_evicts_no_long_session` in `sodalis-detect/tests/detection/split_connections.rs`,
+  `rest_of_a_long_connection_has_no_syn` in `sodalis-flow/tests/decoding/normalization.rs`, and `reproductions/clients/cumulative-flags-list-long-ssh-sessions.py`.
