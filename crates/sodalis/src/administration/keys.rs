@@ -12,10 +12,10 @@ use sodalis_host::{IfExists, write_private_file};
 use sodalis_host::{parse_file, parse_private_file, read_toml_file};
 use sodalis_net::certificates::{create_authority, issue_certificates};
 use sodalis_net::tls::Credentials;
-use sodalis_protocol::{Configuration, Digest, Name, Party, PublicKey, SigningKey};
+use sodalis_protocol::{Configuration, Consortium, Digest, Name, Party, PublicKey, SigningKey};
 use zeroize::Zeroizing;
 
-use super::proposal::Proposal;
+use super::proposal::{Proposal, ProposalSignature, find_base};
 
 const PUBLIC_FILE_FORMAT: u32 = 1;
 
@@ -126,15 +126,16 @@ impl KeyDirectory {
     /// Records that the party signs `proposal`. Fails if it has signed another version with one of
     /// its numbers: the group that signs last could complete both.
     ///
-    /// An abandoned version may differ from the recorded one if both other groups have signed,
-    /// as `signed_by_others`, proposals that differ from it too. One of them is honest, so nobody can
-    /// complete the recorded one. That holds only because a record never changes.
+    /// An abandoned version may differ from the recorded one if both other signers of the recorded one
+    /// have signed, as `signed_by_others`, proposals that differ from it too. One of them is honest,
+    /// so nobody can complete the recorded one. That holds only because a record never changes.
     ///
     /// Keeps a copy of `proposal`, without which the operators could not abandon it.
     pub fn record_signed_proposal(
         &self,
         proposal: &Proposal,
-        signed_by_others: [Option<&Proposal>; 2],
+        signed_by_others: [Option<ProposalSignature>; 2],
+        history: Option<&Consortium>,
     ) -> anyhow::Result<()> {
         let mut records = Vec::new();
         for configuration in proposal.list_versions() {
@@ -155,12 +156,17 @@ impl KeyDirectory {
                 let is_different =
                     |it: &Configuration| it.version == version && it.compute_hash() != signed;
                 ensure!(
-                    (signed_by_others.iter())
-                        .all(|other| other.is_some_and(|it| it.list_versions().any(is_different))),
+                    signed_by_others.iter().all(|other| {
+                        other.is_some_and(|it| it.proposal.list_versions().any(is_different))
+                    }),
                     "the proposal abandons another version {version} than {signed}, which this \
                      group has signed; sign last, because `--after` needs the signatures of both \
                      other groups, on this proposal or on a `--rival` without {signed}"
                 );
+                let recorded = read_signed_version(&get_copy_path(signed), signed)?;
+                for other in signed_by_others.iter().flatten() {
+                    check_signer(other, &recorded, history)?;
+                }
             }
             records.push((get_copy_path(fingerprint), proposal.encode_file()?, IfExists::Replace));
             if signed.is_none() {
@@ -191,6 +197,35 @@ impl KeyDirectory {
         keys.sort();
         Ok(keys)
     }
+}
+
+/// Returns the version with `fingerprint` from the copy of a signed proposal at `path`.
+fn read_signed_version(path: &Path, fingerprint: Digest) -> anyhow::Result<Configuration> {
+    let proposal = path.exists().then(|| Proposal::read_file(path)).transpose()?;
+    let mut versions = proposal.iter().flat_map(Proposal::list_versions);
+    versions.find(|it| it.compute_hash() == fingerprint).cloned().with_context(|| {
+        format!("`--after` needs the signed proposal {fingerprint}; copy it to {}", path.display())
+    })
+}
+
+/// Fails unless `other` is signed with the key that `recorded` needs. A group and its successor have
+/// separate records, so a signature of one says nothing about what the other signs.
+fn check_signer(
+    other: &ProposalSignature,
+    recorded: &Configuration,
+    history: Option<&Consortium>,
+) -> anyhow::Result<()> {
+    let (group, fingerprint) = (other.group, recorded.compute_hash());
+    let base = find_base(history, recorded)
+        .with_context(|| format!("the history lacks the base of {fingerprint}"))?;
+    let key = recorded.get_approving_key(group, Some(base));
+    ensure!(
+        key.is_valid_signature(other.proposal.configuration.compute_hash(), &other.signature),
+        "in `--after`, the signature of group {group} is invalid for the key {key}, with which \
+         {fingerprint} can be completed; an earlier key's or a successor's does not count, so \
+         `--abandon` that proposal, which this group has signed"
+    );
+    Ok(())
 }
 
 fn read_secret(path: &Path) -> anyhow::Result<Zeroizing<String>> {

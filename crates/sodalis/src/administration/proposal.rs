@@ -7,7 +7,9 @@ use anyhow::{Context, bail, ensure};
 use jiff::Timestamp;
 use sodalis_net::tls::TrustStore;
 use sodalis_protocol::config::{GroupConfiguration, MemberConfiguration};
-use sodalis_protocol::{Configuration, Consortium, Digest, Epoch, GroupId, Name, Party, PerGroup};
+use sodalis_protocol::{
+    Configuration, Consortium, Digest, Epoch, GroupId, Name, Party, PerGroup, Signature,
+};
 use toml::{Table, Value};
 
 use super::keys::PublicFile;
@@ -37,6 +39,17 @@ impl Proposal {
         self.abandoned.iter().chain([&self.configuration])
     }
 
+    /// Reads a proposal without checking it against a history.
+    pub fn read_file(path: &Path) -> anyhow::Result<Self> {
+        let mut table: Table = sodalis_host::read_toml_file(path)?;
+        let abandoned = table.remove(ABANDONED_KEY).map_or(Ok(Vec::new()), Value::try_into);
+        let describe_error = || format!("{} is not a proposal", path.display());
+        Ok(Self {
+            abandoned: abandoned.with_context(describe_error)?,
+            configuration: table.try_into().with_context(describe_error)?,
+        })
+    }
+
     pub fn encode_file(&self) -> anyhow::Result<String> {
         #[derive(serde::Serialize)]
         struct ProposalFile<'a> {
@@ -63,6 +76,14 @@ impl Proposal {
         }
         print_differences(&self.configuration, history)
     }
+}
+
+/// A group's unverified signature on a proposal, from `sign --after`.
+#[derive(Clone, Copy)]
+pub struct ProposalSignature<'a> {
+    pub group: GroupId,
+    pub proposal: &'a Proposal,
+    pub signature: Signature,
 }
 
 /// What a proposal changes.
@@ -234,13 +255,7 @@ fn apply_settings(configuration: &Configuration, settings: Table) -> anyhow::Res
 
 /// Reads a proposal, and checks that it can follow `history`.
 pub fn read_proposal(path: &Path, history: Option<&Consortium>) -> anyhow::Result<Proposal> {
-    let mut table: Table = sodalis_host::read_toml_file(path)?;
-    let abandoned = table.remove(ABANDONED_KEY).map_or(Ok(Vec::new()), Value::try_into);
-    let describe_error = || format!("{} is not a proposal", path.display());
-    let mut proposal = Proposal {
-        abandoned: abandoned.with_context(describe_error)?,
-        configuration: table.try_into().with_context(describe_error)?,
-    };
+    let mut proposal = Proposal::read_file(path)?;
     // An abandoned proposal may have been completed and installed since.
     proposal
         .abandoned

@@ -16,8 +16,8 @@ use sodalis_protocol::{
 
 use crate::administration::keys::{KeyDirectory, PublicFile};
 use crate::administration::proposal::{
-    Changes, Proposal, check_issuing_authority, create_proposal, find_base, print_differences,
-    read_proposal,
+    Changes, Proposal, ProposalSignature, check_issuing_authority, create_proposal, find_base,
+    print_differences, read_proposal,
 };
 
 #[derive(clap::Args)]
@@ -138,10 +138,11 @@ pub fn run_command(Arguments { consortium: path, action }: Arguments) -> anyhow:
             }
             let rivals: Vec<_> =
                 rival.iter().map(|path| read_proposal(path, history)).collect::<Result<_, _>>()?;
-            let signed = find_signed_proposals(&after, &proposal, &rivals, history)?;
+            let signed = find_signed_proposals(&after, &proposal, &rivals)?;
             keys.record_signed_proposal(
                 &proposal,
                 file.group.get_others().map(|group| signed[group]),
+                history,
             )?;
             write_private_file(&output, &toml::to_string(&file)?, IfExists::Replace)
         }
@@ -256,27 +257,19 @@ fn check_member_keys(
 }
 
 /// Returns which of `proposal` and `rivals` each group has signed, by the signature files `paths`.
-/// The keys are those that approve `proposal`, because a rival may name any for a successor.
 fn find_signed_proposals<'a>(
     paths: &[PathBuf],
     proposal: &'a Proposal,
     rivals: &'a [Proposal],
-    history: Option<&Consortium>,
-) -> anyhow::Result<PerGroup<Option<&'a Proposal>>> {
-    let base = find_base(history, &proposal.configuration);
+) -> anyhow::Result<PerGroup<Option<ProposalSignature<'a>>>> {
     let mut signed = PerGroup::default();
     for path in paths {
         let SignatureFile { group, fingerprint, signature } = read_toml_file(path)?;
-        let key = proposal.configuration.get_approving_key(group, base);
         let name = path.display();
         let mut candidates = rivals.iter().chain([proposal]);
-        let candidate = (candidates.find(|it| it.configuration.compute_hash() == fingerprint))
+        let proposal = (candidates.find(|it| it.configuration.compute_hash() == fingerprint))
             .with_context(|| format!("{name} signs another proposal; name that with `--rival`"))?;
-        ensure!(
-            key.is_valid_signature(fingerprint, &signature),
-            "{name}: the signature of group {group} is invalid"
-        );
-        signed[group] = Some(candidate);
+        signed[group] = Some(ProposalSignature { group, proposal, signature });
     }
     Ok(signed)
 }

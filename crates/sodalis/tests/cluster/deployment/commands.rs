@@ -179,6 +179,143 @@ fn operator_does_not_leave_a_proposal_that_a_faulty_one_can_complete() {
     }
 }
 
+/// Group a signs `first`. Group c and b's successor d sign `next`, which abandons `abandoned`.
+fn set_up_handover(abandoned: &str) -> Guide {
+    let guide = set_up_operators();
+    propose_version(&guide, "first", "--start-in 2h");
+    propose_version(&guide, "rival", "--start-in 3h");
+    sign_proposal(&guide, "a", "first", "").unwrap();
+    create_successor(&guide, "b", "d");
+    let options =
+        format!("../d/keys/public.toml --replace-group b --start-in 4h --abandon ../{abandoned}");
+    propose_version(&guide, "next", &options);
+    for party in ["c", "d"] {
+        sign_proposal(&guide, party, "next", "").unwrap();
+    }
+    guide
+}
+
+#[test]
+fn after_option_needs_the_signature_of_a_replaced_group_and_not_its_successor() {
+    let guide = set_up_handover("rival");
+    let options = "../d/keys/public.toml --replace-group b --start-in 5h --abandon ../next";
+    propose_version(&guide, "later", options);
+    sign_proposal(&guide, "d", "later", "").unwrap();
+    for options in ["--after ../next.c ../next.d", "--after ../next.c ../later.d --rival ../later"]
+    {
+        let error = sign_proposal(&guide, "a", "next", options).unwrap_err();
+        assert!(error.contains("successor's does not count"), "{error}");
+    }
+    sign_proposal(&guide, "b", "rival", "").unwrap();
+    sign_proposal(&guide, "a", "next", "--after ../next.c ../rival.b --rival ../rival").unwrap();
+    assert_eq!(assemble_history(&guide, "next").get_latest().version, 3);
+}
+
+#[test]
+fn handover_abandons_a_half_signed_proposal() {
+    let guide = set_up_handover("first");
+    sign_proposal(&guide, "a", "next", "").unwrap();
+    assert_eq!(assemble_history(&guide, "next").get_latest().version, 3);
+}
+
+#[test]
+#[should_panic(expected = "successor's does not count")]
+fn operators_that_have_signed_different_proposals_replace_a_lost_group() {
+    let guide = set_up_handover("rival");
+    sign_proposal(&guide, "c", "rival", "").unwrap();
+    sign_proposal(&guide, "a", "next", "--after ../next.c ../next.d").unwrap();
+}
+
+/// Creates the keys of `successor` for `group`, with the group's history and without its records.
+fn create_successor(guide: &Guide, group: &str, successor: &str) {
+    let script = format!(
+        "cp -r ../{group} ../{successor}; cd ../{successor}; rm -rf keys/signed-v1; sodalis keys rotate"
+    );
+    guide.try_script(group, &script, &[]).unwrap();
+}
+
+#[test]
+fn after_option_needs_the_successor_of_a_handover_that_the_group_has_signed() {
+    let guide = set_up_operators();
+    create_successor(&guide, "b", "d");
+    let handover = "../d/keys/public.toml --replace-group b";
+    propose_version(&guide, "first", &format!("{handover} --start-in 2h"));
+    propose_version(&guide, "rival", "--start-in 3h");
+    propose_version(&guide, "next", "--start-in 4h --abandon ../rival");
+    for (party, name) in [("a", "first"), ("b", "next"), ("c", "next")] {
+        sign_proposal(&guide, party, name, "").unwrap();
+    }
+    // Group c could complete the handover without b.
+    let error = sign_proposal(&guide, "a", "next", "--after ../next.b ../next.c").unwrap_err();
+    assert!(error.contains("group b is invalid"), "{error}");
+    propose_version(&guide, "other", &format!("{handover} --start-in 5h"));
+    sign_proposal(&guide, "d", "other", "").unwrap();
+    sign_proposal(&guide, "a", "next", "--after ../other.d ../next.c --rival ../other").unwrap();
+}
+
+#[test]
+fn after_option_does_not_count_the_replaced_group_of_an_earlier_base_version() {
+    let guide = set_up_operators();
+    create_successor(&guide, "b", "d");
+    let options = "../d/keys/public.toml --replace-group b --start-in 2h";
+    let fingerprint = propose_version(&guide, "handover", options);
+    for party in ["a", "c", "d"] {
+        sign_proposal(&guide, party, "handover", "").unwrap();
+    }
+    assemble_history(&guide, "handover");
+    let install =
+        format!("sodalis consortium install ../handover.toml --fingerprint {fingerprint}");
+    for party in ["a", "b", "c", "d"] {
+        guide.try_script(party, &install, &[]).unwrap();
+    }
+    propose_version(&guide, "first", "--start-in 3h");
+    propose_version(&guide, "rival", "--start-in 4h");
+    propose_version(&guide, "next", "--start-in 5h --base-version 1 --abandon ../rival");
+    for (party, name) in [("a", "first"), ("d", "first"), ("b", "next"), ("c", "next")] {
+        sign_proposal(&guide, party, name, "").unwrap();
+    }
+    let error = sign_proposal(&guide, "a", "next", "--after ../next.b ../next.c").unwrap_err();
+    assert!(error.contains("group b is invalid"), "{error}");
+}
+
+#[test]
+fn after_option_needs_the_file_of_a_proposal_that_was_signed_without_a_copy() {
+    let guide = set_up_operators();
+    let first = propose_version(&guide, "first", "--start-in 2h");
+    propose_version(&guide, "rival", "--start-in 3h");
+    propose_version(&guide, "next", "--start-in 4h --abandon ../rival");
+    for (group, name) in [("a", "first"), ("b", "next"), ("c", "next")] {
+        sign_proposal(&guide, group, name, "").unwrap();
+    }
+    let copy_path = format!("keys/signed-v1/{first}.toml");
+    for script in [format!("rm {copy_path}"), format!("cp ../rival {copy_path}")] {
+        guide.try_script("a", &script, &[]).unwrap();
+        let error = sign_proposal(&guide, "a", "next", "--after ../next.b ../next.c").unwrap_err();
+        assert!(error.contains(&copy_path), "{error}");
+    }
+    guide.try_script("a", &format!("cp ../first {copy_path}"), &[]).unwrap();
+    sign_proposal(&guide, "a", "next", "--after ../next.b ../next.c").unwrap();
+}
+
+/// A known issue: the two handovers have only the faulty group a in common.
+#[test]
+#[should_panic(expected = "the history has forked")]
+fn groups_that_each_sign_the_handover_of_the_other_do_not_fork_the_history() {
+    let guide = set_up_operators();
+    let histories = [["b", "d", "c"], ["c", "e", "b"]].map(|[group, successor, remaining]| {
+        create_successor(&guide, group, successor);
+        let name = format!("without-{group}");
+        let options = format!("../{successor}/keys/public.toml --replace-group {group}");
+        propose_version(&guide, &name, &format!("{options} --start-in 2h"));
+        for party in ["a", successor, remaining] {
+            sign_proposal(&guide, party, &name, "").unwrap();
+        }
+        guide.try_script("a", "rm -r keys/signed-v1", &[]).unwrap();
+        assemble_history(&guide, &name)
+    });
+    histories[0].check_consistency(&histories[1]).expect("the history has forked");
+}
+
 /// Lets the operators sign the proposal of `arguments`, and installs it for them and member `m1`.
 fn agree_on_version(guide: &Guide, arguments: &str) {
     let run_command = |party, arguments: &str| {
