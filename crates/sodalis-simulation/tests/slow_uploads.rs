@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use rayon::prelude::*;
 use sodalis_protocol::GroupId;
 use sodalis_protocol::submission::compute_explicit_component;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
+use sodalis_simulation::faults::Fault;
 use sodalis_simulation::world::run_simulation;
 
 /// Runs `test` after two healthy epochs. No epoch may fail or leave out a healthy member.
@@ -62,4 +64,27 @@ fn stall_of_one_connection_to_each_of_two_groups_leaves_out_no_member() {
             gateway.conditions.send_modify(|it| it.stalled_bulk_addresses.clear());
         });
     });
+}
+
+/// A leader's short restart changes no roster, so only a report of its missing shards gets them sent again.
+#[test]
+fn restart_of_each_leader_during_the_uploads_leaves_out_no_member() {
+    let list_violations = |offset_millis: i64| {
+        let report = run_simulation(0, async |world| {
+            let shape = ClusterShape { member_count: 7, learner_count: 1, voter_count: 3 };
+            let cluster = Cluster::start_with_capacity(&world, shape, ClusterOptions::default());
+            cluster.wait_for_result(TestConsortium::FIRST_EPOCH).await;
+            let epoch = cluster.get_current_epoch();
+            cluster.sleep_until_offset(offset_millis).await;
+            let restart_node = async |group| {
+                let leader = cluster.find_leader(group).unwrap();
+                Fault::Kill.inject_into(&leader, Duration::from_millis(20)).await;
+            };
+            join_all(GroupId::ALL.map(restart_node)).await;
+            cluster.check_promises(epoch..epoch + 1).await;
+        });
+        report.violations.into_iter().map(move |it| format!("offset_millis={offset_millis}: {it}"))
+    };
+    let offsets = (0..20).into_par_iter().map(|index| 250 + 2 * index);
+    assert_eq!(offsets.flat_map_iter(list_violations).collect::<Vec<_>>(), [""; 0]);
 }

@@ -185,8 +185,15 @@ impl AcceptanceTask {
         let mut backoff = client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         loop {
             match client.call_rpc(&peer, &request, CHECK_TIMEOUT).await {
-                Ok(missing_shards) if missing_shards.is_empty() => return,
-                Ok(missing_shards) => self.progress.missing_shards.lock().extend(missing_shards),
+                Ok(missing_shards) => {
+                    // An outdated report would make the gateway send a shard that has arrived.
+                    let mut reported = self.progress.missing_shards.lock();
+                    reported.retain(|shard| !request.shards.contains(shard));
+                    if missing_shards.is_empty() {
+                        return;
+                    }
+                    reported.extend(missing_shards);
+                }
                 Err(error) => {
                     tracing::debug!(peer.address, %error, "cannot check a submission's shards");
                     backoff.wait_before_retry().await;

@@ -19,6 +19,7 @@ use sodalis_net::{CallError, Router};
 use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::{Epoch, Name};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use acceptance::Acceptance;
 use milestones::Milestones;
@@ -35,6 +36,7 @@ struct Ingest {
     milestones: Milestones,
     /// The submissions whose header this node has received.
     acceptances: Mutex<BTreeMap<Epoch, BTreeMap<Name, Vec<Acceptance>>>>,
+    start_time: Instant,
 }
 
 /// Adds the procedures for uploads, and starts their task.
@@ -51,6 +53,7 @@ pub fn start_ingest(
         stages: stages.clone(),
         milestones: Milestones::start_task(context, tasks),
         acceptances: Mutex::default(),
+        start_time: Instant::now(),
     });
     router.add_route_with_attachments(&ingest, |ingest, caller, request, blobs| {
         ingest.serve_upload(caller, request, blobs).map_ok(|holder| (holder, Vec::new()))

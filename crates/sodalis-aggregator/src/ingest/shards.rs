@@ -1,18 +1,19 @@
 //! An evaluator's side of an upload: it receives shards, and confirms them against a header.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
-use sodalis_net::timeouts::{CATCH_UP_TIMEOUT, COPY_TIMEOUT};
+use sodalis_net::timeouts::{CATCH_UP_TIMEOUT, COPY_TIMEOUT, MIN_POLL_DURATION};
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::epoch::Placement;
 use sodalis_protocol::member_api::UploadShard;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::submission::SubmissionHeader;
-use sodalis_protocol::{Digest, Name, Party};
-use tokio::time::timeout;
+use sodalis_protocol::{Digest, Epoch, Name, Party};
+use tokio::time::{Instant, timeout};
 
 use super::Ingest;
 use crate::context::create_peer;
@@ -31,7 +32,7 @@ impl Rpc for ForwardShard {
 }
 
 /// Hands an evaluator a verified header, and returns those of `shards` that it still lacks after
-/// [`CATCH_UP_TIMEOUT`].
+/// at most [`CATCH_UP_TIMEOUT`].
 #[derive(Serialize, Deserialize)]
 pub struct CheckShards {
     pub header: Arc<SubmissionHeader>,
@@ -96,11 +97,12 @@ impl Ingest {
         CheckShards { header, submission_id, mut shards, must_be_durable }: CheckShards,
     ) -> Result<Vec<usize>, CallError> {
         let (shares, member) = (self.store.get_epoch_shares(header.epoch), &header.member);
-        shares.insert_header(submission_id, &header);
+        let header_time = shares.insert_header(submission_id, &header);
         let arrivals = join_all(
             shards.iter().map(|&shard| shares.wait_for_shard(member, submission_id, shard)),
         );
-        let Ok(arrived) = timeout(CATCH_UP_TIMEOUT, arrivals).await else {
+        let wait_duration = self.compute_shard_wait(header.epoch, header_time);
+        let Ok(arrived) = timeout(wait_duration, arrivals).await else {
             shards.retain(|&shard| shares.find_shard(member, submission_id, shard).is_none());
             return match shards.is_empty() {
                 true => Err(CallError::from_unavailability("the shards arrived at the timeout")),
@@ -114,5 +116,21 @@ impl Ingest {
             self.supply_standbys(&shares, submission_id, &arrived).await?;
         }
         Ok(Vec::new())
+    }
+
+    /// Returns how long a check waits before it reports missing shards.
+    ///
+    /// A gateway's header moves between nodes sooner than [`CATCH_UP_TIMEOUT`]. All checks therefore
+    /// end at multiples of one interval after `header_time`, including that of its current node.
+    fn compute_shard_wait(&self, epoch: Epoch, header_time: Instant) -> Duration {
+        // The previous process may have acknowledged the shards, which then come only on demand.
+        let has_started_after_close = (self.context.compute_time_since_close(epoch))
+            .is_ok_and(|time_since_close| self.start_time.elapsed() < time_since_close);
+        let interval = match has_started_after_close {
+            true => MIN_POLL_DURATION + self.context.compute_load_allowance(),
+            false => CATCH_UP_TIMEOUT,
+        };
+        let phase_nanos = header_time.elapsed().as_nanos() % interval.as_nanos();
+        interval - Duration::from_nanos(phase_nanos as u64)
     }
 }

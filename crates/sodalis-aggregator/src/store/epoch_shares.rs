@@ -37,8 +37,8 @@ pub struct EpochShares {
 #[derive(Default)]
 struct MemberShares {
     explicit_component: usize,
-    /// By submission id.
-    headers: BTreeMap<Digest, Arc<SubmissionHeader>>,
+    /// By submission id, with the time of their first arrival.
+    headers: BTreeMap<Digest, (Arc<SubmissionHeader>, Instant)>,
     /// By shard index.
     shards: BTreeMap<usize, Vec<Arc<CheckedShard>>>,
 }
@@ -60,7 +60,7 @@ pub struct TooManyUploads {
 
 impl MemberShares {
     fn find_shard(&self, submission_id: Digest, shard: usize) -> Option<SubmittedShard> {
-        let header = self.headers.get(&submission_id)?;
+        let (header, _) = self.headers.get(&submission_id)?;
         let id = header.shard_ids.get(shard)?;
         let found = self.shards.get(&shard)?.iter().find(|known| known.input.id == id.0)?;
         Some((header.clone(), found.clone()))
@@ -122,13 +122,18 @@ impl EpochShares {
         result
     }
 
-    /// Keeps `header`, whose digest is `submission_id`.
-    pub fn insert_header(&self, submission_id: Digest, header: &Arc<SubmissionHeader>) {
+    /// Keeps `header`, whose digest is `submission_id`. Returns the time of its first arrival.
+    pub fn insert_header(&self, submission_id: Digest, header: &Arc<SubmissionHeader>) -> Instant {
+        let mut arrival_time = Instant::now();
         if let Some(shares) = self.members.get(&header.member) {
             shares.send_if_modified(|shares| {
-                shares.headers.insert(submission_id, header.clone()).is_none()
+                let is_new = !shares.headers.contains_key(&submission_id);
+                let entry = shares.headers.entry(submission_id);
+                arrival_time = entry.or_insert((header.clone(), arrival_time)).1;
+                is_new
             });
         }
+        arrival_time
     }
 
     pub fn find_shard(&self, member: &Name, id: Digest, shard: usize) -> Option<SubmittedShard> {
