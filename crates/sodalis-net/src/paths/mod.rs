@@ -25,6 +25,10 @@ use monitor::Path;
 
 use crate::{CallError, Message, Peer, Request, Router};
 
+/// The payload of a probe and of its answer. It fills a packet, so that a path which drops only large
+/// packets is silent to probes too.
+pub const PROBE_PADDING_LENGTH: usize = 1500;
+
 /// One way to reach `peer`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Route {
@@ -66,7 +70,7 @@ impl Route {
 pub trait Links: Send + Sync + 'static {
     async fn send_on_route(&self, route: &Route, request: Request) -> Result<Message, CallError>;
 
-    /// Returns once the peer itself has answered on `route`.
+    /// Returns once the peer itself has answered on `route`, with [`PROBE_PADDING_LENGTH`] bytes each way.
     async fn probe_route(&self, route: &Route) -> Result<(), CallError>;
 
     /// Starts to connect, unless there is a connection.

@@ -106,7 +106,7 @@ impl CallTable {
 
     pub async fn send_ping(&self) -> Result<(), CallError> {
         let start = |state: &mut State, call_id| {
-            self.queue.push_notice(Outgoing::create_frame(FrameKind::Ping, call_id, &()));
+            self.queue.push_notice(Outgoing::create_padded_frame(FrameKind::Ping, call_id));
             self.expect_frame(state);
         };
         self.run_call(start).await.map(drop)

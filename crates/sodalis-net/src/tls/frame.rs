@@ -16,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::task::coop::consume_budget;
 
 use super::threads::Workload;
+use crate::paths::PROBE_PADDING_LENGTH;
 use crate::{CallError, Message, Peer};
 
 pub const HEADER_LENGTH: usize = 13;
@@ -30,7 +31,7 @@ pub enum FrameKind {
     Open = 3,
     /// The server's first frame, with its [`Window`].
     Window = 4,
-    /// Asks the server for a `Pong` with the same call id.
+    /// Asks the server for a `Pong` with the same call id and length of padding.
     Ping = 5,
     Pong = 6,
     /// Tells the server to drop a request, its handler and its response.
@@ -106,8 +107,8 @@ impl FrameHeader {
             (2, 1..=MAX_PAYLOAD_LENGTH) => FrameKind::Data,
             (3, 1..=MAX_PAYLOAD_LENGTH) => FrameKind::Open,
             (4, 1..=MAX_PAYLOAD_LENGTH) => FrameKind::Window,
-            (5, 0) => FrameKind::Ping,
-            (6, 0) => FrameKind::Pong,
+            (5, 0 | PROBE_PADDING_LENGTH) => FrameKind::Ping,
+            (6, 0 | PROBE_PADDING_LENGTH) => FrameKind::Pong,
             (7, 0) => FrameKind::Cancel,
             _ => {
                 let cause = format!("invalid frame of kind {kind} and length {length}");

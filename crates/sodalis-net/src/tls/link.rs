@@ -196,7 +196,10 @@ impl LinkTask {
                 }
                 None => header.skip_payload(reader).await?,
             },
-            FrameKind::Pong => self.calls.finish_call(header.call_id, Ok(Message::default())),
+            FrameKind::Pong => {
+                header.skip_payload(reader).await?;
+                self.calls.finish_call(header.call_id, Ok(Message::default()));
+            }
             FrameKind::Window => self.calls.set_window(header.read_value(reader).await?),
             FrameKind::Open | FrameKind::Ping | FrameKind::Cancel => {
                 return Err(header.create_unexpected_error());

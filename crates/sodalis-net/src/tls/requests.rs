@@ -176,9 +176,12 @@ impl RequestReader<'_> {
                 request
             }
             FrameKind::Ping => {
-                self.notices
-                    .send_notice(Outgoing::create_frame(FrameKind::Pong, call_id, &()))
-                    .await;
+                header.skip_payload(&mut self.reader).await?;
+                let pong = match header.length {
+                    0 => Outgoing::create_frame(FrameKind::Pong, call_id, &()),
+                    _ => Outgoing::create_padded_frame(FrameKind::Pong, call_id),
+                };
+                self.notices.send_notice(pong).await;
                 None
             }
             FrameKind::Cancel => {

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::frame::{FrameHeader, FrameKind, HEADER_LENGTH, Head, MAX_PAYLOAD_LENGTH};
 use crate::limits::MAX_MESSAGE_BYTES;
+use crate::paths::PROBE_PADDING_LENGTH;
 use crate::timeouts::WRITE_TIMEOUT;
 use crate::{CallError, Message, RateLimiter};
 
@@ -37,7 +38,16 @@ pub struct Outgoing {
 
 impl Outgoing {
     pub fn create_frame(kind: FrameKind, call_id: u64, payload: &impl Serialize) -> Self {
-        let first_frame = Some((kind, encode_value(payload).into()));
+        Self::from_payload(kind, call_id, encode_value(payload).into())
+    }
+
+    /// Returns a `Ping` or `Pong` with [`PROBE_PADDING_LENGTH`] bytes.
+    pub fn create_padded_frame(kind: FrameKind, call_id: u64) -> Self {
+        Self::from_payload(kind, call_id, Bytes::from_static(&[0; PROBE_PADDING_LENGTH]))
+    }
+
+    fn from_payload(kind: FrameKind, call_id: u64, payload: Bytes) -> Self {
+        let first_frame = Some((kind, payload));
         Self { call_id, first_frame, parts: VecDeque::new(), remaining_length: 0, guard: None }
     }
 

@@ -5,7 +5,7 @@ use std::future::pending;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use sodalis_net::paths::{Links, PathSelector, Route};
+use sodalis_net::paths::{Links, PROBE_PADDING_LENGTH, PathSelector, Route};
 use sodalis_net::timeouts::{CONNECT_TIMEOUT, CONNECTION_SILENCE_TIMEOUT, SILENCE_CHECK_INTERVAL};
 use sodalis_net::{CallError, ConnectionFailure, Message, Peer, Request, Transport};
 use sodalis_protocol::rpc::Lane;
@@ -124,7 +124,7 @@ impl Links for SimulatedLinks {
     async fn probe_route(&self, route: &Route) -> Result<(), CallError> {
         self.machine.wait_until_resumed().await;
         let connection = self.get_connection(route, Lane::Control)?;
-        connection.run_until_failure(connection.send_ping()).await
+        connection.run_until_failure(connection.send_ping(PROBE_PADDING_LENGTH)).await
     }
 
     fn prepare_route(&self, route: &Route, lane: Lane) {
@@ -164,10 +164,10 @@ impl Connection {
             if capacity.has_handshakes || find_listener().is_none() {
                 // TCP; and for a tunnel, TLS with the forwarder and its probe of the target.
                 for _ in 1..hops.0.len() {
-                    hops.exchange_packets(Duration::ZERO, true).await?;
+                    hops.exchange_packets(0, Duration::ZERO, true).await?;
                 }
                 find_listener().ok_or(Failure::Reset)?;
-                hops.exchange_packets(capacity.handshake_cpu_time, false).await?;
+                hops.exchange_packets(0, capacity.handshake_cpu_time, false).await?;
             }
             let server = find_listener().ok_or(Failure::Reset)?;
             let quota = server.get_quota(&self.get_client().identity.party);
@@ -212,7 +212,7 @@ impl Connection {
             sleep_until(frame_time + 2 * SILENCE_CHECK_INTERVAL).await;
             if *self.last_frame_time.lock() <= frame_time {
                 self.get_client().wait_until_resumed().await;
-                let ping = Box::pin(wait_for_outcome(self.send_ping()));
+                let ping = Box::pin(wait_for_outcome(self.send_ping(0)));
                 let _ =
                     timeout(CONNECTION_SILENCE_TIMEOUT - 2 * SILENCE_CHECK_INTERVAL, ping).await;
                 let is_paused = self.get_client().conditions.borrow().is_paused;
@@ -224,10 +224,10 @@ impl Connection {
         }
     }
 
-    async fn send_ping(&self) -> Result<(), Failure> {
+    async fn send_ping(&self, padding_length: usize) -> Result<(), Failure> {
         self.wait_for_session().await;
         let cpu_time = self.get_client().world.get_capacity().message_cpu_time;
-        self.directions[0].0.exchange_packets(cpu_time, true).await?;
+        self.directions[0].0.exchange_packets(padding_length, cpu_time, true).await?;
         self.find_server_process().ok_or(Failure::Reset)?;
         *self.last_frame_time.lock() = Instant::now();
         Ok(())

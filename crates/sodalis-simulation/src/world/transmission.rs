@@ -140,16 +140,17 @@ impl Hops {
         Ok(())
     }
 
-    /// Sends one packet there and back. The recipient spends `cpu_time` on it.
+    /// Sends one packet of `payload_bytes` there and back. The recipient spends `cpu_time` on it.
     pub async fn exchange_packets(
         &self,
+        payload_bytes: usize,
         cpu_time: Duration,
         is_control: bool,
     ) -> Result<(), Failure> {
         self.0[0].wait_until_resumed().await;
-        self.wait_for_arrival(self.send_packet(OVERHEAD_BYTES)).await?;
+        self.wait_for_arrival(self.send_packet(OVERHEAD_BYTES + payload_bytes)).await?;
         let reverse = self.reverse_direction();
         reverse.0[0].use_cpu(cpu_time, is_control).await;
-        reverse.wait_for_arrival(reverse.send_packet(OVERHEAD_BYTES)).await
+        reverse.wait_for_arrival(reverse.send_packet(OVERHEAD_BYTES + payload_bytes)).await
     }
 }

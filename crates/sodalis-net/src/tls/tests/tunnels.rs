@@ -1,5 +1,9 @@
 //! A node of group B forwards to the fixture's server. The simulation tests the choice of a path.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use tokio::io::{AsyncRead, AsyncWrite};
+
 use super::*;
 use crate::paths::{Links, NodeAddress};
 
@@ -151,4 +155,53 @@ async fn responses_to_one_caller_leave_the_tunnel_quota_of_another() {
     let results = futures::future::join_all(probes).await;
     assert!(results.iter().any(Result::is_err), "the first caller did not exceed the quota");
     fixture.create_transport(&get_member(1)).links.probe_route(&tunnel).await.unwrap();
+}
+
+/// Copies bytes until one read exceeds `max_length`. TCP delivers nothing after such a lost packet.
+async fn copy_small_packets(
+    mut reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+    max_length: &AtomicUsize,
+) -> std::io::Result<()> {
+    let mut buffer = Vec::with_capacity(1 << 16);
+    while reader.read_buf(&mut buffer).await? > 0 {
+        if buffer.len() > max_length.load(Ordering::Relaxed) {
+            return std::future::pending().await;
+        }
+        writer.write_all(&buffer).await?;
+        buffer.clear();
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn probe_fails_on_a_path_that_drops_large_packets_in_either_direction() {
+    let fixture = Fixture::start_servers(|_| {}).await;
+    let check_direction = async |direction_index: usize| {
+        let (listener, peer) = bind_peer(SERVER).await;
+        let max_lengths = [usize::MAX; 2].map(AtomicUsize::new);
+        let run_proxy = async {
+            let mut incoming = listener.accept().await?.0;
+            let mut outgoing = TcpStream::connect(&fixture.peer.address).await?;
+            let ((from_client, to_client), (from_server, to_server)) =
+                (incoming.split(), outgoing.split());
+            tokio::try_join!(
+                copy_small_packets(from_client, to_server, &max_lengths[0]),
+                copy_small_packets(from_server, to_client, &max_lengths[1]),
+            )
+        };
+        let probe_path = async {
+            let transport = fixture.create_transport(&get_member(direction_index));
+            let route = Route::create_direct(&peer);
+            transport.links.probe_route(&route).await.unwrap();
+            max_lengths[direction_index].store(1400, Ordering::Relaxed);
+            let result = transport.links.probe_route(&route).await;
+            assert_error_contains(result, "no answer to heartbeats");
+        };
+        tokio::select! {
+            () = probe_path => {}
+            Err(error) = run_proxy => panic!("the proxy failed: {error}"),
+        }
+    };
+    join_all([0, 1].map(check_direction)).await;
 }
