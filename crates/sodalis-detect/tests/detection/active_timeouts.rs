@@ -106,14 +106,28 @@ fn epoch_after_a_rise_keeps_its_whole_record() {
     }
 }
 
-#[test]
-fn light_flows_keep_their_rate_at_an_active_timeout_of_7_s() {
+/// Returns whether 90 senders of 1,000 packets a second get votes in an epoch with two exports 7 s
+/// apart. Each export has 7 samples of a sender, in records of `packets`.
+fn has_votes_for_light_flows(packets: u64, duration_seconds: u32) -> bool {
     let mut member = Member::create_plain();
     run_idle_epochs(&mut member, 20);
     member.counter.set_epoch(Epoch(0), 10);
-    let senders = create_senders(Vector::Syn, 45, 90, 700);
-    let records = [1, 8].map(|end| senders.iter().map(move |it| create_timed_record(*it, 7, end)));
-    assert!(list_hosts(&run_records(&mut member, records.into_iter().flatten())).is_empty());
+    let senders = create_senders(Vector::Syn, 45, 90, 100 * packets).repeat(7 / packets as usize);
+    let records = [1, 8]
+        .map(|end| senders.iter().map(move |it| create_timed_record(*it, duration_seconds, end)));
+    !list_hosts(&run_records(&mut member, records.into_iter().flatten())).is_empty()
+}
+
+#[test]
+fn light_flows_keep_their_rate_at_an_active_timeout_of_7_s() {
+    assert!(!has_votes_for_light_flows(7, 7));
+}
+
+/// Known issue: no period has been measured, and two pulses of a flood leave the same records.
+#[test]
+#[should_panic(expected = "single samples are a flood")]
+fn single_samples_that_are_exported_every_7_s_are_no_flood() {
+    assert!(!has_votes_for_light_flows(1, 0), "single samples are a flood");
 }
 
 /// Returns the indices of the epochs with a flood. From epoch 10 on, `sender_count` senders of 1,000

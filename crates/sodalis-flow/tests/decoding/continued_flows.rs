@@ -224,3 +224,30 @@ fn short_flood_without_times_counts_in_its_epoch() {
     let records = decoder.decode_at(5, &encode_flow(&[(2, 4, 2_000_000), (7, 2, 2)]));
     assert!(records[0].duration_millis <= Some(10_000), "the flood is spread over a minute");
 }
+
+/// Known issue: a connection that reuses its ports once leaves the same two records.
+#[test]
+#[should_panic(expected = "two records do not show the timeout")]
+fn two_records_without_times_show_the_active_timeout() {
+    let mut decoder = TestDecoder::create_for_member();
+    let mut decode_flow = |seconds, port| {
+        list_rates(&decoder.decode_at(seconds, &encode_flow(&[(2, 4, 600), (7, 2, port)])))
+    };
+    decode_flow(0, 1);
+    assert_eq!(decode_flow(10, 1), [(600, 10)]);
+    assert_eq!(decode_flow(10, 2), [(600, 10)], "two records do not show the timeout");
+}
+
+/// Known issue: the same in a file.
+#[test]
+#[should_panic(expected = "two records do not show the timeout")]
+fn two_records_of_a_file_without_times_show_the_active_timeout() {
+    let exports = [(0, 1), (0, 2), (1, 1)].map(|(seconds, port)| {
+        let mut message = encode_ipfix(&encode_flow(&[(2, 4, 600), (7, 2, port)]));
+        message[4..8].copy_from_slice(&(EXPORT_SECONDS + seconds).to_be_bytes());
+        message
+    });
+    let records = read_with_policy("a.ipfix", &exports.concat(), parse_policy(&[])).unwrap();
+    let durations = Vec::from_iter(records.iter().map(|record| record.duration_millis));
+    assert_eq!(durations, [Some(1000); 3], "two records do not show the timeout");
+}
