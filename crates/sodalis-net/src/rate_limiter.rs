@@ -35,6 +35,12 @@ impl RateLimiter {
         self.find_resume_time(now)
     }
 
+    /// Undoes the consumption of `amount`.
+    pub fn refund_amount(&mut self, amount: f64) {
+        let duration = Duration::from_secs_f64(amount / self.amount_per_second);
+        self.due_time = self.due_time.checked_sub(duration).unwrap_or(self.due_time);
+    }
+
     /// Returns the amount that the rate has yet to restore at `now`.
     pub fn get_outstanding_amount(&self, now: Instant) -> f64 {
         (self.due_time - now).as_secs_f64() * self.amount_per_second

@@ -198,6 +198,8 @@ assert_increasing!(BODY_WAIT_DURATION.saturating_mul(3), RECENT_BODY_TIMEOUT, OL
 pub const MIN_POLL_DURATION: Duration = from_millis(200);
 /// Lengthens that poll in a large consortium, so that a group gets at most 500 polls a second.
 pub const POLL_DURATION_PER_MEMBER: Duration = from_millis(2);
+/// After the seal deadline, that poll grows to this length.
+pub const MAX_OVERDUE_POLL_DURATION: Duration = from_millis(800);
 /// A gateway polls another node if the answer is this late. It doubles with each timeout.
 pub const MIN_POLL_RESPONSE_TIMEOUT: Duration = from_millis(200);
 pub const MAX_POLL_RESPONSE_TIMEOUT: Duration = from_millis(4_000);
@@ -236,7 +238,12 @@ pub const SHARE_RELOAD_TIMEOUT: Duration = from_millis(2_500);
 assert_increasing!(CATCH_UP_TIMEOUT, SHARE_RELOAD_TIMEOUT, SHARE_LOSS_TIMEOUT);
 /// A gateway that has sent a shard four times sends it again on demand, at most this often.
 pub const SHARD_RESEND_INTERVAL: Duration = from_millis(4_000);
-assert_increasing!(SHARD_RESEND_INTERVAL.saturating_add(CATCH_UP_TIMEOUT), SHARE_LOSS_TIMEOUT);
+assert_increasing!(
+    SHARD_RESEND_INTERVAL
+        .saturating_add(CATCH_UP_TIMEOUT)
+        .saturating_add(MAX_OVERDUE_POLL_DURATION),
+    SHARE_LOSS_TIMEOUT
+);
 /// An evaluator sends its findings again if the group has not voted after this long.
 pub const REPORT_TIMEOUT: Duration = from_millis(5_000);
 /// Sessions start this long before their epoch's close, or half an epoch if that is shorter.

@@ -278,6 +278,31 @@ fn caller_with_a_lossy_link_of_its_own_asks_few_forwarders() {
 }
 
 #[test]
+fn searches_for_the_dead_nodes_of_a_group_share_one_budget() {
+    run_as_member(async |network| {
+        let world = &network.caller[0].world;
+        let addresses = Vec::from_iter((1..=12).map(|number| format!("dead{number}.invalid:1")));
+        let create_node =
+            |address: &String| NodeAddress { address: address.clone(), is_forwarder: false };
+        network.client.set_group_nodes(GroupId::A, addresses.iter().map(create_node));
+        let call_node = async |address: &String| {
+            let peer = Peer { party: Party::Group(GroupId::A), address: address.clone() };
+            for _ in 0..300 {
+                let _ = network.client.call_rpc(&peer, &Upload, Duration::from_secs(2)).await;
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        futures::future::join_all(addresses.iter().map(call_node)).await;
+        let traffic = world.get_traffic();
+        let probes = traffic.values().filter_map(|by_method| by_method.get(ProbeTarget::METHOD));
+        let call_count: usize = probes.map(|it| it.call_count).sum();
+        // A search asks two groups. Each node has a first one, and all share 3 and 0.4 a second.
+        let expected = 2 * addresses.len()..=2 * (addresses.len() + 3 + 12);
+        assert!(expected.contains(&call_count), "{call_count} requests to forwarders in 30 s");
+    });
+}
+
+#[test]
 fn faulty_forwarders_cannot_withhold_a_call_from_a_working_direct_path() {
     run_as_member(async |network| {
         let partition = LinkFault::Partition.inject_between(

@@ -6,12 +6,17 @@ use sodalis_base::{GroupId, Party, PerGroup};
 use tokio::time::Instant;
 
 use super::Route;
-use crate::Peer;
 use crate::timeouts::MAX_TUNNEL_SEARCH_INTERVAL;
+use crate::{Peer, RateLimiter};
 
 /// Joins any two nodes whose groups are each connected, and both have a link to one node of the
 /// third: one forwarder in each group.
 const MAX_FORWARDER_COUNT: usize = GroupId::ALL.len();
+
+/// The budget of repeated searches that find no tunnel, for all nodes of one group. It exceeds what one
+/// dead node takes, and keeps a stopped or overloaded group from drawing that for each of its nodes.
+const FAILED_SEARCHES_PER_SECOND: f64 = 0.4;
+const FAILED_SEARCH_BURST_COUNT: f64 = 3.0;
 
 /// A node from its group's roster or configured endpoints.
 #[derive(Clone, Debug)]
@@ -28,6 +33,9 @@ pub struct Directory {
     nodes: PerGroup<BTreeMap<String, bool>>,
     /// When a direct probe of each peer last failed or was too slow.
     failure_times: BTreeMap<Peer, Instant>,
+    /// When a direct probe of each peer last stalled or failed.
+    stall_times: BTreeMap<Peer, Instant>,
+    search_budgets: BTreeMap<Party, RateLimiter>,
     /// The tunnels in use that one more forwarder can extend.
     tunnels: BTreeMap<Peer, Route>,
     /// The gateways that call the nodes at the same time.
@@ -54,6 +62,18 @@ impl Directory {
     /// that, because a process with a lossy link would then keep asking all nodes.
     pub fn record_failure(&mut self, peer: &Peer) {
         self.failure_times.insert(peer.clone(), Instant::now());
+        self.record_stall(peer);
+    }
+
+    /// Like [`Self::record_failure`], only for a tunnel that must not stall.
+    pub fn record_stall(&mut self, peer: &Peer) {
+        self.stall_times.insert(peer.clone(), Instant::now());
+    }
+
+    pub fn get_search_budget(&mut self, target: &Peer) -> &mut RateLimiter {
+        (self.search_budgets.entry(target.party.clone())).or_insert_with(|| {
+            RateLimiter::new(FAILED_SEARCHES_PER_SECOND, FAILED_SEARCH_BURST_COUNT)
+        })
     }
 
     pub fn record_tunnel(&mut self, peer: &Peer, route: Option<&Route>) {
@@ -66,10 +86,18 @@ impl Directory {
     /// Returns the direct route to a forwarder of each group that has one besides `target`, and to a
     /// second one if any. It skips those that this process cannot reach, so an isolated or overloaded
     /// process asks nobody.
-    pub fn select_forwarders(&mut self, target: &Peer, random: u64) -> Vec<(Route, Option<Route>)> {
-        self.failure_times.retain(|_, time| time.elapsed() < MAX_TUNNEL_SEARCH_INTERVAL);
+    pub fn select_forwarders(
+        &mut self,
+        target: &Peer,
+        skips_stalled: bool,
+        random: u64,
+    ) -> Vec<(Route, Option<Route>)> {
+        for times in [&mut self.failure_times, &mut self.stall_times] {
+            times.retain(|_, time| time.elapsed() < MAX_TUNNEL_SEARCH_INTERVAL);
+        }
+        let skipped = if skips_stalled { &self.stall_times } else { &self.failure_times };
         self.select_routes(target, random, |peer| {
-            (!self.failure_times.contains_key(peer)).then(|| Route::create_direct(peer))
+            (!skipped.contains_key(peer)).then(|| Route::create_direct(peer))
         })
     }
 

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::directory::Directory;
 use super::{DegradedPath, Links, ProbeTarget, Route};
 use crate::timeouts::*;
-use crate::{Backoff, Peer, Request};
+use crate::{Backoff, Peer, RateLimiter, Request};
 
 /// A tunnel replaces a working direct path that stalls this often in 16 probes, if 16 of its own do
 /// not stall. With the same loss on both, at any rate, that happens in at most 4% of the comparisons.
@@ -62,14 +62,15 @@ struct SearchSchedule {
 
 impl SearchSchedule {
     /// Returns whether a search may start now. The backoff resets after `max_delay` without a request;
-    /// a fast probe does not reset it, because a path with 50% loss often passes one.
-    fn request_search(&mut self) -> Option<SearchAttempt> {
+    /// a fast probe does not reset it, because a path with 50% loss often passes one. A repeated search
+    /// also draws on `budget`, if there is one.
+    fn request_search(&mut self, budget: Option<&mut RateLimiter>) -> Option<SearchAttempt> {
         let now = Instant::now();
         let last_time = self.last_request_time.replace(now);
         let attempt = if last_time.is_none_or(|time| now - time >= self.max_delay) {
             self.backoff.reset_delay();
             SearchAttempt::First
-        } else if self.next_time <= now {
+        } else if self.next_time <= now && budget.is_none_or(|it| it.try_consume(1.0).is_ok()) {
             SearchAttempt::Repeated
         } else {
             return None;
@@ -91,7 +92,7 @@ enum Search<'a> {
     /// The direct path is silent.
     Outage(SearchAttempt),
     /// The direct path answers, but keeps stalling.
-    Comparison,
+    Comparison(SearchAttempt),
     /// This tunnel has failed or stalled.
     Replacement(&'a Route),
 }
@@ -101,7 +102,7 @@ impl Search<'_> {
     fn get_fast_probe_count(self) -> usize {
         match self {
             Self::Outage(_) => OUTAGE_PROBE_COUNT,
-            Self::Comparison => SERIES_PROBE_COUNT / 2,
+            Self::Comparison(_) => SERIES_PROBE_COUNT / 2,
             Self::Replacement(_) => 0,
         }
     }
@@ -111,9 +112,13 @@ impl Search<'_> {
     fn allows_chains(self) -> bool {
         match self {
             Self::Outage(attempt) => attempt == SearchAttempt::Repeated,
-            Self::Comparison => false,
+            Self::Comparison(_) => false,
             Self::Replacement(route) => route.forwarders.len() > 1,
         }
+    }
+
+    fn is_repeated(self) -> bool {
+        matches!(self, Self::Outage(attempt) | Self::Comparison(attempt) if attempt == SearchAttempt::Repeated)
     }
 
     /// A suspect starts late, so that a faulty group cannot keep a path by answering first.
@@ -253,8 +258,8 @@ impl Path {
             // A queue causes one run of stalled probes, and loss several.
             let run_count = (stall_bits & !(stall_bits >> 1)).count_ones();
             if run_count > 1 || stall_bits == u8::MAX {
-                let is_due = !self.is_peer_busy() && self.is_comparison_due();
-                return if is_due { self.compare_with_tunnel().await } else { None };
+                let attempt = self.request_search(|state| &mut state.comparisons)?;
+                return self.compare_with_tunnel(attempt).await;
             }
             sleep(MIN_RETRY_DELAY).await;
         }
@@ -277,10 +282,9 @@ impl Path {
             }
         };
         let search = async {
-            if self.is_peer_busy() {
-                return None;
-            }
-            let attempt = self.state.lock().outage_searches.request_search()?;
+            // Paths that fall silent together must not search through each other.
+            self.record_reachability(None);
+            let attempt = self.request_search(|state| &mut state.outage_searches)?;
             let tunnel = self.open_tunnel(Search::Outage(attempt)).await?;
             // The peer may just have started or resumed.
             sleep(2 * MIN_RETRY_DELAY).await;
@@ -294,7 +298,7 @@ impl Path {
     }
 
     /// Returns a tunnel that does not stall during a time in which the direct path keeps stalling.
-    async fn compare_with_tunnel(&self) -> Option<Route> {
+    async fn compare_with_tunnel(&self, attempt: SearchAttempt) -> Option<Route> {
         let confirm_stalls = async {
             let mut stall_count = 0;
             for _ in 0..SERIES_PROBE_COUNT / 2 {
@@ -306,7 +310,7 @@ impl Path {
             }
             Err(())
         };
-        let search = async { self.open_tunnel(Search::Comparison).await.ok_or(()) };
+        let search = async { self.open_tunnel(Search::Comparison(attempt)).await.ok_or(()) };
         let ((), tunnel) = tokio::try_join!(confirm_stalls, search).ok()?;
         Some(tunnel)
     }
@@ -353,18 +357,20 @@ impl Path {
             Some(route)
         };
         let random = self.links.draw_random();
-        let mut forwarders = self.directory.lock().select_forwarders(peer, random);
+        let skips_stalled = matches!(search, Search::Comparison(_));
+        let mut forwarders = self.directory.lock().select_forwarders(peer, skips_stalled, random);
         if search.allows_chains() {
             forwarders.extend(self.directory.lock().select_tunnelled_forwarders(peer, random));
         }
+        let has_forwarder = !forwarders.is_empty();
         let attempts = FuturesUnordered::from_iter(forwarders.into_iter().map(open_through));
         let mut tunnels = attempts.filter_map(std::future::ready);
-        timeout(
-            TUNNEL_SEARCH_TIMEOUT + STALLED_PROBE_DURATION * fast_probe_count as u32,
-            tunnels.next(),
-        )
-        .await
-        .ok()?
+        let duration = TUNNEL_SEARCH_TIMEOUT + STALLED_PROBE_DURATION * fast_probe_count as u32;
+        let tunnel = timeout(duration, tunnels.next()).await.ok().flatten();
+        if search.is_repeated() && (tunnel.is_some() || !has_forwarder) {
+            self.directory.lock().get_search_budget(peer).refund_amount(1.0);
+        }
+        tunnel
     }
 
     /// Sends calls through `route` until it fails or stalls. Returns the tunnel to use next.
@@ -428,7 +434,20 @@ impl Path {
     }
 
     fn is_comparison_due(&self) -> bool {
-        self.state.lock().comparisons.request_search().is_some()
+        self.state.lock().comparisons.request_search(None).is_some()
+    }
+
+    /// Returns whether a search for a first tunnel may start now.
+    fn request_search(
+        &self,
+        get_schedule: impl FnOnce(&mut PathState) -> &mut SearchSchedule,
+    ) -> Option<SearchAttempt> {
+        if self.is_peer_busy() {
+            return None;
+        }
+        let mut directory = self.directory.lock();
+        let budget = directory.get_search_budget(&self.direct.peer);
+        get_schedule(&mut self.state.lock()).request_search(Some(budget))
     }
 
     /// The path to a peer that accepts connections works, and a tunnel's handshake would wait too.
@@ -451,6 +470,8 @@ impl Path {
         // No tunnel through a slower node could pass its probes.
         if round_trip.is_none_or(|round_trip| round_trip > PATH_SILENCE_TIMEOUT) {
             self.directory.lock().record_failure(&self.direct.peer);
+        } else if round_trip > Some(STALLED_PROBE_DURATION) {
+            self.directory.lock().record_stall(&self.direct.peer);
         }
     }
 }

@@ -9,8 +9,8 @@ use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use sodalis_net::timeouts::{
-    MAX_RETRY_DELAY, MIN_POLL_DURATION, MIN_RETRY_DELAY, POLL_DURATION_PER_MEMBER, UPLOAD_TIMEOUT,
-    compute_load_allowance,
+    MAX_OVERDUE_POLL_DURATION, MAX_RETRY_DELAY, MIN_POLL_DURATION, MIN_RETRY_DELAY,
+    POLL_DURATION_PER_MEMBER, UPLOAD_TIMEOUT, compute_load_allowance,
 };
 use sodalis_net::{CallError, Peer, RateLimiter};
 use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShard};
@@ -194,11 +194,15 @@ impl UploadDriver {
 
     /// Returns how long a node may hold a poll, and when the poll times out.
     ///
-    /// A larger consortium is polled less often, so a group's poll rate is bounded. A timeout moves
-    /// the header to a node that repeats its checks, which is urgent only before the `Accept`.
+    /// A larger consortium is polled less often, so a group's poll rate is bounded. So is a group that
+    /// is past its seal deadline. A timeout moves the header to a node that repeats its checks, which
+    /// is urgent only before the `Accept`.
     fn compute_poll_times(&self, response_timeout: Duration) -> (Duration, Duration) {
         let member_count = self.uploader.consortium.get_configuration(self.epoch).members.len();
-        let wait_duration = MIN_POLL_DURATION.max(POLL_DURATION_PER_MEMBER * member_count as u32);
+        let overdue_duration = self.header_time.elapsed().saturating_sub(self.get_seal_deadline());
+        let wait_duration = MIN_POLL_DURATION
+            .max(POLL_DURATION_PER_MEMBER * member_count as u32)
+            .max(MAX_OVERDUE_POLL_DURATION.min(overdue_duration / 2));
         let allowance = compute_load_allowance(member_count) * u32::from(self.is_accepted);
         (wait_duration, wait_duration + response_timeout + allowance)
     }
@@ -229,7 +233,9 @@ impl UploadDriver {
             Action::SendHeader { response_timeout, .. } => {
                 let header = self.header.clone().expect("a poll follows the header");
                 let (wait_duration, timeout) = self.compute_poll_times(response_timeout);
-                let wait_millis = wait_duration.as_millis() as u64;
+                // Shards may be waiting for this poll's success.
+                let is_urgent = self.state.is_group_unavailable();
+                let wait_millis = if is_urgent { 0 } else { wait_duration.as_millis() as u64 };
                 let request = Submit { header, roster_generation, wait_millis };
                 let other_delivery = self.wait_for_other_delivery();
                 async move {

@@ -27,6 +27,10 @@ const BURST_TRANSMISSION_COUNT: u32 = 4;
 /// demand, which shows that it can store the shard.
 const MAX_UNREQUESTED_TRANSMISSION_COUNT: u32 = BURST_TRANSMISSION_COUNT - 1;
 
+/// A group counts as unavailable once it has answered this many polls in a row that it is. One such
+/// answer may concern only its node.
+const MIN_UNAVAILABLE_POLL_COUNT: u32 = 2;
+
 /// The header moves to another node after this many polls. A node that cannot apply its group's log
 /// keeps answering, but never with a newer roster or a receipt.
 const MAX_POLLS_PER_NODE: u64 = 5;
@@ -104,6 +108,8 @@ pub struct GroupUpload {
     acknowledgement_time: Option<Instant>,
     has_relayed: bool,
     poll_index: u64,
+    /// The polls that ended with [`CallError::Unavailable`] since the last that succeeded.
+    unavailable_poll_count: u32,
     /// The node that gets the header, once there is one.
     header_address: Option<String>,
     tried_addresses: BTreeSet<String>,
@@ -144,6 +150,7 @@ impl GroupUpload {
             acknowledgement_time: None,
             has_relayed: false,
             poll_index: 0,
+            unavailable_poll_count: 0,
             header_address: None,
             tried_addresses: BTreeSet::new(),
             response_timeout: MIN_POLL_RESPONSE_TIMEOUT,
@@ -158,6 +165,11 @@ impl GroupUpload {
 
     pub fn get_roster(&self) -> &Arc<Roster> {
         &self.roster
+    }
+
+    /// While this holds, a shard that the group cannot take waits for the next successful poll.
+    pub fn is_group_unavailable(&self) -> bool {
+        self.unavailable_poll_count >= MIN_UNAVAILABLE_POLL_COUNT
     }
 
     /// Follows a newer roster, and redirects the shards that it moves.
@@ -190,6 +202,7 @@ impl GroupUpload {
 
     /// `result` names the node that has the shard.
     pub fn handle_shard_result(&mut self, shard: usize, result: Result<Name, CallError>) {
+        let is_group_unavailable = self.is_group_unavailable();
         let upload = &mut self.shards[shard];
         // Of consecutive connection errors, the first may have carried the shard. The others normally
         // fail to connect, and `reset_count` limits the rest, without delaying a move to another node.
@@ -210,6 +223,9 @@ impl GroupUpload {
                 if let ShardState::InFlight { node, .. } = upload.state.clone() {
                     upload.state = ShardState::Sent { node, poll_index: self.poll_index };
                 }
+            }
+            Err(CallError::Unavailable(_)) if is_group_unavailable => {
+                upload.state = ShardState::Unsent;
             }
             Err(_) if is_reset && upload.reset_count >= BURST_TRANSMISSION_COUNT => {
                 upload.state = ShardState::Unsent;
@@ -237,6 +253,12 @@ impl GroupUpload {
         delay: Duration,
     ) {
         roster.into_iter().for_each(|roster| self.handle_roster(roster));
+        self.unavailable_poll_count = 0;
+        for shard in 0..self.shards.len() {
+            if self.shards[shard].state == ShardState::Unsent {
+                self.route_shard(shard, Duration::ZERO);
+            }
+        }
         for &shard in missing_shards.range(..self.shards.len()) {
             // An acknowledgement during this poll may be newer than the evaluator's report.
             if let ShardState::Sent { poll_index, .. } = self.shards[shard].state
@@ -289,6 +311,7 @@ impl GroupUpload {
         if error.get_class() == ErrorClass::Refused {
             return false;
         }
+        self.unavailable_poll_count += u32::from(matches!(error, CallError::Unavailable(_)));
         self.tried_addresses.extend(self.header_address.take());
         let mut delay = self.backoff.draw_delay();
         if matches!(error, CallError::Timeout(_)) {
@@ -450,6 +473,22 @@ mod tests {
         assert_eq!(take_delays(&mut upload, 1), [SHARD_RESEND_INTERVAL]);
     }
 
+    /// Known issue: to refuse the demand would fail the epoch of a group that has lost the shard.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the gateway sends over 4 times its upload")]
+    async fn group_whose_roster_keeps_changing_gets_four_transmissions_in_an_epoch() {
+        let mut upload = start_upload();
+        deliver_shards(&mut upload);
+        let (deadline, mut transmission_count) = (Instant::now() + Duration::from_secs(10), 1);
+        while let Some(&delay) = change_roster(&mut upload, 1).first()
+            && Instant::now() + delay < deadline
+        {
+            tokio::time::advance(delay).await;
+            transmission_count += 1;
+        }
+        assert!(transmission_count <= 4, "the gateway sends over 4 times its upload");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn consecutive_connection_errors_count_as_one_transmission() {
         let mut upload = start_upload();
@@ -494,6 +533,22 @@ mod tests {
             upload.handle_progress(&[0].into(), None, Duration::ZERO);
         }
         assert_eq!(take_delays(&mut upload, 0), [Duration::ZERO]);
+    }
+
+    #[test]
+    fn unavailable_group_gets_no_shard_again_until_a_poll_succeeds() {
+        let error = CallError::from_unavailability("past the vote deadline");
+        for (failed_poll_count, expected_counts) in [(1, [1, 0]), (2, [0, 1])] {
+            let mut upload = start_upload();
+            for _ in 0..failed_poll_count {
+                upload.handle_header_error(&error);
+            }
+            upload.actions.clear();
+            upload.handle_shard_result(0, Err(error.clone()));
+            let retry_count = take_delays(&mut upload, 0).len();
+            upload.handle_progress(&BTreeSet::new(), None, Duration::ZERO);
+            assert_eq!([retry_count, take_delays(&mut upload, 0).len()], expected_counts);
+        }
     }
 
     #[test]
