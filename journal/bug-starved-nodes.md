@@ -24,3 +24,4 @@ At 80 and 120 competitors, one gateway sent 289 calls in an epoch, one more than
 `starvation` and `clocks-ahead` exceeded that bound of 4 healthy epochs too, by up to a tenth, in 7 of their first 64 seeds. Their bound is therefore 7, which a gateway's resends allow.
 An independent model broke the excess down, and found no busy loop. The bytes are four transmissions to both groups that get more than seeds. The calls, up to 6.3 times the bound,
 are mostly searches for a tunnel to each silent node, with a backoff, then polls and stall reports. Groups stayed below 2.6, so their bound is 4 again.
+Members now [send less](bug-gateway-traffic-in-outages.md), but still exceed 4 at times.

@@ -5,11 +5,17 @@ An independent model that wrote none of these changes judged them.
 | Change | Was the test wrong? | Is the replacement as strict? |
 | --- | --- | --- |
 | [The simulated CPU backlog ends with the starvation](bug-simulated-starvation-outlasts-fault.md) | Yes. Queued work ran at the starved speed after the competitors had gone. | Yes. The remainder is divided by the factor that lengthened it, so no CPU time is forgiven. 150 new seeds pass. |
-| [A member's traffic may be 7 times the bound](bug-starved-nodes.md) in two scenarios, instead of 4 | Yes. A shard's limit is four transmissions and one more in each 4 s, and polls of 200 ms for two open epochs alone exceed 4 times the calls. | No. 7 follows from that limit for bytes, but is fitted for calls. They reached 6.3 in `starvation`, 4.1 without the searches for tunnels, and 2.3 in `clocks-ahead`. No promise bounds them. |
+| [A member's traffic may be 7 times the bound](bug-starved-nodes.md) in two scenarios, instead of 4 | Yes. A shard's limit is four transmissions and one more in each 4 s, and polls of 200 ms for two open epochs alone exceed 4 times the calls. | No. 7 follows from that limit for bytes, but is fitted for calls. They reached 6.3 in `starvation`, 4.1 without the searches for tunnels, and 2.3 in `clocks-ahead`. No promise bounds them. The traffic is now [lower](bug-gateway-traffic-in-outages.md), and the bound of 4 is an expected failure. |
 | [The checker accepts partial members under two groups' wrong clocks](bug-two-groups-clocks-ahead.md) | Yes. The mark is true. | It was not: one node's clock beside any outage excused every member, for the whole fault. Now only a step of most voters in two groups does, in its epoch and the next (`partial_mark_of_a_healthy_member_needs_a_step_of_two_groups_clocks`). |
 | [A node with the installed file takes a started version from one group](bug-version-installed-while-stopped.md) | Yes. It demanded the refusal that split the groups. | Without the file, yes. What replaces the refusal with the file had no test: `refused_file_and_one_group_leave_no_node_with_its_version`. |
 | The set-ups of `damaged-history-names-innocent-host.py`, `ledger-refill-moves-latest-back.py`, `damaged-entry-is-served.py` and `gateway-accepts-other-parties.py` | Yes. They relied on behaviour that other fixes changed. | Yes. Each passes, and still shows its bug on a build without the fix: 00cc225, or 0.2.0 for the last. |
 | [`state` is fixed once the gateway has the result](bug-state-changes-after-final.md) | No. The promise became weaker. | No fix is possible, so it is now a known issue with a test. |
+| [A flood that exceeds a collector's link](bug-flood-marks-slow-link.md) is an expected failure again | No. Its fix was undone for a leak. | Yes. It keeps its workload, limit and assertions, and the README lists it. It ends at its first failure, but `close_does_not_truncate_a_backlog_on_a_working_link` checks the mark on all four links. |
+| [A collector's move](bug-moved-collector.md) is an expected failure again | No. Its fix was undone. | Yes, with one exporter instead of two. The case that must stay partial is in `forged_record_does_not_end_the_mark_of_a_stopped_process`. |
+| [Two tests of the measured timeout](bug-port-reuse-sets-active-timeout.md) got a third record | No. Their answers were true, but one reuse of ports leaves the same records, and not to list is preferred. | No. Nothing showed that a flood stays hidden for one more timeout. `two_records_without_times_show_the_active_timeout` and its twin for files restore both inputs, as expected failures. |
+| [The expected failure for flushes every 7 s](bug-short-flush-period.md) was replaced | No. Its input is ambiguous, but its senders are innocent and still get votes. | Stricter in rates, periods and phases, but only after 100 s of regular flushes. `single_samples_that_are_exported_every_7_s_are_no_flood` is restored, and the README names the first flushes. |
+| A new script's rate was lowered before its first commit | Unknown. The history shows neither the script nor the earlier rate. | If it is `flush-period-gives-false-flood.py`, its 90% of the threshold is the old test's rate. The unit test uses 95%, and also passed at 96% to 99% with a period of 7 s. |
+| [Errors cause three transmissions of a shard](bug-unavailable-group-draws-whole-burst.md), and the unit test expects three instead of four | No, but it stated the policy that the fix changed. | Stricter in both counts and delay. A demand beyond the burst is in `faulty_group_gets_a_burst_of_transmissions_and_then_one_in_each_interval`. |
 
 The old set-up of the large ledger also showed a delay beyond P8: after an outage, two groups with few gateways
 [fail no epoch](bug-late-third-group-fails-future-epochs.md) until the third returns. They cannot tell that from clocks that are ahead.

@@ -1,0 +1,25 @@
+# A gateway sends over 4 times its usual traffic to groups that cannot work
+
+**Reduced, and open.**
+
+- **Found by** the scenarios `starvation` and `clocks-ahead`, whose bound for members [was then raised](changed-fault-tests.md) from 4 to 7.
+- **Causes:** each silent or stalling node had its own searches for a tunnel, mostly through nodes in the same state. Polls kept their period of 200 ms in every late epoch.
+  A group that refused every call got each shard three times.
+- **Fix:** repeated searches that find nothing share a budget for each group, of 3 at once and 0.4 a second. A node is no forwarder as soon as it is silent, and none for a lossy path
+  once it has stalled. After the seal deadline, a poll grows to 0.8 s. Once two polls in a row are refused, refused shards wait for one that succeeds.
+
+  | Seeds 0 to 127, in multiples of a healthy epoch's bound | Before | After |
+  | --- | --- | --- |
+  | `starvation`: seeds over 4 | 7 | 1 |
+  | Most calls, and most bytes | 5.3, 3.8 | 4.1, 3.5 |
+  | Published, failed and withheld epochs | 580, 145, 59 | 584, 154, 57 |
+  | `clocks-ahead`: seeds over 4 | 2 | 1 |
+  | Most calls, and most bytes | 2.2, 4.3 | 2.3, 4.3 |
+  | Published and withheld epochs | 458, 259 | 471, 252 |
+
+  The same seed draws other faults after a change, so the two columns' epochs are separate samples.
+- **Cost:** beside several dead nodes of its group, a path whose first search has failed waits longer for the next. A late epoch's lost shard is demanded up to 0.6 s later.
+- **Open:** a step of the clocks puts two epochs' uploads into 10 s. A group that keeps demanding a shard gets it six times in 10 s, and to refuse would fail the epoch of one that has lost it.
+  The remaining calls are refused polls of up to three epochs, and a stall report to each node. So both scenarios keep the bound of 7.
+- **Tests:** `searches_for_the_dead_nodes_of_a_group_share_one_budget` and `unavailable_group_gets_no_shard_again_until_a_poll_succeeds`. The longer poll has none of its own. Expected to fail:
+  `gateway_sends_at_most_four_times_its_traffic_while_two_groups_clocks_are_ahead` and `group_whose_roster_keeps_changing_gets_four_transmissions_in_an_epoch`.
