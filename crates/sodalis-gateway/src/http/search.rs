@@ -8,7 +8,7 @@ use axum::http::request::Parts;
 use ipnet::IpNet;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
-use sodalis_blocklist::{Action, Evidence, OutputPolicy, find_overlapping};
+use sodalis_blocklist::{Action, Evidence, OutputPolicy, canonicalize_prefix, find_overlapping};
 use sodalis_sketch::{Kind, Service, Vector};
 
 use super::error::{ApiError, ApiResult};
@@ -138,7 +138,7 @@ fn parse_search(text: &str) -> Option<IpNet> {
         return Some(address.to_canonical().into());
     }
     if text.contains('/') {
-        return text.parse().ok().map(|prefix: IpNet| prefix.trunc());
+        return text.parse().ok().map(|prefix: IpNet| canonicalize_prefix(prefix.trunc()));
     }
     let is_ipv6 = text.contains(':') || (!text.contains('.') && text.len() == 4);
     let (separator, part_bits, part_count) = if is_ipv6 { (":", 16, 8) } else { (".", 8, 4) };

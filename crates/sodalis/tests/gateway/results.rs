@@ -79,6 +79,7 @@ fn sources_are_filtered_ordered_and_paged() {
     for (query, expected) in [
         ("search=11.0", &["11.0.0.0/24", "11.0.1.0/24"][..]),
         ("search=11.0.1.200", &["11.0.1.0/24"]),
+        ("search=::ffff:11.0.1.0/120", &["11.0.1.0/24"]),
         ("search=2a00:1::9", &["2a00:1::/48"]),
         ("search=12.0.0.0/8", &[]),
         ("kind=flood", &["11.1.0.0/24"]),
