@@ -1,10 +1,11 @@
-# A fragmented flood's vector depends on its rate (open)
-
-**Open.** The code and Rust tests named below are those of 89d3bcfe and 2b12c093, which CI failed and which are reverted. CI runs the script as an expected failure.
+# A fragmented flood's vector depended on its rate
 
 - **Found by** an independent model that checked the clients and formats.
-- **Symptom:** 200,000, 200,000 and 40,000 datagrams a second at three members give `monitor`; 0.2.0 gave `rate_limit`. A flood that starts late in an epoch gets `rate_limit`, not `block`.
-- **Cause:** a member relabels `fragment` as the direct vector only if the first fragments reach its threshold too.
-- **Set aside, without an implementation:** voting both vectors and blocking on both would block a `fragment` reflector in the /24 of a direct flooder. Without that block, no fragmented flood would be blocked.
-- **Left to try:** relabel by the source's first fragments to the flooded destination, whatever their rate.
-- **Test:** `fragmented_flood_has_the_same_vectors_at_any_rate` (expected to fail), and `reproductions/clients/unequal-fragmented-flood-only-monitored.py`.
+- **Symptom:** 200,000, 200,000 and 40,000 datagrams a second at three members gave `monitor`; 0.2.0 gave `rate_limit`. A flood that started late in an epoch got `rate_limit`, not `block`.
+- **Cause:** a member relabelled `fragment` as the direct vector only if the first fragments reached its threshold too. The same rule blocked a fragmenting reflector on an unlisted port, or in the /24 of a direct flooder.
+- **Set aside, without an implementation:** voting both vectors and blocking on both would block a `fragment` reflector in the /24 of a direct flooder.
+- **Fix:** each host's other records to the flooded destinations are compared with its own fragments (`fragments.rs`). The counter marks large UDP packets from ports below 32768, which could be a service's answers.
+- **Cost:** a pass over the epoch's rows in a fragment flood, and a second row for a marked probe of unused space (neither measured). One or two new tunnels that are listed for their fragments are now blocked. So is a fragmenting reflector on a port from 32768, which before was only if its first fragments reached the threshold.
+- **Still open:** ports cannot tell a flooder on one low port from a reflector, or a reflector on a high port from a flooder. A member that samples no first fragment votes `fragment`.
+  So does one that [keeps rows only for some sources](../crates/sodalis-detect/src/rotation.rs), in the flood's first epoch.
+- **Test:** `tests/detection/fragments.rs` in `sodalis-detect`, and `reproductions/clients/unequal-fragmented-flood-only-monitored.py`.

@@ -1,7 +1,5 @@
 # Rotating a capture hid the pulses of a flood
 
-**Open.** The code and Rust tests named below are those of 89d3bcfe, which CI failed and which are reverted. CI runs the script as an expected failure.
-
 - **Found by** an independent model that checked the clients and formats.
 - **Symptom:** of four pulses in the first seconds of a file, only the first was listed. 0.2.0 listed all.
 - **Cause:** each file had its own export history, so it followed a silence and looked like a flush.

@@ -10,4 +10,5 @@
 - **Open:** a record counts in at most two epochs, which cannot level periods over 10 s such as 13 s. Nothing is deferred before an exporter's fourth flush,
   if it is never silent for 1.5 s, or beyond 50,000 records an epoch and listener.
 - **Tests:** `single_samples_keep_their_rate_at_any_flush_period_up_to_the_epoch` replaces an expected failure, whose two exports could equally have been two pulses.
-  Also `first_flush_of_a_flood_counts_in_its_own_epoch`, and the expected failure `single_samples_that_are_flushed_every_13_s_are_no_flood`, in `sodalis-detect`.
+  Also `first_flush_of_a_flood_counts_in_its_own_epoch`, and the expected failures `single_samples_that_are_flushed_every_13_s_are_no_flood`,
+  `flushes_of_an_exporter_that_is_never_silent_are_no_flood` and `flushes_of_133_000_single_samples_are_no_flood`, in `sodalis-detect`.

@@ -15,6 +15,8 @@ const CONTROL_FLAGS: u8 = FIN | SYN | RST | PSH | ACK;
 
 const GRE: u8 = 47;
 const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
+/// Linux's. Windows and macOS start at 49,152.
+const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 
 const ICMP_ECHO_REQUEST: u8 = 8;
 const ICMPV6_ECHO_REQUEST: u8 = 128;
@@ -146,6 +148,12 @@ pub fn get_baseline_vector(record: &FlowRecord) -> Option<Vector> {
 pub fn has_small_packets(record: &FlowRecord) -> bool {
     let max_bytes = count_packets(record).saturating_mul(MAX_SMALL_PACKET_BYTES);
     record.bytes.is_some_and(|bytes| bytes <= max_bytes)
+}
+
+/// Returns whether the UDP `record` could hold the first fragments of a service's answers.
+#[inline]
+pub fn may_be_amplified(record: &FlowRecord) -> bool {
+    record.src_port.is_some_and(|port| port < FIRST_EPHEMERAL_PORT) && !has_small_packets(record)
 }
 
 /// Returns whether `record` is a probe, given that it is addressed to used space.

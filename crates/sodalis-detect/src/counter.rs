@@ -6,7 +6,6 @@
 
 use std::cell::Cell;
 use std::net::IpAddr;
-use std::path::Path;
 use std::{fmt, mem};
 
 use bytemuck::{Pod, Zeroable};
@@ -21,6 +20,7 @@ use crate::address::{AddressFamily, Ipv4, Ipv6, RangeSet};
 use crate::classify::{
     count_packets, find_connection_boundaries, get_baseline_vector, get_vector, has_small_packets,
     is_established, is_login_port, is_probe, is_server_data, is_syn, is_used_space_probe,
+    may_be_amplified,
 };
 use crate::feeds::{FeedRecorder, FeedRun};
 use crate::flushes::EndTimes;
@@ -37,6 +37,9 @@ const HAS_START: u8 = IS_UNUSED;
 const HAS_LARGE_PACKETS: u8 = NEEDS_BASELINE;
 /// The index of the vector, or this whole mask for none.
 const VECTOR_INDEX_MASK: u8 = 0x1f;
+/// Replaces the index of [`Vector::Udp`] if [`may_be_amplified`] holds.
+const UDP_ANSWER_INDEX: u8 = VECTOR_INDEX_MASK - 1;
+const _: () = assert!(Vector::ALL.len() <= UDP_ANSWER_INDEX as usize);
 /// One of these two, or 0, replaces the vector in a [`Login`].
 const MAY_BE_SAMPLED: u8 = VECTOR_INDEX_MASK;
 const LACKS_ACK: u8 = 1;
@@ -98,7 +101,13 @@ impl<Host, Address> Observation<Host, Address> {
     }
 
     pub fn get_vector(&self) -> Option<Vector> {
-        Vector::ALL.get(usize::from(self.class & VECTOR_INDEX_MASK)).copied()
+        let vector = Vector::ALL.get(usize::from(self.class & VECTOR_INDEX_MASK)).copied();
+        vector.or(self.may_be_answer().then_some(Vector::Udp))
+    }
+
+    /// Returns whether it has [`Vector::Udp`], but could be from a reflector on an unlisted port.
+    pub fn may_be_answer(&self) -> bool {
+        self.class & VECTOR_INDEX_MASK == UDP_ANSWER_INDEX
     }
 
     /// Returns the fraction of its packets that counts in the next epoch, if there is one.
@@ -316,11 +325,17 @@ impl Counts {
         }
     }
 
+    /// Gives the records of each [`Counter::get_feed_id`] a separate warm-up and export history for each
+    /// value that `get_variant` returns for that ID.
+    pub fn split_feeds(&mut self, get_variant: impl Fn(u64) -> u64) {
+        self.feed_runs.iter_mut().for_each(|run| run.split_feed(&get_variant));
+    }
+
     pub fn is_empty(&self) -> bool {
         !self.has_records
     }
 
-    /// Returns the serialized size, less a header of under 96 bytes, which has the first feed.
+    /// Returns the serialized size, less a header of under 128 bytes, which has the first feed.
     pub fn get_byte_count(&self) -> usize {
         self.ipv4.get_byte_count()
             + self.ipv6.get_byte_count()
@@ -364,6 +379,11 @@ impl Counter {
         self.timeouts.exporter = Some(exporter);
     }
 
+    /// Returns the ID of the current exporter for [`Counts::split_feeds`].
+    pub fn get_feed_id(&self) -> u64 {
+        self.feed_recorder.get_feed_id()
+    }
+
     /// States that the following records belong to `epoch`. Without it, an active timeout below
     /// `epoch_seconds` can raise a flow's rate in some epochs.
     pub fn set_epoch(&mut self, epoch: Epoch, epoch_seconds: u64) {
@@ -377,11 +397,13 @@ impl Counter {
         self.timeouts.set_arrival(arrival_millis);
     }
 
-    /// States that all records are from the file at `path`. Files share their exporters' warm-ups,
-    /// but the records of one do not end the silence of another.
-    pub fn set_input_file(&mut self, path: &Path) {
-        let hash = blake3::hash(path.as_os_str().as_encoded_bytes());
-        self.feed_recorder.input = bytemuck::cast::<_, [u32; 8]>(*hash.as_bytes())[0];
+    /// Returns counts that start the current exporter's warm-up without a record. `has_interval` is whether
+    /// its records state their sampling interval.
+    pub fn create_empty_counts(&self, has_interval: bool) -> Counts {
+        Counts {
+            feed_runs: vec![self.feed_recorder.create_empty_run(has_interval)],
+            ..Counts::default()
+        }
     }
 
     pub fn add_records(&mut self, records: &[FlowRecord]) {
@@ -559,6 +581,9 @@ impl<F: AddressFamily> Space<F> {
         if vector.is_none() {
             class =
                 get_baseline_vector(record).map_or(class, |vector| NEEDS_BASELINE | vector as u8);
+        }
+        if class & VECTOR_INDEX_MASK == Vector::Udp as u8 && may_be_amplified(record) {
+            class = class & !VECTOR_INDEX_MASK | UDP_ANSWER_INDEX;
         }
         if self.unused.contains_value(destination) {
             class |= IS_UNUSED | if is_probe(record) { IS_PROBE } else { 0 };

@@ -42,11 +42,17 @@ pub enum Coverage {
 #[repr(C, packed)]
 pub struct FeedRun {
     pub feed: u64,
-    /// Distinguishes the files of a replay, which share one feed.
-    pub input: u32,
     pub end_times: EndTimes,
     /// Of IPv4 and of IPv6.
     observation_counts: [u32; 2],
+}
+
+impl FeedRun {
+    /// Replaces the feed by one that is distinct for each value that `get_variant` returns for its ID.
+    pub fn split_feed(&mut self, get_variant: impl Fn(u64) -> u64) {
+        self.feed ^=
+            get_variant(self.feed & !HAS_INTERVAL).wrapping_mul(0xd6e8_feb8_6659_fd93) << 1;
+    }
 }
 
 /// Returns each of `runs` with the index ranges of its IPv4 and IPv6 observations.
@@ -62,7 +68,6 @@ pub fn list_run_ranges(runs: &[FeedRun]) -> impl Iterator<Item = (&FeedRun, [Ran
 pub struct FeedRecorder {
     space_hash: u64,
     exporter_hash: u64,
-    pub input: u32,
     /// The feeds that have a run in the pending counts.
     recorded_feeds: HashSet<u64>,
 }
@@ -72,7 +77,7 @@ impl FeedRecorder {
         let spaces = [address_space, unused_space].map(|space| IpNet::aggregate(&space.to_vec()));
         let hash = blake3::hash(format!("{spaces:?}").as_bytes());
         let [space_hash, ..]: [u64; 4] = bytemuck::cast(*hash.as_bytes());
-        Self { space_hash, exporter_hash: 0, input: 0, recorded_feeds: HashSet::default() }
+        Self { space_hash, exporter_hash: 0, recorded_feeds: HashSet::default() }
     }
 
     pub fn set_exporter(&mut self, exporter: IpAddr) {
@@ -84,6 +89,15 @@ impl FeedRecorder {
         self.exporter_hash = (high_hash ^ bits as u64) << 1;
     }
 
+    pub fn get_feed_id(&self) -> u64 {
+        (self.space_hash ^ self.exporter_hash) & !HAS_INTERVAL
+    }
+
+    pub fn create_empty_run(&self, has_interval: bool) -> FeedRun {
+        let feed = self.get_feed_id() | u64::from(has_interval);
+        FeedRun { feed, end_times: EndTimes::default(), observation_counts: [0; 2] }
+    }
+
     /// Attributes the latest `observation_counts` to the exporter.
     pub fn add_run(
         &mut self,
@@ -92,7 +106,7 @@ impl FeedRecorder {
         observation_counts: [u32; 2],
         end_times: EndTimes,
     ) {
-        let feed = (self.space_hash ^ self.exporter_hash) & !HAS_INTERVAL | u64::from(has_interval);
+        let feed = self.get_feed_id() | u64::from(has_interval);
         if let Some(last) = runs.last_mut().filter(|last| last.feed == feed) {
             let counts = last.observation_counts;
             last.observation_counts =
@@ -104,7 +118,7 @@ impl FeedRecorder {
             self.recorded_feeds.clear();
         }
         if self.recorded_feeds.insert(feed) || observation_counts != [0, 0] {
-            runs.push(FeedRun { feed, input: self.input, end_times, observation_counts });
+            runs.push(FeedRun { feed, end_times, observation_counts });
         }
     }
 }

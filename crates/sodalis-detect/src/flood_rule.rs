@@ -6,6 +6,7 @@ use sodalis_sketch::{Attributes, Family, Parallelism, Prefix, Vector};
 use crate::address::AddressFamily;
 use crate::address_shares::OrdinaryShares;
 use crate::bystanders::AddressPackets;
+use crate::fragments::{EpochTables, find_direct_sources};
 use crate::noise::{Depth, MIN_NOISE_RECORD_COUNT, RaisedZones, Tally};
 use crate::output::{Output, PrefixVote};
 use crate::partition::{PARTITIONS_PER_TASK, count_rows};
@@ -29,8 +30,6 @@ pub struct FloodRule<'a> {
     /// One for each partition, or none.
     pub peers: &'a [Peers],
     pub ordinary_shares: &'a OrdinaryShares,
-    /// The sources that have a vote for a direct flood, with its vector. Only for [`Vector::Fragment`].
-    pub direct_sources: &'a HashMap<u64, Vector>,
     pub noise_key: &'a NoiseKey,
     pub parallelism: Parallelism,
 }
@@ -76,16 +75,16 @@ struct SenderContext<'a, F: AddressFamily> {
 
 impl FloodRule<'_> {
     /// Decides which of `surges` are floods, and votes on the sources of the rows that `tables` and
-    /// `probes` have for those.
+    /// the probes in `other_tables` have for those.
     pub fn apply_to_tables<F: AddressFamily>(
         &self,
         tables: &mut [Table<F>],
-        probes: &[Table<F>],
+        other_tables: EpochTables<F>,
         surges: &mut VectorSurges,
         output: &mut Output,
     ) {
         let &Self { vector, rules, .. } = self;
-        let has_probes = surges.has_probes();
+        let (probes, has_probes) = (other_tables.probes, surges.has_probes());
         let row_count = count_rows(tables) + if has_probes { count_rows(probes) } else { 0 };
         let parallelism = self.parallelism.limit_to_elements(row_count);
         parallelism
@@ -168,7 +167,11 @@ impl FloodRule<'_> {
             address_packets.find_untargeted_addresses(surges, &light_targets);
         let outputs = parallelism.map_tasks(surveys.into_iter(), |mut survey| {
             survey.rows.retain(|row| !untargeted_addresses.contains(&{ row.destination }));
-            self.vote_on_survey(survey)
+            let direct_sources = match vector {
+                Vector::Fragment => find_direct_sources(&survey.rows, other_tables, surges),
+                _ => HashMap::default(),
+            };
+            self.vote_on_survey(survey, &direct_sources)
         });
         outputs.into_iter().for_each(|task_output| output.merge_output(task_output));
         let is_scattered = light_source_count as f64 + self.draw_decoy_count(surges)
@@ -346,7 +349,11 @@ impl FloodRule<'_> {
         }
     }
 
-    fn vote_on_survey<F: AddressFamily>(&self, survey: Survey<F>) -> Output {
+    fn vote_on_survey<F: AddressFamily>(
+        &self,
+        survey: Survey<F>,
+        direct_sources: &HashMap<u64, Vector>,
+    ) -> Output {
         // The voter counts the light sources of `survey.rows` again, so it gets the others' number
         // only where that decides. With baselines it never does, because it includes ordinary clients.
         let is_scattered =
@@ -367,8 +374,8 @@ impl FloodRule<'_> {
             });
         });
         let mut votes = voter.finish_votes();
-        if !self.direct_sources.is_empty() {
-            self.relabel_direct_sources(&mut votes, &mut output);
+        if !direct_sources.is_empty() {
+            self.relabel_direct_sources(direct_sources, &mut votes, &mut output);
         }
         output.add_votes(&votes);
         output
@@ -376,9 +383,14 @@ impl FloodRule<'_> {
 
     /// Gives the fragments of a direct flood's sources its vector. [`Vector::Fragment`] would make them
     /// reflectors, which are not blocked.
-    fn relabel_direct_sources(&self, votes: &mut [PrefixVote], output: &mut Output) {
+    fn relabel_direct_sources(
+        &self,
+        direct_sources: &HashMap<u64, Vector>,
+        votes: &mut [PrefixVote],
+        output: &mut Output,
+    ) {
         let find_vector = |prefix: Prefix| {
-            self.direct_sources.get(&prefix.index).filter(|_| prefix.level.is_source()).copied()
+            direct_sources.get(&prefix.index).filter(|_| prefix.level.is_source()).copied()
         };
         let own_bits = Attributes::default().with_vectors([self.vector].into_iter().collect());
         for vote in votes {

@@ -20,6 +20,7 @@ mod feeds;
 mod flood_rule;
 mod flush_periods;
 mod flushes;
+mod fragments;
 mod host_filter;
 mod late_probes;
 mod long_flows;

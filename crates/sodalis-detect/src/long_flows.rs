@@ -68,7 +68,7 @@ pub fn get_epoch_share<F: AddressFamily>(
         count = (count as f64 * fraction).round() as u64;
         estimated_packets = (estimated_packets as f64 * fraction).round() as u64;
     }
-    let row = Row::new(observation, count, estimated_packets);
+    let row = Row::from_flood(observation, count, estimated_packets);
     Some(EpochShare { vector, row, estimated_packets, is_last })
 }
 

@@ -96,6 +96,7 @@ impl<F: AddressFamily> OpenEpoch<F> {
                 (Row::from_probe(observation), observation.estimate_packets());
             row.set_shared(flood_share.is_some_and(|share| {
                 (share.row.count, share.estimated_packets) == (row.count, estimated_packets)
+                    && !share.row.may_be_answer()
             }));
             shared_vector = row.get_shared_vector();
             self.probes[partition].add_row(row);
@@ -106,6 +107,7 @@ impl<F: AddressFamily> OpenEpoch<F> {
             if observation.needs_baseline()
                 && !self.rotation.admit_record(share.row.get_source())
                 && !surged.contains_row(share.vector, &share.row)
+                && !surged.contains_row(Vector::Fragment, &share.row)
             {
                 return;
             }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use foldhash::HashMap;
 use sodalis_flow::protocol::UDP;
-use sodalis_sketch::{Attributes, Level, Port, Prefix, Protocol, Report, Vector, Vote};
+use sodalis_sketch::{Attributes, Port, Prefix, Protocol, Report};
 
 use crate::address::AddressFamily;
 use crate::evidence::{Evidence, MAX_LIST_LENGTH, SourceEvidence, retain_heaviest_sources};
@@ -47,15 +47,6 @@ impl Output {
         for &PrefixVote { prefix, weight, attributes } in votes {
             self.report.add_vote(prefix, weight, attributes);
         }
-    }
-
-    /// Returns the sources at `level` that have a vote for a flood that is not reflected, with its vector.
-    pub fn list_direct_sources(&self, level: Level) -> HashMap<u64, Vector> {
-        let find_direct = |vote: Vote| {
-            let mut vectors = vote.attributes.get_vectors().iter_flags();
-            Some((vote.index, vectors.find(|vector| !vector.is_reflection())?))
-        };
-        self.report.get_votes(level).filter_map(find_direct).collect()
     }
 
     /// Adds what the voters of other partitions wrote to `other`.

@@ -17,6 +17,8 @@ const MAX_DISTINCT_COUNT: usize = 16;
 
 const PROTOCOL_CODE_MASK: u8 = 0x03;
 const IS_SHARED: u8 = 0x04;
+/// Replaces [`IS_SHARED`] in the rows of a flood table.
+const MAY_BE_ANSWER: u8 = IS_SHARED;
 const FOLDED_TARGETS_SHIFT: u32 = 3;
 /// As a count of folded targets, it means that they are enough for a scan.
 pub const ENOUGH_FOLDED_TARGETS: u8 = u8::MAX >> FOLDED_TARGETS_SHIFT;
@@ -50,6 +52,17 @@ impl<F: AddressFamily> Row<F> {
             flags: observation.protocol_code & PROTOCOL_CODE_MASK,
             record_weight: count.div_ceil(COUNT_SCALE).try_into().unwrap_or(u8::MAX),
         }
+    }
+
+    /// Returns a row for a flood table.
+    #[inline(always)]
+    pub fn from_flood(
+        observation: &FamilyObservation<F>,
+        count: u64,
+        estimated_packets: u64,
+    ) -> Self {
+        let row = Self::new(observation, count, estimated_packets);
+        Self { flags: row.flags | (u8::from(observation.may_be_answer()) * MAY_BE_ANSWER), ..row }
     }
 
     #[inline(always)]
@@ -125,6 +138,12 @@ impl<F: AddressFamily> Row<F> {
 
     pub fn set_shared(&mut self, is_shared: bool) {
         self.flags = self.flags & !IS_SHARED | if is_shared { IS_SHARED } else { 0 };
+    }
+
+    /// Returns [`Observation::may_be_answer`](crate::counter::Observation::may_be_answer) of the
+    /// records in this row of a flood table.
+    pub fn may_be_answer(&self) -> bool {
+        self.flags & MAY_BE_ANSWER != 0
     }
 
     pub fn add_counts(&mut self, other: &Self) {

@@ -14,6 +14,7 @@ use crate::destinations::DestinationSet;
 use crate::feeds::{Coverage, Feed};
 use crate::flood_rule::FloodRule;
 use crate::flushes::{Flush, FlushedPackets};
+use crate::fragments::EpochTables;
 use crate::late_probes::mark_late_noise;
 use crate::long_flows::{LongFlows, count_spread_epochs, get_epoch_share};
 use crate::open_epoch::{OpenEpoch, ShrinkContext};
@@ -462,33 +463,28 @@ impl<F: AddressFamily> Tracker<F> {
         rules: &Rules,
         output: &mut Output,
     ) {
-        // The label of a source's fragments depends on its other votes.
-        let others = Vector::ALL.iter().copied().filter(|&vector| vector != Vector::Fragment);
-        for vector in others.chain([Vector::Fragment]) {
+        for &vector in Vector::ALL {
             let index = vector.get_index();
             if surges.vectors[index].prefixes.is_empty() {
                 continue;
             }
-            let direct_sources = match vector {
-                Vector::Fragment => output.list_direct_sources(F::SOURCE_LEVEL),
-                _ => Default::default(),
-            };
             let flood_rule = FloodRule {
                 vector,
                 rules,
                 peers: self.peers.get(index).map_or(&[], Vec::as_slice),
                 ordinary_shares: &self.ordinary_shares[index],
-                direct_sources: &direct_sources,
                 noise_key: &self.noise_key,
                 parallelism: self.parallelism,
             };
-            let OpenEpoch { floods, probes, .. } = closed;
+            let mut tables = mem::take(&mut closed.floods[index]);
+            let other_tables = EpochTables { floods: &closed.floods, probes: &closed.probes };
             flood_rule.apply_to_tables(
-                &mut floods[index],
-                probes,
+                &mut tables,
+                other_tables,
                 &mut surges.vectors[index],
                 output,
             );
+            closed.floods[index] = tables;
         }
     }
 

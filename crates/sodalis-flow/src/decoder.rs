@@ -20,7 +20,7 @@ use crate::shared_flows::SharedFlowTable;
 use crate::templated::{Definitions, FlowTable, TemplatedDecoder, Version};
 use crate::{
     DatagramError, ExporterCounters, ExporterHealth, ExporterPolicy, FileFormat, FlowRecord,
-    OmittedRecords, RecordSelector, Rejections, SavedTemplates, netflow5, sflow,
+    OmittedRecords, RecordOrigin, RecordSelector, Rejections, SavedTemplates, netflow5, sflow,
 };
 
 pub(crate) const MAX_EXPORTERS: usize = 4096;
@@ -122,6 +122,8 @@ pub struct Decoder {
     first_arrival_unix_millis: Option<u64>,
     pub(crate) last_arrival_unix_millis: u64,
     has_skipped_data: bool,
+    /// Present while a file's batch is read. It has an element for each record.
+    pub(crate) origins: Option<Vec<RecordOrigin>>,
 }
 
 impl Decoder {
@@ -147,6 +149,7 @@ impl Decoder {
             first_arrival_unix_millis: None,
             last_arrival_unix_millis: 0,
             has_skipped_data: false,
+            origins: None,
         }
     }
 
@@ -297,6 +300,13 @@ impl Decoder {
             .map_or(arrival_unix_millis, |seconds| u64::from(seconds) * 1000);
         let arrival = Arrival { port, unix_millis: arrival_unix_millis, export_unix_millis };
         exporter.admit_records(records, first_index, arrival, &mut self.tables, address_space);
+        if let Some(origins) = &mut self.origins {
+            let export_unix_millis = Some(export_unix_millis);
+            origins.resize(
+                records.len(),
+                RecordOrigin { exporter: source_address, export_unix_millis },
+            );
+        }
 
         let health = &mut exporter.health;
         health.counters.datagrams += 1;
@@ -342,6 +352,13 @@ impl Decoder {
                 let arrival = Arrival { port: 0, unix_millis, export_unix_millis };
                 let (index, space) = (records.len() - 1, self.address_space.as_ref());
                 exporter.admit_records(records, index, arrival, &mut self.tables, space);
+                if let Some(origins) = &mut self.origins {
+                    let origin = RecordOrigin {
+                        exporter: address,
+                        export_unix_millis: received_unix_millis,
+                    };
+                    origins.resize(records.len(), origin);
+                }
             }
             Err(reason) => exporter.health.counters.count_skipped(reason),
         }
@@ -415,7 +432,11 @@ impl Decoder {
         let uses_templates = self.templated.has_templates()
             || exporters.any(|(_, exporter)| exporter.health.counters.sets_without_template > 0);
         let is_related = self.has_tracked_flows() || self.shares_definitions() && uses_templates;
-        Some(self.first_arrival_unix_millis.filter(|_| is_related)?..=self.last_arrival_unix_millis)
+        self.find_export_span().filter(|_| is_related)
+    }
+
+    pub(crate) fn find_export_span(&self) -> Option<RangeInclusive<u64>> {
+        Some(self.first_arrival_unix_millis?..=self.last_arrival_unix_millis)
     }
 
     pub(crate) fn into_tracked_flows(self) -> TrackedFlows {

@@ -28,7 +28,7 @@ mod uptime;
 
 pub use decoder::Decoder;
 pub use error::DatagramError;
-pub use file::{FileError, FileFormat, FlowFile, is_flow_file};
+pub use file::{FileError, FileFormat, FlowFile, RecordOrigin, is_flow_file};
 pub use health::{Coverage, ExporterCounters, ExporterHealth, Rejections};
 pub use policy::{DirectionFilter, ExporterPolicy, ExporterSettings};
 pub use record::{Direction, FlowRecord, protocol, visit_matching_records};

@@ -1,5 +1,7 @@
 //! A flow's rate at an active timeout that is no multiple of the epoch.
 
+use std::num::NonZeroU32;
+
 use sodalis_flow::FlowRecord;
 use sodalis_protocol::Epoch;
 use sodalis_sketch::Vector;
@@ -179,4 +181,42 @@ fn first_flush_of_a_flood_counts_in_its_own_epoch() {
 #[should_panic(expected = "single samples are a flood")]
 fn single_samples_that_are_flushed_every_13_s_are_no_flood() {
     assert_eq!(list_flooded_epochs(95, 13_000, 0), [0; 0], "single samples are a flood");
+}
+
+/// Returns whether 95,000 packets a second, in single samples that are flushed every 7 s, are a flood
+/// from the exporter's fifth flush on. It sends one other record every `heartbeat_seconds`.
+fn has_flushed_flood(sampling_interval: u32, heartbeat_seconds: u64) -> bool {
+    let mut member = Member::create_plain();
+    let set_interval =
+        |record| FlowRecord { sampling_interval: NonZeroU32::new(sampling_interval), ..record };
+    let mut samples =
+        create_senders(Vector::Syn, 45, 95, 100).into_iter().map(set_interval).cycle();
+    (0..10).any(|index| {
+        member.counter.set_epoch(Epoch(index), 10);
+        for second in (10 * index..10 * (index + 1)).filter(|it| it % heartbeat_seconds == 0) {
+            let count = if second % 7 == 0 { 7 * 95_000 / sampling_interval } else { 0 };
+            member.counter.set_arrival(Some(1000 * second));
+            member.add_records(samples.by_ref().take(count as usize).chain([create_server_data()]));
+        }
+        member.run_epoch([]).report.activity.flooded_destination_count > 0 && index >= 3
+    })
+}
+
+#[test]
+fn flushes_of_33_000_single_samples_are_no_flood() {
+    assert!(!has_flushed_flood(20, 7));
+}
+
+/// Known issue: the period is measured from the exporter's silences.
+#[test]
+#[should_panic(expected = "single samples are a flood")]
+fn flushes_of_an_exporter_that_is_never_silent_are_no_flood() {
+    assert!(!has_flushed_flood(20, 1), "single samples are a flood");
+}
+
+/// Known issue: a listener defers at most 50,000 records in an epoch.
+#[test]
+#[should_panic(expected = "single samples are a flood")]
+fn flushes_of_133_000_single_samples_are_no_flood() {
+    assert!(!has_flushed_flood(5, 7), "single samples are a flood");
 }

@@ -6,6 +6,7 @@ mod attribution;
 mod baselines;
 mod flood_rule;
 mod flood_traffic;
+mod fragments;
 mod innocents;
 mod intent;
 mod known_issues;

@@ -1,6 +1,7 @@
 //! Floods in pulses, and the bursts of an exporter that flushes its cache periodically.
 
 use sodalis_flow::FlowRecord;
+use sodalis_flow::protocol::UDP;
 use sodalis_sketch::Vector;
 
 use crate::flood_traffic::*;
@@ -111,6 +112,82 @@ fn outages_of_a_collector_turn_no_flood_into_bursts() {
             member.add_records((index % 2 == 0).then(create_server_data));
             member.detector.exclude_from_baselines();
             member.run_epoch([]);
+        }
+    }
+}
+
+#[test]
+fn idle_timeouts_that_differ_by_protocol_hide_no_pulse() {
+    for delay_seconds in [30, 60, 285] {
+        let (mut member, flood) = (create_warm_member(), create_senders(Vector::Dns, 45, 10, 5000));
+        for index in 0..120 {
+            let mut server = repeat_with_times(&member, &[create_server_data()], 1);
+            server[0].end_unix_millis -= delay_seconds * 1000;
+            member.add_records(server);
+            let is_pulse = index % 12 == 0;
+            let records = repeat_with_times(&member, &flood, is_pulse.into());
+            let hosts = list_hosts(&member.run_epoch(records).report);
+            assert_eq!(
+                hosts.len(),
+                10 * usize::from(is_pulse),
+                "delay_seconds={delay_seconds} index={index}"
+            );
+        }
+    }
+}
+
+/// Adds one epoch of an exporter's QUIC records, with each of `delays_seconds` in each second.
+fn add_delayed_records(member: &mut Member, delays_seconds: &[u64]) {
+    let server = FlowRecord { protocol: Some(UDP), tcp_flags: None, ..create_server_data() };
+    for record in repeat_with_times(member, &[server; 10], 1) {
+        for delay_seconds in delays_seconds {
+            let end_unix_millis = record.end_unix_millis - delay_seconds * 1000;
+            member.add_records([FlowRecord { end_unix_millis, ..record }]);
+        }
+    }
+}
+
+/// Checks pulses without a delay, beside other UDP records with `delays_seconds`.
+fn check_pulses_beside_delays(delays_seconds: &[u64]) {
+    let (mut member, flood) = (create_member(), create_senders(Vector::Dns, 45, 10, 15_000));
+    for index in 0..120 {
+        add_delayed_records(&mut member, delays_seconds);
+        let is_pulse = index % 6 == 5;
+        let records = repeat_with_times(&member, &flood, is_pulse.into());
+        let host_count = list_hosts(&member.run_epoch(records).report).len();
+        assert_eq!(
+            host_count,
+            10 * usize::from(is_pulse),
+            "a pulse is hidden: delays_seconds={delays_seconds:?} index={index}"
+        );
+    }
+}
+
+#[test]
+fn steady_delays_that_differ_within_a_protocol_hide_no_pulse() {
+    for delays_seconds in [&[0, 20][..], &[0, 33], &[0, 60], &[0, 285], &[0, 45, 105]] {
+        check_pulses_beside_delays(delays_seconds);
+    }
+}
+
+/// Known issue: a flush with few records, beside a continuous exporter, leaves the same sample of ends.
+#[test]
+#[should_panic(expected = "a pulse is hidden")]
+fn pulse_with_a_delay_of_its_own_is_listed() {
+    check_pulses_beside_delays(&[45]);
+}
+
+#[test]
+fn flushes_list_no_sender_beside_steady_delays_or_other_flushes_of_the_same_address() {
+    let delays: [Vec<u64>; 3] = [vec![0, 30], vec![0, 105], Vec::from_iter((0..60).step_by(10))];
+    for (delays_seconds, period) in delays.iter().flat_map(|it| [(it, 3), (it, 6), (it, 12)]) {
+        let (mut member, senders) = (create_member(), create_senders(Vector::Udp, 46, 48, 1000));
+        for index in 0..240 {
+            add_delayed_records(&mut member, delays_seconds);
+            let epoch_count = if index % period == 0 { period } else { 0 };
+            let records = repeat_with_times(&member, &senders, epoch_count);
+            let sources = list_sources(&member.run_epoch(records).report);
+            assert_eq!(sources, [""; 0], "{delays_seconds:?} period={period} index={index}");
         }
     }
 }

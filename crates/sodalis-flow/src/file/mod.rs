@@ -15,6 +15,7 @@ mod text;
 use std::error::Error;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -64,6 +65,15 @@ impl FileFormat {
 /// Returns whether [`FlowFile::open_path`] recognizes the extension of `path`.
 pub fn is_flow_file(path: &Path) -> bool {
     FileFormat::identify_path(path).is_some()
+}
+
+/// Where and when a record of a file was exported.
+#[derive(Clone, Copy)]
+pub struct RecordOrigin {
+    /// The source of its datagram, or the unspecified address if the file names none.
+    pub exporter: IpAddr,
+    /// By the exporter's clock or the recorder's.
+    pub export_unix_millis: Option<u64>,
 }
 
 /// Decompressed bytes.
@@ -219,19 +229,35 @@ impl FlowFile {
 
     /// Replaces `records` with the next batch. Returns `false` if there are none.
     pub fn read_batch(&mut self, records: &mut Vec<FlowRecord>) -> Result<bool, FileError> {
+        self.read_batch_with_origins(records, &mut Vec::new())
+    }
+
+    /// Also replaces `origins` with the origin of each record. Must not follow [`Iterator::next`].
+    pub fn read_batch_with_origins(
+        &mut self,
+        records: &mut Vec<FlowRecord>,
+        origins: &mut Vec<RecordOrigin>,
+    ) -> Result<bool, FileError> {
         records.clear();
         records.extend(&mut self.unread_records);
         let (first_index, first_unit) = (records.len(), self.unit_count);
-        while records.len() < BATCH_RECORD_COUNT && self.read_unit(records) {}
+        self.fill_batch(records, origins);
         while let Some(reopened) = self.reopen_if_needed(first_unit)? {
             *self = reopened;
             records.truncate(first_index);
-            while records.len() < BATCH_RECORD_COUNT && self.read_unit(records) {}
+            self.fill_batch(records, origins);
         }
         match self.deferred_cause.take_if(|_| records.is_empty()) {
             Some(cause) => Err(FileError { path: self.path.clone(), cause }),
             None => Ok(!records.is_empty()),
         }
+    }
+
+    fn fill_batch(&mut self, records: &mut Vec<FlowRecord>, origins: &mut Vec<RecordOrigin>) {
+        origins.clear();
+        self.decoder.origins = Some(std::mem::take(origins));
+        while records.len() < BATCH_RECORD_COUNT && self.read_unit(records) {}
+        *origins = self.decoder.origins.take().unwrap_or_default();
     }
 
     /// If data has lacked something that a later part of the file may state, returns a reader that has
@@ -294,6 +320,11 @@ impl FlowFile {
     /// Returns the bytes read and the file's length, both before decompression.
     pub fn get_progress(&self) -> (u64, u64) {
         (self.read_byte_count.load(Ordering::Relaxed), self.total_byte_count)
+    }
+
+    /// Returns the Unix milliseconds of the first and the last datagram so far, unless the file is text.
+    pub fn find_export_span(&self) -> Option<RangeInclusive<u64>> {
+        self.decoder.find_export_span().filter(|_| self.may_hold_templates)
     }
 
     pub fn get_exporter_health(&self) -> Vec<ExporterHealth> {

@@ -3,12 +3,15 @@
 //! A record belongs to the epoch of its end time wherever it lies in its file. So every file is
 //! first streamed through a counter into a spill file, from which the epochs are then read in order.
 
+mod export_runs;
+mod inputs;
 mod member;
 mod progress;
 mod rotation;
 mod spill;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -21,6 +24,8 @@ use sodalis_flow::{ExporterHealth, ExporterPolicy, FlowFile, FlowRecord};
 use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
 
+use export_runs::ExportRuns;
+use inputs::{InitialSilence, Inputs};
 pub use member::{MemberDirectory, list_entries, read_detection_settings};
 pub use progress::Progress;
 use spill::{Extent, SpillFile};
@@ -60,6 +65,12 @@ pub struct RecordedFile {
     continuable_span: Option<RangeInclusive<u64>>,
     /// See [`FlowFile::needs_continuation`].
     needs_continuation: bool,
+    /// See [`FlowFile::find_export_span`].
+    export_span: Option<RangeInclusive<u64>>,
+    export_runs: ExportRuns,
+    silence: Option<InitialSilence>,
+    /// `None` if it has no record.
+    input_index: Option<u32>,
 }
 
 impl RecordedFile {
@@ -81,6 +92,8 @@ pub struct Recording {
     pub files: Vec<Vec<RecordedFile>>,
     /// From the first epoch with a record to the last.
     pub epochs: RangeInclusive<Epoch>,
+    /// Indexed by member.
+    inputs: Vec<Inputs>,
     spill: SpillFile,
 }
 
@@ -119,7 +132,8 @@ impl Recording {
             }
             Ok(files)
         };
-        let files: Vec<_> = members.par_iter().map(read_member).collect::<anyhow::Result<_>>()?;
+        let mut files: Vec<_> =
+            members.par_iter().map(read_member).collect::<anyhow::Result<_>>()?;
         for (member, files) in members.iter().zip(&files) {
             member.warn_about_unused_exporters(files);
         }
@@ -132,7 +146,8 @@ impl Recording {
             lines.extend(files.iter().flatten().flat_map(RecordedFile::list_warnings));
             lines.join("\n  ")
         })?;
-        Ok(Self { files, epochs: first_epoch..=last_epoch, spill: reader.spill })
+        let inputs = files.iter_mut().map(|files| Inputs::from_files(files)).collect();
+        Ok(Self { files, epochs: first_epoch..=last_epoch, inputs, spill: reader.spill })
     }
 
     pub fn count_records(&self) -> u64 {
@@ -179,14 +194,21 @@ impl Recording {
         epoch: Epoch,
         detector: &mut Detector,
     ) -> anyhow::Result<Option<EpochReport>> {
-        let mut has_records = false;
-        for extents in self.files[member_index].iter().filter_map(|file| file.epochs.get(&epoch)) {
-            has_records = true;
-            for &extent in extents {
-                detector.add_counts(&self.spill.read_counts(extent)?);
+        let (files, inputs) = (&self.files[member_index], &self.inputs[member_index]);
+        if !files.iter().any(|file| file.epochs.contains_key(&epoch)) {
+            return Ok(None);
+        }
+        for file in files {
+            let Some(input_index) = file.input_index else { continue };
+            let extents = file.epochs.get(&epoch).into_iter().flatten();
+            let batches = extents.map(|&extent| self.spill.read_counts(extent));
+            for counts in batches.chain(inputs.find_empty_counts(file, epoch).map(Ok)) {
+                let mut counts = counts?;
+                counts.split_feeds(|feed_id| inputs.get_feed_variant(input_index, feed_id, epoch));
+                detector.add_counts(&counts);
             }
         }
-        Ok(has_records.then(|| detector.close_epoch(epoch)))
+        Ok(Some(detector.close_epoch(epoch)))
     }
 }
 
@@ -226,26 +248,41 @@ impl Reader {
             file.continue_file(previous);
         }
         let mut counter = Counter::new(&settings.address_space, &settings.unused_space);
-        counter.set_input_file(path);
         let timing = Timing::default();
         let get_epoch = |record: &FlowRecord| timing.get_epoch_at(record.end_unix_millis);
         let (mut epochs, mut buffered) = (BTreeMap::new(), BTreeMap::<Epoch, Counts>::new());
         let (mut record_count, mut buffered_byte_count, mut read_byte_count) = (0, 0, 0);
-        let mut records = Vec::new();
-        while file.read_batch(&mut records)? {
-            records.retain(|record| self.range.contains_record(record));
-            record_count += records.len() as u64;
+        let (mut records, mut origins) = (Vec::new(), Vec::new());
+        let (mut export_runs, mut has_interval) = (ExportRuns::default(), None);
+        while file.read_batch_with_origins(&mut records, &mut origins)? {
+            let mut exporters = BTreeMap::<IpAddr, Vec<FlowRecord>>::new();
+            for (record, origin) in records.iter().zip(&origins) {
+                if self.range.contains_record(record) {
+                    counter.set_exporter(origin.exporter);
+                    let (end_millis, export_millis) =
+                        (record.end_unix_millis, origin.export_unix_millis);
+                    export_runs.add_record(counter.get_feed_id(), end_millis, export_millis);
+                    exporters.entry(origin.exporter).or_default().push(*record);
+                    record_count += 1;
+                    has_interval.get_or_insert(record.sampling_interval.is_some());
+                }
+            }
             // Ends that are in order may be times of export, and show the period of a flush.
             let is_ordered = records.is_sorted_by_key(|record| record.end_unix_millis);
             let get_chunk_key = |record: &FlowRecord| match is_ordered {
                 true => record.end_unix_millis / 1000,
                 false => get_epoch(record).0,
             };
-            for records in records.chunk_by(|a, b| get_chunk_key(a) == get_chunk_key(b)) {
+            let chunks = exporters.iter().flat_map(|(&exporter, records)| {
+                let chunks = records.chunk_by(|a, b| get_chunk_key(a) == get_chunk_key(b));
+                chunks.map(move |records| (exporter, records))
+            });
+            for (exporter, records) in chunks {
                 let epoch = get_epoch(&records[0]);
                 if !buffered.contains_key(&epoch) {
                     self.extend_span(epoch, path)?;
                 }
+                counter.set_exporter(exporter);
                 counter.set_epoch(epoch, timing.epoch_seconds);
                 counter.set_arrival(is_ordered.then_some(records[0].end_unix_millis));
                 counter.add_records(records);
@@ -263,14 +300,20 @@ impl Reader {
         let exporters = file.get_exporter_health();
         let (path, continuable_span) = (path.to_owned(), file.find_continuable_span());
         let needs_continuation = file.needs_continuation();
-        let recorded = RecordedFile {
+        let mut recorded = RecordedFile {
             path,
             record_count,
             exporters,
             epochs,
             continuable_span,
             needs_continuation,
+            export_span: file.find_export_span(),
+            export_runs,
+            silence: None,
+            input_index: None,
         };
+        recorded.silence =
+            has_interval.and_then(|it| InitialSilence::from_file(&recorded, &counter, it));
         Ok((recorded, file))
     }
 

@@ -3,12 +3,12 @@
 use super::RecordedFile;
 
 /// Export times are whole seconds, and the domains of one file may be exported out of order.
-const MAX_OVERLAP_MILLIS: u64 = 2000;
+pub(super) const MAX_OVERLAP_MILLIS: u64 = 2000;
 /// The longest usual active timeout, within which an exporter reports each of its flows.
-const MAX_GAP_MILLIS: u64 = 30 * 60_000;
+pub(super) const MAX_GAP_MILLIS: u64 = 30 * 60_000;
 /// Two of the longest documented active timeouts, and a margin. After a longer gap the recording has
 /// been interrupted, and may lack the announcement of a change.
-const MAX_SILENCE_MILLIS: u64 = 125_000;
+pub(super) const MAX_SILENCE_MILLIS: u64 = 125_000;
 
 /// Returns each sequence of several `files` that may continue one another's flows or templates, as indexes in the
 /// order of time. Of several possible predecessors, that with the most similar name is taken.
@@ -62,7 +62,7 @@ fn share_exporter(first: &RecordedFile, second: &RecordedFile) -> bool {
 }
 
 /// Returns the length of the common prefix of the two paths.
-fn count_common_bytes(first: &RecordedFile, second: &RecordedFile) -> usize {
+pub(super) fn count_common_bytes(first: &RecordedFile, second: &RecordedFile) -> usize {
     let [first, second] = [first, second].map(|file| file.path.as_os_str().as_encoded_bytes());
     first.iter().zip(second).take_while(|(first, second)| first == second).count()
 }
@@ -70,6 +70,7 @@ fn count_common_bytes(first: &RecordedFile, second: &RecordedFile) -> usize {
 #[cfg(test)]
 mod tests {
     use std::fs;
+    use std::path::Path;
 
     use sodalis_protocol::DetectionSettings;
 
@@ -91,6 +92,42 @@ mod tests {
             .into_iter()
             .flat_map(u32::to_be_bytes)
             .collect()
+    }
+
+    fn count_reported_sources(path: &Path) -> usize {
+        let detection = DetectionSettings::default();
+        let member = MemberDirectory::open_path(path, &detection).unwrap();
+        let mut detector = member.create_detector(&detection).unwrap();
+        let range = TimeRange { from: None, until: None };
+        let recording = Recording::read_files(&[member], range, path).unwrap();
+        let reports = (recording.list_active_epochs().into_iter())
+            .filter_map(|epoch| recording.detect_epoch(0, epoch, &mut detector).unwrap());
+        reports.map(|report| report.evidence.sources.len()).sum()
+    }
+
+    #[test]
+    fn silence_after_the_first_datagram_ends_the_warm_up() {
+        // Returns a message with 400,000 GRE packets a second from `source`.
+        let encode_flow = |source: u32, age_seconds: u32| {
+            let mut message = encode_message(source, age_seconds);
+            let words = [47, 4_000_000, START_SECONDS + age_seconds - 10];
+            message[60..72].copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
+            // Element 2 is the delta count.
+            message[37] = 2;
+            message
+        };
+        for (first_datagram_seconds, expected) in [(10, 3), (100, 0)] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path();
+            fs::write(path.join("member.toml"), "address_space = [\"10.0.0.0/8\"]").unwrap();
+            let steady = (1..12).flat_map(|index| encode_flow(0x0b00_0001, 10 * index));
+            fs::write(path.join("steady.ipfix"), Vec::from_iter(steady)).unwrap();
+            let header = [10 << 16 | 16, START_SECONDS + first_datagram_seconds, 0, 1];
+            let flood = (0..3).flat_map(|index| encode_flow(0x2d00_0001 + (index << 16), 100));
+            let bytes = header.into_iter().flat_map(u32::to_be_bytes).chain(flood);
+            fs::write(path.join("flood.ipfix"), Vec::from_iter(bytes)).unwrap();
+            assert_eq!(count_reported_sources(path), expected, "{first_datagram_seconds} s");
+        }
     }
 
     const TEMPLATE: &[u32] = &[2 << 16 | 16, 256 << 16 | 2, 8 << 16 | 4, 12 << 16 | 4];

@@ -1,0 +1,130 @@
+//! The vector of a fragmented flood, on which members with different rates must agree.
+
+use std::net::IpAddr;
+
+use sodalis_flow::FlowRecord;
+use sodalis_sketch::{Level, Vector};
+
+use crate::flood_traffic::*;
+use crate::traffic::*;
+
+/// Datagrams a second. The first fragments reach the threshold only at the last rate.
+const DATAGRAM_RATES: [u64; 3] = [4000, 40_000, 400_000];
+const LATER_FRAGMENT_COUNT: u64 = 40;
+
+/// Returns the first and the later fragments of one host.
+fn create_fragments(vector: Vector, source: &str, port: u16, rate: u64) -> Vec<FlowRecord> {
+    let first = create_traffic(vector, parse_address(source), parse_address("198.18.1.1"), rate);
+    let packet_bytes = if vector == Vector::AckRst { 500 } else { 1500 };
+    let bytes = first.packets.map(|packets| packet_bytes * packets);
+    let later = FlowRecord {
+        src_port: None,
+        dst_port: None,
+        tcp_flags: None,
+        is_later_fragment: true,
+        packets: first.packets.map(|packets| LATER_FRAGMENT_COUNT * packets),
+        ..first
+    };
+    vec![FlowRecord { src_port: Some(port), bytes, ..first }, later]
+}
+
+fn list_vectors(records: Vec<FlowRecord>) -> Vec<Vector> {
+    let report = create_idle_member().run_epoch(records).report;
+    let votes = report.get_votes(Level::V4Slash24);
+    let mut vectors =
+        Vec::from_iter(votes.flat_map(|vote| vote.attributes.get_vectors().iter_flags()));
+    vectors.sort_unstable();
+    vectors.dedup();
+    vectors
+}
+
+#[test]
+fn direct_flood_has_its_vector_at_any_rate() {
+    for vector in [Vector::Udp, Vector::Gre, Vector::AckRst, Vector::Syn] {
+        for rate in DATAGRAM_RATES {
+            let records = create_fragments(vector, "45.1.1.1", 40_000, rate);
+            assert_eq!(list_vectors(records), [vector], "rate={rate}");
+        }
+    }
+}
+
+/// Returns the fragments of a UDP flood to `dst_addr`, with one record and port for each first fragment.
+fn create_random_port_flood(
+    dst_addr: IpAddr,
+    rate: u64,
+    list_port: fn(u16) -> u16,
+) -> Vec<FlowRecord> {
+    let records = create_fragments(Vector::Udp, "45.1.1.1", 0, rate);
+    let create_first = |index| {
+        create_udp(records[0].src_addr, dst_addr, (list_port(index), 10_000 + index), 1, 1500)
+    };
+    let first_fragments = (0..(rate / 100) as u16).map(create_first);
+    first_fragments.chain([FlowRecord { dst_addr, ..records[1] }]).collect()
+}
+
+fn list_victims() -> [IpAddr; 2] {
+    [parse_address("198.18.1.1"), create_probe(parse_address("45.1.1.1"), 1).dst_addr]
+}
+
+#[test]
+fn flood_from_random_source_ports_is_direct_at_any_rate() {
+    for victim in list_victims() {
+        for rate in DATAGRAM_RATES {
+            let records =
+                create_random_port_flood(victim, rate, |index| index.wrapping_mul(40_503) | 2048);
+            assert_eq!(list_vectors(records), [Vector::Udp], "victim={victim} rate={rate}");
+        }
+    }
+}
+
+#[test]
+fn reflector_keeps_its_fragments_at_any_rate_and_service_port() {
+    for rate in DATAGRAM_RATES {
+        for port in [53, 389, 427, 443, 3283, 10_001, 32_414] {
+            let vectors = list_vectors(create_fragments(Vector::Udp, "45.1.1.1", port, rate));
+            assert!(vectors.contains(&Vector::Fragment), "port={port} rate={rate}: {vectors:?}");
+        }
+        for victim in list_victims() {
+            let vectors = list_vectors(create_random_port_flood(victim, rate, |_| 3283));
+            assert!(
+                vectors.contains(&Vector::Fragment),
+                "victim={victim} rate={rate}: {vectors:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn reflector_keeps_its_fragments_beside_a_direct_flood_from_its_prefix() {
+    for port in [53, 443, 3283] {
+        let mut records = create_fragments(Vector::Udp, "45.1.1.1", port, 4000);
+        records.extend(create_fragments(Vector::Syn, "45.1.1.2", 40_000, 400_000));
+        assert_eq!(list_vectors(records), [Vector::Syn, Vector::Fragment], "port={port}");
+    }
+}
+
+#[test]
+fn reflector_keeps_its_fragments_beside_its_own_connections() {
+    for (destination, rate) in [("198.18.1.1", 400), ("198.18.2.1", 40_000)] {
+        let mut records = create_fragments(Vector::Udp, "45.1.1.1", 53, 4000);
+        let (source, destination) = (records[0].src_addr, parse_address(destination));
+        records.push(create_traffic(Vector::AckRst, source, destination, rate));
+        assert_eq!(list_vectors(records), [Vector::Fragment], "destination={destination}");
+    }
+}
+
+/// Known issue: it leaves the records of a reflector on an unlisted port.
+#[test]
+#[should_panic(expected = "the flood is not direct")]
+fn flood_from_one_low_source_port_is_direct() {
+    let vectors = list_vectors(create_fragments(Vector::Udp, "45.1.1.1", 5000, 40_000));
+    assert_eq!(vectors, [Vector::Udp], "the flood is not direct");
+}
+
+/// Known issue: it leaves the records of a direct flood.
+#[test]
+#[should_panic(expected = "the reflector is blocked")]
+fn reflector_on_an_ephemeral_port_keeps_its_fragments() {
+    let vectors = list_vectors(create_fragments(Vector::Udp, "45.1.1.1", 37_810, 40_000));
+    assert!(vectors.contains(&Vector::Fragment), "the reflector is blocked");
+}
