@@ -140,10 +140,25 @@ impl Detector {
     }
 
     /// Adds the probes in `counts` of the closed `epoch` to the window. They make no vote by
-    /// themselves, because a vote needs a probe in its own epoch.
+    /// themselves, because a vote needs a probe in its own epoch. Its records to used space can only
+    /// prevent a vote.
     pub fn add_late_counts(&mut self, epoch: Epoch, counts: &Counts) {
         self.ipv4.add_late_probes(epoch, &counts.ipv4, &self.rules);
         self.ipv6.add_late_probes(epoch, &counts.ipv6, &self.rules);
+        self.ipv4.add_late_usage(epoch, &counts.ipv4, &self.rules);
+        self.ipv6.add_late_usage(epoch, &counts.ipv6, &self.rules);
+    }
+
+    /// Keeps the connections to login services that may lack a record from counting as short ones. Call it
+    /// just before the close of an epoch that lacks records, whatever the cause.
+    pub fn record_loss(&mut self) {
+        self.ipv4.used_space.record_loss();
+        self.ipv6.used_space.record_loss();
+    }
+
+    /// Returns whether an earlier [`Self::record_loss`] has kept a login from counting since the previous call.
+    pub fn take_withheld_login(&mut self) -> bool {
+        self.ipv4.used_space.take_withheld_login() | self.ipv6.used_space.take_withheld_login()
     }
 
     /// Replaces the random key of the noise on the flood thresholds, to make a test reproducible.

@@ -62,7 +62,7 @@ pub struct Tracker<F: AddressFamily> {
     last_evicted_epoch: Option<Epoch>,
     /// The latest epoch in which the probes of the epoch or of the window were noisy.
     last_noisy_epoch: Option<Epoch>,
-    used_space: UsedSpace<F>,
+    pub used_space: UsedSpace<F>,
     baselines: Baselines,
     /// By vector and partition. A vector that has had no rows may have no partitions.
     peers: Vec<Vec<Peers>>,
@@ -251,6 +251,25 @@ impl<F: AddressFamily> Tracker<F> {
         self.last_evicted_epoch = self.last_evicted_epoch.max(entries.next().map(|_| epoch));
     }
 
+    /// Adds what `counts` of the closed `epoch` show in favour of hosts: long connections, established
+    /// records, and targets that are in use.
+    pub fn add_late_usage(&mut self, epoch: Epoch, counts: &FamilyCounts<F>, rules: &Rules) {
+        let age = self.last_epoch.and_then(|last| (last.0 + 1).checked_sub(epoch.0));
+        let age = age.and_then(|it| u32::try_from(it).ok());
+        let Some(age) = age.filter(|&it| it > 0 && rules.scan_used_space) else { return };
+        self.used_space.expire_hosts(&self.spoofed, &self.noise_key, rules);
+        self.used_space.draw_limit(&self.noise_key, rules);
+        for probe in counts.observations.iter().filter(|it| it.is_used_space_probe()) {
+            self.used_space.add_late_record(Row::from_probe(probe), None, age);
+        }
+        for &login in &counts.logins {
+            if !self.excluded_hosts.contains_value(login.observation.host) {
+                self.used_space.add_late_login(login, age, rules);
+            }
+        }
+        self.used_space.add_established_hosts(&counts.established_hosts, rules);
+    }
+
     /// Returns a lower bound on the probes of the host of `address` in the window, or 0 if
     /// `address` belongs to the other family.
     pub fn count_window_probes(&self, address: IpAddr) -> u32 {
@@ -295,6 +314,7 @@ impl<F: AddressFamily> Tracker<F> {
         self.last_evicted_epoch = saved.last_evicted_epoch;
         (self.used_space, self.noise_key) = (saved.used_space, saved.noise_key);
         self.used_space.rebuild_filter();
+        self.used_space.record_loss();
         (self.baselines, self.peers) = (saved.baselines, saved.peers);
         self.record_loss(rules);
         (self.closed_epoch, self.open_epoch.scan_outcome) = (None, None);

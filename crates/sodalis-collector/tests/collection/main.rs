@@ -4,6 +4,7 @@ mod close_timeout;
 mod exporters;
 mod intake;
 mod link;
+mod logins;
 mod losses;
 mod missing_flows;
 mod settings;

@@ -65,9 +65,13 @@ pub fn count_syns(source: &str, destination: &str, record_count: usize, packets:
         packets: Some(packets),
         ..FlowRecord::EMPTY
     };
+    count_records(&vec![record; record_count])
+}
+
+pub fn count_records(records: &[FlowRecord]) -> Counts {
     let member = get_member_settings();
     let mut counter = Counter::new(&member.address_space, &member.unused_space);
-    counter.add_records(&vec![record; record_count]);
+    counter.add_records(records);
     counter.take_counts()
 }
 

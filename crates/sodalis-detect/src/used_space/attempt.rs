@@ -40,6 +40,16 @@ impl RecordTimes {
         self.move_latest(time, 0);
     }
 
+    /// Adds a record whose `time` may precede the latest.
+    pub fn add_late_record(&mut self, time: u32) {
+        let Some(age) = self.latest.checked_sub(time) else { return self.add_record(time) };
+        let mut ages = self.earlier_ages;
+        let [.., oldest] = &mut ages;
+        *oldest = age.try_into().unwrap_or(u16::MAX).min(*oldest);
+        ages.sort_unstable();
+        self.earlier_ages = ages;
+    }
+
     /// Moves the records at `time` to `epoch_count` epochs later.
     pub fn skip_epochs(&mut self, time: u32, epoch_count: u32) {
         if self.latest == time {

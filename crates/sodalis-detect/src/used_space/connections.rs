@@ -26,11 +26,37 @@ const CACHE_DIVISOR: usize = 8;
 /// The host, the server, its port and the source port.
 type Key<F> = ((<F as AddressFamily>::Host, <F as AddressFamily>::Address, u16), u16);
 
+/// The records of one kind that have as many packets as the first of them.
+#[derive(Clone, Copy, Default)]
+struct Copies {
+    packet_count: u8,
+    record_count: u8,
+}
+
+impl Copies {
+    fn from_record(is_of_kind: bool, packet_count: u32) -> Self {
+        let packet_count = packet_count.try_into().ok().filter(|_| is_of_kind);
+        packet_count
+            .map_or_else(Self::default, |packet_count| Self { packet_count, record_count: 1 })
+    }
+
+    fn add_record(&mut self, record: Self) {
+        if self.record_count == 0 {
+            *self = record;
+        } else if self.packet_count == record.packet_count {
+            self.record_count = self.record_count.saturating_add(record.record_count);
+        }
+    }
+}
+
 /// The sum of a connection's records. Their order within an epoch has no effect on it.
 struct Connection<F: AddressFamily> {
     /// A record, with SYN if any has it, and with the packet count of all.
     login: Login<FamilyObservation<F>>,
     large_packet_count: u32,
+    /// Each exporter that meters the connection sends a first and a last record.
+    starts: Copies,
+    ends: Copies,
     /// The values of the clock when it became open, and at its latest record.
     start_time: u32,
     time: u32,
@@ -41,6 +67,19 @@ struct Connection<F: AddressFamily> {
     /// Whether its start arrived in a later epoch than its end, so that other records may be pending.
     is_reordered: bool,
     is_counted: bool,
+    /// Whether it has several records.
+    is_joined: bool,
+    /// Whether one of its records may be lost, so that it may be longer than their sum.
+    has_gap: bool,
+}
+
+/// A [`Login`], and how it has arrived.
+pub struct Arrival<F: AddressFamily> {
+    pub login: Login<FamilyObservation<F>>,
+    /// The value of the clock.
+    pub time: u32,
+    /// Whether its epoch has closed.
+    pub is_late: bool,
 }
 
 /// The effect of a record on its host's attempts.
@@ -53,11 +92,15 @@ pub enum AttemptChange<F: AddressFamily> {
 
 impl<F: AddressFamily> Connection<F> {
     fn from_record(login: Login<FamilyObservation<F>>, time: u32) -> Self {
-        let large_packet_count =
-            if login.has_large_packets() { login.observation.sampled_packets } else { 0 };
+        let packet_count = login.observation.sampled_packets;
+        let large_packet_count = if login.has_large_packets() { packet_count } else { 0 };
+        // One exporter can repeat a single FIN, or cumulative flags.
+        let is_last = login.has_end() && !login.has_start() && packet_count > 1;
         let mut connection = Self {
             login,
             large_packet_count,
+            starts: Copies::from_record(login.has_start(), packet_count),
+            ends: Copies::from_record(is_last, packet_count),
             start_time: time,
             time,
             has_ack: login.has_ack(),
@@ -65,6 +108,8 @@ impl<F: AddressFamily> Connection<F> {
             has_whole_record: false,
             is_reordered: false,
             is_counted: false,
+            is_joined: false,
+            has_gap: false,
         };
         // Without a duration, nothing shows that a timeout has ended the record.
         let is_untimed = login.observation.duration_millis == 0 && connection.is_short();
@@ -82,10 +127,14 @@ impl<F: AddressFamily> Connection<F> {
         }
         self.login.observation.sampled_packets = packet_count;
         self.large_packet_count = self.large_packet_count.saturating_add(record.large_packet_count);
+        self.starts.add_record(record.starts);
+        self.ends.add_record(record.ends);
         self.time = record.time;
         self.has_ack |= record.has_ack;
         self.has_end |= record.has_end;
         self.has_whole_record |= record.has_whole_record;
+        self.has_gap |= record.has_gap;
+        self.is_joined = true;
         if !was_open {
             self.start_time = record.time;
         }
@@ -105,17 +154,21 @@ impl<F: AddressFamily> Connection<F> {
 
     fn is_short(&self) -> bool {
         let packet_count = self.get_packet_count();
+        let exporter_count = self.starts.record_count.min(self.ends.record_count).max(1);
         self.has_ack
-            && LOGIN_PACKETS.contains(&packet_count.into())
+            && LOGIN_PACKETS.contains(&(u64::from(packet_count) / u64::from(exporter_count)))
             && self.large_packet_count <= packet_count / LARGE_PACKET_DIVISOR
     }
 
     /// Returns whether `record` is of another connection with the same ports. SYN alone does not show
     /// that, because an exporter may repeat a flow's earlier flags in each of its records.
     fn is_replaced_by(&self, record: &Self) -> bool {
+        let is_whole_and_small =
+            self.has_whole_record && u64::from(self.get_packet_count()) < *LOGIN_PACKETS.start();
         self.is_complete()
             && record.login.has_start()
-            && (self.time < record.time || self.is_counted && record.has_whole_record)
+            && (self.time < record.time
+                || record.has_whole_record && (self.is_counted || is_whole_and_small))
     }
 
     /// Returns whether it can count without a further record, or a later record could be mistaken for
@@ -125,13 +178,19 @@ impl<F: AddressFamily> Connection<F> {
             || self.is_open() && u64::from(self.get_packet_count()) <= *LOGIN_PACKETS.end()
     }
 
-    /// Returns the connection if it is short, and has not counted.
+    /// Returns whether only a possible loss keeps it from counting.
+    fn is_withheld(&self) -> bool {
+        self.has_gap && self.is_complete() && self.is_short()
+    }
+
+    /// Returns the connection if it is known to be short, and has not counted.
     fn take_short_login(&mut self) -> Option<Login<FamilyObservation<F>>> {
-        (self.is_short() && !mem::replace(&mut self.is_counted, true)).then_some(self.login)
+        (self.is_short() && !self.has_gap && !mem::replace(&mut self.is_counted, true))
+            .then_some(self.login)
     }
 
     fn take_change(&mut self) -> Option<AttemptChange<F>> {
-        if !self.is_short() {
+        if !self.is_short() || self.has_gap {
             mem::take(&mut self.is_counted).then_some(AttemptChange::Remove(self.login))
         } else if self.has_whole_record || self.is_complete() && !self.is_reordered {
             self.take_short_login().map(AttemptChange::Add)
@@ -148,6 +207,10 @@ pub struct Connections<F: AddressFamily> {
     /// The others: those without a start or an ACK, and the long and the ended ones. Each SYN of a
     /// scan makes one, so they have a limit of their own, and displace no host.
     cache: HashMap<Key<F>, Connection<F>>,
+    /// The value of the clock at the last loss of records.
+    loss_time: Option<u32>,
+    /// Whether a connection or a sample did not count because of a loss, since the last reset.
+    pub has_withheld_login: bool,
 }
 
 impl<F: AddressFamily> Connections<F> {
@@ -155,15 +218,14 @@ impl<F: AddressFamily> Connections<F> {
     /// the hosts.
     pub fn add_record(
         &mut self,
-        login: Login<FamilyObservation<F>>,
-        time: u32,
+        Arrival { login, time, is_late }: Arrival<F>,
         is_full: bool,
         byte_limit: usize,
         rules: &Rules,
     ) -> Option<AttemptChange<F>> {
         let Observation { host, destination, port, sampled_packets, .. } = login.observation;
         let key = ((host, destination, port), login.source_port);
-        let record = Connection::from_record(login, time);
+        let record = Connection { has_gap: is_late, ..Connection::from_record(login, time) };
         let entry = self.entries.remove(&key);
         let admits_entry = !is_full || entry.is_some();
         let known = entry.or_else(|| self.cache.remove(&key));
@@ -174,12 +236,17 @@ impl<F: AddressFamily> Connections<F> {
             }
             None if login.has_start() || !login.may_be_sampled() => record,
             None if sampled_packets <= MAX_SAMPLE_PACKETS && !login.has_large_packets() => {
-                return Some(AttemptChange::Add(login));
+                // Without a stated interval, it may be the rest of a connection whose records are lost.
+                let is_withheld = login.observation.sampling_interval == 1
+                    && self.loss_time.is_some_and(|it| time - it <= get_idle_epochs(rules));
+                self.has_withheld_login |= is_withheld;
+                return (!is_withheld).then_some(AttemptChange::Add(login));
             }
             None if login.observation.sampling_interval > 1 => return None,
             None => record,
         };
         let change = connection.take_change();
+        self.has_withheld_login |= connection.is_withheld();
         if !connection.needs_entry() {
             self.limit_cache(byte_limit / CACHE_DIVISOR, time, rules);
             self.cache.insert(key, connection);
@@ -187,6 +254,26 @@ impl<F: AddressFamily> Connections<F> {
             self.entries.insert(key, connection);
         }
         change
+    }
+
+    /// States that records of the epoch at `time` are lost. A connection that is not one whole record
+    /// then never counts, unless it has counted in an earlier epoch. Returns those that have counted in this one.
+    pub fn record_loss(&mut self, time: u32) -> Vec<Login<FamilyObservation<F>>> {
+        self.loss_time = Some(time);
+        let mut logins = Vec::new();
+        for connection in self.entries.values_mut().chain(self.cache.values_mut()) {
+            let is_whole = connection.has_whole_record && !connection.is_joined;
+            let has_counted_earlier = connection.is_counted && connection.time < time;
+            if !is_whole && !has_counted_earlier {
+                connection.has_gap = true;
+                logins.extend(mem::take(&mut connection.is_counted).then_some(connection.login));
+            }
+        }
+        logins
+    }
+
+    pub fn clear_tables(&mut self) {
+        (self.entries, self.cache) = Default::default();
     }
 
     /// At `byte_limit`, evicts the idle connections, and then the smallest until at most half remain.

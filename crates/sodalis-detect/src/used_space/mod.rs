@@ -38,7 +38,7 @@ use crate::table::{Detail, Table};
 use crate::voter::Voter;
 use attempt::{Attempt, AttemptKind, TrailingWindow};
 use candidate::{CAPACITY_FACTOR, Candidate, get_min_attempt_count};
-use connections::{AttemptChange, Connections};
+use connections::{Arrival, AttemptChange, Connections};
 use early_hosts::EarlyHosts;
 use isolated_syns::IsolatedSyns;
 use spoofed_range::compute_attempt_floor;
@@ -176,12 +176,63 @@ impl<F: AddressFamily> UsedSpace<F> {
     }
 
     pub fn add_login(&mut self, login: Login<FamilyObservation<F>>, rules: &Rules) {
+        if let Some(login) = self.join_login(login, false, rules) {
+            self.add_login_attempt(login, rules);
+        }
+    }
+
+    /// Adds `login` to its connection. Returns the short connection or the sample that is to count.
+    fn join_login(
+        &mut self,
+        login: Login<FamilyObservation<F>>,
+        is_late: bool,
+        rules: &Rules,
+    ) -> Option<Login<FamilyObservation<F>>> {
         let is_full = self.estimate_byte_count() >= self.limits[1];
-        match self.connections.add_record(login, self.clock, is_full, self.limits[1], rules) {
-            Some(AttemptChange::Add(login)) => self.add_login_attempt(login, rules),
+        let arrival = Arrival { login, time: self.clock, is_late };
+        match self.connections.add_record(arrival, is_full, self.limits[1], rules) {
+            Some(AttemptChange::Add(login)) => return Some(login),
             Some(AttemptChange::Remove(login)) => self.remove_login_attempt(login),
             None => self.overflow_count += usize::from(is_full && login.has_ack()),
         }
+        None
+    }
+
+    /// Adds a record from `age` epochs before the open one. It can only keep a connection from counting.
+    pub fn add_late_login(&mut self, login: Login<FamilyObservation<F>>, age: u32, rules: &Rules) {
+        if let Some(sample) = self.join_login(login, true, rules) {
+            let row = Row::from_probe(&{ sample.observation });
+            self.add_late_record(row, Some(sample.source_port), age);
+        }
+    }
+
+    /// Adds a record from `age` epochs before the open one to a known target, which may put that in use.
+    pub fn add_late_record(&mut self, row: Row<F>, login_port: Option<u16>, age: u32) {
+        let (host, Some(time)) = (row.get_host(), self.clock.checked_sub(age)) else { return };
+        let Some(candidate) = self.candidates.get_mut(&host) else { return };
+        let attempt = Attempt::new(row, login_port, time);
+        let key = attempt.get_key();
+        if let Some(known) = candidate.attempts.iter_mut().find(|it| it.get_key() == key) {
+            known.times.add_late_record(time);
+        }
+        if let Some(sample) = self.samples.get_mut(&(host, attempt.kind)) {
+            sample.add_late_record(Self::hash_target(self.sample_seed, &attempt), time);
+        }
+    }
+
+    fn hash_target(sample_seed: u64, attempt: &Attempt<F>) -> u32 {
+        FixedState::with_seed(sample_seed).hash_one(attempt.get_key()) as u32
+    }
+
+    /// States that records of the open epoch are lost, without which a long connection may look short.
+    pub fn record_loss(&mut self) {
+        for login in self.connections.record_loss(self.clock) {
+            self.remove_login_attempt(login);
+        }
+    }
+
+    pub fn take_withheld_login(&mut self) -> bool {
+        mem::take(&mut self.connections.has_withheld_login)
     }
 
     fn remove_login_attempt(&mut self, login: Login<FamilyObservation<F>>) {
@@ -275,9 +326,9 @@ impl<F: AddressFamily> UsedSpace<F> {
             self.queued_hosts.push(host);
         }
         if old_count >= capacity {
-            let hasher = FixedState::with_seed(self.sample_seed);
+            let seed = self.sample_seed;
             let add_to_sample = |sample: &mut TargetSample, attempt: &Attempt<F>| {
-                sample.add_records(hasher.hash_one(attempt.get_key()) as u32, attempt.times);
+                sample.add_records(Self::hash_target(seed, attempt), attempt.times);
             };
             match (self.samples.entry((host, attempt.kind)), &evicted) {
                 (Entry::Occupied(entry), _) => add_to_sample(entry.into_mut(), &attempt),
@@ -550,7 +601,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         self.draw_limit(key, rules);
         while self.estimate_byte_count() >= self.limits[1] {
             self.first_syns.clear();
-            self.connections = Connections::default();
+            self.connections.clear_tables();
             self.candidates.retain(|_, candidate| candidate.attempts.len() >= min_count);
             self.samples.retain(|(host, _), _| self.candidates.contains_key(host));
             self.attempt_count =

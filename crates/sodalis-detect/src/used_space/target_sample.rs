@@ -27,6 +27,13 @@ impl TargetSample {
         }
     }
 
+    /// Adds a record of a closed epoch, if its target is in the sample.
+    pub fn add_late_record(&mut self, hash: u32, time: u32) {
+        if let Ok(index) = self.0.binary_search_by_key(&hash, |target| target.0) {
+            self.0[index].1.add_late_record(time);
+        }
+    }
+
     pub fn skip_epochs(&mut self, time: u32, epoch_count: u32) {
         self.0.iter_mut().for_each(|(_, times)| times.skip_epochs(time, epoch_count));
     }

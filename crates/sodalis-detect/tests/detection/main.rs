@@ -12,6 +12,7 @@ mod intent;
 mod known_issues;
 mod known_leaks;
 mod limit_probers;
+mod lost_records;
 mod memory_limit;
 mod missed_floods;
 mod omission;

@@ -12,7 +12,7 @@ use crate::used_space::{FIN, RST, create_login, is_reported, list_reported_epoch
 
 const ECN_FLAGS: u8 = 0xc0;
 
-fn create_record(connection_index: u16, flags: u8, packet_count: u64) -> FlowRecord {
+pub fn create_record(connection_index: u16, flags: u8, packet_count: u64) -> FlowRecord {
     FlowRecord {
         sampling_interval: NonZeroU32::new(1),
         duration_millis: Some(if packet_count > 1 { 1000 } else { 0 }),
@@ -127,13 +127,43 @@ fn duplicate_of_a_whole_connection_does_not_make_it_long() {
 }
 
 #[test]
-fn scan_of_login_ports_evicts_no_long_session() {
-    let scanner = IpAddr::V4(Ipv4Addr::new(46, 1, 2, 3));
-    let create_scan_record = |index: u32| FlowRecord {
-        src_addr: scanner,
+fn connections_that_two_exporters_meter_have_the_verdict_of_single_ones() {
+    const DATA: u8 = PSH | ACK;
+    for (records, expected) in [
+        (&[(SYN | FIN | DATA, 8)][..], false),
+        (&[(SYN, 1), (FIN | DATA, 7)], false),
+        (&[(SYN | DATA, 5), (FIN | DATA, 4)], false),
+        (&[(SYN | DATA, 20), (DATA, 30), (FIN | DATA, 20)], false),
+        (&[(SYN, 1), (FIN | DATA, 39)], true),
+        (&[(SYN | DATA, 20), (DATA, 15), (FIN | DATA, 20)], true),
+    ] {
+        for seed in 0..20 {
+            let create_connection = |index| {
+                records.iter().map(move |&(flags, count)| create_record(index, flags, count))
+            };
+            let mut copies = Vec::from_iter((0..20).chain(0..20).flat_map(create_connection));
+            copies.shuffle(&mut SeededRng::seed_from_u64(seed));
+            assert_eq!(is_reported(&mut Member::default(), copies), expected, "{records:?} {seed}");
+        }
+    }
+}
+
+#[test]
+fn whole_records_of_one_banner_check_do_not_add_up() {
+    let records = [7, 8, 9].map(|packet_count| (0, SYN | FIN | PSH | ACK, packet_count));
+    assert_eq!(list_epochs_of_records(20, &records), [0; 0]);
+}
+
+fn create_scan_record(index: u32) -> FlowRecord {
+    FlowRecord {
+        src_addr: IpAddr::V4(Ipv4Addr::new(46, 1, 2, 3)),
         src_port: Some(index as u16),
         ..create_record((index >> 16) as u16, SYN, 1)
-    };
+    }
+}
+
+#[test]
+fn scan_of_login_ports_evicts_no_long_session() {
     let create_records =
         |flags, packet_count| (0..20).map(move |index| create_record(index, flags, packet_count));
     let records = create_records(SYN | PSH | ACK, 900)
@@ -142,4 +172,29 @@ fn scan_of_login_ports_evicts_no_long_session() {
     let report = Member::default().run_epoch(records).report;
     assert!(!list_sources(&report).contains(&"45.1.2.0/24".into()));
     assert!(!report.activity.is_incomplete);
+}
+
+/// One exporter with cumulative flags sends similar records for a connection of 16 packets.
+#[test]
+#[should_panic(expected = "banner checks that two exporters cut differently are reported")]
+fn differently_cut_copies_of_banner_checks_are_no_brute_force() {
+    let records = [(SYN, 3), (SYN, 5), (FIN, 5), (FIN, 3)];
+    let epochs = list_epochs_of_records(20, &records.map(|(flags, count)| (0, flags | ACK, count)));
+    assert!(epochs.is_empty(), "banner checks that two exporters cut differently are reported");
+}
+
+/// The cache cannot tell these SYNs from those of the scan until their next record.
+#[test]
+#[should_panic(expected = "a scan hides brute force with separate SYNs")]
+fn scan_of_login_ports_hides_no_brute_force_with_separate_syns() {
+    let create_records =
+        |flags, packet_count| (0..20).map(move |index| create_record(index, flags, packet_count));
+    let records = create_records(SYN, 1)
+        .chain((0..1 << 20).map(create_scan_record))
+        .chain(create_records(FIN | PSH | ACK, 19));
+    let report = Member::default().run_epoch(records).report;
+    assert!(
+        list_sources(&report).contains(&"45.1.2.0/24".into()) || report.activity.is_incomplete,
+        "a scan hides brute force with separate SYNs"
+    );
 }

@@ -23,7 +23,7 @@ fn create_attempt(source: IpAddr, index: u16, port: u16) -> FlowRecord {
     FlowRecord { sampling_interval: None, ..create_syn(source, destination, port) }
 }
 
-fn create_scan(indices: Range<u16>, port: u16) -> Vec<FlowRecord> {
+pub fn create_scan(indices: Range<u16>, port: u16) -> Vec<FlowRecord> {
     indices.map(|index| create_attempt(HOST, index, port)).collect()
 }
 
@@ -59,7 +59,7 @@ pub fn list_reported_epochs(
     (0..epoch_count).filter(|&index| is_reported(&mut member, create_records(index))).collect()
 }
 
-fn restart_member(mut member: Member) -> Member {
+pub fn restart_member(mut member: Member) -> Member {
     let bytes = postcard::to_stdvec(&member.detector.save_window()).unwrap();
     let mut restarted = Member { epoch: member.epoch, ..Member::default() };
     restarted.detector.restore_window(postcard::from_bytes(&bytes).unwrap()).unwrap();
