@@ -135,11 +135,13 @@ impl State {
         // The gateway reads a message's watermark only once it has all of its batches.
         let is_watermark_sent =
             std::mem::replace(&mut self.sent_watermark, progress.watermark) == progress.watermark;
-        if queued_epoch.is_none()
-            && is_watermark_sent
-            && self.queue.count_oldest_bytes() <= sender.estimate_capacity(self.get_time_to_close())
-        {
-            batches.splice(..0, self.queue.take_batches(Epoch(0)..=first_epoch, max_byte_count));
+        if queued_epoch.is_none() && is_watermark_sent {
+            let taken_bytes = batches.iter().map(|(_, counts)| counts.get_byte_count()).sum();
+            let capacity =
+                sender.estimate_capacity(self.get_time_to_close()).saturating_sub(taken_bytes);
+            let overdue =
+                self.queue.take_batches_within(Epoch(0)..=first_epoch, max_byte_count, capacity);
+            batches.splice(..0, overdue);
         }
         (batches, progress)
     }

@@ -92,6 +92,13 @@ impl Instance {
         self.state = Some((state, same.map_or(Duration::ZERO, |(_, age)| age)));
     }
 
+    /// Returns whether the silence is still below `INSTANCE_RETENTION`.
+    fn add_silence(&mut self, duration: Duration) -> bool {
+        self.silence += duration;
+        self.state.iter_mut().for_each(|(_, age)| *age += duration);
+        self.silence < INSTANCE_RETENTION
+    }
+
     /// Returns `None` until `epoch` is delivered, or its link has delayed it for too long.
     /// Otherwise one link would keep all of the member's votes out.
     fn list_losses(&self, epoch: Epoch, wait: Duration) -> Option<Vec<LossCause>> {
@@ -200,6 +207,8 @@ pub(super) struct CollectorTable {
     remote: BTreeMap<Name, Collector>,
     /// The collectors that an administrator has removed, and that have not connected since.
     pub removed_names: BTreeSet<Name>,
+    /// Their processes. One that was only cut off repeats the messages whose responses it lacks.
+    removed_instances: BTreeMap<(Name, u64), Instance>,
     /// Whether any collector has reported a decoded record to this process.
     pub has_records: bool,
     /// Whether the gateway listens for separate collectors, so that an empty `remote` lacks one.
@@ -249,6 +258,8 @@ impl CollectorTable {
         }
         collector.process_count = collector.iter_running_instances().count();
         if collector.process_count == 0 {
+            let instances = std::mem::take(&mut collector.instances).into_iter();
+            self.removed_instances.extend(instances.map(|(id, it)| ((name.clone(), id), it)));
             self.remote.remove(name);
             self.removed_names.insert(name.clone());
         }
@@ -262,7 +273,9 @@ impl CollectorTable {
         if collector.instances.get(&instance).is_none_or(|it| it.silence >= COLLECTOR_TIMEOUT) {
             tracing::info!(collector = %name, "collector connected");
         }
-        let instance = collector.instances.entry(instance).or_default();
+        let instance = collector.instances.entry(instance).or_insert_with(|| {
+            self.removed_instances.remove(&(name.clone(), instance)).unwrap_or_default()
+        });
         instance.silence = Duration::ZERO;
         instance
     }
@@ -289,12 +302,9 @@ impl CollectorTable {
                 collector.process_count = process_count;
             }
             collector.age += duration;
-            collector.instances.retain(|_, instance| {
-                instance.silence += duration;
-                instance.state.iter_mut().for_each(|(_, age)| *age += duration);
-                instance.silence < INSTANCE_RETENTION
-            });
+            collector.instances.retain(|_, instance| instance.add_silence(duration));
         }
+        self.removed_instances.retain(|_, instance| instance.add_silence(duration));
     }
 
     pub fn start_close(&mut self) {

@@ -51,9 +51,21 @@ impl BatchQueue {
         std::iter::from_fn(take_next).collect()
     }
 
-    /// Returns the size of the counts that [`Self::take_batches`] would remove first.
-    pub fn count_oldest_bytes(&self) -> usize {
-        self.batches.values().next().map_or(0, Counts::get_byte_count)
+    /// Like [`Self::take_batches`], but stops before a batch that takes the total above `capacity`.
+    pub fn take_batches_within(
+        &mut self,
+        epochs: RangeInclusive<Epoch>,
+        max_byte_count: usize,
+        capacity: usize,
+    ) -> Vec<(Epoch, Counts)> {
+        let mut byte_count = 0;
+        for (_, counts) in self.batches.range((*epochs.start(), 0)..) {
+            if byte_count >= max_byte_count || byte_count + get_batch_size(counts) > capacity {
+                break;
+            }
+            byte_count += get_batch_size(counts);
+        }
+        self.take_batches(epochs, byte_count)
     }
 
     /// Returns the size of the counts from `min_epoch` on.

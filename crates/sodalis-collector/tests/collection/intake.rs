@@ -136,6 +136,21 @@ async fn retried_request_counts_once() {
     assert_eq!(gateway.close_epoch(FIRST_EPOCH).await, (4, vec![]));
 }
 
+#[tokio::test(start_paused = true)]
+async fn retry_of_a_removed_collector_counts_once() {
+    let gateway = TestGateway::start_gateway();
+    let (uplink, _task) = gateway.connect_uplink().await;
+    deliver_without_response(&gateway, &uplink).await;
+    *gateway.link.is_cut.lock() = true;
+    let name = "edge".parse().unwrap();
+    wait_until("the collector is removed", || gateway.intake.remove_collector(&name).is_ok()).await;
+    (*gateway.link.is_cut.lock(), *gateway.link.loses_responses.lock()) = (false, false);
+    uplink.push_counts(FIRST_EPOCH, count_probes(SCANNER, 1));
+    uplink.advance_watermark(LISTENER, FIRST_EPOCH + 1);
+    wait_for_delivery(&gateway, &uplink).await;
+    assert_eq!(gateway.close_epoch(FIRST_EPOCH).await, (4, vec![]));
+}
+
 #[tokio::test]
 async fn retry_counts_once_in_the_window_of_a_restarted_gateway() {
     for start_epoch in [FIRST_EPOCH, FIRST_EPOCH + 1] {

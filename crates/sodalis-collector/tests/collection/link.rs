@@ -84,7 +84,7 @@ async fn backlog_on_a_slow_link_names_the_member_for_its_own_epoch_only() {
 
 #[tokio::test(start_paused = true)]
 async fn large_overdue_batches_delay_no_later_close() {
-    for rate in [2, 5] {
+    for (rate, has_small_batches) in [(2, false), (5, false), (2, true), (3, true), (5, true)] {
         let gateway = TestGateway::start_gateway();
         *gateway.link.bottleneck.lock() = Some((rate, Instant::now()));
         let (uplink, _task) = gateway.connect_uplink().await;
@@ -93,6 +93,9 @@ async fn large_overdue_batches_delay_no_later_close() {
             sleep(Duration::from_secs(EPOCH_SECONDS) - EPOCH_DURATION).await;
             // Each has about the 1 MiB at which a listener flushes.
             for host_index in 0..if index == 2 { 20 } else { 0 } {
+                if has_small_batches {
+                    uplink.push_counts(FIRST_EPOCH + 1, count_probes("11.0.2.1", 1));
+                }
                 let counts = count_probes(&format!("11.0.1.{host_index}"), 32_000);
                 uplink.push_counts(FIRST_EPOCH + 1, counts);
             }

@@ -86,6 +86,8 @@ pub struct Link {
     /// While set, requests are delivered and their responses are lost.
     pub loses_responses: Mutex<bool>,
     pub lost_response_count: AtomicU64,
+    /// While set, all requests time out.
+    pub is_cut: Mutex<bool>,
     /// While set, requests with counts time out, and heartbeats are answered.
     pub is_congested: Mutex<bool>,
     /// Of the gateway's time, if it is not accurate.
@@ -114,7 +116,7 @@ impl Transport for Link {
         _: &Peer,
         Request { method, message: request, .. }: Request,
     ) -> Result<Message, CallError> {
-        if *self.is_congested.lock() && method.contains("push_frame") {
+        if *self.is_cut.lock() || *self.is_congested.lock() && method.contains("push_frame") {
             return Err(CallError::Timeout(0));
         }
         let request_bytes = request.count_bytes();

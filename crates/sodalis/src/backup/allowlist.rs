@@ -10,8 +10,8 @@ use sodalis_host::{Disk, SystemDisk, write_durably};
 /// Has each saved allowlist that a later one replaced without containing it.
 const REPLACED_DIRECTORY: &str = "replaced-allowlists";
 
-/// Returns whether `data_directory` has an allowlist. The file has no checksum, so it is compared
-/// with the result of `query_gateway`, which is empty unless the gateway runs.
+/// Returns whether `data_directory` has an allowlist. A file of format 1 has no checksum, so it is
+/// compared with the result of `query_gateway`, which is empty unless the gateway runs.
 pub fn copy_allowlist(
     data_directory: &Path,
     backup: &dyn Disk,
