@@ -93,7 +93,9 @@ async fn close_waits_for_a_backlog_but_not_for_an_outage() {
 
 #[tokio::test(start_paused = true)]
 async fn overflow_is_a_loss_for_the_scan_window_and_no_window_gap() {
-    for (cause, is_close_skipped) in [(SocketFull, false), (QueueFull, false), (QueueFull, true)] {
+    for (cause, is_close_skipped) in
+        [(SocketFull, false), (SocketFull, true), (QueueFull, false), (QueueFull, true)]
+    {
         let gateway = TestGateway::start_gateway();
         let (uplink, _task) = gateway.connect_uplink().await;
         run_epoch(&gateway, 0, &[&uplink]).await;
