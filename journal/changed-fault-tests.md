@@ -16,6 +16,9 @@ An independent model that wrote none of these changes judged them.
 | [The expected failure for flushes every 7 s](bug-short-flush-period.md) was replaced | No. Its input is ambiguous, but its senders are innocent and still get votes. | Stricter in rates, periods and phases, but only after 100 s of regular flushes. `single_samples_that_are_exported_every_7_s_are_no_flood` is restored, and the README names the first flushes. |
 | A new script's rate was lowered before its first commit | Unknown. The history shows neither the script nor the earlier rate. | If it is `flush-period-gives-false-flood.py`, its 90% of the threshold is the old test's rate. The unit test uses 95%, and also passed at 96% to 99% with a period of 7 s. |
 | [Errors cause three transmissions of a shard](bug-unavailable-group-draws-whole-burst.md), and the unit test expects three instead of four | No, but it stated the policy that the fix changed. | Stricter in both counts and delay. A demand beyond the burst is in `faulty_group_gets_a_burst_of_transmissions_and_then_one_in_each_interval`. |
+| [A full socket is a loss for the scan window](bug-overflow-unmarked-in-later-epochs.md), not for its own epoch only | Yes. It demanded no loss in epochs that lack its probes. | Stricter. It has the exact causes of every epoch until the loss ends, and shows that there is no window gap, which the start's gap hid before. |
+| In the same fix, `fault_is_a_window_gap_for_the_scan_window_and_the_vote_lifetime` has `sequence_gap` instead of `socket_full` | Yes, for the same reason. | A full socket before a skipped close had no case any more. It has one again. |
+| Three tests read [the allowlist's new format](bug-damaged-allowlist.md), or expect [`outbox-v1` in a backup](bug-backup-omits-open-receipts.md) | No. What they read has changed. | Yes. They compare the same entries and the exact list of files. |
 
 The old set-up of the large ledger also showed a delay beyond P8: after an outage, two groups with few gateways
 [fail no epoch](bug-late-third-group-fails-future-epochs.md) until the third returns. They cannot tell that from clocks that are ahead.
