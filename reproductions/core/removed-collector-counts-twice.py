@@ -6,7 +6,16 @@ Each host sends 3 probes. `--control` does not remove the collector.
 import collections
 import time
 
-from cluster import SMALL_LAYOUT, SetupError, create_sources, format_host, run_scenario, sleep_until, start_cluster, wait_until
+from cluster import (
+    SMALL_LAYOUT,
+    SetupError,
+    create_sources,
+    format_host,
+    run_scenario,
+    sleep_until,
+    start_cluster,
+    wait_until,
+)
 
 PROBE_COUNT, HOSTS_PER_ROUND, ROUND_COUNT = 3, 15, 2
 
