@@ -96,6 +96,8 @@ assert_increasing!(
 /// While there is a tunnel, both paths are probed this often.
 pub const TUNNEL_CHECK_INTERVAL: Duration = from_millis(1_000);
 pub const MAX_TUNNEL_SEARCH_INTERVAL: Duration = from_millis(4_000);
+/// After a padded probe has stalled and passed, the probes of its connection are empty for this long.
+pub const PROBE_PADDING_INTERVAL: Duration = from_millis(4_000);
 /// A link without a connection reconnects at least this often, even without a call.
 pub const MAX_RECONNECT_DELAY: Duration = from_millis(4_000);
 pub const TCP_KEEPALIVE_DELAY: Duration = from_millis(5_000);

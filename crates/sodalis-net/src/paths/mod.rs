@@ -70,13 +70,15 @@ impl Route {
 pub trait Links: Send + Sync + 'static {
     async fn send_on_route(&self, route: &Route, request: Request) -> Result<Message, CallError>;
 
-    /// Returns once the peer itself has answered on `route`, with [`PROBE_PADDING_LENGTH`] bytes each way.
+    /// Returns once the peer itself has answered on `route`, which has recently carried
+    /// [`PROBE_PADDING_LENGTH`] bytes each way.
     async fn probe_route(&self, route: &Route) -> Result<(), CallError>;
 
     /// Starts to connect, unless there is a connection.
     fn prepare_route(&self, route: &Route, lane: Lane);
 
-    /// Returns whether the peer has just accepted the TCP connection for which a probe waits.
+    /// Returns whether the peer has just accepted the TCP connection for which a probe waits, and
+    /// the path has not dropped its first packets.
     fn is_in_handshake(&self, _route: &Route) -> bool {
         false
     }

@@ -10,6 +10,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use super::frame::{FrameKind, RequestSubject, Window};
+use super::probe_padding::ProbePadding;
 use super::writer::{Outgoing, SendQueue};
 use crate::timeouts::HANDSHAKE_TIMEOUT;
 use crate::{CallError, Message, Request};
@@ -41,6 +42,7 @@ struct State {
     socket_address: Option<SocketAddr>,
     /// When the first TCP connection since the last completed handshake was accepted.
     handshake_start_time: Option<Instant>,
+    probe_padding: ProbePadding,
     last_use_time: Instant,
     last_frame_time: Option<Instant>,
     is_frame_due: bool,
@@ -79,6 +81,7 @@ impl CallTable {
             in_flight: Window::default(),
             socket_address: None,
             handshake_start_time: None,
+            probe_padding: ProbePadding::default(),
             last_use_time: Instant::now(),
             last_frame_time: None,
             is_frame_due: false,
@@ -106,10 +109,17 @@ impl CallTable {
 
     pub async fn send_ping(&self) -> Result<(), CallError> {
         let start = |state: &mut State, call_id| {
-            self.queue.push_notice(Outgoing::create_padded_frame(FrameKind::Ping, call_id));
+            self.queue.push_notice(match state.probe_padding.start_probe() {
+                true => Outgoing::create_padded_frame(FrameKind::Ping, call_id),
+                false => Outgoing::create_frame(FrameKind::Ping, call_id, &()),
+            });
             self.expect_frame(state);
         };
         self.run_call(start).await.map(drop)
+    }
+
+    pub fn record_padded_pong(&self) {
+        self.state.lock().probe_padding.record_padded_answer();
     }
 
     async fn run_call(&self, start: impl FnOnce(&mut State, u64)) -> Result<Message, CallError> {
@@ -190,6 +200,10 @@ impl CallTable {
         self.state.lock().handshake_start_time.get_or_insert_with(Instant::now);
     }
 
+    pub fn clear_handshake_start(&self) {
+        self.state.lock().handshake_start_time = None;
+    }
+
     pub fn is_in_handshake(&self) -> bool {
         self.state.lock().handshake_start_time.is_some_and(|it| it.elapsed() < HANDSHAKE_TIMEOUT)
     }
@@ -205,6 +219,7 @@ impl CallTable {
         state.waiting_requests.clear();
         (state.window, state.in_flight) = (INITIAL_WINDOW, Window::default());
         (state.socket_address, state.is_frame_due) = (None, false);
+        state.probe_padding = ProbePadding::default();
         for call in std::mem::take(&mut state.calls).into_values() {
             let _ = call.reply.send(Err(error.clone()));
         }

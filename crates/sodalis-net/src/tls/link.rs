@@ -96,13 +96,27 @@ impl LinkTask {
         let open_socket = Box::pin(endpoint.open_socket(&self.route, self.lane));
         let socket = timeout(CONNECT_TIMEOUT, open_socket).await??;
         self.calls.record_handshake_start();
+        let is_direct = self.route.is_direct();
+        let loss_check = (is_direct && self.lane == Lane::Control)
+            .then(|| socket.check_packet_loss(STALLED_PROBE_DURATION));
+        // The kernel of a busy server still acknowledges the first message.
+        let detect_loss = async {
+            if let Some(loss_check) = loss_check
+                && loss_check.await
+            {
+                self.calls.clear_handshake_start();
+            }
+            std::future::pending().await
+        };
         // Boxed, because the handshake's state is several times that of an idle connection.
         let connect = Box::pin(endpoint.run_handshakes(socket, &self.route, self.lane));
         // A busy server would have to repeat the work of a handshake that is abandoned.
-        let is_direct = self.route.is_direct();
         let handshake_timeout = if is_direct { HANDSHAKE_TIMEOUT } else { CONNECT_TIMEOUT };
-        let Connection { stream, remote, certificates, socket_address } =
-            timeout(handshake_timeout, connect).await??;
+        let Connection { stream, remote, certificates, socket_address } = tokio::select! {
+            biased;
+            result = timeout(handshake_timeout, connect) => result??,
+            never = detect_loss => never,
+        };
         self.calls.record_connection(socket_address);
         let (reader, writer) = tokio::io::split(stream);
         let pacer = endpoint.find_pacer(&remote.party).filter(|_| self.lane == Lane::Bulk);
@@ -198,6 +212,9 @@ impl LinkTask {
             },
             FrameKind::Pong => {
                 header.skip_payload(reader).await?;
+                if header.length > 0 {
+                    self.calls.record_padded_pong();
+                }
                 self.calls.finish_call(header.call_id, Ok(Message::default()));
             }
             FrameKind::Window => self.calls.set_window(header.read_value(reader).await?),

@@ -13,6 +13,7 @@ mod handshakes;
 mod link;
 mod links;
 mod metrics;
+mod probe_padding;
 mod requests;
 mod resolver;
 mod server;

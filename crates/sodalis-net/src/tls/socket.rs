@@ -4,6 +4,7 @@ use std::io::{self, IoSlice};
 use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -35,6 +36,20 @@ impl Socket {
         let keepalive = TcpKeepalive::new().with_time(TCP_KEEPALIVE_DELAY);
         let keepalive = keepalive.with_interval(TCP_KEEPALIVE_INTERVAL).with_retries(3);
         SockRef::from(&self.stream).set_tcp_keepalive(&keepalive)
+    }
+
+    /// Returns whether packets are still unacknowledged after `delay`. Only Linux tells.
+    pub fn check_packet_loss(&self, delay: Duration) -> impl Future<Output = bool> + use<> {
+        let descriptor = self.stream.as_fd().try_clone_to_owned();
+        async move {
+            tokio::time::sleep(delay).await;
+            #[cfg(target_os = "linux")]
+            return descriptor
+                .as_ref()
+                .is_ok_and(super::socket_options::has_unacknowledged_packets);
+            #[cfg(not(target_os = "linux"))]
+            descriptor.is_ok_and(|_| false)
+        }
     }
 
     /// Makes the current runtime wait for this socket, in place of the one that created it.

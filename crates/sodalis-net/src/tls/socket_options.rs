@@ -3,9 +3,10 @@
 //! `journal/network-stalls.md` and `journal/call-layer.md` have the measurements.
 
 use std::io;
+use std::os::fd::OwnedFd;
 use std::sync::{LazyLock, Once};
 
-use nix::sys::socket::setsockopt;
+use nix::sys::socket::{getsockopt, setsockopt};
 use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 use socket2::SockRef;
 use sodalis_base::rpc::Lane;
@@ -25,6 +26,8 @@ const SLOW_START_PATH: &str = "/proc/sys/net/ipv4/tcp_slow_start_after_idle";
 sockopt_impl!(MaxPacingRate, Both, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, usize);
 sockopt_impl!(ReceiveLowWaterMark, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
 sockopt_impl!(MaxRetransmissionMillis, Both, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, usize);
+// `struct tcp_info`, up to `tcpi_unacked`.
+sockopt_impl!(TcpInfoPrefix, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u32; 7]);
 
 pub fn set_options(socket: &TcpStream, lane: Lane, pacer: Option<&Pacer>) -> io::Result<()> {
     // Keeps unsent data in the send queue, where it can be overtaken or cancelled.
@@ -51,6 +54,10 @@ pub fn limit_retransmission_timeout(socket: &TcpStream) {
     }
 }
 
+pub fn has_unacknowledged_packets(socket: &OwnedFd) -> bool {
+    getsockopt(socket, TcpInfoPrefix).is_ok_and(|[.., packet_count]| packet_count > 0)
+}
+
 /// By default, Linux resets the window of an idle connection, which costs each epoch four to nine
 /// round trips. No socket option prevents that, but it does not apply to BBR.
 fn keep_congestion_window(socket: &TcpStream) {
@@ -69,7 +76,6 @@ fn keep_congestion_window(socket: &TcpStream) {
 
 #[cfg(test)]
 mod tests {
-    use nix::sys::socket::getsockopt;
     use tokio::net::TcpListener;
 
     use super::*;

@@ -17,9 +17,12 @@ use sodalis_base::Party;
 use super::credentials::CurrentCredentials;
 use super::trust::Role;
 use super::{TrustError, TrustStore};
+use crate::paths::PROBE_PADDING_LENGTH;
 
 /// The version of the framing in [`super::frame`], negotiated by ALPN.
 pub const PROTOCOL_NAME: &[u8] = b"sodalis/3";
+/// An ALPN name has at most 255 bytes.
+const PADDING_NAME_COUNT: usize = PROBE_PADDING_LENGTH.div_ceil(255);
 
 pub fn create_provider() -> CryptoProvider {
     CryptoProvider {
@@ -46,7 +49,11 @@ pub fn create_configs(
         .dangerous()
         .with_custom_certificate_verifier(verifier.clone())
         .with_client_cert_resolver(resolver.clone());
+    // No server selects the padding. With it, a path that drops large packets does not acknowledge the
+    // first message, unlike a busy server.
+    let padding = vec![b'-'; PROBE_PADDING_LENGTH / PADDING_NAME_COUNT];
     client.alpn_protocols = vec![PROTOCOL_NAME.to_vec()];
+    client.alpn_protocols.resize(1 + PADDING_NAME_COUNT, padding);
     client.resumption = Resumption::disabled();
 
     let mut server = ServerConfig::builder_with_provider(provider)

@@ -50,8 +50,8 @@ fn restored_groups_wait_for_the_gateways_if_the_third_has_signed_a_further_resul
 }
 
 /// Group c's ledger gets the first entry before its replicated state does, as that of a restored group.
-#[test]
-fn new_group_that_misses_the_first_entry_signs_the_result_that_the_others_have_signed() {
+/// The nodes of `restarted_groups` restart when group c returns.
+fn check_missed_first_entry(restarted_groups: &[GroupId]) {
     for seed in 0..3 {
         run_simulation(seed, async |world| {
             let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
@@ -64,7 +64,9 @@ fn new_group_that_misses_the_first_entry_signs_the_result_that_the_others_have_s
             sleep(Duration::from_secs(6)).await;
             cluster.nodes.c.iter().for_each(|node| node.kill_process());
             sleep(Duration::from_secs(5)).await;
-            cluster.nodes.c.iter().for_each(Machine::start_process);
+            let restarted_nodes = list_nodes(&cluster, restarted_groups);
+            restarted_nodes.iter().for_each(|node| node.kill_process());
+            restarted_nodes.iter().chain(&cluster.nodes.c).for_each(Machine::start_process);
             cluster.wait_for_result(FIRST_EPOCH + 3).await;
             let results = cluster.list_results(&cluster.gateways[0]);
             let statuses = Vec::from_iter(results.iter().map(|result| result.status));
@@ -74,4 +76,15 @@ fn new_group_that_misses_the_first_entry_signs_the_result_that_the_others_have_s
             assert_eq!(statuses[3], Status::Published, "seed={seed}");
         });
     }
+}
+
+#[test]
+fn new_group_that_misses_the_first_entry_signs_the_result_that_the_others_have_signed() {
+    check_missed_first_entry(&[]);
+}
+
+/// A group whose voters have all restarted may have old disks.
+#[test]
+fn single_restored_group_waits_for_no_upload_beside_a_restarted_group() {
+    check_missed_first_entry(&[GroupId::B]);
 }

@@ -2,10 +2,14 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use prometheus_client::metrics::counter::Counter;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::*;
-use crate::paths::{Links, NodeAddress};
+use crate::paths::{Links, NodeAddress, PROBE_PADDING_LENGTH};
+use crate::timeouts::{MIN_RETRY_DELAY, PATH_SILENCE_TIMEOUT, PROBE_PADDING_INTERVAL};
+use crate::tls::call_table::CallTable;
+use crate::tls::writer::write_messages;
 
 const SECRET: &[u8] = b"the third component of a share";
 
@@ -193,7 +197,7 @@ async fn probe_fails_on_a_path_that_drops_large_packets_in_either_direction() {
         let probe_path = async {
             let transport = fixture.create_transport(&get_member(direction_index));
             let route = Route::create_direct(&peer);
-            transport.links.probe_route(&route).await.unwrap();
+            Client::new(transport.clone()).call_rpc(&peer, &Echo, TIMEOUT).await.unwrap();
             max_lengths[direction_index].store(1400, Ordering::Relaxed);
             let result = transport.links.probe_route(&route).await;
             assert_error_contains(result, "no answer to heartbeats");
@@ -204,4 +208,97 @@ async fn probe_fails_on_a_path_that_drops_large_packets_in_either_direction() {
         }
     };
     join_all([0, 1].map(check_direction)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_connection_carries_one_padded_probe_in_each_interval() {
+    let calls = CallTable::new(Lane::Control);
+    let sent_bytes = Counter::default();
+    let is_probe_padded = async || {
+        let previous_count = sent_bytes.get();
+        timeout(PATH_SILENCE_TIMEOUT, calls.send_ping()).await.unwrap_err();
+        sent_bytes.get() - previous_count > PROBE_PADDING_LENGTH as u64
+    };
+    let check_probes = async {
+        assert!(is_probe_padded().await);
+        assert!(!is_probe_padded().await, "the first probe is unanswered");
+        calls.record_padded_pong();
+        assert!(!is_probe_padded().await, "the first probe has stalled and passed");
+        tokio::time::sleep(PROBE_PADDING_INTERVAL).await;
+        assert!(is_probe_padded().await);
+        calls.fail_calls(&CallError::Connection("reset".into()));
+        assert!(is_probe_padded().await, "the connection is new");
+    };
+    tokio::select! {
+        () = check_probes => {}
+        result = write_messages(tokio::io::sink(), &calls.queue, None, &sent_bytes) => panic!("{result:?}"),
+    }
+}
+
+/// Returns another address of `target`, whose path drops its packets of over `max_length` bytes.
+async fn start_packet_filter(target: Peer, max_length: usize) -> Peer {
+    let (listener, peer) = bind_peer(SERVER).await;
+    tokio::spawn(async move {
+        loop {
+            let mut incoming = listener.accept().await.unwrap().0;
+            let mut outgoing = TcpStream::connect(&target.address).await.unwrap();
+            tokio::spawn(async move {
+                let ((from_client, to_client), (from_server, to_server)) =
+                    (incoming.split(), outgoing.split());
+                let max_lengths = [usize::MAX, max_length].map(AtomicUsize::new);
+                tokio::try_join!(
+                    copy_small_packets(from_client, to_server, &max_lengths[0]),
+                    copy_small_packets(from_server, to_client, &max_lengths[1]),
+                )
+            });
+        }
+    });
+    peer
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn handshake_counts_as_a_busy_peer_only_if_the_path_carries_large_packets() {
+    let fixture = Fixture::start_servers(|_| {}).await;
+    let links = fixture.create_transport(&get_member(0)).links.clone();
+    let is_peer_busy = async |max_length: u32| {
+        let (listener, peer) = bind_peer(SERVER).await;
+        // In classic BPF: load the packet's length, compare it, and drop or keep the packet.
+        let filter = [(0x80, 0, 0), (0x25, 1, max_length), (0x06, 0, 0), (0x06, 0, u32::MAX)]
+            .map(|(code, skip_count, value)| socket2::SockFilter::new(code, 0, skip_count, value));
+        socket2::SockRef::from(&listener).attach_filter(&filter).unwrap();
+        let route = Route::create_direct(&peer);
+        links.prepare_route(&route, Lane::Control);
+        let _socket = listener.accept().await.unwrap();
+        for _ in 0..2 {
+            tokio::time::sleep(PATH_SILENCE_TIMEOUT).await;
+        }
+        links.is_in_handshake(&route)
+    };
+    assert_eq!(join_all([1400, u32::MAX].map(is_peer_busy)).await, [false, true]);
+}
+
+/// Known issue: the handshake of a peer without CPU time stalls in the same way.
+#[tokio::test]
+#[should_panic(expected = "the search for a tunnel waits for the handshake")]
+async fn handshake_whose_large_answer_is_dropped_is_not_taken_for_a_busy_peer() {
+    let fixture = Fixture::start_servers(|_| {}).await;
+    let route = Route::create_direct(&start_packet_filter(fixture.peer.clone(), 576).await);
+    let links = fixture.create_transport(&get_member(0)).links.clone();
+    links.prepare_route(&route, Lane::Control);
+    while !links.is_in_handshake(&route) {
+        tokio::time::sleep(MIN_RETRY_DELAY).await;
+    }
+    tokio::time::sleep(PATH_SILENCE_TIMEOUT).await;
+    assert!(!links.is_in_handshake(&route), "the search for a tunnel waits for the handshake");
+}
+
+/// Known issue: a probe does not fill a jumbo frame.
+#[tokio::test]
+#[should_panic(expected = "a probe passes a path that drops jumbo frames")]
+async fn probe_fails_on_a_path_that_drops_jumbo_frames() {
+    let fixture = Fixture::start_servers(|_| {}).await;
+    let route = Route::create_direct(&start_packet_filter(fixture.peer.clone(), 8500).await);
+    let result = fixture.create_transport(&get_member(0)).links.probe_route(&route).await;
+    assert!(result.is_err(), "a probe passes a path that drops jumbo frames");
 }
