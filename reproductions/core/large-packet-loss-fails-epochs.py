@@ -1,6 +1,6 @@
 """A path drops packets of over 1,400 bytes without an ICMP error, and epochs are late or fail although a tunnel would work.
 
-The argument selects the path: `groups` (default) is between groups a and b; `node` is between the
+The argument selects the path: `groups` is between groups a and b; `node` (default) is between the
 last node of each group and the processes outside its group; `gateway` is between m01 and groups a and b.
 `--control` drops all packets of the same path, which is then tunnelled.
 """
@@ -13,7 +13,7 @@ from cluster import run_scenario, sleep_until, start_cluster
 EPOCH_COUNT = 4
 # A tunnel opens after about 0.6 s, and an epoch on a tunnelled path takes about 0.5 s.
 MAX_LATENCY_SECONDS = 4
-MODE = next((argument for argument in sys.argv[1:] if not argument.startswith("-")), "groups")
+MODE = next((argument for argument in sys.argv[1:] if not argument.startswith("-")), "node")
 
 
 def list_paths(cluster):
