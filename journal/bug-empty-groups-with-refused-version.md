@@ -1,5 +1,15 @@
-# Three empty groups adopt a refused version (open)
+# Open: empty groups adopt a refused version and publish nothing
 
-- **Found by** an independent model that checked the operator's tools. No result appeared until a replacement version was installed.
-- **Cause, by reading:** An empty node trusts its installed file, and asks only other nodes for evidence against it. Only the gateways have any.
-- **Test:** `reproductions/operator/empty-groups-with-refused-version.py`, which CI runs as an expected failure.
+- **Found by:** An independent model that checked the operator's tools.
+- **Symptom:** All nodes lost their disks while their installed file ended in a version that they had refused as too late. They refilled their ledgers up to its first epoch, and stopped.
+- **First cause, fixed:** An empty node takes its installed file unchecked, and asked only nodes for an entry that contradicts it. Only gateways had one.
+  A stalled process now sends such an entry to endpoints with a longer history. They withdraw the version, remember the entry, and take the gateways' results.
+- **Second cause, open:** Each group's first roster has the refused version in its generation. After the withdrawal, `StatementSet::check_limits` refuses
+  every statement set with that roster, and a generation never falls. That is why two attempts with the withdrawal alone failed.
+- **Rejected, by reading:** Accepting the version of the node's own roster would let a leader that has missed a key rotation assemble entries with the old key.
+  Lowering the generation needs every group and gateway to forget the old one. A lower first version would delay every handover.
+  What is left to try is to store the withdrawn number, and let `check_limits` accept it.
+- **Also open:** Failed entries have two signatures, so they cause no withdrawal of a refused key rotation.
+- **Workaround:** Sign a further version, with `--base-version` set to the version in use.
+- **Test:** `empty_groups_withdraw_a_refused_version_of_their_installed_file`, and `reproductions/operator/empty-groups-with-refused-version.py`.
+  Expected to fail: `empty_groups_continue_after_they_withdraw_a_refused_version`.

@@ -116,7 +116,7 @@ impl Ledger {
 
     /// Returns whether other processes may expect another signing key of a group after this ledger's
     /// end, because they use [the installed history](Self::find_unaccepted_history).
-    pub fn may_lack_group_key(&self) -> bool {
+    pub(crate) fn may_lack_group_key(&self) -> bool {
         let Some(installed) = self.find_unaccepted_history() else { return false };
         let (accepted, epoch) =
             (self.storage.consortium.borrow().clone(), self.get_head().next_epoch);

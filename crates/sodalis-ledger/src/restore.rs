@@ -112,7 +112,7 @@ impl Ledger {
         &self,
         client: &Client,
         list_peers: impl Fn() -> Vec<Peer>,
-        needs_every_group: impl Fn() -> bool,
+        needs_every_group: bool,
     ) {
         let genesis = self.storage.consortium.borrow().get_genesis();
         let (mut previous_head, mut progress_time) = (None, Instant::now());
@@ -122,7 +122,12 @@ impl Ledger {
                 Survey::query_peers(client, &peers, ResultPart::Entry, head.next_epoch).await;
             let has_answered =
                 |peer: &Peer| survey.list_ledger_ends().any(|(_, it)| it.party == peer.party);
-            if needs_every_group() && head != genesis && !peers.iter().all(has_answered) {
+            // A group that has taken a version during the outage would refuse entries under the old keys.
+            let may_lack_key = self.may_lack_group_key() || survey.may_lack_group_key();
+            if (needs_every_group || may_lack_key)
+                && head != genesis
+                && !peers.iter().all(has_answered)
+            {
                 tracing::warn!(
                     "this group has lost its log or missed a version, and waits for every group's ledger"
                 );

@@ -38,6 +38,7 @@ struct Answer {
     offered_epoch: Option<Epoch>,
     /// The end of the peer's ledger.
     next_epoch: Epoch,
+    may_lack_group_key: bool,
 }
 
 impl Follower {
@@ -56,14 +57,14 @@ impl Survey {
     ) -> Self {
         let query = async |peer: Peer| {
             let request = GetInventory { first_epoch };
-            let Inventory { first_entry_epoch, first_body_epoch, next_epoch } =
+            let Inventory { first_entry_epoch, first_body_epoch, next_epoch, may_lack_group_key } =
                 client.call_rpc(&peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
             let offered_epoch = match part {
                 ResultPart::Entry => first_entry_epoch,
                 ResultPart::Body => first_body_epoch,
             };
             let offered_epoch = offered_epoch.map(|epoch| epoch.max(first_epoch));
-            Some(Answer { peer, offered_epoch, next_epoch })
+            Some(Answer { peer, offered_epoch, next_epoch, may_lack_group_key })
         };
         let answers = join_all(peers.iter().cloned().map(query)).await;
         let has_silent_peer = answers.iter().any(Option::is_none);
@@ -74,6 +75,11 @@ impl Survey {
     /// Returns each peer that has answered, with the end of its ledger.
     pub fn list_ledger_ends(&self) -> impl Iterator<Item = (Epoch, &Peer)> {
         self.answers.iter().map(|answer| (answer.next_epoch, &answer.peer))
+    }
+
+    /// Returns whether [`crate::Ledger::may_lack_group_key`] holds at any peer that has answered.
+    pub fn may_lack_group_key(&self) -> bool {
+        self.answers.iter().any(|answer| answer.may_lack_group_key)
     }
 
     /// Returns each peer that has anything, with the first epoch that it has, earliest first.

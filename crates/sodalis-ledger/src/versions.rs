@@ -18,10 +18,10 @@ mod withdrawal;
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use futures::FutureExt;
 use futures::future::select_all;
 use parking_lot::Mutex;
@@ -30,7 +30,7 @@ use prometheus_client::registry::Registry;
 use sodalis_host::{Disk, Host, write_durably};
 use sodalis_net::{Client, Peer, Router};
 use sodalis_protocol::config::SignedConfiguration;
-use sodalis_protocol::ledger::EntryError;
+use sodalis_protocol::ledger::{Entry, EntryError};
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Party, PerGroup, TrustedHistories};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -40,6 +40,7 @@ pub(crate) use self::fork::ForkState;
 use self::proof::VersionProof;
 use self::service::{GetNextVersions, POLL_DURATION};
 pub use self::service::{GetVersionReport, VersionReport};
+use self::withdrawal::is_contradicted;
 use crate::{Ledger, LedgerError};
 
 /// The accepted history, in the data directory.
@@ -60,6 +61,10 @@ pub struct VersionStore {
     served_hashes: Mutex<PerGroup<Option<Digest>>>,
     /// The last one that a peer has sent, unverified.
     offered_proof: watch::Sender<Option<VersionProof>>,
+    /// The entry that caused the last withdrawal. The ledger cannot store it after a gap.
+    withdrawal_entry: Mutex<Option<Entry>>,
+    /// The argument of [`Self::follow_groups`].
+    ledger: Arc<OnceLock<Ledger>>,
     report: Arc<Mutex<VersionReport>>,
     version: Gauge,
     refused_version: Gauge,
@@ -110,6 +115,8 @@ impl VersionStore {
             write_error,
             served_hashes: Mutex::default(),
             offered_proof: watch::Sender::default(),
+            withdrawal_entry: Mutex::default(),
+            ledger: Arc::default(),
             report: Arc::default(),
             version,
             refused_version: Gauge::default(),
@@ -197,6 +204,7 @@ impl VersionStore {
     /// Also stores a history whose write has failed, withdraws refused versions, and proves lost ones.
     pub async fn follow_groups(&self, client: &Client, ledger: &Ledger) -> Infallible {
         ledger.histories.get_or_init(|| self.watch_trusted_histories());
+        self.ledger.get_or_init(|| ledger.clone());
         let mut targets = Vec::from(GroupId::ALL.map(|group| (group, None)));
         let mut tasks = vec![
             self.retry_failed_writes().boxed(),
@@ -352,6 +360,11 @@ impl VersionStore {
         };
         change.check_admission(&self.party, source)?;
         let remedy = change.describe_remedy();
+        if let Some(entry) = &*self.withdrawal_entry.lock()
+            && is_contradicted(&extended, entry)
+        {
+            bail!("the consortium has continued without it in epoch {}; {remedy}", entry.epoch);
+        }
 
         self.replace_history(extended, changed_epoch, ledger)
             .await?

@@ -15,7 +15,7 @@ use futures::future::join_all;
 use sodalis_aggregator::ConfirmRestore;
 use sodalis_host::{Disk, write_durably};
 use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE};
-use sodalis_net::Peer;
+use sodalis_net::{CallError, Peer};
 use sodalis_protocol::epoch::ReportStall;
 use sodalis_protocol::ledger::{EpochResult, Status};
 use sodalis_protocol::testing::TestConsortium;
@@ -203,9 +203,13 @@ fn create_peer(server: &Machine) -> Peer {
 
 /// Acts as the operator of group b.
 async fn confirm_restore(cluster: &Cluster) {
+    send_confirmation(cluster, ConfirmRestore::default()).await.unwrap();
+}
+
+async fn send_confirmation(cluster: &Cluster, request: ConfirmRestore) -> Result<(), CallError> {
     let client = cluster.nodes.b[0].get_process().unwrap().create_client();
     let peer = create_peer(&cluster.nodes.b[1]);
-    client.call_rpc(&peer, &ConfirmRestore, Duration::from_secs(5)).await.unwrap();
+    client.call_rpc(&peer, &request, Duration::from_secs(5)).await
 }
 
 /// A known issue: the other groups cannot tell this claim from a true one.

@@ -170,8 +170,7 @@ async fn wait_for_final_entries(context: &NodeContext, times: StartTimes) {
     let collection = async {
         let (next_epoch, list_peers) = (ledger.get_head().next_epoch, || list_other_nodes(context));
         if restart_epoch > next_epoch {
-            // A group that has taken a version during the outage would refuse entries under the old keys.
-            let needs_every_group = || loss_epoch > next_epoch || ledger.may_lack_group_key();
+            let needs_every_group = loss_epoch > next_epoch;
             ledger.wait_until_current(client, list_peers, needs_every_group).await;
             // An upload may take longer than that wait.
             let end_epoch = context.probes.stall_reports.get_longest_ledger_end();

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::ledger::{ChainHead, Outcome};
 use sodalis_protocol::rpc::{Access, Rpc};
-use sodalis_protocol::{Epoch, GroupId, Party};
+use sodalis_protocol::{Epoch, GroupId, Name, Party};
 use tokio::time::{Instant, sleep};
 
 use super::ledger_sync::adopt_next_entries;
@@ -50,8 +50,11 @@ impl Rpc for QueryRestoration {
 }
 
 /// An operator's statement that no process has a longer ledger than its restored group.
-#[derive(Serialize, Deserialize)]
-pub struct ConfirmRestore;
+#[derive(Default, Serialize, Deserialize)]
+pub struct ConfirmRestore {
+    /// The members whose reports of a longer ledger do not count, because a report may be false.
+    pub ignored_members: Vec<Name>,
+}
 
 impl Rpc for ConfirmRestore {
     const METHOD: &'static str = "group.confirm_restore.v1";
@@ -133,10 +136,22 @@ pub async fn answer_query(
 pub async fn confirm_restore(
     context: Arc<NodeContext>,
     _: Caller,
-    _: ConfirmRestore,
+    ConfirmRestore { ignored_members }: ConfirmRestore,
 ) -> Result<(), CallError> {
     context.get_current_state()?;
     if context.is_restored() {
+        let next_epoch = context.ledger.get_head().next_epoch;
+        let mut members = context.probes.stall_reports.list_longer_ledgers(next_epoch);
+        members.retain(|member| !ignored_members.contains(member));
+        if !members.is_empty() {
+            let names = members.iter().take(MAX_NAMED_PARTY_COUNT).map(Name::to_string);
+            return Err(CallError::from_unavailability(format!(
+                "{} gateways report results from epoch {next_epoch} on, which would get a second \
+                 history: {}; wait for their uploads, or discard them with `--ignore-member`",
+                members.len(),
+                Vec::from_iter(names).join(", ")
+            )));
+        }
         tracing::warn!("an operator has confirmed that the restored ledger is the newest");
         adopt_next_entries(&context).await.map_err(CallError::from_unavailability)?;
     }

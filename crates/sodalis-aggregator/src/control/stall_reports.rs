@@ -35,6 +35,13 @@ impl StallReports {
         configuration.members.keys().filter(may_hold).cloned().collect()
     }
 
+    /// Returns the members whose gateway claims to have results from `next_epoch` on.
+    pub fn list_longer_ledgers(&self, next_epoch: Epoch) -> Vec<Name> {
+        let reports = self.0.lock();
+        let longer = reports.iter().filter(|(_, (report, _))| report.next_epoch > next_epoch);
+        longer.map(|(member, _)| member.clone()).collect()
+    }
+
     /// Returns the end of the longest ledger that a gateway claims to have.
     pub fn get_longest_ledger_end(&self) -> Epoch {
         self.0.lock().values().map(|(report, _)| report.next_epoch).max().unwrap_or_default()

@@ -1,9 +1,13 @@
 //! Gives a version that has started to nodes that have lost it, as by the restore of a backup.
 //!
 //! Such a node takes no version from its file or from one group, and cannot verify the entries under
-//! it. An entry that all three groups signed under the version proves that the consortium uses it.
+//! it. An entry that all three groups signed under the version proves that the consortium uses it,
+//! and one under an earlier version proves the opposite. An entry that only needs the version's keys,
+//! such as a failed one, counts as one group's offer.
 
+use std::cmp::Ordering;
 use std::convert::Infallible;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -12,7 +16,7 @@ use sodalis_net::{Client, Peer, Router};
 use sodalis_protocol::config::SignedConfiguration;
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::{Consortium, GroupId, Party};
+use sodalis_protocol::{Consortium, Epoch, GroupId, Party};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -27,11 +31,19 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct VersionProof {
     versions: Vec<SignedConfiguration>,
-    /// Its manifest names the last of `versions`, or without any, an earlier version.
+    /// Its manifest names the last of `versions`. Without any, the node cannot verify it.
     entry: Entry,
 }
 
-/// Returns the node's newest version, without waiting for the check of the proof.
+#[derive(Serialize, Deserialize)]
+struct NodePosition {
+    /// The node's newest version.
+    version: u32,
+    /// The end of the node's ledger.
+    next_epoch: Epoch,
+}
+
+/// Returns the node's position, without waiting for the check of the proof.
 #[derive(Serialize, Deserialize)]
 struct OfferVersionProof(Option<VersionProof>);
 
@@ -41,27 +53,36 @@ impl Rpc for OfferVersionProof {
     const LANE: Lane = Lane::Bulk;
     const MAX_FOREIGN_RESPONSE_BYTES: usize = 128;
     const MAX_FOREIGN_ATTACHMENT_BYTES: usize = 0;
-    type Response = u32;
+    type Response = NodePosition;
 }
 
 impl VersionProof {
-    /// Proves the version of the first entry with a manifest that `known_version` cannot verify.
+    /// Returns what a node at `position` needs to verify the entries of `ledger`.
     async fn create_from_ledger(
         history: &Consortium,
-        known_version: u32,
+        position: NodePosition,
         ledger: &Ledger,
     ) -> Option<Self> {
-        let later_versions = history.get_versions().get(known_version as usize..)?;
-        let mut first_epoch = history.find_first_changed_epoch(known_version)?;
-        loop {
-            let entries = ledger.read_entries(first_epoch, MAX_ENTRY_COUNT).await.ok()?;
-            first_epoch = entries.last()?.epoch + 1;
-            if let Some(entry) = entries.into_iter().find(|it| it.outcome.get_manifest().is_some())
-            {
-                let version = history.get_configuration(entry.epoch).version;
-                let versions =
-                    later_versions.iter().filter(|it| it.configuration.version <= version);
-                return Some(Self { versions: versions.cloned().collect(), entry });
+        let list_versions = |known_version: u32, entry: &Entry| {
+            let version = history.get_configuration(entry.epoch).version;
+            let versions = history.get_versions()[..version as usize].iter();
+            versions.skip(known_version as usize).cloned().collect()
+        };
+        match position.version.cmp(&history.get_latest().version) {
+            Ordering::Equal => None,
+            Ordering::Less => {
+                let first_epoch = history.find_first_changed_epoch(position.version)?;
+                if let Some(entry) = find_entry_with_manifest(ledger, first_epoch).await {
+                    return Some(Self { versions: list_versions(position.version, &entry), entry });
+                }
+                let entry = ledger.read_entries(position.next_epoch, 1).await.ok()?.pop()?;
+                Some(Self { versions: Vec::new(), entry })
+            }
+            Ordering::Greater => {
+                let entry = find_entry_with_manifest(ledger, position.next_epoch).await?;
+                // The node may have the entry's version as abandoned, without its signatures.
+                let previous_version = history.get_configuration(entry.epoch).version - 1;
+                Some(Self { versions: list_versions(previous_version, &entry), entry })
             }
         }
     }
@@ -77,18 +98,52 @@ impl VersionProof {
     }
 }
 
+async fn find_entry_with_manifest(ledger: &Ledger, mut first_epoch: Epoch) -> Option<Entry> {
+    loop {
+        let entries = ledger.read_entries(first_epoch, MAX_ENTRY_COUNT).await.ok()?;
+        first_epoch = entries.last()?.epoch + 1;
+        if let Some(entry) = entries.into_iter().find(|it| it.outcome.get_manifest().is_some()) {
+            return Some(entry);
+        }
+    }
+}
+
+/// Returns the shortest prefix of `installed` with the keys of `entry`, if `known` lacks them. Only a
+/// group can sign with such a key, so that group uses these versions.
+fn find_versions_with_keys<'a>(
+    known: &Consortium,
+    installed: &'a Consortium,
+    entry: &Entry,
+) -> Option<&'a [SignedConfiguration]> {
+    entry.verify_signatures(known).err()?;
+    let mut extended = known.clone();
+    while let [.., last] = installed.get_next_versions(extended.get_latest().version) {
+        let versions = &installed.get_versions()[..last.configuration.version as usize];
+        extended = extended.create_extension(versions).ok()?;
+        if entry.verify_signatures(&extended).is_ok() {
+            return Some(versions);
+        }
+    }
+    None
+}
+
 impl VersionStore {
     pub(super) fn add_proof_route(&self, router: &mut Router) {
-        let state = (self.watch_consortium(), self.offered_proof.clone());
+        let state = (self.watch_consortium(), self.offered_proof.clone(), self.ledger.clone());
         router.add_route(
             &state,
-            async |(consortium, offered_proof): (_, watch::Sender<_>),
+            async |(consortium, offered_proof, ledger): (
+                _,
+                watch::Sender<_>,
+                Arc<OnceLock<Ledger>>,
+            ),
                    _,
                    OfferVersionProof(proof)| {
                 if proof.is_some() {
                     offered_proof.send_replace(proof);
                 }
-                Ok(consortium.borrow().get_latest().version)
+                let next_epoch = ledger.get().map_or(Epoch(0), |it| it.get_head().next_epoch);
+                Ok(NodePosition { version: consortium.borrow().get_latest().version, next_epoch })
             },
         );
     }
@@ -99,28 +154,35 @@ impl VersionStore {
         loop {
             // `self` has the sender, so the channel stays open.
             let _ = proofs.changed().await;
-            let (proof, known) =
-                (proofs.borrow_and_update().clone(), self.consortium.borrow().clone());
-            let installed = self.trusted.borrow().find_extension().cloned();
-            match proof {
-                Some(proof) if proof.is_valid_extension(&known) => {
-                    // It reports its own error.
-                    let _ = self.offer_versions(&proof.versions, Source::Proof, ledger).await;
-                }
-                // The installed file cancels a version, and its replacement had not started.
-                Some(VersionProof { entry, .. })
-                    if installed.is_some_and(|it| !is_contradicted(&it, &entry))
-                        && let Err(error) = self.withdraw_versions(&entry, None, ledger).await =>
-                {
-                    tracing::warn!("cannot withdraw a cancelled configuration version: {error:#}");
-                }
-                _ => {}
+            let proof = proofs.borrow_and_update().clone();
+            if let Some(proof) = proof {
+                self.accept_proof(proof, ledger).await;
             }
             sleep(RETRY_INTERVAL).await;
         }
     }
 
-    /// Looks for endpoints with an older history while `ledger` lacks an epoch that must be sealed.
+    async fn accept_proof(&self, proof: VersionProof, ledger: &Ledger) {
+        let known = self.consortium.borrow().clone();
+        let installed = self.trusted.borrow().find_extension().cloned();
+        // `offer_versions` reports its own error.
+        if proof.is_valid_extension(&known) {
+            let _ = self.offer_versions(&proof.versions, Source::Proof, ledger).await;
+        } else if is_contradicted(&known, &proof.entry) {
+            let completed = (proof.versions.into_iter().last()).filter(|it| {
+                known.find_version(it.configuration.version) == Some(&it.configuration)
+            });
+            if let Err(error) = self.withdraw_versions(&proof.entry, completed, ledger).await {
+                tracing::warn!("cannot withdraw an unused configuration version: {error:#}");
+            }
+        } else if let Some(installed) = &installed
+            && let Some(versions) = find_versions_with_keys(&known, installed, &proof.entry)
+        {
+            let _ = self.offer_versions(versions, Source::OtherGroup, ledger).await;
+        }
+    }
+
+    /// Looks for endpoints with another history while `ledger` lacks an epoch that must be sealed.
     pub(super) async fn offer_proofs(&self, client: &Client, ledger: &Ledger) -> Infallible {
         let mut index = 0_usize;
         loop {
@@ -130,17 +192,19 @@ impl VersionStore {
             let sealed_millis = history
                 .get_close_millis(epoch)
                 .saturating_add(configuration.timing.max_seal_deadline_ms);
-            if history.get_latest().version == 1 || self.host.get_unix_millis() < sealed_millis {
+            let is_only_version =
+                history.get_latest().version == 1 && self.refused_version.get() == 0;
+            if is_only_version || self.host.get_unix_millis() < sealed_millis {
                 continue;
             }
             let offer_proof = async |group| {
                 let endpoints = self.list_endpoints(group);
                 let address = endpoints[index % endpoints.len()].clone();
                 let peer = Peer { party: Party::Group(group), address };
-                let version =
+                let position =
                     client.call_rpc(&peer, &OfferVersionProof(None), OFFER_INTERVAL).await;
                 let proof =
-                    VersionProof::create_from_ledger(&history, version.ok()?, ledger).await?;
+                    VersionProof::create_from_ledger(&history, position.ok()?, ledger).await?;
                 client.call_rpc(&peer, &OfferVersionProof(Some(proof)), OFFER_TIMEOUT).await.ok()
             };
             join_all(GroupId::ALL.map(offer_proof)).await;

@@ -97,7 +97,8 @@ impl VersionStore {
         let Some(earlier) = find_earlier_history(&signed, entry) else { return Ok(()) };
         let changed_epoch = known.find_first_changed_epoch(earlier.get_latest().version);
         self.replace_history(earlier, changed_epoch.unwrap_or(entry.epoch), ledger).await??;
-        // Once stored, the entry refuses the versions, which other nodes may still serve.
+        // The entry refuses the versions, which other nodes may still serve.
+        *self.withdrawal_entry.lock() = Some(entry.clone());
         let _ = ledger.publish_then_save(vec![entry.clone()]).await;
         let cause = anyhow!("the consortium has continued without it in epoch {}", entry.epoch);
         self.report_refusal(known.get_latest().version, &cause);

@@ -34,7 +34,11 @@ enum Action {
         name: Name,
     },
     /// Let restored groups continue without every gateway; any newer result gets a second history
-    ConfirmRestore,
+    ConfirmRestore {
+        /// Continue although these members' gateways report newer results
+        #[arg(long, value_name = "MEMBER", num_args = 1..)]
+        ignore_member: Vec<Name>,
+    },
 }
 
 #[tokio::main]
@@ -47,8 +51,9 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let request = match arguments.action {
         Action::SetVoters { names } => ChangeNodes::SetVoters(names.into_iter().collect()),
         Action::Remove { name } => ChangeNodes::Remove(name),
-        Action::ConfirmRestore => {
-            return Ok(connection.client.call_rpc(&peer, &ConfirmRestore, CALL_TIMEOUT).await?);
+        Action::ConfirmRestore { ignore_member } => {
+            let request = ConfirmRestore { ignored_members: ignore_member };
+            return Ok(connection.client.call_rpc(&peer, &request, CALL_TIMEOUT).await?);
         }
         Action::List => {
             for node in status.roster.nodes {
