@@ -1,5 +1,5 @@
-//! While results are late, tells the nodes this gateway's time and the end of its ledger, and gives
-//! restored groups the results that they lack.
+//! While results are late, or no group has the last one, tells the nodes this gateway's time and the
+//! end of its ledger, and gives restored groups the results that they lack.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -9,7 +9,7 @@ use futures::future::join_all;
 use sodalis_net::Peer;
 use sodalis_protocol::Party;
 use sodalis_protocol::epoch::ReportStall;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, timeout_at};
 
 use super::Gateway;
 
@@ -23,7 +23,9 @@ impl Gateway {
         let (mut report_time, mut is_ledger_uploaded) = (Instant::now(), false);
         let mut last_restore = None;
         loop {
-            sleep_until(report_time + ReportStall::INTERVAL).await;
+            // The nodes may be unable to verify an upload, so a report accompanies it.
+            let loss = self.ledger.wait_for_lost_results();
+            let _ = timeout_at(report_time + ReportStall::INTERVAL, loss).await;
             report_time = Instant::now();
             let mut peers = self.peers.borrow().clone();
             let restored_groups = self.report_late_entry(&peers, is_ledger_uploaded).await;
@@ -44,13 +46,14 @@ impl Gateway {
         }
     }
 
-    /// Returns the groups that are restored, if the next entry is late.
+    /// Returns the groups that are restored, if the next entry is late or the last one unconfirmed.
     async fn report_late_entry(&self, peers: &[Peer], is_ledger_uploaded: bool) -> BTreeSet<Party> {
         let next_epoch = self.ledger.get_head().next_epoch;
         let timing = self.get_consortium().get_configuration(next_epoch).timing;
         let sealed_millis =
             timing.get_close_millis(next_epoch).saturating_add(timing.max_seal_deadline_ms);
-        if self.clock.get_unix_millis() <= sealed_millis {
+        if self.clock.get_unix_millis() <= sealed_millis && !self.ledger.is_last_entry_unconfirmed()
+        {
             return BTreeSet::new();
         }
         let wall_millis = self.host.get_unix_millis();

@@ -43,8 +43,6 @@ pub(crate) struct Follower {
 /// What a group has said about its ledger. None of it is verified.
 #[derive(Default)]
 pub(crate) struct GroupClaims {
-    /// The group has reached our head, and no poll of it has failed since.
-    pub has_last_entry: bool,
     /// The newest body that was too large to attach.
     pub offer: Option<LargeBodyOffer>,
     /// The epoch of the [`PollBody`](crate::PollBody) whose answer from the group is pending.
@@ -157,10 +155,7 @@ impl Follower {
                 && let Some(peer) = self.select_peer(group, peer_index)
             {
                 let result = self.poll_peer(group, &peer, peer_index).await;
-                self.claims.send_if_modified(|claims| {
-                    let has_last_entry = &mut claims[group].has_last_entry;
-                    std::mem::replace(has_last_entry, result.is_ok()) != result.is_ok()
-                });
+                self.ledger.set_group_level(group, result.is_ok());
                 match result {
                     Ok(true) => {
                         empty_poll_count = 0;

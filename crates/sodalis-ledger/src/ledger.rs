@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use crate::bodies::BodyStore;
 use crate::compression::{decompress_body, hash_content};
 use crate::entries::EntryStore;
+use crate::restore::RestoreState;
 use crate::versions::ForkState;
 use crate::{BodyId, LedgerError};
 
@@ -37,6 +38,7 @@ pub struct Ledger {
     pub(crate) host: Arc<dyn Host>,
     pub(crate) storage: Arc<Storage>,
     pub(crate) fork: Arc<Mutex<ForkState>>,
+    pub(crate) restore: Arc<RestoreState>,
     group_state: Arc<OnceLock<GroupStateReader>>,
     pub(crate) histories: Arc<OnceLock<watch::Receiver<Arc<TrustedHistories>>>>,
 }
@@ -92,8 +94,8 @@ impl Ledger {
         let storage_host = host.clone();
         let storage =
             host.run_blocking(move || Storage::open_on_host(storage_host, consortium)).await?;
-        let (fork, group_state, histories) = Default::default();
-        Ok(Self { host, storage: Arc::new(storage), fork, group_state, histories })
+        let (fork, restore, group_state, histories) = Default::default();
+        Ok(Self { host, storage: Arc::new(storage), fork, restore, group_state, histories })
     }
 
     /// Shows a node's configuration history the entries that its group is about to sign or store.

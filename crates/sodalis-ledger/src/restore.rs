@@ -15,12 +15,14 @@ use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, GroupId, Party, PerGroup};
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::body_fetcher::has_backlog;
-use crate::follower::{Follower, GroupClaims};
+use crate::follower::Follower;
 use crate::service::MAX_ENTRY_COUNT;
 use crate::survey::{ResultPart, Survey, UNDELIVERED_OFFER_TIMEOUT};
+use crate::versions::LostVersions;
 use crate::{BodyId, Ledger, Omissions};
 
 /// How often a gateway looks for its last entry while no group is known to have it.
@@ -29,9 +31,23 @@ const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 const GAP_UPLOAD_DELAY: Duration = Duration::from_millis(1500);
 /// How long a node waits for the next upload. It covers `SEARCH_INTERVAL`, a survey with a silent
 /// peer, `GAP_UPLOAD_DELAY`, and the transfer of `MAX_UPLOAD_BYTES`.
-const UPLOAD_WAIT_DURATION: Duration = Duration::from_secs(6);
+pub const UPLOAD_WAIT_DURATION: Duration = Duration::from_secs(6);
 /// The size of the bodies at which an upload ends.
 const MAX_UPLOAD_BYTES: usize = 1 << 20;
+
+/// What the tasks of one process share while groups lack results or versions.
+#[derive(Default)]
+pub(crate) struct RestoreState {
+    /// Whether each group claims to have reached our head, and no poll of it has failed since.
+    level_groups: watch::Sender<PerGroup<bool>>,
+    /// See [`Ledger::wait_for_lost_results`].
+    loss_detection: Notify,
+    pub lost_versions: LostVersions,
+}
+
+fn is_unconfirmed(level_groups: &PerGroup<bool>) -> bool {
+    GroupId::ALL.iter().all(|&group| !level_groups[group])
+}
 
 /// Stores final entries. Each has one attachment, which is its body or empty. Returns the server's
 /// first epoch without an entry.
@@ -65,6 +81,26 @@ impl Rpc for GetOmissions {
 }
 
 impl Ledger {
+    pub(crate) fn is_group_level(&self, group: GroupId) -> bool {
+        self.restore.level_groups.borrow()[group]
+    }
+
+    pub(crate) fn set_group_level(&self, group: GroupId, is_level: bool) {
+        (self.restore.level_groups)
+            .send_if_modified(|groups| std::mem::replace(&mut groups[group], is_level) != is_level);
+    }
+
+    /// Returns whether this ledger has a last entry that no group is known to have.
+    pub fn is_last_entry_unconfirmed(&self) -> bool {
+        is_unconfirmed(&self.restore.level_groups.borrow())
+            && self.get_head() != self.storage.consortium.borrow().get_genesis()
+    }
+
+    /// Waits until a gateway finds that every node that answers has a shorter ledger.
+    pub async fn wait_for_lost_results(&self) {
+        self.restore.loss_detection.notified().await;
+    }
+
     pub(crate) async fn receive_results(
         self,
         party: Party,
@@ -147,13 +183,10 @@ impl Ledger {
 
 impl Follower {
     pub(crate) async fn restore_lost_results(&self) -> Infallible {
-        let mut claims = self.claims.subscribe();
+        let mut level_groups = self.ledger.restore.level_groups.subscribe();
         let genesis = self.ledger.storage.consortium.borrow().get_genesis();
         loop {
-            let is_unconfirmed = |claims: &PerGroup<GroupClaims>| {
-                GroupId::ALL.iter().all(|&group| !claims[group].has_last_entry)
-            };
-            drop(claims.wait_for(is_unconfirmed).await);
+            drop(level_groups.wait_for(is_unconfirmed).await);
             let head = self.ledger.get_head();
             if head != genesis {
                 self.restore_until(head.next_epoch).await;
@@ -169,9 +202,10 @@ impl Follower {
         let (mut next_epoch, peer) = survey.list_ledger_ends().max_by_key(|(epoch, _)| *epoch)?;
         if next_epoch >= end_epoch {
             let Party::Group(group) = peer.party else { return None };
-            self.claims.send_modify(|claims| claims[group].has_last_entry = true);
+            self.ledger.set_group_level(group, true);
             return None;
         }
+        self.ledger.restore.loss_detection.notify_one();
         survey.list_ledger_ends().find(|(_, other)| other.party != peer.party)?;
         while next_epoch < end_epoch {
             let (entries, bodies) = self.ledger.read_upload(next_epoch..end_epoch).await?;
@@ -283,7 +317,6 @@ mod tests {
     use sodalis_protocol::ledger::{Outcome, compute_body_hash};
     use sodalis_protocol::testing::TestConsortium;
     use tempfile::TempDir;
-    use tokio::sync::watch;
 
     use super::*;
 

@@ -8,6 +8,7 @@ mod backup;
 mod fork;
 #[cfg(test)]
 mod fork_tests;
+mod lost;
 #[cfg(test)]
 mod outage_tests;
 mod proof;
@@ -37,7 +38,8 @@ use tokio::time::sleep;
 
 use self::admission::Source;
 pub(crate) use self::fork::ForkState;
-use self::proof::VersionProof;
+pub(crate) use self::lost::LostVersions;
+use self::proof::ProofSlot;
 use self::service::{GetNextVersions, POLL_DURATION};
 pub use self::service::{GetVersionReport, VersionReport};
 use self::withdrawal::is_contradicted;
@@ -59,8 +61,7 @@ pub struct VersionStore {
     write_error: watch::Sender<Option<String>>,
     /// The hash of the version that each group served last.
     served_hashes: Mutex<PerGroup<Option<Digest>>>,
-    /// The last one that a peer has sent, unverified.
-    offered_proof: watch::Sender<Option<VersionProof>>,
+    offered_proof: watch::Sender<ProofSlot>,
     /// The entry that caused the last withdrawal. The ledger cannot store it after a gap.
     withdrawal_entry: Mutex<Option<Entry>>,
     /// The argument of [`Self::follow_groups`].
@@ -163,7 +164,7 @@ impl VersionStore {
             return self.report_refusal(installed.get_latest().version, &error.into());
         }
         self.set_installed(Arc::new(installed.clone()));
-        self.offer_missing_versions(installed, ledger).await;
+        self.offer_missing_versions(installed, Source::InstalledFile, ledger).await;
     }
 
     /// A version of the installed file may follow one that a node takes only from its peers.
@@ -174,20 +175,23 @@ impl VersionStore {
             let _ = changes.changed().await;
             let installed = self.trusted.borrow().find_extension().cloned();
             if let Some(installed) = installed {
-                self.offer_missing_versions(&installed, ledger).await;
+                self.offer_missing_versions(&installed, Source::InstalledFile, ledger).await;
             }
         }
     }
 
-    async fn offer_missing_versions(&self, installed: &Consortium, ledger: &Ledger) {
+    async fn offer_missing_versions(
+        &self,
+        installed: &Consortium,
+        source: Source,
+        ledger: &Ledger,
+    ) {
         let mut known_version = self.consortium.borrow().get_latest().version;
         while let [.., last] = installed.get_next_versions(known_version) {
             known_version = last.configuration.version;
             // The file may have the signatures of a known version that was abandoned.
             let versions = &installed.get_versions()[..known_version as usize];
-            while let Err(error) =
-                self.offer_versions(versions, Source::InstalledFile, ledger).await
-            {
+            while let Err(error) = self.offer_versions(versions, source, ledger).await {
                 if !error.is::<LedgerError>() {
                     return;
                 }
@@ -213,6 +217,7 @@ impl VersionStore {
             self.withdraw_refused_versions(client, ledger).boxed(),
         ];
         if let Party::Group(group) = self.party {
+            tasks.push(self.accept_lost_versions(ledger).boxed());
             tasks.push(self.accept_proofs(ledger).boxed());
             tasks.push(self.offer_installed_after_changes(ledger).boxed());
             let endpoint_count = self.list_endpoints(group).len();

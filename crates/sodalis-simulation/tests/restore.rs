@@ -2,6 +2,8 @@
 
 #[path = "restore/learners.rs"]
 mod learners;
+#[path = "restore/lost_versions.rs"]
+mod lost_versions;
 #[path = "restore/signed_entry.rs"]
 mod signed_entry;
 #[path = "restore/versions.rs"]

@@ -63,6 +63,7 @@ pub fn start_control_plane(
     tasks.spawn(health::record_ledger_progress(context.clone()));
     tasks.spawn(probes::probe_nodes(context.clone()));
     tasks.spawn(leader::lead_group(context.clone(), store, last_timeline));
+    tasks.spawn(restoration::recover_lost_versions(context.clone()));
     tasks.spawn(ledger_sync::store_final_entries(context.clone()));
     tasks.spawn(ledger_sync::follow_other_nodes(context.clone()));
 }

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::{join_all, select_ok};
@@ -103,6 +103,8 @@ pub struct Probes {
     pub ledger_progress_time: Mutex<Option<Instant>>,
     /// When this node last told another group that its own is new or restored.
     pub empty_state_time: Mutex<Option<Instant>>,
+    /// When this node first found that its group is restored.
+    pub restore_time: OnceLock<Instant>,
 }
 
 impl Probes {

@@ -11,17 +11,20 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
+use sodalis_ledger::UPLOAD_WAIT_DURATION;
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::ledger::{ChainHead, Outcome};
 use sodalis_protocol::rpc::{Access, Rpc};
 use sodalis_protocol::{Epoch, GroupId, Name, Party};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ledger_sync::adopt_next_entries;
 use crate::context::NodeContext;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const QUERY_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a confirmation waits for a lost version to reach the other groups.
+const VERSION_SPREAD_TIMEOUT: Duration = Duration::from_secs(3);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// How many of the awaited parties a message names.
 const MAX_NAMED_PARTY_COUNT: usize = 10;
@@ -40,6 +43,10 @@ pub struct RestorationStatus {
     /// Whether it has signed a result that its ledger lacks. Without either, a continued group has the
     /// newest ledger.
     has_signed_result: bool,
+    /// The node's newest accepted version.
+    version: u32,
+    /// Whether the group is new or restored, and [`sodalis_ledger::Ledger::has_lost_version`] holds.
+    has_lost_version: bool,
 }
 
 impl Rpc for QueryRestoration {
@@ -119,6 +126,8 @@ pub async fn answer_query(
     _: Caller,
     _: QueryRestoration,
 ) -> Result<RestorationStatus, CallError> {
+    // Read before `version`, so that one of the two shows a version that arrives meanwhile.
+    let has_lost_version = context.is_state_empty() && context.ledger.has_lost_version().await;
     let next_epoch = context.get_current_state()?.get_head().next_epoch;
     let next_epoch = next_epoch.max(context.ledger.get_head().next_epoch);
     let has_continued = !context.is_state_empty();
@@ -130,6 +139,8 @@ pub async fn answer_query(
         has_continued,
         may_be_rolled_back: context.may_be_rolled_back(next_epoch),
         has_signed_result: context.has_signed_result(next_epoch),
+        version: context.get_consortium().get_latest().version,
+        has_lost_version,
     })
 }
 
@@ -139,23 +150,109 @@ pub async fn confirm_restore(
     ConfirmRestore { ignored_members }: ConfirmRestore,
 ) -> Result<(), CallError> {
     context.get_current_state()?;
-    if context.is_restored() {
-        let next_epoch = context.ledger.get_head().next_epoch;
-        let mut members = context.probes.stall_reports.list_longer_ledgers(next_epoch);
-        members.retain(|member| !ignored_members.contains(member));
-        if !members.is_empty() {
-            let names = members.iter().take(MAX_NAMED_PARTY_COUNT).map(Name::to_string);
-            return Err(CallError::from_unavailability(format!(
-                "{} gateways report results from epoch {next_epoch} on, which would get a second \
-                 history: {}; wait for their uploads, or discard them with `--ignore-member`",
-                members.len(),
-                Vec::from_iter(names).join(", ")
-            )));
-        }
-        tracing::warn!("an operator has confirmed that the restored ledger is the newest");
-        adopt_next_entries(&context).await.map_err(CallError::from_unavailability)?;
+    if !context.is_restored() {
+        return Ok(());
     }
-    Ok(())
+    // A running gateway must have had the time to report its ledger.
+    sleep_until(*context.probes.restore_time.get_or_init(Instant::now) + UPLOAD_WAIT_DURATION)
+        .await;
+    let statuses = query_groups(&context).await;
+    if !context.is_restored() {
+        return Ok(());
+    }
+    let next_epoch = context.ledger.get_head().next_epoch;
+    let mut members = context.probes.stall_reports.list_longer_ledgers(next_epoch);
+    members.retain(|member| !ignored_members.contains(member));
+    if !members.is_empty() {
+        let names = members.iter().take(MAX_NAMED_PARTY_COUNT).map(Name::to_string);
+        return Err(CallError::from_unavailability(format!(
+            "{} gateways report results from epoch {next_epoch} on, which would get a second \
+             history: {}; wait for their uploads, or discard them with `--ignore-member`",
+            members.len(),
+            Vec::from_iter(names).join(", ")
+        )));
+    }
+    if let Some((group, _)) = statuses.iter().find(|(_, status)| status.next_epoch > next_epoch) {
+        return Err(CallError::from_unavailability(format!(
+            "group {group} has results from epoch {next_epoch} on, which this node still lacks"
+        )));
+    }
+    if is_other_group_restored(&context, &statuses) {
+        context.ledger.request_lost_versions();
+    }
+    let deadline = Instant::now() + VERSION_SPREAD_TIMEOUT;
+    while let Some(group) = find_version_mismatch(&context).await {
+        if Instant::now() > deadline {
+            return Err(CallError::from_unavailability(describe_version_mismatch(group)));
+        }
+        sleep(QUERY_INTERVAL).await;
+    }
+    tracing::warn!("an operator has confirmed that the restored ledger is the newest");
+    adopt_next_entries(&context).await.map_err(CallError::from_unavailability)
+}
+
+/// Accepts the started versions of this node's installed file, once it has the newest ledger. An entry
+/// needs two groups, so if only this one is restored, the others have every version in use.
+pub async fn recover_lost_versions(context: Arc<NodeContext>) {
+    context.ledger.wait_for_epoch(context.get_consortium().get_genesis().next_epoch).await;
+    while context.is_restored() {
+        if context.get_current_state().is_ok() {
+            context.probes.restore_time.get_or_init(Instant::now);
+            if context.ledger.has_lost_version().await
+                && list_awaited_parties(&context).await.is_empty()
+                && is_other_group_restored(&context, &query_groups(&context).await)
+                && context.is_restored()
+            {
+                context.ledger.request_lost_versions();
+            }
+        }
+        sleep(QUERY_INTERVAL).await;
+    }
+}
+
+async fn query_nodes(context: &NodeContext, group: GroupId) -> Vec<RestorationStatus> {
+    let peers = context.list_live_peers(group);
+    let query_node = |peer| context.client.call_rpc(peer, &QueryRestoration, QUERY_TIMEOUT);
+    join_all(peers.iter().map(query_node)).await.into_iter().flatten().collect()
+}
+
+/// Returns the status of each node that answers, with its group.
+async fn query_groups(context: &NodeContext) -> Vec<(GroupId, RestorationStatus)> {
+    let query_group = async |group| {
+        query_nodes(context, group).await.into_iter().map(move |status| (group, status))
+    };
+    join_all(GroupId::ALL.map(query_group)).await.into_iter().flatten().collect()
+}
+
+fn is_other_group_restored(
+    context: &NodeContext,
+    statuses: &[(GroupId, RestorationStatus)],
+) -> bool {
+    context.group.get_others().into_iter().any(|other| {
+        let nodes = statuses.iter().filter(|(group, _)| *group == other);
+        nodes.map(|(_, status)| status.has_continued).max() == Some(false)
+    })
+}
+
+/// Returns a restored group that has, or has lost, another version than this node. Entries that are
+/// signed before they agree could contradict that version for ever.
+async fn find_version_mismatch(context: &NodeContext) -> Option<GroupId> {
+    let mut statuses = query_groups(context).await;
+    let needs_installed_files = is_other_group_restored(context, &statuses);
+    statuses.retain(|(_, status)| !status.has_continued);
+    let own_version = context.get_consortium().get_latest().version;
+    GroupId::ALL.into_iter().find(|&group| {
+        let nodes = statuses.iter().filter(|it| it.0 == group).map(|(_, status)| status);
+        nodes.clone().map(|status| status.version).max().is_some_and(|it| it != own_version)
+            || (needs_installed_files && nodes.clone().any(|status| status.has_lost_version))
+    })
+}
+
+fn describe_version_mismatch(group: GroupId) -> String {
+    format!(
+        "the restored groups do not agree on the configuration, because a node of group {group} has \
+         or installs another version; install the current `consortium.toml` on all their endpoints"
+    )
 }
 
 /// Waits until the group is not restored, or may adopt this node's ledger.
@@ -164,9 +261,12 @@ pub async fn wait_for_newest_ledger(context: &NodeContext) {
     while context.is_restored() {
         let mut parties = list_awaited_parties(context).await;
         if parties.is_empty() {
-            return;
-        }
-        if warning_time.elapsed() > WARNING_INTERVAL {
+            let Some(group) = find_version_mismatch(context).await else { return };
+            if warning_time.elapsed() > WARNING_INTERVAL {
+                warning_time = Instant::now();
+                tracing::warn!("{}", describe_version_mismatch(group));
+            }
+        } else if warning_time.elapsed() > WARNING_INTERVAL {
             warning_time = Instant::now();
             let party_count = parties.len();
             parties.truncate(MAX_NAMED_PARTY_COUNT);
@@ -187,10 +287,7 @@ pub async fn wait_for_newest_ledger(context: &NodeContext) {
 /// signed a further result. Two intact groups need no gateway, because every entry needs one of them.
 async fn list_awaited_parties(context: &NodeContext) -> Vec<Party> {
     let query_group = async |group: GroupId| {
-        let peers = context.list_live_peers(group);
-        let query_node = |peer| context.client.call_rpc(peer, &QueryRestoration, QUERY_TIMEOUT);
-        let statuses = join_all(peers.iter().map(query_node)).await.into_iter().flatten();
-        let status = statuses.max_by_key(|status| {
+        let status = query_nodes(context, group).await.into_iter().max_by_key(|status| {
             let RestorationStatus { may_be_rolled_back, has_signed_result, .. } = *status;
             (status.next_epoch, status.has_continued, may_be_rolled_back, has_signed_result)
         });

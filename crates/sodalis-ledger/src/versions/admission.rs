@@ -11,6 +11,8 @@ pub(super) enum Source {
     OtherGroup,
     /// Any party, with an entry that all three groups signed under the extension.
     Proof,
+    /// The installed file of a restored node that has every final entry.
+    Restore,
 }
 
 pub(super) struct Change<'a> {
@@ -31,8 +33,8 @@ impl Change<'_> {
     pub fn check_admission(&self, party: &Party, source: Source) -> anyhow::Result<()> {
         let Self { known, extended, changed_epoch, current_epoch, .. } = *self;
         match (party, source) {
-            (Party::Member(_), Source::InstalledFile) | (Party::Group(_), Source::TrustedPeers) => {
-            }
+            (Party::Member(_), Source::InstalledFile)
+            | (Party::Group(_), Source::TrustedPeers | Source::Restore) => {}
             (Party::Member(_), _) => self.check_keys(party)?,
             // All three groups must have a version before any of them uses it. If they did, a
             // node that missed it gets it from them.

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use sodalis_net::{Client, Peer, Router};
+use sodalis_net::{Caller, Client, Peer, Router};
 use sodalis_protocol::config::SignedConfiguration;
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
@@ -29,10 +29,31 @@ const OFFER_INTERVAL: Duration = Duration::from_secs(2);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct VersionProof {
+struct VersionProof {
     versions: Vec<SignedConfiguration>,
     /// Its manifest names the last of `versions`. Without any, the node cannot verify it.
     entry: Entry,
+}
+
+/// The next proof to verify. A party that sends invalid ones gets at most every second check.
+#[derive(Default)]
+pub(super) struct ProofSlot {
+    pending: Option<(Party, VersionProof)>,
+    last_sender: Option<Party>,
+}
+
+impl ProofSlot {
+    fn insert_proof(&mut self, sender: Party, proof: VersionProof) {
+        if self.pending.is_none() || self.last_sender.as_ref() != Some(&sender) {
+            self.pending = Some((sender, proof));
+        }
+    }
+
+    fn take_proof(&mut self) -> Option<VersionProof> {
+        let (sender, proof) = self.pending.take()?;
+        self.last_sender = Some(sender);
+        Some(proof)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -134,13 +155,13 @@ impl VersionStore {
             &state,
             async |(consortium, offered_proof, ledger): (
                 _,
-                watch::Sender<_>,
+                watch::Sender<ProofSlot>,
                 Arc<OnceLock<Ledger>>,
             ),
-                   _,
+                   caller: Caller,
                    OfferVersionProof(proof)| {
-                if proof.is_some() {
-                    offered_proof.send_replace(proof);
+                if let Some(proof) = proof {
+                    offered_proof.send_modify(|slot| slot.insert_proof(caller.party, proof));
                 }
                 let next_epoch = ledger.get().map_or(Epoch(0), |it| it.get_head().next_epoch);
                 Ok(NodePosition { version: consortium.borrow().get_latest().version, next_epoch })
@@ -154,7 +175,11 @@ impl VersionStore {
         loop {
             // `self` has the sender, so the channel stays open.
             let _ = proofs.changed().await;
-            let proof = proofs.borrow_and_update().clone();
+            let mut proof = None;
+            self.offered_proof.send_if_modified(|slot| {
+                proof = slot.take_proof();
+                false
+            });
             if let Some(proof) = proof {
                 self.accept_proof(proof, ledger).await;
             }
@@ -182,7 +207,8 @@ impl VersionStore {
         }
     }
 
-    /// Looks for endpoints with another history while `ledger` lacks an epoch that must be sealed.
+    /// Looks for endpoints with another history in each group that may lack the last entry of `ledger`,
+    /// and in all groups while `ledger` lacks an epoch that must be sealed.
     pub(super) async fn offer_proofs(&self, client: &Client, ledger: &Ledger) -> Infallible {
         let mut index = 0_usize;
         loop {
@@ -194,9 +220,12 @@ impl VersionStore {
                 .saturating_add(configuration.timing.max_seal_deadline_ms);
             let is_only_version =
                 history.get_latest().version == 1 && self.refused_version.get() == 0;
-            if is_only_version || self.host.get_unix_millis() < sealed_millis {
+            if is_only_version {
                 continue;
             }
+            let is_late = self.host.get_unix_millis() >= sealed_millis;
+            let groups =
+                GroupId::ALL.into_iter().filter(|&it| is_late || !ledger.is_group_level(it));
             let offer_proof = async |group| {
                 let endpoints = self.list_endpoints(group);
                 let address = endpoints[index % endpoints.len()].clone();
@@ -207,8 +236,32 @@ impl VersionStore {
                     VersionProof::create_from_ledger(&history, position.ok()?, ledger).await?;
                 client.call_rpc(&peer, &OfferVersionProof(Some(proof)), OFFER_TIMEOUT).await.ok()
             };
-            join_all(GroupId::ALL.map(offer_proof)).await;
+            join_all(groups.map(offer_proof)).await;
             index += 1;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sodalis_protocol::ledger::Outcome;
+    use sodalis_protocol::testing::TestConsortium;
+
+    use super::*;
+
+    #[test]
+    fn party_that_repeats_its_proofs_cannot_displace_those_of_others() {
+        let fixture = TestConsortium::new(5);
+        let entry = fixture.create_entry(fixture.consortium.get_genesis(), Outcome::Failed);
+        let mut slot = ProofSlot::default();
+        let mut check_next_proof = || {
+            for index in [0, 1, 0] {
+                let entry = Entry { epoch: Epoch(index as u64), ..entry.clone() };
+                let sender = Party::Member(TestConsortium::get_member_name(index));
+                slot.insert_proof(sender, VersionProof { versions: Vec::new(), entry });
+            }
+            slot.take_proof().unwrap().entry.epoch.0
+        };
+        assert_eq!([(); 4].map(|()| check_next_proof()), [0, 1, 0, 1]);
     }
 }

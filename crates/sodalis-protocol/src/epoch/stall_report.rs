@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::Epoch;
 use crate::rpc::{Access, Rpc};
 
-/// A gateway sends it to all live nodes while its next entry is late. It depends on no traffic.
+/// A gateway sends it to all live nodes while its next entry is late, or no group is known to have
+/// its last one. It depends on no traffic.
 /// Returns whether the node waits for the gateways, because its group is restored from a backup.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReportStall {

@@ -7,7 +7,7 @@ use sodalis_protocol::{Configuration, Consortium};
 use super::*;
 
 /// Returns `history` with a version that starts at `first_epoch`.
-fn extend_history(
+pub fn extend_history(
     history: &Consortium,
     first_epoch: Epoch,
     change: impl FnOnce(&mut Configuration),
@@ -165,7 +165,7 @@ async fn check_resumption(cluster: &Cluster, expected: &[EpochResult]) {
     check_continuation(cluster, &cluster.gateways[0], expected).await;
 }
 
-fn rotate_group_key(configuration: &mut Configuration) {
+pub fn rotate_group_key(configuration: &mut Configuration) {
     let key = TestConsortium::get_rotated_key(&Party::Group(GroupId::A));
     configuration.groups.a.signing_key = key.get_public_key();
 }
