@@ -156,6 +156,12 @@ pub fn may_be_amplified(record: &FlowRecord) -> bool {
     record.src_port.is_some_and(|port| port < FIRST_EPHEMERAL_PORT) && !has_small_packets(record)
 }
 
+/// Returns whether the UDP `record` is from the port of a server.
+#[inline]
+pub fn has_udp_server_port(record: &FlowRecord) -> bool {
+    record.src_port.is_some_and(|port| is_server_port(UDP, port))
+}
+
 /// Returns whether `record` is a probe, given that it is addressed to used space.
 #[inline(always)]
 pub fn is_used_space_probe(record: &FlowRecord) -> bool {

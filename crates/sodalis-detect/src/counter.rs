@@ -19,8 +19,8 @@ use sodalis_sketch::{Flag, Vector};
 use crate::address::{AddressFamily, Ipv4, Ipv6, RangeSet};
 use crate::classify::{
     count_packets, find_connection_boundaries, get_baseline_vector, get_vector, has_small_packets,
-    is_established, is_login_port, is_probe, is_server_data, is_syn, is_used_space_probe,
-    may_be_amplified,
+    has_udp_server_port, is_established, is_login_port, is_probe, is_server_data, is_syn,
+    is_used_space_probe, may_be_amplified,
 };
 use crate::feeds::{FeedRecorder, FeedRun};
 use crate::flushes::EndTimes;
@@ -37,9 +37,12 @@ const HAS_START: u8 = IS_UNUSED;
 const HAS_LARGE_PACKETS: u8 = NEEDS_BASELINE;
 /// The index of the vector, or this whole mask for none.
 const VECTOR_INDEX_MASK: u8 = 0x1f;
-/// Replaces the index of [`Vector::Udp`] if [`may_be_amplified`] holds.
-const UDP_ANSWER_INDEX: u8 = VECTOR_INDEX_MASK - 1;
-const _: () = assert!(Vector::ALL.len() <= UDP_ANSWER_INDEX as usize);
+/// Replaces the index of [`Vector::Udp`], together with either or both of the next two bits.
+const FLAGGED_UDP_INDEX: u8 = 0x18;
+const MAY_BE_ANSWER: u8 = 0x01;
+const HAS_SERVER_PORT: u8 = 0x02;
+const UDP_FLAGS: u8 = MAY_BE_ANSWER | HAS_SERVER_PORT;
+const _: () = assert!(Vector::ALL.len() <= FLAGGED_UDP_INDEX as usize);
 /// One of these two, or 0, replaces the vector in a [`Login`].
 const MAY_BE_SAMPLED: u8 = VECTOR_INDEX_MASK;
 const LACKS_ACK: u8 = 1;
@@ -102,12 +105,21 @@ impl<Host, Address> Observation<Host, Address> {
 
     pub fn get_vector(&self) -> Option<Vector> {
         let vector = Vector::ALL.get(usize::from(self.class & VECTOR_INDEX_MASK)).copied();
-        vector.or(self.may_be_answer().then_some(Vector::Udp))
+        vector.or(self.has_udp_flag(UDP_FLAGS).then_some(Vector::Udp))
+    }
+
+    fn has_udp_flag(&self, flags: u8) -> bool {
+        self.class & VECTOR_INDEX_MASK & !UDP_FLAGS == FLAGGED_UDP_INDEX && self.class & flags != 0
+    }
+
+    /// Returns whether it has [`Vector::Udp`], and [`has_udp_server_port`] holds.
+    pub fn has_server_port(&self) -> bool {
+        self.has_udp_flag(HAS_SERVER_PORT)
     }
 
     /// Returns whether it has [`Vector::Udp`], but could be from a reflector on an unlisted port.
     pub fn may_be_answer(&self) -> bool {
-        self.class & VECTOR_INDEX_MASK == UDP_ANSWER_INDEX
+        self.has_udp_flag(MAY_BE_ANSWER)
     }
 
     /// Returns the fraction of its packets that counts in the next epoch, if there is one.
@@ -582,8 +594,12 @@ impl<F: AddressFamily> Space<F> {
             class =
                 get_baseline_vector(record).map_or(class, |vector| NEEDS_BASELINE | vector as u8);
         }
-        if class & VECTOR_INDEX_MASK == Vector::Udp as u8 && may_be_amplified(record) {
-            class = class & !VECTOR_INDEX_MASK | UDP_ANSWER_INDEX;
+        if class & VECTOR_INDEX_MASK == Vector::Udp as u8 {
+            let flags = (u8::from(may_be_amplified(record)) * MAY_BE_ANSWER)
+                | (u8::from(has_udp_server_port(record)) * HAS_SERVER_PORT);
+            if flags != 0 {
+                class = class & !VECTOR_INDEX_MASK | FLAGGED_UDP_INDEX | flags;
+            }
         }
         if self.unused.contains_value(destination) {
             class |= IS_UNUSED | if is_probe(record) { IS_PROBE } else { 0 };

@@ -11,7 +11,6 @@ use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
-use sodalis_sketch::Vector;
 
 use crate::counter::Observation;
 use crate::flushes::EndTimes;
@@ -133,7 +132,7 @@ pub struct Feed {
     /// The last closed epoch with a record of it.
     last_epoch: Option<Epoch>,
     has_open_records: bool,
-    /// Whether its traffic is in baselines of a version 2 window. Those lack the UDP streams from low
+    /// Whether its traffic is in baselines of a version 2 window. Those lack the UDP streams from server
     /// ports, and the records to unused space that need a baseline.
     #[serde(skip)]
     is_migrated: bool,
@@ -151,8 +150,7 @@ impl Feed {
         rules: &Rules,
     ) -> bool {
         let may_be_unlearned = observation.needs_baseline()
-            && (observation.get_vector() == Some(Vector::Udp)
-                || observation.has_unused_destination());
+            && (observation.has_server_port() || observation.has_unused_destination());
         if self.is_migrated && !may_be_unlearned {
             return false;
         }
@@ -174,8 +172,8 @@ impl Feed {
 pub struct Feeds {
     feeds: HashMap<u64, Feed>,
     last_epoch: Option<Epoch>,
-    /// The last epoch of restored baselines whose feeds are not known. Until those would be stale,
-    /// each new feed [`Feed::is_migrated`].
+    /// The last epoch of restored baselines whose feeds are not known. Until those would be stale, or
+    /// every running exporter has had the time to export, each new feed [`Feed::is_migrated`].
     unknown_feeds_epoch: Option<Epoch>,
 }
 
@@ -221,6 +219,9 @@ impl Feeds {
                 feed.gap_age = feed.age;
             }
             feed.age = feed.age.saturating_add((coverage == Coverage::Whole).into());
+            if feed.age >= count_warm_up_epochs(u32::MAX, rules) {
+                self.unknown_feeds_epoch = None;
+            }
         }
     }
 }

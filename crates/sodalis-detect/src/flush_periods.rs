@@ -18,60 +18,89 @@ const MAX_DEFERRED_RECORD_COUNT: usize = 50_000;
 const MIN_SILENCE_MILLIS: u64 = 1500;
 /// The most by which the time between two flushes differs from the period.
 const MAX_JITTER_MILLIS: u64 = 1000;
-/// The period is the mean of about this many gaps, so that it follows a small change.
-const MAX_PERIOD_COUNT: u64 = 8;
+/// The period is measured from this many gaps, so that it follows a small change.
+const MAX_GAP_COUNT: usize = 8;
+/// An exporter's gaps are forgotten after a silence of this many epochs.
+const MAX_SILENCE_EPOCHS: u64 = 4;
 /// A period that exceeds a divisor of the epoch by at most this part of it counts as that divisor.
 const DIVISOR_TOLERANCE: f64 = 0.04;
 
-/// The latest flushes of an exporter that have one period.
+/// The latest flushes of an exporter.
 struct FlushSeries {
-    first_flush_millis: u64,
     last_flush_millis: u64,
     last_arrival_millis: u64,
-    period_count: u64,
+    /// The times between the flushes, oldest first.
+    gaps_millis: Vec<u64>,
+    /// The result of [`measure_period`] for `gaps_millis`.
+    period_millis: Option<u64>,
     /// Consecutive only within a series.
     flush_index: u64,
+}
+
+fn is_within_jitter(first_millis: u64, second_millis: u64) -> bool {
+    first_millis.abs_diff(second_millis) <= MAX_JITTER_MILLIS
+}
+
+/// Returns the mean of the gaps near the median, if those are two or more, and at least half of all.
+/// The others are from late or lost flushes.
+fn measure_period(gaps_millis: &[u64]) -> Option<u64> {
+    let mut gaps = gaps_millis.to_vec();
+    gaps.sort_unstable();
+    let median_millis = *gaps.get(gaps.len() / 2)?;
+    // Times in whole seconds can make the gaps alternate between the period's two neighbours.
+    if gaps.len() == 2 || gaps[gaps.len() - 1] - gaps[0] > 2 * MAX_JITTER_MILLIS {
+        gaps.retain(|&millis| is_within_jitter(millis, median_millis));
+    }
+    (gaps.len() >= 2 && 2 * gaps.len() >= gaps_millis.len())
+        .then(|| gaps.iter().sum::<u64>() / gaps.len() as u64)
 }
 
 impl FlushSeries {
     fn new(arrival_millis: u64, flush_index: u64) -> Self {
         Self {
-            first_flush_millis: arrival_millis,
             last_flush_millis: arrival_millis,
             last_arrival_millis: arrival_millis,
-            period_count: 0,
+            gaps_millis: Vec::new(),
+            period_millis: None,
             flush_index,
         }
     }
 
-    fn find_mean_period(&self) -> Option<u64> {
-        (self.last_flush_millis - self.first_flush_millis).checked_div(self.period_count)
-    }
-
-    fn add_arrival(&mut self, millis: u64, max_period_millis: u64) {
+    fn add_arrival(&mut self, millis: u64, epoch_millis: u64) {
         let gap_millis = millis.abs_diff(self.last_flush_millis);
-        if gap_millis > max_period_millis {
+        let is_backward = millis < self.last_flush_millis;
+        if gap_millis > epoch_millis * if is_backward { 1 } else { MAX_SILENCE_EPOCHS } {
             *self = Self::new(millis, self.flush_index + 2);
         } else if millis.saturating_sub(self.last_arrival_millis) >= MIN_SILENCE_MILLIS {
-            if self.find_mean_period().is_some_and(|it| it.abs_diff(gap_millis) > MAX_JITTER_MILLIS)
-            {
-                *self = Self::new(self.last_flush_millis, self.flush_index + 1);
-            }
-            if self.period_count == MAX_PERIOD_COUNT {
-                self.first_flush_millis += self.find_mean_period().unwrap_or(0);
-                self.period_count -= 1;
-            }
+            self.add_gap(gap_millis);
             self.last_flush_millis = millis;
-            self.period_count += 1;
             self.flush_index += 1;
         }
         self.last_arrival_millis = millis.max(self.last_arrival_millis);
     }
 
-    /// Returns the period, if two gaps have shown it and the latest arrival is part of a flush.
+    fn add_gap(&mut self, gap_millis: u64) {
+        let is_outlier = |millis| self.period_millis.is_none_or(|it| !is_within_jitter(it, millis));
+        // Two equal outliers show a new period. The gaps on either side of a late flush differ.
+        let is_new_period = self.gaps_millis.last().is_some_and(|&last_millis| {
+            is_within_jitter(last_millis, gap_millis)
+                && is_outlier(last_millis)
+                && is_outlier(gap_millis)
+        });
+        let retained_count = if is_new_period { 1 } else { MAX_GAP_COUNT - 1 };
+        self.gaps_millis.drain(..self.gaps_millis.len().saturating_sub(retained_count));
+        self.gaps_millis.push(gap_millis);
+        self.period_millis = measure_period(&self.gaps_millis);
+    }
+
+    /// Returns the period, if it has been measured and the latest arrival is part of a flush.
     fn find_period(&self, epoch_millis: u64) -> Option<u64> {
-        let period_millis = self.find_mean_period().filter(|&millis| {
-            self.period_count >= 2 && self.last_arrival_millis - self.last_flush_millis < millis
+        // Longer periods leave enough epochs empty for `crate::bursts`.
+        let max_period_millis =
+            (epoch_millis + epoch_millis / 2).saturating_sub(MAX_JITTER_MILLIS / 2);
+        let period_millis = self.period_millis.filter(|&millis| {
+            millis <= max_period_millis
+                && self.last_arrival_millis - self.last_flush_millis < millis
         })?;
         let count = (epoch_millis as f64 * (1.0 + DIVISOR_TOLERANCE)) as u64 / period_millis;
         Some(epoch_millis.checked_div(count).map_or(period_millis, |it| it.min(period_millis)))
@@ -134,18 +163,16 @@ impl FlushPeriods {
     ) {
         self.flush = None;
         let Some(millis) = arrival_millis else { return };
-        // Longer periods leave enough epochs empty for `crate::bursts`.
-        let max_period_millis =
-            (epoch_millis + epoch_millis / 2).saturating_sub(MAX_JITTER_MILLIS / 2);
         if std::mem::replace(&mut self.epoch_number, epoch.0) != epoch.0 {
             self.deferred_record_count = 0;
             self.totals.retain(|_, total| total.epoch_number.abs_diff(epoch.0) <= 2);
+            let max_silence_millis = MAX_SILENCE_EPOCHS * epoch_millis;
             self.exporters
-                .retain(|_, it| it.last_arrival_millis.abs_diff(millis) <= max_period_millis);
+                .retain(|_, it| it.last_arrival_millis.abs_diff(millis) <= max_silence_millis);
         }
         if self.exporters.len() < MAX_EXPORTER_COUNT || self.exporters.contains_key(&exporter) {
             let series = self.exporters.entry(exporter).or_insert(FlushSeries::new(millis, 0));
-            series.add_arrival(millis, max_period_millis);
+            series.add_arrival(millis, epoch_millis);
             self.flush = series.find_period(epoch_millis).map(|period_millis| PeriodicFlush {
                 exporter,
                 index: series.flush_index,
@@ -174,10 +201,12 @@ impl FlushPeriods {
             let previous =
                 Some(*total).filter(|it| it.flush_index + 1 == index).unwrap_or_default();
             let carried_millis = previous.get_carried_millis(epoch_number, epoch_millis);
+            // The next epoch takes no more than its own length.
+            let max_carried_millis = epoch_millis + epoch_millis.saturating_sub(period_millis);
             *total = FlushTotal {
                 flush_index: index,
                 epoch_number,
-                counted_millis: carried_millis.min(epoch_millis) + period_millis,
+                counted_millis: carried_millis.min(max_carried_millis) + period_millis,
                 packets: 0,
                 previous_packets: previous.packets,
             };
@@ -194,7 +223,7 @@ impl FlushPeriods {
         // A rise counts at once, so that no flood is found later or split between epochs.
         let steady_packets = total.previous_packets.saturating_sub(total.packets).min(packets);
         total.packets = total.packets.saturating_add(packets);
-        let excess_millis = total.counted_millis.saturating_sub(epoch_millis);
+        let excess_millis = total.counted_millis.saturating_sub(epoch_millis).min(period_millis);
         if steady_packets == 0
             || excess_millis == 0
             || self.deferred_record_count >= MAX_DEFERRED_RECORD_COUNT

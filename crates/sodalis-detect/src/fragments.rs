@@ -10,7 +10,8 @@ use sodalis_sketch::{Flag, Vector};
 use crate::address::AddressFamily;
 use crate::partition::get_partition;
 use crate::row::{COUNT_SCALE, Row, sum_counts, sum_estimated_packets};
-use crate::surges::{Surge, VectorSurges};
+use crate::senders::{MAX_FLOW_PORT_COUNT, carries_streams};
+use crate::surges::{MIN_CONVERGING_FLOW_COUNT, Surge, VectorSurges};
 use crate::table::Table;
 
 /// ICMP is absent, because its fragments are [`Vector::Icmp`].
@@ -40,9 +41,22 @@ struct SenderPackets {
     direct: [f64; DIRECT_VECTORS.len()],
     /// Added to the sum of `direct`.
     tolerance: f64,
+    /// The distinct destination ports of its UDP, up to one more than [`MAX_FLOW_PORT_COUNT`].
+    udp_ports: Vec<u16>,
 }
 
 impl SenderPackets {
+    fn add_udp_port(&mut self, port: u16) {
+        if self.udp_ports.len() <= MAX_FLOW_PORT_COUNT && !self.udp_ports.contains(&port) {
+            self.udp_ports.push(port);
+        }
+    }
+
+    /// Returns whether a tunnel could have sent its packets of `vector`.
+    fn may_be_flow(&self, vector: Vector) -> bool {
+        carries_streams(vector) && self.udp_ports.len() <= MAX_FLOW_PORT_COUNT
+    }
+
     fn is_direct(&self) -> bool {
         let direct = self.direct.iter().sum::<f64>() + self.tolerance;
         self.fragments <= MAX_FRAGMENTS_PER_DIRECT_PACKET * direct
@@ -56,7 +70,8 @@ impl SenderPackets {
 }
 
 /// Returns the vector of each source of the sorted `fragments` that floods directly. The hosts of a
-/// source share one action, so a source with a reflector is omitted.
+/// source share one action, so a source with a reflector is omitted. As without fragments, single flows are
+/// a direct flood only if several converge.
 pub fn find_direct_sources<F: AddressFamily>(
     fragments: &[Row<F>],
     tables: EpochTables<F>,
@@ -70,8 +85,15 @@ pub fn find_direct_sources<F: AddressFamily>(
             source.fragments += host.fragments;
             source.answers += host.answers;
             source.direct = std::array::from_fn(|index| source.direct[index] + host.direct[index]);
+            host.udp_ports.iter().for_each(|&port| source.add_udp_port(port));
         }
-        Some((rows[0].get_source(), source.find_direct_vector()?))
+        let has_converging_sources = |row: &Row<F>| {
+            let surge = surges.prefixes.get(&row.get_destination_prefix());
+            surge.is_some_and(|surge| surge.attribution.flooder_count >= MIN_CONVERGING_FLOW_COUNT)
+        };
+        let vector = source.find_direct_vector()?;
+        (!source.may_be_flow(vector) || rows.iter().any(has_converging_sources))
+            .then_some((rows[0].get_source(), vector))
     };
     fragments.chunk_by(|a, b| a.get_source() == b.get_source()).filter_map(find_vector).collect()
 }
@@ -95,6 +117,9 @@ fn sum_host_packets<F: AddressFamily>(
         let Some(host) = hosts.get_mut(&row.get_host()) else { return };
         if !surges.prefixes.get(&row.get_destination_prefix()).is_some_and(Surge::is_flooded) {
             return;
+        }
+        if vector == Vector::Udp {
+            host.add_udp_port(row.port);
         }
         if may_be_answer || vector.is_reflection() {
             host.answers += f64::from(row.estimated_packets);

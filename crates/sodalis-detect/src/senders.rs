@@ -8,6 +8,8 @@ use crate::row::{COUNT_SCALE, Row, sum_counts};
 
 /// The rows of a source from which its UDP ports are judged. Few of as many random ports collide.
 const MAX_INSPECTED_ROW_COUNT: usize = 1024;
+/// A UDP sender with at most this many destination ports is a [`Sender::Flow`].
+pub const MAX_FLOW_PORT_COUNT: usize = 4;
 
 /// Returns whether tunnels, transfers or media streams have records of `vector`.
 pub fn carries_streams(vector: Vector) -> bool {
@@ -68,7 +70,7 @@ impl Sender {
             true => has_no_repeats && port_count >= 8 * address_count,
             false => has_no_repeats || (has_few_repeats && port_count >= 16 * address_count),
         };
-        if port_count <= 4 || (address_count <= 2 && !is_random) {
+        if port_count <= MAX_FLOW_PORT_COUNT || (address_count <= 2 && !is_random) {
             Self::Flow
         } else if is_random {
             Self::Flooder
@@ -87,6 +89,8 @@ pub struct Attribution {
     pub ordinary_packets: f64,
     /// The part of `ordinary_packets` that is from a [`Sender::Resumed`].
     pub resumed_packets: f64,
+    /// The sources of `flood_packets`.
+    pub flooder_count: u32,
     /// The sources of `flow_packets`.
     pub flow_count: u32,
     /// Those of them for which this is the lowest destination prefix of its region.
@@ -96,7 +100,10 @@ pub struct Attribution {
 impl Attribution {
     pub fn add_packets(&mut self, sender: Sender, packets: f64, is_leading: bool) {
         match sender {
-            Sender::Flooder => self.flood_packets += packets,
+            Sender::Flooder => {
+                self.flood_packets += packets;
+                self.flooder_count += 1;
+            }
             Sender::Ordinary(fraction) => self.ordinary_packets += (fraction * packets).round(),
             Sender::Resumed(fraction) => {
                 self.ordinary_packets += (fraction * packets).round();
@@ -127,6 +134,7 @@ impl Attribution {
         self.flood_packets += other.flood_packets;
         self.flow_packets += other.flow_packets;
         self.ordinary_packets += other.ordinary_packets;
+        self.flooder_count += other.flooder_count;
         self.flow_count += other.flow_count;
         self.leading_flow_count += other.leading_flow_count;
     }

@@ -34,7 +34,7 @@ const SUSPICIOUS_FRACTION: f64 = 1.0 / 3.0;
 /// one would have too little of the noise to hide their variance from a prober.
 const TARGET_FRACTION: f64 = 1.0 / 2.0;
 /// One or two new flows to a destination are a transfer or a tunnel, and this many a flood.
-const MIN_CONVERGING_FLOW_COUNT: u32 = 3;
+pub const MIN_CONVERGING_FLOW_COUNT: u32 = 3;
 /// Distinguishes a region from a destination prefix in the derivation of the noise.
 pub const REGION_TAG: u64 = 1 << 63;
 

@@ -135,17 +135,24 @@ fn single_samples_that_are_exported_every_7_s_are_no_flood() {
 /// Returns the indices of the epochs with a flood. From epoch 10 on, `sender_count` senders of 1,000
 /// packets a second leave single samples. Each flush lasts 400 ms.
 fn list_flooded_epochs(sender_count: u8, period_millis: u64, phase_millis: u64) -> Vec<u64> {
+    let starts = (phase_millis..).step_by(period_millis as usize);
+    list_epochs_flooded_by(sender_count, starts.map(|start| (start, period_millis)))
+}
+
+/// Each of `flushes` is its start and the time that its samples cover, in milliseconds.
+fn list_epochs_flooded_by(sender_count: u8, flushes: impl Iterator<Item = (u64, u64)>) -> Vec<u64> {
     let mut member = Member::create_plain();
     let senders = create_senders(Vector::Syn, 45, sender_count, 100);
     let mut samples = senders.into_iter().cycle();
-    let flushes = (phase_millis..).step_by(period_millis as usize);
     let mut arrivals =
-        flushes.flat_map(|start| [0, 200, 400].map(|delay| (start, start + delay))).peekable();
+        flushes.flat_map(|flush| [0, 200, 400].map(|delay| (flush, flush.0 + delay))).peekable();
     let is_flooded = |&index: &u64| {
         member.counter.set_epoch(Epoch(index), 10);
-        while let Some((start, millis)) = arrivals.next_if(|it| it.1 < 10_000 * (index + 1)) {
+        while let Some(((start, covered_millis), millis)) =
+            arrivals.next_if(|it| it.1 < 10_000 * (index + 1))
+        {
             let count =
-                if start < 100_000 { 0 } else { u64::from(sender_count) * period_millis / 3000 };
+                if start < 100_000 { 0 } else { u64::from(sender_count) * covered_millis / 3000 };
             member.counter.set_arrival(Some(millis));
             member.add_records(samples.by_ref().take(count as usize).chain([create_server_data()]));
         }
@@ -167,6 +174,79 @@ fn single_samples_keep_their_rate_at_any_flush_period_up_to_the_epoch() {
             );
         }
     }
+}
+
+/// Asserts that with `flushes`, 95 senders are never a flood, and 105 are one from epoch 45 on.
+fn assert_rate_is_kept(flushes: impl Iterator<Item = (u64, u64)> + Clone, context: &str) {
+    assert_eq!(list_epochs_flooded_by(95, flushes.clone()), [0; 0], "{context}");
+    let epochs = list_epochs_flooded_by(105, flushes);
+    assert!(epochs.ends_with(&Vec::from_iter(45..60)), "{context}: {epochs:?}");
+}
+
+#[test]
+fn single_samples_keep_their_rate_after_a_delayed_or_lost_flush() {
+    for period in [4000, 7000, 9000, 10_000] {
+        for irregular_index in (200_000 / period..).take(5) {
+            let flushes = (0..).map(|index| (index, 500 + index * period));
+            let context = format!("period={period} irregular_index={irregular_index}");
+            for delay in [1100, 1500, period / 2, period - 2000] {
+                // See `flush_that_is_late_by_half_a_period_of_9_s_is_no_flood`.
+                let exceeds_backlog = 10_000 % period != 0 && period + delay > 10_500;
+                for last_index in
+                    [irregular_index, u64::MAX].into_iter().skip(exceeds_backlog.into())
+                {
+                    let add_delay = |(index, start)| {
+                        let is_delayed = (irregular_index..=last_index).contains(&index);
+                        (start + delay * u64::from(is_delayed), period)
+                    };
+                    let context = format!("{context} delay={delay} last_index={last_index}");
+                    assert_rate_is_kept(flushes.clone().map(add_delay), &context);
+                }
+            }
+            let received = flushes.filter(|it| it.0 != irregular_index);
+            assert_rate_is_kept(received.map(|it| (it.1, period)), &context);
+        }
+    }
+}
+
+#[test]
+fn single_samples_keep_their_rate_if_jitter_changes_the_whole_second_of_a_flush() {
+    for period in [5000, 7000, 10_000] {
+        for seed in 1..8u64 {
+            let is_early = |index: u64| (index * index * seed).wrapping_mul(0x9e37_79b9) >> 31 & 1;
+            let flushes = (1..).map(|index| (index * period - 1000 * is_early(index), period));
+            let epochs = list_epochs_flooded_by(95, flushes);
+            assert_eq!(epochs, [0; 0], "period={period} seed={seed}");
+        }
+    }
+}
+
+#[test]
+fn changed_flush_period_is_measured_from_two_gaps() {
+    for old_period in [3000, 10_000, 20_000] {
+        let starts = (0..80_000).step_by(old_period).chain((80_000..).step_by(7000));
+        assert_rate_is_kept(starts.map(|start| (start, 7000)), &format!("old_period={old_period}"));
+    }
+}
+
+/// Known issue: a record counts in at most two epochs, and the backlog exceeds one.
+#[test]
+#[should_panic(expected = "single samples are a flood")]
+fn flush_that_is_late_by_half_a_period_of_9_s_is_no_flood() {
+    for late_index in 22..32 {
+        let get_start = |index| 500 + index * 9000 + 4500 * u64::from(index == late_index);
+        let epochs = list_epochs_flooded_by(95, (0..).map(|index| (get_start(index), 9000)));
+        assert_eq!(epochs, [0; 0], "single samples are a flood");
+    }
+}
+
+/// Known issue: the excess over the previous flush counts at once, like the start of a flood.
+#[test]
+#[should_panic(expected = "single samples are a flood")]
+fn flush_that_covers_two_periods_is_no_flood() {
+    let flushes = (0..).filter(|&index| index != 30);
+    let flushes = flushes.map(|index| (index * 7000, if index == 31 { 14_000 } else { 7000 }));
+    assert_eq!(list_epochs_flooded_by(95, flushes), [0; 0], "single samples are a flood");
 }
 
 #[test]

@@ -38,11 +38,30 @@ fn list_vectors(records: Vec<FlowRecord>) -> Vec<Vector> {
     vectors
 }
 
+/// Returns the fragments of `source_count` hosts in different /16s, each with one flow.
+fn create_flows(vector: Vector, source_count: u8, port: u16, rate: u64) -> Vec<FlowRecord> {
+    let sources = (1..=source_count).map(|index| format!("45.{index}.1.1"));
+    sources.flat_map(|source| create_fragments(vector, &source, port, rate)).collect()
+}
+
+#[test]
+fn one_or_two_new_tunnels_keep_their_fragments() {
+    for vector in [Vector::Udp, Vector::Gre, Vector::AckRst] {
+        for (source_count, rate) in
+            [1, 2].into_iter().flat_map(|n| DATAGRAM_RATES.map(|it| (n, it)))
+        {
+            let vectors = list_vectors(create_flows(vector, source_count, 50_000, rate));
+            assert_eq!(vectors, [Vector::Fragment], "source_count={source_count} rate={rate}");
+        }
+    }
+}
+
 #[test]
 fn direct_flood_has_its_vector_at_any_rate() {
     for vector in [Vector::Udp, Vector::Gre, Vector::AckRst, Vector::Syn] {
         for rate in DATAGRAM_RATES {
-            let records = create_fragments(vector, "45.1.1.1", 40_000, rate);
+            let source_count = if vector == Vector::Syn { 1 } else { 3 };
+            let records = create_flows(vector, source_count, 40_000, rate);
             assert_eq!(list_vectors(records), [vector], "rate={rate}");
         }
     }
@@ -81,7 +100,7 @@ fn flood_from_random_source_ports_is_direct_at_any_rate() {
 fn reflector_keeps_its_fragments_at_any_rate_and_service_port() {
     for rate in DATAGRAM_RATES {
         for port in [53, 389, 427, 443, 3283, 10_001, 32_414] {
-            let vectors = list_vectors(create_fragments(Vector::Udp, "45.1.1.1", port, rate));
+            let vectors = list_vectors(create_flows(Vector::Udp, 3, port, rate));
             assert!(vectors.contains(&Vector::Fragment), "port={port} rate={rate}: {vectors:?}");
         }
         for victim in list_victims() {
@@ -106,7 +125,7 @@ fn reflector_keeps_its_fragments_beside_a_direct_flood_from_its_prefix() {
 #[test]
 fn reflector_keeps_its_fragments_beside_its_own_connections() {
     for (destination, rate) in [("198.18.1.1", 400), ("198.18.2.1", 40_000)] {
-        let mut records = create_fragments(Vector::Udp, "45.1.1.1", 53, 4000);
+        let mut records = create_flows(Vector::Udp, 3, 53, 4000);
         let (source, destination) = (records[0].src_addr, parse_address(destination));
         records.push(create_traffic(Vector::AckRst, source, destination, rate));
         assert_eq!(list_vectors(records), [Vector::Fragment], "destination={destination}");
@@ -117,7 +136,7 @@ fn reflector_keeps_its_fragments_beside_its_own_connections() {
 #[test]
 #[should_panic(expected = "the flood is not direct")]
 fn flood_from_one_low_source_port_is_direct() {
-    let vectors = list_vectors(create_fragments(Vector::Udp, "45.1.1.1", 5000, 40_000));
+    let vectors = list_vectors(create_flows(Vector::Udp, 3, 5000, 40_000));
     assert_eq!(vectors, [Vector::Udp], "the flood is not direct");
 }
 
@@ -125,6 +144,24 @@ fn flood_from_one_low_source_port_is_direct() {
 #[test]
 #[should_panic(expected = "the reflector is blocked")]
 fn reflector_on_an_ephemeral_port_keeps_its_fragments() {
-    let vectors = list_vectors(create_fragments(Vector::Udp, "45.1.1.1", 37_810, 40_000));
+    let vectors = list_vectors(create_flows(Vector::Udp, 3, 37_810, 40_000));
     assert!(vectors.contains(&Vector::Fragment), "the reflector is blocked");
+}
+
+/// Known issue: it leaves the records of a reflector whose first fragments were not sampled.
+#[test]
+#[should_panic(expected = "the flood is not direct")]
+fn flood_without_a_sampled_first_fragment_is_direct() {
+    let mut records = create_flows(Vector::Udp, 3, 40_000, 40_000);
+    records.retain(|record| record.is_later_fragment);
+    assert_eq!(list_vectors(records), [Vector::Udp], "the flood is not direct");
+}
+
+/// Known issue: it leaves the records of a direct flood from one port.
+#[test]
+#[should_panic(expected = "the reflector is blocked")]
+fn unfragmented_reflector_on_an_unlisted_port_is_not_direct() {
+    let mut records = create_flows(Vector::Udp, 3, 3283, 400_000);
+    records.retain(|record| !record.is_later_fragment);
+    assert_ne!(list_vectors(records), [Vector::Udp], "the reflector is blocked");
 }

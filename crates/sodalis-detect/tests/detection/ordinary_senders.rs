@@ -350,6 +350,41 @@ fn traffic_that_a_version_2_window_lacks_is_learned() {
 }
 
 #[test]
+fn udp_stream_after_a_version_2_window_is_learned_only_from_a_server_port() {
+    for (port, packet_bytes, is_listed) in [
+        (40_000, 1000, true),
+        (40_000, 100, true),
+        (1024, 1000, true),
+        (1023, 1000, false),
+        (514, 100, false),
+        (1900, 100, false),
+    ] {
+        let mut records = create_senders(Vector::Udp, 46, 10, 60_000);
+        for record in &mut records {
+            record.src_port = Some(port);
+            record.bytes = record.packets.map(|packets| packets * packet_bytes);
+        }
+        let mut member = restore_version_2_window();
+        for index in 0..30 {
+            let host_count = list_hosts(&run_records(&mut member, records.clone())).len();
+            let expected = if is_listed { records.len() } else { 0 };
+            assert_eq!(host_count, expected, "port={port} bytes={packet_bytes} index={index}");
+        }
+    }
+}
+
+#[test]
+fn exporter_that_is_added_after_an_upgrade_gets_a_warm_up() {
+    let mut member = restore_version_2_window();
+    (0..15).for_each(|_| _ = run_records(&mut member, []));
+    member.counter.set_exporter(parse_address("192.0.2.99"));
+    for index in 0..30 {
+        let report = run_records(&mut member, create_senders(Vector::AckRst, 47, 10, 60_000));
+        assert_no_votes(&report, &format!("index={index}"));
+    }
+}
+
+#[test]
 fn baselines_and_peers_of_a_version_2_window_are_restored() {
     let mut member = restore_version_2_window();
     let tunnels = create_senders(Vector::Gre, 46, 4, 100_000);

@@ -107,6 +107,14 @@ impl ExportRuns {
         runs.last_mut().expect("a run was pushed").add_record(end_millis, export_millis);
     }
 
+    /// Returns by how much the file's first epoch may precede its first export, judging by the records' order.
+    pub fn find_lead_millis(&self) -> u64 {
+        let timing = Timing::default();
+        let lags = self.0.values().flatten().map(|run| run.earliest_lag_millis);
+        let max_millis = timing.get_start_millis(Epoch(MAX_EARLY_EPOCH_COUNT as u64));
+        lags.fold(0, u64::max).min(max_millis) + EARLIEST_RECORDS_MILLIS
+    }
+
     /// Returns the feed of each run, and its epochs from the start of its recording.
     pub fn list_epochs(&self) -> impl Iterator<Item = (u64, RangeInclusive<Epoch>)> {
         self.0.iter().flat_map(|(&id, runs)| runs.iter().map(move |run| (id, run.get_epochs())))

@@ -12,7 +12,7 @@ use sodalis_protocol::config::Timing;
 use super::RecordedFile;
 use super::rotation::{MAX_GAP_MILLIS, MAX_OVERLAP_MILLIS, count_common_bytes};
 
-/// The longest delay between a record's end and its export that is allowed for.
+/// The longest delay between a record's end and its export that is allowed for, unless a file shows a longer one.
 const MAX_EXPORT_DELAY_MILLIS: u64 = 120_000;
 
 /// The epochs from the first datagram of a file's only exporter to its first record. They show that it
@@ -117,7 +117,8 @@ impl Span {
                 start_millis: timing
                     .get_start_millis(Epoch(last_epoch.0 + 1 - file.epochs.len() as u64)),
                 end_millis: timing.get_start_millis(last_epoch),
-                max_overlap_millis: MAX_EXPORT_DELAY_MILLIS,
+                max_overlap_millis: MAX_EXPORT_DELAY_MILLIS
+                    .max(file.export_runs.find_lead_millis()),
             },
         })
     }
@@ -154,11 +155,15 @@ mod tests {
     use super::*;
     use crate::recording::export_runs::ExportRuns;
 
-    /// Returns a file with exports from second `first` to `last`, whose records are up to 60 s old.
-    fn create_file((name, first, last): (&str, u64, u64), has_export_times: bool) -> RecordedFile {
+    /// Returns a file with exports from second `first` to `last`, whose records are up to `delay_seconds` old.
+    fn create_file(
+        (name, first, last): (&str, u64, u64),
+        delay_seconds: u64,
+        has_export_times: bool,
+    ) -> RecordedFile {
         let mut export_runs = ExportRuns::default();
         for millis in (first..=last).map(|seconds| seconds * 1000) {
-            for end_millis in [millis - 60_000, millis] {
+            for end_millis in [millis - 1000 * delay_seconds, millis] {
                 export_runs.add_record(0, end_millis, has_export_times.then_some(millis));
             }
         }
@@ -166,7 +171,9 @@ mod tests {
             path: name.into(),
             record_count: 1,
             exporters: Vec::new(),
-            epochs: (first / 10 - 6..=last / 10).map(|epoch| (Epoch(epoch), Vec::new())).collect(),
+            epochs: ((first - delay_seconds) / 10..=last / 10)
+                .map(|epoch| (Epoch(epoch), Vec::new()))
+                .collect(),
             continuable_span: None,
             needs_continuation: false,
             export_span: has_export_times.then_some(first * 1000..=last * 1000),
@@ -178,7 +185,8 @@ mod tests {
 
     /// Returns the input index of each file, and the first of its epochs from which the feed is constant.
     fn list_inputs(spans: &[(&str, u64, u64)], has_export_times: bool) -> Vec<(u32, u64)> {
-        let mut files = Vec::from_iter(spans.iter().map(|&it| create_file(it, has_export_times)));
+        let mut files =
+            Vec::from_iter(spans.iter().map(|&it| create_file(it, 60, has_export_times)));
         let inputs = Inputs::from_files(&mut files);
         let describe_file = |file: &RecordedFile| {
             let index = file.input_index.unwrap();
@@ -202,6 +210,14 @@ mod tests {
             let expected = [(0, 60), (1, 92), (0, 84), (0, 114), (1, 114)];
             assert_eq!(list_inputs(&spans, has_export_times), expected);
         }
+    }
+
+    #[test]
+    fn rotated_text_files_share_an_input_with_an_idle_timeout_of_300_s() {
+        let spans = [("a1", 600, 899), ("b1", 620, 919), ("a2", 900, 1199), ("b2", 920, 1219)];
+        let mut files = spans.map(|span| create_file(span, 300, false));
+        assign_inputs(&mut files);
+        assert_eq!(files.map(|file| file.input_index), [0, 1, 0, 1].map(Some));
     }
 
     #[test]
