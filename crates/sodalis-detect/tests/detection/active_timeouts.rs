@@ -234,7 +234,7 @@ fn changed_flush_period_is_measured_from_two_gaps() {
 #[should_panic(expected = "single samples are a flood")]
 fn flush_that_is_late_by_half_a_period_of_9_s_is_no_flood() {
     for late_index in 22..32 {
-        let get_start = |index| 500 + index * 9000 + 4500 * u64::from(index == late_index);
+        let get_start = |index: u64| 500 + index * 9000 + 4500 * u64::from(index == late_index);
         let epochs = list_epochs_flooded_by(95, (0..).map(|index| (get_start(index), 9000)));
         assert_eq!(epochs, [0; 0], "single samples are a flood");
     }
