@@ -210,7 +210,7 @@ fn clock_of_one_node_excuses_no_window_gap() {
 }
 
 #[test]
-fn partial_mark_of_a_healthy_member_needs_a_step_of_two_groups_clocks() {
+fn partial_mark_of_a_healthy_member_needs_wrong_clocks_in_two_groups() {
     let step_clocks = |start_ms, end_ms| {
         ["a1", "a2", "b1", "b2"].map(|node| ("clock_jump", node, start_ms, end_ms)).to_vec()
     };
@@ -220,7 +220,7 @@ fn partial_mark_of_a_healthy_member_needs_a_step_of_two_groups_clocks() {
         (step_clocks(-40_000, -5000), true),
         (step_clocks(-40_000, -15_000), true),
         (step_clocks(-40_000, -25_000), false),
-        (step_clocks(-40_000, 30_000), false),
+        (step_clocks(-40_000, 30_000), true),
         (step_clocks(-40_000, -5000)[1..].to_vec(), false),
         ([outage, vec![("clock_jump", "a1", -5000, 5000)]].concat(), false),
     ] {

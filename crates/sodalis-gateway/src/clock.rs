@@ -188,10 +188,11 @@ impl ConsortiumClock {
                 }
             };
             if is_followed && state.confirms_wall_clock(wall_millis) {
-                millis = millis.clamp(
-                    wall_millis.saturating_sub(WALL_TOLERANCE_MILLIS),
-                    wall_millis.saturating_add(WALL_TOLERANCE_MILLIS),
-                );
+                // A move towards a distant median would misdate records even if the wall clock is right.
+                let is_near = millis.abs_diff(wall_millis) <= MAX_CORRECTION_MILLIS;
+                let limit = if is_near { WALL_TOLERANCE_MILLIS } else { 0 };
+                millis = millis
+                    .clamp(wall_millis.saturating_sub(limit), wall_millis.saturating_add(limit));
             }
             if was_synchronized && millis.abs_diff(previous_millis) > MAX_CORRECTION_MILLIS {
                 state.last_step = Some([previous_millis, millis]);
@@ -373,6 +374,20 @@ mod tests {
                 }
                 assert!(clock.is_synchronized() && clock.get_last_step().is_none());
             }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn two_distant_groups_make_a_confirmed_wall_clock_uncertain_but_do_not_move_it() {
+        for error_millis in [-3_600_000, -2000, 2000, 3_600_000] {
+            let clock = synchronize_clock(0, 0).await;
+            for group in [GroupId::A, GroupId::C] {
+                let millis = NOW_MILLIS.strict_add_signed(error_millis);
+                clock.add_sample(group, [millis; 2], Instant::now(), NOW_MILLIS);
+            }
+            let expected =
+                ClockReading { unix_millis: NOW_MILLIS, accuracy: ClockAccuracy::Uncertain };
+            assert_eq!(clock.take_reading(), expected, "error_millis={error_millis}");
         }
     }
 

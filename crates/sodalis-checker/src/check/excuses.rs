@@ -50,9 +50,9 @@ fn exceeds_fault_limit(run: &Run, predicate: impl Fn(&Fault) -> bool) -> bool {
     })
 }
 
-/// Whether the median of the groups' clocks, which every gateway follows, may have stepped in `epoch`.
+/// Whether the median of the groups' clocks, which every gateway follows, may be wrong or have stepped in `epoch`.
 /// A gateway sees a step of the previous epoch at its next poll.
-pub fn may_step_consortium_time(run: &Run, epoch: u64) -> bool {
+pub fn may_have_wrong_time(run: &Run, epoch: u64) -> bool {
     let first_ms = epoch.saturating_sub(1) * run.workload.epoch_ms;
     let mut faults = run.schedule.node_faults.clone();
     faults.retain(|fault| fault.kind == FaultKind::ClockJump);
@@ -69,6 +69,7 @@ pub fn may_step_consortium_time(run: &Run, epoch: u64) -> bool {
     (faults.iter().flat_map(|fault| [[fault.start_ms; 2], [fault.repair_ms, get_end_ms(fault)]]))
         .filter(|&[step_ms, end_ms]| step_ms <= run.get_close_ms(epoch) && first_ms <= end_ms)
         .any(|[step_ms, _]| is_median_wrong(step_ms))
+        || is_median_wrong(run.get_close_ms(epoch))
 }
 
 /// Whether `member` may be missing from the contributors of `epoch`.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::excuses::{may_lose_shares, may_step_consortium_time};
+use super::excuses::{may_have_wrong_time, may_lose_shares};
 use super::gateway_disk::RecordHistory;
 use super::run::Run;
 use super::unacknowledged::is_unacknowledged_loss;
@@ -146,9 +146,9 @@ pub fn check_contributors(run: &Run, report: &mut Report) {
             );
             report.add_violation(Promise::Contributors, epoch, description);
         }
-        let has_clock_step = may_step_consortium_time(run, epoch);
+        let has_wrong_time = may_have_wrong_time(run, epoch);
         for member in &entry.partial_contributors {
-            let is_healthy = run.is_member_healthy(member, epoch) && !has_clock_step;
+            let is_healthy = run.is_member_healthy(member, epoch) && !has_wrong_time;
             if !entry.contributors.contains(member) || is_healthy {
                 let description =
                     format!("{member} is partial, but is no contributor with a fault");
