@@ -140,8 +140,8 @@ impl Detector {
     }
 
     /// Adds the probes in `counts` of the closed `epoch` to the window. They make no vote by
-    /// themselves, because a vote needs a probe in its own epoch. Its records to used space can only
-    /// prevent a vote.
+    /// themselves, because a vote needs a probe in its own epoch. Its records to used space add no
+    /// target or connection.
     pub fn add_late_counts(&mut self, epoch: Epoch, counts: &Counts) {
         self.ipv4.add_late_probes(epoch, &counts.ipv4, &self.rules);
         self.ipv6.add_late_probes(epoch, &counts.ipv6, &self.rules);

@@ -251,8 +251,8 @@ impl<F: AddressFamily> Tracker<F> {
         self.last_evicted_epoch = self.last_evicted_epoch.max(entries.next().map(|_| epoch));
     }
 
-    /// Adds what `counts` of the closed `epoch` show in favour of hosts: long connections, established
-    /// records, and targets that are in use.
+    /// Adds what `counts` of the closed `epoch` show about hosts: long connections, the ratio of SYNs
+    /// to established records, and targets that are in use.
     pub fn add_late_usage(&mut self, epoch: Epoch, counts: &FamilyCounts<F>, rules: &Rules) {
         let age = self.last_epoch.and_then(|last| (last.0 + 1).checked_sub(epoch.0));
         let age = age.and_then(|it| u32::try_from(it).ok());

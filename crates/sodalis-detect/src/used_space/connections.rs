@@ -67,10 +67,12 @@ struct Connection<F: AddressFamily> {
     /// Whether its start arrived in a later epoch than its end, so that other records may be pending.
     is_reordered: bool,
     is_counted: bool,
-    /// Whether it has several records.
-    is_joined: bool,
+    /// Whether several of its records have SYN, as with cumulative flags.
+    has_repeated_start: bool,
     /// Whether one of its records may be lost, so that it may be longer than their sum.
     has_gap: bool,
+    /// Whether it has been withheld as an idle connection, which is reported once.
+    is_withheld_idle: bool,
 }
 
 /// A [`Login`], and how it has arrived.
@@ -108,8 +110,9 @@ impl<F: AddressFamily> Connection<F> {
             has_whole_record: false,
             is_reordered: false,
             is_counted: false,
-            is_joined: false,
+            has_repeated_start: false,
             has_gap: false,
+            is_withheld_idle: false,
         };
         // Without a duration, nothing shows that a timeout has ended the record.
         let is_untimed = login.observation.duration_millis == 0 && connection.is_short();
@@ -121,6 +124,7 @@ impl<F: AddressFamily> Connection<F> {
     fn merge_record(&mut self, record: &Self) {
         let was_open = self.is_open();
         let packet_count = self.get_packet_count().saturating_add(record.get_packet_count());
+        self.has_repeated_start |= record.login.has_start() && self.login.has_start();
         if record.login.has_start() && !self.login.has_start() {
             self.is_reordered = self.has_end && self.time < record.time;
             self.login = record.login;
@@ -134,7 +138,6 @@ impl<F: AddressFamily> Connection<F> {
         self.has_end |= record.has_end;
         self.has_whole_record |= record.has_whole_record;
         self.has_gap |= record.has_gap;
-        self.is_joined = true;
         if !was_open {
             self.start_time = record.time;
         }
@@ -256,13 +259,16 @@ impl<F: AddressFamily> Connections<F> {
         change
     }
 
-    /// States that records of the epoch at `time` are lost. A connection that is not one whole record
+    /// States that records of the epoch at `time` are lost. A connection without a whole record
     /// then never counts, unless it has counted in an earlier epoch. Returns those that have counted in this one.
     pub fn record_loss(&mut self, time: u32) -> Vec<Login<FamilyObservation<F>>> {
         self.loss_time = Some(time);
         let mut logins = Vec::new();
         for connection in self.entries.values_mut().chain(self.cache.values_mut()) {
-            let is_whole = connection.has_whole_record && !connection.is_joined;
+            // The packets after a FIN often have a record of their own, which shows no longer connection.
+            let is_whole = connection.has_whole_record
+                && !connection.has_repeated_start
+                && connection.login.has_end() == connection.has_end;
             let has_counted_earlier = connection.is_counted && connection.time < time;
             if !is_whole && !has_counted_earlier {
                 connection.has_gap = true;
@@ -316,7 +322,11 @@ impl<F: AddressFamily> Connections<F> {
             idle.chunk_by_mut(|(a, _), (b, _)| a.0 == b.0)
                 .filter(|connections| connections.len() >= MIN_IDLE_COUNT)
                 .flatten()
-                .filter_map(|(_, connection)| connection.take_short_login()),
+                .filter_map(|(_, it)| {
+                    self.has_withheld_login |=
+                        it.has_gap && !mem::replace(&mut it.is_withheld_idle, true);
+                    it.take_short_login()
+                }),
         );
         let all = self.entries.iter_mut().chain(&mut self.cache);
         let mut reordered =

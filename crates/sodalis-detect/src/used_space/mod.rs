@@ -211,6 +211,10 @@ impl<F: AddressFamily> UsedSpace<F> {
         let (host, Some(time)) = (row.get_host(), self.clock.checked_sub(age)) else { return };
         let Some(candidate) = self.candidates.get_mut(&host) else { return };
         let attempt = Attempt::new(row, login_port, time);
+        // Without its late SYNs, a scanner's late established records would make it a client.
+        if attempt.is_syn() && !is_peer_to_peer_port(row.port) && candidate.syn_count > 1 {
+            candidate.syn_count = candidate.syn_count.saturating_add(1);
+        }
         let key = attempt.get_key();
         if let Some(known) = candidate.attempts.iter_mut().find(|it| it.get_key() == key) {
             known.times.add_late_record(time);

@@ -4,7 +4,7 @@ use sodalis_flow::FlowRecord;
 
 use crate::split_connections::create_record;
 use crate::traffic::*;
-use crate::used_space::{FIN, create_scan, is_reported, restart_member};
+use crate::used_space::{FIN, RST, create_scan, is_reported, restart_member};
 
 const DATA: u8 = PSH | ACK;
 
@@ -56,6 +56,39 @@ fn loss_in_every_epoch_hides_no_whole_connection() {
             (0..20).map(|index| create_record(20 * epoch_index + index, SYN | FIN | DATA, 20));
         assert!(is_reported_with_loss(&mut member, records.collect()));
     }
+}
+
+#[test]
+fn loss_hides_no_whole_connection_whose_last_packets_have_records_of_their_own() {
+    for last_flags in [ACK, RST, RST | ACK] {
+        for whole_index in 0..3 {
+            let mut records = vec![create_records(last_flags, 1); 2];
+            records.insert(whole_index, create_records(SYN | FIN | DATA, 20));
+            let has_vote = is_reported_with_loss(&mut Member::default(), records.concat());
+            assert!(has_vote, "last_flags={last_flags} whole_index={whole_index}");
+        }
+    }
+}
+
+#[test]
+fn idle_connections_across_a_loss_are_withheld_in_the_epoch_of_their_vote() {
+    let [expected, (vote_indexes, withheld_indexes)] = [false, true].map(|has_loss| {
+        let (mut member, mut indexes) = (Member::default(), (Vec::new(), Vec::new()));
+        for index in 0..20 {
+            // After the first epoch, one connection is opened in each.
+            let count = if index == 0 { 48 } else { 1 };
+            let records = (0..count).map(|it| 20 * (48 * index + it));
+            member.add_records(Vec::from_iter(records.map(|it| create_record(it, SYN | DATA, 20))));
+            if has_loss && index == 0 {
+                member.detector.record_loss();
+            }
+            indexes.0.extend(is_reported(&mut member, []).then_some(index));
+            indexes.1.extend(member.detector.take_withheld_login().then_some(index));
+        }
+        indexes
+    });
+    assert_eq!((vote_indexes, expected.1), (vec![], vec![]));
+    assert_eq!(withheld_indexes, expected.0[..1]);
 }
 
 #[test]
@@ -115,6 +148,17 @@ fn late_established_records_show_a_client() {
 }
 
 #[test]
+fn late_established_records_hide_no_scanner_whose_syns_are_late_too() {
+    let (mut member, late_syns) = (Member::default(), create_scan(100..1100, 443));
+    assert!(is_reported_with_loss(&mut member, create_scan(0..20, 443)));
+    let connections =
+        late_syns[..100].iter().map(|&syn| FlowRecord { tcp_flags: Some(DATA), ..syn });
+    add_late_records(&mut member, &Vec::from_iter(connections));
+    add_late_records(&mut member, &late_syns);
+    assert!(is_reported(&mut member, create_scan(20..40, 443)));
+}
+
+#[test]
 fn late_round_keeps_the_targets_of_a_monitor_in_use() {
     for target_count in [20, 1000] {
         let (mut member, round) = (Member::default(), create_scan(0..target_count, 80));
@@ -141,4 +185,30 @@ fn sessions_with_cumulative_flags_are_no_brute_force_after_a_restart() {
     is_reported(&mut member, create_records(SYN | DATA, 900));
     let has_vote = is_reported(&mut restart_member(member), create_records(SYN | FIN | DATA, 20));
     assert!(!has_vote, "sessions with cumulative flags are reported after a restart");
+}
+
+/// The records that remain are those of a scanner.
+#[test]
+#[should_panic(expected = "a client is reported after the loss of its established records")]
+fn client_is_no_scanner_after_the_loss_of_its_established_records() {
+    let has_vote = is_reported_with_loss(&mut Member::default(), create_scan(0..20, 443));
+    assert!(!has_vote, "a client is reported after the loss of its established records");
+}
+
+/// The records that remain are those of a scanner that repeats its targets.
+#[test]
+#[should_panic(expected = "a monitor is reported after the loss of a round")]
+fn monitor_is_no_scanner_after_the_loss_of_a_round() {
+    let (mut member, round) = (Member::default(), create_scan(0..20, 80));
+    for round_index in 0..9 {
+        if round_index == 5 {
+            is_reported_with_loss(&mut member, Vec::new());
+        } else if is_reported(&mut member, round.clone()) {
+            assert!(!(3..5).contains(&round_index), "round_index={round_index}");
+            assert!(round_index < 3, "a monitor is reported after the loss of a round");
+        }
+        for _ in 0..17 {
+            member.run_epoch([]);
+        }
+    }
 }
