@@ -9,3 +9,15 @@
 - **What narrows it:** bands instead of totals, and `vote_lifetime_seconds = 0`.
 - **Test,** expected to fail: `absence_does_not_show_what_a_member_reported`.
 - **Checked** by an independent model: the argument holds. A margin on the threshold only moves it: a rule that hides M must treat `r - 1` and `r` reporters alike for every `r`.
+
+## Attempts
+
+Each is a policy in `experiments/sketch/absence-policies.patch`, on the modelled votes of the example `vote_lifetime`, with the arguments `6 25 50 200`. Each ran once.
+
+| Policy | Sources named after 200 absences | Why it was not adopted |
+| --- | ---: | --- |
+| Today | 21% | |
+| Each member drops a secret quarter of its votes in each epoch | 27% | The reader averages it out, and 19% of the releases are missing. |
+| The groups subtract a secret 0 to 2 from each count | 29% | The same, with 21% missing. |
+| Results have no bands | 8% | It only narrows the leak, and removes what a blocklist's `min_members` selects by. |
+| The groups count an absent member's last report | 0% | It releases sources on votes of another epoch, against P3, and the groups must keep shares beyond their epoch. |

@@ -68,6 +68,6 @@ The review listed 18 leaks without a test that is expected to fail. All are real
 
 The other two are CPU time, which takes no virtual time, so no deterministic test shows them:
 
-- **The busy host** was [measured](upload-timing.md#priorities-with-slots) for uploads. A gateway's polls follow only its clock and the ledger, and should shift like them; they were not measured.
+- **The busy host** was [measured](upload-timing.md#priorities-with-slots) for uploads. A gateway's polls follow only its clock and the ledger, and should shift like them. A [later script](traffic-dependence-final-review.md#upload-times) measures both.
 - **A frame** leaves after its counts are encoded, and is answered after they are decoded. For 0, 1,000 and 5,000 probe records, which fill a default frame, encoding took 0.1, 1.6 and 3.4 µs, and decoding 0.2, 1.1 and 4.2 µs.
   These are medians of 201 calls with warm caches. The further copies, and whether an observer can resolve that, were not measured.

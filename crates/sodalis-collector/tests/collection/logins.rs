@@ -11,11 +11,11 @@ use sodalis_protocol::LossCause::*;
 
 use crate::support::*;
 
-const SYN_ACK: u8 = 0x12;
-const FIN_ACK: u8 = 0x11;
+pub const SYN_ACK: u8 = 0x12;
+pub const FIN_ACK: u8 = 0x11;
 
 /// Returns one record of 15 packets for each of 20 SSH connections.
-fn count_connections(tcp_flags: u8) -> Counts {
+pub fn count_connections(tcp_flags: u8) -> Counts {
     count_records(&Vec::from_iter((0..20).map(|index| FlowRecord {
         src_addr: Ipv4Addr::new(45, 1, 2, 3).into(),
         dst_addr: Ipv4Addr::new(10, 0, 1, index).into(),
