@@ -5,4 +5,5 @@
 - **Cause:** [the warm-up after an upgrade](bug-upgrade-low-port-senders.md) covered every `udp` stream, although 0.2.0's baselines lack only those from a server's port.
 - **Fix:** the counter marks UDP from a server's port, and only that gets the warm-up.
 - **Open:** such a flood from a server's port, or to unused space, is still learned. It leaves the records of the steady senders that 0.2.0 never counted.
+  Without that warm-up, [those were listed](bug-upgrade-low-port-senders.md), and the saved window has neither. `udp_flood_from_a_server_port_is_listed_after_a_version_2_window` is expected to fail.
 - **Test:** `udp_stream_after_a_version_2_window_is_learned_only_from_a_server_port`, and `reproductions/operator/upgrade-changes-flood-verdicts.py`.

@@ -19,6 +19,8 @@ An independent model that wrote none of these changes judged them.
 | [A full socket is a loss for the scan window](bug-overflow-unmarked-in-later-epochs.md), not for its own epoch only | Yes. It demanded no loss in epochs that lack its probes. | Stricter. It has the exact causes of every epoch until the loss ends, and shows that there is no window gap, which the start's gap hid before. |
 | In the same fix, `fault_is_a_window_gap_for_the_scan_window_and_the_vote_lifetime` has `sequence_gap` instead of `socket_full` | Yes, for the same reason. | A full socket before a skipped close had no case any more. It has one again. |
 | Three tests read [the allowlist's new format](bug-damaged-allowlist.md), or expect [`outbox-v1` in a backup](bug-backup-omits-open-receipts.md) | No. What they read has changed. | Yes. They compare the same entries and the exact list of files. |
+| [Tests of fragmented flows](bug-fragmenting-tunnel-blocked.md) have three sources instead of one | No. A single flow can be a flood, but a tunnel leaves the same records, and not to block is preferred. | It was not. For reflectors, three are stricter, because one now keeps `fragment` anyway, and both counts run. The demand on one attacker had no test: `flood_of_a_single_flow_is_direct` restores it as an expected failure. |
+| [The test of a delayed flush](bug-uneven-flush.md) skipped a period and delay of over 10.5 s | No. Those senders are innocent. | No. One expected failure stood for all skipped cases, and none checked that a flood stays listed. They run again, with that demand and at most one false epoch. |
 
 The old set-up of the large ledger also showed a delay beyond P8: after an outage, two groups with few gateways
 [fail no epoch](bug-late-third-group-fails-future-epochs.md) until the third returns. They cannot tell that from clocks that are ahead.

@@ -243,6 +243,9 @@ impl Detector {
             (Output::default(), mem::replace(&mut self.coverage, Coverage::Empty));
         self.feeds.close_epoch(epoch, coverage, &self.rules);
         self.exports.close_epoch(coverage, &self.rules);
+        if self.exports.is_between_flushes() {
+            self.coverage = Coverage::Whole;
+        }
         self.finish_close();
         // Each window's contents show through its own limit already, so this shows a prober nothing new.
         self.ipv6.other_window_bytes = self.ipv4.count_window_bytes();

@@ -191,6 +191,17 @@ impl ExportHistories {
         (follows_silence && span_seconds < half_epoch_seconds).then_some(Flush::Presumed)
     }
 
+    /// Returns whether every feed is between two [`Flush::Measured`], so that the open epoch is whole
+    /// without a record.
+    pub fn is_between_flushes(&self) -> bool {
+        let is_flushing = |history: &ExportHistory| {
+            let epochs = history.active_epochs;
+            let burst_length = epochs.unbounded_shr(epochs.trailing_zeros()).trailing_ones();
+            history.measured_epoch_count > 0 && burst_length as usize <= MAX_BURST_EPOCHS
+        };
+        !self.0.is_empty() && self.0.values().all(is_flushing)
+    }
+
     pub fn close_epoch(&mut self, coverage: Coverage, rules: &Rules) {
         self.0.retain(|_, history| {
             history.close_delays(coverage, rules);

@@ -179,6 +179,10 @@ fn single_samples_keep_their_rate_at_any_flush_period_up_to_the_epoch() {
 /// Asserts that with `flushes`, 95 senders are never a flood, and 105 are one from epoch 45 on.
 fn assert_rate_is_kept(flushes: impl Iterator<Item = (u64, u64)> + Clone, context: &str) {
     assert_eq!(list_epochs_flooded_by(95, flushes.clone()), [0; 0], "{context}");
+    assert_flood_is_kept(flushes, context);
+}
+
+fn assert_flood_is_kept(flushes: impl Iterator<Item = (u64, u64)>, context: &str) {
     let epochs = list_epochs_flooded_by(105, flushes);
     assert!(epochs.ends_with(&Vec::from_iter(45..60)), "{context}: {epochs:?}");
 }
@@ -192,15 +196,20 @@ fn single_samples_keep_their_rate_after_a_delayed_or_lost_flush() {
             for delay in [1100, 1500, period / 2, period - 2000] {
                 // See `flush_that_is_late_by_half_a_period_of_9_s_is_no_flood`.
                 let exceeds_backlog = 10_000 % period != 0 && period + delay > 10_500;
-                for last_index in
-                    [irregular_index, u64::MAX].into_iter().skip(exceeds_backlog.into())
-                {
+                for last_index in [irregular_index, u64::MAX] {
                     let add_delay = |(index, start)| {
                         let is_delayed = (irregular_index..=last_index).contains(&index);
                         (start + delay * u64::from(is_delayed), period)
                     };
                     let context = format!("{context} delay={delay} last_index={last_index}");
-                    assert_rate_is_kept(flushes.clone().map(add_delay), &context);
+                    let delayed = flushes.clone().map(add_delay);
+                    if exceeds_backlog && last_index == irregular_index {
+                        let epochs = list_epochs_flooded_by(95, delayed.clone());
+                        assert!(epochs.len() <= 1, "{context}: {epochs:?}");
+                        assert_flood_is_kept(delayed, &context);
+                    } else {
+                        assert_rate_is_kept(delayed, &context);
+                    }
                 }
             }
             let received = flushes.filter(|it| it.0 != irregular_index);

@@ -373,6 +373,21 @@ fn udp_stream_after_a_version_2_window_is_learned_only_from_a_server_port() {
     }
 }
 
+/// Known issue: it has the window and the records of `traffic_that_a_version_2_window_lacks_is_learned`.
+#[test]
+#[should_panic(expected = "the running flood is learned")]
+fn udp_flood_from_a_server_port_is_listed_after_a_version_2_window() {
+    let flood = create_senders(Vector::Udp, 46, 10, 30_000).into_iter();
+    let flood = flood.map(|it| FlowRecord { src_port: Some(514), ..it });
+    let is_listed = |idle_epoch_count| {
+        let mut member = restore_version_2_window();
+        run_idle_epochs(&mut member, idle_epoch_count);
+        (0..30).any(|_| list_hosts(&run_records(&mut member, flood.clone())).len() == 10)
+    };
+    assert!(is_listed(2));
+    assert!(is_listed(0), "the running flood is learned");
+}
+
 #[test]
 fn exporter_that_is_added_after_an_upgrade_gets_a_warm_up() {
     let mut member = restore_version_2_window();

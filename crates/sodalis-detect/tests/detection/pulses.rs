@@ -85,6 +85,63 @@ fn flushes_with_times_list_no_sender_even_beside_a_continuous_exporter_of_the_sa
     }
 }
 
+/// Runs an epoch of `records` and a silence, together `period` epochs. Returns the listed hosts.
+fn run_only_flush(member: &mut Member, records: Vec<FlowRecord>, period: u64) -> Vec<String> {
+    let hosts = list_hosts(&member.run_epoch(records).report);
+    (1..period).for_each(|_| _ = member.run_epoch([]));
+    hosts
+}
+
+#[test]
+fn flushes_of_the_only_exporter_count_at_their_mean_rate() {
+    for vector in [Vector::Dns, Vector::Syn, Vector::SynAck, Vector::Gre] {
+        for period in [2, 3, 6, 12] {
+            for (first_index, rate) in [(0, 7000), (20, 1500)] {
+                let mut member = create_member();
+                for index in 0..50 {
+                    let mut records = vec![create_server_data()];
+                    if index >= first_index {
+                        records.extend(create_senders(vector, 46, 5, rate));
+                    }
+                    let attacker_count = if index >= 40 { 5 } else { 0 };
+                    records.extend(create_senders(vector, 45, attacker_count, 50_000));
+                    records.push(create_server_data());
+                    let records = repeat_with_times(&member, &records, period);
+                    let hosts = run_only_flush(&mut member, records, period);
+                    assert!(
+                        index == first_index || hosts.len() == usize::from(attacker_count),
+                        "{vector} period={period} rate={rate} index={index}: {hosts:?}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn warm_up_of_the_only_exporter_advances_between_its_flushes() {
+    let mut member = create_member();
+    for index in 0..10 {
+        let mut records = repeat_with_times(&member, &[create_server_data()], 6);
+        let attacker_count = if index >= 3 { 5 } else { 0 };
+        let flood = create_senders(Vector::Gre, 45, attacker_count, 6 * 100_000).into_iter();
+        records.splice(1..1, flood.map(|it| FlowRecord { duration_millis: Some(60_000), ..it }));
+        let hosts = run_only_flush(&mut member, records, 6);
+        assert_eq!(hosts.len(), usize::from(attacker_count), "index={index}");
+    }
+}
+
+/// Known issue: they leave the records of pulses to a member without other traffic.
+#[test]
+#[should_panic(expected = "steady senders are listed")]
+fn flushes_without_times_of_the_only_exporter_count_at_their_mean_rate() {
+    let mut member = create_member();
+    for index in 0..30 {
+        let hosts = run_only_flush(&mut member, create_senders(Vector::Dns, 46, 5, 6 * 7000), 6);
+        assert!(index == 0 || hosts.is_empty(), "steady senders are listed: index={index}");
+    }
+}
+
 #[test]
 fn flushes_of_one_exporter_hide_no_pulse_of_another() {
     let (mut member, flood) = (create_warm_member(), create_senders(Vector::Gre, 45, 10, 20_000));

@@ -30,6 +30,8 @@ struct ExportRun {
     max_end_millis: u64,
     /// The most by which the earliest records end before one that precedes them in the file.
     earliest_lag_millis: u64,
+    /// The same for the other records.
+    later_lag_millis: u64,
     first_epochs: BTreeSet<Epoch>,
 }
 
@@ -41,6 +43,7 @@ impl ExportRun {
             min_end_millis: end_millis,
             max_end_millis: end_millis,
             earliest_lag_millis: 0,
+            later_lag_millis: 0,
             first_epochs: BTreeSet::new(),
         }
     }
@@ -56,10 +59,11 @@ impl ExportRun {
         }
         self.min_end_millis = self.min_end_millis.min(end_millis);
         self.max_end_millis = self.max_end_millis.max(end_millis);
-        if end_millis - self.min_end_millis < EARLIEST_RECORDS_MILLIS {
-            self.earliest_lag_millis =
-                self.earliest_lag_millis.max(self.max_end_millis - end_millis);
-        }
+        let lag_millis = match end_millis - self.min_end_millis < EARLIEST_RECORDS_MILLIS {
+            true => &mut self.earliest_lag_millis,
+            false => &mut self.later_lag_millis,
+        };
+        *lag_millis = (self.max_end_millis - end_millis).max(*lag_millis);
         let epoch = Timing::default().get_epoch_at(end_millis);
         if self.first_epochs.len() <= MAX_EARLY_EPOCH_COUNT {
             self.first_epochs.insert(epoch);
@@ -71,10 +75,13 @@ impl ExportRun {
     /// Returns the end time from which no record was exported before the recording.
     fn find_start_millis(&self) -> Option<u64> {
         let lag_millis = self.earliest_lag_millis;
+        // In any other order, the earliest records lag by most of the span, and later ones by less.
+        let is_in_export_order = lag_millis <= (self.max_end_millis - self.min_end_millis) / 2
+            || (lag_millis >= EARLIEST_RECORDS_MILLIS
+                && lag_millis.abs_diff(self.later_lag_millis) <= 2 * LAG_MARGIN_MILLIS);
         match self.export_millis.filter(|(first, last)| last - first >= MIN_EXPORT_SPAN_MILLIS) {
             Some((first, _)) => first.checked_sub_signed(self.min_delay_millis),
-            // A greater lag shows that the file is not in the order of export.
-            None => (lag_millis <= (self.max_end_millis - self.min_end_millis) / 2).then(|| {
+            None => is_in_export_order.then(|| {
                 self.min_end_millis.saturating_add(lag_millis + lag_millis.min(LAG_MARGIN_MILLIS))
             }),
         }
@@ -155,6 +162,31 @@ mod tests {
     fn recording_starts_again_after_a_long_silence() {
         let parts = [10_000..10_600, 20_000..20_600].map(|it| create_records(it, &[60, 0]));
         assert_eq!(list_starts(&parts.concat(), Some), [10_000, 20_000]);
+    }
+
+    #[test]
+    fn file_shorter_than_its_delay_starts_at_its_first_export() {
+        for (length, delay) in [(12, 15), (20, 60), (59, 60), (60, 300), (300, 300)] {
+            for delays in [&[delay, 0][..], &[0, delay], &[15, delay, 0]] {
+                let starts =
+                    list_starts(&create_records(10_000..10_000 + length, delays), |_| None);
+                assert_eq!(starts, [10_000], "length={length} delays={delays:?}");
+            }
+        }
+    }
+
+    /// Known issue: no later record confirms the delay of the earliest ones.
+    #[test]
+    #[should_panic(expected = "the warm-up precedes the recording")]
+    fn file_of_10_s_without_export_times_starts_at_its_first_export() {
+        let records = create_records(10_000..10_010, &[60, 0]);
+        assert_eq!(list_starts(&records, |_| None), [10_000], "the warm-up precedes the recording");
+    }
+
+    #[test]
+    fn file_with_a_late_part_first_starts_at_its_earliest_record() {
+        let parts = [10_060..10_080, 10_000..10_100].map(|it| create_records(it, &[0]));
+        assert_eq!(list_starts(&parts.concat(), |_| None), [10_000]);
     }
 
     /// Known issue: nothing in such a file shows a delay.
