@@ -1,5 +1,7 @@
 //! The consortium's time as a gateway or a collector knows it, and how wrong that may be.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use sodalis_net::ClockBounds;
 use tokio::time::Instant;
@@ -9,6 +11,8 @@ pub const MAX_TIME_ERROR_MILLIS: u64 = 100;
 /// Replaces that limit for a wall clock that lies within the bounds, and so is a second source of
 /// the same time. An error then needs both a wrong wall clock and a delay of that size.
 const MAX_WALL_ERROR_MILLIS: u64 = 500;
+/// A smaller difference between the two local clocks is an error of reading them. NTP slews both.
+const MIN_SUSPENSION_MILLIS: u64 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ClockAccuracy {
@@ -34,18 +38,82 @@ impl ClockAccuracy {
 pub struct ClockReading {
     pub unix_millis: u64,
     pub accuracy: ClockAccuracy,
+    /// Whether `unix_millis` may lack a suspension of the machine. No collector gets such a time.
+    #[serde(skip)]
+    pub is_stale: bool,
+}
+
+impl ClockReading {
+    /// Returns a reading that is stale, and at best uncertain, if `suspended_millis` exceeds
+    /// [`MAX_TIME_ERROR_MILLIS`].
+    pub fn new(unix_millis: u64, accuracy: ClockAccuracy, suspended_millis: u64) -> Self {
+        let is_stale = suspended_millis > MAX_TIME_ERROR_MILLIS;
+        let accuracy = if is_stale { accuracy.min(ClockAccuracy::Uncertain) } else { accuracy };
+        Self { unix_millis, accuracy, is_stale }
+    }
 }
 
 impl From<u64> for ClockReading {
     fn from(unix_millis: u64) -> Self {
-        Self { unix_millis, accuracy: ClockAccuracy::Accurate }
+        Self::new(unix_millis, ClockAccuracy::Accurate, 0)
+    }
+}
+
+/// The monotonic clock and the wall clock at one moment.
+#[derive(Clone, Copy)]
+pub struct LocalTime {
+    pub instant: Instant,
+    pub wall_millis: u64,
+}
+
+impl LocalTime {
+    /// `wall_millis` is the present time of the wall clock.
+    pub fn new(wall_millis: u64) -> Self {
+        Self { instant: Instant::now(), wall_millis }
+    }
+}
+
+/// What a response proves about a remote clock.
+///
+/// The monotonic clock, which continues `bounds`, stops while the machine is suspended. The wall
+/// clock then gains on it, and only a new response tells that from a step of the wall clock.
+#[derive(Clone, Copy)]
+pub struct ClockSample {
+    /// They hold unless the machine has been suspended since `sent_at`.
+    pub bounds: ClockBounds,
+    sent_at: LocalTime,
+}
+
+impl ClockSample {
+    /// A request from `sent_at` has just been answered with a time within `millis_range`.
+    pub fn from_response(
+        previous: Option<Self>,
+        millis_range: [u64; 2],
+        sent_at: LocalTime,
+        wall_millis: u64,
+    ) -> Self {
+        let bounds = ClockBounds::from_reading(millis_range, sent_at.instant)
+            .intersect_previous(previous.map(|sample| sample.widen_bounds(wall_millis)));
+        Self { bounds, sent_at }
+    }
+
+    /// Returns for how long the machine may have been suspended since the request.
+    pub fn get_suspended_millis(&self, wall_millis: u64) -> u64 {
+        let elapsed_millis = self.sent_at.instant.elapsed().as_millis() as u64;
+        let millis = wall_millis.saturating_sub(self.sent_at.wall_millis + elapsed_millis);
+        if millis < MIN_SUSPENSION_MILLIS { 0 } else { millis }
+    }
+
+    /// Returns bounds that hold with and without that suspension.
+    pub fn widen_bounds(&self, wall_millis: u64) -> ClockBounds {
+        self.bounds.extend_maximum(Duration::from_millis(self.get_suspended_millis(wall_millis)))
     }
 }
 
 /// The gateway's time in a collector process, continued by the monotonic clock.
 #[derive(Clone, Copy)]
 pub(crate) struct RemoteClock {
-    bounds: ClockBounds,
+    sample: ClockSample,
     instant: Instant,
     /// The estimate at `instant`, with the gateway's own accuracy.
     estimate: ClockReading,
@@ -58,24 +126,30 @@ impl RemoteClock {
     pub fn add_reading(
         previous: Option<Self>,
         reading: ClockReading,
-        sent_at: Instant,
+        sent_at: LocalTime,
         wall_millis: u64,
     ) -> Self {
-        let bounds = ClockBounds::from_reading([reading.unix_millis; 2], sent_at)
-            .intersect_previous(previous.map(|clock| clock.bounds));
-        let [min, max] = bounds.get_millis_range();
+        let previous = previous.map(|clock| clock.sample);
+        let sample =
+            ClockSample::from_response(previous, [reading.unix_millis; 2], sent_at, wall_millis);
+        let [min, max] = sample.bounds.get_millis_range();
         let is_wall_clock = is_within_range(wall_millis, [min, max]);
         let unix_millis = if is_wall_clock { wall_millis } else { min.midpoint(max) };
         let estimate = ClockReading { unix_millis, ..reading };
-        Self { bounds, instant: Instant::now(), estimate, is_wall_clock }
+        Self { sample, instant: Instant::now(), estimate, is_wall_clock }
     }
 
-    pub fn take_reading(&self) -> ClockReading {
+    pub fn get_unix_millis(&self) -> u64 {
         let elapsed_millis = self.instant.elapsed().as_millis() as u64;
-        let unix_millis = self.estimate.unix_millis.saturating_add(elapsed_millis);
-        let range = self.bounds.get_millis_range();
+        self.estimate.unix_millis.saturating_add(elapsed_millis)
+    }
+
+    pub fn take_reading(&self, wall_millis: u64) -> ClockReading {
+        let unix_millis = self.get_unix_millis();
+        let range = self.sample.widen_bounds(wall_millis).get_millis_range();
         let accuracy = ClockAccuracy::from_bounds(unix_millis, range, self.is_wall_clock);
-        ClockReading { unix_millis, accuracy: accuracy.min(self.estimate.accuracy) }
+        let suspended_millis = self.sample.get_suspended_millis(wall_millis);
+        ClockReading::new(unix_millis, accuracy.min(self.estimate.accuracy), suspended_millis)
     }
 }
 
@@ -86,8 +160,6 @@ pub fn is_within_range(unix_millis: u64, [min, max]: [u64; 2]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::ClockAccuracy::*;
     use super::*;
 
@@ -105,13 +177,15 @@ mod tests {
             ([0, 400], 60_000, 200, Uncertain),
             ([0, 600], -550, 550, Uncertain),
         ] {
-            let (sent_at, round_trip_millis) = (Instant::now(), delays_millis.iter().sum());
+            let sent_at = LocalTime::new(SEND_MILLIS.strict_add_signed(wall_error));
+            let round_trip_millis = delays_millis.iter().sum();
             tokio::time::advance(Duration::from_millis(round_trip_millis)).await;
             let now_millis = SEND_MILLIS + round_trip_millis;
             let reading = ClockReading::from(SEND_MILLIS + delays_millis[0]);
             let wall_millis = now_millis.strict_add_signed(wall_error);
-            let ClockReading { unix_millis, accuracy } =
-                RemoteClock::add_reading(None, reading, sent_at, wall_millis).take_reading();
+            let ClockReading { unix_millis, accuracy, .. } =
+                RemoteClock::add_reading(None, reading, sent_at, wall_millis)
+                    .take_reading(wall_millis);
             assert_eq!(
                 (unix_millis.abs_diff(now_millis), accuracy),
                 (expected_error, expected_accuracy),
@@ -120,18 +194,59 @@ mod tests {
         }
     }
 
+    /// Adds a response that took no time.
+    fn add_response(clock: Option<RemoteClock>, unix_millis: u64, wall_millis: u64) -> RemoteClock {
+        RemoteClock::add_reading(
+            clock,
+            unix_millis.into(),
+            LocalTime::new(wall_millis),
+            wall_millis,
+        )
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn time_is_uncertain_from_a_suspension_until_a_later_request_is_answered() {
+        for suspended_millis in [101, 400, 2000, 3_600_000] {
+            let (sent_at, now_millis) =
+                (LocalTime::new(SEND_MILLIS), SEND_MILLIS + suspended_millis);
+            let clock = add_response(None, SEND_MILLIS, SEND_MILLIS);
+            assert_eq!(clock.take_reading(now_millis).accuracy, Uncertain);
+            // This response has waited in the socket during the suspension.
+            let clock =
+                RemoteClock::add_reading(Some(clock), SEND_MILLIS.into(), sent_at, now_millis);
+            assert_eq!(clock.take_reading(now_millis).accuracy, Uncertain);
+            let clock = add_response(Some(clock), now_millis, now_millis);
+            assert_eq!(clock.take_reading(now_millis), now_millis.into());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn suspension_shorter_than_the_round_trip_moves_no_right_wall_clock() {
+        let clock = add_response(None, SEND_MILLIS, SEND_MILLIS);
+        let sent_at = LocalTime::new(SEND_MILLIS + 300);
+        tokio::time::advance(Duration::from_millis(400)).await;
+        let (reading, now_millis) = (sent_at.wall_millis.into(), sent_at.wall_millis + 400);
+        let clock = RemoteClock::add_reading(Some(clock), reading, sent_at, now_millis);
+        assert_eq!(clock.take_reading(now_millis), now_millis.into());
+    }
+
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "a congested link makes the member partial")]
     async fn flood_that_congests_the_link_makes_no_member_partial() {
         let start_time = Instant::now();
         let read_millis = || SEND_MILLIS + start_time.elapsed().as_millis() as u64;
-        let mut clock = RemoteClock::add_reading(None, SEND_MILLIS.into(), start_time, SEND_MILLIS);
+        let mut clock = RemoteClock::add_reading(
+            None,
+            SEND_MILLIS.into(),
+            LocalTime::new(SEND_MILLIS),
+            SEND_MILLIS,
+        );
         while start_time.elapsed() < Duration::from_secs(2 * 3600) {
-            let (sent_at, reading) = (Instant::now(), read_millis().into());
+            let (sent_at, reading) = (LocalTime::new(read_millis()), read_millis().into());
             tokio::time::advance(Duration::from_millis(600)).await;
             clock = RemoteClock::add_reading(Some(clock), reading, sent_at, read_millis());
             assert!(
-                clock.take_reading().accuracy == Accurate,
+                clock.take_reading(read_millis()).accuracy == Accurate,
                 "a congested link makes the member partial after {:?}",
                 start_time.elapsed()
             );

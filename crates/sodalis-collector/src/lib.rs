@@ -40,7 +40,9 @@ use sodalis_host::Host;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-pub use clock::{ClockAccuracy, ClockReading, MAX_TIME_ERROR_MILLIS, is_within_range};
+pub use clock::{
+    ClockAccuracy, ClockReading, ClockSample, LocalTime, MAX_TIME_ERROR_MILLIS, is_within_range,
+};
 pub use config::{CollectorConfig, CollectorSettings, ForwardSettings};
 pub use frames::LinkSettings;
 pub use health::{CollectorHealth, ListenerHealth};

@@ -59,10 +59,12 @@ impl Reading {
     ) -> Option<(Arc<Assignment>, Self)> {
         loop {
             let (instant, wall_time) = (system.read_instant(), system.read_wall_time());
+            // A correction right after `get_assignment` must not confirm the time before it.
+            let was_time_uncertain = sink.is_time_uncertain();
             let (assignment, unix_millis) = sink.get_assignment()?;
             let (cpu_time, drop_count) = (system.read_cpu_time(), system.read_drop_count());
             if system.read_instant() - instant <= MAX_READING_DURATION {
-                let is_time_uncertain = sink.is_time_uncertain();
+                let is_time_uncertain = was_time_uncertain || sink.is_time_uncertain();
                 let reading = Self {
                     instant,
                     wall_time,

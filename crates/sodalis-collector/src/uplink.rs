@@ -31,7 +31,7 @@ use crate::intake::{
 };
 use crate::progress::{ListenerWatermarks, Progress};
 use crate::saved_file::SavedFile;
-use crate::{ClockAccuracy, LinkSettings, VersionFollower};
+use crate::{ClockAccuracy, LinkSettings, LocalTime, VersionFollower};
 
 const MAX_QUEUE_BYTES: usize = 256 << 20;
 /// The time between two reports of health.
@@ -90,7 +90,7 @@ impl State {
 
     /// Returns the epoch of `age_millis` ago.
     fn find_past_epoch(&self, age_millis: u64) -> Option<Epoch> {
-        let millis = self.clock?.take_reading().unix_millis.saturating_sub(age_millis);
+        let millis = self.clock?.get_unix_millis().saturating_sub(age_millis);
         let epoch = self.assignment.as_ref()?.1.timing.get_epoch_at(millis);
         // A correction of the clock does not reopen an epoch.
         Some(epoch.max(self.progress.watermark))
@@ -274,7 +274,8 @@ impl Uplink {
                 };
                 Heartbeat::new(self.instance, collectors.borrow().clone(), &state)
             };
-            (Instant::now(), client.call_rpc(gateway, &heartbeat, COUNT_DELIVERY_TIMEOUT).await)
+            let sent_at = LocalTime::new(self.host.get_unix_millis());
+            (sent_at, client.call_rpc(gateway, &heartbeat, COUNT_DELIVERY_TIMEOUT).await)
         };
         let (mut ticks, mut calls) =
             (create_ticks(COLLECTOR_HEARTBEAT_INTERVAL), FuturesUnordered::new());
@@ -283,8 +284,8 @@ impl Uplink {
             tokio::select! {
                 biased;
                 // `send_frames` reports an unreachable gateway.
-                Some((sent_at, result)) = calls.next() => if let Ok(response) = result && sent_at >= last_sent_at {
-                    last_sent_at = sent_at;
+                Some((sent_at @ LocalTime { instant, .. }, result)) = calls.next() => if let Ok(response) = result && instant >= last_sent_at {
+                    last_sent_at = instant;
                     self.handle_gateway_state(response, sent_at, collectors);
                 },
                 _ = ticks.tick() => calls.push(send_heartbeat()),
@@ -295,7 +296,7 @@ impl Uplink {
     fn handle_gateway_state(
         &self,
         response: GatewayState,
-        sent_at: Instant,
+        sent_at: LocalTime,
         collectors: &watch::Sender<BTreeSet<Name>>,
     ) {
         let GatewayState { incarnation, clock, assignment_version, configuration_version, .. } =
@@ -395,12 +396,14 @@ async fn fetch_response<R: Rpc>(client: &Client, gateway: &Peer, request: &R) ->
 impl CountSink for Uplink {
     fn get_assignment(&self) -> Option<(Arc<Assignment>, u64)> {
         let state = self.state.lock();
-        Some((state.assignment.as_ref()?.1.clone(), state.clock?.take_reading().unix_millis))
+        Some((state.assignment.as_ref()?.1.clone(), state.clock?.get_unix_millis()))
     }
 
     fn is_time_uncertain(&self) -> bool {
         let clock = self.state.lock().clock;
-        clock.is_none_or(|clock| clock.take_reading().accuracy != ClockAccuracy::Accurate)
+        let wall_millis = self.host.get_unix_millis();
+        clock
+            .is_none_or(|clock| clock.take_reading(wall_millis).accuracy != ClockAccuracy::Accurate)
     }
 
     fn push_counts(&self, epoch: Epoch, counts: Counts) {

@@ -214,7 +214,7 @@ async fn start_gateway(
         retention: Duration::from_secs(3600),
     };
     let gateway = Gateway::open_with_parameters(parameters, &mut Registry::default()).await?;
-    let (addresses, clock) = (AddressPlan::new(0), gateway.get_clock().clone());
+    let addresses = AddressPlan::new(0);
     let parameters = IntakeParameters {
         host: host.clone(),
         consortium,
@@ -223,7 +223,7 @@ async fn start_gateway(
             unused_space: addresses.get_unused_space(),
             ..MemberSettings::default()
         },
-        clock: Arc::new(move || clock.take_reading()),
+        clock: gateway.create_intake_clock(),
     };
     let intake = Intake::start_with_parameters(parameters, &mut Router::new(party))?;
     let settings = CollectorSettings { listen: vec!["127.0.0.1:0".parse()?], ..Default::default() };

@@ -11,8 +11,9 @@
 use std::time::Duration;
 
 use jiff::Timestamp;
-use sodalis_collector::{ClockAccuracy, ClockReading, MAX_TIME_ERROR_MILLIS, is_within_range};
-use sodalis_net::ClockBounds;
+use sodalis_collector::{
+    ClockAccuracy, ClockReading, ClockSample, LocalTime, MAX_TIME_ERROR_MILLIS, is_within_range,
+};
 use sodalis_protocol::{GroupId, PerGroup};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -45,7 +46,7 @@ struct ClockState {
 
 #[derive(Clone, Copy)]
 struct Sample {
-    bounds: ClockBounds,
+    clock: ClockSample,
     received_at: Instant,
 }
 
@@ -56,37 +57,43 @@ impl ClockState {
 
     fn has_agreeing_groups(&self) -> bool {
         let mut ranges: Vec<_> =
-            self.iter_samples().map(|it| it.bounds.get_millis_range()).collect();
+            self.iter_samples().map(|it| it.clock.bounds.get_millis_range()).collect();
         ranges.sort_unstable();
         ranges.windows(2).any(|pair| pair[1][0].saturating_sub(pair[0][1]) <= WALL_TOLERANCE_MILLIS)
     }
 
     fn confirms_wall_clock(&self, wall_millis: u64) -> bool {
         self.iter_samples().any(|sample| {
-            let [min, max] = sample.bounds.get_millis_range();
+            let [min, max] = sample.clock.bounds.get_millis_range();
             sample.received_at.elapsed() < CONFIRMATION_LIFETIME
                 && wall_millis.clamp(min, max).abs_diff(wall_millis) <= WALL_TOLERANCE_MILLIS
         })
     }
 
-    /// Returns the median of a value of each group's bounds, with `default` for a group without any.
-    fn compute_median(&self, default: u64, get_value: impl Fn([u64; 2]) -> u64) -> u64 {
-        let mut values = GroupId::ALL.map(|group| {
-            self.samples[group].map_or(default, |it| get_value(it.bounds.get_millis_range()))
-        });
+    /// Returns the median of a value of each group's sample, with `default` for a group without any.
+    fn compute_median(&self, default: u64, get_value: impl Fn(ClockSample) -> u64) -> u64 {
+        let mut values =
+            GroupId::ALL.map(|group| self.samples[group].map_or(default, |it| get_value(it.clock)));
         values.sort_unstable();
         values[1]
     }
 
     /// Returns the least and the greatest value that the median of the groups' times can have.
-    fn compute_range(&self) -> [u64; 2] {
-        [self.compute_median(0, |[min, _]| min), self.compute_median(u64::MAX, |[_, max]| max)]
+    fn compute_range(&self, get_range: impl Fn(ClockSample) -> [u64; 2]) -> [u64; 2] {
+        [
+            self.compute_median(0, |it| get_range(it)[0]),
+            self.compute_median(u64::MAX, |it| get_range(it)[1]),
+        ]
     }
 
     fn estimate_median(&self, wall_millis: u64) -> u64 {
-        match is_within_range(wall_millis, self.compute_range()) {
+        let get_range = |sample: ClockSample| sample.bounds.get_millis_range();
+        match is_within_range(wall_millis, self.compute_range(get_range)) {
             true => wall_millis,
-            false => self.compute_median(wall_millis, |[min, max]| min.midpoint(max)),
+            false => self.compute_median(wall_millis, |sample| {
+                let [min, max] = get_range(sample);
+                min.midpoint(max)
+            }),
         }
     }
 }
@@ -107,17 +114,18 @@ impl ConsortiumClock {
         self.state.borrow().origin_millis
     }
 
-    pub fn take_reading(&self) -> ClockReading {
+    /// `wall_millis` is the present time of the wall clock, which shows a suspension of the machine.
+    pub fn take_reading(&self, wall_millis: u64) -> ClockReading {
         let state = self.state.borrow();
         let uptime_millis = self.origin.elapsed().as_millis() as u64;
         let unix_millis = state.origin_millis.saturating_add(uptime_millis);
+        let range = state.compute_range(|it| it.widen_bounds(wall_millis).get_millis_range());
         let accuracy = match state.is_synchronized {
-            true => {
-                ClockAccuracy::from_bounds(unix_millis, state.compute_range(), state.is_wall_clock)
-            }
+            true => ClockAccuracy::from_bounds(unix_millis, range, state.is_wall_clock),
             false => ClockAccuracy::Unsynchronized,
         };
-        ClockReading { unix_millis, accuracy }
+        let suspended_millis = state.compute_median(0, |it| it.get_suspended_millis(wall_millis));
+        ClockReading::new(unix_millis, accuracy, suspended_millis)
     }
 
     /// Returns the estimate of the groups' median, even if one group confirms `wall_millis`.
@@ -127,7 +135,7 @@ impl ConsortiumClock {
 
     /// Returns the width of the bounds on the time of `group`.
     pub fn get_uncertainty_millis(&self, group: GroupId) -> u64 {
-        let range = self.state.borrow().samples[group].map(|it| it.bounds.get_millis_range());
+        let range = self.state.borrow().samples[group].map(|it| it.clock.bounds.get_millis_range());
         range.map_or(u64::MAX, |[min, max]| max - min)
     }
 
@@ -162,16 +170,16 @@ impl ConsortiumClock {
         &self,
         group: GroupId,
         millis_range: [u64; 2],
-        sent_at: Instant,
+        sent_at: LocalTime,
         wall_millis: u64,
     ) {
         self.state.send_if_modified(|state| {
             let uptime_millis = self.origin.elapsed().as_millis() as u64;
             let previous_millis = state.origin_millis.saturating_add(uptime_millis);
             let (previous, was_synchronized) = (state.samples[group], state.is_synchronized);
-            let bounds = ClockBounds::from_reading(millis_range, sent_at)
-                .intersect_previous(previous.map(|sample| sample.bounds));
-            state.samples[group] = Some(Sample { bounds, received_at: Instant::now() });
+            let previous = previous.map(|sample| sample.clock);
+            let clock = ClockSample::from_response(previous, millis_range, sent_at, wall_millis);
+            state.samples[group] = Some(Sample { clock, received_at: Instant::now() });
             let has_agreement = state.has_agreeing_groups();
             let min_sample_count = if self.origin.elapsed() < TIE_TIMEOUT { 3 } else { 2 };
             state.is_synchronized |=
@@ -237,12 +245,17 @@ mod tests {
     const NOW_MILLIS: u64 = 1_800_000_000_000;
     const HOUR_MILLIS: u64 = 3_600_000;
 
+    /// Adds a response that took no time.
+    fn add_response(clock: &ConsortiumClock, group: GroupId, range: [u64; 2], wall_millis: u64) {
+        clock.add_sample(group, range, LocalTime::new(wall_millis), wall_millis);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn two_groups_outvote_a_wrong_wall_clock() {
         let clock = ConsortiumClock::new(NOW_MILLIS + HOUR_MILLIS);
-        clock.add_sample(GroupId::A, [NOW_MILLIS; 2], Instant::now(), NOW_MILLIS + HOUR_MILLIS);
+        add_response(&clock, GroupId::A, [NOW_MILLIS; 2], NOW_MILLIS + HOUR_MILLIS);
         assert!(!clock.is_synchronized());
-        clock.add_sample(GroupId::B, [NOW_MILLIS; 2], Instant::now(), NOW_MILLIS + HOUR_MILLIS);
+        add_response(&clock, GroupId::B, [NOW_MILLIS; 2], NOW_MILLIS + HOUR_MILLIS);
         assert!(clock.is_synchronized());
         tokio::time::advance(Duration::from_secs(5)).await;
         assert_eq!(clock.get_unix_millis(), NOW_MILLIS + 5000);
@@ -262,10 +275,10 @@ mod tests {
     async fn one_lying_group_does_not_move_the_time() {
         for false_millis in [0, NOW_MILLIS - HOUR_MILLIS, NOW_MILLIS + HOUR_MILLIS, u64::MAX] {
             let clock = ConsortiumClock::new(NOW_MILLIS);
-            clock.add_sample(GroupId::C, [false_millis; 2], Instant::now(), NOW_MILLIS);
+            add_response(&clock, GroupId::C, [false_millis; 2], NOW_MILLIS);
             assert_eq!(clock.get_unix_millis(), NOW_MILLIS);
             for group in [GroupId::A, GroupId::B] {
-                clock.add_sample(group, [NOW_MILLIS; 2], Instant::now(), NOW_MILLIS);
+                add_response(&clock, group, [NOW_MILLIS; 2], NOW_MILLIS);
                 assert_eq!(clock.get_unix_millis(), NOW_MILLIS, "false_millis={false_millis}");
             }
         }
@@ -276,9 +289,9 @@ mod tests {
         let wall_millis = NOW_MILLIS - 5000;
         let clock = ConsortiumClock::new(wall_millis);
         for group in GroupId::ALL {
-            clock.add_sample(group, [NOW_MILLIS; 2], Instant::now(), wall_millis);
+            add_response(&clock, group, [NOW_MILLIS; 2], wall_millis);
         }
-        clock.add_sample(GroupId::C, [wall_millis; 2], Instant::now(), wall_millis);
+        add_response(&clock, GroupId::C, [wall_millis; 2], wall_millis);
         assert_eq!(clock.get_unix_millis(), NOW_MILLIS);
     }
 
@@ -286,12 +299,12 @@ mod tests {
     async fn silent_group_does_not_keep_a_suspended_host_on_its_old_time() {
         let clock = ConsortiumClock::new(NOW_MILLIS);
         for group in GroupId::ALL {
-            clock.add_sample(group, [NOW_MILLIS; 2], Instant::now(), NOW_MILLIS);
+            add_response(&clock, group, [NOW_MILLIS; 2], NOW_MILLIS);
         }
         tokio::time::advance(CONFIRMATION_LIFETIME).await;
         let wall_millis = clock.get_unix_millis();
         for group in [GroupId::A, GroupId::B] {
-            clock.add_sample(group, [wall_millis + HOUR_MILLIS; 2], Instant::now(), wall_millis);
+            add_response(&clock, group, [wall_millis + HOUR_MILLIS; 2], wall_millis);
         }
         assert_eq!(clock.get_unix_millis(), wall_millis + HOUR_MILLIS);
     }
@@ -299,7 +312,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn delayed_response_does_not_replace_a_recent_sample() {
         let clock = ConsortiumClock::new(0);
-        let sent_at = Instant::now();
+        let sent_at = LocalTime::new(0);
         GroupId::ALL.iter().for_each(|&group| clock.add_sample(group, [NOW_MILLIS; 2], sent_at, 0));
         tokio::time::advance(Duration::from_secs(30)).await;
         GroupId::ALL.iter().for_each(|&group| clock.add_sample(group, [NOW_MILLIS; 2], sent_at, 0));
@@ -309,8 +322,8 @@ mod tests {
     /// Returns a clock to which every group has answered at once, with `response_delay_millis`.
     async fn synchronize_clock(wall_error: i64, response_delay_millis: u64) -> ConsortiumClock {
         let wall_millis = NOW_MILLIS.strict_add_signed(wall_error);
-        let (clock, sent_at) = (ConsortiumClock::new(wall_millis), Instant::now());
-        assert_eq!(clock.take_reading().accuracy, ClockAccuracy::Unsynchronized);
+        let (clock, sent_at) = (ConsortiumClock::new(wall_millis), LocalTime::new(wall_millis));
+        assert_eq!(clock.take_reading(wall_millis).accuracy, ClockAccuracy::Unsynchronized);
         tokio::time::advance(Duration::from_millis(response_delay_millis)).await;
         for group in GroupId::ALL {
             clock.add_sample(group, [NOW_MILLIS; 2], sent_at, wall_millis + response_delay_millis);
@@ -330,10 +343,48 @@ mod tests {
             (3_600_000, 400, (200, Uncertain)),
         ] {
             let clock = synchronize_clock(wall_error, delay_millis).await;
-            let ClockReading { unix_millis, accuracy } = clock.take_reading();
+            let wall_millis = (NOW_MILLIS + delay_millis).strict_add_signed(wall_error);
+            let ClockReading { unix_millis, accuracy, .. } = clock.take_reading(wall_millis);
             let actual = (unix_millis.abs_diff(NOW_MILLIS + delay_millis), accuracy);
             assert_eq!(actual, expected, "wall_error={wall_error} delay_millis={delay_millis}");
             assert_eq!(clock.get_last_step(), None);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn time_is_stale_until_two_groups_tell_a_suspension_from_a_step_of_the_wall_clock() {
+        for wall_millis in [101, 400, 2000, HOUR_MILLIS].map(|millis| NOW_MILLIS + millis) {
+            for true_millis in [wall_millis, NOW_MILLIS] {
+                let (clock, sent_at) = (synchronize_clock(0, 0).await, LocalTime::new(NOW_MILLIS));
+                let accuracy = ClockAccuracy::Uncertain;
+                let stale = ClockReading { unix_millis: NOW_MILLIS, accuracy, is_stale: true };
+                for group in GroupId::ALL {
+                    assert_eq!(clock.take_reading(wall_millis), stale);
+                    // This response has waited in the socket during the suspension.
+                    clock.add_sample(group, [NOW_MILLIS; 2], sent_at, wall_millis);
+                }
+                for group in [GroupId::A, GroupId::B] {
+                    assert_eq!(clock.take_reading(wall_millis), stale);
+                    add_response(&clock, group, [true_millis; 2], wall_millis);
+                }
+                assert_eq!(clock.take_reading(wall_millis), true_millis.into());
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn lying_group_does_not_confirm_the_time_from_before_a_suspension() {
+        let (clock, wall_millis) = (synchronize_clock(0, 0).await, NOW_MILLIS + 300);
+        add_response(&clock, GroupId::A, [wall_millis; 2], wall_millis);
+        add_response(&clock, GroupId::B, [NOW_MILLIS; 2], wall_millis);
+        assert_eq!(clock.take_reading(wall_millis).accuracy, ClockAccuracy::Uncertain);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_or_backward_step_of_the_wall_clock_leaves_the_time_accurate() {
+        let (clock, now_millis) = (synchronize_clock(0, 20).await, NOW_MILLIS + 20);
+        for wall_millis in [now_millis + 1, now_millis + 100, now_millis - HOUR_MILLIS] {
+            assert_eq!(clock.take_reading(wall_millis), now_millis.into());
         }
     }
 
@@ -342,18 +393,18 @@ mod tests {
         let clock = synchronize_clock(60_000, 0).await;
         for group in GroupId::ALL {
             let range = [NOW_MILLIS - 400, NOW_MILLIS];
-            clock.add_sample(group, range, Instant::now(), NOW_MILLIS + 60_000);
+            add_response(&clock, group, range, NOW_MILLIS + 60_000);
         }
-        assert_eq!(clock.take_reading(), NOW_MILLIS.into());
+        assert_eq!(clock.take_reading(NOW_MILLIS + 60_000), NOW_MILLIS.into());
     }
 
     #[tokio::test(start_paused = true)]
     async fn group_that_confirms_a_wrong_wall_clock_moves_no_time_unmarked() {
         for wall_millis in [NOW_MILLIS - 550, NOW_MILLIS + 1000] {
             let clock = synchronize_clock(wall_millis as i64 - NOW_MILLIS as i64, 0).await;
-            assert_eq!(clock.take_reading(), NOW_MILLIS.into());
-            clock.add_sample(GroupId::C, [wall_millis; 2], Instant::now(), wall_millis);
-            assert_eq!(clock.take_reading(), NOW_MILLIS.into());
+            assert_eq!(clock.take_reading(wall_millis), NOW_MILLIS.into());
+            add_response(&clock, GroupId::C, [wall_millis; 2], wall_millis);
+            assert_eq!(clock.take_reading(wall_millis), NOW_MILLIS.into());
         }
     }
 
@@ -365,8 +416,8 @@ mod tests {
                 let clock = ConsortiumClock::new(wall_millis);
                 for group in GroupId::ALL.repeat(2) {
                     let millis = if group == wrong_group { wall_millis } else { NOW_MILLIS };
-                    clock.add_sample(group, [millis; 2], Instant::now(), wall_millis);
-                    let actual = clock.is_synchronized().then(|| clock.take_reading());
+                    add_response(&clock, group, [millis; 2], wall_millis);
+                    let actual = clock.is_synchronized().then(|| clock.take_reading(wall_millis));
                     assert!(
                         actual.is_none_or(|it| it == NOW_MILLIS.into()),
                         "wall_error={wall_error} wrong_group={wrong_group}: {actual:?}"
@@ -383,22 +434,21 @@ mod tests {
             let clock = synchronize_clock(0, 0).await;
             for group in [GroupId::A, GroupId::C] {
                 let millis = NOW_MILLIS.strict_add_signed(error_millis);
-                clock.add_sample(group, [millis; 2], Instant::now(), NOW_MILLIS);
+                add_response(&clock, group, [millis; 2], NOW_MILLIS);
             }
-            let expected =
-                ClockReading { unix_millis: NOW_MILLIS, accuracy: ClockAccuracy::Uncertain };
-            assert_eq!(clock.take_reading(), expected, "error_millis={error_millis}");
+            let expected = ClockReading::new(NOW_MILLIS, ClockAccuracy::Uncertain, 0);
+            assert_eq!(clock.take_reading(NOW_MILLIS), expected, "error_millis={error_millis}");
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn wall_clock_decides_between_two_groups_if_the_third_stays_silent() {
         let clock = ConsortiumClock::new(NOW_MILLIS);
-        clock.add_sample(GroupId::A, [NOW_MILLIS + HOUR_MILLIS; 2], Instant::now(), NOW_MILLIS);
+        add_response(&clock, GroupId::A, [NOW_MILLIS + HOUR_MILLIS; 2], NOW_MILLIS);
         tokio::time::advance(TIE_TIMEOUT).await;
         let unix_millis = clock.get_unix_millis();
-        clock.add_sample(GroupId::B, [unix_millis; 2], Instant::now(), unix_millis);
-        let expected = ClockReading { unix_millis, accuracy: ClockAccuracy::Uncertain };
-        assert_eq!(clock.take_reading(), expected);
+        add_response(&clock, GroupId::B, [unix_millis; 2], unix_millis);
+        let expected = ClockReading::new(unix_millis, ClockAccuracy::Uncertain, 0);
+        assert_eq!(clock.take_reading(unix_millis), expected);
     }
 }

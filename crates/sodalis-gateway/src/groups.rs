@@ -4,12 +4,12 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use serde::Serialize;
-use sodalis_collector::{ClockAccuracy, MAX_TIME_ERROR_MILLIS};
+use sodalis_collector::{ClockAccuracy, LocalTime, MAX_TIME_ERROR_MILLIS};
 use sodalis_net::{CallError, Peer};
 use sodalis_protocol::member_api::{Announce, GetGroupStatus};
 use sodalis_protocol::{GroupId, Party};
 use sodalis_submitter::list_current_peers;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::Gateway;
 
@@ -99,7 +99,8 @@ impl Gateway {
             .unwrap_or(timing.get_close_millis(epoch));
         let idle_wait = async {
             sleep(poll_interval).await;
-            let is_accurate = self.clock.take_reading().accuracy == ClockAccuracy::Accurate;
+            let reading = self.clock.take_reading(self.host.get_unix_millis());
+            let is_accurate = reading.accuracy == ClockAccuracy::Accurate;
             if is_accurate && self.ledger.get_head().next_epoch == epoch {
                 timeout.await;
             }
@@ -112,7 +113,7 @@ impl Gateway {
     }
 
     async fn query_node(&self, group: GroupId, peer: &Peer) -> Result<(), CallError> {
-        let sent_at = Instant::now();
+        let sent_at = LocalTime::new(self.host.get_unix_millis());
         let status = self.client.call_rpc(peer, &GetGroupStatus, STATUS_TIMEOUT).await?;
         if !status.roster.is_well_formed() {
             return Err(CallError::from_invalid_request("the roster is malformed"));

@@ -200,6 +200,11 @@ impl Gateway {
         &self.clock
     }
 
+    pub fn create_intake_clock(&self) -> sodalis_collector::intake::Clock {
+        let (clock, host) = (self.clock.clone(), self.host.clone());
+        Arc::new(move || clock.take_reading(host.get_unix_millis()))
+    }
+
     pub fn get_ledger(&self) -> &Ledger {
         &self.ledger
     }

@@ -71,12 +71,11 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     let gateway = Gateway::open_with_parameters(parameters, prefixed_registry).await?;
     gateway.restore_count_baselines().await;
     let token = ApiTokens::load_or_create(&config, &*host.get_disk())?;
-    let clock = gateway.get_clock().clone();
     let parameters = IntakeParameters {
         host: host.clone(),
         consortium: participant.watch_consortium(),
         member: config.get_member_settings(),
-        clock: Arc::new(move || clock.take_reading()),
+        clock: gateway.create_intake_clock(),
     };
     let intake = Intake::start_with_parameters(parameters, &mut router)?;
     intake.restore_window().await;

@@ -116,8 +116,10 @@ impl Gateway {
         let is_member = consortium.get_configuration(epoch).members.contains_key(&self.member)
             && epoch >= consortium.get_genesis().next_epoch;
         // After a step back, the time before it belongs to an epoch that is yet to be counted.
+        // Before a step forward, the intake has discarded counts of the epochs that the step skips.
         let has_stepped = self.clock.get_last_step().is_some_and(|[before, after]| {
-            [before.min(after), after].iter().any(|&it| consortium.get_epoch_at(it) == epoch)
+            let [first, last] = [before.min(after), after].map(|it| consortium.get_epoch_at(it));
+            (first..=last).contains(&epoch)
         });
         let causes = [
             (AbstentionCause::NotMember, !is_member),

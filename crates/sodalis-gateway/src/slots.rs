@@ -103,9 +103,9 @@ impl Gateway {
         if builder.epoch != epoch || builder.consortium.get_configuration_hash(epoch) != hash {
             prepared = self.prepare_upload(epoch);
         }
-        let Some((built, receipts)) = self.run_slots(&mut prepared, closed_epoch.shared()).await
-        else {
-            return self.abstain_from_epoch(epoch, AbstentionCause::NotReady).await;
+        let (built, receipts) = match self.run_slots(&mut prepared, closed_epoch.shared()).await {
+            Ok(sent) => sent,
+            Err(cause) => return self.abstain_from_epoch(epoch, cause).await,
         };
         let BuiltSubmission { submission, record, overflow, has_out_of_scope_sources } = *built;
         *self.has_out_of_scope_sources.lock() = has_out_of_scope_sources;
@@ -127,12 +127,12 @@ impl Gateway {
         self.start_delivery(submission, record, receipts).await;
     }
 
-    /// Returns the submission whose header it has sent, if there is one.
+    /// Returns the submission whose header it has sent, or why there is none.
     async fn run_slots(
         self: &Arc<Self>,
         PreparedUpload { builder, upload }: &mut PreparedUpload,
         closed_epoch: Shared<oneshot::Receiver<ClosedEpoch>>,
-    ) -> Option<(Box<BuiltSubmission>, ReceiptStream)> {
+    ) -> Result<(Box<BuiltSubmission>, ReceiptStream), AbstentionCause> {
         let epoch = builder.epoch;
         let close_time = self.clock.convert_to_instant(builder.consortium.get_close_millis(epoch));
         let first_shard = Arc::new(Once::new());
@@ -158,6 +158,9 @@ impl Gateway {
                 Some(_) = streams.next() => {}
             }
             drop(streams);
+            if self.has_stepped_forward(epoch) {
+                return Err(AbstentionCause::ClockStepped);
+            }
             while let Ok((slot_index, part)) = build.parts.try_recv() {
                 upload.add_part(slot_index, part);
             }
@@ -170,7 +173,7 @@ impl Gateway {
                             if !is_late {
                                 *self.missed_late_slot_count.lock() = 0;
                             }
-                            return Some((built, receipts));
+                            return Ok((built, receipts));
                         }
                     }
                     UploadAction::Rebuild => {
@@ -182,7 +185,15 @@ impl Gateway {
                 }
             }
         }
-        None
+        Err(AbstentionCause::NotReady)
+    }
+
+    /// Returns whether the time has stepped forward since the start of `epoch`. If both clocks of
+    /// the machine had stopped, only the poll at the close shows that this close was too late.
+    fn has_stepped_forward(&self, epoch: Epoch) -> bool {
+        self.clock.get_last_step().is_some_and(|[before, after]| {
+            before < after && self.get_consortium().get_epoch_at(before) >= epoch
+        })
     }
 
     /// A step of the clock moves records to other epochs, or follows a suspension of the machine.

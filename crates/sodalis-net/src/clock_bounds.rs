@@ -34,6 +34,12 @@ impl ClockBounds {
         if range[0] <= range[1] { Self { range, ..self } } else { self }
     }
 
+    /// Returns the bounds of a clock that can be up to `duration` further ahead.
+    #[must_use]
+    pub fn extend_maximum(self, duration: Duration) -> Self {
+        Self { range: [self.range[0], self.range[1] + duration], ..self }
+    }
+
     /// Returns the least and the greatest Unix time in milliseconds that the clock can have now.
     pub fn get_millis_range(&self) -> [u64; 2] {
         self.get_range(Instant::now()).map(convert_to_millis)

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use sodalis_collector::{ClockAccuracy, ClockReading, MAX_TIME_ERROR_MILLIS};
+use sodalis_collector::{ClockAccuracy, ClockReading, LocalTime, MAX_TIME_ERROR_MILLIS};
 use sodalis_gateway::ConsortiumClock;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Epoch, GroupId};
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape};
 use sodalis_simulation::world::run_simulation;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 
@@ -65,12 +65,13 @@ async fn wrong_wall_clock_with_a_matching_path_delay_misdates_no_record_unmarked
     const START_MILLIS: u64 = 1_800_000_000_000;
     const DELAY_MILLIS: u64 = 400;
     // The wall clock is behind by the delay of the responses.
-    let (clock, sent_at) = (ConsortiumClock::new(START_MILLIS - DELAY_MILLIS), Instant::now());
+    let sent_at = LocalTime::new(START_MILLIS - DELAY_MILLIS);
+    let clock = ConsortiumClock::new(sent_at.wall_millis);
     tokio::time::advance(Duration::from_millis(DELAY_MILLIS)).await;
     for group in GroupId::ALL {
         clock.add_sample(group, [START_MILLIS; 2], sent_at, START_MILLIS);
     }
-    let ClockReading { unix_millis, accuracy } = clock.take_reading();
+    let ClockReading { unix_millis, accuracy, .. } = clock.take_reading(START_MILLIS);
     let error_millis = unix_millis.abs_diff(START_MILLIS + DELAY_MILLIS);
     assert!(
         error_millis <= MAX_TIME_ERROR_MILLIS || accuracy != ClockAccuracy::Accurate,

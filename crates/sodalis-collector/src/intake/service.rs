@@ -12,6 +12,7 @@ use super::collectors::CollectorTable;
 use super::messages::{
     FrameReceipt, GatewayState, GetAssignment, GetVersions, Heartbeat, PushCounts, PushFrame,
 };
+use crate::ClockAccuracy;
 
 pub(super) fn add_routes(router: &mut Router, shared: &Arc<Shared>) {
     router.add_route(shared, |shared, caller, frame| ready(shared.handle_frame(caller, frame)));
@@ -35,7 +36,11 @@ impl Shared {
             table.restore_from_collector(heartbeat.expected_collectors);
             table.record_message(&caller.name, heartbeat.instance).update_state(state);
         });
-        let (clock, first_usable_epoch) = ((self.clock)(), *self.get_usable_epochs().start());
+        let (mut clock, first_usable_epoch) = ((self.clock)(), *self.get_usable_epochs().start());
+        if clock.is_stale {
+            // The collector then continues its own time, which is right.
+            clock.accuracy = ClockAccuracy::Unsynchronized;
+        }
         let configuration_version = self.consortium.borrow().get_latest().version;
         let assignment_version = self.assignment.lock().version;
         let open_epoch = *self.open_epoch.lock();

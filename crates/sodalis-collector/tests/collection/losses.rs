@@ -1,5 +1,6 @@
 //! What a close reports as lost when collectors and gateways stop and start, in virtual time.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use sodalis_collector::intake::{FlowHistory, RemovalError};
@@ -309,6 +310,19 @@ async fn unsynchronized_gateway_gives_no_collector_its_time() {
     sleep(COLLECTOR_TIMEOUT).await;
     uplink.advance_watermark(LISTENER, FIRST_EPOCH + 1);
     assert_eq!(gateway.close_epoch(FIRST_EPOCH).await.0, 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn collector_keeps_its_time_while_that_of_a_suspended_gateway_is_stale() {
+    let gateway = TestGateway::start_gateway();
+    gateway.set_epoch(FIRST_EPOCH + 1);
+    let (uplink, _task) = gateway.connect_uplink().await;
+    gateway.set_epoch(FIRST_EPOCH);
+    gateway.link.suspended_millis.store(1000 * EPOCH_SECONDS, Ordering::SeqCst);
+    sleep(COLLECTOR_TIMEOUT).await;
+    let epoch = uplink.get_assignment().map(|(it, millis)| it.timing.get_epoch_at(millis));
+    assert_eq!(epoch, Some(FIRST_EPOCH + 1));
+    assert_eq!([gateway.intake.is_time_uncertain(), uplink.is_time_uncertain()], [true, false]);
 }
 
 #[tokio::test(start_paused = true)]

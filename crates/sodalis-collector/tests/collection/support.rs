@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sodalis_collector::intake::{Intake, IntakeParameters};
-use sodalis_collector::{ClockAccuracy, ClockReading, CountSink, Uplink};
+use sodalis_collector::{ClockAccuracy, ClockReading, CountSink, LocalTime, Uplink};
 use sodalis_detect::{Counter, Counts, MemberSettings};
 use sodalis_flow::FlowRecord;
 use sodalis_host::{Disk, Host, Job, SystemHost};
@@ -92,6 +92,8 @@ pub struct Link {
     pub is_congested: Mutex<bool>,
     /// Of the gateway's time, if it is not accurate.
     pub accuracy: Arc<Mutex<Option<ClockAccuracy>>>,
+    /// For how long the gateway's machine may have been suspended since its time was confirmed.
+    pub suspended_millis: Arc<AtomicU64>,
     /// The rate at which requests leave, in Mbit/s, and when the last one will have left.
     pub bottleneck: Mutex<Option<(u32, Instant)>>,
     /// In each direction.
@@ -144,7 +146,8 @@ impl Transport for Link {
 }
 
 /// Computes on the test's own runtime, so that paused time does not advance during a job.
-struct TestHost(Arc<dyn Host>);
+/// The wall clock follows that time.
+struct TestHost(Arc<dyn Host>, LocalTime);
 
 impl Host for TestHost {
     fn get_disk(&self) -> Arc<dyn Disk> {
@@ -152,7 +155,7 @@ impl Host for TestHost {
     }
 
     fn get_unix_millis(&self) -> u64 {
-        self.0.get_unix_millis()
+        self.1.wall_millis + self.1.instant.elapsed().as_millis() as u64
     }
 
     fn generate_public_random(&self) -> u64 {
@@ -186,8 +189,9 @@ impl TestGateway {
 
     pub fn start_with_detection(detection: DetectionSettings) -> Self {
         let directory = TempDir::new().unwrap();
-        let host: Arc<dyn Host> =
-            Arc::new(TestHost(SystemHost::open_directory(directory.path()).unwrap()));
+        let system = SystemHost::open_directory(directory.path()).unwrap();
+        let start_time = LocalTime::new(system.get_unix_millis());
+        let host: Arc<dyn Host> = Arc::new(TestHost(system, start_time));
         let (link, epoch) = (Arc::default(), Arc::new(AtomicU64::new(FIRST_EPOCH.0)));
         let consortium = watch::Sender::new(create_consortium(detection));
         let intake = start_intake(&host, &link, &epoch, &consortium);
@@ -254,13 +258,17 @@ fn start_intake(
 ) -> Intake {
     // The clock stands in the middle of the epoch.
     let (epoch, accuracy) = (epoch.clone(), link.accuracy.clone());
+    let suspended_millis = link.suspended_millis.clone();
     let parameters = IntakeParameters {
         host: host.clone(),
         consortium: consortium.subscribe(),
         member: get_member_settings(),
-        clock: Arc::new(move || ClockReading {
-            unix_millis: (epoch.load(Ordering::SeqCst) * 2 + 1) * EPOCH_SECONDS * 500,
-            accuracy: accuracy.lock().unwrap_or(ClockAccuracy::Accurate),
+        clock: Arc::new(move || {
+            ClockReading::new(
+                (epoch.load(Ordering::SeqCst) * 2 + 1) * EPOCH_SECONDS * 500,
+                accuracy.lock().unwrap_or(ClockAccuracy::Accurate),
+                suspended_millis.load(Ordering::SeqCst),
+            )
         }),
     };
     let mut router = Router::new(get_party());

@@ -95,7 +95,7 @@ pub async fn start_intake(
 ) -> Intake {
     let parse_prefixes =
         |texts: [&str; 2]| texts.map(|it| it.parse().expect("the prefix is valid")).into();
-    let (clock, mut router) = (gateway.get_clock().clone(), process.create_router());
+    let mut router = process.create_router();
     let parameters = IntakeParameters {
         host: process.clone(),
         consortium: versions.watch_consortium(),
@@ -104,7 +104,7 @@ pub async fn start_intake(
             unused_space: parse_prefixes(["10.0.128.0/17", "2001:db8:8000::/33"]),
             ..MemberSettings::default()
         },
-        clock: Arc::new(move || clock.take_reading()),
+        clock: gateway.create_intake_clock(),
     };
     let intake =
         Intake::start_with_parameters(parameters, &mut router).expect("the settings are valid");

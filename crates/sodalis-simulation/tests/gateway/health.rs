@@ -1,7 +1,5 @@
 //! The problems that a gateway reports, and which of them make it unhealthy.
 
-use std::sync::Arc;
-
 use sodalis_collector::intake::{Intake, IntakeParameters};
 use sodalis_detect::MemberSettings;
 use sodalis_host::Host;
@@ -19,7 +17,6 @@ async fn start_monitor(fixture: &Fixture, had_records: bool) -> Intake {
         (fixture.get_gateway(), fixture.get_machine("m01").get_process().unwrap());
     let file = format!(r#"{{"collectors": [], "has_records": {had_records}}}"#);
     process.get_disk().write_file("collectors-v1.json", &[file.as_bytes()]).unwrap();
-    let clock = gateway.get_clock().clone();
     let parameters = IntakeParameters {
         host: process.clone(),
         consortium: watch::channel(fixture.keys.consortium.clone()).1,
@@ -27,7 +24,7 @@ async fn start_monitor(fixture: &Fixture, had_records: bool) -> Intake {
             address_space: vec!["10.0.0.0/16".parse().unwrap()],
             ..Default::default()
         },
-        clock: Arc::new(move || clock.take_reading()),
+        clock: gateway.create_intake_clock(),
     };
     let intake = Intake::start_with_parameters(parameters, &mut process.create_router()).unwrap();
     intake.restore_collectors().await;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use sodalis_gateway::AbstentionCause;
 use sodalis_protocol::GroupId;
 use sodalis_simulation::world::run_simulation;
 use sodalis_submitter::SubmissionState;
@@ -33,6 +34,43 @@ fn wrong_clock_of_the_gateway_or_of_one_group_moves_no_upload() {
             });
         }
     }
+}
+
+/// Advances all nodes' clocks after the last poll of the first epoch. The gateway sees the same if
+/// both of its clocks stop for `stopped_millis`.
+async fn stop_gateway_clocks(fixture: &Fixture, stopped_millis: i64) {
+    tokio::time::sleep(Duration::from_millis(9500)).await;
+    for name in ["a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"] {
+        let machine = fixture.get_machine(name);
+        machine.conditions.send_modify(|it| it.clock_offset_millis = stopped_millis);
+    }
+    fixture.sleep_until(FIRST_EPOCH, 3000).await;
+}
+
+#[test]
+fn step_that_the_poll_at_the_close_shows_prevents_every_upload_that_it_affects() {
+    for stopped_millis in [1200, 11_000, 20_020] {
+        run_simulation(0, async |world| {
+            let fixture = Fixture::start_servers(&world, |_| {});
+            stop_gateway_clocks(&fixture, stopped_millis).await;
+            let upload_count = fixture.state.lock().uploads.len();
+            assert_eq!(upload_count, 0, "stopped_millis={stopped_millis}");
+            let cause = fixture.get_gateway().find_abstention(FIRST_EPOCH);
+            assert_eq!(cause, Some(AbstentionCause::ClockStepped));
+        });
+    }
+}
+
+/// Known issue: one faulty group can cause such a correction, and must not cause an abstention.
+#[test]
+#[should_panic(expected = "the late close has no mark")]
+fn gateway_whose_clocks_both_stop_briefly_before_a_close_is_marked() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        stop_gateway_clocks(&fixture, 800).await;
+        let uploads = fixture.list_uploads(FIRST_EPOCH);
+        assert!(uploads.iter().all(|upload| upload.gap.is_some()), "the late close has no mark");
+    });
 }
 
 #[test]

@@ -11,8 +11,8 @@ use std::sync::{Arc, Mutex};
 use ipnet::IpNet;
 use prometheus_client::registry::Registry;
 use serde_json::Value;
-use sodalis_collector::Collector;
 use sodalis_collector::intake::{ClosedEpoch, Intake, IntakeParameters};
+use sodalis_collector::{Collector, LocalTime};
 use sodalis_gateway::http::{ApiTokens, serve_api};
 use sodalis_gateway::{Frontend, Gateway, GatewayConfig, GatewayParameters, ReportSource};
 use sodalis_generator::{Exporter, FlowRecord, Format, UdpSink};
@@ -432,12 +432,11 @@ async fn start_tasks(
         let next_epoch = gateway.get_ledger().get_head().next_epoch;
         set_clock(&gateway, consortium.borrow().get_start_millis(next_epoch) + 1000);
     }
-    let clock = gateway.get_clock().clone();
     let parameters = IntakeParameters {
         host: host.clone(),
         consortium,
         member: config.get_member_settings(),
-        clock: Arc::new(move || clock.take_reading()),
+        clock: gateway.create_intake_clock(),
     };
     let intake = Intake::start_with_parameters(parameters, &mut Router::new(party)).unwrap();
     let collector = Collector::start_listeners(
@@ -466,7 +465,7 @@ fn set_clock(gateway: &Gateway, unix_millis: u64) {
         gateway.get_clock().add_sample(
             group,
             [unix_millis; 2],
-            tokio::time::Instant::now(),
+            LocalTime::new(sodalis_host::get_unix_millis()),
             unix_millis,
         );
     }
