@@ -9,7 +9,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
-from cluster import SMALL_LAYOUT, create_sources, format_host, run_scenario, sleep_until, start_cluster
+from cluster import (
+    SMALL_LAYOUT,
+    create_sources,
+    format_host,
+    run_scenario,
+    sleep_until,
+    start_cluster,
+)
 from delay_line import delay_packets
 from suspension import enable_suspension, suspend_process
 

@@ -206,3 +206,24 @@ fn gateways_that_start_during_a_stall_submit_although_one_group_is_behind() {
         }
     });
 }
+
+/// The gateways follow the step, and upload for none of the epochs that it skips.
+#[test]
+fn gateway_sends_at_most_four_times_its_traffic_while_two_groups_clocks_are_ahead() {
+    let list_violations = |seed| {
+        let report = run_simulation(seed, async |world| {
+            let shape = ClusterShape { voter_count: 3, learner_count: 1, member_count: 6 };
+            let cluster = Cluster::start_with_capacity(&world, shape, ClusterOptions::default());
+            let offset_millis = 31_000 + 500 * seed as i64;
+            for (delay_seconds, offset_millis) in [(18, offset_millis), (18, 0)] {
+                sleep(Duration::from_secs(delay_seconds)).await;
+                for node in cluster.nodes.b.iter().chain(&cluster.nodes.c) {
+                    node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
+                }
+            }
+            cluster.check_traffic(4.0, 4.0);
+        });
+        report.violations
+    };
+    assert_eq!((0..12).into_par_iter().flat_map(list_violations).collect::<Vec<_>>(), [""; 0]);
+}

@@ -2,14 +2,12 @@
 
 use std::time::Duration;
 
-use rayon::prelude::*;
 use sodalis_collector::{ClockAccuracy, ClockReading, LocalTime, MAX_TIME_ERROR_MILLIS};
 use sodalis_gateway::ConsortiumClock;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Epoch, GroupId};
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape};
 use sodalis_simulation::world::run_simulation;
-use tokio::time::sleep;
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 
@@ -34,28 +32,6 @@ fn run_starved_nodes(competitor_count: u32) -> Vec<String> {
 fn starved_nodes_deliver_each_result_within_30_seconds() {
     assert_eq!(run_starved_nodes(20), [""; 0]);
     assert_eq!(run_starved_nodes(200), [""; 0], "starved nodes miss P8");
-}
-
-/// The gateways follow the step, which moves a second epoch's upload into the same 10 s.
-#[test]
-#[should_panic(expected = "of a healthy epoch's bound")]
-fn gateway_sends_at_most_four_times_its_traffic_while_two_groups_clocks_are_ahead() {
-    let list_violations = |seed| {
-        let report = run_simulation(seed, async |world| {
-            let shape = ClusterShape { voter_count: 3, learner_count: 1, member_count: 6 };
-            let cluster = Cluster::start_with_capacity(&world, shape, ClusterOptions::default());
-            let offset_millis = 31_000 + 500 * seed as i64;
-            for (delay_seconds, offset_millis) in [(18, offset_millis), (18, 0)] {
-                sleep(Duration::from_secs(delay_seconds)).await;
-                for node in cluster.nodes.b.iter().chain(&cluster.nodes.c) {
-                    node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
-                }
-            }
-            cluster.check_traffic(4.0, 4.0);
-        });
-        report.violations
-    };
-    assert_eq!((0..12).into_par_iter().flat_map(list_violations).collect::<Vec<_>>(), [""; 0]);
 }
 
 /// The responses cannot tell this from a right wall clock and delayed requests.

@@ -1,11 +1,12 @@
 //! When, where and how often the gateway uploads.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use sodalis_gateway::AbstentionCause;
 use sodalis_protocol::GroupId;
-use sodalis_simulation::world::run_simulation;
+use sodalis_simulation::world::{World, run_simulation};
 use sodalis_submitter::SubmissionState;
 
 use crate::fixture::{Behavior, FIRST_EPOCH, Fixture, ON_TIME_MILLIS};
@@ -38,21 +39,27 @@ fn wrong_clock_of_the_gateway_or_of_one_group_moves_no_upload() {
 
 /// Advances all nodes' clocks after the last poll of the first epoch. The gateway sees the same if
 /// both of its clocks stop for `stopped_millis`.
-async fn stop_gateway_clocks(fixture: &Fixture, stopped_millis: i64) {
-    tokio::time::sleep(Duration::from_millis(9500)).await;
-    for name in ["a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"] {
-        let machine = fixture.get_machine(name);
-        machine.conditions.send_modify(|it| it.clock_offset_millis = stopped_millis);
-    }
-    fixture.sleep_until(FIRST_EPOCH, 3000).await;
+async fn run_with_stopped_clocks(world: &World, stopped_millis: i64) -> Arc<Fixture> {
+    // All clocks stay behind the true time, by which the fixture allows no early message.
+    const LAG_MILLIS: i64 = 30_000;
+    const NAMES: [&str; 10] = ["m01", "a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"];
+    let set_offset = |fixture: &Fixture, names: &[&str], offset_millis| {
+        for machine in names.iter().map(|name| fixture.get_machine(name)) {
+            machine.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
+        }
+    };
+    let fixture = Fixture::start_servers(world, |it| set_offset(it, &NAMES, -LAG_MILLIS));
+    fixture.sleep_until(FIRST_EPOCH, LAG_MILLIS as u64 - 500).await;
+    set_offset(&fixture, &NAMES[1..], stopped_millis - LAG_MILLIS);
+    fixture.sleep_until(FIRST_EPOCH, LAG_MILLIS as u64 + 3000).await;
+    fixture
 }
 
 #[test]
 fn step_that_the_poll_at_the_close_shows_prevents_every_upload_that_it_affects() {
     for stopped_millis in [1200, 11_000, 20_020] {
         run_simulation(0, async |world| {
-            let fixture = Fixture::start_servers(&world, |_| {});
-            stop_gateway_clocks(&fixture, stopped_millis).await;
+            let fixture = run_with_stopped_clocks(&world, stopped_millis).await;
             let upload_count = fixture.state.lock().uploads.len();
             assert_eq!(upload_count, 0, "stopped_millis={stopped_millis}");
             let cause = fixture.get_gateway().find_abstention(FIRST_EPOCH);
@@ -66,8 +73,7 @@ fn step_that_the_poll_at_the_close_shows_prevents_every_upload_that_it_affects()
 #[should_panic(expected = "the late close has no mark")]
 fn gateway_whose_clocks_both_stop_briefly_before_a_close_is_marked() {
     run_simulation(0, async |world| {
-        let fixture = Fixture::start_servers(&world, |_| {});
-        stop_gateway_clocks(&fixture, 800).await;
+        let fixture = run_with_stopped_clocks(&world, 800).await;
         let uploads = fixture.list_uploads(FIRST_EPOCH);
         assert!(uploads.iter().all(|upload| upload.gap.is_some()), "the late close has no mark");
     });
