@@ -8,6 +8,5 @@
 - **Rejected** on paper: a smaller segment size for all connections, which costs every healthy path throughput.
 - **Cost:** 3 kB for each padded probe, which only an overdue call or a tunnel causes. On such a path a probe also blocks the control connection. Wire version 3 has the longer frames.
 - **Open,** from the code: a limit between 1,600 bytes and a jumbo frame is not noticed. `probe_fails_on_a_path_that_drops_jumbo_frames` is expected to fail.
-- **Open,** in the script's `node` mode: one or two of the first results take 5 to 11 s, in 5 of 5 runs, against 1.1 s if the paths drop all packets. The affected nodes need two
-  forwarders to reach each other. In one run, only four of those six tunnels opened before the leaders moved the shards. The cause is unknown, and the fix for new connections did not cure it.
+- **Open,** in the script's `node` mode: [one of the first results can be late](bug-no-chain-beside-small-packets.md).
 - **Test:** `probe_fails_on_a_path_that_drops_large_packets_in_either_direction` in `sodalis-net`.

@@ -9,10 +9,6 @@ use super::Route;
 use crate::timeouts::MAX_TUNNEL_SEARCH_INTERVAL;
 use crate::{Peer, RateLimiter};
 
-/// Joins any two nodes whose groups are each connected, and both have a link to one node of the
-/// third: one forwarder in each group.
-const MAX_FORWARDER_COUNT: usize = GroupId::ALL.len();
-
 /// The budget of repeated searches that find no tunnel, for all nodes of one group. It exceeds what one
 /// dead node takes, and keeps a stopped or overloaded group from drawing that for each of its nodes.
 const FAILED_SEARCHES_PER_SECOND: f64 = 0.4;
@@ -36,7 +32,7 @@ pub struct Directory {
     /// When a direct probe of each peer last stalled or failed.
     stall_times: BTreeMap<Peer, Instant>,
     search_budgets: BTreeMap<Party, RateLimiter>,
-    /// The tunnels in use that one more forwarder can extend.
+    /// The tunnels in use.
     tunnels: BTreeMap<Peer, Route>,
     /// The gateways that call the nodes at the same time.
     pub member_count: usize,
@@ -77,7 +73,7 @@ impl Directory {
     }
 
     pub fn record_tunnel(&mut self, peer: &Peer, route: Option<&Route>) {
-        match route.filter(|route| route.forwarders.len() < MAX_FORWARDER_COUNT) {
+        match route {
             Some(route) => self.tunnels.insert(peer.clone(), route.clone()),
             None => self.tunnels.remove(peer),
         };
@@ -120,7 +116,7 @@ impl Directory {
             let routes = (nodes.iter())
                 .filter(|(_, is_forwarder)| **is_forwarder)
                 .filter_map(|(address, _)| find_route(&create_peer(group, address)))
-                .filter(|route| route.list_hops().all(|hop| hop.address != target.address));
+                .filter(|route| route.can_extend_to(target));
             let route_count = routes.clone().count();
             let index = (random as usize).checked_rem(route_count)?;
             let mut rotated = routes.cycle().skip(index).take(route_count);

@@ -10,8 +10,9 @@
 mod call;
 mod directory;
 mod monitor;
+#[cfg(test)]
+mod tests;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -21,13 +22,17 @@ use sodalis_base::rpc::{Access, Lane, Rpc};
 
 use directory::Directory;
 pub use directory::NodeAddress;
-use monitor::Path;
+use monitor::{Path, PathTable};
 
 use crate::{CallError, Message, Peer, Request, Router};
 
 /// The payload of a probe and of its answer. It fills a packet, so that a path which drops only large
 /// packets is silent to probes too.
 pub const PROBE_PADDING_LENGTH: usize = 1500;
+
+/// Joins any two nodes whose groups are each connected, and both have a link to one node of the
+/// third: one forwarder in each group.
+const MAX_FORWARDER_COUNT: usize = GroupId::ALL.len();
 
 /// One way to reach `peer`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,6 +49,11 @@ impl Route {
 
     pub fn is_direct(&self) -> bool {
         self.forwarders.is_empty()
+    }
+
+    fn can_extend_to(&self, target: &Peer) -> bool {
+        self.forwarders.len() < MAX_FORWARDER_COUNT
+            && self.list_hops().all(|hop| hop.address != target.address)
     }
 
     /// Returns the tunnel to `target` that this route's peer forwards.
@@ -124,12 +134,12 @@ pub struct PathSelector {
     links: Arc<dyn Links>,
     directory: Arc<Mutex<Directory>>,
     /// Has an entry for each node of `directory`.
-    paths: Mutex<BTreeMap<Peer, Arc<Path>>>,
+    paths: Arc<PathTable>,
 }
 
 impl PathSelector {
     pub fn new(links: Arc<dyn Links>) -> Arc<Self> {
-        Arc::new(Self { links, directory: Arc::default(), paths: Mutex::default() })
+        Arc::new(Self { links, directory: Arc::default(), paths: Arc::default() })
     }
 
     /// See [`Client::set_group_nodes`](crate::Client::set_group_nodes).
@@ -141,7 +151,8 @@ impl PathSelector {
         let mut paths = self.paths.lock();
         let mut previous = std::mem::take(&mut *paths);
         for peer in directory.list_peers() {
-            let create_path = || Path::new(&peer, self.links.clone(), self.directory.clone());
+            let create_path =
+                || Path::new(&peer, self.links.clone(), self.directory.clone(), &self.paths);
             let path = previous.remove(&peer).unwrap_or_else(create_path);
             paths.insert(peer, path);
         }

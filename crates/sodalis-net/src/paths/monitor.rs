@@ -1,9 +1,10 @@
 //! Probes the paths to one peer, and selects its tunnel. A path whose calls are answered in time
 //! costs no probe and no task.
 
+use std::collections::BTreeMap;
 use std::future::pending;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -29,6 +30,8 @@ const SERIES_PROBE_COUNT: usize = 32;
 /// A path with a longer mean round trip is reported as slow.
 const SLOW_ROUND_TRIP: Duration = STALLED_PROBE_DURATION.checked_div(2).unwrap();
 
+pub type PathTable = Mutex<BTreeMap<Peer, Arc<Path>>>;
+
 /// The paths to one peer.
 pub struct Path {
     pub links: Arc<dyn Links>,
@@ -36,6 +39,7 @@ pub struct Path {
     /// The tunnel that new calls use.
     pub tunnel: watch::Sender<Option<Route>>,
     directory: Arc<Mutex<Directory>>,
+    path_table: Weak<PathTable>,
     state: Mutex<PathState>,
     tunnel_suspicion: Notify,
 }
@@ -138,7 +142,12 @@ impl Drop for ProbeRequest<'_> {
 }
 
 impl Path {
-    pub fn new(peer: &Peer, links: Arc<dyn Links>, directory: Arc<Mutex<Directory>>) -> Arc<Self> {
+    pub fn new(
+        peer: &Peer,
+        links: Arc<dyn Links>,
+        directory: Arc<Mutex<Directory>>,
+        path_table: &Arc<PathTable>,
+    ) -> Arc<Self> {
         let create_schedule = |min_delay, max_delay| SearchSchedule {
             backoff: Backoff::new(min_delay, max_delay, links.draw_random()),
             max_delay,
@@ -155,7 +164,8 @@ impl Path {
             comparisons: create_schedule(TUNNEL_CHECK_INTERVAL, MAX_PATH_COMPARISON_INTERVAL),
         });
         let (direct, (tunnel, tunnel_suspicion)) = (Route::create_direct(peer), Default::default());
-        Arc::new(Self { links, direct, tunnel, directory, state, tunnel_suspicion })
+        let path_table = Arc::downgrade(path_table);
+        Arc::new(Self { links, direct, tunnel, directory, path_table, state, tunnel_suspicion })
     }
 
     pub fn get_overdue_delay(&self) -> Duration {
@@ -363,14 +373,43 @@ impl Path {
             forwarders.extend(self.directory.lock().select_tunnelled_forwarders(peer, random));
         }
         let has_forwarder = !forwarders.is_empty();
-        let attempts = FuturesUnordered::from_iter(forwarders.into_iter().map(open_through));
+        let last_forwarder = (forwarders.iter().map(|(first, _)| first.peer.clone()))
+            .find(|it| it.party == peer.party && search == Search::Outage(SearchAttempt::First));
+        let open_chain = async {
+            let tunnel = self.wait_for_forwarder_tunnel(&last_forwarder?).await?;
+            open_through((tunnel, None)).await
+        };
+        let attempts = FuturesUnordered::from_iter(forwarders.into_iter().map(&open_through));
         let mut tunnels = attempts.filter_map(std::future::ready);
+        let first_tunnel = async {
+            tokio::select! {
+                biased;
+                tunnel = tunnels.next() => tunnel,
+                Some(tunnel) = open_chain => Some(tunnel),
+            }
+        };
         let duration = TUNNEL_SEARCH_TIMEOUT + STALLED_PROBE_DURATION * fast_probe_count as u32;
-        let tunnel = timeout(duration, tunnels.next()).await.ok().flatten();
+        let tunnel = timeout(duration, first_tunnel).await.ok().flatten();
         if search.is_repeated() && (tunnel.is_some() || !has_forwarder) {
             self.directory.lock().get_search_budget(peer).refund_amount(1.0);
         }
         tunnel
+    }
+
+    /// Has the path to a silent `forwarder` probed, and returns the tunnel that replaces it. If that
+    /// path drops only large packets, no other call may have needed one.
+    async fn wait_for_forwarder_tunnel(&self, forwarder: &Peer) -> Option<Route> {
+        sleep(self.get_overdue_delay()).await;
+        // The search that this starts has no waiting call, so it does not start a third one.
+        if self.state.lock().probe_request_count == 0 {
+            return None;
+        }
+        let path = self.path_table.upgrade()?.lock().get(forwarder)?.clone();
+        path.record_use(Instant::now());
+        drop(path.request_probes());
+        let mut tunnels = path.tunnel.subscribe();
+        let tunnel = tunnels.wait_for(Option::is_some).await.ok()?.clone();
+        tunnel.filter(|route| route.can_extend_to(&self.direct.peer))
     }
 
     /// Sends calls through `route` until it fails or stalls. Returns the tunnel to use next.

@@ -1,0 +1,68 @@
+use std::future::pending;
+use std::time::Duration;
+
+use sodalis_base::Party;
+use sodalis_base::rpc::decode_value;
+use tokio::time::timeout;
+
+use super::*;
+use crate::testing::Echo;
+
+/// The links of a node of group a. It and b2 exchange only small packets with other groups.
+struct SmallPacketLinks;
+
+fn carries_large_packets(source: Option<&Peer>, destination: &Peer) -> bool {
+    match source {
+        None => destination.party == Party::Group(GroupId::A),
+        Some(source) => {
+            source.party == destination.party
+                || [source, destination].iter().all(|peer| peer.address != "b2")
+        }
+    }
+}
+
+fn get_target() -> Peer {
+    Peer { party: Party::Group(GroupId::B), address: "b2".into() }
+}
+
+#[async_trait::async_trait]
+impl Links for SmallPacketLinks {
+    async fn send_on_route(&self, route: &Route, request: Request) -> Result<Message, CallError> {
+        if request.method != ProbeTarget::METHOD {
+            self.probe_route(route).await?;
+        } else {
+            let ProbeTarget(target) = decode_value(&request.message.body).unwrap();
+            if !carries_large_packets(Some(&route.peer), &target) {
+                pending().await
+            }
+        }
+        Ok(Message::default())
+    }
+
+    async fn probe_route(&self, route: &Route) -> Result<(), CallError> {
+        let sources = [None].into_iter().chain(route.forwarders.iter().map(Some));
+        if !sources.zip(route.list_hops()).all(|(source, hop)| carries_large_packets(source, hop)) {
+            pending().await
+        }
+        Ok(())
+    }
+
+    fn prepare_route(&self, _route: &Route, _lane: Lane) {}
+
+    fn draw_random(&self) -> u64 {
+        0
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn call_passes_a_second_forwarder_that_no_other_call_has_needed() {
+    let paths = PathSelector::new(Arc::new(SmallPacketLinks));
+    for (group, addresses) in [(GroupId::A, &["a1"][..]), (GroupId::B, &["b1", "b2"])] {
+        let create_node = |name: &&str| NodeAddress { address: (*name).into(), is_forwarder: true };
+        paths.set_group_nodes(group, addresses.iter().map(create_node));
+    }
+    let call_timeout = Duration::from_secs(30);
+    let request = Request::encode_rpc(&Echo, Vec::new(), call_timeout);
+    let response = timeout(call_timeout, paths.send_request(&get_target(), request)).await;
+    response.expect("no tunnel has opened").unwrap();
+}
