@@ -1,5 +1,6 @@
 //! The allowlist that operators change while the gateway runs.
 
+use std::cmp::Reverse;
 use std::net::IpAddr;
 
 use anyhow::{Context, bail, ensure};
@@ -79,9 +80,7 @@ impl AllowlistEntry {
 /// Fails on a damaged file, because an empty allowlist would block what the operator protected.
 pub fn read_allowlist(disk: &dyn Disk) -> anyhow::Result<Vec<AllowlistEntry>> {
     let read_entries = || match ignore_not_found(disk.read_file(ALLOWLIST_FILE))? {
-        Some(bytes) if bytes.trim_ascii_start().starts_with(b"[") => {
-            Ok(serde_json::from_slice(&bytes)?)
-        }
+        Some(bytes) if is_format_1(&bytes) => Ok(serde_json::from_slice(&bytes)?),
         Some(bytes) => {
             let AllowlistFile { format, entries } = decode_json_file(&bytes)?;
             ensure!(format == FORMAT, "its format is {format}, expected {FORMAT}");
@@ -92,7 +91,22 @@ pub fn read_allowlist(disk: &dyn Disk) -> anyhow::Result<Vec<AllowlistEntry>> {
     let mut entries: Vec<AllowlistEntry> = read_entries()
         .with_context(|| format!("cannot read {ALLOWLIST_FILE} in the data directory"))?;
     entries.iter_mut().for_each(|entry| entry.prefix = canonicalize_prefix(entry.prefix));
+    // Format 1 can hold a prefix and its IPv4-mapped form.
+    entries.sort_by_key(|entry| (entry.prefix, Reverse(entry.expires.unwrap_or(Timestamp::MAX))));
+    entries.dedup_by_key(|entry| entry.prefix);
     Ok(entries)
+}
+
+fn is_format_1(bytes: &[u8]) -> bool {
+    bytes.trim_ascii_start().starts_with(b"[")
+}
+
+/// Rewrites a file of format 1, so that later damage is detected.
+pub fn migrate_allowlist(disk: &dyn Disk) -> anyhow::Result<()> {
+    if ignore_not_found(disk.read_file(ALLOWLIST_FILE))?.is_some_and(|bytes| is_format_1(&bytes)) {
+        write_allowlist(disk, &read_allowlist(disk)?)?;
+    }
+    Ok(())
 }
 
 pub fn write_allowlist(disk: &dyn Disk, entries: &[AllowlistEntry]) -> std::io::Result<()> {
@@ -104,6 +118,26 @@ mod tests {
     use sodalis_host::SystemDisk;
 
     use super::*;
+
+    #[test]
+    fn stored_forms_of_one_prefix_keep_the_later_expiry() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = SystemDisk::open_directory(directory.path()).unwrap();
+        let create_entry = |prefix: &str, seconds: Option<i64>| AllowlistEntry {
+            prefix: prefix.parse().unwrap(),
+            reason: "peer".into(),
+            added: Timestamp::UNIX_EPOCH,
+            expires: seconds.map(|seconds| Timestamp::from_second(seconds).unwrap()),
+        };
+        for (plain, mapped, expected) in
+            [(None, Some(1), None), (Some(1), None, None), (Some(2), Some(1), Some(2))]
+        {
+            let entries =
+                [create_entry("45.1.1.0/24", plain), create_entry("::ffff:45.1.1.0/120", mapped)];
+            disk.write_file(ALLOWLIST_FILE, &[&serde_json::to_vec(&entries).unwrap()]).unwrap();
+            assert_eq!(read_allowlist(&disk).unwrap(), [create_entry("45.1.1.0/24", expected)]);
+        }
+    }
 
     #[test]
     fn inverted_bit_changes_no_entry_unnoticed() {

@@ -12,8 +12,8 @@ mod settings;
 mod snapshot;
 
 pub use allowlist::{
-    ALLOWLIST_FILE, AllowlistEntry, AllowlistRequest, MAX_ALLOWLIST_LENGTH, parse_prefix,
-    read_allowlist, write_allowlist,
+    ALLOWLIST_FILE, AllowlistEntry, AllowlistRequest, MAX_ALLOWLIST_LENGTH, migrate_allowlist,
+    parse_prefix, read_allowlist, write_allowlist,
 };
 pub use evidence::{Action, Evidence};
 pub use formats::crowdsec::{Decision, DecisionFilter, DecisionLog, DecisionStream, Poll};

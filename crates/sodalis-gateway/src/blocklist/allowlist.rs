@@ -10,7 +10,8 @@ use ipnet::IpNet;
 use jiff::SignedDuration;
 use parking_lot::Mutex;
 use sodalis_blocklist::{
-    AllowlistEntry, AllowlistRequest, MAX_ALLOWLIST_LENGTH, read_allowlist, write_allowlist,
+    AllowlistEntry, AllowlistRequest, MAX_ALLOWLIST_LENGTH, migrate_allowlist, read_allowlist,
+    write_allowlist,
 };
 
 use crate::Gateway;
@@ -61,7 +62,15 @@ impl Contents {
 impl Allowlist {
     pub async fn read_file(gateway: Arc<Gateway>) -> anyhow::Result<Self> {
         let disk = gateway.host.get_disk();
-        let entries = gateway.host.run_blocking(move || read_allowlist(&*disk)).await?;
+        let read_entries = move || {
+            let entries = read_allowlist(&*disk)?;
+            // A full disk must not stop the start.
+            if let Err(error) = migrate_allowlist(&*disk) {
+                tracing::warn!("cannot add a checksum to the allowlist: {error:#}");
+            }
+            anyhow::Ok(entries)
+        };
+        let entries = gateway.host.run_blocking(read_entries).await?;
         let entries = entries.into_iter().map(|entry| (entry.prefix, entry)).collect();
         let stored = Arc::new(Mutex::new(Contents { entries, ..Contents::default() }));
         Ok(Self { gateway, stored, write_lock: Arc::default() })

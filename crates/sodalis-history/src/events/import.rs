@@ -4,7 +4,7 @@ use anyhow::Result;
 use jiff::Timestamp;
 use sodalis_host::ignore_not_found;
 
-use super::log::{RESTORED_ID_KEY, write_update};
+use super::log::{COMPACTED_TIME_KEY, RESTORED_ID_KEY, write_update};
 use super::{Event, EventLog};
 use crate::database::write_metadata;
 
@@ -26,9 +26,15 @@ impl EventLog {
                 return Ok(());
             };
             self.database.commit_change(|transaction| {
+                let mut gap_millis = 0;
                 for (index, line) in bytes.split_inclusive(|byte| *byte == b'\n').enumerate() {
                     match serde_json::from_slice::<Event>(line) {
-                        Ok(event) => tracker.import_event(event),
+                        Ok(event) => {
+                            if event.id.saturating_sub(tracker.progress.last_id) != 1 {
+                                gap_millis = event.time.as_millisecond().max(gap_millis);
+                            }
+                            tracker.import_event(event);
+                        }
                         Err(error) => {
                             let (number, name) = (index + 1, Self::BACKUP_FILE_NAME);
                             tracing::warn!(%error, "line {number} of {name} is damaged");
@@ -40,6 +46,7 @@ impl EventLog {
                 }
                 tracker.mark_loss(now);
                 write_update(transaction, tracker)?;
+                write_metadata(transaction, COMPACTED_TIME_KEY, &gap_millis)?;
                 write_metadata(transaction, RESTORED_ID_KEY, &tracker.progress.last_id)
             })
         })

@@ -26,8 +26,8 @@ const MAX_EVENT_COUNT: u64 = 10_000_000;
 const PROGRESS_KEY: &str = "progress";
 /// [`Tracker::list_expiries`], in postcard and compressed with zstd.
 const EXPIRIES_KEY: &str = "expiries";
-/// The time of the newest deleted event, in Unix milliseconds.
-const COMPACTED_TIME_KEY: &str = "compacted time";
+/// No event that is deleted, or that an imported backup lacks, is later. In Unix milliseconds.
+pub(super) const COMPACTED_TIME_KEY: &str = "compacted time";
 /// When the file system created the file in which the log was last used.
 const CREATION_TIME_KEY: &str = "creation time";
 /// The last id from a backup, which may lack any of the earlier ones.
@@ -197,8 +197,11 @@ impl EventLog {
                 }
             }
             self.mark_served(low);
-            let is_in_loss = low.max(convert_to_id(time)) < loss_id
-                && read_next_event(low)?.is_none_or(|event| event.id > loss_id);
+            let position = low.max(convert_to_id(time));
+            // The ids start from the time of the first event, and of each loss.
+            let max_next_id = if low == 0 { loss_id } else { position + 1 };
+            let is_in_loss = position < loss_id
+                && read_next_event(low)?.is_none_or(|event| event.id > max_next_id);
             let compacted_millis: i64 = read_metadata(snapshot, COMPACTED_TIME_KEY)?;
             let compacted_id = match time.as_millisecond() > compacted_millis {
                 true => read_batch(snapshot, low)?.compacted_id,
@@ -211,6 +214,8 @@ impl EventLog {
     /// Deletes the events before `time`, and those beyond [`MAX_EVENT_COUNT`], unless they are open.
     /// The newest batch stays, so that a reader can resume after the last event that it is given.
     pub fn remove_events_before(&self, time: Timestamp) -> Result<()> {
+        let stored_millis: i64 =
+            self.database.read_snapshot(|snapshot| read_metadata(snapshot, COMPACTED_TIME_KEY))?;
         self.database.commit_change(|transaction| {
             let mut batches = transaction.open_table(BATCHES)?;
             // Ids are not consecutive across a loss, so the events are counted.
@@ -229,7 +234,7 @@ impl EventLog {
                     break;
                 }
                 batches.pop_first()?;
-                compacted_millis = Some(millis);
+                compacted_millis = Some(millis.max(stored_millis));
             }
             compacted_millis
                 .map_or(Ok(()), |millis| write_metadata(transaction, COMPACTED_TIME_KEY, &millis))

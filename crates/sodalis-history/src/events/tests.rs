@@ -46,6 +46,16 @@ fn read_events(log: &EventLog, mut after_id: EventId) -> Vec<Event> {
     events
 }
 
+fn write_backup(directory: &TempDir, events: &[Event]) {
+    let lines = events.iter().map(|event| serde_json::to_string(event).unwrap() + "\n");
+    let path = directory.path().join(EventLog::BACKUP_FILE_NAME);
+    std::fs::write(path, String::from_iter(lines)).unwrap();
+}
+
+fn can_resume_at(log: &EventLog, seconds: i64) -> bool {
+    log.find_cursor_at(get_time(seconds)).unwrap().is_some_and(|cursor| can_resume(log, cursor))
+}
+
 #[test]
 fn file_of_a_later_format_is_refused_and_kept() {
     let directory = TempDir::new().unwrap();
@@ -183,9 +193,7 @@ fn backup_restores_the_events_and_the_open_listings() {
     record_hosts(&log, 0..200, 0);
     let saved_id = record_hosts(&log, 100..250, 10);
     let saved = read_events(&log, 0);
-    let lines = saved.iter().map(|event| serde_json::to_string(event).unwrap() + "\n");
-    let path = restored_directory.path().join(EventLog::BACKUP_FILE_NAME);
-    std::fs::write(path, String::from_iter(lines)).unwrap();
+    write_backup(&restored_directory, &saved);
     let lost_id = record_hosts(&log, 0..1, 20);
 
     let log = open_log(&restored_directory);
@@ -197,4 +205,39 @@ fn backup_restores_the_events_and_the_open_listings() {
     let events = read_events(&log, 0);
     assert_eq!(events.len(), 149 + 1);
     assert!(events[149].id > lost_id);
+}
+
+#[test]
+fn time_in_a_loss_is_refused_after_a_later_loss() {
+    let directory = TempDir::new().unwrap();
+    let log = open_log(&directory);
+    record_hosts(&log, 0..1, 0);
+    for (end, seconds) in [(2, 20), (4, 40)] {
+        log.record_loss(get_time(seconds)).unwrap();
+        record_hosts(&log, 0..end, seconds);
+        record_hosts(&log, 0..end + 1, seconds + 10);
+    }
+    assert_eq!(
+        [-5, 15, 25, 35, 45].map(|seconds| can_resume_at(&log, seconds)),
+        [true, false, true, false, true]
+    );
+}
+
+#[test]
+fn time_before_a_gap_in_the_backup_is_refused() {
+    let [directory, restored_directory] = [(); 2].map(|()| TempDir::new().unwrap());
+    let log = open_log(&directory);
+    for (end, seconds) in [(1, 0), (2, 10), (1, 20), (2, 30), (3, 40)] {
+        record_hosts(&log, 0..end, seconds);
+    }
+    let mut saved = read_events(&log, 0);
+    saved.remove(2);
+    write_backup(&restored_directory, &saved);
+
+    let log = open_log(&restored_directory);
+    log.import_backup(get_time(50)).unwrap();
+    for retention_start in [0, 5] {
+        log.remove_events_before(get_time(retention_start)).unwrap();
+        assert_eq!([8, 15, 35].map(|seconds| can_resume_at(&log, seconds)), [false, false, true]);
+    }
 }

@@ -108,6 +108,7 @@ fn gateway_reads_the_fixture_of_every_release() {
         let allowlist = gateway.run_command("allowlist list").unwrap();
         assert_contains(&allowlist, "11.0.0.7/32 (permanent): partner");
         assert_contains(&allowlist, "2a00:1::/48 (until 2027-01-22T");
+        assert_contains(&gateway.read_file("data/allowlist-v1.json"), "checksum");
         assert_contains(&gateway.fetch_text("/v1/alarms"), "foreign_submission");
     }
 }
