@@ -6,7 +6,6 @@
 
 import json
 import sys
-import time
 
 from consortium_harness import IS_CONTROL, SetupError, log, run_scenario, wait_until
 from restore_steps import restore_directory
