@@ -4,6 +4,8 @@
 use std::collections::BTreeMap;
 use std::future::pending;
 use std::pin::pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -328,12 +330,14 @@ impl Path {
     /// Returns the first tunnel that opens and passes the probes of `search`, of one through each group.
     async fn open_tunnel(&self, search: Search<'_>) -> Option<Route> {
         let (peer, fast_probe_count) = (&self.direct.peer, search.get_fast_probe_count());
+        let is_reachable_from_other_group = AtomicBool::new(false);
         let check_forwarder = async |forwarder: Route| {
             let request =
                 Request::encode_rpc(&ProbeTarget(peer.clone()), Vec::new(), TUNNEL_SEARCH_TIMEOUT);
             let probe_target = || self.links.send_on_route(&forwarder, request.clone());
             let start_time = Instant::now();
             probe_target().await.ok()?;
+            is_reachable_from_other_group.fetch_or(forwarder.peer.party != peer.party, Relaxed);
             // A tunnel costs four handshakes, which would worsen an overload of any of its nodes.
             if !matches!(search, Search::Replacement(_))
                 && start_time.elapsed() > STALLED_PROBE_DURATION
@@ -376,6 +380,10 @@ impl Path {
         let last_forwarder = (forwarders.iter().map(|(first, _)| first.peer.clone()))
             .find(|it| it.party == peer.party && search == Search::Outage(SearchAttempt::First));
         let open_chain = async {
+            sleep(self.get_overdue_delay()).await;
+            if is_reachable_from_other_group.load(Relaxed) {
+                return None;
+            }
             let tunnel = self.wait_for_forwarder_tunnel(&last_forwarder?).await?;
             open_through((tunnel, None)).await
         };
@@ -399,7 +407,6 @@ impl Path {
     /// Has the path to a silent `forwarder` probed, and returns the tunnel that replaces it. If that
     /// path drops only large packets, no other call may have needed one.
     async fn wait_for_forwarder_tunnel(&self, forwarder: &Peer) -> Option<Route> {
-        sleep(self.get_overdue_delay()).await;
         // The search that this starts has no waiting call, so it does not start a third one.
         if self.state.lock().probe_request_count == 0 {
             return None;
