@@ -6,7 +6,7 @@ It also read the TLS changes since 0.2.0 and part of the detector's new tables, 
 
 ## Findings
 
-No public mark gained a dependence on traffic. The new leaks are in the votes.
+No public mark gained a dependence on traffic. The new leaks are in the votes. One, in the [cache of login connections](bug-cache-shows-host-limit.md), is fixed.
 
 | Finding | Size | Test, expected to fail |
 |---|---|---|

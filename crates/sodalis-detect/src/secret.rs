@@ -11,6 +11,7 @@ use sodalis_sketch::{Prefix, Vector};
 pub enum SecretLimit {
     UsedSpaceBytes,
     BaselineRecords,
+    ConnectionCacheBytes,
 }
 
 /// The key from which a member derives its noise. It has no `Debug`.

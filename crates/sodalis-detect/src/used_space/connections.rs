@@ -20,8 +20,6 @@ const LARGE_PACKET_DIVISOR: u32 = 3;
 const IDLE_TIMEOUT_SECONDS: u32 = 90;
 /// Fewer idle connections of a host to one server are taken to be sessions that will resume.
 const MIN_IDLE_COUNT: usize = 3;
-/// The part of the hosts' byte limit that the cache of [`Connections`] may take in addition.
-const CACHE_DIVISOR: usize = 8;
 
 /// The host, the server, its port and the source port.
 type Key<F> = ((<F as AddressFamily>::Host, <F as AddressFamily>::Address, u16), u16);
@@ -218,7 +216,7 @@ pub struct Connections<F: AddressFamily> {
 
 impl<F: AddressFamily> Connections<F> {
     /// While `is_full`, it follows no further connection that needs an entry. `byte_limit` is that of
-    /// the hosts.
+    /// the cache.
     pub fn add_record(
         &mut self,
         Arrival { login, time, is_late }: Arrival<F>,
@@ -251,7 +249,7 @@ impl<F: AddressFamily> Connections<F> {
         let change = connection.take_change();
         self.has_withheld_login |= connection.is_withheld();
         if !connection.needs_entry() {
-            self.limit_cache(byte_limit / CACHE_DIVISOR, time, rules);
+            self.limit_cache(byte_limit, time, rules);
             self.cache.insert(key, connection);
         } else if admits_entry {
             self.entries.insert(key, connection);

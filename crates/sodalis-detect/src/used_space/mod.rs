@@ -53,6 +53,8 @@ const CLIENT_LIFETIME_SECONDS: u32 = 30;
 const MAX_HTTPS_LIFETIME_SECONDS: u32 = 120;
 /// The part of the budget that `evicted_rows` may take in addition.
 const EVICTED_ROW_DIVISOR: usize = 4;
+/// The part of the budget that the cache of `connections` may take in addition.
+const CACHE_DIVISOR: usize = 8;
 /// The factor on the budget for `early_hosts`. By default it holds 67M IPv4 records, which is above a
 /// member's capacity. A sample would make a vote depend on the order of the records.
 const EARLY_HOST_FACTOR: usize = 2;
@@ -134,6 +136,9 @@ pub struct UsedSpace<F: AddressFamily> {
     /// The byte counts from which no HTTPS client, and no host or attempt at all, is admitted.
     #[serde(skip)]
     limits: [usize; 2],
+    /// The byte limit of the cache of `connections`.
+    #[serde(skip)]
+    cache_limit: usize,
     /// Whether [`Self::expire_hosts`] has yet to run for the last close.
     #[serde(skip)]
     is_expiry_due: bool,
@@ -155,9 +160,11 @@ impl<F: AddressFamily> UsedSpace<F> {
     /// difference is constant, so that measuring both limits shows no more than one.
     pub fn draw_limit(&mut self, key: &NoiseKey, rules: &Rules) {
         let budget = rules.get_budget_bytes(Structure::UsedSpace);
-        let limit =
-            key.draw_varying_limit(SecretLimit::UsedSpaceBytes, self.clock, budget * 3 / 8..budget);
+        let draw_bytes = |limit| key.draw_varying_limit(limit, self.clock, budget * 3 / 8..budget);
+        let limit = draw_bytes(SecretLimit::UsedSpaceBytes);
         self.limits = [limit - budget / 8, limit];
+        // A prober can measure this limit, so it must be independent of `limit`.
+        self.cache_limit = draw_bytes(SecretLimit::ConnectionCacheBytes) / CACHE_DIVISOR;
         self.sample_seed = key.draw_host_words(u32::MAX, 0)[0];
     }
 
@@ -190,7 +197,7 @@ impl<F: AddressFamily> UsedSpace<F> {
     ) -> Option<Login<FamilyObservation<F>>> {
         let is_full = self.estimate_byte_count() >= self.limits[1];
         let arrival = Arrival { login, time: self.clock, is_late };
-        match self.connections.add_record(arrival, is_full, self.limits[1], rules) {
+        match self.connections.add_record(arrival, is_full, self.cache_limit, rules) {
             Some(AttemptChange::Add(login)) => return Some(login),
             Some(AttemptChange::Remove(login)) => self.remove_login_attempt(login),
             None => self.overflow_count += usize::from(is_full && login.has_ack()),

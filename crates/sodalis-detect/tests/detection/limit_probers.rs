@@ -3,6 +3,7 @@
 
 use std::iter::once;
 use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZeroU32;
 
 use rand::{Rng, SeedableRng};
 use sodalis_flow::FlowRecord;
@@ -13,6 +14,7 @@ use crate::traffic::*;
 
 /// The members that are filled have this part of the default memory, and of the traffic.
 const SCALE: u32 = 256;
+const FIN: u8 = 0x01;
 
 pub struct LimitProber {
     /// What it measures, and how.
@@ -49,7 +51,13 @@ impl LimitProber {
 }
 
 /// The probers that must do no better than guessing.
-pub const DEFEATED_PROBERS: [LimitProber; 8] = [
+pub const DEFEATED_PROBERS: [LimitProber; 9] = [
+    LimitProber::new(
+        "HTTPS clients in 30 s, by also filling the cache of connections",
+        (0, 450_000),
+        SCALE,
+        fill_cache_and_clients,
+    ),
     LimitProber::new(
         "HTTPS clients in 30 s, by the room that they leave",
         (0, 450_000),
@@ -141,11 +149,44 @@ fn create_established(source: IpAddr) -> FlowRecord {
 /// Scans from a new host after every 200 forged ones. The scans are listed until the table is full.
 fn fill_clients(member: &mut Member, client_count: u32, rng: &mut SeededRng) -> f64 {
     member.run_epoch((0..client_count).map(|_| create_attempt(draw_client(rng), 0)));
+    count_listed_probers(&fill_host_table(member, rng))
+}
+
+fn fill_host_table(member: &mut Member, rng: &mut SeededRng) -> Report {
     for index in 0..100 {
         member.add_records(create_scan(get_prober(index)));
         member.add_records((0..200).map(|_| create_attempt(draw_client(rng), 0)));
     }
-    count_listed_probers(&member.run_epoch([]).report)
+    member.run_epoch([]).report
+}
+
+/// Measures the limit on the cache of login connections, as a reference for that on the hosts. The
+/// first eviction removes the SYNs of a host's brute force, which is then not listed.
+fn fill_cache_and_clients(member: &mut Member, client_count: u32, rng: &mut SeededRng) -> f64 {
+    // Fitted to a cache that has an eighth of the hosts' limit.
+    const SCANS_PER_LOGIN_HOST: f64 = 1.25;
+    member.run_epoch((0..client_count).map(|_| create_attempt(draw_client(rng), 0)));
+    let create_logins = |index, tcp_flags, packets| {
+        (0..16).map(move |port_index| FlowRecord {
+            src_port: Some(30_000 + port_index),
+            dst_port: Some(22),
+            tcp_flags: Some(tcp_flags),
+            packets: Some(packets),
+            bytes: Some(150 * packets),
+            duration_millis: Some(50 * (packets as u32 - 1)),
+            sampling_interval: NonZeroU32::new(1),
+            ..create_attempt([46, index, 0, 1].into(), port_index as u8 % 8)
+        })
+    };
+    member.add_records(create_logins(0, SYN, 1));
+    for index in 0..100 {
+        member.add_records(create_logins(index + 1, SYN, 1));
+        member.add_records(create_logins(index, FIN | PSH | ACK, 19));
+    }
+    let report = fill_host_table(member, rng);
+    let sources = list_sources(&report);
+    let cached_count = (0..).take_while(|it| sources.contains(&format!("46.{it}.0.0/24"))).count();
+    count_listed_probers(&report) - SCANS_PER_LOGIN_HOST * cached_count as f64
 }
 
 /// Fills the table with hosts of port 80, and scans once the refused HTTPS clients have expired.
