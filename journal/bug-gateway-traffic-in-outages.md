@@ -19,8 +19,10 @@
 
   The same seed draws other faults after a change, so the two columns' epochs are separate samples.
 - **Cost:** beside several dead nodes of its group, a path whose first search has failed waits longer for the next. A late epoch's lost shard is demanded up to 0.6 s later.
-- **Open:** a group that keeps demanding a shard gets it six times in 10 s, and to refuse would fail the epoch of one that has lost it.
+- **Open:** groups whose clocks are corrected seconds after a close refuse each shard repeatedly, and then need it (3 of 200 seeds, up to 4.4).
+  A group that keeps demanding a shard gets it six times in 10 s, and to refuse would fail the epoch of one that has lost it.
   The remaining calls are refused polls of up to three epochs, and a stall report to each node. So both scenarios keep the bound of 7.
 - **Tests:** `searches_for_the_dead_nodes_of_a_group_share_one_budget` and `unavailable_group_gets_no_shard_again_until_a_poll_succeeds`. The longer poll has none of its own. Expected to fail:
-  `group_whose_roster_keeps_changing_gets_four_transmissions_in_an_epoch`. `gateway_sends_at_most_four_times_its_traffic_while_two_groups_clocks_are_ahead` passes, because a gateway
+  `group_whose_roster_keeps_changing_gets_four_transmissions_in_an_epoch` and `gateway_sends_at_most_four_times_its_traffic_if_clocks_are_corrected_after_a_close`.
+  `gateway_sends_at_most_four_times_its_traffic_while_two_groups_clocks_are_ahead` passes, because a gateway
   [uploads for no epoch that a step skips](bug-suspension-moves-votes.md).

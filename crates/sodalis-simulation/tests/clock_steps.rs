@@ -210,12 +210,27 @@ fn gateways_that_start_during_a_stall_submit_although_one_group_is_behind() {
 /// The gateways follow the step, and upload for none of the epochs that it skips.
 #[test]
 fn gateway_sends_at_most_four_times_its_traffic_while_two_groups_clocks_are_ahead() {
+    assert_traffic_within_bound(&[(18, true), (18, false)]);
+}
+
+/// A known issue: groups whose clocks are corrected seconds after a close refuse each shard repeatedly,
+/// and then need it.
+#[test]
+#[should_panic(expected = "of a healthy epoch's bound")]
+fn gateway_sends_at_most_four_times_its_traffic_if_clocks_are_corrected_after_a_close() {
+    assert_traffic_within_bound(
+        &[(4, true), (7, false), (13, true), (8, false), (8, false)].repeat(3),
+    );
+}
+
+/// Each of `steps` is a delay in seconds, and whether two groups' clocks are ahead after it.
+fn assert_traffic_within_bound(steps: &[(u64, bool)]) {
     let list_violations = |seed| {
         let report = run_simulation(seed, async |world| {
             let shape = ClusterShape { voter_count: 3, learner_count: 1, member_count: 6 };
             let cluster = Cluster::start_with_capacity(&world, shape, ClusterOptions::default());
-            let offset_millis = 31_000 + 500 * seed as i64;
-            for (delay_seconds, offset_millis) in [(18, offset_millis), (18, 0)] {
+            for &(delay_seconds, is_ahead) in steps {
+                let offset_millis = if is_ahead { 31_000 + 500 * seed as i64 } else { 0 };
                 sleep(Duration::from_secs(delay_seconds)).await;
                 for node in cluster.nodes.b.iter().chain(&cluster.nodes.c) {
                     node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
