@@ -7,10 +7,10 @@ use sodalis_sketch::Vector;
 
 use crate::address::AddressFamily;
 use crate::bursts::BurstHistory;
-use crate::destinations::{DestinationKey, Destinations, Packets};
+use crate::destinations::{DestinationKey, DestinationSet, Destinations, Packets};
 use crate::feeds::Coverage;
 use crate::settings::{Rules, Structure};
-use crate::surges::{Surge, Surges};
+use crate::surges::{REGION_TAG, Surge, Surges};
 
 /// In one time constant, a baseline rises by at most this part of its destination's flood threshold,
 /// so a flood that starts slowly still gets above it. A limit that followed the baseline would show it.
@@ -45,17 +45,45 @@ struct Baseline {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Baselines {
     prefixes: HashMap<DestinationKey, Baseline>,
-    /// The sums of [`Packets::sum_used`] over each region.
+    /// The sums of [`Packets::sum_used`] over each region, less what they have learned from a carpet bombing.
     region_packets: HashMap<DestinationKey, f64>,
     /// The part of `region_packets` whose prefixes were removed from `prefixes`.
     removed_region_packets: HashMap<DestinationKey, f64>,
-    /// The destinations that new heavy senders have flooded, with the remaining [`ATTACK_HOLD_EPOCHS`].
+    /// The destinations and tagged regions that new heavy senders have flooded, with the remaining [`ATTACK_HOLD_EPOCHS`].
     attacks: HashMap<DestinationKey, u32>,
     pub bursts: BurstHistory,
     /// The whole epochs since the baselines were last stale.
     epoch_count: u32,
     /// The last epoch with records.
     last_epoch: Option<Epoch>,
+}
+
+/// What the baselines of a region's prefixes have learned from a carpet bombing. Each is within its own
+/// limit, so their sum rises as many times faster as it has prefixes. The region's baseline excludes it.
+struct Deduction {
+    packets: f64,
+    /// The change of that sum in the epoch that is being added.
+    sum_rise: f64,
+}
+
+impl Deduction {
+    /// Returns the deduction that gives the region the limit of a single prefix. It does not grow beyond
+    /// the attack, because a region's ordinary traffic can rise much faster than that limit.
+    fn get_next_packets(
+        &self,
+        key: DestinationKey,
+        surges: &Surges,
+        (rise_weight, fall_weight): (f64, f64),
+    ) -> f64 {
+        let (max_rise, attack_packets) = surges.find_region_attack(key).map_or((0.0, 0.0), |it| {
+            let max_rise =
+                MAX_FLOODED_RISE * it.get_nominal_threshold() * f64::from(it.period_epochs);
+            (max_rise, it.get_max_attack_packets(key.1))
+        });
+        let max_packets =
+            attack_packets.max(self.packets + fall_weight * (attack_packets - self.packets));
+        (self.packets + self.sum_rise - rise_weight * max_rise).min(max_packets).max(0.0)
+    }
 }
 
 /// [`Baselines`] in version 2 of the saved window.
@@ -169,6 +197,25 @@ impl Baselines {
         self.attacks.contains_key(&key)
     }
 
+    /// Returns the `destinations` whose attack may continue, or whose region had one recently. Unused
+    /// prefixes are treated like used ones, so that no sender can tell them apart by it.
+    pub fn find_attacked_destinations<F: AddressFamily>(
+        &self,
+        destinations: &Destinations,
+        surges: &Surges,
+        rules: &Rules,
+    ) -> DestinationSet {
+        let is_attacked = |&key: &DestinationKey| {
+            let (region, vector) = get_region_key::<F>(key);
+            (self.has_recent_attack(key)
+                && surges.find_surge(key).is_some_and(Surge::is_suspicious))
+                || (self.has_recent_attack((region | REGION_TAG, vector))
+                    && rules.get_flood_min_packets::<F>(key.0)
+                        <= rules.get_region_min_packets::<F>(region))
+        };
+        destinations.list_totals().map(|(key, _)| key).filter(is_attacked).collect()
+    }
+
     /// Returns whether all traffic of `epoch` is initial, because the baselines are absent or old.
     pub fn is_stale(&self, epoch: Epoch, rules: &Rules) -> bool {
         self.last_epoch.is_none_or(|last_epoch| rules.is_stale(last_epoch, epoch))
@@ -191,15 +238,22 @@ impl Baselines {
     ) {
         if self.is_stale(epoch, rules) {
             (self.epoch_count, self.attacks, self.bursts) = Default::default();
+            self.region_packets = self.sum_regions::<F>();
         }
         self.last_epoch = Some(epoch);
+        let mut deductions = self.find_deductions::<F>(surges);
         // A plain mean from the second epoch on, until there are as many as the time constant has.
         let weight = 1.0 / f64::from(self.epoch_count.clamp(1, rules.baseline_epochs));
         let min_weight = 1.0 / f64::from(rules.baseline_epochs);
         let lacks_whole_epoch = self.epoch_count == 0;
         if coverage == Coverage::Whole {
             self.epoch_count = self.epoch_count.saturating_add(1);
-            self.removed_region_packets.values_mut().for_each(|packets| *packets *= 1.0 - weight);
+            for (key, packets) in &mut self.removed_region_packets {
+                if let Some(deduction) = deductions.get_mut(key) {
+                    deduction.sum_rise -= weight * *packets;
+                }
+                *packets *= 1.0 - weight;
+            }
         }
         let get_packets =
             |key| surges.find_region_packets(key).unwrap_or(destinations.get_packets(key));
@@ -221,16 +275,46 @@ impl Baselines {
             let is_learning = lacks_whole_epoch && !surge.is_some_and(Surge::is_flooded);
             let weight =
                 if coverage == Coverage::Whole || is_learning { weight } else { min_weight };
+            let old_packets = baseline.mean.sum_used();
             baseline.add_packets(packets, surge, has_recent_attack, threshold, weight, coverage);
             if let Some(&packets) = surges.initial_packets.get(&key) {
                 baseline.add_initial_packets(packets, surge, threshold);
+            } else if let Some(deduction) = deductions.get_mut(&get_region_key::<F>(key))
+                && !surge.is_some_and(|surge| surge.is_excluded_from_region)
+            {
+                deduction.sum_rise += baseline.mean.sum_used() - old_packets;
             }
         }
         self.remove_light_prefixes::<F>(rules);
-        self.region_packets.clone_from(&self.removed_region_packets);
-        for (&key, baseline) in &self.prefixes {
-            add_to_region::<F>(&mut self.region_packets, key, baseline);
+        self.region_packets = self.sum_regions::<F>();
+        let weights =
+            if coverage == Coverage::Whole { (weight, weight) } else { (min_weight, 0.0) };
+        for (key, deduction) in deductions {
+            if let Some(packets) = self.region_packets.get_mut(&key) {
+                *packets -= deduction.get_next_packets(key, surges, weights).min(*packets);
+            }
         }
+    }
+
+    fn sum_regions<F: AddressFamily>(&self) -> HashMap<DestinationKey, f64> {
+        let mut sums = self.removed_region_packets.clone();
+        for (&key, baseline) in &self.prefixes {
+            add_to_region::<F>(&mut sums, key, baseline);
+        }
+        sums
+    }
+
+    /// Returns the deductions of the regions that have one, or that have a surge.
+    fn find_deductions<F: AddressFamily>(
+        &self,
+        surges: &Surges,
+    ) -> HashMap<DestinationKey, Deduction> {
+        let deductions = (self.sum_regions::<F>().into_iter())
+            .map(|(key, sum)| (key, sum - self.region_packets.get(&key).unwrap_or(&sum)))
+            .filter(|&(_, packets)| packets >= 1.0);
+        (surges.list_region_keys().map(|key| (key, 0.0)).chain(deductions))
+            .map(|(key, packets)| (key, Deduction { packets, sum_rise: 0.0 }))
+            .collect()
     }
 
     fn remove_light_prefixes<F: AddressFamily>(&mut self, rules: &Rules) {
@@ -257,13 +341,16 @@ impl Baselines {
     }
 }
 
+fn get_region_key<F: AddressFamily>((prefix, vector): DestinationKey) -> DestinationKey {
+    (prefix >> F::REGION_BITS, vector)
+}
+
 fn add_to_region<F: AddressFamily>(
     region_packets: &mut HashMap<DestinationKey, f64>,
-    (prefix, vector): DestinationKey,
+    key: DestinationKey,
     baseline: &Baseline,
 ) {
     if baseline.mean.sum_used() > 0.0 {
-        *region_packets.entry((prefix >> F::REGION_BITS, vector)).or_default() +=
-            baseline.mean.sum_used();
+        *region_packets.entry(get_region_key::<F>(key)).or_default() += baseline.mean.sum_used();
     }
 }

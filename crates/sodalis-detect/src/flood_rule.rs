@@ -13,7 +13,7 @@ use crate::partition::{PARTITIONS_PER_TASK, count_rows};
 use crate::peers::{LEVEL_COUNT, Peers, get_level_index};
 use crate::row::{Row, sum_counts, sum_estimated_packets};
 use crate::secret::NoiseKey;
-use crate::senders::{Attribution, Sender, can_be_spoofed};
+use crate::senders::{Attribution, Sender, can_be_spoofed, is_spread};
 use crate::settings::Rules;
 use crate::sorting::take_group;
 use crate::spoofed_hosts::mark_spoofed_hosts;
@@ -56,10 +56,12 @@ impl<F: AddressFamily> Survey<F> {
             rows.iter().map(|row| (row.get_destination_prefix(), row.estimated_packets)).collect();
         parts.sort_unstable_by_key(|part| part.0);
         let mut previous_region = None;
+        let is_spread = is_spread(rows);
         for parts in parts.chunk_by(|a, b| a.0 == b.0) {
             let (prefix, packets) = (parts[0].0, parts.iter().map(|part| f64::from(part.1)).sum());
             let is_leading = previous_region.replace(prefix >> F::REGION_BITS) != previous_region;
-            self.attributions.entry(prefix).or_default().add_packets(sender, packets, is_leading);
+            let attribution = self.attributions.entry(prefix).or_default();
+            attribution.add_packets(sender, packets, is_leading, is_spread);
         }
     }
 }

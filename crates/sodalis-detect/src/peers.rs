@@ -8,6 +8,7 @@ use crate::bursts::MAX_CONSECUTIVE_BURST_EPOCHS;
 use crate::feeds::Coverage;
 use crate::rotation::{ROTATION_EPOCHS, Rotation};
 use crate::row::{COUNT_SCALE, Row, sum_counts, sum_estimated_packets};
+use crate::senders::is_spread;
 use crate::settings::{Rules, Structure};
 use crate::sorting::take_group;
 
@@ -24,6 +25,9 @@ const MAX_PEER_DEVIATIONS: f64 = 4.0;
 /// In one time constant, suspicious rows raise a usual count by this part, if they are within
 /// [`MAX_PEER_GROWTH`]. That follows a daily rise during a long flood, and no flood's start.
 const MAX_SUSPICIOUS_GROWTH: f32 = 1.0 / 12.0;
+/// A new sender learns nothing while it sends one in this many packets to attacked destinations. One
+/// with fewer, to a few prefixes, is a server that has the victim among its clients.
+const ATTACK_SHARE_DIVISOR: u64 = 8;
 
 /// The least and the most time constants of a [`Peer::probation_epochs`]. The least applies while the
 /// baselines are too young to show whether a light sender was there before.
@@ -168,6 +172,23 @@ impl Peer {
         missing_count >= (new_count / 2.0).max(get_max_deviation(mean_count).min(mean_count / 2.0))
     }
 
+    /// Returns whether the peer is a new sender to attacked destinations. Its other `rows` are then
+    /// part of the attack too, and would soon excuse it as the peer's usual count.
+    fn is_attacking<F: AddressFamily>(
+        &self,
+        rows: &[Row<F>],
+        is_attacked: impl Fn(&Row<F>) -> bool,
+        rules: &Rules,
+    ) -> bool {
+        let attack_rows = Vec::from_iter(rows.iter().copied().filter(is_attacked));
+        let count = sum_counts(&attack_rows);
+        count > 0
+            && (!self.is_usual_count(count)
+                || (self.is_heavy_in_new_regions(&attack_rows, rules)
+                    && !self.is_rerouted(rows, 1)))
+            && (count * ATTACK_SHARE_DIVISOR >= sum_counts(rows) || is_spread(&attack_rows))
+    }
+
     fn add_rows<F: AddressFamily>(
         &mut self,
         rows: &[Row<F>],
@@ -305,7 +326,7 @@ impl Peers {
         &mut self,
         rows: &[Row<F>],
         rotation: Option<Rotation>,
-        classify_row: impl Fn(&Row<F>) -> RowClass + Copy,
+        (classify_row, is_attacked): (impl Fn(&Row<F>) -> RowClass, impl Fn(&Row<F>) -> bool),
         coverage: Coverage,
         Admission { probation_epochs, old_thresholds }: Admission,
         rules: &Rules,
@@ -327,8 +348,12 @@ impl Peers {
             let get_index = |row: &Row<F>| get_level_index::<F>(row.get_host(), level);
             // The rows of a source that is not selected are a lower bound, and only seed its counts.
             let add_rows = |peer: &mut Peer, rows: &[Row<F>], is_initial: bool| {
+                let is_attacking = peer.is_attacking(rows, &is_attacked, rules);
                 let classify_row = |row: &Row<F>| match classify_row(row) {
                     RowClass::Ordinary if is_initial => RowClass::Initial,
+                    RowClass::Ordinary | RowClass::Burst | RowClass::Rising if is_attacking => {
+                        RowClass::Suspicious
+                    }
                     class => class,
                 };
                 let source = peer.index >> (level as u32 * F::LEVEL_BITS);

@@ -10,6 +10,8 @@ use crate::row::{COUNT_SCALE, Row, sum_counts};
 const MAX_INSPECTED_ROW_COUNT: usize = 1024;
 /// A UDP sender with at most this many destination ports is a [`Sender::Flow`].
 pub const MAX_FLOW_PORT_COUNT: usize = 4;
+/// The tunnels or transfers of one source go to at most this many destination prefixes.
+const MAX_FLOW_PREFIX_COUNT: usize = 4;
 
 /// Returns whether tunnels, transfers or media streams have records of `vector`.
 pub fn carries_streams(vector: Vector) -> bool {
@@ -19,6 +21,16 @@ pub fn carries_streams(vector: Vector) -> bool {
 /// Returns whether the source addresses of a flood of `vector` can be forged, unlike reflectors'.
 pub fn can_be_spoofed(vector: Vector) -> bool {
     !vector.is_reflection() || vector == Vector::Fragment
+}
+
+/// Returns whether `rows` go to more than [`MAX_FLOW_PREFIX_COUNT`] destination prefixes.
+pub fn is_spread<F: AddressFamily>(rows: &[Row<F>]) -> bool {
+    let (mut prefixes, mut count) = ([0; MAX_FLOW_PREFIX_COUNT + 1], 0);
+    rows.iter().map(Row::get_destination_prefix).any(|prefix| {
+        prefixes[count] = prefix;
+        count += usize::from(!prefixes[..count].contains(&prefix));
+        count > MAX_FLOW_PREFIX_COUNT
+    })
 }
 
 /// What a source that reached the flood rule's thresholds appears to be.
@@ -85,6 +97,8 @@ impl Sender {
 pub struct Attribution {
     pub flood_packets: f64,
     pub flow_packets: f64,
+    /// The part of `flow_packets` whose sources exceed [`MAX_FLOW_PREFIX_COUNT`].
+    pub spread_flow_packets: f64,
     /// Only those above the senders' mean counts.
     pub ordinary_packets: f64,
     /// The part of `ordinary_packets` that is from a [`Sender::Resumed`].
@@ -98,7 +112,7 @@ pub struct Attribution {
 }
 
 impl Attribution {
-    pub fn add_packets(&mut self, sender: Sender, packets: f64, is_leading: bool) {
+    pub fn add_packets(&mut self, sender: Sender, packets: f64, is_leading: bool, is_spread: bool) {
         match sender {
             Sender::Flooder => {
                 self.flood_packets += packets;
@@ -111,6 +125,7 @@ impl Attribution {
             }
             Sender::Flow => {
                 self.flow_packets += packets;
+                self.spread_flow_packets += if is_spread { packets } else { 0.0 };
                 self.flow_count += 1;
                 self.leading_flow_count += u32::from(is_leading);
             }
@@ -123,6 +138,7 @@ impl Attribution {
         Self {
             flood_packets: self.flood_packets / divisor,
             flow_packets: self.flow_packets / divisor,
+            spread_flow_packets: self.spread_flow_packets / divisor,
             ordinary_packets: self.ordinary_packets / divisor,
             resumed_packets: self.resumed_packets / divisor,
             ..self
@@ -133,6 +149,7 @@ impl Attribution {
         self.resumed_packets += other.resumed_packets;
         self.flood_packets += other.flood_packets;
         self.flow_packets += other.flow_packets;
+        self.spread_flow_packets += other.spread_flow_packets;
         self.ordinary_packets += other.ordinary_packets;
         self.flooder_count += other.flooder_count;
         self.flow_count += other.flow_count;

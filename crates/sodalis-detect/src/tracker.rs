@@ -545,6 +545,8 @@ impl<F: AddressFamily> Tracker<F> {
             probation_epochs: count_probation_epochs(self.baselines.get_age(), rules),
             old_thresholds: mem::replace(&mut self.peer_thresholds, rules.lowest_sender_thresholds),
         };
+        let attacked =
+            self.baselines.find_attacked_destinations::<F>(&tables.destinations, surges, rules);
         let rotation = Some(tables.rotation).filter(Rotation::is_active);
         self.peers.resize_with(Vector::ALL.len(), Vec::new);
         for ((&vector, tables), peers) in
@@ -566,10 +568,11 @@ impl<F: AddressFamily> Tracker<F> {
                 table.sort_rows();
                 let classify_row =
                     |row: &Row<F>| surges.classify_key((row.get_destination_prefix(), vector));
+                let is_attacked = |row: &Row<F>| attacked.contains_row(vector, row);
                 peers.add_epoch(
                     table.get_rows(),
                     rotation,
-                    classify_row,
+                    (classify_row, is_attacked),
                     *coverage,
                     admission,
                     rules,

@@ -1,5 +1,6 @@
 //! Comparing an epoch's totals with their baselines.
 
+use foldhash::HashMap;
 use sodalis_protocol::Epoch;
 use sodalis_sketch::Flag;
 
@@ -25,6 +26,21 @@ const MIN_BURST_EXCESS: f64 = 0.9 * HEAVY_FRACTION;
 /// The part of a burst's excess that must come from flushes. Otherwise it is a pulse.
 const MIN_FLUSHED_FRACTION: f64 = 1.0 / 2.0;
 
+/// The recurring bursts of a region's prefixes, which its total includes at their means.
+#[derive(Clone, Copy, Default)]
+struct AveragedBursts {
+    mean_packets: f64,
+    /// The mean of what the bursts had above `mean_packets`.
+    removed_packets: f64,
+}
+
+impl AveragedBursts {
+    /// Returns what the region's own period of `epoch_count` removes by averaging them again.
+    fn get_lost_packets(self, epoch_count: u32) -> f64 {
+        self.removed_packets.min(self.mean_packets * (1.0 - 1.0 / f64::from(epoch_count)))
+    }
+}
+
 /// What the surges of an epoch are found from.
 pub struct SurgeFinder<'a> {
     pub epoch: Epoch,
@@ -42,6 +58,7 @@ impl SurgeFinder<'_> {
         let min_fraction = if rules.has_baselines() { SURGE_FRACTION } else { 1.0 };
         let min_excess = min_fraction * (1.0 - MAX_NOISE) * rules.get_lowest_flood_packets();
         let (mut surges, mut used_totals) = (Surges::default(), Vec::new());
+        let mut region_bursts = HashMap::<DestinationKey, AveragedBursts>::default();
         for (key @ (prefix, vector), total) in destinations.list_totals() {
             let mut packets = total.get_packets();
             let initial_packets =
@@ -60,6 +77,14 @@ impl SurgeFinder<'_> {
                 }
                 .filter(|_| rules.has_baselines() && (is_stale || !surge.has_recent_attack));
                 is_initial = surge.initial_packets.is_some();
+                if surge.period_epochs > 1 && !is_initial {
+                    let bursts =
+                        region_bursts.entry((prefix >> F::REGION_BITS, vector)).or_default();
+                    bursts.mean_packets += packets.sum_used();
+                    bursts.removed_packets += (total.get_packets().sum_used() - packets.sum_used())
+                        .max(0.0)
+                        / f64::from(surge.period_epochs);
+                }
                 let threshold = surge.threshold.noisy;
                 if surge.excess.sum_used() >= SURGE_FRACTION * threshold
                     && !self.is_flushed(key, surge.excess.sum_all())
@@ -93,7 +118,7 @@ impl SurgeFinder<'_> {
                 used_totals.extend((!is_initial).then_some((key, total)));
             }
         }
-        self.add_region_surges::<F>(&mut surges, min_excess);
+        self.add_region_surges::<F>(&mut surges, &region_bursts, min_excess);
         for (key @ (prefix, vector), total) in used_totals {
             let vector_surges = &surges.vectors[vector.get_index()];
             if vector_surges.regions.contains_key(&(prefix >> F::REGION_BITS))
@@ -188,7 +213,12 @@ impl SurgeFinder<'_> {
         }
     }
 
-    fn add_region_surges<F: AddressFamily>(&self, surges: &mut Surges, min_excess: f64) {
+    fn add_region_surges<F: AddressFamily>(
+        &self,
+        surges: &mut Surges,
+        region_bursts: &HashMap<DestinationKey, AveragedBursts>,
+        min_excess: f64,
+    ) {
         for (&(region, vector), &packets) in &surges.region_packets {
             let baseline_packets = self.baselines.get_region_packets(region, vector);
             if packets - baseline_packets < min_excess {
@@ -199,9 +229,22 @@ impl SurgeFinder<'_> {
                 self.draw_threshold(self.rules.get_region_min_packets::<F>(region), key);
             let totals = (Packets([packets, 0.0, 0.0]), baseline_packets);
             let period = self.find_period(key, totals, threshold, &mut surges.burst_keys);
-            let excess = period.mean_packets.sum_all() - baseline_packets;
-            if excess >= threshold.noisy {
-                let surge = RegionSurge { threshold, excess, period_epochs: period.epoch_count };
+            let bursts = region_bursts.get(&(region, vector)).copied().unwrap_or_default();
+            let excess = period.mean_packets.sum_all()
+                + bursts.get_lost_packets(period.epoch_count)
+                - baseline_packets;
+            let has_recent_attack = self.baselines.has_recent_attack(key);
+            // The baseline needs the attribution also where the noise hides an attack.
+            let min_fraction = if has_recent_attack { HEAVY_FRACTION } else { 1.0 };
+            if excess >= min_fraction * threshold.noisy {
+                let period_epochs = period.epoch_count;
+                let surge = RegionSurge {
+                    threshold,
+                    excess,
+                    period_epochs,
+                    has_recent_attack,
+                    ..Default::default()
+                };
                 surges.vectors[vector.get_index()].regions.insert(region, surge);
             }
         }

@@ -44,6 +44,11 @@ fn needs_baseline_to_flood(vector: Vector) -> bool {
     matches!(vector, Vector::SynAck | Vector::AckRst | Vector::Gre)
 }
 
+/// Returns the excess `packets` without `peer_packets`, of which the baseline may already include some.
+fn bound_packets(packets: f64, peer_packets: f64, new_packets: f64) -> f64 {
+    (packets - peer_packets).max(packets.min(new_packets))
+}
+
 /// A flood threshold, in estimated packets an epoch.
 #[derive(Clone, Copy, Default)]
 struct Threshold {
@@ -70,6 +75,8 @@ pub struct Surge {
     is_spoofed: bool,
     /// Whether single flows are part of the flood.
     pub has_converging_flows: bool,
+    /// Whether its region's surge excludes it, because of its own flood or its override.
+    pub is_excluded_from_region: bool,
 }
 
 /// The surges of one vector.
@@ -82,11 +89,31 @@ pub struct VectorSurges {
     has_initial_or_burst: bool,
 }
 
-#[derive(Clone, Copy)]
-struct RegionSurge {
+#[derive(Clone, Copy, Default)]
+pub struct RegionSurge {
     threshold: Threshold,
     excess: f64,
-    period_epochs: u32,
+    pub period_epochs: u32,
+    /// The mean packets of the new heavy senders that are no tunnels or transfers.
+    sender_packets: f64,
+    has_recent_attack: bool,
+    is_flooded: bool,
+}
+
+impl RegionSurge {
+    pub fn get_nominal_threshold(&self) -> f64 {
+        self.threshold.nominal
+    }
+
+    /// Returns the most packets that are taken to be a carpet bombing. Where [`HEAVY_FRACTION`] makes
+    /// a flood, they include the rest for light senders. Ordinary traffic has no part in the result.
+    pub fn get_max_attack_packets(&self, vector: Vector) -> f64 {
+        self.sender_packets / if carries_streams(vector) { 1.0 } else { HEAVY_FRACTION }
+    }
+
+    fn is_attacked(&self) -> bool {
+        self.is_flooded && self.sender_packets >= HEAVY_FRACTION * self.threshold.noisy
+    }
 }
 
 #[derive(Default)]
@@ -109,11 +136,17 @@ impl Surges {
         })
     }
 
+    fn list_region_surges(&self) -> impl Iterator<Item = (DestinationKey, &RegionSurge)> {
+        Vector::ALL.iter().zip(&self.vectors).flat_map(|(&vector, surges)| {
+            surges.regions.iter().map(move |(&region, surge)| ((region, vector), surge))
+        })
+    }
+
     pub fn list_keys(&self) -> impl Iterator<Item = DestinationKey> {
         self.list_surges().map(|(key, _)| key)
     }
 
-    /// Returns the destinations that new heavy senders have flooded, by a known baseline.
+    /// Returns the destinations and tagged regions that new heavy senders have flooded, by a known baseline.
     pub fn list_attacked_keys(&self) -> impl Iterator<Item = DestinationKey> {
         let is_attacked = |surge: &Surge| {
             let mean_packets = surge.sum_new_sender_packets() / f64::from(surge.period_epochs);
@@ -121,7 +154,14 @@ impl Surges {
                 && surge.initial_packets.is_none()
                 && mean_packets >= HEAVY_FRACTION * surge.threshold.noisy
         };
-        self.list_surges().filter(move |(_, surge)| is_attacked(surge)).map(|(key, _)| key)
+        let regions = (self.list_region_surges().filter(|(_, surge)| surge.is_attacked()))
+            .map(|((region, vector), _)| (region | REGION_TAG, vector));
+        let prefixes = self.list_surges().filter(move |(_, surge)| is_attacked(surge));
+        prefixes.map(|(key, _)| key).chain(regions)
+    }
+
+    pub fn list_region_keys(&self) -> impl Iterator<Item = DestinationKey> {
+        self.list_region_surges().map(|(key, _)| key)
     }
 
     pub fn list_flooded_keys(&self) -> impl Iterator<Item = DestinationKey> {
@@ -147,6 +187,12 @@ impl Surges {
 
     pub fn find_surge(&self, (prefix, vector): DestinationKey) -> Option<&Surge> {
         self.vectors[vector.get_index()].prefixes.get(&prefix)
+    }
+
+    /// Returns the surge of a region that is carpet-bombed, or was recently.
+    pub fn find_region_attack(&self, (region, vector): DestinationKey) -> Option<&RegionSurge> {
+        let surge = self.vectors[vector.get_index()].regions.get(&region);
+        surge.filter(|surge| surge.is_attacked() || surge.has_recent_attack)
     }
 
     /// Returns whether other than initial records make `key` a surge, and its initial records would be
@@ -191,7 +237,7 @@ impl Surge {
         self.flood_packets.is_some()
     }
 
-    fn is_suspicious(&self) -> bool {
+    pub fn is_suspicious(&self) -> bool {
         let min_fraction =
             if self.has_recent_attack { SURGE_FRACTION } else { SUSPICIOUS_FRACTION };
         self.is_flooded() || self.excess.sum_all() >= min_fraction * self.threshold.noisy
@@ -248,10 +294,6 @@ impl Surge {
     fn measure_flood(&self, vector: Vector) -> Option<f64> {
         let Self { excess, threshold: Threshold { noisy: threshold, .. }, .. } = *self;
         let attribution = self.get_mean_attribution();
-        // The baseline may already include some of the peers' packets that are subtracted.
-        let bound_packets = |packets: f64, peer_packets: f64, new_packets: f64| {
-            (packets - peer_packets).max(packets.min(new_packets))
-        };
         let Attribution { flood_packets, flow_packets, ordinary_packets, .. } = attribution;
         if carries_streams(vector) {
             let (packets, new_packets) = match attribution.has_converging_flows(threshold) {
@@ -344,7 +386,7 @@ impl VectorSurges {
         let mut members = Vec::new();
         for (prefix, surge) in &mut self.prefixes {
             let region = prefix >> F::REGION_BITS;
-            let Some(RegionSurge { threshold, excess, period_epochs }) =
+            let Some(RegionSurge { threshold, excess, period_epochs, .. }) =
                 self.regions.get_mut(&region).filter(|_| surge.initial_packets.is_none())
             else {
                 continue;
@@ -352,6 +394,7 @@ impl VectorSurges {
             // A prefix with an override keeps its own threshold.
             if surge.is_flooded() || surge.threshold.nominal > threshold.nominal {
                 *excess -= surge.excess.sum_used();
+                surge.is_excluded_from_region = true;
             } else {
                 surge.period_epochs = surge.period_epochs.max(*period_epochs);
                 attributions
@@ -362,16 +405,27 @@ impl VectorSurges {
             }
         }
         for (region, surge) in members {
-            let RegionSurge { threshold, excess, .. } = self.regions[&region];
+            let RegionSurge {
+                threshold,
+                excess,
+                sender_packets,
+                has_recent_attack,
+                is_flooded,
+                ..
+            } = self.regions.get_mut(&region).expect("each member has a region");
             let mut total = attributions[&region];
             total.flow_count = total.leading_flow_count;
             let has_flows = total.has_converging_flows(threshold.noisy);
             let count_packets = |part: Attribution| {
                 part.flood_packets + if has_flows { part.flow_packets } else { 0.0 }
             };
-            if excess - total.ordinary_packets >= threshold.noisy
-                && count_packets(total) >= HEAVY_FRACTION * threshold.noisy
-            {
+            *sender_packets = total.flood_packets + total.spread_flow_packets;
+            // During an attack, the baseline follows the rise of ordinary peers, and their means do not.
+            let new_packets = if *has_recent_attack { *sender_packets } else { 0.0 };
+            *is_flooded = bound_packets(*excess, total.ordinary_packets, new_packets)
+                >= threshold.noisy
+                && count_packets(total) >= HEAVY_FRACTION * threshold.noisy;
+            if *is_flooded {
                 surge.flood_packets = Some(count_packets(surge.get_mean_attribution()))
                     .filter(|&packets| packets > 0.0);
                 surge.has_converging_flows = has_flows;

@@ -4,6 +4,7 @@ mod active_timeouts;
 mod allowlist;
 mod attribution;
 mod baselines;
+mod carpet_bombing;
 mod fixed_limit_leaks;
 mod flood_rule;
 mod flood_traffic;
