@@ -6,13 +6,14 @@
 
 use std::cell::Cell;
 use std::net::IpAddr;
+use std::ops::Range;
 use std::{fmt, mem};
 
 use bytemuck::{Pod, Zeroable};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_flow::protocol::{ICMP, TCP, UDP};
-use sodalis_flow::{FlowRecord, OmittedRecords, visit_matching_records};
+use sodalis_flow::{Correction, FlowRecord, OmittedRecords, visit_matching_records};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{Flag, Vector};
 
@@ -240,10 +241,26 @@ pub struct FamilyCounts<F: AddressFamily> {
     /// The source of each established TCP record of a client, and of some of the servers'.
     #[serde(with = "pod_bytes")]
     pub established_hosts: Vec<Unaligned<F::Host>>,
+    /// In ascending order of their indices.
+    #[serde(with = "pod_bytes")]
+    corrections: Vec<IndexedCorrection>,
+}
+
+/// The [`Correction`] of one of [`FamilyCounts::observations`].
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct IndexedCorrection {
+    index: u32,
+    is_flow_start: u8,
 }
 
 impl<F: AddressFamily> FamilyCounts<F> {
     fn merge_counts(&mut self, other: Self) {
+        let offset = self.observations.len() as u32;
+        self.corrections.extend(other.corrections.iter().map(|&correction| IndexedCorrection {
+            index: correction.index.saturating_add(offset),
+            ..correction
+        }));
         self.observations.extend(other.observations);
         self.logins.extend(other.logins);
         self.established_hosts.extend(other.established_hosts);
@@ -253,6 +270,38 @@ impl<F: AddressFamily> FamilyCounts<F> {
         size_of_val(&*self.observations)
             + size_of_val(&*self.logins)
             + size_of_val(&*self.established_hosts)
+            + size_of_val(&*self.corrections)
+    }
+
+    /// Returns the observations in `range`, each with its correction.
+    pub fn list_observations(
+        &self,
+        range: Range<usize>,
+    ) -> impl Iterator<Item = (&FamilyObservation<F>, Option<Correction>)> {
+        let start = self.corrections.partition_point(|it| (it.index as usize) < range.start);
+        let mut corrections = self.corrections[start..].iter().peekable();
+        let observations = self.observations.get(range.clone()).unwrap_or_default();
+        observations.iter().zip(range).map(move |(observation, index)| {
+            let correction = corrections.next_if(|it| it.index as usize == index).map(|it| {
+                if it.is_flow_start == 0 { Correction::Format } else { Correction::FlowStart }
+            });
+            (observation, correction)
+        })
+    }
+
+    #[inline(always)]
+    fn add_observation(
+        &mut self,
+        observation: FamilyObservation<F>,
+        correction: Option<Correction>,
+    ) {
+        if let Some(correction) = correction {
+            self.corrections.push(IndexedCorrection {
+                index: self.observations.len() as u32,
+                is_flow_start: (correction == Correction::FlowStart).into(),
+            });
+        }
+        self.observations.push(observation);
     }
 
     /// The next interval is probably similar, so its vectors get a capacity that saves copying.
@@ -260,6 +309,7 @@ impl<F: AddressFamily> FamilyCounts<F> {
         let next = Self {
             observations: Vec::with_capacity(self.observations.len() * 9 / 8),
             logins: Vec::new(),
+            corrections: Vec::new(),
             established_hosts: Vec::with_capacity(self.established_hosts.len() * 9 / 8),
         };
         mem::replace(self, next)
@@ -560,7 +610,8 @@ impl<F: AddressFamily> Space<F> {
             }
             let class = Vector::Syn as u8 | IS_PROBE | space;
             let observation = create_observation::<F>(record, (source, destination), class);
-            return counts.observations.push(defer_excess::<F>(observation, record, timeouts));
+            let observation = defer_excess::<F>(observation, record, timeouts);
+            return counts.add_observation(observation, record.correction);
         }
         if !self.all.contains_value(destination) {
             return self.add_outbound_record(record, anomalies);
@@ -609,7 +660,10 @@ impl<F: AddressFamily> Space<F> {
         if class & !IS_UNUSED != VECTOR_INDEX_MASK {
             let mut observation = create_observation::<F>(record, (source, destination), class);
             observation.sampling_interval *= stride;
-            counts.observations.push(defer_excess::<F>(observation, record, timeouts));
+            // Release 0.2.0 counted these as `Vector::Fragment`.
+            let is_icmp_fragment = record.is_later_fragment && record.is_icmp();
+            let correction = record.correction.or(is_icmp_fragment.then_some(Correction::Format));
+            counts.add_observation(defer_excess::<F>(observation, record, timeouts), correction);
         }
     }
 }

@@ -121,12 +121,12 @@ impl Detector {
         if self.rules.has_baselines() {
             let rules = &self.rules;
             for (run, [ipv4, ipv6]) in list_run_ranges(&counts.feed_runs) {
+                if let Some(feed) = self.feeds.add_run(run, rules) {
+                    self.ipv4.mark_initial_observations(&counts.ipv4, ipv4.clone(), &feed, rules);
+                    self.ipv6.mark_initial_observations(&counts.ipv6, ipv6.clone(), &feed, rules);
+                }
                 let ipv4 = counts.ipv4.observations.get(ipv4).unwrap_or_default();
                 let ipv6 = counts.ipv6.observations.get(ipv6).unwrap_or_default();
-                if let Some(feed) = self.feeds.add_run(run, rules) {
-                    self.ipv4.mark_initial_observations(ipv4, &feed, rules);
-                    self.ipv6.mark_initial_observations(ipv6, &feed, rules);
-                }
                 if let Some(flush) = self.exports.add_run(run, rules) {
                     self.ipv4.mark_flushed_observations(ipv4, flush, rules);
                     self.ipv6.mark_flushed_observations(ipv6, flush, rules);

@@ -10,6 +10,7 @@ use bytemuck::{Pod, Zeroable};
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+use sodalis_flow::Correction;
 use sodalis_protocol::Epoch;
 
 use crate::counter::Observation;
@@ -22,6 +23,8 @@ const MIN_WARM_UP_EPOCHS: u32 = 2;
 const MIN_WARM_UP_SECONDS: u32 = 20;
 /// The longest active timeout, or time between two exports, that is allowed for.
 pub const MAX_EXPORT_INTERVAL_SECONDS: u32 = 120;
+/// A flow that is older than its feed has its true rate from this record on, if its deltas keep its start.
+const FLOW_START_RECORD_COUNT: u32 = 3;
 /// Further feeds get no warm-up.
 pub const MAX_FEED_COUNT: usize = 1 << 16;
 /// The bit of [`FeedRun::feed`] that is set if the records state their sampling interval.
@@ -133,7 +136,7 @@ pub struct Feed {
     last_epoch: Option<Epoch>,
     has_open_records: bool,
     /// Whether its traffic is in baselines of a version 2 window. Those lack the UDP streams from server
-    /// ports, and the records to unused space that need a baseline.
+    /// ports, the records to unused space that need a baseline, and those with a [`Correction`].
     #[serde(skip)]
     is_migrated: bool,
 }
@@ -147,11 +150,12 @@ impl Feed {
     pub fn is_initial<Host, Address>(
         &self,
         observation: &Observation<Host, Address>,
+        correction: Option<Correction>,
         rules: &Rules,
     ) -> bool {
         let may_be_unlearned = observation.needs_baseline()
             && (observation.has_server_port() || observation.has_unused_destination());
-        if self.is_migrated && !may_be_unlearned {
+        if self.is_migrated && !may_be_unlearned && correction.is_none() {
             return false;
         }
         let duration_millis = observation.duration_millis;
@@ -160,10 +164,14 @@ impl Feed {
                 && self.age < MIN_WARM_UP_SECONDS.div_ceil(rules.epoch_seconds))
             || (duration_millis > rules.epoch_seconds.saturating_mul(1000)
                 && self.age - self.gap_age < count_warm_up_epochs(duration_millis, rules))
+            || (correction == Some(Correction::FlowStart)
+                && self.is_warming_up(duration_millis, rules))
     }
 
-    fn is_warming_up(&self, rules: &Rules) -> bool {
-        self.age - self.gap_age < count_warm_up_epochs(u32::MAX, rules)
+    /// Returns whether some records of `duration_millis` are still initial.
+    fn is_warming_up(&self, duration_millis: u32, rules: &Rules) -> bool {
+        let period_epochs = count_warm_up_epochs(duration_millis, rules) - MIN_WARM_UP_EPOCHS;
+        self.age - self.gap_age < MIN_WARM_UP_EPOCHS + FLOW_START_RECORD_COUNT * period_epochs
     }
 }
 
@@ -196,7 +204,7 @@ impl Feeds {
             *feed = new_feed;
         }
         feed.has_open_records = true;
-        feed.is_warming_up(rules).then_some(*feed)
+        feed.is_warming_up(u32::MAX, rules).then_some(*feed)
     }
 
     pub fn close_epoch(&mut self, epoch: Epoch, coverage: Coverage, rules: &Rules) {

@@ -2,6 +2,7 @@
 
 use std::mem;
 use std::net::IpAddr;
+use std::ops::Range;
 
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{Flag, Parallelism, Vector};
@@ -184,15 +185,19 @@ impl<F: AddressFamily> Tracker<F> {
         }
     }
 
-    /// Marks the initial ones among the `observations` of `feed`, which have been added.
+    /// Marks the initial ones among the observations of `feed`: the `range` of the added `counts`.
     pub fn mark_initial_observations(
         &mut self,
-        observations: &[FamilyObservation<F>],
+        counts: &FamilyCounts<F>,
+        range: Range<usize>,
         feed: &Feed,
         rules: &Rules,
     ) {
         let OpenEpoch { destinations, initial_rows, .. } = &mut self.open_epoch;
-        for observation in observations.iter().filter(|it| feed.is_initial(it, rules)) {
+        for (observation, correction) in counts.list_observations(range) {
+            if !feed.is_initial(observation, correction, rules) {
+                continue;
+            }
             let Some(share) = get_epoch_share::<F>(observation, 0, rules) else { continue };
             destinations.add_initial_share(&share);
             if u64::from(share.row.count) >= rules.get_flood_min_count()

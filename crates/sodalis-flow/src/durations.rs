@@ -3,10 +3,10 @@
 
 use std::hash::BuildHasher;
 
-use crate::FlowRecord;
 use crate::bounded_map::BoundedMap;
 use crate::exporter::{Arrival, Exporter};
 use crate::health::LONG_FLOW_MILLIS;
+use crate::{Correction, FlowRecord};
 
 /// About 20 MiB.
 const MAX_FLOWS: usize = 1 << 18;
@@ -170,6 +170,14 @@ impl DurationTable {
         let packet_gap_millis = u64::from(duration_millis) / packets.max(1);
         let is_active = export_unix_millis.saturating_sub(end_unix_millis)
             <= MAX_EXPORT_DELAY_MILLIS + MAX_PACKET_GAPS * packet_gap_millis;
+        let exporter_age_millis = exporter.measure_age_millis(arrival_unix_millis);
+        match record.duration_millis {
+            Some(stated) if duration_millis < stated && u64::from(stated) > exporter_age_millis => {
+                record.correction = Some(Correction::FlowStart);
+            }
+            None if duration_millis > 0 => record.correction = Some(Correction::Format),
+            _ => {}
+        }
         record.duration_millis = Some(duration_millis).filter(|&millis| millis > 0);
 
         if previous.is_none() && self.flows.is_full() {

@@ -102,8 +102,13 @@ impl Exporter {
 
     /// Returns whether a flow that has had no record yet may be older than the first datagram.
     pub fn is_new_at(&mut self, arrival_unix_millis: u64) -> bool {
+        self.measure_age_millis(arrival_unix_millis) <= MAX_ACTIVE_TIMEOUT_MILLIS
+    }
+
+    /// Returns the time since the `arrival_unix_millis` of the first call.
+    pub fn measure_age_millis(&mut self, arrival_unix_millis: u64) -> u64 {
         let first_millis = *self.first_arrival_unix_millis.get_or_insert(arrival_unix_millis);
-        arrival_unix_millis.saturating_sub(first_millis) <= MAX_ACTIVE_TIMEOUT_MILLIS
+        arrival_unix_millis.saturating_sub(first_millis)
     }
 
     /// Returns whether the next datagram or row starts its only known export in a file.

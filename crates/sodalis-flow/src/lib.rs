@@ -31,7 +31,7 @@ pub use error::DatagramError;
 pub use file::{FileError, FileFormat, FlowFile, RecordOrigin, is_flow_file};
 pub use health::{Coverage, ExporterCounters, ExporterHealth, Rejections};
 pub use policy::{DirectionFilter, ExporterPolicy, ExporterSettings};
-pub use record::{Direction, FlowRecord, protocol, visit_matching_records};
+pub use record::{Correction, Direction, FlowRecord, protocol, visit_matching_records};
 pub use selection::{
     KeyTests, OmittedRecords, OmittedTotals, RecordKey, RecordKeys, RecordSelector,
 };

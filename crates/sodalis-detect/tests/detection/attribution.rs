@@ -36,6 +36,18 @@ fn syn_flood_spoofed_within_one_prefix_lists_no_address() {
 }
 
 #[test]
+fn spoofed_flood_without_network_and_broadcast_address_lists_no_address() {
+    let (mut rng, victim) = (SeededRng::seed_from_u64(1), parse_address("198.18.1.1"));
+    for last_host in [30, 62, 126, 254] {
+        let sources = (0..4000).map(|_| IpAddr::from([45, 16, 7, rng.random_range(1..=last_host)]));
+        let flood = sources.map(|source| create_syn(source, victim, 443));
+        let report = run_records(&mut create_idle_member(), flood);
+        assert_eq!(list_sources(&report), ["45.16.7.0/24"]);
+        assert_eq!(list_hosts(&report).len(), 0, "last_host={last_host}");
+    }
+}
+
+#[test]
 fn hosts_that_fill_a_prefix_unlike_random_addresses_are_listed() {
     let list_flood = |vector, host_count: u8, get_record_count: fn(u8) -> usize, packet_rate| {
         let flood = (0..host_count).flat_map(|host| {

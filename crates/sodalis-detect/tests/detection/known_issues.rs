@@ -53,6 +53,20 @@ fn flood_spoofed_within_16_addresses_lists_none_of_them() {
 }
 
 #[test]
+#[should_panic(expected = "the hosts of the whole subnet are missed")]
+fn hosts_that_fill_a_subnet_at_equal_rates_are_listed() {
+    let count_listed_hosts = |host_count: u8| {
+        let (mut rng, victim) = (SeededRng::seed_from_u64(1), parse_address("198.18.1.1"));
+        let packets = (1..=host_count).cycle().take(4_000_000);
+        let samples = packets.filter(|_| rand::Rng::random_ratio(&mut rng, 1, 1000));
+        let flood = samples.map(|host| create_syn([45, 16, 7, host].into(), victim, 443));
+        list_hosts(&run_records(&mut create_idle_member(), flood)).len()
+    };
+    assert_eq!(count_listed_hosts(29), 29);
+    assert_eq!(count_listed_hosts(30), 30, "the hosts of the whole subnet are missed");
+}
+
+#[test]
 #[should_panic(expected = "the new resolver is listed")]
 fn resolver_that_starts_during_a_flood_of_its_client_is_not_listed() {
     let records =

@@ -5,6 +5,7 @@ mod allowlist;
 mod attribution;
 mod baselines;
 mod carpet_bombing;
+mod corrected_exports;
 mod fixed_limit_leaks;
 mod flood_rule;
 mod flood_traffic;

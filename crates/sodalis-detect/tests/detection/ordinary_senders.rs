@@ -308,7 +308,7 @@ fn sparse_destinations_count_towards_the_baseline_of_their_region() {
 }
 
 /// Returns a member whose window of version 2 has the baseline and the peers of 4 GRE tunnels.
-fn restore_version_2_window() -> Member {
+pub fn restore_version_2_window() -> Member {
     let (mut member, empty) = (create_member(), Vec::<u8>::new());
     let (destination, last_epoch) = (198 << 16 | 18 << 8 | 1u64, Some(member.epoch));
     let baselines = (

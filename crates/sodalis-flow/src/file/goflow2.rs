@@ -128,6 +128,7 @@ impl Message {
             input_interface: self.in_if,
             direction: None,
             forward_direction: None,
+            correction: None,
         }))
     }
 }
