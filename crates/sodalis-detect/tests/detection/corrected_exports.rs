@@ -131,8 +131,9 @@ fn assert_senders_are_learned(
     }
 }
 
+/// Spread over its age, this flow is too light to be among the peers of a version 2 window.
 fn encode_old_flow(source: Ipv4Addr, seconds: u32, timeout_seconds: u32) -> Vec<u8> {
-    let fields = [create_addresses(source), create_times(START_SECONDS - 3600, seconds)];
+    let fields = [create_addresses(source), create_times(START_SECONDS - 86_400, seconds)];
     encode_ipfix(seconds, timeout_seconds, &fields.concat())
 }
 
@@ -217,4 +218,15 @@ fn icmp_fragments_are_learned_after_an_upgrade() {
     assert_sender_is_learned(|mut member| {
         (0..30).map(|_| list_hosts(&run_records(&mut member, [record])).len()).sum()
     });
+}
+
+/// Known issue: read as unsampled, each sender had 15 packets a second, and became no peer.
+#[test]
+#[should_panic(expected = "the steady senders are listed")]
+fn sender_whose_interval_a_version_2_window_misread_is_not_listed() {
+    let tunnels = create_senders(Vector::Gre, 47, 20, 15_000).into_iter();
+    let tunnels = tunnels.map(|record| FlowRecord { dst_addr: DESTINATION.into(), ..record });
+    let count_hosts = |mut member| list_hosts(&run_records(&mut member, tunnels.clone())).len();
+    assert_eq!(count_hosts(create_member()), 0);
+    assert_eq!(count_hosts(restore_version_2_window()), 0, "the steady senders are listed");
 }
