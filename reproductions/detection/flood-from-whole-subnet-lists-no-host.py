@@ -7,7 +7,17 @@ import random
 import sys
 
 sys.dont_write_bytecode = True
-from recording import IS_CONTROL, SYN, TCP, Record, get_used_address, list_hosts, parse_address, replay_records, run_check
+from recording import (
+    IS_CONTROL,
+    SYN,
+    TCP,
+    Record,
+    get_used_address,
+    list_hosts,
+    parse_address,
+    replay_records,
+    run_check,
+)
 
 SOURCES = [parse_address("45.1.1.1") + index for index in range(28 if IS_CONTROL else 30)]
 FLOOD_EPOCHS = range(20, 23)
