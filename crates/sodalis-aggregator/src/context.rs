@@ -128,14 +128,18 @@ impl NodeContext {
     }
 
     /// Returns the Unix time in milliseconds that a majority of the voters' clocks has passed, or
-    /// both other groups' if that is far later.
+    /// both other groups' if that is far later. After a suspension it is too early for one round trip,
+    /// so a caller that needs more than a lower bound first awaits `probes::wait_for_current_time`.
     pub fn get_group_millis(&self) -> Result<u64, CallError> {
         let consortium = self.get_consortium();
         match consortium.get_latest().timing.clock {
-            ClockKind::System => (self.probes.compute_corrected_millis(&self.replica.get_status()))
-                .ok_or_else(|| {
+            ClockKind::System => {
+                let status = self.replica.get_status();
+                self.probes.refresh_stale_time(&status, self.host.get_unix_millis());
+                self.probes.compute_corrected_millis(&status).ok_or_else(|| {
                     CallError::from_unavailability("a majority of voters has not answered")
-                }),
+                })
+            }
             ClockKind::Logical => {
                 let start_millis = consortium.get_start_millis(consortium.get_genesis().next_epoch);
                 Ok(self.replica.get_state().get_logical_millis().max(start_millis))

@@ -1,9 +1,7 @@
 //! The consortium's time as a gateway or a collector knows it, and how wrong that may be.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
-use sodalis_net::ClockBounds;
+pub use sodalis_net::{ClockSample, LocalTime};
 use tokio::time::Instant;
 
 /// A member whose time can be off by more, or has been corrected by more, is partial.
@@ -11,8 +9,6 @@ pub const MAX_TIME_ERROR_MILLIS: u64 = 100;
 /// Replaces that limit for a wall clock that lies within the bounds, and so is a second source of
 /// the same time. An error then needs both a wrong wall clock and a delay of that size.
 const MAX_WALL_ERROR_MILLIS: u64 = 500;
-/// A smaller difference between the two local clocks is an error of reading them. NTP slews both.
-const MIN_SUSPENSION_MILLIS: u64 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ClockAccuracy {
@@ -56,57 +52,6 @@ impl ClockReading {
 impl From<u64> for ClockReading {
     fn from(unix_millis: u64) -> Self {
         Self::new(unix_millis, ClockAccuracy::Accurate, 0)
-    }
-}
-
-/// The monotonic clock and the wall clock at one moment.
-#[derive(Clone, Copy)]
-pub struct LocalTime {
-    pub instant: Instant,
-    pub wall_millis: u64,
-}
-
-impl LocalTime {
-    /// `wall_millis` is the present time of the wall clock.
-    pub fn new(wall_millis: u64) -> Self {
-        Self { instant: Instant::now(), wall_millis }
-    }
-}
-
-/// What a response proves about a remote clock.
-///
-/// The monotonic clock, which continues `bounds`, stops while the machine is suspended. The wall
-/// clock then gains on it, and only a new response tells that from a step of the wall clock.
-#[derive(Clone, Copy)]
-pub struct ClockSample {
-    /// They hold unless the machine has been suspended since `sent_at`.
-    pub bounds: ClockBounds,
-    sent_at: LocalTime,
-}
-
-impl ClockSample {
-    /// A request from `sent_at` has just been answered with a time within `millis_range`.
-    pub fn from_response(
-        previous: Option<Self>,
-        millis_range: [u64; 2],
-        sent_at: LocalTime,
-        wall_millis: u64,
-    ) -> Self {
-        let bounds = ClockBounds::from_reading(millis_range, sent_at.instant)
-            .intersect_previous(previous.map(|sample| sample.widen_bounds(wall_millis)));
-        Self { bounds, sent_at }
-    }
-
-    /// Returns for how long the machine may have been suspended since the request.
-    pub fn get_suspended_millis(&self, wall_millis: u64) -> u64 {
-        let elapsed_millis = self.sent_at.instant.elapsed().as_millis() as u64;
-        let millis = wall_millis.saturating_sub(self.sent_at.wall_millis + elapsed_millis);
-        if millis < MIN_SUSPENSION_MILLIS { 0 } else { millis }
-    }
-
-    /// Returns bounds that hold with and without that suspension.
-    pub fn widen_bounds(&self, wall_millis: u64) -> ClockBounds {
-        self.bounds.extend_maximum(Duration::from_millis(self.get_suspended_millis(wall_millis)))
     }
 }
 
@@ -160,6 +105,8 @@ pub fn is_within_range(unix_millis: u64, [min, max]: [u64; 2]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::ClockAccuracy::*;
     use super::*;
 

@@ -6,6 +6,8 @@ use tokio::time::Instant;
 
 /// Two clocks drift apart by at most this fraction of the elapsed time: 100 ppm.
 const DRIFT_DIVISOR: u32 = 10_000;
+/// A smaller difference between the two local clocks is an error of reading them. NTP slews both.
+const MIN_SUSPENSION_MILLIS: u64 = 10;
 
 /// The range in which a remote clock lies, continued by the local monotonic clock.
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +56,63 @@ impl ClockBounds {
         let age = instant - self.instant;
         let drift = age / DRIFT_DIVISOR;
         [self.range[0] + age - drift, self.range[1] + age + drift]
+    }
+}
+
+/// The monotonic clock and the wall clock at one moment.
+#[derive(Clone, Copy)]
+pub struct LocalTime {
+    pub instant: Instant,
+    pub wall_millis: u64,
+}
+
+impl LocalTime {
+    /// `wall_millis` is the present time of the wall clock.
+    pub fn new(wall_millis: u64) -> Self {
+        Self { instant: Instant::now(), wall_millis }
+    }
+
+    #[must_use]
+    pub fn add_duration(self, duration: Duration) -> Self {
+        let wall_millis = self.wall_millis.saturating_add(convert_to_millis(duration));
+        Self { instant: self.instant + duration, wall_millis }
+    }
+}
+
+/// What a response proves about a remote clock.
+///
+/// The monotonic clock, which continues `bounds`, stops while the machine is suspended. The wall
+/// clock then gains on it, and only a new response tells that from a step of the wall clock.
+#[derive(Clone, Copy)]
+pub struct ClockSample {
+    /// They hold unless the machine has been suspended since `sent_at`.
+    pub bounds: ClockBounds,
+    sent_at: LocalTime,
+}
+
+impl ClockSample {
+    /// A request from `sent_at` has just been answered with a time within `millis_range`.
+    pub fn from_response(
+        previous: Option<Self>,
+        millis_range: [u64; 2],
+        sent_at: LocalTime,
+        wall_millis: u64,
+    ) -> Self {
+        let bounds = ClockBounds::from_reading(millis_range, sent_at.instant)
+            .intersect_previous(previous.map(|sample| sample.widen_bounds(wall_millis)));
+        Self { bounds, sent_at }
+    }
+
+    /// Returns for how long the machine may have been suspended since the request.
+    pub fn get_suspended_millis(&self, wall_millis: u64) -> u64 {
+        let elapsed_millis = self.sent_at.instant.elapsed().as_millis() as u64;
+        let millis = wall_millis.saturating_sub(self.sent_at.wall_millis + elapsed_millis);
+        if millis < MIN_SUSPENSION_MILLIS { 0 } else { millis }
+    }
+
+    /// Returns bounds that hold with and without that suspension.
+    pub fn widen_bounds(&self, wall_millis: u64) -> ClockBounds {
+        self.bounds.extend_maximum(Duration::from_millis(self.get_suspended_millis(wall_millis)))
     }
 }
 

@@ -25,7 +25,7 @@ pub mod tls;
 pub use backoff::Backoff;
 pub use candidates::AnyResponse;
 pub use client::{Client, Transport};
-pub use clock_bounds::ClockBounds;
+pub use clock_bounds::{ClockBounds, ClockSample, LocalTime};
 pub use listener::{bind_listener, raise_descriptor_limit};
 pub use message::{CallError, Caller, ConnectionFailure, ErrorClass, Message, Peer, Request};
 pub use rate_limiter::RateLimiter;

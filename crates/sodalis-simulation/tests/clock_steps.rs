@@ -5,9 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use rayon::prelude::*;
+use sodalis_host::Host;
+use sodalis_net::Peer;
+use sodalis_protocol::member_api::GetGroupStatus;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, GroupId};
+use sodalis_protocol::{Epoch, GroupId, Party};
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape};
 use sodalis_simulation::world::{Machine, run_simulation};
 use tokio::time::sleep;
@@ -241,4 +245,73 @@ fn assert_traffic_within_bound(steps: &[(u64, bool)]) {
         report.violations
     };
     assert_eq!((0..12).into_par_iter().flat_map(list_violations).collect::<Vec<_>>(), [""; 0]);
+}
+
+/// Sets the clocks of `nodes` of group a to `offset_millis`. From then on, each of them must report
+/// the true time plus `expected_millis`.
+async fn assert_reported_time(
+    cluster: &Cluster,
+    nodes: &[Arc<Machine>],
+    offset_millis: i64,
+    expected_millis: i64,
+) {
+    let process = cluster.gateways[0].get_process().unwrap();
+    let client = process.create_client();
+    let read_expected_millis = || process.get_unix_millis().strict_add_signed(expected_millis);
+    for node in nodes {
+        node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
+    }
+    let poll_node = async |node: &Arc<Machine>| {
+        let peer = Peer { party: Party::Group(GroupId::A), address: node.address.clone() };
+        for _ in 0..50 {
+            let earliest_millis = read_expected_millis();
+            let status = client.call_rpc(&peer, &GetGroupStatus, Duration::from_secs(1)).await;
+            let [min, max] = status.unwrap().get_millis_range();
+            assert!(
+                earliest_millis <= max && min <= read_expected_millis() && max - min < 50,
+                "{} reports a wrong time: {min}..={max} after {earliest_millis}",
+                node.identity.name
+            );
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    join_all(nodes.iter().map(poll_node)).await;
+}
+
+/// A suspended node sees the same: its wall clock and all voters' gain on its monotonic clock.
+#[test]
+fn node_tells_a_suspension_from_a_step_of_its_wall_clock_before_it_reports_the_time() {
+    [60, 300, 5000, 3_600_000].into_par_iter().for_each(|step_millis| {
+        for stopped_count in [0, 1] {
+            run_simulation(0, async |world| {
+                let shape = ClusterShape { learner_count: 1, ..ClusterShape::SMALLEST };
+                let cluster = Cluster::start_machines(&world, shape);
+                cluster.wait_for_result(TestConsortium::FIRST_EPOCH + 1).await;
+                let (stopped_voters, nodes) = cluster.nodes.a.split_at(stopped_count);
+                stopped_voters.iter().for_each(|voter| voter.kill_process());
+                sleep(Duration::from_secs(5)).await;
+                assert_reported_time(&cluster, nodes, step_millis, step_millis).await;
+                for node in nodes.chunks(1) {
+                    assert_reported_time(&cluster, node, 2 * step_millis, step_millis).await;
+                    assert_reported_time(&cluster, node, step_millis, step_millis).await;
+                }
+            });
+        }
+    });
+}
+
+/// Known issue: the non-voter sees the same if both of its clocks stop, which nothing local shows.
+#[test]
+#[should_panic(expected = "reports a wrong time")]
+fn node_whose_clocks_both_stop_reports_the_right_time() {
+    run_simulation(0, async |world| {
+        let shape = ClusterShape { learner_count: 1, ..ClusterShape::SMALLEST };
+        let cluster = Cluster::start_machines(&world, shape);
+        cluster.wait_for_result(TestConsortium::FIRST_EPOCH + 1).await;
+        let (voters, learners) = cluster.nodes.a.split_at(shape.voter_count);
+        for voter in voters {
+            voter.conditions.send_modify(|it| it.clock_offset_millis = 300);
+        }
+        assert_reported_time(&cluster, learners, 0, 300).await;
+    });
 }

@@ -8,6 +8,7 @@ use sodalis_protocol::epoch::{Abstain, GroupState, Record, Roster};
 use sodalis_protocol::member_api::{AdvanceClock, Announce, GetGroupStatus, GroupStatus};
 use sodalis_protocol::{Consortium, Epoch, Name, Party};
 
+use super::probes::wait_for_current_time;
 use crate::context::NodeContext;
 
 pub async fn get_group_status(
@@ -15,6 +16,7 @@ pub async fn get_group_status(
     caller: Caller,
     _: GetGroupStatus,
 ) -> Result<GroupStatus, CallError> {
+    wait_for_current_time(&context).await?;
     let (state, consortium) = (context.get_current_state()?, context.get_consortium());
     context.check_freshness()?;
     let (group_millis, status) = (context.get_group_millis()?, context.replica.get_status());
@@ -65,6 +67,7 @@ pub async fn announce_member(
     caller: Caller,
     Announce { epoch }: Announce,
 ) -> Result<(), CallError> {
+    wait_for_current_time(&context).await?;
     let (state, member) = (context.get_current_state()?, check_member(&context, caller, epoch)?);
     let is_open = state.get_window().contains(&epoch) && !state.is_sealed(epoch);
     if is_open && !state.is_expected(epoch, &member) {
@@ -78,6 +81,7 @@ pub async fn record_abstention(
     caller: Caller,
     Abstain(abstention): Abstain,
 ) -> Result<(), CallError> {
+    wait_for_current_time(&context).await?;
     let (state, epoch) = (context.get_current_state()?, abstention.epoch);
     let member = check_member(&context, caller, epoch)?;
     if member != abstention.member {

@@ -2,6 +2,9 @@
 //!
 //! The leader probes every node, and often while an epoch is in progress. The others probe only the
 //! voters, for their clocks. A probe is a long poll, so a node that crashes fails it at once.
+//!
+//! The monotonic clock continues the voters' clocks, and stops while the machine is suspended. So a
+//! node whose wall clock gains on it reads the voters' clocks again at once.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -9,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::{join_all, select_ok};
+use futures::future::{join, join_all, select_ok};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_consensus::{GroupNode, ReplicaStatus};
@@ -17,12 +20,12 @@ use sodalis_net::timeouts::{
     IDLE_PROBE_INTERVAL, LATE_PROBE_TIMEOUT, LEARNER_PROBE_INTERVAL, MIN_HEDGE_DELAY,
     PREDECESSOR_PROBE_TIMEOUT, PROBE_INTERVAL, PROBE_TIMEOUT,
 };
-use sodalis_net::{CallError, Caller, ClockBounds, Peer};
+use sodalis_net::{CallError, Caller, ClockSample, LocalTime, Peer};
 use sodalis_protocol::epoch::{Measurement, NodeObservation, NodeProgress, Round, SpeedHistory};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, Name};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::clock_limit::ClockLimit;
 use super::progress::EvaluationProgress;
@@ -66,6 +69,19 @@ pub struct ProbeResponse {
     speed: SpeedHistory,
 }
 
+impl ProbeResponse {
+    /// `sent_at` precedes the probe. The response may have waited in a socket during a pause.
+    fn create_sample(
+        &self,
+        previous: Option<ClockSample>,
+        sent_at: LocalTime,
+        wall_millis: u64,
+    ) -> ClockSample {
+        let earliest_time = sent_at.add_duration(self.hold_duration.min(sent_at.instant.elapsed()));
+        ClockSample::from_response(previous, [self.unix_millis; 2], earliest_time, wall_millis)
+    }
+}
+
 impl Rpc for Probe {
     const METHOD: &'static str = "group.probe.v1";
     const ACCESS: Access = Access::OwnParty;
@@ -79,7 +95,7 @@ struct Observation {
     is_live: Option<bool>,
     /// Outlives a failure: a stopped voter's clock is extrapolated, so that it still outvotes
     /// another voter's wrong clock.
-    last_response: Option<(ProbeResponse, ClockBounds)>,
+    last_response: Option<(ProbeResponse, ClockSample)>,
 }
 
 /// The latest probe result of each node.
@@ -88,6 +104,10 @@ pub struct Probes {
     observations: Mutex<BTreeMap<Name, Observation>>,
     /// Signals a change of any node's liveness, readiness or speed.
     pub observation_changes: watch::Sender<()>,
+    /// Asks for a new sample of each voter's clock whose last one may precede a suspension.
+    clock_requests: watch::Sender<()>,
+    /// Signals each new sample of a clock, and each failed probe.
+    clock_changes: watch::Sender<()>,
     /// Whether the epoch in progress has taken longer than usual, until a probe times out early.
     pub is_epoch_late: AtomicBool,
     /// Of the last epoch. The leader's value replaces it, so that all nodes run the same round.
@@ -153,13 +173,13 @@ impl Probes {
 
     /// Returns the latest time that the clocks of a majority of the voters have passed.
     pub fn compute_majority_millis(&self, status: &ReplicaStatus) -> Option<u64> {
-        self.compute_majority_value(status, |_, clock| clock.get_passed_millis())
+        self.compute_majority_value(status, |_, clock| clock.bounds.get_passed_millis())
     }
 
     /// Like [`Self::compute_majority_millis`], with each clock's lag behind the other groups added.
     pub fn compute_corrected_millis(&self, status: &ReplicaStatus) -> Option<u64> {
         self.compute_majority_value(status, |response, clock| {
-            clock.get_passed_millis().saturating_add(response.clock_lag_millis)
+            clock.bounds.get_passed_millis().saturating_add(response.clock_lag_millis)
         })
     }
 
@@ -167,9 +187,30 @@ impl Probes {
     /// without delay and drift.
     pub fn compute_majority_range(&self, status: &ReplicaStatus) -> Option<[u64; 2]> {
         let [min, max] = [0, 1].map(|index| {
-            self.compute_majority_value(status, |_, clock| clock.get_millis_range()[index])
+            self.compute_majority_value(status, |_, clock| clock.bounds.get_millis_range()[index])
         });
         Some([min?, max?])
+    }
+
+    /// Returns whether [`Self::compute_majority_millis`] may lack a suspension of this machine. A voter
+    /// that is down cannot tell that from a step of `wall_millis`, so its sample stands.
+    fn is_time_stale(&self, status: &ReplicaStatus, wall_millis: u64) -> bool {
+        let max_millis = self.compute_majority_observation(status, |observation| {
+            let (_, clock) = observation.last_response.as_ref()?;
+            let is_up = observation.is_live != Some(false);
+            let suspended_millis = if is_up { clock.get_suspended_millis(wall_millis) } else { 0 };
+            Some(clock.bounds.get_passed_millis().saturating_add(suspended_millis))
+        });
+        max_millis > self.compute_majority_millis(status)
+    }
+
+    /// Requests new samples of the voters' clocks if the time is stale, and returns whether it is.
+    pub fn refresh_stale_time(&self, status: &ReplicaStatus, wall_millis: u64) -> bool {
+        let is_stale = self.is_time_stale(status, wall_millis);
+        if is_stale {
+            self.clock_requests.send_replace(());
+        }
+        is_stale
     }
 
     /// Returns the epoch before which a majority of the voters has stored every entry.
@@ -192,7 +233,13 @@ impl Probes {
     }
 
     /// `sent_at` precedes the probe that `response` answers.
-    fn record_response(&self, name: &Name, response: Option<ProbeResponse>, sent_at: Instant) {
+    fn record_response(
+        &self,
+        name: &Name,
+        response: Option<ProbeResponse>,
+        sent_at: LocalTime,
+        wall_millis: u64,
+    ) {
         let mut observations = self.observations.lock();
         let observation = observations.entry(name.clone()).or_default();
         let is_live = response.as_ref().is_some_and(|response| response.is_caught_up);
@@ -203,27 +250,56 @@ impl Probes {
             self.observation_changes.send_replace(());
         }
         if let Some(response) = response {
-            // The response may have waited in a socket while this process was paused.
-            let earliest_instant = sent_at + response.hold_duration.min(sent_at.elapsed());
-            let clock = ClockBounds::from_reading([response.unix_millis; 2], earliest_instant)
-                .intersect_previous(observation.last_response.as_ref().map(|(_, clock)| *clock));
+            let previous = observation.last_response.as_ref().map(|(_, clock)| *clock);
+            let clock = response.create_sample(previous, sent_at, wall_millis);
             observation.last_response = Some((response, clock));
         }
+        self.clock_changes.send_replace(());
+    }
+
+    /// Like [`Self::record_response`] for the clock alone. A periodic probe may have overtaken `response`.
+    fn record_clock(
+        &self,
+        name: &Name,
+        response: &ProbeResponse,
+        sent_at: LocalTime,
+        wall_millis: u64,
+    ) {
+        let mut observations = self.observations.lock();
+        if let Some((last, clock)) =
+            observations.get_mut(name).and_then(|it| it.last_response.as_mut())
+        {
+            *clock = response.create_sample(Some(*clock), sent_at, wall_millis);
+            last.clock_lag_millis = response.clock_lag_millis;
+            self.clock_changes.send_replace(());
+        }
+    }
+
+    fn find_clock(&self, name: &Name) -> Option<ClockSample> {
+        Some(self.observations.lock().get(name)?.last_response.as_ref()?.1)
     }
 
     /// Returns the largest value that a majority of the voters has reached.
     fn compute_majority_value<T: Ord + Copy>(
         &self,
         status: &ReplicaStatus,
-        get_value: impl Fn(&ProbeResponse, &ClockBounds) -> T,
+        get_value: impl Fn(&ProbeResponse, &ClockSample) -> T,
+    ) -> Option<T> {
+        self.compute_majority_observation(status, |observation| {
+            observation.last_response.as_ref().map(|(response, clock)| get_value(response, clock))
+        })
+    }
+
+    fn compute_majority_observation<T: Ord + Copy>(
+        &self,
+        status: &ReplicaStatus,
+        find_value: impl Fn(&Observation) -> Option<T>,
     ) -> Option<T> {
         let observations = self.observations.lock();
         let voters = status.members.iter().filter(|node| node.is_voter);
         let voter_count = voters.clone().count();
-        let mut values: Vec<T> = voters
-            .filter_map(|voter| observations.get(&voter.name)?.last_response.as_ref())
-            .map(|(response, clock)| get_value(response, clock))
-            .collect();
+        let mut values: Vec<T> =
+            voters.filter_map(|voter| find_value(observations.get(&voter.name)?)).collect();
         values.sort_unstable_by(|first, second| second.cmp(first));
         values.get(voter_count / 2).copied()
     }
@@ -298,6 +374,8 @@ pub async fn probe_nodes(context: Arc<NodeContext>) {
                 if is_predecessor { PREDECESSOR_PROBE_TIMEOUT } else { PROBE_TIMEOUT },
             )
         });
+        let voters = members.iter().filter(|node| node.is_voter);
+        let refreshes = voters.map(|voter| refresh_clock(&context, voter));
         let mut note_leader = |leader: &Option<Name>| {
             if leader.as_ref().is_some_and(|name| *name != context.name) {
                 other_leader.clone_from(leader);
@@ -313,7 +391,7 @@ pub async fn probe_nodes(context: Arc<NodeContext>) {
             changed = change => if changed.is_err() {
                 return;
             },
-            _ = join_all(probes), if !members.is_empty() => {}
+            _ = join(join_all(probes), join_all(refreshes)), if !members.is_empty() => {}
         }
     }
 }
@@ -339,7 +417,7 @@ async fn probe_node(
             roster_generation: context.get_own_roster().generation,
             was_epoch_slow: context.probes.was_epoch_slow.load(Ordering::Relaxed),
         });
-        let sent_at = Instant::now();
+        let sent_at = LocalTime::new(context.host.get_unix_millis());
         let response = if node.name == context.name {
             Some(create_response(context, Probe { delay, leader_view }).await)
         } else {
@@ -372,7 +450,12 @@ async fn probe_node(
         };
         timeout = PROBE_TIMEOUT;
         failure_time = response.is_none().then(Instant::now).or(failure_time);
-        context.probes.record_response(&node.name, response, sent_at);
+        context.probes.record_response(
+            &node.name,
+            response,
+            sent_at,
+            context.host.get_unix_millis(),
+        );
         if context.probes.find_liveness(&node.name) == Some(true) {
             delay = get_interval();
         } else {
@@ -380,6 +463,47 @@ async fn probe_node(
             sleep(PROBE_INTERVAL).await;
         }
     }
+}
+
+/// Serves [`Probes::refresh_stale_time`] beside the periodic probe, which `voter` holds for seconds.
+async fn refresh_clock(context: &NodeContext, voter: &GroupNode) {
+    let NodeContext { probes, host, .. } = context;
+    let peer = create_peer(context.group, &voter.address);
+    let mut requests = probes.clock_requests.subscribe();
+    while requests.changed().await.is_ok() {
+        let sent_at = LocalTime::new(host.get_unix_millis());
+        let clock = probes.find_clock(&voter.name);
+        if clock.is_none_or(|clock| clock.get_suspended_millis(sent_at.wall_millis) == 0) {
+            continue;
+        }
+        let response = if voter.name == context.name {
+            Some(create_response(context, Probe { delay: Duration::ZERO, leader_view: None }).await)
+        } else {
+            timeout(PROBE_TIMEOUT, repeat_overdue_probe(context, &peer, Duration::ZERO)).await.ok()
+        };
+        if let Some(response) = response.filter(|response| response.name == voter.name) {
+            probes.record_clock(&voter.name, &response, sent_at, host.get_unix_millis());
+        }
+    }
+}
+
+/// Waits until the group's time includes any suspension of this machine.
+pub async fn wait_for_current_time(context: &NodeContext) -> Result<(), CallError> {
+    let mut changes = context.probes.clock_changes.subscribe();
+    let deadline = Instant::now() + PROBE_TIMEOUT;
+    while context
+        .probes
+        .refresh_stale_time(&context.replica.get_status(), context.host.get_unix_millis())
+    {
+        if Instant::now() >= deadline {
+            return Err(CallError::from_unavailability(
+                "the voters have not answered since a suspension or a step of the wall clock",
+            ));
+        }
+        // A gain at the limit of detection can vanish by rounding, and then causes no probe.
+        let _ = timeout(MIN_HEDGE_DELAY, changes.changed()).await;
+    }
+    Ok(())
 }
 
 /// Returns the first response to a few probes, the first of which is sent after `delay`.
@@ -401,6 +525,7 @@ pub(super) async fn repeat_overdue_probe(
 
 #[cfg(test)]
 mod tests {
+    use sodalis_net::ClockBounds;
     use tokio::time::advance;
 
     use super::*;
@@ -409,7 +534,7 @@ mod tests {
 
     /// Records a response that was read from `clock_millis` after a hold, and is `delay` old.
     async fn probe_voter(probes: &Probes, clock_millis: u64, delay: Duration) -> ClockBounds {
-        let (name, sent_at) = ("a1".parse().unwrap(), Instant::now());
+        let (name, sent_at) = ("a1".parse().unwrap(), LocalTime::new(START_MILLIS));
         advance(IDLE_PROBE_INTERVAL + delay).await;
         let response = ProbeResponse {
             name: "a1".parse().unwrap(),
@@ -423,8 +548,8 @@ mod tests {
             next_stored_epoch: Epoch(0),
             speed: SpeedHistory::default(),
         };
-        probes.record_response(&name, Some(response), sent_at);
-        probes.observations.lock()[&name].last_response.as_ref().unwrap().1
+        probes.record_response(&name, Some(response), sent_at, START_MILLIS);
+        probes.find_clock(&name).unwrap().bounds
     }
 
     #[tokio::test(start_paused = true)]
