@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use crate::socket::DropCounter;
-use crate::{Assignment, CountSink};
+use crate::{Assignment, CountSink, MAX_TIME_ERROR_MILLIS};
 
 /// A reading that takes longer was interrupted, and is repeated.
 const MAX_READING_DURATION: Duration = Duration::from_millis(1);
@@ -76,6 +76,16 @@ impl Reading {
                 return Some((assignment, reading));
             }
         }
+    }
+
+    /// Returns whether the time was uncertain at any moment since `previous`. After a gain of the wall
+    /// clock, that state can end between two readings, whose interval depends on the traffic.
+    pub fn was_uncertain_since(&self, previous: &Self) -> bool {
+        let max_advance =
+            self.instant - previous.instant + Duration::from_millis(MAX_TIME_ERROR_MILLIS);
+        previous.is_time_uncertain
+            || self.is_time_uncertain
+            || self.wall_time > previous.wall_time + max_advance
     }
 
     /// Returns the consortium's time `age` before this reading.

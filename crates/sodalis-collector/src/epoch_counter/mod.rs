@@ -160,7 +160,7 @@ impl EpochCounter {
         self.report_loss(drops);
         self.report_loss(step);
         let period = reading.get_past_millis(self.max_age)..=reading.unix_millis;
-        let is_uncertain = previous.is_time_uncertain || reading.is_time_uncertain;
+        let is_uncertain = reading.was_uncertain_since(&previous);
         self.report_loss(is_uncertain.then_some((period, LossCause::ClockUncertain)));
     }
 

@@ -333,8 +333,35 @@ fn step_of_the_wall_clock_is_a_loss_only_during_a_backlog_near_a_close() {
             let mut listener = TestListener::create_idle();
             listener.change_state(|it| (it.millis, it.wall_step_millis) = (millis, step_millis));
             listener.read_batch(&[], true);
-            assert_eq!(listener.take_losses(), expected, "step_millis={step_millis}");
+            // A forward step also makes the time uncertain, although no reading has seen that state.
+            let epochs = (1..=millis / 10_000).rev().filter(|_| step_millis > 0);
+            let uncertain = Vec::from_iter(epochs.map(|epoch| Loss(epoch, ClockUncertain)));
+            let losses = listener.take_losses();
+            assert_eq!(
+                losses.strip_prefix(expected),
+                Some(&uncertain[..]),
+                "step_millis={step_millis}"
+            );
         }
+    }
+}
+
+#[test]
+fn mark_after_a_forward_step_of_the_wall_clock_does_not_depend_on_the_interval_of_the_batches() {
+    for interval_millis in [4, 16] {
+        let mut listener = TestListener::create_idle();
+        listener.change_state(|state| state.wall_step_millis = 110);
+        for millis in (15_000..=15_032).step_by(interval_millis).skip(1) {
+            // The groups confirm the time 5 ms after the step.
+            listener
+                .change_state(|it| (it.millis, it.is_time_uncertain) = (millis, millis < 15_005));
+            listener.read_batch(&[], true);
+        }
+        assert_eq!(
+            listener.take_losses().first(),
+            Some(&Loss(1, ClockUncertain)),
+            "interval_millis={interval_millis}"
+        );
     }
 }
 
@@ -352,7 +379,7 @@ fn partial_mark_after_a_step_of_the_wall_clock_does_not_depend_on_traffic() {
                 .read_batch(&[if is_drained { millis } else { 19_000 + 12 * step }], is_drained);
         }
         assert_eq!(listener.take_losses(), [], "before the step");
-        listener.change_state(|state| state.wall_step_millis = 10_000);
+        listener.change_state(|state| state.wall_step_millis = -10_000);
         listener.read_batch(&[], is_drained);
         let get_gap = |event| if let Loss(_, cause) = event { cause.get_gap() } else { None };
         listener.take_losses().into_iter().filter_map(get_gap).max()
