@@ -9,8 +9,8 @@
   - A gateway gives no collector such a time. Its separate collectors continue their own.
   - A gateway abstains from every epoch that a step of over 1 s skips, and before each slot checks for such a step again.
 - **Rejected:** `CLOCK_BOOTTIME` misses a paused virtual machine. Following the wall clock at once would also follow a wrong step.
-- **Cost:** a forward step of a listener's wall clock now makes the member partial, in two epochs if it follows the last poll before a close. The checker's round `wrong-clocks`
-  does not yet excuse the second. A gateway that is suspended for over 1 s during its upload can abstain although its report is right.
+- **Cost:** a forward step of a listener's wall clock now makes the member partial, in two epochs if it follows the last poll before a close. The checker reported the second
+  once in 193 epochs, and now excuses it. A gateway that is suspended for over 1 s during its upload can abstain although its report is right.
 - **Open:** if the wall clock stops too, nothing local shows the pause. Abstaining after a correction of under 1 s would let one faulty group cause abstentions, and awaiting the poll would delay
   every upload. `gateway_whose_clocks_both_stop_briefly_before_a_close_is_marked` shows it.
 - **Tests:** `time_is_stale_until_two_groups_tell_a_suspension_from_a_step_of_the_wall_clock`, `time_is_uncertain_from_a_suspension_until_a_later_request_is_answered`,

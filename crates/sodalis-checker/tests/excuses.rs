@@ -223,6 +223,9 @@ fn partial_mark_of_a_healthy_member_needs_wrong_clocks_in_two_groups() {
         (step_clocks(-40_000, 30_000), true),
         (step_clocks(-40_000, -5000)[1..].to_vec(), false),
         ([outage, vec![("clock_jump", "a1", -5000, 5000)]].concat(), false),
+        (vec![("clock_jump", "m01", -40_000, -10_900)], true),
+        (vec![("clock_jump", "m01", -40_000, -11_100)], false),
+        (vec![("pause", "m01", -40_000, -10_900)], false),
     ] {
         let mut history = History::with_faults(&faults);
         history.entry["partial_contributors"] = json!(["m01"]);

@@ -10,6 +10,8 @@ use crate::history::{Entry, Fault, FaultKind};
 
 /// The most by which a group's time is ahead of both other groups'.
 const MAX_CLOCK_LEAD_MS: u64 = 1000;
+/// The interval at which a separate collector asks for the time.
+const HEARTBEAT_INTERVAL_MS: u64 = 200;
 
 pub fn is_failure_excused(run: &Run, entry: &Entry) -> bool {
     let epoch = entry.epoch;
@@ -70,6 +72,16 @@ pub fn may_have_wrong_time(run: &Run, epoch: u64) -> bool {
         .filter(|&[step_ms, end_ms]| step_ms <= run.get_close_ms(epoch) && first_ms <= end_ms)
         .any(|[step_ms, _]| is_median_wrong(step_ms))
         || is_median_wrong(run.get_close_ms(epoch))
+}
+
+/// Whether a wall clock of `member` stepped after its last request for the time before `epoch`. Until the
+/// next answer, that looks like a suspension.
+pub fn has_unconfirmed_step(run: &Run, member: &str, epoch: u64) -> bool {
+    let start_ms = epoch * run.workload.epoch_ms;
+    let lead_ms = (run.workload.epoch_ms / 10).max(HEARTBEAT_INTERVAL_MS);
+    let interval_ms = start_ms.saturating_sub(lead_ms)..=start_ms;
+    (run.schedule.list_member_faults(member, interval_ms.clone()))
+        .any(|fault| fault.kind == FaultKind::ClockJump && interval_ms.contains(&fault.repair_ms))
 }
 
 /// Whether `member` may be missing from the contributors of `epoch`.

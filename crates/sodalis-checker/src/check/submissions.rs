@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::excuses::{may_have_wrong_time, may_lose_shares};
+use super::excuses::{has_unconfirmed_step, may_have_wrong_time, may_lose_shares};
 use super::gateway_disk::RecordHistory;
 use super::run::Run;
 use super::unacknowledged::is_unacknowledged_loss;
@@ -148,7 +148,9 @@ pub fn check_contributors(run: &Run, report: &mut Report) {
         }
         let has_wrong_time = may_have_wrong_time(run, epoch);
         for member in &entry.partial_contributors {
-            let is_healthy = run.is_member_healthy(member, epoch) && !has_wrong_time;
+            let is_healthy = run.is_member_healthy(member, epoch)
+                && !has_wrong_time
+                && !has_unconfirmed_step(run, member, epoch);
             if !entry.contributors.contains(member) || is_healthy {
                 let description =
                     format!("{member} is partial, but is no contributor with a fault");
