@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_flow::Correction;
 use sodalis_protocol::Epoch;
 
+use crate::bursts::{MAX_BURST_EPOCHS, count_max_period_epochs};
 use crate::counter::Observation;
 use crate::flushes::EndTimes;
 use crate::settings::Rules;
@@ -127,7 +128,7 @@ impl FeedRecorder {
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Feed {
-    /// The whole epochs since its first record.
+    /// The whole epochs, and those of periodic silences, since its first record.
     age: u32,
     /// The `age` at the last gap in its warm-up, in which the record of a long flow may have been lost.
     gap_age: u32,
@@ -175,6 +176,41 @@ impl Feed {
     }
 }
 
+/// The latest runs of a member's epochs with and without records. A silence between short bursts that
+/// repeats is no outage.
+#[derive(Clone, Copy, Default)]
+struct SilenceHistory {
+    /// The length of the silence before the last burst, or 0 if that may have been an outage.
+    expected_epochs: u64,
+    burst_epochs: usize,
+    silent_epochs: u64,
+}
+
+impl SilenceHistory {
+    /// Adds `epoch_count` epochs without a record, and returns whether the silence is still periodic.
+    fn add_silence(&mut self, epoch_count: u64) -> bool {
+        self.silent_epochs = self.silent_epochs.saturating_add(epoch_count);
+        // A period need not be a multiple of the epoch.
+        self.has_short_burst()
+            && self.expected_epochs > 0
+            && self.silent_epochs <= self.expected_epochs + 1
+    }
+
+    fn add_whole_epoch(&mut self, rules: &Rules) {
+        if self.silent_epochs > 0 {
+            let is_period = self.has_short_burst()
+                && self.silent_epochs < count_max_period_epochs(rules) as u64;
+            let expected_epochs = if is_period { self.silent_epochs } else { 0 };
+            *self = Self { expected_epochs, ..Self::default() };
+        }
+        self.burst_epochs += 1;
+    }
+
+    fn has_short_burst(&self) -> bool {
+        (1..=MAX_BURST_EPOCHS).contains(&self.burst_epochs)
+    }
+}
+
 /// The feeds of a member.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Feeds {
@@ -183,6 +219,8 @@ pub struct Feeds {
     /// The last epoch of restored baselines whose feeds are not known. Until those would be stale, or
     /// every running exporter has had the time to export, each new feed [`Feed::is_migrated`].
     unknown_feeds_epoch: Option<Epoch>,
+    #[serde(skip)]
+    silences: SilenceHistory,
 }
 
 impl Feeds {
@@ -207,10 +245,24 @@ impl Feeds {
         feed.is_warming_up(u32::MAX, rules).then_some(*feed)
     }
 
+    /// Returns how many epochs after the last closed one, up to `epoch`, are a periodic silence, or `None`
+    /// if records of them may be lost.
+    fn advance_to_epoch(&mut self, epoch: Epoch, coverage: Coverage, rules: &Rules) -> Option<u64> {
+        let first_epoch = self.last_epoch.replace(epoch).map_or(epoch, |last_epoch| last_epoch + 1);
+        if epoch < first_epoch || coverage == Coverage::Partial {
+            self.silences = SilenceHistory::default();
+            return None;
+        }
+        let silent_count = epoch.0 - first_epoch.0 + u64::from(coverage == Coverage::Empty);
+        let is_periodic = silent_count == 0 || self.silences.add_silence(silent_count);
+        if coverage == Coverage::Whole {
+            self.silences.add_whole_epoch(rules);
+        }
+        is_periodic.then_some(silent_count)
+    }
+
     pub fn close_epoch(&mut self, epoch: Epoch, coverage: Coverage, rules: &Rules) {
-        let has_gap = coverage != Coverage::Whole
-            || self.last_epoch.is_some_and(|last_epoch| last_epoch + 1 != epoch);
-        self.last_epoch = Some(epoch);
+        let silent_count = self.advance_to_epoch(epoch, coverage, rules);
         let is_stale = |last_epoch: Option<Epoch>| {
             last_epoch.is_some_and(|last_epoch| rules.is_stale(last_epoch, epoch))
         };
@@ -223,8 +275,12 @@ impl Feeds {
             if std::mem::take(&mut feed.has_open_records) {
                 feed.last_epoch = Some(epoch);
             }
-            if has_gap && feed.age < count_warm_up_epochs(u32::MAX, rules) {
-                feed.gap_age = feed.age;
+            match silent_count {
+                None if feed.age < count_warm_up_epochs(u32::MAX, rules) => feed.gap_age = feed.age,
+                Some(count) if feed.age >= MIN_WARM_UP_EPOCHS => {
+                    feed.age = feed.age.saturating_add(count as u32);
+                }
+                _ => {}
             }
             feed.age = feed.age.saturating_add((coverage == Coverage::Whole).into());
             if feed.age >= count_warm_up_epochs(u32::MAX, rules) {

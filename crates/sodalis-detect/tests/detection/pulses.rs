@@ -131,6 +131,71 @@ fn warm_up_of_the_only_exporter_advances_between_its_flushes() {
     }
 }
 
+/// Returns one record of `period` epochs for each of five senders of 50,000 packets a second.
+fn create_long_records(vector: Vector, first_byte: u8, period: u64) -> Vec<FlowRecord> {
+    let duration_millis = Some((period * EPOCH_MILLIS) as u32);
+    let records = create_senders(vector, first_byte, 5, period * 50_000);
+    records.into_iter().map(|it| FlowRecord { duration_millis, ..it }).collect()
+}
+
+#[test]
+fn warm_up_advances_between_periodic_exports_of_long_records() {
+    for vector in [Vector::Gre, Vector::SynAck] {
+        for (period, skips_empty_epochs) in [(6, false), (6, true), (12, false), (12, true)] {
+            let mut member = create_member();
+            for index in 0..8 {
+                let mut records = create_long_records(vector, 46, period);
+                records.extend(create_long_records(vector, 45, period));
+                let attacker_count = if index >= 4 { 5 } else { 0 };
+                records.truncate(5 + attacker_count);
+                let closed_count = if skips_empty_epochs { 1 } else { period };
+                let hosts = run_only_flush(&mut member, records, closed_count);
+                member.epoch = member.epoch + (period - closed_count);
+                assert!(
+                    hosts.len() == attacker_count && hosts.iter().all(|it| it.starts_with("45.")),
+                    "{vector} period={period} closed_count={closed_count} index={index}: {hosts:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn lost_export_prolongs_the_warm_up_of_long_records() {
+    for lost_index in 1..6 {
+        let mut member = create_member();
+        for index in 0..16 {
+            let mut records = create_long_records(Vector::Gre, 46 + index % 3, 12);
+            records.retain(|_| index != lost_index);
+            let hosts = run_only_flush(&mut member, records, 4);
+            assert!(hosts.is_empty(), "lost_index={lost_index} index={index}: {hosts:?}");
+        }
+    }
+}
+
+#[test]
+fn outage_of_the_only_flushing_exporter_lists_no_steady_sender() {
+    for (vector, rate) in [(Vector::Dns, 7000), (Vector::SynAck, 200_000), (Vector::Gre, 500_000)] {
+        for period in [3, 12] {
+            for outage_epochs in [2, 14, 170] {
+                let mut member = create_member();
+                let is_listed = |&index: &u32| {
+                    let mut records = vec![create_server_data(); 2];
+                    records.splice(1..1, create_senders(vector, 46, 5, rate));
+                    let records = repeat_with_times(&member, &records, period);
+                    let epoch_count = period + if index == 30 { outage_epochs } else { 0 };
+                    !run_only_flush(&mut member, records, epoch_count).is_empty() && index > 0
+                };
+                let indexes = Vec::from_iter((0..50).filter(is_listed));
+                assert_eq!(
+                    indexes, [0; 0],
+                    "{vector} period={period} outage_epochs={outage_epochs}"
+                );
+            }
+        }
+    }
+}
+
 /// Known issue: they leave the records of pulses to a member without other traffic.
 #[test]
 #[should_panic(expected = "steady senders are listed")]
