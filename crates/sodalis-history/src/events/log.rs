@@ -187,7 +187,7 @@ impl EventLog {
                 let lines = read_batch(snapshot, after_id)?.lines;
                 anyhow::Ok(lines.lines().next().map(serde_json::from_str::<Event>).transpose()?)
             };
-            let Progress { last_id, loss_id, .. } = read_progress(snapshot)?;
+            let Progress { last_id, loss_id, initial_loss_id, .. } = read_progress(snapshot)?;
             let (mut low, mut high) = (0, last_id);
             while low < high {
                 let middle = low.midpoint(high);
@@ -200,8 +200,9 @@ impl EventLog {
             let position = low.max(convert_to_id(time));
             // The ids start from the time of the first event, and of each loss.
             let max_next_id = if low == 0 { loss_id } else { position + 1 };
-            let is_in_loss = position < loss_id
-                && read_next_event(low)?.is_none_or(|event| event.id > max_next_id);
+            let is_in_loss = position < initial_loss_id
+                || (position < loss_id
+                    && read_next_event(low)?.is_none_or(|event| event.id > max_next_id));
             let compacted_millis: i64 = read_metadata(snapshot, COMPACTED_TIME_KEY)?;
             let compacted_id = match time.as_millisecond() > compacted_millis {
                 true => read_batch(snapshot, low)?.compacted_id,

@@ -241,3 +241,32 @@ fn time_before_a_gap_in_the_backup_is_refused() {
         assert_eq!([8, 15, 35].map(|seconds| can_resume_at(&log, seconds)), [false, false, true]);
     }
 }
+
+#[test]
+fn time_in_a_loss_of_the_whole_log_is_refused_after_a_later_loss() {
+    let directory = TempDir::new().unwrap();
+    let log = open_log(&directory);
+    for (end, seconds) in [(1, 20), (3, 40)] {
+        log.record_loss(get_time(seconds)).unwrap();
+        record_hosts(&log, 0..end, seconds + 2);
+        record_hosts(&log, 0..end + 1, seconds + 10);
+        let answers = [15, 21, 25].map(|seconds| can_resume_at(&log, seconds));
+        assert_eq!(answers, [false, true, true], "after the loss at {seconds} s");
+    }
+}
+
+/// Known issue: a backup does not record that events were lost before its first one.
+#[test]
+#[should_panic(expected = "a time before the loss is accepted")]
+fn time_in_a_loss_of_the_whole_log_is_refused_after_a_restore() {
+    let [directory, restored_directory] = [(); 2].map(|()| TempDir::new().unwrap());
+    let log = open_log(&directory);
+    log.record_loss(get_time(20)).unwrap();
+    record_hosts(&log, 0..1, 22);
+    assert!(!can_resume_at(&log, 15));
+    write_backup(&restored_directory, &read_events(&log, 0));
+
+    let log = open_log(&restored_directory);
+    log.import_backup(get_time(40)).unwrap();
+    assert!(!can_resume_at(&log, 15), "a time before the loss is accepted");
+}

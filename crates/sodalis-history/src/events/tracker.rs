@@ -48,6 +48,9 @@ pub(super) struct Progress {
     /// The id that precedes the first event after the newest loss of events, or 0.
     #[serde(default)]
     pub loss_id: EventId,
+    /// The `loss_id` of a loss before the log's first event, or 0.
+    #[serde(default)]
+    pub initial_loss_id: EventId,
     /// The first epoch that the announced entries do not cover.
     pub next_listed_epoch: Option<Epoch>,
     /// The first epoch whose result has not been recorded.
@@ -105,8 +108,11 @@ impl Tracker {
     }
 
     pub fn mark_loss(&mut self, now: Timestamp) {
-        let Progress { last_id, loss_id, .. } = &mut self.progress;
+        let Progress { last_id, loss_id, initial_loss_id, .. } = &mut self.progress;
         *loss_id = convert_to_id(now).max((*last_id).max(*loss_id) + 1);
+        if *last_id == 0 {
+            *initial_loss_id = *loss_id;
+        }
     }
 
     /// Appends an `event` of an earlier log, unless it repeats an id.
