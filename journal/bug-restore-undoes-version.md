@@ -8,6 +8,9 @@
 - **Cost:** Two fields in `group.query_restoration.v1`. Restored groups wait if only one of them has the current file, or if a faulty group claims another version.
   A version that was refused as too late takes effect after a restore, if no entry contradicts it.
 - **Open:** Groups with old disks still refuse such a version. They cannot tell it from one that was installed too late while they were down,
-  and may hold signed statements under the earlier version. No fix was attempted.
+  and may hold signed statements under the earlier version.
+- **Failed attempt:** Restarted groups with the same started version in their files took it together, once they had the running processes' entries, and committed no manifest or failure until then.
+  After a key rotation the ledger then stopped, until leaders also discarded the votes that were signed with the replaced key. The expected failure passed, and so did real groups that started together.
+  With a key rotation, starts 15 s apart and one current file in each group, they still lost the version, for an unknown cause. The change is not included.
 - **Test:** `restored_groups_keep_a_version_*`, `confirmed_restore_keeps_a_version_that_starts_during_the_outage`, `reproductions/operator/restore-undoes-signed-version.py`
   and `restore-undoes-revocation.py`. Expected to fail: `groups_with_old_disks_keep_a_version_that_starts_during_the_outage`.

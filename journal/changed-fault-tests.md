@@ -6,7 +6,7 @@ An independent model that wrote none of these changes judged them.
 | --- | --- | --- |
 | [The simulated CPU backlog ends with the starvation](bug-simulated-starvation-outlasts-fault.md) | Yes. Queued work ran at the starved speed after the competitors had gone. | Yes. The remainder is divided by the factor that lengthened it, so no CPU time is forgiven. 150 new seeds pass. |
 | [A member's traffic may be 7 times the bound](bug-starved-nodes.md) in two scenarios, instead of 4 | Yes. A shard's limit is four transmissions and one more in each 4 s, and polls of 200 ms for two open epochs alone exceed 4 times the calls. | No. 7 follows from that limit for bytes, but is fitted for calls. They reached 6.3 in `starvation`, 4.1 without the searches for tunnels, and 2.3 in `clocks-ahead`. No promise bounds them. The traffic is now [lower](bug-gateway-traffic-in-outages.md), and the bound of 4 is an expected failure. |
-| [The checker accepts partial members under two groups' wrong clocks](bug-two-groups-clocks-ahead.md) | Yes. The mark is true. | It was not: one node's clock beside any outage excused every member, for the whole fault. Now only a step of most voters in two groups does, in its epoch and the next (`partial_mark_of_a_healthy_member_needs_wrong_clocks_in_two_groups`). |
+| [The checker accepts partial members under two groups' wrong clocks](bug-two-groups-clocks-ahead.md) | Yes. The mark is true. | It was not: one node's clock beside any outage excused every member, for the whole fault. Now only the clocks of most voters in two groups do (`partial_mark_of_a_healthy_member_needs_wrong_clocks_in_two_groups`). |
 | [A node with the installed file takes a started version from one group](bug-version-installed-while-stopped.md) | Yes. It demanded the refusal that split the groups. | Without the file, yes. What replaces the refusal with the file had no test: `refused_file_and_one_group_leave_no_node_with_its_version`. |
 | The set-ups of `damaged-history-names-innocent-host.py`, `ledger-refill-moves-latest-back.py`, `damaged-entry-is-served.py` and `gateway-accepts-other-parties.py` | Yes. They relied on behaviour that other fixes changed. | Yes. Each passes, and still shows its bug on a build without the fix: 00cc225, or 0.2.0 for the last. |
 | [`state` is fixed once the gateway has the result](bug-state-changes-after-final.md) | No. The promise became weaker. | No fix is possible, so it is now a known issue with a test. |
@@ -21,6 +21,8 @@ An independent model that wrote none of these changes judged them.
 | Three tests read [the allowlist's new format](bug-damaged-allowlist.md), or expect [`outbox-v1` in a backup](bug-backup-omits-open-receipts.md) | No. What they read has changed. | Yes. They compare the same entries and the exact list of files. |
 | [Tests of fragmented flows](bug-fragmenting-tunnel-blocked.md) have three sources instead of one | No. A single flow can be a flood, but a tunnel leaves the same records, and not to block is preferred. | It was not. For reflectors, three are stricter, because one now keeps `fragment` anyway, and both counts run. The demand on one attacker had no test: `flood_of_a_single_flow_is_direct` restores it as an expected failure. |
 | [The test of a delayed flush](bug-uneven-flush.md) skipped a period and delay of over 10.5 s | No. Those senders are innocent. | No. One expected failure stood for all skipped cases, and none checked that a flood stays listed. They run again, with that demand and at most one false epoch. |
+| [The checker accepts partial members for the whole of two groups' clock fault](bug-distant-groups-move-wall-clock.md), not only around its steps | Its demand cannot be met. A gateway sees the same if its own clock and one group's are wrong, and must be partial then. | No. One case changed from a violation to excused, and a mark with any other cause passes too during that fault. Misdated votes are still violations. The demand is now a known issue, and `two_distant_groups_make_no_healthy_member_partial` is expected to fail. |
+| [`probe_fails_on_a_path_that_drops_large_packets_in_either_direction`](bug-probe-padding-fills-slow-link.md) connects with a call instead of a probe | Yes. On a slow machine its first probe stalls, and the second is then rightly not padded. | It was not: nothing showed that a probe is padded after one that was answered at once. `slow_connection_carries_one_padded_probe_in_each_interval` now does, in virtual time. |
 
 The old set-up of the large ledger also showed a delay beyond P8: after an outage, two groups with few gateways
 [fail no epoch](bug-late-third-group-fails-future-epochs.md) until the third returns. They cannot tell that from clocks that are ahead.

@@ -441,6 +441,18 @@ mod tests {
         }
     }
 
+    /// A known issue: a gateway sees the same if its own clock and that of one group are behind.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a healthy member is partial")]
+    async fn two_distant_groups_make_no_healthy_member_partial() {
+        let clock = synchronize_clock(0, 0).await;
+        for group in [GroupId::A, GroupId::C] {
+            add_response(&clock, group, [NOW_MILLIS + HOUR_MILLIS; 2], NOW_MILLIS);
+        }
+        let accuracy = clock.take_reading(NOW_MILLIS).accuracy;
+        assert_ne!(accuracy, ClockAccuracy::Uncertain, "a healthy member is partial");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn wall_clock_decides_between_two_groups_if_the_third_stays_silent() {
         let clock = ConsortiumClock::new(NOW_MILLIS);

@@ -88,3 +88,50 @@ fn new_group_that_misses_the_first_entry_signs_the_result_that_the_others_have_s
 fn single_restored_group_waits_for_no_upload_beside_a_restarted_group() {
     check_missed_first_entry(&[GroupId::B]);
 }
+
+/// Stops group b, restores group c and restarts group a. Returns the results of the first gateway
+/// before that, and 60 s later. With `has_old_disks`, only group b keeps the last two.
+async fn restore_beside_stopped_group(
+    cluster: &Cluster,
+    has_old_disks: bool,
+) -> [Vec<EpochResult>; 2] {
+    cluster.wait_for_result(FIRST_EPOCH + 1).await;
+    sleep(Duration::from_secs(1)).await;
+    let backup = back_up_ledger(&cluster.nodes.a[0]);
+    let machines = || cluster.nodes.a.iter().chain(&cluster.gateways);
+    let snapshots = Vec::from_iter(machines().map(|it| it.file_system.lock().take_backup()));
+    cluster.wait_for_result(FIRST_EPOCH + 3).await;
+    sleep(Duration::from_secs(1)).await;
+    let expected = cluster.list_results(&cluster.gateways[0]);
+    machines().chain(&cluster.nodes.b).for_each(|machine| machine.cut_power());
+    cluster.nodes.c.iter().for_each(|node| restore_ledger(node, &backup));
+    for (machine, snapshot) in machines().zip(snapshots).filter(|_| has_old_disks) {
+        *machine.file_system.lock() = snapshot;
+    }
+    sleep(Duration::from_secs(15)).await;
+    machines().chain(&cluster.nodes.c).for_each(Machine::start_process);
+    sleep(Duration::from_secs(60)).await;
+    [expected, cluster.list_results(&cluster.gateways[0])]
+}
+
+#[test]
+fn single_restored_group_waits_for_a_stopped_group_if_the_third_has_old_disks() {
+    run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        let [expected, results] = restore_beside_stopped_group(&cluster, true).await;
+        assert!(expected.starts_with(&results), "the groups signed an epoch again");
+        cluster.nodes.b.iter().for_each(Machine::start_process);
+        check_continuation(&cluster, &cluster.gateways[0], &expected).await;
+    });
+}
+
+/// A known issue: the running processes see the same as in the previous test.
+#[test]
+#[should_panic(expected = "two groups finalize no epoch")]
+fn single_restored_group_and_a_restarted_one_fail_epochs_without_the_third() {
+    run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        let [expected, results] = restore_beside_stopped_group(&cluster, false).await;
+        assert!(results.len() > expected.len(), "two groups finalize no epoch");
+    });
+}

@@ -228,6 +228,10 @@ async fn slow_connection_carries_one_padded_probe_in_each_interval() {
         assert!(is_probe_padded().await);
         calls.fail_calls(&CallError::Connection("reset".into()));
         assert!(is_probe_padded().await, "the connection is new");
+        calls.fail_calls(&CallError::Connection("reset".into()));
+        timeout(Duration::from_millis(1), calls.send_ping()).await.unwrap_err();
+        calls.record_padded_pong();
+        assert!(is_probe_padded().await, "the previous probe has passed without a stall");
     };
     tokio::select! {
         () = check_probes => {}
