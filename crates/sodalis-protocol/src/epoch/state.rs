@@ -196,6 +196,19 @@ impl GroupState {
             let EpochState { accepted, participation, .. } = Arc::unwrap_or_clone(state);
             self.final_epochs
                 .insert(entry.epoch, Arc::new(FinalEpoch { entry, accepted, participation }));
+            self.discard_diverged_entries();
+        }
+    }
+
+    /// A group with old disks may have signed the failure of an epoch that has a result. The entries
+    /// that it has chained to that failure can never follow the head, so it must sign them again.
+    fn discard_diverged_entries(&mut self) {
+        let next = self.open_epochs.get(&self.head.next_epoch);
+        let next_entry = next.and_then(|state| state.unsigned_entry.as_ref());
+        if next_entry.is_some_and(|entry| entry.previous_hash != self.head.hash) {
+            for state in self.open_epochs.values_mut() {
+                Arc::make_mut(state).unsigned_entry = None;
+            }
         }
     }
 
