@@ -23,6 +23,7 @@ An independent model that wrote none of these changes judged them.
 | [The test of a delayed flush](bug-uneven-flush.md) skipped a period and delay of over 10.5 s | No. Those senders are innocent. | No. One expected failure stood for all skipped cases, and none checked that a flood stays listed. They run again, with that demand and at most one false epoch. |
 | [The checker accepts partial members for the whole of two groups' clock fault](bug-distant-groups-move-wall-clock.md), not only around its steps | Its demand cannot be met. A gateway sees the same if its own clock and one group's are wrong, and must be partial then. | No. One case changed from a violation to excused, and a mark with any other cause passes too during that fault. Misdated votes are still violations. The demand is now a known issue, and `two_distant_groups_make_no_healthy_member_partial` is expected to fail. |
 | [`probe_fails_on_a_path_that_drops_large_packets_in_either_direction`](bug-probe-padding-fills-slow-link.md) connects with a call instead of a probe | Yes. On a slow machine its first probe stalls, and the second is then rightly not padded. | It was not: nothing showed that a probe is padded after one that was answered at once. `slow_connection_carries_one_padded_probe_in_each_interval` now does, in virtual time. |
+| [The checker accepts a partial mark after a clock's step in the last tenth of the previous epoch](bug-suspension-moves-votes.md) | It demanded more than the promise, "at most partial", which names no epoch. But it found a real cost of that fix: one forward step can now mark two epochs. | As strict as the promise, and weaker than before. It also excuses a backward step there, and a collector's step before its last heartbeat, which need no mark. Votes are checked as before. On real gateways, forward steps at 92% and 99% of an epoch marked the next; those at 85% and 89%, and a backward one, did not. |
 
 The old set-up of the large ledger also showed a delay beyond P8: after an outage, two groups with few gateways
 [fail no epoch](bug-late-third-group-fails-future-epochs.md) until the third returns. They cannot tell that from clocks that are ahead.
