@@ -43,7 +43,11 @@ pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
         health.listeners.iter_mut().for_each(|listener| listener.exporters.clear());
         vec![(name.clone(), health)]
     });
-    let monitoring = create_monitoring_router(registry, move || health_uplink.check_connection());
+    let health_client = Client::new(transport.clone());
+    let monitoring = create_monitoring_router(registry, move || {
+        health_client.check_expiry().map_err(|error| error.to_string())?;
+        health_uplink.check_connection()
+    });
 
     tracing::info!(%party, listen = ?collector.get_addresses(), "collector started");
     let (client, gateway) = (Client::new(transport), Peer { party, address: config.gateway });

@@ -286,6 +286,11 @@ impl Uplink {
                 // `send_frames` reports an unreachable gateway.
                 Some((sent_at @ LocalTime { instant, .. }, result)) = calls.next() => if let Ok(response) = result && instant >= last_sent_at {
                     last_sent_at = instant;
+                    let GatewayState { clock, .. } = response;
+                    if clock.accuracy != ClockAccuracy::Unsynchronized {
+                        let millis = clock.unix_millis;
+                        client.add_time_sample(&gateway.party, millis, instant, sent_at.wall_millis);
+                    }
                     self.handle_gateway_state(response, sent_at, collectors);
                 },
                 _ = ticks.tick() => calls.push(send_heartbeat()),

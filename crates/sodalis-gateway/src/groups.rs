@@ -120,6 +120,12 @@ impl Gateway {
         }
         let wall_millis = self.host.get_unix_millis();
         self.clock.add_sample(group, status.get_millis_range(), sent_at, wall_millis);
+        self.client.add_time_sample(
+            &peer.party,
+            status.unix_millis,
+            sent_at.instant,
+            sent_at.wall_millis,
+        );
         self.epoch_limit.lock().record_status(group, status.head.next_epoch, status.unix_millis);
         self.first_reported_heads.lock()[group].get_or_insert(status.head.next_epoch);
         let skew_millis =

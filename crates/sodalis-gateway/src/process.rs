@@ -93,7 +93,9 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     };
 
     let (monitored_gateway, monitored_intake) = (gateway.clone(), intake.clone());
+    let monitored_client = participant.create_client();
     let monitoring = create_monitoring_router(registry, move || {
+        monitored_client.check_expiry().map_err(|error| error.to_string())?;
         monitored_gateway.check_health(&monitored_intake)
     });
     let serve_collectors = async {

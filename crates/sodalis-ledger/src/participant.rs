@@ -167,7 +167,8 @@ impl Participant {
         let credentials =
             self.host.run_blocking(move || Credentials::load_directory(&key_directory)).await?;
         let history = self.watch_consortium().borrow().clone();
-        let version = history.get_configuration(history.get_epoch_at(self.host.get_unix_millis()));
+        let epoch = history.get_epoch_at(self.transport.get_clock().get_unix_millis());
+        let version = history.get_configuration(epoch);
         let party = &self.transport.get_identity().party;
         let trust =
             TrustStore::new(version.get_authorities(party).iter().map(|pem| (party.clone(), pem)))?;

@@ -7,11 +7,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sodalis_base::rpc::{Access, Lane, Rpc, decode_value};
 use sodalis_base::{GroupId, Party};
+use tokio::time::Instant;
 
 use crate::candidates::CallStatistics;
 use crate::message::count_bytes;
 use crate::paths::{DegradedPath, NodeAddress, PathSelector};
 use crate::time_budget::{TimeBudget, run_within_budget};
+use crate::tls::{ExpiredCertificate, TrustClock};
 use crate::{Backoff, CallError, Message, Peer, Request};
 
 /// Delivers a request to the [`Router`](crate::Router) of `peer`, privately and authenticated.
@@ -25,6 +27,16 @@ pub trait Transport: Send + Sync + 'static {
     /// Returns `None` if the transport has no connections of its own.
     fn find_path_selector(&self) -> Option<&PathSelector> {
         None
+    }
+
+    /// Returns `None` if the transport verifies no certificates.
+    fn find_trust_clock(&self) -> Option<&TrustClock> {
+        None
+    }
+
+    /// Fails if this process's own certificate has expired by the [`TrustClock`].
+    fn check_expiry(&self) -> Result<(), ExpiredCertificate> {
+        Ok(())
     }
 
     /// Returns a random number that is not secret.
@@ -81,6 +93,32 @@ impl Client {
     /// Returns the paths from this process that are tunnelled, slow or down.
     pub fn list_degraded_paths(&self) -> Vec<DegradedPath> {
         self.transport.find_path_selector().map_or(Vec::new(), PathSelector::list_degraded_paths)
+    }
+
+    /// See [`TrustClock::add_sample`].
+    pub fn add_time_sample(
+        &self,
+        party: &Party,
+        remote_millis: u64,
+        sent_at: Instant,
+        wall_millis: u64,
+    ) {
+        if let Some(clock) = self.transport.find_trust_clock() {
+            clock.add_sample(party, remote_millis, sent_at.into_std(), wall_millis);
+        }
+    }
+
+    /// See [`TrustClock::wait_for_step`].
+    pub async fn wait_for_clock_step(&self) {
+        match self.transport.find_trust_clock() {
+            Some(clock) => clock.wait_for_step().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// See [`Transport::check_expiry`].
+    pub fn check_expiry(&self) -> Result<(), ExpiredCertificate> {
+        self.transport.check_expiry()
     }
 
     pub async fn call_rpc<R: Rpc>(

@@ -147,9 +147,17 @@ impl ClockLimit {
     }
 
     /// Every voter polls, so that a new leader has samples, and open connections to the other groups.
+    /// A learner polls after a step of its clock, to learn the time at which to verify certificates.
     pub async fn poll_other_groups(&self, context: &NodeContext) {
         let mut statuses = context.replica.watch_status();
-        while statuses.wait_for(|status| status.is_voter(&context.name)).await.is_ok() {
+        loop {
+            tokio::select! {
+                biased;
+                status = statuses.wait_for(|it| it.is_voter(&context.name)) => if status.is_err() {
+                    return;
+                },
+                () = context.client.wait_for_clock_step() => {}
+            }
             let is_limiting = (context.get_group_millis())
                 .is_ok_and(|millis| self.limit_millis(context, millis) < millis);
             let is_due = |group: &GroupId| {
@@ -171,10 +179,17 @@ impl ClockLimit {
 
     async fn poll_group(&self, context: &NodeContext, group: GroupId) {
         let poll_node = async |peer| {
+            let (sent_at, wall_millis) = (Instant::now(), context.host.get_unix_millis());
             if let Ok(status) =
                 context.client.call_rpc(&peer, &GetGroupStatus, CLOCK_POLL_INTERVAL).await
             {
                 self.0.lock().samples[group] = Some(Sample(status.unix_millis, Instant::now()));
+                context.client.add_time_sample(
+                    &peer.party,
+                    status.unix_millis,
+                    sent_at,
+                    wall_millis,
+                );
             }
         };
         join_all(list_voters(context, group).into_iter().map(poll_node)).await;

@@ -1,12 +1,13 @@
 //! Whether a node can do its work. The one check decides its health, shards and leadership.
 //!
 //! Every input is from the node itself or its own group, so no traffic and no other group makes a node
-//! unready.
+//! with a right clock unready.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use sodalis_net::tls::ExpiredCertificate;
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::{Epoch, Party};
 use tokio::sync::watch;
@@ -18,7 +19,7 @@ const DISK_PROBE_PATH: &str = "disk-probe";
 /// A disk whose probe has not ended after this long counts as hung, not as slow.
 const DISK_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// Half of the time by which certificates are backdated. Handshakes use the node's own clock.
+/// Half of the time by which certificates are backdated. Handshakes may use the node's own clock.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(86_400);
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -37,6 +38,8 @@ pub enum ReadinessError {
     FailedDisk(String),
     #[error("this node's clock differs from its group's by {0} s")]
     ClockSkew(u64),
+    #[error(transparent)]
+    ExpiredCertificate(#[from] ExpiredCertificate),
 }
 
 /// Writes to the disk, one probe at a time, so that a hung disk blocks one thread.
@@ -86,6 +89,7 @@ impl NodeContext {
     /// Only meaningful once the replica has caught up.
     pub fn check_readiness(&self) -> Result<(), ReadinessError> {
         self.probes.disk.check_disk()?;
+        self.client.check_expiry()?;
         self.check_past_versions()?;
         let consortium = self.get_consortium();
         if let Some(version) = self.probes.compute_majority_version(&self.replica.get_status())

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::pki_types::CertificateDer;
 use rustls::{AlertDescription, CommonState};
 use sodalis_base::rpc::Lane;
 use sodalis_base::{Party, PerGroup};
@@ -174,7 +174,8 @@ impl Endpoint {
         else {
             return Err(create_version_error());
         };
-        let remote = self.trust.identify_certificate(certificates, role, UnixTime::now());
+        let remote =
+            self.trust.identify_certificate(certificates, role, self.trust.clock.get_unix_time());
         Ok((remote.map_err(create_protocol_error)?, certificates.to_vec()))
     }
 }

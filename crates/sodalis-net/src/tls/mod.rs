@@ -24,6 +24,7 @@ mod socket_options;
 mod tests;
 mod threads;
 mod trust;
+mod trust_clock;
 mod verifier;
 mod writer;
 
@@ -36,7 +37,6 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use rustls::pki_types::UnixTime;
 use sodalis_base::Party;
 use sodalis_base::trust::TrustSource;
 use tokio::net::TcpListener;
@@ -49,10 +49,17 @@ use metrics::DegradedPathCounts;
 use server::Server;
 use threads::Workload;
 pub use trust::{TrustError, TrustStore};
+pub use trust_clock::TrustClock;
 
 pub use crate::limits::{PartyLimits, ServerLimits};
 use crate::paths::PathSelector;
 use crate::{CallError, Caller, Message, Peer, Request, Router, TimeBudget, Transport};
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+#[error(
+    "this process's certificate has expired by its clock; correct the clock, or renew the certificate"
+)]
+pub struct ExpiredCertificate;
 
 pub struct TlsTransport {
     endpoint: Arc<Endpoint>,
@@ -73,7 +80,7 @@ impl TlsTransport {
         let identity = trust.identify_certificate(
             &credentials.0.cert,
             trust::Role::Server,
-            UnixTime::now(),
+            trust.clock.get_unix_time(),
         )?;
         Self::with_identity(credentials, identity, trust, pacing_mbit_per_second)
     }
@@ -96,7 +103,7 @@ impl TlsTransport {
         self.endpoint.trust.identify_certificate(
             &self.endpoint.credentials.0.lock().cert,
             trust::Role::Server,
-            UnixTime::now(),
+            self.get_clock().get_unix_time(),
         )
     }
 
@@ -129,7 +136,7 @@ impl TlsTransport {
         let owner = trust.identify_certificate(
             &credentials.0.cert,
             trust::Role::Client,
-            UnixTime::now(),
+            self.get_clock().get_unix_time(),
         )?;
         let Caller { party, name } = &self.identity;
         anyhow::ensure!(owner == self.identity, "it does not belong to {name} of {party}");
@@ -177,6 +184,10 @@ impl TlsTransport {
         self.expiry_seconds.get()
     }
 
+    pub fn get_clock(&self) -> &TrustClock {
+        &self.endpoint.trust.clock
+    }
+
     pub fn register_metrics(&self, registry: &mut Registry) {
         let (name, help) = ("certificate_expiry_timestamp_seconds", "When the certificate expires");
         registry.register(name, help, self.expiry_seconds.clone());
@@ -211,6 +222,16 @@ impl Transport for TlsTransport {
 
     fn find_path_selector(&self) -> Option<&PathSelector> {
         Some(&self.paths)
+    }
+
+    fn find_trust_clock(&self) -> Option<&TrustClock> {
+        Some(self.get_clock())
+    }
+
+    fn check_expiry(&self) -> Result<(), ExpiredCertificate> {
+        let is_valid =
+            self.get_clock().get_unix_time().as_secs() as i64 <= self.get_expiry_seconds();
+        is_valid.then_some(()).ok_or(ExpiredCertificate)
     }
 
     fn draw_jitter_seed(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! Real clients and servers on loopback.
 
 mod cancellation;
+mod clock_steps;
 mod tunnels;
 
 use std::collections::BTreeMap;

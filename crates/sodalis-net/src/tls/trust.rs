@@ -11,11 +11,11 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
 use sodalis_base::trust::{TrustSet, TrustSource};
 use sodalis_base::{GroupId, Name, Party};
-use sodalis_host::get_unix_millis;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use webpki::{EndEntityCert, KeyUsage};
 
+use super::TrustClock;
 use crate::Caller;
 use crate::certificates::NAME_URI_PREFIX;
 
@@ -44,6 +44,7 @@ pub enum TrustError {
 pub struct TrustStore {
     authorities: watch::Sender<Authorities>,
     upload_bytes: Arc<AtomicUsize>,
+    pub(super) clock: Arc<TrustClock>,
 }
 
 /// The side of a connection that presents a certificate.
@@ -73,24 +74,33 @@ impl TrustStore {
         for (party, pem) in authorities {
             parsed.add_authority(party, pem.as_ref())?;
         }
-        Ok(Self { authorities: watch::Sender::new(parsed), upload_bytes: Arc::default() })
+        Ok(Self {
+            authorities: watch::Sender::new(parsed),
+            upload_bytes: Arc::default(),
+            clock: Arc::default(),
+        })
     }
 
     /// Follows the trust set of `consortium`. When an authority drops out, its connections close.
     ///
     /// Starts a task on the current runtime.
     pub fn follow_consortium(mut consortium: watch::Receiver<Arc<impl TrustSource>>) -> Self {
-        let mut trusted = consortium.borrow().get_trust_set(get_unix_millis());
+        let clock = Arc::new(TrustClock::default());
+        let mut trusted = consortium.borrow().get_trust_set(clock.get_unix_millis());
         let sender = watch::Sender::new(Authorities::parse_set(&trusted));
         let upload_bytes = Arc::new(AtomicUsize::new(trusted.upload_bytes));
-        let trust = Self { authorities: sender.clone(), upload_bytes: upload_bytes.clone() };
+        let trust = Self {
+            authorities: sender.clone(),
+            upload_bytes: upload_bytes.clone(),
+            clock: clock.clone(),
+        };
         tokio::spawn(async move {
             loop {
                 tokio::select! {
                     Ok(()) = consortium.changed() => {}
                     () = tokio::time::sleep(REFRESH_INTERVAL) => {}
                 }
-                let current = consortium.borrow().get_trust_set(get_unix_millis());
+                let current = consortium.borrow().get_trust_set(clock.get_unix_millis());
                 if current != trusted {
                     sender.send_replace(Authorities::parse_set(&current));
                     upload_bytes.store(current.upload_bytes, Ordering::Relaxed);
@@ -181,7 +191,7 @@ impl TrustStore {
     ) {
         let mut changes = self.authorities.subscribe();
         loop {
-            let now = UnixTime::now();
+            let now = self.clock.get_unix_time();
             let selected = self.select_certificate(certificates, role, now).ok();
             let Some((index, _)) = selected.filter(|(_, caller)| caller == owner) else { return };
             let Ok(expiry_seconds) = parse_expiry_seconds(&certificates[index]) else { return };

@@ -81,10 +81,10 @@ impl Verifier {
         certificate: &CertificateDer<'_>,
         alternatives: &[CertificateDer<'_>],
         role: Role,
-        now: UnixTime,
     ) -> Result<Party, Error> {
         let certificates = [std::slice::from_ref(certificate), alternatives].concat();
-        match self.trust.identify_certificate(&certificates, role, now) {
+        match self.trust.identify_certificate(&certificates, role, self.trust.clock.get_unix_time())
+        {
             Ok(owner) => Ok(owner.party),
             Err(TrustError::UnknownAuthority) => Err(CertificateError::UnknownIssuer.into()),
             Err(error) => Err(CertificateError::Other(OtherError(Arc::new(error))).into()),
@@ -131,9 +131,9 @@ impl ServerCertVerifier for Verifier {
         alternatives: &[CertificateDer<'_>],
         _server_name: &ServerName<'_>,
         _ocsp_response: &[u8],
-        now: UnixTime,
+        _now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.verify_certificate(certificate, alternatives, Role::Server, now)
+        self.verify_certificate(certificate, alternatives, Role::Server)
             .map(|_| ServerCertVerified::assertion())
     }
 
@@ -150,9 +150,9 @@ impl ClientCertVerifier for Verifier {
         &self,
         certificate: &CertificateDer<'_>,
         alternatives: &[CertificateDer<'_>],
-        now: UnixTime,
+        _now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        let party = self.verify_certificate(certificate, alternatives, Role::Client, now)?;
+        let party = self.verify_certificate(certificate, alternatives, Role::Client)?;
         if matches!(self.own_party, Party::Member(_)) && party != self.own_party {
             let error = TrustError::OtherParty { party, expected: self.own_party.clone() };
             return Err(CertificateError::Other(OtherError(Arc::new(error))).into());
