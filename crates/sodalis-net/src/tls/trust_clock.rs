@@ -28,6 +28,9 @@ pub struct TrustClock {
 struct ClockState {
     /// The wall clock at the start, or when two groups last agreed with it.
     accepted_millis: u64,
+    /// Whether a peer's certificate had expired by `accepted_millis` before two groups confirmed it.
+    /// A start with a clock that is ahead can so prevent the reports that would refute it.
+    is_disputed: bool,
     samples: PerGroup<Option<Sample>>,
 }
 
@@ -50,9 +53,12 @@ impl ClockState {
                 .map_or(u64::MAX, |sample| sample.remote_millis)
         });
         if reports.iter().filter(|millis| is_within_tolerance(**millis, wall_millis)).count() >= 2 {
-            self.accepted_millis = wall_millis;
+            (self.accepted_millis, self.is_disputed) = (wall_millis, false);
         }
         reports.sort_unstable();
+        if self.is_disputed && reports[1] == u64::MAX {
+            return wall_millis;
+        }
         reports[1]
             .clamp(self.accepted_millis.min(wall_millis), self.accepted_millis.max(wall_millis))
     }
@@ -60,7 +66,11 @@ impl ClockState {
 
 impl Default for TrustClock {
     fn default() -> Self {
-        let state = ClockState { accepted_millis: get_unix_millis(), samples: PerGroup::default() };
+        let state = ClockState {
+            accepted_millis: get_unix_millis(),
+            is_disputed: false,
+            samples: PerGroup::default(),
+        };
         Self { origin: Instant::now(), state: Mutex::new(state) }
     }
 }
@@ -93,6 +103,15 @@ impl TrustClock {
                 state.samples[group] = Some(Sample { remote_millis, wall_millis });
             }
         }
+    }
+
+    /// Records that a peer's certificate has expired by [`Self::get_unix_time`].
+    pub(super) fn record_peer_expiry(&self) {
+        let (wall_millis, _) = self.read_clocks();
+        let mut state = self.state.lock();
+        state.is_disputed |= is_within_tolerance(state.accepted_millis, wall_millis);
+        // Clears the flag if two groups agree with the wall clock.
+        state.select_millis(wall_millis);
     }
 
     /// Returns once the wall clock has made a step that two groups have not confirmed.
@@ -173,6 +192,26 @@ mod tests {
         assert_eq!(clock.get_offset_days(), 0);
         clock.report_offset(&gateway, -800);
         assert_eq!(clock.get_offset_days(), -800);
+    }
+
+    #[test]
+    fn expired_peer_disputes_only_an_unconfirmed_time_from_before_the_step() {
+        for (report_count, is_before_step, expected_days) in
+            [(0, true, 0), (1, true, 0), (2, true, 30), (0, false, 30)]
+        {
+            let clock = TrustClock::default();
+            for group in &GroupId::ALL[..report_count] {
+                clock.report_offset(&Party::Group(*group), 0);
+            }
+            if is_before_step {
+                clock.record_peer_expiry();
+            }
+            // A real step outdates them.
+            clock.state.lock().samples = PerGroup::default();
+            clock.simulate_step(-30);
+            clock.record_peer_expiry();
+            assert_eq!(clock.get_offset_days(), expected_days, "{report_count}, {is_before_step}");
+        }
     }
 
     #[test]
