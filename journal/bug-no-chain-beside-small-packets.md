@@ -8,5 +8,5 @@
 - **Failed attempt:** to do that only for a forwarder that has answered, and whose handshake stalls. Most forwarders had no connection yet, and 2 of 3 runs were still late.
   To do it in every first search opened needless tunnels in a plain partition, which a test of the paths showed.
 - **Cost:** up to one more probe and search for each first search.
-- **Open:** 1 of 4 runs still had a result at 6.1 s. Its cause was not traced.
+- **Open:** 1 of 7 runs still had a result at 6.1 s. Its cause was not traced.
 - **Test:** `call_passes_a_second_forwarder_that_no_other_call_has_needed` in `sodalis-net`.

@@ -9,4 +9,6 @@
 - **Cost:** after a suspension or a forward step of its wall clock by 10 ms, a node sends a few more probes, and those requests wait for one round trip within the group.
 - **Open:** if the wall clock stops too, nothing local shows the pause. Only a probe of the voters for each gateway's poll would, which was not tried: it would triple the calls for a status.
   `node_whose_clocks_both_stop_reports_the_right_time` shows it.
+- **Open, seen once:** with a hung voter and a step of 30 ms in all three groups, 0.45 s before a close, one of four trials left two members partial and withheld the epoch. None of three did before this fix.
+  By reading, a node can refuse a status until the hung voter's probe fails, for 2.6 to 4.6 s. The fix stays, because the old bug needed fewer faults.
 - **Tests:** `node_tells_a_suspension_from_a_step_of_its_wall_clock_before_it_reports_the_time` and `reproductions/core/suspended-nodes-step-gateway-clocks.py`.
