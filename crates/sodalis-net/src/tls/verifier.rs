@@ -20,7 +20,7 @@ use super::{TrustError, TrustStore};
 use crate::paths::PROBE_PADDING_LENGTH;
 
 /// The version of the framing in [`super::frame`], negotiated by ALPN.
-pub const PROTOCOL_NAME: &[u8] = b"sodalis/3";
+pub const PROTOCOL_NAME: &[u8] = b"sodalis/4";
 /// An ALPN name has at most 255 bytes.
 const PADDING_NAME_COUNT: usize = PROBE_PADDING_LENGTH.div_ceil(255);
 
