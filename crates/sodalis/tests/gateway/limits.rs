@@ -3,6 +3,8 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use sodalis_net::http::MAX_CONNECTION_COUNT;
+
 use crate::support::*;
 
 /// Requests `path`, and reads only the status code.
@@ -20,6 +22,12 @@ fn streams_beyond_the_limit_are_refused_while_other_requests_are_served() {
     let gateway = TestGateway::start_gateway("");
     let clients = Vec::from_iter((0..385).map(|_| open_stalled_client(&gateway, "/v1/stream")));
     assert_eq!(clients.iter().position(|client| client.0 == 503), Some(384));
+    // An EventSource client reconnects only after status 200.
+    for path in ["/v1/stream", "/v1/events/stream"] {
+        let response = gateway.send_with_token(path, &[("Accept", "text/event-stream")]);
+        assert_eq!(response.status(), 200);
+        assert_contains(&response.into_body().read_to_string().unwrap(), "retry: 5000\n");
+    }
     gateway.publish_sources(create_scanners(5000));
     assert_eq!(gateway.list_blocked().len(), 5000);
     drop(clients);
@@ -43,15 +51,43 @@ fn stalled_downloads_share_one_buffer_and_distinct_ones_are_bounded() {
         Vec::from_iter((0..25).map(open_distinct).take_while(|client| client.0 == 200));
     assert!(distinct_clients.len() < 25);
     assert_eq!(gateway.fetch_response("/metrics").0, 200);
+
+    // A result is served while stalled clients hold all but 1 MB of the budget.
+    let open_small = |index| {
+        open_stalled_client(&gateway, &format!("/v1/blocklist?max_entries={}", 4000 + index))
+    };
+    let _small_clients = Vec::from_iter((1..99).map(open_small).take_while(|it| it.0 == 200));
+    assert_contains(&gateway.fetch_text("/v1/epochs/latest/sources.csv"), "11.0.0.1/32");
+    assert_eq!(open_stalled_client(&gateway, "/v1/epochs/latest").0, 200);
+    assert_eq!(open_distinct(98).0, 503, "the result waited until stalled clients timed out");
     drop(distinct_clients);
     wait_until("the budget has room", || (open_distinct(99).0 == 200).then_some(()));
 }
 
 #[test]
+fn idle_connections_make_room_for_a_new_client_and_streams_stay_open() {
+    sodalis_net::raise_descriptor_limit().unwrap();
+    let gateway = TestGateway::start_gateway("");
+    let stream = gateway.send_with_token("/v1/stream?limit=1", &[]);
+    let mut clients =
+        Vec::from_iter((0..MAX_CONNECTION_COUNT).map(|_| open_stalled_client(&gateway, "/healthz")));
+    // The server has closed only the connection that was idle for the longest time.
+    clients[0].1.read_to_end(&mut Vec::new()).unwrap();
+    let (socket, mut text) = (&mut clients[1].1, String::new());
+    write!(socket, "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n").unwrap();
+    socket.read_to_string(&mut text).unwrap();
+    assert_contains(&text, "HTTP/1.1 200");
+    gateway.publish_sources(create_scanners(1));
+    assert_contains(&stream.into_body().read_to_string().unwrap(), "11.0.0.1/32");
+}
+
+/// Under `SCHED_IDLE` they would get under 1% of a saturated core.
+#[test]
 #[cfg(target_os = "linux")]
-fn api_threads_and_output_commands_have_the_idle_policy() {
-    const SCHED_IDLE: &str = "5";
-    let get_policy = |stat: &str| stat.split(' ').nth(40).unwrap().to_owned();
+fn api_threads_and_output_commands_have_a_low_priority_that_cannot_starve() {
+    // The niceness, and `SCHED_BATCH`.
+    const EXPECTED: [&str; 2] = ["10", "3"];
+    let get_priority = |stat: &str| [18, 40].map(|i| stat.split(' ').nth(i).unwrap().to_owned());
     let command = "['sh', '-c', 'cat /proc/self/stat; false']";
     let gateway = TestGateway::start_gateway(&format!(
         "blocklist.outputs = [{{ format = 'bird', path = 'list', command = {command} }}]"
@@ -61,11 +97,9 @@ fn api_threads_and_output_commands_have_the_idle_policy() {
             .as_str()
             .map(str::to_owned)
     });
-    assert_eq!(get_policy(error.rsplit(": ").next().unwrap()), SCHED_IDLE);
+    assert_eq!(get_priority(error.rsplit(": ").next().unwrap()), EXPECTED);
     let threads = std::fs::read_dir("/proc/self/task").unwrap();
-    let stats =
+    let mut stats =
         threads.filter_map(|thread| std::fs::read_to_string(thread.ok()?.path().join("stat")).ok());
-    assert!(
-        stats.filter(|stat| stat.contains(" (api) ")).any(|stat| get_policy(&stat) == SCHED_IDLE)
-    );
+    assert!(stats.any(|stat| stat.contains(" (api) ") && get_priority(&stat) == EXPECTED));
 }

@@ -26,3 +26,4 @@ mod restarts;
 mod results;
 mod stored_formats;
 mod support;
+mod webhook_retries;

@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 use sodalis_gateway::GatewayConfig;
@@ -176,4 +177,73 @@ fn labelled_counters_start_at_zero() {
     let metrics = TestGateway::start_gateway("").fetch_text("/metrics");
     assert_contains(&metrics, "sodalis_gateway_results_total{status=\"failed\"} 0\n");
     assert_contains(&metrics, "sodalis_gateway_submissions_total{state=\"refused\"} 0\n");
+}
+
+#[test]
+fn token_is_accepted_as_a_basic_password_for_reading_only() {
+    let gateway = TestGateway::start_gateway("api_token_file = 'token'");
+    gateway.publish_sources(create_scanners(1));
+    // They encode `firewall:` followed by the token, and by `wrong`.
+    let [valid, invalid] =
+        ["Basic ZmlyZXdhbGw6dG9rZW4tZm9yLXRlc3RzLTAxMjM0NTY3ODk=", "Basic ZmlyZXdhbGw6d3Jvbmc="];
+    let path = "/v1/blocklist?format=text";
+    assert_eq!(gateway.send_request(path, &[("Authorization", valid)]).status(), 200);
+    for credentials in [invalid, "Basic !", "Basic"] {
+        let response = gateway.send_request(path, &[("Authorization", credentials)]);
+        assert_eq!(response.status(), 401);
+        assert_contains(response.headers()["www-authenticate"].to_str().unwrap(), "Basic realm=");
+    }
+    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+    let removal = agent.delete(format!("{}/v1/allowlist/11.0.0.1", gateway.url));
+    let result = removal.header("Authorization", valid).call();
+    assert!(matches!(result, Err(ureq::Error::StatusCode(401))), "{result:?}");
+}
+
+#[test]
+fn parameter_that_a_path_does_not_support_is_refused_by_name() {
+    let gateway = TestGateway::start_gateway("");
+    let epoch = gateway.publish_sources(create_scanners(1));
+    let paths = format!(
+        "status epochs epochs/latest epochs/latest/sources epochs/latest/sources.csv stream events \
+         events/stream submissions/{epoch} alarms blocklist blocklist/entries allowlist \
+         explain/11.0.0.1 history/11.0.0.1 misp/manifest.json"
+    );
+    for path in paths.split_whitespace() {
+        let (status, body) = gateway.fetch_response(&format!("/v1/{path}?snice=2027-01-15"));
+        assert!(status == 400 && body.contains("snice"), "/v1/{path} answered {status}");
+    }
+    assert_eq!(gateway.fetch_response("/v1/history/11.0.0.1?since=2027-01-15").0, 400);
+}
+
+#[test]
+fn event_stream_waits_with_status_200_while_the_groups_are_unreachable_after_a_restart() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.publish_sources(create_scanners(1));
+    let gateway = gateway.restart_after_change("", Groups::Silent, |_| {});
+    let response = gateway.send_with_token("/v1/events/stream?since=2027-01-15T08:00:15Z", &[]);
+    assert_eq!(response.status(), 200);
+    assert_eq!(response.headers()["content-type"], "text/event-stream");
+}
+
+#[test]
+fn command_whose_output_is_closed_or_full_ends_without_a_panic() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.publish_sources(create_scanners(1));
+    let config = format!("--config={}", gateway.get_path("gateway.toml").display());
+    let run_command = |arguments: &[&str], stdout: Stdio| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_sodalis"));
+        let output = command.args(arguments).stdout(stdout).output().unwrap();
+        (output.status.code(), String::from_utf8(output.stderr).unwrap())
+    };
+    for arguments in [
+        &["explain", "11.0.0.1", &config][..],
+        &["allowlist", "add", "11.0.0.9", "--reason=audit", &config],
+        &["completions", "bash"],
+    ] {
+        let closed_pipe = std::io::pipe().unwrap().1;
+        assert_eq!(run_command(arguments, closed_pipe.into()), (Some(141), String::new()));
+        let full_device = std::fs::File::options().write(true).open("/dev/full").unwrap();
+        let (exit_code, error) = run_command(arguments, full_device.into());
+        assert!(exit_code == Some(1) && error.starts_with("error: cannot write"), "{error}");
+    }
 }
