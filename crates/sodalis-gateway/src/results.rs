@@ -141,7 +141,10 @@ impl Gateway {
         Ok(content.map_err(LedgerError::from)?)
     }
 
-    async fn wait_for_stored_body(&self, entry: &Entry) -> Result<Option<Bytes>, ResultError> {
+    pub(super) async fn wait_for_stored_body(
+        &self,
+        entry: &Entry,
+    ) -> Result<Option<Bytes>, ResultError> {
         let mut body = None;
         if let Some(id) = BodyId::from_entry(entry) {
             let received = timeout(BODY_TIMEOUT, self.ledger.wait_for_stored_body(id)).await;

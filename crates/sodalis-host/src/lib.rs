@@ -3,12 +3,12 @@
 //! Server code reaches the operating system only through [`Host`], `sodalis-net` and
 //! `tokio::time`. That makes a whole cluster runnable, deterministically, in one thread.
 
+mod background_thread;
 mod checked_file;
 mod config_file;
 mod cpu_share;
 mod disk;
 mod duration;
-mod idle_thread;
 mod json_file;
 mod list_file;
 mod private_file;
@@ -23,6 +23,7 @@ use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
+pub use background_thread::run_at_low_priority;
 pub use config_file::{parse_file, parse_private_file, read_toml_file, resolve_paths};
 pub use cpu_share::{CPU_MEASUREMENT_TIMEOUT_FACTOR, CpuTicks, read_process_cpu_time};
 pub use disk::{
@@ -30,7 +31,6 @@ pub use disk::{
     lock_directory, write_durably,
 };
 pub use duration::parse_duration;
-pub use idle_thread::run_at_idle_priority;
 pub use json_file::{decode_json_file, read_json_file, write_json_file};
 pub use list_file::{read_list_file, read_settings_file, split_list};
 pub use private_file::{IfExists, write_private_file};

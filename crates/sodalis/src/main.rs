@@ -7,12 +7,14 @@ mod commands;
 mod gateway_client;
 mod result_file;
 
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::Parser;
+use nix::errno::Errno;
 use nix::sys::resource::{Resource, setrlimit};
+use nix::sys::signal::Signal;
 use tracing_subscriber::EnvFilter;
 
 /// Publishes the sources that scan or flood several members, from their secret-shared reports.
@@ -28,9 +30,22 @@ struct CommandLine {
 fn abort_on_panic() {
     let print_message = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {
+        exit_on_print_failure(information.payload_as_str().unwrap_or_default());
         print_message(information);
         std::process::abort();
     }));
+}
+
+/// Exits if `panic_message` is that of a `println!` or `eprintln!` that could not write. After a
+/// closed pipe it exits silently, with the status that a shell reports for `SIGPIPE`. The signal
+/// itself stays ignored, because a write to a closed socket raises it too.
+fn exit_on_print_failure(panic_message: &str) {
+    let Some(cause) = panic_message.strip_prefix("failed printing to ") else { return };
+    if cause.ends_with(&std::io::Error::from(Errno::EPIPE).to_string()) {
+        std::process::exit(128 + Signal::SIGPIPE as i32);
+    }
+    let _ = writeln!(std::io::stderr(), "error: cannot write to {cause}");
+    std::process::exit(1);
 }
 
 fn main() -> ExitCode {

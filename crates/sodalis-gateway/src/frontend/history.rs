@@ -16,7 +16,7 @@ use crate::Gateway;
 use crate::metrics::add_metric;
 use crate::results::EntryCursor;
 
-/// A report is read this fraction of an epoch after its close. Even at idle priority, that would
+/// A report is read this fraction of an epoch after its close. Even at a low priority, that would
 /// take the sketch's caches, its written pages, and half of a core with two hardware threads.
 const REPORT_DELAY_DIVISOR: u32 = 16;
 

@@ -1,5 +1,5 @@
 //! What the gateway derives from results for the member's operators: the blocklist, events, address
-//! history and statistics. It all runs at idle priority, and off the compute threads.
+//! history and statistics. It all runs at a low priority, and off the compute threads.
 
 mod events;
 mod history;
@@ -109,7 +109,7 @@ impl Frontend {
                 Some(never) = async { join_all(webhooks).await.pop() } => never,
             }
         };
-        sodalis_host::run_at_idle_priority("frontend", thread_count, run_all).await
+        sodalis_host::run_at_low_priority("frontend", thread_count, run_all).await
     }
 
     /// Returns the first epoch of the ledger whose sources can still be listed.

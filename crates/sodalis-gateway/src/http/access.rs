@@ -10,6 +10,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use rand::distr::{Alphanumeric, SampleString};
 use sodalis_host::{Disk, write_durably};
 use subtle::ConstantTimeEq;
@@ -85,15 +86,26 @@ impl ApiToken {
         format!("Bearer {}", self.0.as_str())
     }
 
-    /// Accepts a bearer token, or the header that CrowdSec bouncers send.
-    fn is_presented_in(&self, headers: &HeaderMap) -> bool {
-        let get_header = |name: &str| headers.get(name)?.to_str().ok();
-        let bearer = get_header("authorization")
-            .and_then(|value| value.split_once(' '))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-        let presented = bearer.map(|(_, token)| token).or_else(|| get_header("x-api-key"));
-        presented.is_some_and(|token| token.trim().as_bytes().ct_eq(self.0.as_bytes()).into())
+    fn matches_secret(&self, secret: &[u8]) -> bool {
+        secret.trim_ascii().ct_eq(self.0.as_bytes()).into()
     }
+}
+
+/// Returns the request's bearer token, or else the header that CrowdSec bouncers send, or else its
+/// Basic password. That comes last, because it may be meant for a reverse proxy.
+fn find_secret(request: &Request) -> Option<Vec<u8>> {
+    let get_header = |name: &str| request.headers().get(name)?.to_str().ok();
+    let get_credentials = |expected_scheme: &str| {
+        let (scheme, credentials) = get_header("authorization")?.split_once(' ')?;
+        scheme.eq_ignore_ascii_case(expected_scheme).then_some(credentials)
+    };
+    if let Some(token) = get_credentials("bearer").or_else(|| get_header("x-api-key")) {
+        return Some(token.into());
+    }
+    // A browser adds its cached Basic credentials to the requests of other web sites too.
+    let credentials = get_credentials("basic").filter(|_| request.method().is_safe())?;
+    let user_and_password = BASE64_STANDARD.decode(credentials.trim()).ok()?;
+    user_and_password.splitn(2, |&byte| byte == b':').nth(1).map(Vec::from)
 }
 
 /// Requires a token. Without any, the server is on loopback, and requires a loopback `Host`: a web
@@ -103,20 +115,27 @@ pub async fn check_access(
     request: Request,
     next: Next,
 ) -> Response {
+    let secret = find_secret(&request).unwrap_or_default();
     match tokens {
         _ if request.uri().path() == "/healthz" => next.run(request).await,
-        Some(tokens) if tokens.read_only.is_presented_in(request.headers()) => {
+        Some(tokens) if tokens.read_only.matches_secret(&secret) => {
             if request.method().is_safe() {
                 return next.run(request).await;
             }
             let cause = "this token is read-only; changes need the one in api_token_file";
             ApiError(StatusCode::FORBIDDEN, cause.to_owned()).into_response()
         }
-        Some(tokens) if !tokens.full.is_presented_in(request.headers()) => {
+        Some(tokens) if !tokens.full.matches_secret(&secret) => {
             let cause = "send 'Authorization: Bearer TOKEN'; the token is in api_token_file, by \
                          default api-token in data_directory";
             let error = ApiError(StatusCode::UNAUTHORIZED, cause.to_owned());
-            ([(header::WWW_AUTHENTICATE, "Bearer")], error).into_response()
+            // Some firewalls send Basic credentials only after that challenge. On the dashboard's
+            // paths, it would make the browser ask for a password.
+            let challenge = match request.uri().path() {
+                "/v1/blocklist" => r#"Basic realm="sodalis", Bearer"#,
+                _ => "Bearer",
+            };
+            ([(header::WWW_AUTHENTICATE, challenge)], error).into_response()
         }
         None if !has_loopback_host(request.headers()) => {
             let cause = "without a token, Host must be localhost or a loopback address";

@@ -15,14 +15,14 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::error::{ApiError, ApiResult};
 
-/// Holds two decoded results of 1.1M sources, and three blocklists in JSON.
+/// Holds 18 different blocklists of 50,000 entries in JSON. Results have a limit of their own.
 const BUDGET_BYTES: usize = 256 << 20;
 /// Smaller values are bounded by [`MAX_CONNECTION_COUNT`] instead, so they are never refused.
 const MAX_UNCHARGED_BYTES: usize = 64 << 10;
 /// The limit of axum's extractors.
 const MAX_REQUEST_BODY_BYTES: usize = 2 << 20;
 /// Leaves connections for requests that end.
-const MAX_STREAM_COUNT: usize = MAX_CONNECTION_COUNT * 3 / 4;
+const MAX_STREAM_COUNT: usize = MAX_CONNECTION_COUNT / 2;
 
 #[derive(Clone)]
 pub struct Budget {

@@ -1,31 +1,24 @@
 //! `/v1/epochs` and `/v1/stream`.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
-use serde::{Deserialize, Serialize};
-use sodalis_net::http::STALL_TIMEOUT;
+use serde::Deserialize;
 use sodalis_protocol::Epoch;
-use sodalis_protocol::ledger::{Entry, EpochResult};
-use sodalis_sketch::Findings;
-use tokio::time::{Instant, sleep, timeout};
+use sodalis_protocol::ledger::Entry;
+use tokio::time::{Instant, timeout};
 
 use super::Api;
 use super::blocklist::LOAD_TIMEOUT;
-use super::budget::{Charged, SharedValues};
+use super::documents::{Document, DocumentFormat};
 use super::error::{ApiError, ApiResult};
 use super::streaming::{
     BodySender, JSON_LINES, SERVER_SENT_EVENTS, parse_last_event_id, stream_response,
 };
 use crate::results::EntryCursor;
 use crate::{EpochSummary, Gateway};
-
-const BUDGET_RETRY_DELAY: Duration = Duration::from_secs(1);
-
-pub type SharedResults = SharedValues<Epoch, Arc<EpochResult>>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,104 +36,45 @@ pub struct RangeQuery {
     summary: bool,
 }
 
-enum Document {
-    Full {
-        /// The JSON of `result`, with its two long lists empty.
-        skeleton: String,
-        result: Arc<Charged<Arc<EpochResult>>>,
-    },
+enum ResultView {
+    Full(Arc<Document>),
     Summary(EpochSummary),
 }
 
 impl Api {
-    /// Returns the result of `entry` for a response to hold. If the budget is used up, it waits for
-    /// as long as stalled clients can hold it.
-    pub async fn hold_result(&self, entry: &Entry) -> ApiResult<Arc<Charged<Arc<EpochResult>>>> {
-        let deadline = Instant::now() + STALL_TIMEOUT;
-        loop {
-            if let Some(result) = self.results.find_value(&entry.epoch) {
-                return Ok(result);
-            }
-            let result = self.frontend.gateway.load_result(entry).await?;
-            let charged = self.results.find_or_create(entry.epoch, || {
-                let host_bytes = result.sources.iter().map(|source| size_of_val(&*source.hosts));
-                let byte_count = size_of_val(&*result.sources)
-                    + size_of_val(&*result.intermediate_prefixes)
-                    + host_bytes.sum::<usize>();
-                self.budget.charge_value(result, byte_count)
-            });
-            if charged.is_ok() || Instant::now() > deadline {
-                return charged;
-            }
-            sleep(BUDGET_RETRY_DELAY).await;
-        }
-    }
-
     /// Returns `None` if the findings are no longer retained, which readers skip like such an entry.
-    async fn find_document(&self, entry: &Entry, is_summary: bool) -> ApiResult<Option<Document>> {
-        match self.load_document(entry, is_summary).await {
+    async fn find_view(&self, entry: &Entry, is_summary: bool) -> ApiResult<Option<ResultView>> {
+        match self.load_view(entry, is_summary).await {
             Err(ApiError(StatusCode::NOT_FOUND, _)) => Ok(None),
             result => result.map(Some),
         }
     }
 
-    async fn load_document(&self, entry: &Entry, is_summary: bool) -> ApiResult<Document> {
-        let gateway = &self.frontend.gateway;
-        if is_summary {
-            return Ok(Document::Summary(gateway.load_summary(entry).await?));
-        }
-        let result = self.hold_result(entry).await?;
-        let skeleton = serde_json::to_string(&EpochResult {
-            activity: result.value.activity.clone(),
-            truncated: result.value.truncated,
-            invalid_shards: result.value.invalid_shards.clone(),
-            ..EpochResult::new(entry, Findings::default(), &gateway.get_consortium())
-        });
-        Ok(Document::Full { skeleton: skeleton.map_err(ApiError::from_unavailability)?, result })
+    async fn load_view(&self, entry: &Entry, is_summary: bool) -> ApiResult<ResultView> {
+        Ok(match is_summary {
+            true => ResultView::Summary(self.frontend.gateway.load_summary(entry).await?),
+            false => ResultView::Full(self.load_document(entry, DocumentFormat::Json).await?),
+        })
     }
 }
 
-impl Document {
-    /// Sends `prefix`, the document on one line, and `suffix`.
+impl ResultView {
+    /// Sends `prefix`, the JSON on one line, and `suffix`.
     async fn send_to_body(
         self,
         body: &BodySender,
         prefix: &str,
         suffix: &str,
     ) -> anyhow::Result<()> {
-        let tail = match self {
-            Self::Summary(summary) => format!("{prefix}{}", serde_json::to_string(&summary)?),
-            Self::Full { skeleton, result } => {
-                let (text, result) = (format!("{prefix}{skeleton}"), &result.value);
-                let text = send_through_list(body, text, "sources", &result.sources).await?;
-                send_through_list(
-                    body,
-                    text,
-                    "intermediate_prefixes",
-                    &result.intermediate_prefixes,
-                )
-                .await?
+        match self {
+            Self::Full(document) => document.send_to_body(body, prefix, suffix).await?,
+            Self::Summary(summary) => {
+                let json = serde_json::to_string(&summary)?;
+                body.send_bytes(format!("{prefix}{json}{suffix}")).await?;
             }
-        };
-        Ok(body.send_bytes(tail + suffix).await?)
+        }
+        Ok(())
     }
-}
-
-/// Sends the JSON `text` up to its empty list `field`, then `items`. Returns the unsent text.
-async fn send_through_list<T: Serialize + Sync>(
-    body: &BodySender,
-    mut text: String,
-    field: &str,
-    items: &[T],
-) -> std::io::Result<String> {
-    let start = format!("\"{field}\":[");
-    let rest = text.split_off(text.find(&start).expect("a field of EpochResult") + start.len());
-    body.send_bytes(text).await?;
-    let write_item = |chunk: &mut Vec<u8>, index| {
-        chunk.extend((index > 0).then_some(b','));
-        Ok(serde_json::to_writer(chunk, &items[index])?)
-    };
-    body.send_items(0..items.len(), write_item).await.map(|()| rest)
 }
 
 /// Returns the entry that a path segment names: an epoch number or `latest`.
@@ -171,9 +105,9 @@ pub async fn get_epoch(
     Query(query): Query<EpochQuery>,
 ) -> ApiResult<Response> {
     let entry = find_entry(&api.frontend.gateway, &selector).await?;
-    let document = api.load_document(&entry, query.summary).await?;
+    let view = api.load_view(&entry, query.summary).await?;
     Ok(stream_response("application/json", |body| async move {
-        document.send_to_body(&body, "", "\n").await
+        view.send_to_body(&body, "", "\n").await
     }))
 }
 
@@ -198,8 +132,8 @@ pub async fn list_epochs(
             let Some(entry) = cursor.read_next().await? else {
                 return api.frontend.gateway.check_catch_up().map_err(anyhow::Error::msg);
             };
-            if let Some(document) = api.find_document(&entry, query.summary).await? {
-                document.send_to_body(&body, "", "\n").await?;
+            if let Some(view) = api.find_view(&entry, query.summary).await? {
+                view.send_to_body(&body, "", "\n").await?;
                 remaining_count -= 1;
             }
         }
@@ -232,13 +166,13 @@ pub async fn stream_epochs(
         };
         let mut cursor = EntryCursor::new(gateway.get_ledger(), first_epoch);
         for _ in 0..query.limit.unwrap_or(usize::MAX) {
-            let (entry, document) = loop {
+            let (entry, view) = loop {
                 let entry = body.keep_alive_until(cursor.wait_for_next()).await?;
-                if let Some(document) = api.find_document(&entry, query.summary).await? {
-                    break (entry, document);
+                if let Some(view) = api.find_view(&entry, query.summary).await? {
+                    break (entry, view);
                 }
             };
-            document.send_to_body(&body, &format!("id: {}\ndata: ", entry.epoch), "\n\n").await?;
+            view.send_to_body(&body, &format!("id: {}\ndata: ", entry.epoch), "\n\n").await?;
         }
         Ok(())
     }))

@@ -7,7 +7,7 @@ use sodalis_ledger::LedgerError;
 
 use crate::results::ResultError;
 
-const RETRY_AFTER_SECONDS: u32 = 5;
+pub const RETRY_AFTER_SECONDS: u32 = 5;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{1}")]

@@ -19,7 +19,7 @@ use crate::Frontend;
 use crate::clock::convert_to_timestamp;
 use crate::frontend::{EventFeed, EventHeader};
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EventQuery {
     after: Option<EventId>,
@@ -132,8 +132,21 @@ pub async fn stream_events(
 ) -> ApiResult<Response> {
     let query = EventQuery { after: parse_last_event_id(&headers)?.or(query.after), ..query };
     let permit = api.budget.admit_stream()?;
-    let mut reader = EventReader::open_at_query(&api.frontend, query).await?;
+    let reader = match EventReader::open_at_query(&api.frontend, query.clone()).await {
+        Err(ApiError(StatusCode::SERVICE_UNAVAILABLE, _)) if !api.frontend.events.is_current() => {
+            None
+        }
+        result => Some(result?),
+    };
     Ok(stream_response(SERVER_SENT_EVENTS, |body| async move {
+        let mut reader = match reader {
+            Some(reader) => reader,
+            // If the position turns out to be lost, the stream ends, and the reconnection gets 410.
+            None => {
+                body.keep_alive_until(api.frontend.events.wait_until_current()).await?;
+                EventReader::open_at_query(&api.frontend, query).await?
+            }
+        };
         let (_permit, mut appends) = (permit, reader.feed.watch_last_id());
         loop {
             let mut chunk = Vec::new();

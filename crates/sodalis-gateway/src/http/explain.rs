@@ -200,7 +200,7 @@ async fn collect_own_evidence(frontend: &Frontend, address: IpAddr) -> OwnEviden
         estimated_packets: source.estimated_packets,
     });
     let votes = votes.collect();
-    // An idle-priority thread that held the detector's lock could delay the close.
+    // A low-priority thread that held the detector's lock could delay the close.
     let intake = frontend.intake.clone();
     let count_probes = async move { intake.count_window_probes(address).await };
     let window_probe_count = frontend.gateway.host.get_compute_runtime().spawn(count_probes).await;

@@ -1,7 +1,7 @@
 //! The HTTP API and dashboard for the member's own operators. `openapi.yaml` describes the API.
 //!
-//! One idle-priority thread serves all clients, so they cannot delay a submission. The limits of
-//! [`accept_connections`] and `budget` bound their memory.
+//! One low-priority thread serves all clients, so that a submission takes precedence. The limits of
+//! [`accept_connections`], `budget` and `documents` bound their memory.
 
 mod access;
 mod assets;
@@ -9,6 +9,7 @@ mod blocklist;
 mod bouncers;
 mod budget;
 mod collectors;
+mod documents;
 mod epochs;
 mod error;
 mod events;
@@ -24,9 +25,9 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::FromRef;
 use axum::http::header;
-use axum::middleware::{from_fn_with_state, map_response, map_response_with_state};
+use axum::middleware::{from_fn_with_state, map_request, map_response, map_response_with_state};
 use axum::response::Response;
-use axum::routing::{delete, get};
+use axum::routing::{MethodRouter, delete, get};
 use sodalis_net::http::accept_connections;
 use tokio::net::TcpListener;
 
@@ -44,7 +45,7 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 3;
 struct Api {
     frontend: Arc<Frontend>,
     budget: budget::Budget,
-    results: Arc<epochs::SharedResults>,
+    documents: Arc<documents::DocumentCache>,
     renderings: Arc<blocklist::SharedRenderings>,
     bouncers: Arc<tokio::sync::Mutex<bouncers::Bouncers>>,
     /// Admits one address lookup at a time, because each may read many results.
@@ -73,24 +74,29 @@ pub async fn serve_api(
     let api = Api {
         frontend,
         budget: Default::default(),
-        results: Default::default(),
+        documents: Default::default(),
         renderings: Default::default(),
         bouncers: Default::default(),
         lookup_lock: Default::default(),
     };
     let forbid_caching =
         async |response: Response| ([(header::CACHE_CONTROL, "no-store")], response);
+    let without_parameters =
+        |methods: MethodRouter<Api>| methods.route_layer(map_request(search::refuse_parameters));
+    let as_event_stream = |methods: MethodRouter<Api>| {
+        methods.route_layer(map_response(streaming::request_reconnection))
+    };
     let router = Router::new()
-        .route("/v1/status", get(status::get_status))
+        .route("/v1/status", without_parameters(get(status::get_status)))
         .route("/v1/epochs", get(epochs::list_epochs))
         .route("/v1/epochs/{epoch}", get(epochs::get_epoch))
         .route("/v1/epochs/{epoch}/sources", get(sources::search_sources))
         .route("/v1/epochs/{epoch}/sources.csv", get(sources::export_sources))
-        .route("/v1/stream", get(epochs::stream_epochs))
+        .route("/v1/stream", as_event_stream(get(epochs::stream_epochs)))
         .route("/v1/events", get(events::list_events))
-        .route("/v1/events/stream", get(events::stream_events))
-        .route("/v1/submissions/{epoch}", get(submissions::get_submission))
-        .route("/v1/alarms", get(submissions::list_alarms))
+        .route("/v1/events/stream", as_event_stream(get(events::stream_events)))
+        .route("/v1/submissions/{epoch}", without_parameters(get(submissions::get_submission)))
+        .route("/v1/alarms", without_parameters(get(submissions::list_alarms)))
         .route("/v1/blocklist/entries", get(blocklist::search_entries))
         .route("/v1/decisions", get(bouncers::list_decisions))
         .route(
@@ -98,16 +104,20 @@ pub async fn serve_api(
             get(blocklist::list_allowlist)
                 .post(blocklist::add_to_allowlist)
                 .patch(blocklist::extend_allowlist)
-                .route_layer(from_fn_with_state(api.budget.clone(), budget::charge_request)),
+                .route_layer(from_fn_with_state(api.budget.clone(), budget::charge_request))
+                .route_layer(map_request(search::refuse_parameters)),
         )
-        .route("/v1/allowlist/{*prefix}", delete(blocklist::remove_from_allowlist))
-        .route("/v1/collectors/{name}", delete(collectors::remove_collector))
+        .route(
+            "/v1/allowlist/{*prefix}",
+            without_parameters(delete(blocklist::remove_from_allowlist)),
+        )
+        .route("/v1/collectors/{name}", without_parameters(delete(collectors::remove_collector)))
         .route("/v1/explain/{*prefix}", get(explain::explain_prefix))
-        .route("/v1/history/{*prefix}", get(explain::get_history))
+        .route("/v1/history/{*prefix}", without_parameters(get(explain::get_history)))
         .layer(map_response_with_state(api.budget.clone(), budget::charge_response))
         // These handlers charge their responses themselves.
         .route("/v1/blocklist", get(blocklist::get_blocklist))
-        .route("/v1/misp/{file_name}", get(blocklist::get_misp_file))
+        .route("/v1/misp/{file_name}", without_parameters(get(blocklist::get_misp_file)))
         .route("/v1/decisions/stream", get(bouncers::stream_decisions))
         .with_state(api)
         .merge(monitoring)

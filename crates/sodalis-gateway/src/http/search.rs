@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::net::IpAddr;
 
-use axum::extract::FromRequestParts;
+use axum::extract::{FromRequestParts, Request};
 use axum::http::request::Parts;
 use ipnet::IpNet;
 use serde::de::{DeserializeOwned, Error};
@@ -80,6 +80,15 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for FilteredQuery<T> {
         };
         Ok(Self(Filter { range: query.search, policy }, parse_pairs(other_pairs)?))
     }
+}
+
+/// Middleware for a path without query parameters, so that none is silently ignored.
+pub async fn refuse_parameters(request: Request) -> ApiResult<Request> {
+    let Some(query) = request.uri().query().filter(|query| !query.is_empty()) else {
+        return Ok(request);
+    };
+    let path = request.uri().path();
+    Err(ApiError::from_invalid_request(format!("{path} takes no parameters, but got {query:?}")))
 }
 
 impl Filter {

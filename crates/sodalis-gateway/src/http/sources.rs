@@ -1,6 +1,6 @@
 //! `/v1/epochs/{epoch}/sources`: a page of one result's sources, or all matches as CSV.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::sync::Arc;
 
 use axum::Json;
@@ -9,13 +9,14 @@ use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use sodalis_blocklist::{Evidence, Format};
 use sodalis_protocol::Name;
-use sodalis_protocol::ledger::Status;
+use sodalis_protocol::ledger::{EpochResult, Status};
 use sodalis_sketch::{Activity, Source};
 
 use super::Api;
+use super::documents::DocumentFormat;
 use super::epochs::find_entry;
 use super::error::{ApiError, ApiResult};
-use super::search::{FilteredQuery, PageQuery};
+use super::search::{Filter, FilteredQuery, PageQuery};
 use super::streaming::stream_response;
 use crate::{EpochSummary, Gateway};
 
@@ -64,24 +65,31 @@ pub async fn export_sources(
     Path(selector): Path<String>,
     FilteredQuery(filter, ExportQuery {}): FilteredQuery<ExportQuery>,
 ) -> ApiResult<Response> {
-    let result = api.hold_result(&find_entry(&api.frontend.gateway, &selector).await?).await?;
-    let (epoch, status) = (result.value.epoch, result.value.status);
+    let entry = find_entry(&api.frontend.gateway, &selector).await?;
+    let (epoch, status) = (entry.epoch, entry.outcome.get_status());
     if status != Status::Published {
         let cause = format!("epoch {epoch} is {status}, so its sources are unknown");
         return Err(ApiError::from_missing_resource(cause));
     }
+    let document = api.load_document(&entry, DocumentFormat::SourcesCsv(filter)).await?;
     Ok(stream_response(Format::Csv.get_content_type(), |body| async move {
-        body.send_bytes(format!("epoch,prefix,hosts,{}\r\n", Evidence::CSV_HEADER)).await?;
-        let sources = filter.select_range(&result.value.sources, |source| source.prefix);
-        let write_row = |chunk: &mut Vec<u8>, index: usize| {
-            let (source, evidence) = (&sources[index], Evidence::from(&sources[index]));
-            if !filter.policy.matches_evidence(&evidence) {
-                return Ok(());
-            }
-            let hosts = Vec::from_iter(source.hosts.iter().map(ToString::to_string)).join(" ");
-            write!(chunk, "{epoch},{},{hosts},", source.prefix)?;
-            evidence.finish_csv_row(chunk)
-        };
-        Ok(body.send_items(0..sources.len(), write_row).await?)
+        Ok(document.send_to_body(&body, "", "").await?)
     }))
+}
+
+pub fn write_sources_csv(
+    output: &mut impl Write,
+    result: &EpochResult,
+    filter: &Filter,
+) -> io::Result<()> {
+    write!(output, "epoch,prefix,hosts,{}\r\n", Evidence::CSV_HEADER)?;
+    for source in filter.select_range(&result.sources, |source| source.prefix) {
+        let evidence = Evidence::from(source);
+        if filter.policy.matches_evidence(&evidence) {
+            let hosts = Vec::from_iter(source.hosts.iter().map(ToString::to_string)).join(" ");
+            write!(output, "{},{},{hosts},", result.epoch, source.prefix)?;
+            evidence.finish_csv_row(output)?;
+        }
+    }
+    Ok(())
 }

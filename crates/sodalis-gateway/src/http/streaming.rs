@@ -6,17 +6,16 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::error::{ApiError, ApiResult};
+use super::error::{ApiError, ApiResult, RETRY_AFTER_SECONDS};
 
 pub const JSON_LINES: &str = "application/x-ndjson";
 pub const SERVER_SENT_EVENTS: &str = "text/event-stream";
-const CHUNK_BYTES: usize = 16 << 10;
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
 /// Sends chunks, and then `None` to mark the complete end of a body.
@@ -59,23 +58,6 @@ impl BodySender {
         self.0.send(Some(bytes.into())).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 
-    /// Sends what `write_item` appends for each of `items`.
-    pub async fn send_items<T>(
-        &self,
-        items: impl IntoIterator<Item = T>,
-        write_item: impl Fn(&mut Vec<u8>, T) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let mut chunk = Vec::new();
-        for item in items {
-            write_item(&mut chunk, item)?;
-            if chunk.len() >= CHUNK_BYTES {
-                self.send_bytes(Bytes::copy_from_slice(&chunk)).await?;
-                chunk.clear();
-            }
-        }
-        self.send_bytes(chunk).await
-    }
-
     /// Waits for `event`, and meanwhile sends the comments that keep an event stream open.
     pub async fn keep_alive_until<T>(&self, event: impl Future<Output = T>) -> io::Result<T> {
         let mut event = std::pin::pin!(event);
@@ -86,6 +68,20 @@ impl BodySender {
             }
         }
     }
+}
+
+/// Middleware that turns status 503 into an empty event stream for a client that asks for one. An
+/// `EventSource` reconnects after a stream has ended, but gives up after any status except 200.
+pub async fn request_reconnection(request_headers: HeaderMap, response: Response) -> Response {
+    let is_event_source =
+        request_headers.get(header::ACCEPT).is_some_and(|value| value == SERVER_SENT_EVENTS);
+    if !is_event_source || response.status() != StatusCode::SERVICE_UNAVAILABLE {
+        return response;
+    }
+    let error = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap_or_default();
+    let (error, delay_millis) = (String::from_utf8_lossy(&error), 1000 * RETRY_AFTER_SECONDS);
+    let body = format!(": {error}\nretry: {delay_millis}\n\n");
+    ([(header::CONTENT_TYPE, SERVER_SENT_EVENTS)], body).into_response()
 }
 
 pub fn parse_last_event_id(headers: &HeaderMap) -> ApiResult<Option<u64>> {

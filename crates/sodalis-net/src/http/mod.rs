@@ -1,5 +1,6 @@
 //! The HTTP server and the `/metrics` and `/healthz` endpoints of every role.
 
+mod connection_table;
 mod server;
 
 use std::sync::Arc;

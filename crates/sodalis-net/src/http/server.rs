@@ -1,7 +1,6 @@
 //! Accepts HTTP connections, with limits on their number, buffers and idle time.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -10,17 +9,21 @@ use axum::middleware::map_request;
 use axum::serve::Listener;
 use axum::{Extension, Router};
 use futures::{StreamExt, stream};
+use http_body_util::BodyExt;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tower_layer::Layer;
 
-/// Further clients wait in the listen queue.
-pub const MAX_CONNECTION_COUNT: usize = 512;
+use super::connection_table::{ConnectionTable, TrackedSocket};
+use crate::listener::get_descriptor_limit;
+
+/// A further client replaces an idle connection, or waits until there is one.
+pub const MAX_CONNECTION_COUNT: usize = 2048;
 /// The limit of a request's head, and of the unsent bytes that a connection buffers.
 const MAX_BUFFER_BYTES: usize = 32 << 10;
 /// Without a limit, the kernel grows each stalled connection's buffer to 4 MiB.
@@ -32,22 +35,39 @@ pub const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// Serves `router`. Its handlers can extract the client's address as [`ConnectInfo`].
 pub async fn accept_connections(mut listener: TcpListener, router: Router) -> Infallible {
     let router = router.layer(map_request(async |request: Request| request.map(add_body_timeout)));
-    let slots = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    // The other half of the descriptors is for peers and files.
+    let mut table = ConnectionTable::new(MAX_CONNECTION_COUNT.min(get_descriptor_limit() / 2));
     let mut builder = http1::Builder::new();
     builder
         .timer(TokioTimer::new())
         .header_read_timeout(STALL_TIMEOUT)
         .max_buf_size(MAX_BUFFER_BYTES);
     loop {
-        let slot = slots.clone().acquire_owned().await;
         let (socket, client_address) = Listener::accept(&mut listener).await;
         if configure_socket(&socket).is_err() {
             continue;
         }
-        let service = Extension(ConnectInfo(client_address)).layer(router.clone());
-        let connection =
-            builder.serve_connection(TokioIo::new(socket), TowerToHyperService::new(service));
-        tokio::spawn(async move { drop((connection.await, slot)) });
+        let connection = table.admit_connection().await;
+        let routes = Extension(ConnectInfo(client_address)).layer(router.clone());
+        let (routes, served_connection) = (TowerToHyperService::new(routes), connection.clone());
+        let service = service_fn(move |request| {
+            let (open_request, response) = (served_connection.open_request(), routes.call(request));
+            // The request stays open until its response's body is dropped.
+            let hold_request = move |error: axum::Error| {
+                let _open_request = &open_request;
+                error
+            };
+            async { response.await.map(|response| response.map(|body| body.map_err(hold_request))) }
+        });
+        let socket = TrackedSocket { socket, connection: connection.clone() };
+        let serving = builder.serve_connection(TokioIo::new(socket), service);
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                _ = serving => {}
+                () = connection.wait_for_eviction() => {}
+            }
+        });
     }
 }
 

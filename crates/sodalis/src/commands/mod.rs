@@ -84,7 +84,9 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Backup(arguments) => backup::run_command(arguments),
         Command::Completions { shell } => {
             let mut command = <crate::CommandLine as clap::CommandFactory>::command();
-            clap_complete::generate(shell, &mut command, "sodalis", &mut std::io::stdout());
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut command, "sodalis", &mut script);
+            print!("{}", String::from_utf8(script)?);
             Ok(())
         }
         Command::Evaluate(arguments) => evaluate::run_command(arguments),

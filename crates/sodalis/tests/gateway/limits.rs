@@ -19,9 +19,10 @@ fn open_stalled_client(gateway: &TestGateway, path: &str) -> (u16, TcpStream) {
 
 #[test]
 fn streams_beyond_the_limit_are_refused_while_other_requests_are_served() {
+    sodalis_net::raise_descriptor_limit().unwrap();
     let gateway = TestGateway::start_gateway("");
-    let clients = Vec::from_iter((0..385).map(|_| open_stalled_client(&gateway, "/v1/stream")));
-    assert_eq!(clients.iter().position(|client| client.0 == 503), Some(384));
+    let clients = Vec::from_iter((0..1025).map(|_| open_stalled_client(&gateway, "/v1/stream")));
+    assert_eq!(clients.iter().position(|client| client.0 == 503), Some(1024));
     // An EventSource client reconnects only after status 200.
     for path in ["/v1/stream", "/v1/events/stream"] {
         let response = gateway.send_with_token(path, &[("Accept", "text/event-stream")]);
@@ -69,8 +70,9 @@ fn idle_connections_make_room_for_a_new_client_and_streams_stay_open() {
     sodalis_net::raise_descriptor_limit().unwrap();
     let gateway = TestGateway::start_gateway("");
     let stream = gateway.send_with_token("/v1/stream?limit=1", &[]);
-    let mut clients =
-        Vec::from_iter((0..MAX_CONNECTION_COUNT).map(|_| open_stalled_client(&gateway, "/healthz")));
+    let mut clients = Vec::from_iter(
+        (0..MAX_CONNECTION_COUNT).map(|_| open_stalled_client(&gateway, "/healthz")),
+    );
     // The server has closed only the connection that was idle for the longest time.
     clients[0].1.read_to_end(&mut Vec::new()).unwrap();
     let (socket, mut text) = (&mut clients[1].1, String::new());

@@ -1,14 +1,19 @@
-//! Threads for work that must never take CPU time from the rest of the process.
+//! Threads for work that yields to the rest of the process, but must not starve.
 
 use std::io;
 use std::thread::JoinHandle;
 
 use tokio::sync::oneshot;
 
-/// Stops the thread and waits for it, so that its files are closed afterwards.
-struct IdleThread(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
+/// On a busy core, a thread at this niceness has the weight 110, against 335 for a gateway's compute
+/// thread and 1,024 for its upload. `SCHED_IDLE` has the weight 3, with which a request waited for
+/// up to 40 s. See `journal/api-limits.md`.
+const BACKGROUND_NICENESS: i32 = 10;
 
-impl Drop for IdleThread {
+/// Stops the thread and waits for it, so that its files are closed afterwards.
+struct BackgroundThread(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
+
+impl Drop for BackgroundThread {
     fn drop(&mut self) {
         if let Some((stop_sender, thread)) = self.0.take() {
             drop(stop_sender);
@@ -17,10 +22,9 @@ impl Drop for IdleThread {
     }
 }
 
-/// Runs `task` on a runtime of its own with the policy `SCHED_IDLE`, which its blocking jobs and
-/// child processes inherit. Any other thread preempts them when it wakes. On a busy core, each has
-/// the weight 3, against 15 for a thread at nice 19.
-pub async fn run_at_idle_priority<T: Send + 'static>(
+/// Runs `task` on a runtime of its own at a low priority, which its blocking jobs and child
+/// processes inherit. They do not preempt another thread when they wake.
+pub async fn run_at_low_priority<T: Send + 'static>(
     thread_name: &'static str,
     max_blocking_thread_count: usize,
     task: impl Future<Output = T> + Send + 'static,
@@ -28,7 +32,7 @@ pub async fn run_at_idle_priority<T: Send + 'static>(
     let (stop_sender, stop_receiver) = oneshot::channel();
     let (output_sender, output_receiver) = oneshot::channel();
     let run_task = move || {
-        if let Err(error) = set_idle_policy() {
+        if let Err(error) = lower_thread_priority() {
             tracing::warn!(%error, "cannot lower the priority of the {thread_name} thread");
         }
         let mut builder = tokio::runtime::Builder::new_current_thread();
@@ -41,25 +45,26 @@ pub async fn run_at_idle_priority<T: Send + 'static>(
         });
     };
     let thread = std::thread::Builder::new().name(thread_name.to_owned()).spawn(run_task);
-    let _thread = IdleThread(Some((stop_sender, thread.expect("cannot start a thread"))));
+    let _thread = BackgroundThread(Some((stop_sender, thread.expect("cannot start a thread"))));
     output_receiver.await.unwrap_or_else(|_| panic!("the {thread_name} thread panicked"))
 }
 
 #[cfg(target_os = "linux")]
 #[expect(unsafe_code, reason = "neither nix nor rustix wraps sched_setscheduler")]
-fn set_idle_policy() -> io::Result<()> {
+fn lower_thread_priority() -> io::Result<()> {
     use nix::libc;
 
+    rustix::process::nice(BACKGROUND_NICENESS)?;
     let priority: libc::c_int = 0;
     // SAFETY: The kernel only reads its `sched_param`, which consists of one `int`.
     let result = unsafe {
-        libc::syscall(libc::SYS_sched_setscheduler, 0, libc::SCHED_IDLE, &raw const priority)
+        libc::syscall(libc::SYS_sched_setscheduler, 0, libc::SCHED_BATCH, &raw const priority)
     };
     Ok(nix::errno::Errno::result(result).map(drop)?)
 }
 
-/// Other systems have no such policy.
+/// On other systems, the niceness belongs to the whole process.
 #[cfg(not(target_os = "linux"))]
-fn set_idle_policy() -> io::Result<()> {
+fn lower_thread_priority() -> io::Result<()> {
     Ok(())
 }
