@@ -1,11 +1,13 @@
 //! Identifiers.
 
 use std::fmt;
-use std::ops::{Add, Index, IndexMut};
+use std::ops::Add;
 use std::str::FromStr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+
+use crate::GroupId;
 
 /// An epoch number: its start in Unix seconds, divided by the consortium's `epoch_seconds`.
 #[derive(
@@ -40,93 +42,6 @@ impl Add<u64> for Epoch {
 impl fmt::Display for Epoch {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(formatter)
-    }
-}
-
-/// One of the three aggregator groups. Group `i` holds share components `i` and `i + 1`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum GroupId {
-    A,
-    B,
-    C,
-}
-
-impl GroupId {
-    pub const ALL: [Self; 3] = [Self::A, Self::B, Self::C];
-
-    /// Returns the party index, 0 to 2.
-    pub fn get_index(self) -> usize {
-        self as usize
-    }
-
-    pub fn get_next(self) -> Self {
-        Self::ALL[(self.get_index() + 1) % 3]
-    }
-
-    pub fn get_previous(self) -> Self {
-        self.get_next().get_next()
-    }
-
-    pub fn get_others(self) -> [Self; 2] {
-        [self.get_next(), self.get_previous()]
-    }
-}
-
-impl fmt::Display for GroupId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(["a", "b", "c"][self.get_index()])
-    }
-}
-
-impl FromStr for GroupId {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let group =
-            Self::ALL.into_iter().find(|group| group.to_string().eq_ignore_ascii_case(text));
-        group.ok_or_else(|| format!("group {text:?} is not one of a, b, c"))
-    }
-}
-
-/// One value for each group.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct PerGroup<T> {
-    pub a: T,
-    pub b: T,
-    pub c: T,
-}
-
-impl<T> PerGroup<T> {
-    pub fn from_fn(mut create: impl FnMut(GroupId) -> T) -> Self {
-        Self { a: create(GroupId::A), b: create(GroupId::B), c: create(GroupId::C) }
-    }
-
-    pub fn iter_by_group(&self) -> impl Iterator<Item = (GroupId, &T)> + Clone {
-        GroupId::ALL.into_iter().map(|group| (group, &self[group]))
-    }
-}
-
-impl<T> Index<GroupId> for PerGroup<T> {
-    type Output = T;
-
-    fn index(&self, group: GroupId) -> &T {
-        match group {
-            GroupId::A => &self.a,
-            GroupId::B => &self.b,
-            GroupId::C => &self.c,
-        }
-    }
-}
-
-impl<T> IndexMut<GroupId> for PerGroup<T> {
-    fn index_mut(&mut self, group: GroupId) -> &mut T {
-        match group {
-            GroupId::A => &mut self.a,
-            GroupId::B => &mut self.b,
-            GroupId::C => &mut self.c,
-        }
     }
 }
 

@@ -14,7 +14,7 @@ use jiff::Timestamp;
 use sodalis_collector::{
     ClockAccuracy, ClockReading, ClockSample, LocalTime, MAX_TIME_ERROR_MILLIS, is_within_range,
 };
-use sodalis_protocol::{GroupId, PerGroup};
+use sodalis_protocol::{GroupId, PerGroup, Triple};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
@@ -72,8 +72,9 @@ impl ClockState {
 
     /// Returns the median of a value of each group's sample, with `default` for a group without any.
     fn compute_median(&self, default: u64, get_value: impl Fn(ClockSample) -> u64) -> u64 {
-        let mut values =
-            GroupId::ALL.map(|group| self.samples[group].map_or(default, |it| get_value(it.clock)));
+        let mut values = Triple::ABC
+            .get_groups()
+            .map(|group| self.samples[group].map_or(default, |it| get_value(it.clock)));
         values.sort_unstable();
         values[1]
     }
@@ -240,6 +241,8 @@ pub(super) fn convert_to_timestamp(unix_millis: u64) -> Timestamp {
 
 #[cfg(test)]
 mod tests {
+    use sodalis_protocol::GroupSet;
+
     use super::*;
 
     const NOW_MILLIS: u64 = 1_800_000_000_000;
@@ -288,7 +291,7 @@ mod tests {
     async fn lying_group_cannot_return_the_time_to_an_outvoted_wall_clock() {
         let wall_millis = NOW_MILLIS - 5000;
         let clock = ConsortiumClock::new(wall_millis);
-        for group in GroupId::ALL {
+        for group in GroupSet::THREE {
             add_response(&clock, group, [NOW_MILLIS; 2], wall_millis);
         }
         add_response(&clock, GroupId::C, [wall_millis; 2], wall_millis);
@@ -298,7 +301,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn silent_group_does_not_keep_a_suspended_host_on_its_old_time() {
         let clock = ConsortiumClock::new(NOW_MILLIS);
-        for group in GroupId::ALL {
+        for group in GroupSet::THREE {
             add_response(&clock, group, [NOW_MILLIS; 2], NOW_MILLIS);
         }
         tokio::time::advance(CONFIRMATION_LIFETIME).await;
@@ -313,9 +316,13 @@ mod tests {
     async fn delayed_response_does_not_replace_a_recent_sample() {
         let clock = ConsortiumClock::new(0);
         let sent_at = LocalTime::new(0);
-        GroupId::ALL.iter().for_each(|&group| clock.add_sample(group, [NOW_MILLIS; 2], sent_at, 0));
+        GroupSet::THREE
+            .iter()
+            .for_each(|&group| clock.add_sample(group, [NOW_MILLIS; 2], sent_at, 0));
         tokio::time::advance(Duration::from_secs(30)).await;
-        GroupId::ALL.iter().for_each(|&group| clock.add_sample(group, [NOW_MILLIS; 2], sent_at, 0));
+        GroupSet::THREE
+            .iter()
+            .for_each(|&group| clock.add_sample(group, [NOW_MILLIS; 2], sent_at, 0));
         assert_eq!(clock.get_unix_millis(), NOW_MILLIS + 30_000);
     }
 
@@ -325,7 +332,7 @@ mod tests {
         let (clock, sent_at) = (ConsortiumClock::new(wall_millis), LocalTime::new(wall_millis));
         assert_eq!(clock.take_reading(wall_millis).accuracy, ClockAccuracy::Unsynchronized);
         tokio::time::advance(Duration::from_millis(response_delay_millis)).await;
-        for group in GroupId::ALL {
+        for group in GroupSet::THREE {
             clock.add_sample(group, [NOW_MILLIS; 2], sent_at, wall_millis + response_delay_millis);
         }
         clock
@@ -358,7 +365,7 @@ mod tests {
                 let (clock, sent_at) = (synchronize_clock(0, 0).await, LocalTime::new(NOW_MILLIS));
                 let accuracy = ClockAccuracy::Uncertain;
                 let stale = ClockReading { unix_millis: NOW_MILLIS, accuracy, is_stale: true };
-                for group in GroupId::ALL {
+                for group in GroupSet::THREE {
                     assert_eq!(clock.take_reading(wall_millis), stale);
                     // This response has waited in the socket during the suspension.
                     clock.add_sample(group, [NOW_MILLIS; 2], sent_at, wall_millis);
@@ -391,7 +398,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn nodes_with_wide_bounds_do_not_move_the_time() {
         let clock = synchronize_clock(60_000, 0).await;
-        for group in GroupId::ALL {
+        for group in GroupSet::THREE {
             let range = [NOW_MILLIS - 400, NOW_MILLIS];
             add_response(&clock, group, range, NOW_MILLIS + 60_000);
         }
@@ -411,10 +418,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn two_groups_outvote_a_wall_clock_that_is_as_wrong_as_the_third() {
         for wall_error in [-3_600_000, -700, 3000, 3_600_000] {
-            for wrong_group in GroupId::ALL {
+            for wrong_group in GroupSet::THREE {
                 let wall_millis = NOW_MILLIS.strict_add_signed(wall_error);
                 let clock = ConsortiumClock::new(wall_millis);
-                for group in GroupId::ALL.repeat(2) {
+                for group in GroupSet::THREE.repeat(2) {
                     let millis = if group == wrong_group { wall_millis } else { NOW_MILLIS };
                     add_response(&clock, group, [millis; 2], wall_millis);
                     let actual = clock.is_synchronized().then(|| clock.take_reading(wall_millis));

@@ -5,7 +5,7 @@
 //! the true one. The ledger or the monotonic clock must therefore confirm each close.
 
 use sodalis_protocol::config::{ClockKind, Timing};
-use sodalis_protocol::{Epoch, GroupId, PerGroup};
+use sodalis_protocol::{Epoch, GroupId, PerGroup, Triple};
 use tokio::time::Instant;
 
 use super::Gateway;
@@ -41,7 +41,7 @@ impl EpochLimit {
 
     /// Returns the first epoch that neither `own_next_epoch` nor two groups show to be final.
     fn get_next_epoch(&self, own_next_epoch: Epoch) -> Epoch {
-        let mut epochs = GroupId::ALL.map(|group| self.statuses[group].map(|it| it.0));
+        let mut epochs = Triple::ABC.get_groups().map(|group| self.statuses[group].map(|it| it.0));
         epochs.sort_unstable();
         epochs[1].unwrap_or_default().max(own_next_epoch)
     }

@@ -39,7 +39,7 @@ use prometheus_client::registry::Registry;
 use sodalis_host::Host;
 use sodalis_ledger::Ledger;
 use sodalis_net::{Client, Peer};
-use sodalis_protocol::{Consortium, Epoch, GroupId, Keyring, Name, PerGroup};
+use sodalis_protocol::{Consortium, Epoch, Keyring, Name, PerGroup, Triple};
 use sodalis_sketch::CountBaselines;
 use sodalis_submitter::{SubmissionRecord, Uploader, list_current_peers};
 use tokio::sync::watch;
@@ -133,13 +133,14 @@ impl Gateway {
         };
         let (open_epochs, alarms, outbox) = host.run_blocking(open_outbox).await?;
         metrics.alarms.set(alarms.len() as i64);
+        let groups = consortium.borrow().get_groups();
         let peers = watch::Sender::new(list_current_peers(&consortium.borrow(), epoch));
         let uploader = Uploader::new(client.clone(), consortium.borrow().clone());
         Ok(Arc::new(Self {
             first_reported_heads: Mutex::default(),
             clock: ConsortiumClock::new(host.get_unix_millis()),
             epoch_limit: Mutex::new(EpochLimit::new(host.get_unix_millis())),
-            group_health: Mutex::default(),
+            group_health: Mutex::new(PerGroup::from_fn(groups, |_| GroupHealth::default())),
             open_records: Mutex::new(open_epochs.into_iter().map(|epoch| (epoch, None)).collect()),
             alarms: Mutex::new(alarms.into_iter().map(|a| (a.entry.epoch, a)).collect()),
             abstentions: Mutex::default(),
@@ -167,7 +168,7 @@ impl Gateway {
 
     /// Submits what `source` reports and follows the ledger, until the future is dropped.
     pub async fn run_tasks(self: Arc<Self>, source: Arc<dyn ReportSource>) -> Infallible {
-        let polls = GroupId::ALL.map(|group| Box::pin(self.poll_group(group)));
+        let polls = Triple::ABC.get_groups().map(|group| Box::pin(self.poll_group(group)));
         tokio::select! {
             biased;
             never = self.clone().submit_epochs(source) => never,

@@ -13,7 +13,7 @@ use sodalis_net::timeouts::{
 };
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::rpc::Rpc;
-use sodalis_protocol::{Epoch, GroupId, Party, PerGroup};
+use sodalis_protocol::{Epoch, Party, PerGroup};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -70,7 +70,7 @@ impl Follower {
                 self.store_download(id, body).await;
             }
             self.claims.send_modify(|claims| {
-                GroupId::ALL.into_iter().for_each(|group| claims[group].polled_epoch = None);
+                claims.get_groups().into_iter().for_each(|group| claims[group].polled_epoch = None);
             });
             self.ledger.wait_for_epoch(epoch).await;
         }
@@ -162,7 +162,10 @@ impl Follower {
             return Some(body);
         }
         let first_recent_epoch = get_first_recent_epoch(&index.borrow());
-        let epochs = id.epoch..survey.find_unavailable_end(stall_duration).min(first_recent_epoch);
+        let epochs = id.epoch
+            ..survey
+                .find_unavailable_end(self.ledger.get_groups(), stall_duration)
+                .min(first_recent_epoch);
         let mut expired_count = 0;
         if !epochs.is_empty() {
             index.send_modify(|index| expired_count = index.expire_bodies(epochs.clone()));
@@ -228,15 +231,17 @@ impl Follower {
     fn list_body_sources(&self, epoch: Epoch, failure_count: usize) -> Vec<Peer> {
         let consortium = self.ledger.storage.consortium.borrow().clone();
         let mut members = consortium.get_configuration(epoch).members.keys();
+        let mut groups = consortium.get_groups().to_vec();
+        let group_count = groups.len();
         let position = (members.position(|name| Some(name) == self.member.as_ref()))
             .unwrap_or_else(|| self.ledger.host.generate_public_random() as u32 as usize)
-            + failure_count * GroupId::ALL.len();
-        let mut groups = GroupId::ALL;
-        groups.rotate_left(position % GroupId::ALL.len());
+            + failure_count * group_count;
+
+        groups.rotate_left(position % group_count);
         let peers = self.peers.borrow();
         let select_node = |group| {
             let mut nodes = peers.iter().filter(|peer| peer.party == Party::Group(group));
-            nodes.nth((position / GroupId::ALL.len()).checked_rem(nodes.clone().count())?).cloned()
+            nodes.nth((position / group_count).checked_rem(nodes.clone().count())?).cloned()
         };
         groups.into_iter().filter_map(select_node).collect()
     }
@@ -308,6 +313,8 @@ mod tests {
     use sodalis_net::{Message, Request, TimeBudget, Transport};
     use sodalis_protocol::Digest;
     use sodalis_protocol::rpc::encode_value;
+
+    use sodalis_protocol::GroupId;
 
     use super::*;
     use crate::{EntryBatch, GetEntries};

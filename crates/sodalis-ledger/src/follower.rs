@@ -121,7 +121,8 @@ impl Follower {
     }
 
     pub async fn run_tasks(&self) -> Infallible {
-        let polls = GroupId::ALL.map(|group| Box::pin(self.follow_group(group)));
+        let polls =
+            self.ledger.get_groups().into_iter().map(|group| Box::pin(self.follow_group(group)));
         tokio::select! {
             biased;
             (never, ..) = select_all(polls) => never,
@@ -250,7 +251,7 @@ impl Follower {
             stalled_head.get_or_insert((expected, Instant::now())).1.elapsed()
         };
         let survey = self.survey_peers(ResultPart::Entry, expected).await;
-        if survey.find_unavailable_end(stall_duration) < received
+        if survey.find_unavailable_end(self.ledger.get_groups(), stall_duration) < received
             || self.ledger.get_head().next_epoch != expected
         {
             return GapPolicy::Reject;

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use sodalis_host::Host;
 use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::ledger::{ChainHead, Entry, EntryError};
-use sodalis_protocol::{Consortium, Epoch, GroupId, Party, TrustedHistories};
+use sodalis_protocol::{Consortium, Epoch, GroupSet, Party, TrustedHistories};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -128,7 +128,7 @@ impl Ledger {
             .min(installed.get_configuration(epoch).version);
         installed.get_versions()[first_version as usize - 1..].windows(2).any(|pair| {
             let [old, new] = [&pair[0], &pair[1]].map(|it| &it.configuration.groups);
-            GroupId::ALL.iter().any(|&group| old[group].signing_key != new[group].signing_key)
+            old.iter_by_group().any(|(group, old)| old.signing_key != new[group].signing_key)
         })
     }
 
@@ -136,6 +136,10 @@ impl Ledger {
     /// while the disk fails. Only [`Self::get_next_saved_epoch`] then tells what is durable.
     pub fn enable_write_behind(&self) {
         self.storage.is_write_behind.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_groups(&self) -> GroupSet {
+        self.storage.consortium.borrow().get_groups()
     }
 
     /// Returns why results are in memory only. [`Self::follow_peers`] retries the write.

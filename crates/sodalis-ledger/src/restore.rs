@@ -3,6 +3,7 @@
 //! Nodes fetch results from each other. They cannot connect to a gateway, so a gateway that has
 //! more than every node uploads the difference.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_net::timeouts::{ENTRY_RESPONSE_TIMEOUT, OLD_BODY_TIMEOUT};
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::ledger::Entry;
+use sodalis_protocol::quorum::Quorums;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, GroupId, Party, PerGroup};
 use tokio::sync::{Notify, watch};
@@ -46,7 +48,7 @@ pub(crate) struct RestoreState {
 }
 
 fn is_unconfirmed(level_groups: &PerGroup<bool>) -> bool {
-    GroupId::ALL.iter().all(|&group| !level_groups[group])
+    !level_groups.iter_values().any(|&is_level| is_level)
 }
 
 /// Stores final entries. Each has one attachment, which is its body or empty. Returns the server's
@@ -143,14 +145,17 @@ impl Ledger {
     }
 
     /// Waits until this ledger has every entry that a node or a running gateway has.
-    /// `needs_every_group` does not apply to an empty ledger, such as that of a new consortium.
+    /// With `needs_quorum`, three groups must answer, unless the ledger is empty like that of a new
+    /// consortium.
     pub async fn wait_until_current(
         &self,
         client: &Client,
         list_peers: impl Fn() -> Vec<Peer>,
-        needs_every_group: bool,
+        needs_quorum: bool,
     ) {
         let genesis = self.storage.consortium.borrow().get_genesis();
+        let groups = self.get_groups();
+        let max_silent_count = groups.len() - Quorums::new(groups).certificate;
         let (mut previous_head, mut progress_time) = (None, Instant::now());
         loop {
             let (head, peers) = (self.get_head(), list_peers());
@@ -158,14 +163,17 @@ impl Ledger {
                 Survey::query_peers(client, &peers, ResultPart::Entry, head.next_epoch).await;
             let has_answered =
                 |peer: &Peer| survey.list_ledger_ends().any(|(_, it)| it.party == peer.party);
+            let silent_groups = BTreeSet::from_iter(
+                peers.iter().filter(|it| !has_answered(it)).map(|it| &it.party),
+            );
             // A group that has taken a version during the outage would refuse entries under the old keys.
             let may_lack_key = self.may_lack_group_key() || survey.may_lack_group_key();
-            if (needs_every_group || may_lack_key)
+            if (needs_quorum || may_lack_key)
                 && head != genesis
-                && !peers.iter().all(has_answered)
+                && silent_groups.len() > max_silent_count
             {
                 tracing::warn!(
-                    "this group has lost its log or missed a version, and waits for every group's ledger"
+                    "this group has lost its log or missed a version, and waits for three groups' ledgers"
                 );
                 previous_head = None;
             } else if previous_head.replace(head) != Some(head) || self.get_head() != head {

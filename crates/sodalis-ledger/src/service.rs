@@ -16,7 +16,7 @@ use crate::compression::read_content_length;
 use crate::{BodyId, Ledger};
 
 pub(crate) const MAX_ENTRY_COUNT: usize = 256;
-/// A gateway polls all three groups, so it downloads attached bodies up to three times. Above
+/// A gateway polls every group, so it downloads attached bodies up to four times. Above
 /// this size of their content, one download is faster.
 pub(crate) const MAX_ATTACHED_BYTES: usize = 512 << 10;
 /// The same limit for all members together, whose polls a group answers at once.

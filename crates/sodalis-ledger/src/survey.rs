@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use sodalis_net::timeouts::ENTRY_RESPONSE_TIMEOUT;
 use sodalis_net::{Client, Peer};
-use sodalis_protocol::{Epoch, GroupId, Party};
+use sodalis_protocol::{Epoch, GroupSet, Party};
 
 use crate::follower::Follower;
 use crate::service::{GetInventory, Inventory};
@@ -90,23 +90,23 @@ impl Survey {
         offers
     }
 
-    /// Returns the end of the epochs from `first_epoch` on that no peer has. Two groups must
-    /// confirm it, however long the download has stalled, so one group cannot hide a result.
-    pub fn find_unavailable_end(&self, stall_duration: Duration) -> Epoch {
+    /// Returns the end of the epochs from `first_epoch` on that no peer has. All `groups` but one
+    /// must confirm it, however long the download has stalled, so one group cannot hide a result.
+    pub fn find_unavailable_end(&self, groups: GroupSet, stall_duration: Duration) -> Epoch {
         if self.has_silent_peer && stall_duration < SILENT_PEER_TIMEOUT {
             return self.first_epoch;
         }
         // A group that was restored with a short ledger waits at the same gap, so it never passes it.
         let ignores_ledger_ends =
             matches!(self.part, ResultPart::Entry) && stall_duration >= SILENT_PEER_TIMEOUT;
-        let mut group_ends = GroupId::ALL.map(|group| {
+        let mut group_ends = Vec::from_iter(groups.into_iter().map(|group| {
             let answers = || self.answers.iter().filter(|it| it.peer.party == Party::Group(group));
             let first_offer = answers().filter_map(|answer| answer.offered_epoch).min();
             let ledger_end = answers().map(|answer| answer.next_epoch).max();
             let ledger_end =
                 ledger_end.map(|end| if ignores_ledger_ends { Epoch(u64::MAX) } else { end });
             first_offer.or(ledger_end).unwrap_or(self.first_epoch).max(self.first_epoch)
-        });
+        }));
         group_ends.sort();
         let confirmed_end = group_ends[1];
         match self.list_offers().first() {

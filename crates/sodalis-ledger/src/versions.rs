@@ -209,7 +209,8 @@ impl VersionStore {
     pub async fn follow_groups(&self, client: &Client, ledger: &Ledger) -> Infallible {
         ledger.histories.get_or_init(|| self.watch_trusted_histories());
         self.ledger.get_or_init(|| ledger.clone());
-        let mut targets = Vec::from(GroupId::ALL.map(|group| (group, None)));
+        let groups = self.consortium.borrow().get_groups();
+        let mut targets = Vec::from_iter(groups.into_iter().map(|group| (group, None)));
         let mut tasks = vec![
             self.retry_failed_writes().boxed(),
             self.distrust_refused_file(ledger).boxed(),
@@ -307,7 +308,9 @@ impl VersionStore {
         let mut served_hashes = self.served_hashes.lock();
         served_hashes[group] = hash;
         if self.party == Party::Group(group)
-            || group.get_others().iter().any(|&other| served_hashes[other] == hash)
+            || served_hashes
+                .iter_by_group()
+                .any(|(other, served)| other != group && *served == hash)
         {
             return Some(Source::TrustedPeers);
         }

@@ -1,7 +1,7 @@
 //! Messages, consortium configuration, epoch state machine and ledger entries. No I/O.
 //!
 //! A gateway signs a [`submission`] under the consortium's [`config`]. Each aggregator group runs
-//! the [`epoch`] state machine, and the three groups together sign one [`ledger`] entry per epoch.
+//! the [`epoch`] state machine, and the groups together sign one [`ledger`] entry per epoch.
 
 pub mod config;
 pub mod epoch;
@@ -14,13 +14,15 @@ pub mod submission;
 #[cfg(feature = "test-keys")]
 pub mod testing;
 mod trust;
+pub mod version2;
 
 pub use config::{Configuration, Consortium, DetectionSettings, DetectionSettingsError};
-pub use ids::{Digest, Epoch, GroupId, Name, NameError, Party, PerGroup, is_network_address};
+pub use ids::{Digest, Epoch, Name, NameError, Party, is_network_address};
 pub use loss::{Gap, Gaps, Loss, LossCause, count_partial_members};
 pub use signing::{
     KeyError, Keyring, PublicKey, Signature, SignatureError, Signed, SigningKey, Statement,
 };
+pub use sodalis_base::groups::{GroupId, GroupSet, MAX_GROUP_COUNT, PerGroup, Triple};
 use sodalis_base::ids;
 pub use sodalis_base::rpc;
 pub use trust::TrustedHistories;

@@ -1,18 +1,43 @@
 //! How many of the groups each decision needs.
 
-use crate::GroupId;
+use crate::GroupSet;
 
-const GROUP_COUNT: usize = GroupId::ALL.len();
 const MAX_FAULTY_GROUP_COUNT: usize = 1;
 
-/// The seals that must include a submission for it to contribute.
-pub const INCLUSION: usize = MAX_FAULTY_GROUP_COUNT + 1;
-/// The equal commit votes, and the signatures, of a published or withheld entry.
-pub const RESULT: usize = GROUP_COUNT;
-/// The signatures of a failed entry.
-pub const FAILURE: usize = GROUP_COUNT - MAX_FAULTY_GROUP_COUNT;
+/// The numbers of groups that a consortium's decisions need.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Quorums {
+    /// The signatures that certify a manifest or a result.
+    pub certificate: usize,
+    /// The acceptances that certify a submission.
+    pub acceptance: usize,
+    /// The signatures that certify a failure.
+    pub failure: usize,
+    /// The smallest number of groups that always includes an honest one.
+    pub one_honest: usize,
+}
 
-// The honest groups' seals alone include an acknowledged submission.
-const _: () = assert!(GROUP_COUNT - MAX_FAULTY_GROUP_COUNT >= INCLUSION);
-// The signers of a result and of a failure have an honest group in common.
-const _: () = assert!(RESULT + FAILURE - GROUP_COUNT > MAX_FAULTY_GROUP_COUNT);
+impl Quorums {
+    pub fn new(groups: GroupSet) -> Self {
+        let honest_count = groups.len() - MAX_FAULTY_GROUP_COUNT;
+        Self {
+            certificate: 2 * MAX_FAULTY_GROUP_COUNT + 1,
+            acceptance: honest_count,
+            failure: honest_count,
+            one_honest: MAX_FAULTY_GROUP_COUNT + 1,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn signers_of_a_result_and_of_any_other_outcome_share_an_honest_group() {
+        for groups in [GroupSet::THREE, GroupSet::FOUR] {
+            let Quorums { certificate, failure, one_honest, .. } = Quorums::new(groups);
+            assert!(certificate + certificate.min(failure) - groups.len() >= one_honest);
+        }
+    }
+}

@@ -12,7 +12,7 @@ use crate::ledger::{
     compute_entry_hash,
 };
 use crate::{
-    Configuration, Consortium, Digest, Epoch, GroupId, Keyring, Name, Party, PerGroup, SigningKey,
+    Configuration, Consortium, Digest, Epoch, GroupSet, Keyring, Name, Party, PerGroup, SigningKey,
 };
 
 /// A deterministic consortium with the minimal layout and no certificate authorities.
@@ -30,7 +30,16 @@ impl TestConsortium {
 
     /// Like [`Self::new`], with `change` applied to the configuration before it is signed.
     pub fn with_changes(member_count: usize, change: impl FnOnce(&mut Configuration)) -> Self {
-        let groups = PerGroup::from_fn(|group| GroupConfiguration {
+        Self::with_groups(GroupSet::THREE, member_count, change)
+    }
+
+    /// Like [`Self::with_changes`], with three or four `groups`.
+    pub fn with_groups(
+        groups: GroupSet,
+        member_count: usize,
+        change: impl FnOnce(&mut Configuration),
+    ) -> Self {
+        let groups = PerGroup::from_fn(groups, |group| GroupConfiguration {
             signing_key: derive_key(&Party::Group(group)).get_public_key(),
             authorities: Vec::new(),
             networks: vec!["127.0.0.0/8".parse().expect("the prefix is valid")],
@@ -52,8 +61,9 @@ impl TestConsortium {
     }
 
     pub fn sign_configuration(configuration: Configuration) -> SignedConfiguration {
-        let keys = PerGroup::from_fn(|group| derive_key(&Party::Group(group)));
-        SignedConfiguration::sign_locally(configuration, PerGroup::from_fn(|group| &keys[group]))
+        let keys =
+            PerGroup::from_fn(configuration.get_groups(), |group| derive_key(&Party::Group(group)));
+        SignedConfiguration::sign_locally(configuration, keys.map_values(|key| key))
     }
 
     pub fn get_member_name(index: usize) -> Name {
@@ -94,7 +104,9 @@ impl TestConsortium {
         let hash = compute_entry_hash(epoch, previous_hash, &outcome);
         let mut signatures = BTreeMap::new();
         let mut votes = Vec::new();
-        for group in GroupId::ALL.into_iter().take(outcome.get_signature_count()) {
+        let configuration = self.consortium.get_configuration(epoch);
+        let signature_count = outcome.get_signature_count(configuration.get_quorums());
+        for group in configuration.get_groups().into_iter().take(signature_count) {
             let keyring = Self::get_keyring(&Party::Group(group));
             let approval = EntryApproval { epoch, group, entry_hash: hash };
             let signed =

@@ -5,7 +5,7 @@ use std::time::Duration;
 use sodalis_collector::{ClockAccuracy, ClockReading, LocalTime, MAX_TIME_ERROR_MILLIS};
 use sodalis_gateway::ConsortiumClock;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, GroupId};
+use sodalis_protocol::{Epoch, GroupSet};
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape};
 use sodalis_simulation::world::run_simulation;
 
@@ -17,7 +17,7 @@ fn run_starved_nodes(competitor_count: u32) -> Vec<String> {
         let (shape, options) = (ClusterShape::SMALLEST, ClusterOptions::default());
         let cluster = Cluster::start_with_capacity(&world, shape, options);
         cluster.wait_for_result(FIRST_EPOCH).await;
-        for node in GroupId::ALL.iter().flat_map(|&group| &cluster.nodes[group]) {
+        for node in GroupSet::THREE.iter().flat_map(|&group| &cluster.nodes[group]) {
             node.conditions.send_modify(|it| it.cpu_competitor_count = competitor_count);
         }
         let epoch = cluster.get_current_epoch();
@@ -44,7 +44,7 @@ async fn wrong_wall_clock_with_a_matching_path_delay_misdates_no_record_unmarked
     let sent_at = LocalTime::new(START_MILLIS - DELAY_MILLIS);
     let clock = ConsortiumClock::new(sent_at.wall_millis);
     tokio::time::advance(Duration::from_millis(DELAY_MILLIS)).await;
-    for group in GroupId::ALL {
+    for group in GroupSet::THREE {
         clock.add_sample(group, [START_MILLIS; 2], sent_at, START_MILLIS);
     }
     let ClockReading { unix_millis, accuracy, .. } = clock.take_reading(START_MILLIS);

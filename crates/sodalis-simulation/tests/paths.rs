@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_net::paths::{NodeAddress, ProbeTarget};
 use sodalis_net::{Client, Peer};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::{GroupId, Name, Party, PerGroup};
+use sodalis_protocol::{GroupId, GroupSet, Name, Party, PerGroup};
 use sodalis_simulation::faults::{Fault, LinkFault, Slowness};
 use sodalis_simulation::world::{Capacity, Machine, Process, World, run_simulation};
 use tokio::time::{Instant, sleep};
@@ -30,7 +30,7 @@ fn list_names(group: GroupId) -> [Name; 2] {
 }
 
 async fn answer_uploads(process: Arc<Process>) {
-    for group in GroupId::ALL {
+    for group in GroupSet::THREE {
         let nodes = list_names(group).map(|name| NodeAddress {
             address: World::get_address(&name),
             is_forwarder: name != process.machine.identity.name,
@@ -80,7 +80,7 @@ fn run_as_party(party: Party, seed_count: u64, test: impl AsyncFn(&Network)) {
     for seed in 0..seed_count {
         run_simulation(seed, async |world| {
             world.set_capacity(Capacity::REFERENCE);
-            let nodes = PerGroup::from_fn(|group| {
+            let nodes = PerGroup::from_fn(GroupSet::THREE, |group| {
                 list_names(group)
                     .map(|name| world.add_machine(Party::Group(group), name, answer_uploads))
             });
@@ -180,7 +180,7 @@ fn blocked_link_within_a_group_is_bypassed_inside_that_group() {
 #[test]
 fn nodes_without_a_common_neighbor_are_joined_by_two_forwarders() {
     run_as_party(Party::Group(GroupId::C), SEED_COUNT, async |network| {
-        let PerGroup { a, b, c } = &network.nodes;
+        let PerGroup { a, b, c, .. } = &network.nodes;
         let partitions = async {
             tokio::join!(
                 LinkFault::Partition.inject_between(&network.caller, a, WHOLE_RUN),

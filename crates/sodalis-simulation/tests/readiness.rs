@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use sodalis_protocol::epoch::EPOCH_WINDOW;
 use sodalis_protocol::ledger::Status;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Epoch, GroupId, Party};
+use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Party};
 use sodalis_simulation::cluster::configuration_change::create_changed_consortium;
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
 use sodalis_simulation::faults::Fault;
@@ -201,7 +201,7 @@ fn evaluator_that_makes_no_progress_loses_its_shards() {
     (0..9).into_par_iter().for_each(|index| {
         check_cluster(start_small_cluster, async |cluster| {
             // No probe shows this: short jobs still end.
-            let node = &cluster.nodes[GroupId::ALL[index / 3]][index % 3];
+            let node = &cluster.nodes[GroupSet::THREE[index / 3]][index % 3];
             node.conditions.send_modify(|it| it.compute_time = WHOLE_RUN);
             let epochs = run_epochs(cluster, 3).await;
             let latencies = cluster.list_latencies(epochs.clone());
@@ -288,7 +288,7 @@ fn group_that_missed_more_than_a_window_of_epochs_rejoins() {
 /// Stops every node for a minute, and starts group b with clocks that are off by `offset_millis`.
 fn check_restart_with_clock_offset(offset_millis: i64) {
     check_cluster(start_small_cluster, async |cluster| {
-        let list_nodes = || GroupId::ALL.into_iter().flat_map(|group| &cluster.nodes[group]);
+        let list_nodes = || GroupSet::THREE.into_iter().flat_map(|group| &cluster.nodes[group]);
         list_nodes().for_each(|node| node.kill_process());
         for node in &cluster.nodes.b {
             node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
@@ -312,9 +312,9 @@ fn results_resume_after_a_power_loss_that_leaves_one_groups_clocks_within_the_ou
 
 /// Stops every node for `outage`, and starts groups a and b with `offsets_millis`, 8 s before group c.
 async fn restart_in_stages(cluster: &Cluster, outage: Duration, offsets_millis: [i64; 2]) {
-    GroupId::ALL.iter().flat_map(|&it| &cluster.nodes[it]).for_each(|node| node.kill_process());
+    GroupSet::THREE.iter().flat_map(|&it| &cluster.nodes[it]).for_each(|node| node.kill_process());
     sleep(outage).await;
-    for (group, offset_millis) in GroupId::ALL.into_iter().zip(offsets_millis) {
+    for (group, offset_millis) in GroupSet::THREE.into_iter().zip(offsets_millis) {
         for node in &cluster.nodes[group] {
             node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
             node.start_process();
@@ -353,7 +353,7 @@ fn two_groups_that_start_first_with_clocks_ahead_spend_no_future_epoch() {
 #[test]
 fn start_with_the_clocks_of_two_groups_ahead_spends_no_future_epoch() {
     check_cluster(start_small_cluster, async |cluster| {
-        let list_nodes = || GroupId::ALL.into_iter().flat_map(|group| &cluster.nodes[group]);
+        let list_nodes = || GroupSet::THREE.into_iter().flat_map(|group| &cluster.nodes[group]);
         let set_offset = |offset_millis| {
             for node in cluster.nodes.a.iter().chain(&cluster.nodes.b) {
                 node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
@@ -373,7 +373,7 @@ fn start_with_the_clocks_of_two_groups_ahead_spends_no_future_epoch() {
 fn evaluators_without_progress_in_all_three_groups_fail_no_epoch() {
     (0..27).into_par_iter().map(|case| [case / 9, case / 3 % 3, case % 3]).for_each(|indices| {
         check_cluster(start_small_cluster, async |cluster| {
-            for (group, index) in GroupId::ALL.into_iter().zip(indices) {
+            for (group, index) in GroupSet::THREE.into_iter().zip(indices) {
                 cluster.nodes[group][index]
                     .conditions
                     .send_modify(|it| it.compute_time = WHOLE_RUN);
@@ -413,7 +413,7 @@ fn first_epoch_to_close_after_starvation_is_published() {
             |world| Cluster::start_with_capacity(world, shape, options),
             async |cluster| {
                 let set_competitor_count = |count| {
-                    for node in GroupId::ALL.iter().flat_map(|&group| &cluster.nodes[group]) {
+                    for node in GroupSet::THREE.iter().flat_map(|&group| &cluster.nodes[group]) {
                         node.conditions.send_modify(|it| it.cpu_competitor_count = count);
                     }
                 };

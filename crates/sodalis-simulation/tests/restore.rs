@@ -21,7 +21,7 @@ use sodalis_net::{CallError, Peer};
 use sodalis_protocol::epoch::ReportStall;
 use sodalis_protocol::ledger::{EpochResult, Status};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, GroupId, Party};
+use sodalis_protocol::{Epoch, GroupId, GroupSet, Party};
 use sodalis_simulation::cluster::configuration_change::create_changed_consortium;
 use sodalis_simulation::cluster::{Cluster, ClusterShape};
 use sodalis_simulation::world::{Conditions, FileSystem, Machine, World, run_simulation};
@@ -104,7 +104,7 @@ fn two_restored_groups_adopt_the_newer_results_of_the_third() {
 
 #[test]
 fn restored_consortium_adopts_the_newer_results_of_its_gateways() {
-    check_restore(&GroupId::ALL, 3, Duration::ZERO);
+    check_restore(&GroupSet::THREE, 3, Duration::ZERO);
 }
 
 fn list_nodes(cluster: &Cluster, groups: &[GroupId]) -> Vec<Arc<Machine>> {
@@ -137,7 +137,7 @@ fn restored_consortium_changes_no_result_while_its_gateways_are_down() {
         let results = cluster.list_results(&cluster.gateways[0]);
         assert_eq!(results.last().map(|it| it.status), Some(Status::Published));
         cluster.gateways.iter().for_each(|gateway| gateway.cut_power());
-        let nodes = Vec::from_iter(GroupId::ALL.iter().flat_map(|&group| &cluster.nodes[group]));
+        let nodes = Vec::from_iter(GroupSet::THREE.iter().flat_map(|&group| &cluster.nodes[group]));
         nodes.iter().for_each(|node| restore_ledger(node, &backup));
         sleep(Duration::from_secs(30)).await;
         nodes.into_iter().for_each(Machine::start_process);
@@ -160,7 +160,7 @@ async fn restore_without_one_gateway(cluster: &Cluster, missing_count: u64) -> V
     cluster.wait_for_result(FIRST_EPOCH + 3 + missing_count).await;
     sleep(Duration::from_secs(1)).await;
     cluster.gateways[0].cut_power();
-    let nodes = list_nodes(cluster, &GroupId::ALL);
+    let nodes = list_nodes(cluster, &GroupSet::THREE);
     let machines = || nodes.iter().chain(&cluster.gateways[1..]);
     machines().for_each(|machine| restore_ledger(machine, &backup));
     for _ in 0..2 {
@@ -242,7 +242,7 @@ fn two_restored_groups_wait_for_the_gateways_if_the_third_has_old_disks() {
         sleep(Duration::from_secs(1)).await;
         let expected = cluster.list_results(&cluster.gateways[0]);
         world.list_machines().iter().for_each(|machine| machine.cut_power());
-        let nodes = list_nodes(&cluster, &GroupId::ALL);
+        let nodes = list_nodes(&cluster, &GroupSet::THREE);
         nodes[..6].iter().for_each(|node| restore_ledger(node, &backup));
         for (node, snapshot) in cluster.nodes.c.iter().zip(snapshots) {
             *node.file_system.lock() = snapshot;
@@ -261,7 +261,7 @@ fn measure_restart_with_false_report(is_report_sent: bool) -> Duration {
     run_simulation(0, async |world| {
         let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
         cluster.wait_for_result(FIRST_EPOCH + 1).await;
-        let nodes = list_nodes(&cluster, &GroupId::ALL);
+        let nodes = list_nodes(&cluster, &GroupSet::THREE);
         nodes.iter().for_each(|node| node.cut_power());
         sleep(Duration::from_secs(60)).await;
         nodes.iter().for_each(Machine::start_process);
@@ -309,7 +309,7 @@ fn members_false_stall_report_delays_no_result() {
 
 #[test]
 fn groups_that_are_restored_from_before_a_version_take_it_with_its_results() {
-    for groups in [&GroupId::ALL[..2], &GroupId::ALL] {
+    for groups in [&GroupSet::THREE[..2], &GroupSet::THREE] {
         run_simulation(0, async |world| {
             let initial = TestConsortium::new(5).consortium;
             let changed = create_changed_consortium(&initial, &Party::Group(GroupId::A));
@@ -343,7 +343,7 @@ fn check_upload(upload_delay: Duration, prepare: impl FnOnce(&Machine)) {
         cluster.wait_for_result(FIRST_EPOCH + 13).await;
         sleep(Duration::from_secs(1)).await;
         let expected = cluster.list_results(&cluster.gateways[1]);
-        let nodes = list_nodes(&cluster, &GroupId::ALL);
+        let nodes = list_nodes(&cluster, &GroupSet::THREE);
         nodes.iter().for_each(|node| restore_ledger(node, &backup));
         let set_paused = |is_paused| {
             let set = |conditions: &mut Conditions| conditions.is_paused = is_paused;
@@ -409,7 +409,7 @@ fn two_restored_groups_get_the_results_that_only_the_gateways_retain() {
         cluster.wait_for_result(FIRST_EPOCH + 8).await;
         sleep(Duration::from_secs(1)).await;
         let pruned_backup = prune_ledger(&world, &back_up_ledger(&cluster.nodes.c[0])).await;
-        let nodes = list_nodes(&cluster, &GroupId::ALL);
+        let nodes = list_nodes(&cluster, &GroupSet::THREE);
         nodes[..6].iter().for_each(|node| restore_ledger(node, &backup));
         for node in &cluster.nodes.c {
             node.cut_power();
@@ -491,7 +491,7 @@ fn groups_that_lose_acknowledged_submissions_fail_the_epoch() {
 
 #[test]
 fn groups_that_roll_back_acknowledged_submissions_fail_the_epoch() {
-    for groups in [&GroupId::ALL[..2], &GroupId::ALL] {
+    for groups in [&GroupSet::THREE[..2], &GroupSet::THREE] {
         for disks in [[DiskState::Old; 2], [DiskState::Old, DiskState::Empty]] {
             let outcome = restart_after_acknowledgements(groups, disks);
             let message = format!("{groups:?} with {disks:?} dropped acknowledged submissions");
@@ -505,7 +505,8 @@ fn clocks_that_are_behind_hide_no_loss_of_acknowledged_submissions() {
     for disks in [[DiskState::Old; 2], [DiskState::Empty; 2]] {
         for (offset_millis, lead_seconds) in [(-60_000, 3), (-3_600_000, 5), (-2_500, 4)] {
             let lead = Duration::from_secs(lead_seconds);
-            let outcome = restart_with_clock_offset(&GroupId::ALL[..2], disks, offset_millis, lead);
+            let outcome =
+                restart_with_clock_offset(&GroupSet::THREE[..2], disks, offset_millis, lead);
             assert_eq!(outcome, (Status::Failed, 0), "{disks:?}, offset_millis={offset_millis}");
         }
     }
@@ -516,7 +517,7 @@ fn group_that_once_started_with_clocks_ahead_returns_from_empty_or_old_disks() {
     for is_empty in [true, false] {
         run_simulation(0, async |world| {
             let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
-            let (nodes, others) = (&cluster.nodes.a, list_nodes(&cluster, &GroupId::ALL[1..]));
+            let (nodes, others) = (&cluster.nodes.a, list_nodes(&cluster, &GroupSet::THREE[1..]));
             let set_offset = |offset_millis| {
                 for node in nodes {
                     node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
@@ -554,7 +555,7 @@ fn group_that_once_started_with_clocks_ahead_returns_from_empty_or_old_disks() {
 #[test]
 fn restart_fails_no_epoch_if_a_complete_seal_shows_that_nothing_is_lost() {
     for (group_count, disk) in [(2, DiskState::Intact), (1, DiskState::Old)] {
-        let outcome = restart_after_acknowledgements(&GroupId::ALL[..group_count], [disk; 2]);
+        let outcome = restart_after_acknowledgements(&GroupSet::THREE[..group_count], [disk; 2]);
         assert_eq!(outcome, (Status::Published, 5), "{group_count} groups with {disk:?} disks");
     }
 }
@@ -598,7 +599,7 @@ fn groups_with_old_disks_rejoin_the_chain_of_the_others() {
 
 #[test]
 fn consortium_with_old_disks_rejoins_the_chain_of_its_gateways() {
-    check_rollback(&GroupId::ALL, Duration::from_millis(700));
+    check_rollback(&GroupSet::THREE, Duration::from_millis(700));
 }
 
 /// A known issue: the groups see exactly what they see after a power loss of every machine.
@@ -608,7 +609,7 @@ fn consortium_with_old_disks_changes_no_result_while_its_gateways_are_down() {
     run_simulation(0, async |world| {
         let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
         cluster.wait_for_result(FIRST_EPOCH + 1).await;
-        let nodes = list_nodes(&cluster, &GroupId::ALL);
+        let nodes = list_nodes(&cluster, &GroupSet::THREE);
         let snapshots = Vec::from_iter(nodes.iter().map(|it| it.file_system.lock().take_backup()));
         cluster.wait_for_result(FIRST_EPOCH + 3).await;
         let expected = cluster.list_results(&cluster.gateways[0]);

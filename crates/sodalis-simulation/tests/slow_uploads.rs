@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rayon::prelude::*;
-use sodalis_protocol::GroupId;
 use sodalis_protocol::submission::compute_explicit_component;
 use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{GroupId, GroupSet, Triple};
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
 use sodalis_simulation::faults::Fault;
 use sodalis_simulation::world::run_simulation;
@@ -30,7 +30,8 @@ fn member_that_is_never_counted_is_not_awaited() {
     (0..3).into_par_iter().for_each(|index| {
         check_cluster(async |cluster| {
             let (gateway, epoch) = (&cluster.gateways[index], cluster.get_current_epoch());
-            let seed_group = GroupId::ALL[compute_explicit_component(index)].get_next();
+            let seed_group =
+                Triple::ABC.get_peers(GroupSet::THREE[compute_explicit_component(index)])[0];
             let stall_groups = |groups: &[GroupId]| {
                 let nodes = groups.iter().flat_map(|&group| &cluster.nodes[group]);
                 let addresses = nodes.map(|node| node.address.clone()).collect();
@@ -39,9 +40,9 @@ fn member_that_is_never_counted_is_not_awaited() {
             cluster.exempt_gateway_permanently(gateway);
             for _ in 0..5 {
                 cluster.sleep_until_offset(-100).await;
-                stall_groups(&GroupId::ALL);
+                stall_groups(&GroupSet::THREE);
                 cluster.sleep_until_offset(2_000).await;
-                stall_groups(&seed_group.get_others());
+                stall_groups(&Triple::ABC.get_peers(seed_group));
             }
             cluster.wait_for_result(epoch + 4).await;
             let latencies = cluster.list_latencies(epoch + 3..epoch + 5);
@@ -80,7 +81,7 @@ fn restart_of_each_leader_during_the_uploads_leaves_out_no_member() {
                 let leader = cluster.find_leader(group).unwrap();
                 Fault::Kill.inject_into(&leader, Duration::from_millis(20)).await;
             };
-            join_all(GroupId::ALL.map(restart_node)).await;
+            join_all(GroupSet::THREE.into_iter().map(restart_node)).await;
             cluster.check_promises(epoch..epoch + 1).await;
         });
         report.violations.into_iter().map(move |it| format!("offset_millis={offset_millis}: {it}"))

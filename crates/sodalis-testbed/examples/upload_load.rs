@@ -17,7 +17,7 @@ use sodalis_ledger::read_keyring;
 use sodalis_net::tls::TlsTransport;
 use sodalis_net::{Client, Peer, raise_descriptor_limit};
 use sodalis_protocol::member_api::GetGroupStatus;
-use sodalis_protocol::{Consortium, Epoch, GroupId, Party};
+use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Party};
 use sodalis_sketch::{Report, build_sketch};
 use sodalis_submitter::{DEFAULT_NODE_MBIT_PER_SECOND, Submission, UploadSchedule, Uploader};
 use tokio::time::sleep;
@@ -121,7 +121,7 @@ async fn main() -> anyhow::Result<()> {
         let uploads = gateways.iter().zip(submissions).map(|((.., uploader), submission)| {
             let uploader = uploader.clone();
             tokio::spawn(async move {
-                run_upload(&uploader, submission, &GroupId::ALL[..groups], node_mbit_per_second)
+                run_upload(&uploader, submission, &GroupSet::THREE[..groups], node_mbit_per_second)
                     .await
             })
         });

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use sodalis_net::timeouts::{CLOCK_POLL_INTERVAL, IDLE_CLOCK_POLL_INTERVAL};
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::member_api::GetGroupStatus;
-use sodalis_protocol::{GroupId, PerGroup};
+use sodalis_protocol::{GroupId, GroupSet, PerGroup, Triple};
 use tokio::time::{Instant, sleep};
 
 use super::statements::list_voters;
@@ -124,7 +124,8 @@ impl ClockLimit {
     /// Returns the earlier and the later of the other groups' times, once both have answered.
     pub fn find_other_millis(&self, own_group: GroupId) -> Option<[u64; 2]> {
         let samples = self.0.lock().samples;
-        let [first, second] = own_group.get_others().map(|it| samples[it].map(Sample::get_millis));
+        let [first, second] =
+            Triple::ABC.get_peers(own_group).map(|it| samples[it].map(Sample::get_millis));
         Some([first?.min(second?), first?.max(second?)])
     }
 
@@ -166,12 +167,13 @@ impl ClockLimit {
                     || sample
                         .is_none_or(|Sample(_, time)| time.elapsed() >= IDLE_CLOCK_POLL_INTERVAL)
             };
-            let groups = context.group.get_others().into_iter().filter(is_due);
+            let groups = Triple::ABC.get_peers(context.group).into_iter().filter(is_due);
             let polls = groups.map(|group| self.poll_group(context, group));
             let poll_groups = async {
                 join_all(polls).await;
                 let mut state = self.0.lock();
-                state.has_polled = GroupId::ALL.iter().any(|&group| state.samples[group].is_some());
+                state.has_polled =
+                    GroupSet::THREE.iter().any(|&group| state.samples[group].is_some());
             };
             tokio::join!(poll_groups, sleep(CLOCK_POLL_INTERVAL));
         }
@@ -214,7 +216,7 @@ mod tests {
         for _ in 0..seconds {
             sleep(Duration::from_secs(1)).await;
             let true_millis = Sample(START_MILLIS, *start_time).get_millis();
-            for (group, offset) in GroupId::A.get_others().into_iter().zip(offsets) {
+            for (group, offset) in Triple::ABC.get_peers(GroupId::A).into_iter().zip(offsets) {
                 let create_sample = |it| Sample(true_millis.strict_add_signed(it), Instant::now());
                 state.samples[group] = offset.map(create_sample).or(state.samples[group]);
             }

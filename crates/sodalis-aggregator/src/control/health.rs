@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sodalis_net::CallError;
-use sodalis_protocol::GroupId;
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::Resource;
+use sodalis_protocol::{GroupId, Triple};
 use tokio::time::Instant;
 
 use crate::context::NodeContext;
@@ -46,7 +46,7 @@ impl NodeContext {
             )));
         }
         let is_unknown = |group: &GroupId| state.get_roster(*group).list_live_nodes().count() == 0;
-        match self.group.get_others().into_iter().find(is_unknown) {
+        match Triple::ABC.get_peers(self.group).into_iter().find(is_unknown) {
             Some(group) => Err(CallError::Unavailable(format!("no contact with group {group}"))),
             None => self.check_ledger_time(group_millis),
         }

@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use sodalis_ledger::{Ledger, LedgerError};
 use sodalis_net::timeouts::MIN_HEDGE_DELAY;
 use sodalis_net::{CallError, Caller, Peer};
-use sodalis_protocol::GroupId;
 use sodalis_protocol::epoch::{EPOCH_WINDOW, GroupState, Record};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
+use sodalis_protocol::{GroupSet, Triple};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -131,7 +131,7 @@ pub async fn adopt_next_entries(context: &NodeContext) -> anyhow::Result<()> {
 pub async fn follow_other_nodes(context: Arc<NodeContext>) {
     let mut states = context.replica.watch_state();
     let get_versions = |state: &GroupState| {
-        let generations = GroupId::ALL.map(|group| state.get_roster(group).generation);
+        let generations = Triple::ABC.get_groups().map(|group| state.get_roster(group).generation);
         (generations, context.get_consortium().get_latest().version)
     };
     let mut versions = get_versions(&states.borrow());
@@ -156,7 +156,7 @@ pub async fn follow_other_nodes(context: Arc<NodeContext>) {
 
 fn register_nodes(context: &NodeContext) {
     let (state, consortium) = (context.replica.get_state(), context.get_consortium());
-    for group in GroupId::ALL {
+    for group in GroupSet::THREE {
         let (roster, own_address) = (state.get_roster(group), Some(context.address.as_str()));
         sodalis_ledger::register_group_nodes(
             &context.client,
@@ -180,6 +180,6 @@ fn connect_to_own_group(context: &NodeContext) {
 }
 
 pub fn list_other_nodes(context: &NodeContext) -> Vec<Peer> {
-    let peers = GroupId::ALL.into_iter().flat_map(|group| context.list_live_peers(group));
+    let peers = GroupSet::THREE.into_iter().flat_map(|group| context.list_live_peers(group));
     peers.filter(|peer| peer.address != context.address).collect()
 }

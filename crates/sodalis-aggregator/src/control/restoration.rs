@@ -15,7 +15,7 @@ use sodalis_ledger::UPLOAD_WAIT_DURATION;
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::ledger::{ChainHead, Outcome};
 use sodalis_protocol::rpc::{Access, Rpc};
-use sodalis_protocol::{Epoch, GroupId, Name, Party};
+use sodalis_protocol::{Epoch, GroupId, GroupSet, Name, Party, Triple};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ledger_sync::adopt_next_entries;
@@ -221,14 +221,14 @@ async fn query_groups(context: &NodeContext) -> Vec<(GroupId, RestorationStatus)
     let query_group = async |group| {
         query_nodes(context, group).await.into_iter().map(move |status| (group, status))
     };
-    join_all(GroupId::ALL.map(query_group)).await.into_iter().flatten().collect()
+    join_all(GroupSet::THREE.into_iter().map(query_group)).await.into_iter().flatten().collect()
 }
 
 fn is_other_group_restored(
     context: &NodeContext,
     statuses: &[(GroupId, RestorationStatus)],
 ) -> bool {
-    context.group.get_others().into_iter().any(|other| {
+    Triple::ABC.get_peers(context.group).into_iter().any(|other| {
         let nodes = statuses.iter().filter(|(group, _)| *group == other);
         nodes.map(|(_, status)| status.has_continued).max() == Some(false)
     })
@@ -241,7 +241,7 @@ async fn find_version_mismatch(context: &NodeContext) -> Option<GroupId> {
     let needs_installed_files = is_other_group_restored(context, &statuses);
     statuses.retain(|(_, status)| !status.has_continued);
     let own_version = context.get_consortium().get_latest().version;
-    GroupId::ALL.into_iter().find(|&group| {
+    GroupSet::THREE.into_iter().find(|&group| {
         let nodes = statuses.iter().filter(|it| it.0 == group).map(|(_, status)| status);
         nodes.clone().map(|status| status.version).max().is_some_and(|it| it != own_version)
             || (needs_installed_files && nodes.clone().any(|status| status.has_lost_version))
@@ -293,7 +293,8 @@ async fn list_awaited_parties(context: &NodeContext) -> Vec<Party> {
         });
         (group, status.filter(|status| status.next_epoch <= context.ledger.get_head().next_epoch))
     };
-    let mut queries = FuturesUnordered::from_iter(context.group.get_others().map(query_group));
+    let mut queries =
+        FuturesUnordered::from_iter(Triple::ABC.get_peers(context.group).map(query_group));
     let (mut parties, mut continued_count, mut intact_count) = (Vec::new(), 0, 0);
     while let Some((group, level_status)) = queries.next().await {
         match level_status {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use sodalis_net::timeouts::{IDLE_STATEMENT_INTERVAL, STATEMENT_INTERVAL, STATEMENT_TIMEOUT};
 use sodalis_net::{CallError, Caller, Peer};
 use sodalis_protocol::epoch::{StatementReceipt, StatementSet, StatementStore};
-use sodalis_protocol::{GroupId, Party, is_network_address};
+use sodalis_protocol::{GroupId, Party, Triple, is_network_address};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -68,8 +68,10 @@ fn list_recipients(
     context: &NodeContext,
     receipts: &BTreeMap<Peer, StatementReceipt>,
 ) -> BTreeSet<Peer> {
-    let voters =
-        context.group.get_others().into_iter().flat_map(|group| list_voters(context, group));
+    let voters = Triple::ABC
+        .get_peers(context.group)
+        .into_iter()
+        .flat_map(|group| list_voters(context, group));
     let add_leader = |voter: Peer| {
         let address = receipts.get(&voter).and_then(|receipt| receipt.leader_address.clone());
         let address = address.filter(|address| is_network_address(address));

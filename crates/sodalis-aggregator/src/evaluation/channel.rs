@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use sodalis_mpc::{Channel, ChannelError, PartyIndex};
 use sodalis_net::CallError;
-use sodalis_protocol::{GroupId, PerGroup};
+use sodalis_protocol::{GroupSet, PerGroup};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 /// For each sender. The engine's flow control stays far below it.
@@ -44,7 +44,7 @@ type SendQueues = PerGroup<Option<mpsc::UnboundedReceiver<Bytes>>>;
 /// Returns the channel of one attempt, and the other ends of its queues.
 pub fn create_channel() -> (SequencedChannel, PerGroup<ReceiveQueue>, SendQueues) {
     let (mut receive_queues, mut send_queues) = (Vec::new(), SendQueues::default());
-    let links = PerGroup::from_fn(|group| {
+    let links = PerGroup::from_fn(GroupSet::THREE, |group| {
         let (sender, arrivals) = mpsc::unbounded_channel();
         let free_bytes = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
         receive_queues.push(ReceiveQueue { sender, free_bytes });
@@ -52,7 +52,8 @@ pub fn create_channel() -> (SequencedChannel, PerGroup<ReceiveQueue>, SendQueues
         send_queues[group] = Some(sent_messages);
         Link { send_queue, received_count: 0, arrivals, early_messages: BTreeMap::new() }
     });
-    let receive_queues = PerGroup::from_fn(|group| receive_queues[group.get_index()].clone());
+    let receive_queues =
+        PerGroup::from_fn(GroupSet::THREE, |group| receive_queues[group.get_index()].clone());
     (SequencedChannel { links }, receive_queues, send_queues)
 }
 
@@ -93,12 +94,12 @@ impl Link {
 
 impl Channel for SequencedChannel {
     fn send(&mut self, to: PartyIndex, payload: Bytes) -> Result<(), ChannelError> {
-        (self.links[GroupId::ALL[to.to_usize()]].send_queue.send(payload))
+        (self.links[GroupSet::THREE[to.to_usize()]].send_queue.send(payload))
             .map_err(|_| ChannelError::new("the attempt was abandoned"))
     }
 
     async fn receive(&mut self, from: PartyIndex) -> Result<Bytes, ChannelError> {
-        let link = &mut self.links[GroupId::ALL[from.to_usize()]];
+        let link = &mut self.links[GroupSet::THREE[from.to_usize()]];
         (link.receive_next().await).ok_or_else(|| ChannelError::new("the attempt was abandoned"))
     }
 }

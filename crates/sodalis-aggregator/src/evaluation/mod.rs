@@ -19,7 +19,7 @@ use sodalis_net::Router;
 use sodalis_net::timeouts::SESSION_LEAD_TIME;
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::{GroupState, Placement};
-use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, PerGroup};
+use sodalis_protocol::{Consortium, Digest, Epoch, GroupSet, PerGroup, Triple};
 use sodalis_sketch::{Layout, Parallelism};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -98,7 +98,9 @@ impl Evaluation {
             let lead_time = SESSION_LEAD_TIME.min(epoch_length / 2);
             let current = Assignment {
                 epochs: self.list_active_epochs(&state, &consortium, lead_time),
-                roster_generations: GroupId::ALL.map(|group| state.get_roster(group).generation),
+                roster_generations: Triple::ABC
+                    .get_groups()
+                    .map(|group| state.get_roster(group).generation),
             };
             let has_dropped_sessions = self.sessions.send_if_modified(|sessions| {
                 let deleted = sessions.extract_if(.., |_, it| it.shares.deletion.is_cancelled());
@@ -187,7 +189,7 @@ impl Evaluation {
         let mut sessions = BTreeMap::new();
         for &(epoch, _) in &assignment.epochs {
             let shares = self.store.get_epoch_shares(epoch);
-            let placements = PerGroup::from_fn(|group| {
+            let placements = PerGroup::from_fn(GroupSet::THREE, |group| {
                 Placement::new(group, state.get_roster(group), &shares.layout, epoch)
             });
             for shard in 0..shares.layout.get_shard_count() {
@@ -199,7 +201,7 @@ impl Evaluation {
                 let session = (old_sessions.get(&shard_id).cloned())
                     .filter(|old| old.shares.configuration_hash == shares.configuration_hash)
                     .unwrap_or_else(|| Session::new(&self.context, shares.clone(), shard));
-                for group in own_group.get_others() {
+                for group in Triple::ABC.get_peers(own_group) {
                     let node = placements[group].find_evaluator(shard);
                     session.rendezvous.send_if_modified(|state| state.set_counterpart(group, node));
                 }

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::epoch::RosterNode;
-use sodalis_protocol::{Digest, GroupId, Name, PerGroup};
+use sodalis_protocol::{Digest, GroupId, GroupSet, Name, PerGroup, Triple};
 
 /// Public. The keys of an attempt come from secrets that the engine exchanges within it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ struct Counterpart {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Attempt {
     pub id: Digest,
-    /// The addresses of the counterparts, in the order of [`GroupId::get_others`].
+    /// The addresses of the counterparts, in the order of [`Triple::get_peers`].
     pub addresses: [String; 2],
 }
 
@@ -84,7 +84,7 @@ impl Rendezvous {
     /// attempts are spent while one of them is unreachable.
     pub fn replace_own_nonce(&mut self) {
         self.own_nonce.generation += 1;
-        for group in self.own_group.get_others() {
+        for group in Triple::ABC.get_peers(self.own_group) {
             if let Some(counterpart) = &mut self.counterparts[group] {
                 counterpart.nonce = None;
             }
@@ -93,8 +93,8 @@ impl Rendezvous {
 
     /// Returns the current attempt, once all three nonces are known.
     pub fn find_attempt(&self) -> Option<Attempt> {
-        let mut nonces = PerGroup::from_fn(|_| self.own_nonce);
-        let [first, second] = self.own_group.get_others().map(|group| {
+        let mut nonces = PerGroup::from_fn(GroupSet::THREE, |_| self.own_nonce);
+        let [first, second] = Triple::ABC.get_peers(self.own_group).map(|group| {
             let counterpart = self.counterparts[group].as_ref()?;
             nonces[group] = counterpart.nonce?;
             Some(counterpart.address.clone())
@@ -114,8 +114,8 @@ mod tests {
     }
 
     fn exchange_hellos(evaluators: &mut PerGroup<Rendezvous>) {
-        for group in GroupId::ALL {
-            for other in group.get_others() {
+        for group in GroupSet::THREE {
+            for other in Triple::ABC.get_peers(group) {
                 let nonce = evaluators[other].get_own_nonce();
                 evaluators[group].set_counterpart(other, Some(&get_node(0)));
                 evaluators[group].receive_nonce(other, &get_node(0).name, nonce);
@@ -125,13 +125,15 @@ mod tests {
 
     /// Returns three evaluators that agree on an attempt.
     fn create_evaluators() -> PerGroup<Rendezvous> {
-        let mut evaluators = PerGroup::from_fn(|group| Rendezvous::new(group, group as u64));
+        let mut evaluators =
+            PerGroup::from_fn(GroupSet::THREE, |group| Rendezvous::new(group, group as u64));
         exchange_hellos(&mut evaluators);
         evaluators
     }
 
     fn get_common_id(evaluators: &PerGroup<Rendezvous>) -> Digest {
-        let ids = GroupId::ALL.map(|group| evaluators[group].find_attempt().unwrap().id);
+        let ids =
+            Triple::ABC.get_groups().map(|group| evaluators[group].find_attempt().unwrap().id);
         assert_eq!(ids, [ids[0]; 3]);
         ids[0]
     }

@@ -20,7 +20,7 @@ use sodalis_net::timeouts::{
 use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::ledger::AbortReason;
 use sodalis_protocol::rpc::Lane;
-use sodalis_protocol::{Digest, GroupId, Name, PerGroup};
+use sodalis_protocol::{Digest, GroupId, Name, PerGroup, Triple};
 use sodalis_sketch::{Parallelism, ShardInput};
 use tokio::sync::{SetOnce, mpsc, watch};
 
@@ -68,7 +68,7 @@ impl Session {
 
     /// Runs until it is cancelled, or until a failure has made the group vote to abort.
     pub(super) async fn run_session(self: Arc<Self>, evaluation: Arc<Evaluation>) {
-        let [next, previous] = self.context.group.get_others();
+        let [next, previous] = Triple::ABC.get_peers(self.context.group);
         let work = join4(
             self.greet_counterpart(next),
             self.greet_counterpart(previous),
@@ -236,7 +236,7 @@ impl Session {
         let (channel, receive_queues, mut send_queues) = create_channel();
         self.receive_queues.send_replace(Some((attempt.id, receive_queues)));
         let [to_next, to_previous] = [0, 1].map(|index| {
-            let group = self.context.group.get_others()[index];
+            let group = Triple::ABC.get_peers(self.context.group)[index];
             let queue = send_queues[group].take().expect("the two groups differ");
             self.send_messages(attempt.id, group, &attempt.addresses[index], queue)
         });

@@ -19,7 +19,7 @@ use sodalis_net::{CallError, Caller};
 use sodalis_protocol::epoch::{GroupState, Placement};
 use sodalis_protocol::ledger::Manifest;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::{Epoch, GroupId, Name, Party, Statement};
+use sodalis_protocol::{Epoch, GroupId, Name, Party, Statement, Triple};
 use sodalis_sketch::ShardInput;
 use tokio::time::{Instant, timeout};
 
@@ -96,7 +96,7 @@ impl ShareStore {
         let own_group = self.context.group;
         let components = match caller.party {
             Party::Group(group) if group == own_group => 0..2,
-            Party::Group(group) if group == own_group.get_previous() => 0..1,
+            Party::Group(group) if group == Triple::ABC.get_peers(own_group)[1] => 0..1,
             Party::Group(_) => 1..2,
             party => return Err(CallError::Unauthorized(format!("{party} is not a group"))),
         };
@@ -186,7 +186,9 @@ impl Recovery<'_> {
         let (context, start_time) = (&self.store.context, Instant::now());
         let find_evaluators = || {
             let state = context.replica.get_state();
-            context.group.get_others().map(|group| self.find_evaluator_address(group, &state))
+            Triple::ABC
+                .get_peers(context.group)
+                .map(|group| self.find_evaluator_address(group, &state))
         };
         let (mut evaluators, mut first_answer_time) = (find_evaluators(), None);
         let mut backoff = context.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
@@ -194,7 +196,7 @@ impl Recovery<'_> {
         loop {
             let (mut is_answered, mut missing_count) = (true, 0);
             for members in self.list_missing_batches() {
-                let [next, previous] = context.group.get_others();
+                let [next, previous] = Triple::ABC.get_peers(context.group);
                 let (first_result, second_result) = join(
                     self.fetch_components(previous, &members, &mut first_components),
                     self.fetch_components(next, &members, &mut second_components),

@@ -1,7 +1,7 @@
 //! Which validly signed extensions of its history a process accepts.
 
 use anyhow::{bail, ensure};
-use sodalis_protocol::{Consortium, Epoch, GroupId, Party};
+use sodalis_protocol::{Consortium, Epoch, Party};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Source {
@@ -9,7 +9,7 @@ pub(super) enum Source {
     /// The process's own group, or two groups. So an honest node has accepted the extension.
     TrustedPeers,
     OtherGroup,
-    /// Any party, with an entry that all three groups signed under the extension.
+    /// Any party, with an entry that three groups signed under the extension.
     Proof,
     /// The installed file of a restored node that has every final entry.
     Restore,
@@ -94,9 +94,9 @@ impl Change<'_> {
                 // A cancellation returns to this one.
                 known.get_configuration(self.changed_epoch.get_previous().unwrap_or(Epoch(0))),
             ];
-            for party in GroupId::ALL.map(Party::Group).iter().chain([member]) {
+            for party in known.get_groups().into_iter().map(Party::Group).chain([member.clone()]) {
                 ensure!(
-                    approved.iter().any(|approved| !added.has_new_keys(party, approved)),
+                    approved.iter().any(|approved| !added.has_new_keys(&party, approved)),
                     "it has new keys for {party}, or a wider network; approve it with `sodalis \
                      consortium install`"
                 );

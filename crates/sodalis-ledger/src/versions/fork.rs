@@ -15,7 +15,7 @@ const FORK_REPORT_DURATION: Duration = Duration::from_secs(30);
 pub(crate) struct ForkState {
     /// The description of the last fork, and when it was served.
     report: Option<(String, Instant)>,
-    /// The newest version known to have an entry with all three signatures. One group that keeps a
+    /// The newest version known to have an entry with three signatures. One group that keeps a
     /// second version with such a number cannot make the process unhealthy.
     confirmed_version: u32,
 }

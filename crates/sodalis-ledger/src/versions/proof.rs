@@ -1,7 +1,7 @@
 //! Gives a version that has started to nodes that have lost it, as by the restore of a backup.
 //!
 //! Such a node takes no version from its file or from one group, and cannot verify the entries under
-//! it. An entry that all three groups signed under the version proves that the consortium uses it,
+//! it. An entry that three groups signed under the version proves that the consortium uses it,
 //! and one under an earlier version proves the opposite. An entry that only needs the version's keys,
 //! such as a failed one, counts as one group's offer.
 
@@ -16,7 +16,7 @@ use sodalis_net::{Caller, Client, Peer, Router};
 use sodalis_protocol::config::SignedConfiguration;
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::{Consortium, Epoch, GroupId, Party};
+use sodalis_protocol::{Consortium, Epoch, Party};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -224,8 +224,10 @@ impl VersionStore {
                 continue;
             }
             let is_late = self.host.get_unix_millis() >= sealed_millis;
-            let groups =
-                GroupId::ALL.into_iter().filter(|&it| is_late || !ledger.is_group_level(it));
+            let groups = history
+                .get_groups()
+                .into_iter()
+                .filter(|&it| is_late || !ledger.is_group_level(it));
             let offer_proof = async |group| {
                 let endpoints = self.list_endpoints(group);
                 let address = endpoints[index % endpoints.len()].clone();

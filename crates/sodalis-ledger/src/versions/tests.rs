@@ -69,7 +69,10 @@ async fn gateway_refuses_a_new_authority_for_its_own_member_only() {
             let member = successor.members.get_mut(&TestConsortium::get_member_name(member_index));
             member.unwrap().authorities.push("another authority".to_owned());
         };
-        assert_eq!(check_acceptance(&GroupId::ALL, add_authority).await, is_accepted);
+        assert_eq!(
+            check_acceptance(&sodalis_protocol::GroupSet::THREE, add_authority).await,
+            is_accepted
+        );
     }
 }
 

@@ -1,7 +1,7 @@
 //! Withdraws the versions of a process that the consortium has continued without.
 //!
 //! Its installed file may end in versions that the nodes refused as too late, or a faulty group may
-//! have served one while it withheld its signature of a result. The evidence is an entry that all
+//! have served one while it withheld its signature of a result. The evidence is an entry that
 //! three groups signed under an earlier version, so no two groups can cause a withdrawal.
 
 use std::convert::Infallible;
@@ -10,7 +10,7 @@ use anyhow::anyhow;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::config::SignedConfiguration;
 use sodalis_protocol::ledger::Entry;
-use sodalis_protocol::{Consortium, Epoch, GroupId, Party};
+use sodalis_protocol::{Consortium, Epoch, Party};
 use tokio::time::sleep;
 
 use super::service::GetNextVersions;
@@ -39,7 +39,7 @@ impl VersionStore {
             }
             // A refused version may name endpoints that do not exist.
             let previous = known.get_configuration(epoch.get_previous().unwrap_or(epoch));
-            let peers = Vec::from_iter(GroupId::ALL.into_iter().flat_map(|group| {
+            let peers = Vec::from_iter(known.get_groups().into_iter().flat_map(|group| {
                 let addresses =
                     [previous, known.get_latest()].map(|it| &it.groups[group].endpoints);
                 (addresses.into_iter().flatten().cloned())

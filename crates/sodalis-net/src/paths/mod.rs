@@ -30,9 +30,9 @@ use crate::{CallError, Message, Peer, Request, Router};
 /// packets is silent to probes too.
 pub const PROBE_PADDING_LENGTH: usize = 1500;
 
-/// Joins any two nodes whose groups are each connected, and both have a link to one node of the
-/// third: one forwarder in each group.
-const MAX_FORWARDER_COUNT: usize = GroupId::ALL.len();
+/// Joins any two nodes whose groups are each connected, and both have a link to one node of a
+/// third group: one forwarder in each of the three.
+const MAX_FORWARDER_COUNT: usize = 3;
 
 /// One way to reach `peer`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

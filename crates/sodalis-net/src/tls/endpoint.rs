@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustls::pki_types::CertificateDer;
 use rustls::{AlertDescription, CommonState};
 use sodalis_base::rpc::Lane;
-use sodalis_base::{Party, PerGroup};
+use sodalis_base::{GroupSet, Party, PerGroup};
 use tokio::io::{AsyncRead, AsyncWrite, ReadHalf};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
@@ -79,7 +79,8 @@ impl Endpoint {
             trust,
             metrics: TransportMetrics::default(),
             threads: IoThreads::new(own_party),
-            pacers: pacing_mbit_per_second.map(|rate| PerGroup::from_fn(|_| Pacer::new(rate))),
+            pacers: pacing_mbit_per_second
+                .map(|rate| PerGroup::from_fn(GroupSet::FOUR, |_| Pacer::new(rate))),
         }
     }
 

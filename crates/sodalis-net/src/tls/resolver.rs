@@ -7,7 +7,7 @@ use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 
-use sodalis_base::{Party, PerGroup};
+use sodalis_base::{GroupSet, Party, PerGroup};
 use tokio::sync::Semaphore;
 
 use crate::Peer;
@@ -20,7 +20,11 @@ pub struct Resolver {
 
 impl Resolver {
     pub fn new() -> Self {
-        Self { permits: PerGroup::from_fn(|_| Arc::new(Semaphore::new(MAX_LOOKUPS_PER_GROUP))) }
+        Self {
+            permits: PerGroup::from_fn(GroupSet::FOUR, |_| {
+                Arc::new(Semaphore::new(MAX_LOOKUPS_PER_GROUP))
+            }),
+        }
     }
 
     pub async fn resolve_peer(&self, peer: &Peer) -> io::Result<Vec<SocketAddr>> {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustls::pki_types::UnixTime;
-use sodalis_base::{GroupId, Party, PerGroup};
+use sodalis_base::{Party, PerGroup};
 use sodalis_host::get_unix_millis;
 
 /// Times that differ by at most this agree. It covers ordinary skew and a round trip.
@@ -47,11 +47,11 @@ fn is_within_tolerance(first_millis: u64, second_millis: u64) -> bool {
 
 impl ClockState {
     fn select_millis(&mut self, wall_millis: u64) -> u64 {
-        let mut reports = GroupId::ALL.map(|group| {
-            self.samples[group]
+        let mut reports = Vec::from_iter(self.samples.iter_values().map(|sample| {
+            sample
                 .filter(|sample| is_within_tolerance(sample.wall_millis, wall_millis))
                 .map_or(u64::MAX, |sample| sample.remote_millis)
-        });
+        }));
         if reports.iter().filter(|millis| is_within_tolerance(**millis, wall_millis)).count() >= 2 {
             (self.accepted_millis, self.is_disputed) = (wall_millis, false);
         }
@@ -98,7 +98,7 @@ impl TrustClock {
         let [remote_millis, wall_millis] =
             [remote_millis, wall_millis].map(|millis| millis.saturating_sub(uptime_millis));
         let mut state = self.state.lock();
-        for group in GroupId::ALL {
+        for group in state.samples.get_groups() {
             if matches!(party, Party::Member(_)) || *party == Party::Group(group) {
                 state.samples[group] = Some(Sample { remote_millis, wall_millis });
             }
@@ -130,6 +130,8 @@ impl TrustClock {
 
 #[cfg(test)]
 mod tests {
+    use sodalis_base::GroupSet;
+
     use super::*;
 
     const DAY_MILLIS: i64 = 86_400_000;
@@ -168,6 +170,9 @@ mod tests {
             (-3, &[0, 3, 3], 3),
             (-3, &[900, 900], 3),
             (-3, &[0, 0, 3], 0),
+            (-3, &[0, 3, 3, 3], 3),
+            (-3, &[3, 3, 0, 0], 0),
+            (800, &[0, 0, 0, -800], 0),
             (800, &[], 0),
             (800, &[-800], 0),
             (800, &[-800, 0], 0),
@@ -176,7 +181,7 @@ mod tests {
         ] {
             let clock = TrustClock::default();
             clock.simulate_step(step_days);
-            for (group, days) in GroupId::ALL.into_iter().zip(reports) {
+            for (group, days) in GroupSet::FOUR.into_iter().zip(reports) {
                 clock.report_offset(&Party::Group(group), *days);
             }
             assert_eq!(clock.get_offset_days(), expected_days, "{step_days}, {reports:?}");
@@ -200,7 +205,7 @@ mod tests {
             [(0, true, 0), (1, true, 0), (2, true, 30), (0, false, 30)]
         {
             let clock = TrustClock::default();
-            for group in &GroupId::ALL[..report_count] {
+            for group in &GroupSet::THREE[..report_count] {
                 clock.report_offset(&Party::Group(*group), 0);
             }
             if is_before_step {
@@ -219,7 +224,7 @@ mod tests {
         let clock = TrustClock::default();
         clock.simulate_step(800);
         for days in [0, -800] {
-            for group in GroupId::ALL {
+            for group in GroupSet::THREE {
                 clock.report_offset(&Party::Group(group), days);
             }
             assert_eq!(clock.get_offset_days(), 0);

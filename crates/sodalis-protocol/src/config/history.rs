@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Configuration, ConfigurationError};
 use crate::ledger::ChainHead;
-use crate::{Digest, Epoch, GroupId, Party, PerGroup, PublicKey, Signature, SigningKey};
+use crate::{Digest, Epoch, GroupId, GroupSet, Party, PerGroup, PublicKey, Signature, SigningKey};
 
 const FILE_FORMAT: u32 = 2;
 /// The format of a history without abandoned versions.
@@ -26,15 +26,15 @@ const SIGNED_FILE_FORMAT: u32 = 1;
 pub struct SignedConfiguration {
     /// `None` for an abandoned version, which the next one covers with its `previous_hash`.
     pub signatures: Option<PerGroup<Signature>>,
-    #[serde(serialize_with = "super::version1::serialize_signed_fields")]
+    #[serde(serialize_with = "super::hashing::serialize_signed_fields")]
     pub configuration: Configuration,
 }
 
 impl SignedConfiguration {
-    /// Signs with all three keys, which only a test cluster has in one process.
+    /// Signs with every group's key, which only a test cluster has in one process.
     pub fn sign_locally(configuration: Configuration, keys: PerGroup<&SigningKey>) -> Self {
         let hash = configuration.compute_hash();
-        let signatures = PerGroup::from_fn(|group| keys[group].sign_digest(hash));
+        let signatures = keys.map_values(|key| key.sign_digest(hash));
         Self { signatures: Some(signatures), configuration }
     }
 
@@ -136,6 +136,12 @@ impl Consortium {
         let (base, hash) = (self.find_signed_base(configuration)?, configuration.compute_hash());
         let signatures = version.signatures.as_ref();
         let signatures = signatures.ok_or(ConfigurationError::Unsigned(configuration.version))?;
+        let groups = configuration.get_groups();
+        if signatures.get_groups() != groups {
+            return Err(
+                configuration.create_error(format!("expected the signatures of groups {groups}"))
+            );
+        }
         for (id, signature) in signatures.iter_by_group() {
             if !configuration.get_approving_key(id, base).is_valid_signature(hash, signature) {
                 return Err(configuration.create_error(format!(
@@ -246,6 +252,11 @@ impl Consortium {
 
     pub fn get_versions(&self) -> &[SignedConfiguration] {
         &self.versions
+    }
+
+    /// Returns the three or four groups, which are the same in every version.
+    pub fn get_groups(&self) -> GroupSet {
+        self.get_latest().get_groups()
     }
 
     pub fn get_id(&self) -> Digest {

@@ -1,9 +1,11 @@
 //! What all groups and members agree on: keys, thresholds, layout and timing.
 
 mod detection;
+mod hashing;
 mod history;
 mod timing;
 mod version1;
+mod version2;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -14,17 +16,16 @@ use serde::{Deserialize, Serialize};
 use sodalis_sketch::{Layout, LayoutParameters};
 
 pub use detection::{DetectionSettings, DetectionSettingsError, deserialize_prefixes};
+use hashing::HASH_VERSION;
 pub(crate) use history::deduplicate_addresses;
 pub use history::{Consortium, SignedConfiguration};
 pub use timing::{ClockKind, Timing};
 
 use crate::ids::generate_random_bytes;
 use crate::ids::{hex_array, is_network_address};
-use crate::{Digest, Epoch, GroupId, Name, Party, PerGroup, PublicKey};
+use crate::quorum::Quorums;
+use crate::{Digest, Epoch, GroupId, GroupSet, Name, Party, PerGroup, PublicKey};
 
-/// The `hash_version` of new configurations. A release that adds a setting increments it, and keeps
-/// the fields of the previous one in a module like `version1`.
-const HASH_VERSION: u32 = 2;
 /// The largest supported consortium.
 pub const MAX_MEMBER_COUNT: usize = 1000;
 /// The lowest `min_reporters` that a configuration may set.
@@ -41,7 +42,7 @@ const MIN_NETWORK_LENGTH_IPV6: i32 = 16;
 #[serde(deny_unknown_fields)]
 pub struct Configuration {
     /// Selects the settings that the hash covers. Those added later have their defaults.
-    #[serde(default = "version1::get_hash_version")]
+    #[serde(default = "hashing::get_first_hash_version")]
     pub hash_version: u32,
     /// Random, and the same in every version. Every signature covers it.
     pub consortium_id: Digest,
@@ -187,8 +188,16 @@ impl Configuration {
 
     /// Returns the fingerprint that the groups sign.
     pub fn compute_hash(&self) -> Digest {
-        version1::compute_hash(self)
-            .unwrap_or_else(|| Digest::hash_value("sodalis configuration v2", self))
+        hashing::compute_hash(self)
+    }
+
+    /// Returns the consortium's three or four groups.
+    pub fn get_groups(&self) -> GroupSet {
+        self.groups.get_groups()
+    }
+
+    pub fn get_quorums(&self) -> Quorums {
+        Quorums::new(self.get_groups())
     }
 
     pub fn create_layout(&self, epoch: Epoch) -> Layout {
@@ -197,15 +206,15 @@ impl Configuration {
 
     pub fn find_signing_key(&self, party: &Party) -> Option<PublicKey> {
         match party {
-            Party::Group(group) => Some(self.groups[*group].signing_key),
+            Party::Group(group) => self.groups.get(*group).map(|group| group.signing_key),
             Party::Member(name) => self.members.get(name).map(|member| member.signing_key),
         }
     }
 
-    /// Returns the certificate authorities of `party`, in PEM. An unknown member has none.
+    /// Returns the certificate authorities of `party`, in PEM. An unknown party has none.
     pub fn get_authorities(&self, party: &Party) -> &[String] {
         match party {
-            Party::Group(group) => &self.groups[*group].authorities,
+            Party::Group(group) => self.groups.get(*group).map_or(&[], |group| &group.authorities),
             Party::Member(name) => self.members.get(name).map_or(&[], |member| &member.authorities),
         }
     }
@@ -258,6 +267,12 @@ impl Configuration {
         if get_fixed_fields(self) != get_fixed_fields(base) {
             return Err("consortium_id, clock and epoch_seconds cannot change".to_owned());
         }
+        if self.get_groups() != base.get_groups() {
+            return Err(format!(
+                "the groups must remain {}, because their number is fixed at the founding",
+                base.get_groups()
+            ));
+        }
         match self.replaced_group {
             Some(id) if self.groups[id].signing_key == base.groups[id].signing_key => {
                 Err(format!("the successor of group {id} needs its own signing_key"))
@@ -271,7 +286,7 @@ impl Configuration {
     }
 
     fn check_settings(&self) -> Result<(), String> {
-        if self.hash_version != HASH_VERSION && version1::compute_hash(self).is_none() {
+        if !hashing::is_covered_by_hash(self) {
             return Err(format!(
                 "hash_version is {}, but its settings need {HASH_VERSION}; was the file edited \
                  after signing, or written by a later release?",
@@ -289,7 +304,7 @@ impl Configuration {
         self.timing.validate_fields()?;
         self.layout.validate_fields().map_err(|error| format!("layout: {error}"))?;
         // Release 0.1.0 signed layouts of any size, and they stay in the history.
-        if self.hash_version != version1::get_hash_version() {
+        if self.hash_version != hashing::get_first_hash_version() {
             self.layout.check_sketch_size().map_err(|error| format!("layout: {error}"))?;
         }
         self.detection.validate_fields().map_err(|error| format!("detection: {error}"))
@@ -299,6 +314,12 @@ impl Configuration {
         if self.members.len() > MAX_MEMBER_COUNT {
             let member_count = self.members.len();
             return Err(format!("{member_count} members exceed the limit of {MAX_MEMBER_COUNT}"));
+        }
+        if let Some(id) = self.replaced_group.filter(|id| !self.get_groups().contains(id)) {
+            return Err(format!(
+                "replaced_group is {id}, but the groups are {}",
+                self.get_groups()
+            ));
         }
         if let Some((id, _)) =
             self.groups.iter_by_group().find(|(_, group)| group.endpoints.is_empty())
@@ -328,7 +349,7 @@ impl Configuration {
         }
         let mut signing_keys = BTreeSet::new();
         let members = self.members.keys().cloned().map(Party::Member);
-        for party in GroupId::ALL.into_iter().map(Party::Group).chain(members) {
+        for party in self.get_groups().into_iter().map(Party::Group).chain(members) {
             if !signing_keys.insert(self.find_signing_key(&party).map(|key| key.0)) {
                 return Err(format!("{party} has the signing_key of another party"));
             }

@@ -1,51 +1,16 @@
-//! Configurations with `hash_version = 1`, which release 0.1.0 wrote. These types never change.
-//!
-//! Their hash covers only the settings of that release, and every later setting has its default.
+//! The settings that `hash_version = 1` covers, which release 0.1.0 wrote. These types never change.
 
 use std::collections::BTreeMap;
 
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
-use super::{ClockKind, Configuration, LayoutKey};
-use crate::{Digest, Epoch, GroupId, Name, PerGroup, PublicKey};
-
-pub(super) fn get_hash_version() -> u32 {
-    1
-}
-
-/// Returns `None` if `configuration` has another `hash_version`, or a value that this hash would
-/// not cover.
-pub(super) fn compute_hash(configuration: &Configuration) -> Option<Digest> {
-    Some(Digest::hash_value("sodalis configuration v1", &select_fields(configuration)?))
-}
-
-/// Omits the later settings from a text file, so that it stays valid if their defaults change.
-pub(super) fn serialize_signed_fields<S: Serializer>(
-    configuration: &Configuration,
-    output: S,
-) -> Result<S::Ok, S::Error> {
-    match select_fields(configuration).filter(|_| output.is_human_readable()) {
-        Some(fields) => fields.serialize(output),
-        None => configuration.serialize(output),
-    }
-}
-
-fn select_fields(configuration: &Configuration) -> Option<Fields> {
-    if configuration.hash_version != get_hash_version() {
-        return None;
-    }
-    let fields: Fields = convert_by_field_name(configuration)?;
-    (convert_by_field_name(&fields).as_ref() == Some(configuration)).then_some(fields)
-}
-
-fn convert_by_field_name<T: DeserializeOwned>(value: &impl Serialize) -> Option<T> {
-    toml::Value::try_from(value).ok()?.try_into().ok()
-}
+use super::{ClockKind, LayoutKey};
+use crate::version2::PerGroup;
+use crate::{Digest, Epoch, GroupId, Name, PublicKey};
 
 #[derive(Serialize, Deserialize)]
-struct Fields {
+pub(super) struct Fields {
     consortium_id: Digest,
     version: u32,
     previous_hash: Digest,
@@ -63,7 +28,7 @@ struct Fields {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Timing {
+pub(super) struct Timing {
     clock: ClockKind,
     epoch_seconds: u64,
     upload_offset_ms: u64,
@@ -94,7 +59,7 @@ struct Detection {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Group {
+pub(super) struct Group {
     signing_key: PublicKey,
     authorities: Vec<String>,
     endpoints: Vec<String>,
@@ -102,7 +67,7 @@ struct Group {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Member {
+pub(super) struct Member {
     signing_key: PublicKey,
     authorities: Vec<String>,
 }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use super::{EpochState, GroupState, Planner};
 use crate::config::Timing;
 use crate::ledger::find_failure_votes;
-use crate::{Epoch, GroupId};
+use crate::{Epoch, GroupSet};
 
 /// The epochs that have all three seals and no manifest, each with the Unix milliseconds at which
 /// the leader first saw that. Volatile.
@@ -32,7 +32,7 @@ impl Planner<'_> {
     pub fn update_queue(&self) -> EvaluationQueue {
         let queued = self.state.get_open_epochs().iter().filter(|&(&epoch, open)| {
             open.manifest.is_none()
-                && GroupId::ALL.iter().all(|&group| self.store.find_seal(epoch, group).is_some())
+                && GroupSet::THREE.iter().all(|&group| self.store.find_seal(epoch, group).is_some())
                 && self.is_undecided(epoch, open)
                 && self.get_millis_since_close(epoch) > 0
         });

@@ -10,7 +10,7 @@ use crate::ledger::{
     AbortReason, ChainHead, Contributors, Entry, Manifest, Outcome, compute_entry_hash,
     find_failure_votes,
 };
-use crate::{Consortium, Epoch, Gaps, GroupId, quorum};
+use crate::{Consortium, Epoch, Gaps, GroupId, GroupSet, Triple};
 
 /// A leader's view at one instant.
 pub struct Planner<'a> {
@@ -67,7 +67,7 @@ impl Planner<'_> {
         let is_newer = |group: &GroupId| {
             self.store.get_roster(*group).generation > self.state.get_roster(*group).generation
         };
-        (self.group.get_others().into_iter().filter(is_newer))
+        (Triple::ABC.get_peers(self.group).into_iter().filter(is_newer))
             .map(|group| Record::SetRoster { group, roster: self.store.get_roster(group).clone() })
             .collect()
     }
@@ -114,7 +114,8 @@ impl Planner<'_> {
         }
         let assemble_entry = |outcome: Outcome, votes| {
             let hash = compute_entry_hash(epoch, previous_hash, &outcome);
-            let signature_count = outcome.get_signature_count();
+            let signature_count =
+                outcome.get_signature_count(self.consortium.get_latest().get_quorums());
             let signatures: BTreeMap<_, _> =
                 self.store.list_signatures(epoch, hash).take(signature_count).collect();
             (signatures.len() == signature_count).then_some(Entry {
@@ -173,7 +174,7 @@ impl Planner<'_> {
     /// Takes the submissions on whose id and `gap` at least two seals agree, so that no single
     /// group can drop an acknowledged member, add one, or change its gap.
     pub(super) fn build_manifest(&self, epoch: Epoch, own: &EpochState) -> Option<Arc<Manifest>> {
-        let [first, second] = self.group.get_others().map(|group| {
+        let [first, second] = Triple::ABC.get_peers(self.group).map(|group| {
             self.store.find_seal(epoch, group).map(|seal| (&seal.accepted, &seal.gaps))
         });
         let seals = [(&own.accepted, &own.gaps), first?, second?];
@@ -183,8 +184,9 @@ impl Planner<'_> {
         }
         submissions.sort();
         let (mut contributors, mut gaps) = (Contributors::new(), Gaps::new());
-        for equal in
-            submissions.chunk_by(PartialEq::eq).filter(|equal| equal.len() >= quorum::INCLUSION)
+        for equal in submissions
+            .chunk_by(PartialEq::eq)
+            .filter(|equal| equal.len() >= self.consortium.get_latest().get_quorums().one_honest)
         {
             let (member, id, gap) = equal[0];
             contributors.insert(member.clone(), *id);
@@ -210,13 +212,15 @@ impl Planner<'_> {
             !self.store.is_seal_complete(epoch, group)
                 || accepted.is_none_or(|accepted| accepted.contains_key(member))
         };
-        let has_incomplete_seals =
-            GroupId::ALL.iter().filter(|&&group| self.store.is_seal_complete(epoch, group)).count()
-                < quorum::INCLUSION;
+        let has_incomplete_seals = GroupSet::THREE
+            .iter()
+            .filter(|&&group| self.store.is_seal_complete(epoch, group))
+            .count()
+            < self.consortium.get_latest().get_quorums().one_honest;
         let members = self.consortium.get_configuration(epoch).members.keys();
         has_incomplete_seals
             && (members.filter(|&member| !manifest.contributors.contains_key(member)))
-                .any(|member| GroupId::ALL.iter().all(|&group| may_have_accepted(group, member)))
+                .any(|member| GroupSet::THREE.iter().all(|&group| may_have_accepted(group, member)))
     }
 
     /// Any abort or disagreement justifies a failed entry, and three equal commits a result.
@@ -232,7 +236,9 @@ impl Planner<'_> {
             return Some(UnsignedEntry { epoch, previous_hash, outcome: Outcome::Failed, votes });
         }
         // The votes are equal commits here, so there is at most one per group.
-        let outcome = state.get_committed_outcome().filter(|_| votes.len() == quorum::RESULT)?;
+        let outcome = state
+            .get_committed_outcome()
+            .filter(|_| votes.len() == self.consortium.get_latest().get_quorums().certificate)?;
         Some(UnsignedEntry { epoch, previous_hash, outcome, votes })
     }
 

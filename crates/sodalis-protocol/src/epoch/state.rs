@@ -64,6 +64,7 @@ pub struct GroupState {
     pub(super) head: ChainHead,
     pub(super) open_epochs: BTreeMap<Epoch, Arc<EpochState>>,
     pub(super) final_epochs: BTreeMap<Epoch, Arc<FinalEpoch>>,
+    #[serde(with = "crate::version2")]
     pub(super) rosters: PerGroup<Arc<Roster>>,
     pub(super) logical_millis: u64,
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::{EpochStatements, GroupState, Roster, Seal, StatementError, StatementSet};
 use crate::ledger::{Entry, Vote};
-use crate::{Consortium, Digest, Epoch, GroupId, PerGroup, Signature, Signed};
+use crate::{Consortium, Digest, Epoch, GroupId, PerGroup, Signature, Signed, Triple};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct StatementStore {
@@ -108,7 +108,9 @@ impl StatementStore {
     ) -> impl Iterator<Item = (Epoch, [&EpochStatements; 2])> {
         let epochs = self.statements.iter();
         epochs
-            .map(move |(epoch, known)| (*epoch, group.get_others().map(|other| &*known[other])))
+            .map(move |(epoch, known)| {
+                (*epoch, Triple::ABC.get_peers(group).map(|other| &*known[other]))
+            })
             .filter(|(_, others)| !others.contains(&&EpochStatements::default()))
     }
 

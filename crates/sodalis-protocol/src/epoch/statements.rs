@@ -9,7 +9,9 @@ use super::{EPOCH_WINDOW, EpochState, GroupState, LocalVote, Roster};
 use crate::config::MAX_MEMBER_COUNT;
 use crate::ledger::{Contributors, Decision, Entry, EntryApproval, Vote};
 use crate::rpc::{Access, Rpc};
-use crate::{Consortium, Epoch, Gaps, GroupId, Keyring, Party, SignatureError, Signed, Statement};
+use crate::{
+    Consortium, Epoch, Gaps, GroupId, GroupSet, Keyring, Party, SignatureError, Signed, Statement,
+};
 
 /// The submissions that a group accepted for an epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -114,7 +116,7 @@ impl EpochStatements {
                 .seal
                 .as_ref()
                 .is_some_and(|seal| seal.accepted.len().max(seal.gaps.len()) > MAX_MEMBER_COUNT)
-            || self.relayed_votes.len() > GroupId::ALL.len()
+            || self.relayed_votes.len() > GroupSet::THREE.len()
             || self.relayed_votes.iter().any(|vote| vote.epoch != epoch)
         {
             return Err(StatementError::Misplaced(epoch));

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Planner;
 use crate::rpc::{Access, Rpc};
-use crate::{Epoch, GroupId, Name};
+use crate::{Epoch, GroupId, Name, Triple};
 
 /// What an epoch waits for between its close and its entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -102,7 +102,7 @@ impl Planner<'_> {
         else {
             return Stage::Submissions;
         };
-        let mut others = self.group.get_others().into_iter();
+        let mut others = Triple::ABC.get_peers(self.group).into_iter();
         if open.unsigned_entry.is_some() {
             Stage::Signatures
         } else if open.vote.is_some() {

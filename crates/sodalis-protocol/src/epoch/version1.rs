@@ -50,7 +50,7 @@ struct StoredState {
     head: ChainHead,
     open_epochs: BTreeMap<Epoch, StoredEpoch>,
     final_epochs: BTreeMap<Epoch, (Entry, Contributors)>,
-    rosters: PerGroup<StoredRoster>,
+    rosters: crate::version2::PerGroup<StoredRoster>,
     logical_millis: u64,
 }
 
@@ -93,7 +93,10 @@ pub fn decode_state(bytes: &[u8]) -> Result<GroupState, DecodeError> {
         head,
         open_epochs: open_epochs.collect(),
         final_epochs: final_epochs.collect(),
-        rosters: PerGroup::from_fn(|group| Arc::new(convert_roster(&rosters[group]))),
+        rosters: PerGroup {
+            d: Some(Arc::default()),
+            ..PerGroup::from(rosters).map_values(|roster| Arc::new(convert_roster(roster)))
+        },
         logical_millis,
     })
 }

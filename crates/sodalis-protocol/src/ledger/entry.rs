@@ -79,7 +79,9 @@ impl Entry {
         {
             return Err(EntryError::Configuration { epoch, received: manifest.configuration_hash });
         }
-        let (expected, received) = (self.outcome.get_signature_count(), self.signatures.len());
+        let quorums = consortium.get_configuration(epoch).get_quorums();
+        let (expected, received) =
+            (self.outcome.get_signature_count(quorums), self.signatures.len());
         if received != expected {
             return Err(EntryError::SignatureCount { epoch, status, expected, received });
         }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_sketch::{Activity, Findings, InvalidShard, Source};
 
 use super::{AbortReason, Entry, Manifest, Outcome, Status, Vote, compute_body_hash};
-use crate::{Consortium, Digest, Epoch, Gap, Gaps, GroupId, Name, Signature, Signed};
+use crate::{Consortium, Digest, Epoch, Gap, Gaps, GroupId, GroupSet, Name, Signature, Signed};
 
 /// One epoch's result. Every field is covered by the signatures or follows from one that is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,9 +54,10 @@ fn deserialize_signatures<'de, D: serde::Deserializer<'de>>(
         a: Option<Signature>,
         b: Option<Signature>,
         c: Option<Signature>,
+        d: Option<Signature>,
     }
-    let Signatures { a, b, c } = Signatures::deserialize(deserializer)?;
-    let signatures = GroupId::ALL.into_iter().zip([a, b, c]);
+    let Signatures { a, b, c, d } = Signatures::deserialize(deserializer)?;
+    let signatures = GroupSet::FOUR.into_iter().zip([a, b, c, d]);
     Ok(signatures.filter_map(|(group, signature)| Some((group, signature?))).collect())
 }
 

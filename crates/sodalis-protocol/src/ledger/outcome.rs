@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{Consortium, Digest, Epoch, Gap, Gaps, Name, count_partial_members, quorum};
+use crate::quorum::Quorums;
+use crate::{Consortium, Digest, Epoch, Gap, Gaps, Name, count_partial_members};
 
 /// Submission ids by member. A member's position in this order is its contributor index.
 pub type Contributors = BTreeMap<Name, Digest>;
@@ -188,7 +189,7 @@ impl Outcome {
 
     /// Returns how many groups sign an entry with this outcome. Any two such sets for different
     /// outcomes share two groups, so one lying group cannot make two entries valid.
-    pub fn get_signature_count(&self) -> usize {
-        if *self == Self::Failed { quorum::FAILURE } else { quorum::RESULT }
+    pub fn get_signature_count(&self, quorums: Quorums) -> usize {
+        if *self == Self::Failed { quorums.failure } else { quorums.certificate }
     }
 }

@@ -5,7 +5,8 @@ use sodalis_protocol::config::SignedConfiguration;
 use sodalis_protocol::ledger::{AbortReason, Decision, Vote};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{
-    Configuration, Consortium, GroupId, Keyring, Party, PerGroup, SignatureError, SigningKey,
+    Configuration, Consortium, GroupId, GroupSet, Keyring, Party, PerGroup, SignatureError,
+    SigningKey,
 };
 
 const FIRST_RELEASE_HISTORY: &str =
@@ -68,12 +69,14 @@ fn successor_cannot_weaken_promises_or_sign_itself() {
             consortium.append_version(TestConsortium::sign_configuration(successor)).unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
     }
-    let keys = PerGroup::from_fn(|_| SigningKey::generate_random());
+    let keys = PerGroup::from_fn(GroupSet::THREE, |_| SigningKey::generate_random());
     let mut takeover = valid;
     keys.iter_by_group()
         .for_each(|(group, key)| takeover.groups[group].signing_key = key.get_public_key());
-    let signed =
-        SignedConfiguration::sign_locally(takeover, PerGroup::from_fn(|group| &keys[group]));
+    let signed = SignedConfiguration::sign_locally(
+        takeover,
+        PerGroup::from_fn(GroupSet::THREE, |group| &keys[group]),
+    );
     assert!(consortium.append_version(signed).is_err());
 }
 
@@ -92,7 +95,7 @@ fn first_hash_version_keeps_its_signatures_and_admits_no_unsigned_setting() {
     assert_eq!(consortium.encode_file(), text);
     let default_count = sodalis_protocol::DetectionSettings::default().scan_min_destinations;
     assert_eq!(consortium.get_latest().detection.scan_min_destinations, default_count);
-    assert_eq!(create_successor(&consortium).hash_version, 2);
+    assert_eq!(create_successor(&consortium).hash_version, 3);
     let edited = text.replace("scan_min_probes", "scan_min_destinations = 7\nscan_min_probes");
     let error = edited.parse::<Consortium>().unwrap_err().to_string();
     assert!(error.contains("hash_version is 1"), "{error}");

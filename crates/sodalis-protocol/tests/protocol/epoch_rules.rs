@@ -10,7 +10,7 @@ use sodalis_protocol::ledger::{AbortReason, Decision, Outcome, Status, Vote};
 use sodalis_protocol::rpc::encode_value;
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Digest, GroupId, Keyring, SigningKey};
+use sodalis_protocol::{Digest, GroupId, Keyring, SigningKey, Triple};
 
 use crate::group::{FIRST, Group, ID, SECOND, exchange_statement_sets};
 
@@ -61,7 +61,7 @@ fn two_groups_fail_a_long_outage_in_few_rounds() {
 
 /// Returns three groups that have accepted every member for the first `epoch_count` epochs.
 fn create_accepting_groups(epoch_count: u64) -> [Group; 3] {
-    let mut groups = GroupId::ALL.map(Group::new);
+    let mut groups = Triple::ABC.get_groups().map(Group::new);
     for group in &mut groups {
         (0..epoch_count).for_each(|index| group.accept_members(FIRST + index, 0..20));
     }
@@ -137,7 +137,7 @@ fn group_aborts_the_epochs_that_started_before_it_knew_their_version() {
 
 #[test]
 fn roster_takes_no_version_while_the_group_has_committed_a_result_without_it() {
-    let mut groups = GroupId::ALL.map(Group::new);
+    let mut groups = Triple::ABC.get_groups().map(Group::new);
     let group = &mut groups[0];
     let (name, address) = ("a1".parse().unwrap(), "a1.invalid:7400".to_owned());
     let node =
@@ -191,7 +191,7 @@ fn replace_group_c(groups: &mut [Group; 3]) {
 /// Loses group c after all three voted to commit the first epoch, and returns that epoch's status
 /// after the handover. The vote of c reaches the other groups only if `is_vote_delivered`.
 fn hand_over_open_epoch(is_vote_delivered: bool) -> Status {
-    let mut groups = GroupId::ALL.map(Group::new);
+    let mut groups = Triple::ABC.get_groups().map(Group::new);
     let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
     exchange_statement_sets(&mut groups, 3, unix_millis);
     exchange_statement_sets(&mut groups[..2 + usize::from(is_vote_delivered)], 1, unix_millis);
@@ -218,7 +218,7 @@ fn handover_keeps_the_entry_that_both_groups_signed_and_otherwise_fails_the_epoc
 #[test]
 fn successor_votes_before_its_start_only_if_the_ledger_waits_for_it() {
     for (round_count, is_awaited) in [(2, false), (3, true)] {
-        let mut groups = GroupId::ALL.map(Group::new);
+        let mut groups = Triple::ABC.get_groups().map(Group::new);
         let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
         exchange_statement_sets(&mut groups, round_count, unix_millis);
         replace_group_c(&mut groups);
@@ -236,7 +236,7 @@ fn successor_votes_before_its_start_only_if_the_ledger_waits_for_it() {
 /// Group a signs the result of the first epoch, and group b a failure that an abort vote of
 /// `aborting_group` justifies. Returns whether the successor of group c countersigns the failure.
 fn hand_over_disputed_epoch(aborting_group: GroupId, is_signed_by_successor: bool) -> bool {
-    let mut groups = GroupId::ALL.map(Group::new);
+    let mut groups = Triple::ABC.get_groups().map(Group::new);
     let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
     exchange_statement_sets(&mut groups, 3, unix_millis);
     let unsigned_state = groups[1].state.clone();
@@ -305,7 +305,7 @@ fn log_does_not_repeat_the_contributors() {
 /// one faulty group could use it to fail an epoch whose result is valid.
 #[test]
 fn replaced_group_that_still_runs_never_votes_against_the_result_that_it_signed() {
-    let mut groups = GroupId::ALL.map(Group::new);
+    let mut groups = Triple::ABC.get_groups().map(Group::new);
     let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
     exchange_statement_sets(&mut groups, 4, unix_millis);
     let mut predecessor = std::mem::replace(&mut groups[2], Group::new(GroupId::C));

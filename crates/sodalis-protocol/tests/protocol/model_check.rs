@@ -16,7 +16,9 @@ use sodalis_protocol::ledger::{
     AbortReason, Contributors, Decision, EntryApproval, Manifest, Outcome, Vote,
 };
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Digest, Epoch, Gap, GroupId, Party, Signature, Signed};
+use sodalis_protocol::{
+    Consortium, Digest, Epoch, Gap, GroupId, GroupSet, Party, Signature, Signed,
+};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
@@ -147,7 +149,7 @@ impl Scenario {
     /// Returns the statement stores that `receiver` may have for `epoch`.
     fn list_stores(&self, world: &World, receiver: GroupId, epoch: Epoch) -> Vec<StatementStore> {
         let mut stores = vec![StatementStore::default()];
-        for sender in GroupId::ALL {
+        for sender in GroupSet::THREE {
             let views = match world.groups.get(sender.get_index()) {
                 None => self.list_faulty_statements(world, epoch),
                 Some(group) => {
@@ -326,7 +328,7 @@ impl Model for Scenario {
                 state.apply_record(Record::Manifest(Arc::new(manifest)));
             }
         }
-        let groups = GroupId::ALL.into_iter().take(3 - usize::from(self.has_faulty_group));
+        let groups = GroupSet::THREE.into_iter().take(3 - usize::from(self.has_faulty_group));
         let groups = groups
             .map(|id| Group { statements: self.sign_state(id, &state), state: state.clone() });
         let closed_epoch_count = evaluated.len() as u64;
@@ -344,7 +346,7 @@ impl Model for Scenario {
         }
         for epoch in self.list_epochs() {
             steps.extend(self.find_common_manifest(world, epoch).map(Step::Evaluate));
-            for group in GroupId::ALL.into_iter().take(world.groups.len()) {
+            for group in GroupSet::THREE.into_iter().take(world.groups.len()) {
                 for record in self.list_records(world, group, epoch) {
                     let step = Step::Apply(group, self.normalize_record(record));
                     if !steps.contains(&step) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use sodalis_protocol::epoch::{Placement, Roster};
 use sodalis_protocol::testing::{TestConsortium, create_roster};
-use sodalis_protocol::{Epoch, GroupId, Name};
+use sodalis_protocol::{Epoch, GroupId, GroupSet, Name, Triple};
 use sodalis_sketch::{Layout, LayoutParameters};
 
 const EPOCH: Epoch = Epoch(7);
@@ -75,9 +75,9 @@ fn returning_node_takes_its_shards_back_only_in_epochs_that_close_later() {
 fn consecutive_epochs_connect_different_pairs_of_nodes() {
     for node_count in [3, 8, 64] {
         let roster = create_roster(node_count, &[]);
-        for group in GroupId::ALL {
+        for group in GroupSet::THREE {
             let list_pairs = |epoch| {
-                let peers = list_nodes(group.get_next(), &roster, epoch, 0);
+                let peers = list_nodes(Triple::ABC.get_peers(group)[0], &roster, epoch, 0);
                 BTreeSet::from_iter(list_nodes(group, &roster, epoch, 0).into_iter().zip(peers))
             };
             assert!(list_pairs(EPOCH).is_disjoint(&list_pairs(EPOCH + 1)));

@@ -1,8 +1,8 @@
 //! Groups whose voters start together, possibly from old disks.
 
-use sodalis_protocol::GroupId;
 use sodalis_protocol::epoch::{Record, Roster, RosterNode};
 use sodalis_protocol::ledger::Status;
+use sodalis_protocol::{GroupId, Triple};
 
 use crate::group::{FIRST, Group, exchange_statement_sets};
 
@@ -45,7 +45,7 @@ fn conflict_that_a_faulty_group_reports_changes_no_configuration_version() {
 
 #[test]
 fn group_with_old_disks_signs_again_what_it_chained_to_the_failure_of_a_result() {
-    let mut groups = GroupId::ALL.map(Group::new);
+    let mut groups = Triple::ABC.get_groups().map(Group::new);
     let consortium = groups[0].consortium.clone();
     exchange_statement_sets(&mut groups, 6, consortium.get_close_millis(FIRST) + 5_000);
     let result = groups[1].state.get_final_epochs()[&FIRST].entry.clone();
@@ -81,7 +81,7 @@ fn group_with_old_disks_signs_again_what_it_chained_to_the_failure_of_a_result()
 #[test]
 #[should_panic(expected = "the ledger has stopped")]
 fn group_that_has_lost_its_vote_completes_the_result_that_the_others_have_signed() {
-    let mut groups = GroupId::ALL.map(Group::new);
+    let mut groups = Triple::ABC.get_groups().map(Group::new);
     let close_millis = groups[0].consortium.get_close_millis(FIRST);
     exchange_statement_sets(&mut groups, 4, close_millis + 5_000);
     assert!(groups[1..].iter().all(|group| group.sign_state().epochs[&FIRST].approval.is_some()));

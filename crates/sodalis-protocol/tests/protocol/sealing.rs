@@ -6,7 +6,7 @@ use std::sync::Arc;
 use sodalis_protocol::epoch::{LocalVote, Record};
 use sodalis_protocol::ledger::AbortReason;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, Gap, GroupId};
+use sodalis_protocol::{Epoch, Gap, GroupId, Triple};
 
 use crate::group::{FIRST, Group, ID, SECOND, exchange_statement_sets};
 
@@ -83,7 +83,7 @@ fn at_most_two_stragglers_are_not_awaited_from_their_third_epoch() {
 
 #[test]
 fn timely_upload_restores_the_wait_even_after_its_epoch_is_final() {
-    let mut groups = GroupId::ALL.map(Group::new);
+    let mut groups = Triple::ABC.get_groups().map(Group::new);
     for epoch in [FIRST, SECOND, FIRST + 2] {
         for group in &mut groups {
             seal_epoch(group, epoch, 0..19);
@@ -148,7 +148,7 @@ fn straggler_is_awaited_if_the_epoch_would_lack_full_contributors() {
 
 #[test]
 fn faulty_group_cannot_make_a_straggler_by_aborting_before_its_upload() {
-    let mut groups = GroupId::ALL.map(Group::new);
+    let mut groups = Triple::ABC.get_groups().map(Group::new);
     for epoch in [FIRST, SECOND] {
         start_epoch(&mut groups[0], epoch, 0..19);
         let vote = LocalVote::Abort(AbortReason::Timeout);
@@ -197,7 +197,7 @@ fn extension_ends_only_in_the_record_that_includes_the_missing_members() {
 #[test]
 fn faulty_seal_neither_sets_nor_clears_a_partial_flag() {
     let get_name = TestConsortium::get_member_name;
-    let mut groups = GroupId::ALL.map(Group::new);
+    let mut groups = Triple::ABC.get_groups().map(Group::new);
     let seals = [(vec![0], 0..19), (vec![0, 19], 0..20), (Vec::from_iter(1..20), 0..20)];
     for (group, (partial_indexes, accepted_indexes)) in groups.iter_mut().zip(seals) {
         for member in partial_indexes.into_iter().map(get_name) {

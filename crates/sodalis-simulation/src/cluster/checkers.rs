@@ -7,7 +7,7 @@ use std::time::Duration;
 use sodalis_protocol::ledger::{ChainHead, Status};
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Epoch, Gap, GroupId};
+use sodalis_protocol::{Consortium, Epoch, Gap, Triple};
 
 use super::RESULT_TIMEOUT;
 use super::history::{Delivery, History};
@@ -54,7 +54,8 @@ fn check_acknowledged_submissions(history: &History, _: &Consortium) -> Result<(
         let Some(manifest) = entry.outcome.get_manifest() else { continue };
         let epoch = entry.epoch;
         for member in history.deliveries.keys() {
-            let verdicts = GroupId::ALL
+            let verdicts = Triple::ABC
+                .get_groups()
                 .map(|group| history.verdicts.get_values(&(epoch, member.clone(), group)).first());
             let accepted_count =
                 verdicts.iter().flatten().filter(|verdict| ***verdict == Verdict::Accepted).count();

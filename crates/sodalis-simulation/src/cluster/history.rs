@@ -9,7 +9,7 @@ use sodalis_protocol::ledger::{AbortReason, Contributors, Decision, Entry, compu
 use sodalis_protocol::member_api::{Submit, SubmitResponse};
 use sodalis_protocol::rpc::{Rpc, decode_value};
 use sodalis_protocol::submission::Verdict;
-use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Name, Statement};
+use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, GroupSet, Name, Statement};
 use sodalis_sketch::Findings;
 
 use crate::world::Exchange;
@@ -132,7 +132,7 @@ impl History {
 
     fn is_acknowledged(&self, epoch: Epoch, member: &Name) -> bool {
         let get_verdicts = |group| self.verdicts.get_values(&(epoch, member.clone(), group));
-        GroupId::ALL.into_iter().all(|group| get_verdicts(group).contains(&Verdict::Accepted))
+        GroupSet::THREE.into_iter().all(|group| get_verdicts(group).contains(&Verdict::Accepted))
     }
 
     /// Returns the members that are healthy at least at times.

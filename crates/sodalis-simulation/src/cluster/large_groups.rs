@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use rand::seq::SliceRandom;
-use sodalis_protocol::GroupId;
+use sodalis_protocol::GroupSet;
 use sodalis_protocol::testing::TestConsortium;
 
 use super::{Cluster, ClusterShape};
@@ -19,7 +19,8 @@ pub async fn run_learner_loss(world: World) {
     let cluster = Cluster::create_machines(&world, shape, consortium.consortium);
     world.list_machines().iter().for_each(Machine::start_process);
     if world.draw_bool(0.5) {
-        let start_times = join_all(GroupId::ALL.map(|group| cluster.wait_for_group(group))).await;
+        let start_times =
+            join_all(GroupSet::THREE.into_iter().map(|group| cluster.wait_for_group(group))).await;
         start_times
             .into_iter()
             .for_each(|time| world.record_duration("start to healthy group", time));
@@ -28,7 +29,7 @@ pub async fn run_learner_loss(world: World) {
         tokio::time::sleep(world.draw_millis(500..=3_000)).await;
     }
     let stop_machine = world.draw_item(&[Machine::kill_process, Machine::cut_power]);
-    for group in GroupId::ALL {
+    for group in GroupSet::THREE {
         let mut learners = cluster.nodes[group][shape.voter_count..].to_vec();
         learners.shuffle(&mut *world.lock_random());
         learners[..learner_count / 3].iter().for_each(|learner| stop_machine(learner));

@@ -23,7 +23,7 @@ use sodalis_aggregator::Node;
 use sodalis_net::Caller;
 use sodalis_protocol::ledger::EpochResult;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Epoch, GroupId, Name, Party, PerGroup};
+use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Name, Party, PerGroup};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -124,7 +124,7 @@ impl Cluster {
             running_nodes: Mutex::default(),
             planted_bug: Mutex::default(),
         });
-        let nodes = PerGroup::from_fn(|group| {
+        let nodes = PerGroup::from_fn(GroupSet::THREE, |group| {
             let names: Vec<Name> = (1..=shape.voter_count + shape.learner_count)
                 .map(|number| format!("{group}{number}").parse().expect("the name is valid"))
                 .collect();
@@ -309,7 +309,7 @@ impl Cluster {
             let period = self.shared.consortium.get_close_millis(epoch)..loss.unix_millis;
             let is_sealed = |member: &Name| {
                 let mut seals =
-                    GroupId::ALL.into_iter().flat_map(|group| seals.get_values(&(epoch, group)));
+                    GroupSet::THREE.into_iter().flat_map(|group| seals.get_values(&(epoch, group)));
                 seals.any(|seal| seal.contains_key(member))
             };
             let mut nodes = self.nodes.iter_by_group().flat_map(|(_, nodes)| nodes);

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use rand::seq::SliceRandom;
 use sodalis_protocol::config::Timing;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, GroupId};
+use sodalis_protocol::{Epoch, GroupSet, Triple};
 use tokio::time::{Instant, sleep};
 
 use super::{Cluster, ClusterOptions, ClusterShape};
@@ -50,7 +50,7 @@ async fn start_with_options(
     options: ClusterOptions,
 ) -> Cluster {
     let cluster = Cluster::start_with_capacity(world, shape, options);
-    join_all(GroupId::ALL.map(|group| cluster.wait_for_group(group))).await;
+    join_all(GroupSet::THREE.into_iter().map(|group| cluster.wait_for_group(group))).await;
     cluster
 }
 
@@ -92,7 +92,7 @@ pub(super) async fn disrupt_one_node_per_group(
             sleep(Duration::from_secs(3)).await;
         }
     };
-    join_all(GroupId::ALL.map(disrupt_group)).await;
+    join_all(GroupSet::THREE.into_iter().map(disrupt_group)).await;
 }
 
 /// One group loses its links to another group or to some members, or a part of their packets. No
@@ -101,9 +101,9 @@ pub async fn run_partitions(world: World) {
     let cluster = start_cluster(&world).await;
     while world.get_elapsed_time() < FAULT_END_TIME {
         sleep_until_critical_moment(&cluster).await;
-        let group = world.draw_item(&GroupId::ALL);
+        let group = world.draw_item(&GroupSet::THREE);
         let members = &cluster.gateways[..world.draw_number(1..=cluster.gateways.len())];
-        let others = world.draw_item(&[&cluster.nodes[group.get_next()], members]);
+        let others = world.draw_item(&[&cluster.nodes[Triple::ABC.get_peers(group)[0]], members]);
         let loss = LinkFault::Loss(Slowness::Loss.interpolate_value(world.draw_number(0.0..=1.0)));
         let fault = world.draw_item(&[LinkFault::Partition, loss]);
         fault.inject_between(&cluster.nodes[group], others, draw_fault_duration(&world)).await;
@@ -180,7 +180,7 @@ pub async fn run_overload(world: World) {
     });
     let cluster = Cluster::create_machines(&world, shape, consortium.consortium);
     world.list_machines().iter().for_each(Machine::start_process);
-    let groups = &GroupId::ALL[..world.draw_item(&[1, 3])];
+    let groups = &GroupSet::THREE[..world.draw_item(&[1, 3])];
     let set_compute_time = |compute_time| {
         for machine in groups.iter().flat_map(|&group| &cluster.nodes[group]) {
             machine.conditions.send_modify(|conditions| conditions.compute_time = compute_time);
@@ -202,7 +202,7 @@ pub async fn run_overload(world: World) {
 pub async fn run_majority_loss(world: World) {
     let cluster = start_cluster(&world).await;
     let voter_count = cluster.shape.voter_count;
-    let mut voters = cluster.nodes[world.draw_item(&GroupId::ALL)][..voter_count].to_vec();
+    let mut voters = cluster.nodes[world.draw_item(&GroupSet::THREE)][..voter_count].to_vec();
     voters.shuffle(&mut *world.lock_random());
     voters.truncate(world.draw_number(voter_count / 2 + 1..=voter_count));
     let duration = world.draw_millis(0..=world.draw_item(&[3_000, 15_000, 60_000]));
@@ -230,7 +230,7 @@ pub async fn run_chaos(world: World) {
     let disrupt_group =
         |group| inject_random_faults(&cluster.nodes[group], 1, duration, &[15, 60, 200]);
     tokio::join!(
-        join_all(GroupId::ALL.map(disrupt_group)),
+        join_all(GroupSet::THREE.into_iter().map(disrupt_group)),
         inject_random_faults(&cluster.gateways, cluster.gateways.len(), duration, &[30, 200]),
     );
     check_resumption(&cluster).await;

@@ -20,7 +20,7 @@ use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Epoch, GroupId, Name, Party};
+use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Name, Party};
 use sodalis_simulation::world::{Machine, Process, World, run_simulation};
 use sodalis_sketch::{Attributes, Findings, Report, Sketch, build_sketch};
 use sodalis_submitter::{Submission, Uploader};
@@ -82,7 +82,7 @@ pub fn run_test_with_voters(
             registries: Arc::default(),
             interceptor: Arc::new(Mutex::new(Box::new(|_, _, _| Ok(())))),
         };
-        for group in GroupId::ALL {
+        for group in GroupSet::THREE {
             for number in 1..=node_count {
                 let (name, cluster) = (get_node_name(group, number), cluster.clone());
                 let program = move |process| cluster.clone().run_node(process, voter_count);
@@ -211,7 +211,7 @@ impl Cluster {
 
     /// Starts every member's upload to all groups.
     pub fn start_all_uploads(&self) -> Vec<JoinHandle<Vec<Verdict>>> {
-        self.create_submissions().iter().map(|it| self.start_upload(it, &GroupId::ALL)).collect()
+        self.create_submissions().iter().map(|it| self.start_upload(it, &GroupSet::THREE)).collect()
     }
 
     /// Uploads each of `submissions` to each of `groups`, and expects acceptances.

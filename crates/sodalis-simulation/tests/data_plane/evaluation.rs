@@ -12,7 +12,7 @@ use sodalis_net::CallError;
 use sodalis_protocol::ledger::AbortReason;
 use sodalis_protocol::rpc::{Rpc, decode_value};
 use sodalis_protocol::submission::Verdict;
-use sodalis_protocol::{Digest, GroupId};
+use sodalis_protocol::{Digest, GroupSet};
 
 use crate::cluster::{EPOCH, run_cluster_test};
 
@@ -73,7 +73,9 @@ fn entry_is_served_before_its_adoption_and_survives_the_loss_of_every_leader() {
         cluster.start_all_uploads();
         let request = GetEntries { first_epoch: EPOCH, wait_millis: 10_000 };
         let (batch, _) = cluster.call_machine("m01", "a4", &request, Vec::new()).await.unwrap();
-        assert!(GroupId::ALL.iter().all(|&it| cluster.get_state(it).get_final_epochs().is_empty()));
+        assert!(
+            GroupSet::THREE.iter().all(|&it| cluster.get_state(it).get_final_epochs().is_empty())
+        );
 
         world.wait_until(Duration::from_secs(1), || leaders.lock().len() == 3).await;
         leaders.lock().iter().for_each(|name| cluster.get_machine(name.as_str()).cut_power());
@@ -168,7 +170,7 @@ fn withheld_epoch_has_early_gates_but_no_report_or_opening() {
             }
             Ok(())
         });
-        cluster.submit_all(&cluster.create_submissions()[..4], &GroupId::ALL).await;
+        cluster.submit_all(&cluster.create_submissions()[..4], &GroupSet::THREE).await;
         assert_eq!(cluster.wait_for_entry().await.outcome.get_status().to_string(), "withheld");
         assert!(kinds.lock().contains(&MessageKind::Gate));
         for kind in [MessageKind::Report, MessageKind::Opening, MessageKind::OpeningDigest] {

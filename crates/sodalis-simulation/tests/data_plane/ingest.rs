@@ -7,11 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use sodalis_aggregator::peer_api::ForwardShard;
 use sodalis_net::CallError;
-use sodalis_protocol::GroupId::{self, A};
+use sodalis_protocol::GroupId::A;
 use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShard};
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::{MAX_UPLOADS_PER_EPOCH, SubmissionHeader, Verdict};
-use sodalis_protocol::{Digest, Epoch, Signed};
+use sodalis_protocol::{Digest, Epoch, GroupSet, Signed};
 use sodalis_submitter::Submission;
 use tokio::time::{Instant, sleep};
 
@@ -120,11 +120,11 @@ fn misplaced_shards_are_forwarded_up_to_the_limit_of_their_member() {
 fn verdicts_are_permanent() {
     run_cluster_test(0, 3, async |cluster| {
         let submissions = cluster.create_submissions();
-        cluster.submit_all(&submissions[..5], &GroupId::ALL).await;
+        cluster.submit_all(&submissions[..5], &GroupSet::THREE).await;
         let other = cluster.create_submission(0, EPOCH);
         assert_eq!(cluster.start_upload(&other, &[A]).await.unwrap(), [Verdict::Conflict]);
         cluster.wait_for_entry().await;
-        cluster.submit_all(&submissions[..5], &GroupId::ALL).await;
+        cluster.submit_all(&submissions[..5], &GroupSet::THREE).await;
         assert_eq!(cluster.start_upload(&submissions[5], &[A]).await.unwrap(), [Verdict::Late]);
     });
 }
@@ -150,7 +150,7 @@ fn long_poll_ends_at_the_accept_once() {
 fn shard_of_a_decided_epoch_is_refused_for_good() {
     run_cluster_test(0, 3, async |cluster| {
         let submissions = cluster.create_submissions();
-        cluster.submit_all(&submissions, &GroupId::ALL).await;
+        cluster.submit_all(&submissions, &GroupSet::THREE).await;
         sleep(Duration::from_secs(3)).await;
         let blobs = &submissions[0].components[0][..2];
         let error = upload_blobs(&cluster, "m01", "a1", &submissions[0], blobs).await.unwrap_err();

@@ -8,10 +8,10 @@ use sodalis_host::Host;
 use sodalis_ledger::StoreBody;
 use sodalis_net::CallError;
 use sodalis_protocol::GroupId::{self, A, B, C};
-use sodalis_protocol::Party;
 use sodalis_protocol::ledger::AbortReason;
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::Verdict;
+use sodalis_protocol::{GroupSet, Party, Triple};
 use sodalis_simulation::faults::Fault;
 use sodalis_submitter::Submission;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -46,7 +46,7 @@ fn count_copies(cluster: &Cluster, submission: &Submission) -> Vec<usize> {
 fn healthy_epoch_is_acknowledged_without_a_copy_of_any_share() {
     run_cluster_test(0, 3, async |cluster| {
         block_method(&cluster, StoreCopy::METHOD);
-        cluster.submit_all(&cluster.create_submissions(), &GroupId::ALL).await;
+        cluster.submit_all(&cluster.create_submissions(), &GroupSet::THREE).await;
         assert!(cluster.get_state(A).get_head().next_epoch > EPOCH, "the result is not final");
         assert!(GROUP_A.iter().all(|node| cluster.count_share_files(node) == 0));
         cluster.expect_correct_result().await;
@@ -87,9 +87,9 @@ fn full_or_stalled_disk_fails_no_submission() {
         let stalled = cluster.get_machine("b4");
         stalled.conditions.send_modify(|conditions| conditions.disk_delay = Duration::from_secs(5));
         let submissions = cluster.create_submissions();
-        cluster.submit_all(&submissions[..5], &GroupId::ALL).await;
+        cluster.submit_all(&submissions[..5], &GroupSet::THREE).await;
         assert!(!cluster.get_state(B).is_sealed(EPOCH), "the receipts waited for the seal");
-        cluster.submit_all(&submissions[5..], &GroupId::ALL).await;
+        cluster.submit_all(&submissions[5..], &GroupSet::THREE).await;
         cluster.expect_correct_result().await;
     });
 }
@@ -110,7 +110,7 @@ async fn lose_evaluators(cluster: &Cluster, groups: &[GroupId], are_gateways_los
 #[test]
 fn gateways_resend_a_shard_whose_three_evaluators_are_lost() {
     run_cluster_test(0, 3, async |cluster| {
-        lose_evaluators(&cluster, &GroupId::ALL, false).await;
+        lose_evaluators(&cluster, &GroupSet::THREE, false).await;
         cluster.expect_correct_result().await;
     });
 }
@@ -145,7 +145,7 @@ fn accepted_shard_survives_its_gateways_and_its_three_evaluators() {
     // With 9 nodes, a standby evaluates no shard.
     for node_count in [3, 9] {
         run_cluster_test(0, node_count, async |cluster| {
-            lose_evaluators(&cluster, &GroupId::ALL, true).await;
+            lose_evaluators(&cluster, &GroupSet::THREE, true).await;
             cluster.expect_correct_result().await;
         });
     }
@@ -202,8 +202,8 @@ fn shard_is_not_lost_at_the_first_answer_after_a_long_outage() {
 fn acknowledged_shares_survive_their_gateways_and_one_node_of_every_group() {
     run_cluster_test(0, 4, async |cluster| {
         block_method(&cluster, DeliverMessages::METHOD);
-        cluster.submit_all(&cluster.create_submissions(), &GroupId::ALL).await;
-        for group in GroupId::ALL {
+        cluster.submit_all(&cluster.create_submissions(), &GroupSet::THREE).await;
+        for group in GroupSet::THREE {
             cluster.get_machine(&cluster.rank_nodes(group, 0)[0]).cut_power();
         }
         cluster.set_interceptor(|_, _, _| Ok(()));
@@ -215,8 +215,8 @@ fn acknowledged_shares_survive_their_gateways_and_one_node_of_every_group() {
 fn acknowledged_shares_survive_two_of_five_voters_of_every_group() {
     run_test_with_voters(0, 5, 5, async |cluster| {
         block_method(&cluster, DeliverMessages::METHOD);
-        cluster.submit_all(&cluster.create_submissions(), &GroupId::ALL).await;
-        for nodes in GroupId::ALL.map(|group| cluster.rank_nodes(group, 0)) {
+        cluster.submit_all(&cluster.create_submissions(), &GroupSet::THREE).await;
+        for nodes in Triple::ABC.get_groups().map(|group| cluster.rank_nodes(group, 0)) {
             nodes[..2].iter().for_each(|node| cluster.get_machine(node).cut_power());
         }
         cluster.set_interceptor(|_, _, _| Ok(()));
@@ -279,7 +279,7 @@ fn another_group_gets_only_the_common_component_of_a_contributor() {
             let response = cluster.call_machine(caller, evaluator, &request, Vec::new()).await;
             response.map(|(_, blobs)| blobs)
         };
-        submissions[..5].iter().for_each(|it| drop(cluster.start_upload(it, &GroupId::ALL)));
+        submissions[..5].iter().for_each(|it| drop(cluster.start_upload(it, &GroupSet::THREE)));
         cluster.start_upload(&submissions[5], &[A]);
         assert_error_contains(fetch("b1", "m01").await, "no manifest");
         sleep(Duration::from_secs(8)).await;
@@ -296,7 +296,7 @@ fn another_group_gets_only_the_common_component_of_a_contributor() {
 fn shares_are_deleted_once_the_epoch_is_final_also_after_a_restart() {
     run_cluster_test(0, 3, async |cluster| {
         let submissions = cluster.create_submissions();
-        cluster.submit_all(&submissions[..5], &GroupId::ALL).await;
+        cluster.submit_all(&submissions[..5], &GroupSet::THREE).await;
         let machine = cluster.get_machine("a3");
         machine.get_process().unwrap().get_disk().write_file("shares/torn", &[b"sodalis"]).unwrap();
         machine.kill_process();
@@ -369,7 +369,7 @@ fn epoch_that_waits_behind_a_stalled_one_is_published() {
         let _uploads = cluster.start_all_uploads();
         sleep(Duration::from_secs(10)).await;
         let submissions = (0..MEMBER_COUNT).map(|it| cluster.create_submission(it, EPOCH + 1));
-        cluster.submit_all(&Vec::from_iter(submissions), &GroupId::ALL).await;
+        cluster.submit_all(&Vec::from_iter(submissions), &GroupSet::THREE).await;
         sleep_until(start_time + Duration::from_secs(25)).await;
         let state = cluster.get_state(C);
         for epoch in [EPOCH, EPOCH + 1] {

@@ -22,7 +22,7 @@ use sodalis_protocol::member_api::{
 };
 use sodalis_protocol::submission::{Receipt, Verdict, compute_share_context};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Digest, Epoch, Gap, GroupId, Loss, Name, Party};
+use sodalis_protocol::{Digest, Epoch, Gap, GroupId, GroupSet, Loss, Name, Party, Triple};
 use sodalis_simulation::world::{Machine, Process, World};
 use sodalis_sketch::{Attributes, Report};
 use sodalis_submitter::SubmissionRecord;
@@ -160,7 +160,7 @@ impl Fixture {
         configure: impl FnOnce(&Self),
     ) -> Arc<Self> {
         let fixture = Arc::new(Self { world: world.clone(), keys, state: Mutex::default() });
-        for group in GroupId::ALL {
+        for group in GroupSet::THREE {
             for name in list_node_names(group) {
                 let fixture = fixture.clone();
                 world.add_machine(Party::Group(group), name, move |process| {
@@ -312,7 +312,7 @@ impl Fixture {
     /// Returns a roster whose nodes have the addresses of one node of each group.
     fn create_false_roster(&self, group: GroupId, generation: u64) -> Roster {
         let mut roster = Roster { generation, ..self.create_roster(group) };
-        let owners = GroupId::ALL.into_iter().cycle().skip(generation as usize % 3);
+        let owners = GroupSet::THREE.into_iter().cycle().skip(generation as usize % 3);
         for (node, owner) in roster.nodes.iter_mut().zip(owners) {
             node.address = self.create_roster(owner).nodes.remove(0).address;
         }
@@ -394,7 +394,7 @@ impl Fixture {
                 sleep(duration).await;
                 (Verdict::Accepted, group)
             }
-            Behavior::Forge => (Verdict::Accepted, group.get_next()),
+            Behavior::Forge => (Verdict::Accepted, Triple::ABC.get_peers(group)[0]),
             Behavior::Expire => return Ok(SubmitResponse::Expired),
             Behavior::Redirect => {
                 let roster = Some(self.create_false_roster(group, roster_generation + 1).into());

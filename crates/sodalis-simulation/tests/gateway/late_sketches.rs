@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sodalis_mpc::merge_plaintext;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Epoch, Gap, GroupId, LossCause};
+use sodalis_protocol::{Consortium, Epoch, Gap, GroupSet, LossCause};
 use sodalis_simulation::world::run_simulation;
 use sodalis_sketch::{Sketch, open_component};
 
@@ -129,7 +129,7 @@ fn filler_has_the_times_and_sizes_of_real_shards_and_is_in_no_submission() {
         let order =
             fixture.keys.consortium.get_latest().create_layout(FIRST_EPOCH).list_upload_order();
         for (group, &index) in
-            GroupId::ALL.into_iter().flat_map(|g| order.iter().map(move |i| (g, i)))
+            GroupSet::THREE.into_iter().flat_map(|g| order.iter().map(move |i| (g, i)))
         {
             let mut shards = fixture.state.lock().shards.clone();
             shards.retain(|shard| (shard.group, shard.request.shard) == (group, index));

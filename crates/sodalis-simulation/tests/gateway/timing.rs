@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sodalis_gateway::AbstentionCause;
-use sodalis_protocol::GroupId;
+use sodalis_protocol::Triple;
 use sodalis_simulation::world::{World, run_simulation};
 use sodalis_submitter::SubmissionState;
 
@@ -200,6 +200,9 @@ fn gateway_announces_itself_when_asked() {
         fixture.state.lock().epoch_to_announce = Some(FIRST_EPOCH + 1);
         fixture.sleep_until(FIRST_EPOCH, 6100).await;
         let announced = BTreeSet::from_iter(fixture.state.lock().announcements.clone());
-        assert_eq!(announced, GroupId::ALL.map(|group| (group, FIRST_EPOCH + 1)).into());
+        assert_eq!(
+            announced,
+            Triple::ABC.get_groups().map(|group| (group, FIRST_EPOCH + 1)).into()
+        );
     });
 }

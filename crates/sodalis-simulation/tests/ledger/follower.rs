@@ -13,7 +13,7 @@ use sodalis_net::{CallError, Peer};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, GroupId, Party};
+use sodalis_protocol::{Epoch, GroupId, GroupSet, Party};
 use sodalis_simulation::world::{Machine, Process, World, run_simulation};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -31,7 +31,7 @@ pub struct Node {
 pub async fn start_nodes(world: &World) -> Vec<Node> {
     let mut nodes = Vec::new();
     for index in 0..6 {
-        let group = GroupId::ALL[index / 2];
+        let group = GroupSet::THREE[index / 2];
         let machine = add_machine(world, Party::Group(group), &format!("{group}{}", index % 2));
         let (process, ledger) = open_ledger(&machine).await;
         let mut router = process.create_router();

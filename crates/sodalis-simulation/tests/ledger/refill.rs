@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sodalis_host::Host;
 use sodalis_ledger::{DownloadError, Ledger, Omissions};
-use sodalis_protocol::{GroupId, Party};
+use sodalis_protocol::{GroupSet, Party};
 use sodalis_simulation::world::{Machine, World, run_simulation};
 use tokio::time::{sleep, timeout};
 
@@ -77,7 +77,7 @@ fn results_of_a_group_that_was_unreachable_are_backfilled() {
 #[test]
 fn body_expires_only_if_two_groups_confirm_that_they_lack_it() {
     let chain = Chain::new(&[10; 8]);
-    for answering_group_count in 1..=GroupId::ALL.len() {
+    for answering_group_count in 1..=GroupSet::THREE.len() {
         run_simulation(0, async |world| {
             let (nodes, machine) = (start_nodes(&world).await, add_member_machine(&world));
             publish_entries(&chain, &nodes, 8).await;

@@ -29,7 +29,7 @@ async fn start_and_install_version(
     cluster.wait_for_result(initial.get_genesis().next_epoch + 1).await;
     sleep(Duration::from_secs(1)).await;
     let backup = back_up_ledger(&cluster.nodes.a[0]);
-    let nodes = list_nodes(&cluster, &GroupId::ALL);
+    let nodes = list_nodes(&cluster, &GroupSet::THREE);
     let snapshots = nodes.iter().map(|node| node.file_system.lock().take_backup()).collect();
     world.list_machines().iter().for_each(|machine| cluster.install_consortium(machine, changed));
     sleep(Duration::from_secs(1)).await;
@@ -49,7 +49,7 @@ async fn check_history(cluster: &Cluster, expected: &[EpochResult], history: &Co
     let results = cluster.list_results(&cluster.gateways[0]);
     assert!(results.len() > expected.len(), "the groups do not continue the gateways' ledger");
     check_continuation(cluster, &cluster.gateways[0], expected).await;
-    for node in list_nodes(cluster, &GroupId::ALL) {
+    for node in list_nodes(cluster, &GroupSet::THREE) {
         let stored = node.get_disk().read_file(STORED_CONSORTIUM_FILE).unwrap();
         assert!(stored == history.encode_file().into_bytes(), "the groups have undone the version");
     }
@@ -79,14 +79,14 @@ fn check_early_rollback(groups: &[GroupId], epoch_seconds: u64, change: fn(&mut 
 #[test]
 fn groups_with_old_disks_take_the_results_of_gateways_whose_next_epoch_is_not_late() {
     for change in CHANGES {
-        check_early_rollback(&GroupId::ALL, 10, change);
+        check_early_rollback(&GroupSet::THREE, 10, change);
     }
 }
 
 #[test]
 fn groups_with_old_disks_take_a_version_before_the_end_of_a_long_epoch() {
-    check_early_rollback(&GroupId::ALL[..2], 60, |_| {});
-    check_early_rollback(&GroupId::ALL, 60, |_| {});
+    check_early_rollback(&GroupSet::THREE[..2], 60, |_| {});
+    check_early_rollback(&GroupSet::THREE, 60, |_| {});
 }
 
 #[test]
@@ -100,7 +100,7 @@ fn early_confirmation_discards_no_result_of_a_running_gateway() {
             cluster.exempt_gateway_permanently(&cluster.gateways[5]);
             cluster.wait_for_result(FIRST_EPOCH + 4).await;
             let expected = cluster.list_results(&cluster.gateways[0]);
-            let nodes = list_nodes(&cluster, &GroupId::ALL);
+            let nodes = list_nodes(&cluster, &GroupSet::THREE);
             nodes.iter().for_each(|node| restore_ledger(node, &saved.backup));
             nodes.iter().for_each(Machine::start_process);
             repeat_confirmation(&cluster).await;
@@ -141,7 +141,7 @@ fn check_unproven_version(recovery: Recovery) {
             let changed = extend_history(&initial, FIRST_EPOCH + 4, change);
             let (cluster, saved) = start_and_install_version(&world, &initial, &changed).await;
             let mut expected = cluster.list_results(&cluster.gateways[0]);
-            let mut machines = list_nodes(&cluster, &GroupId::ALL);
+            let mut machines = list_nodes(&cluster, &GroupSet::THREE);
             match recovery {
                 Recovery::TotalLoss => {
                     cluster.wait_for_result(FIRST_EPOCH + 4).await;
@@ -164,7 +164,7 @@ fn check_unproven_version(recovery: Recovery) {
                 machines.iter().for_each(|machine| restore_ledger(machine, &saved.backup));
             }
             if recovery == Recovery::OneFilePerGroup {
-                let others = GroupId::ALL.iter().flat_map(|&group| &cluster.nodes[group][1..]);
+                let others = GroupSet::THREE.iter().flat_map(|&group| &cluster.nodes[group][1..]);
                 others.for_each(|node| cluster.install_consortium(node, &initial));
             }
             sleep(Duration::from_secs(35)).await;

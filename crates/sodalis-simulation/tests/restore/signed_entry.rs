@@ -7,7 +7,7 @@ fn check_restore_after_link_failure(lead: Duration) -> bool {
     let mut has_result = false;
     run_simulation(0, async |world| {
         let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
-        let nodes = list_nodes(&cluster, &GroupId::ALL[..2]);
+        let nodes = list_nodes(&cluster, &GroupSet::THREE[..2]);
         cluster.wait_for_result(FIRST_EPOCH + 1).await;
         sleep(Duration::from_secs(1)).await;
         let backup = back_up_ledger(&cluster.nodes.a[0]);
@@ -55,7 +55,7 @@ fn check_missed_first_entry(restarted_groups: &[GroupId]) {
     for seed in 0..3 {
         run_simulation(seed, async |world| {
             let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
-            let nodes = list_nodes(&cluster, &GroupId::ALL);
+            let nodes = list_nodes(&cluster, &GroupSet::THREE);
             let machines = Vec::from_iter(nodes.iter().chain(&cluster.gateways));
             machines.iter().for_each(|machine| machine.cut_power());
             // The first epoch fails only after the votes on the second.

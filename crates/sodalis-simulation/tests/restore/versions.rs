@@ -29,7 +29,7 @@ fn check_restore_with_history(saved: &Consortium, installed: Arc<Consortium>) {
         backup.insert(STORED_CONSORTIUM_FILE.to_owned(), saved.encode_file().into_bytes());
         cluster.wait_for_result(FIRST_EPOCH + 8).await;
         let expected = cluster.list_results(&cluster.gateways[0]);
-        let nodes = list_nodes(&cluster, &GroupId::ALL);
+        let nodes = list_nodes(&cluster, &GroupSet::THREE);
         nodes.iter().for_each(|node| restore_ledger(node, &backup));
         nodes.iter().for_each(Machine::start_process);
         check_continuation(&cluster, &cluster.gateways[0], &expected).await;
@@ -88,7 +88,7 @@ fn restored_groups_wait_for_a_member_that_has_joined_after_the_backup() {
         cluster.wait_for_result(FIRST_EPOCH + 6).await;
         sleep(Duration::from_secs(1)).await;
         let (new_gateway, mut machines) =
-            (&cluster.gateways[5], list_nodes(&cluster, &GroupId::ALL));
+            (&cluster.gateways[5], list_nodes(&cluster, &GroupSet::THREE));
         let expected = cluster.list_results(new_gateway);
         new_gateway.cut_power();
         machines.extend_from_slice(&cluster.gateways[..5]);
@@ -116,7 +116,7 @@ fn key_rotation_that_is_installed_while_two_groups_are_down_splits_no_groups() {
             }
             cluster.wait_for_result(FIRST_EPOCH).await;
             let expected = cluster.list_results(&cluster.gateways[0]);
-            let stopped_nodes = list_nodes(&cluster, &GroupId::ALL[..2]);
+            let stopped_nodes = list_nodes(&cluster, &GroupSet::THREE[..2]);
             stopped_nodes.iter().for_each(|node| node.cut_power());
             world.list_machines().iter().for_each(|it| cluster.install_consortium(it, &changed));
             sleep(Duration::from_secs(70)).await;
@@ -141,7 +141,7 @@ fn two_groups_that_have_missed_a_version_without_new_keys_fail_epochs_without_th
             machine.start_process();
         }
         cluster.wait_for_result(FIRST_EPOCH).await;
-        let nodes = list_nodes(&cluster, &GroupId::ALL);
+        let nodes = list_nodes(&cluster, &GroupSet::THREE);
         nodes[..6].iter().for_each(|node| node.cut_power());
         world.list_machines().iter().for_each(|it| cluster.install_consortium(it, &changed));
         sleep(Duration::from_secs(5)).await;
@@ -188,7 +188,7 @@ async fn start_empty_groups_with_refused_version(
     }
     cluster.wait_for_result(FIRST_EPOCH + 5).await;
     let expected = cluster.list_results(&cluster.gateways[0]);
-    let nodes = list_nodes(&cluster, &GroupId::ALL);
+    let nodes = list_nodes(&cluster, &GroupSet::THREE);
     nodes.iter().for_each(|node| restore_ledger(node, &Backup::new()));
     nodes.iter().for_each(|node| cluster.install_consortium(node, &refused));
     nodes.iter().for_each(Machine::start_process);
@@ -202,7 +202,7 @@ fn empty_groups_withdraw_a_refused_version_of_their_installed_file() {
         run_simulation(0, async |world| {
             let (cluster, _) = start_empty_groups_with_refused_version(&world, failed_count).await;
             let expected = TestConsortium::new(5).consortium.encode_file().into_bytes();
-            for node in list_nodes(&cluster, &GroupId::ALL) {
+            for node in list_nodes(&cluster, &GroupSet::THREE) {
                 let stored = node.get_disk().read_file(STORED_CONSORTIUM_FILE).unwrap();
                 assert!(stored == expected, "{} has the refused version", node.identity.name);
             }
@@ -252,7 +252,7 @@ fn check_restore_before_failed_epochs(saved: &Consortium, installed: Arc<Consort
         cluster.wait_for_result(FIRST_EPOCH + 6).await;
         let expected = cluster.list_results(&cluster.gateways[0]);
         assert!(expected[2..].iter().all(|result| result.status == Status::Failed));
-        let nodes = list_nodes(&cluster, &GroupId::ALL);
+        let nodes = list_nodes(&cluster, &GroupSet::THREE);
         nodes.iter().for_each(|node| restore_ledger(node, &backup));
         nodes.iter().for_each(Machine::start_process);
         check_resumption(&cluster, &expected).await;
@@ -295,7 +295,7 @@ fn key_rotation_in_the_file_of_any_one_node_splits_no_groups() {
             }
             cluster.wait_for_result(FIRST_EPOCH).await;
             let expected = cluster.list_results(&cluster.gateways[0]);
-            let stopped_nodes = list_nodes(&cluster, &GroupId::ALL[..2]);
+            let stopped_nodes = list_nodes(&cluster, &GroupSet::THREE[..2]);
             stopped_nodes.iter().for_each(|node| node.cut_power());
             let nodes = [&cluster.nodes.a[node_index], &cluster.nodes.c[0]];
             for machine in nodes.into_iter().chain(&cluster.gateways) {

@@ -15,7 +15,7 @@ use sodalis_net::timeouts::{
 use sodalis_net::{CallError, Peer, RateLimiter};
 use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShard};
 use sodalis_protocol::submission::{Receipt, SubmissionHeader, find_explicit_component};
-use sodalis_protocol::{Epoch, GroupId, Name, Party, Signed, Statement};
+use sodalis_protocol::{Epoch, GroupId, GroupSet, Name, Party, Signed, Statement, Triple};
 use sodalis_sketch::{Layout, SplitShard};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -154,7 +154,7 @@ impl UploadDriver {
     fn find_seeds_only(&self) -> Option<bool> {
         let member = &self.header.as_ref()?.member;
         let component = find_explicit_component(&self.uploader.consortium, self.epoch, member)?;
-        Some(GroupId::ALL[component].get_next() == self.group)
+        Some(Triple::ABC.get_peers(GroupSet::THREE[component])[0] == self.group)
     }
 
     fn report_delivery(&self, is_delivered: bool) {

@@ -16,7 +16,7 @@ use sodalis_protocol::epoch::Roster;
 use sodalis_protocol::member_api::{Submit, UploadShard};
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::{Receipt, SubmissionHeader};
-use sodalis_protocol::{Consortium, Epoch, GroupId, Party, PerGroup, Signed};
+use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Party, PerGroup, Signed};
 use sodalis_sketch::SplitShard;
 use tokio::sync::{mpsc, watch};
 
@@ -34,7 +34,7 @@ pub fn list_current_peers(consortium: &Consortium, epoch: Epoch) -> Vec<Peer> {
         let endpoints = consortium.list_endpoints(group, epoch).into_iter();
         endpoints.map(move |address| Peer { party: Party::Group(group), address })
     };
-    GroupId::ALL.into_iter().flat_map(list_peers).collect()
+    GroupSet::THREE.into_iter().flat_map(list_peers).collect()
 }
 
 #[derive(Clone)]
@@ -104,7 +104,7 @@ impl Uploader {
         &self,
         epoch: Epoch,
     ) -> (UploadSender, impl Stream<Item = Signed<Receipt>> + Send + use<>) {
-        self.start_upload_to_groups(epoch, &GroupId::ALL)
+        self.start_upload_to_groups(epoch, &GroupSet::THREE)
     }
 
     /// Like [`Self::start_upload`], to `groups` only.
@@ -114,7 +114,7 @@ impl Uploader {
         groups: &[GroupId],
     ) -> (UploadSender, impl Stream<Item = Signed<Receipt>> + Send + use<>) {
         let layout = Arc::new(self.consortium.get_configuration(epoch).create_layout(epoch));
-        let delivery = watch::Sender::new(groups.len() < GroupId::ALL.len());
+        let delivery = watch::Sender::new(groups.len() < GroupSet::THREE.len());
         let start_driver = |&group| {
             let (sender, inputs) = mpsc::unbounded_channel();
             let driver =
@@ -127,7 +127,7 @@ impl Uploader {
 
     /// Uploads until all three groups have answered. The caller sets the timeout.
     pub async fn upload_submission(&self, submission: &Submission) -> SubmissionRecord {
-        self.upload_to_groups(submission, &GroupId::ALL).await
+        self.upload_to_groups(submission, &GroupSet::THREE).await
     }
 
     /// Like [`Self::upload_submission`], to `groups` only.

@@ -116,7 +116,8 @@ impl FaultArguments {
         stop: &StopSignal,
     ) -> anyhow::Result<()> {
         let epoch_millis = cluster.get_specification().settings.timing.get_epoch_millis();
-        let faults = self.leader_faults.iter().cycle().zip(GroupId::ALL.into_iter().cycle());
+        let groups = cluster.get_specification().groups;
+        let faults = self.leader_faults.iter().cycle().zip(groups.into_iter().cycle());
         for (index, (epoch, (fault, group))) in epochs.zip(faults).enumerate() {
             let [low, high, ..] = Digest::hash_value("sodalis leader fault", &(seed, index)).0;
             let offset_millis = (epoch_millis / FAULT_SPAN_DIVISOR

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use sodalis_protocol::Name;
 
-use crate::local_cluster::{ClusterArguments, ClusterDirectory, Hosts, ShutdownSignal, Supervisor};
+use crate::local_cluster::{ClusterArguments, ClusterDirectory, ShutdownSignal, Supervisor};
 
 /// The default of `cluster init`, which cannot search other machines for free ports.
 const DEFAULT_BASE_PORT: u16 = 7000;
@@ -35,6 +35,7 @@ enum Action {
         #[arg(long)]
         dir: PathBuf,
         /// A TOML file with the host lists `a`, `b`, `c`, `gateways` and, optionally, `collectors`.
+        /// With --groups 4 it also has the list `d`.
         #[arg(long, value_name = "FILE")]
         hosts: PathBuf,
         #[command(flatten)]
@@ -53,11 +54,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 })?;
                 cluster
             } else {
-                ClusterDirectory::create_at_path(
-                    &dir,
-                    arguments.create_specification()?,
-                    &Hosts::create_loopback(),
-                )?
+                ClusterDirectory::create_on_loopback(&dir, arguments.create_specification()?)?
             };
             let mut supervisor = Supervisor::start_processes(cluster, host.as_ref())?;
             supervisor.wait_until_healthy(&shutdown)?;

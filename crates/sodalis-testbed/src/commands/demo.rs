@@ -58,7 +58,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let genesis_epoch = timing.get_epoch_at(get_unix_millis() + EXPECTED_START_MILLIS) + 1;
     specification.first_epoch = genesis_epoch;
     eprintln!(
-        "Starting 3 aggregator groups of {} nodes, and {member_count} members.",
+        "Starting {} aggregator groups of {} nodes, and {member_count} members.",
+        specification.groups.len(),
         specification.nodes_per_group
     );
     let mut supervisor = Supervisor::start_local(arguments.dir.as_deref(), specification)?;

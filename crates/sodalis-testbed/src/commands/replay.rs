@@ -6,7 +6,7 @@ use std::{env, thread};
 
 use anyhow::{Context, ensure};
 use sodalis_protocol::config::Timing;
-use sodalis_protocol::{DetectionSettings, Name};
+use sodalis_protocol::{DetectionSettings, GroupSet, Name};
 
 use crate::local_cluster::{
     ClusterDirectory, ClusterSpecification, Settings, ShutdownSignal, Supervisor,
@@ -61,6 +61,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let shutdown = ShutdownSignal::register_handlers()?;
     let specification = ClusterSpecification {
         members: names,
+        groups: GroupSet::THREE,
         nodes_per_group: NODES_PER_GROUP,
         voters_per_group: NODES_PER_GROUP,
         collectors_per_member: 0,

@@ -9,7 +9,7 @@ use sodalis_generator::get_member_name;
 use sodalis_host::get_unix_millis;
 use sodalis_ledger::Retention;
 use sodalis_protocol::config::{MAX_MEMBER_COUNT, Timing};
-use sodalis_protocol::{DetectionSettings, Epoch, Name};
+use sodalis_protocol::{DetectionSettings, Epoch, GroupSet, MAX_GROUP_COUNT, Name};
 use sodalis_sketch::LayoutParameters;
 
 const MAX_NODES_PER_GROUP: u64 = 256;
@@ -22,7 +22,11 @@ pub struct ClusterArguments {
     #[arg(long, value_name = "N", default_value_t = 5,
           value_parser = RangedU64ValueParser::<usize>::from(1..=MAX_MEMBER_COUNT as u64))]
     pub members: usize,
-    /// Aggregator nodes in each of the three groups.
+    /// Aggregator groups: 3, or 4 to keep publishing while one of them is down.
+    #[arg(long, value_name = "N", default_value_t = 3,
+          value_parser = RangedU64ValueParser::<usize>::from(3..=MAX_GROUP_COUNT as u64))]
+    pub groups: usize,
+    /// Aggregator nodes in each group.
     #[arg(long, value_name = "N", default_value_t = 3,
           value_parser = RangedU64ValueParser::<usize>::from(3..=MAX_NODES_PER_GROUP))]
     pub nodes_per_group: usize,
@@ -61,6 +65,8 @@ pub struct Settings {
 #[serde(deny_unknown_fields)]
 pub struct ClusterSpecification {
     pub members: Vec<Name>,
+    #[serde(default = "get_groups_of_first_format")]
+    pub groups: GroupSet,
     pub nodes_per_group: usize,
     pub voters_per_group: usize,
     /// With 0, the members have keys but no processes.
@@ -69,6 +75,10 @@ pub struct ClusterSpecification {
     pub retention: Option<Retention>,
     pub first_epoch: Epoch,
     pub settings: Settings,
+}
+
+fn get_groups_of_first_format() -> GroupSet {
+    GroupSet::THREE
 }
 
 impl ClusterArguments {
@@ -97,6 +107,7 @@ impl ClusterArguments {
             members: (0..self.members)
                 .map(|index| get_member_name(index).parse())
                 .collect::<Result<_, _>>()?,
+            groups: GroupSet::with_count(self.groups).map_err(anyhow::Error::msg)?,
             nodes_per_group,
             voters_per_group,
             collectors_per_member,
@@ -117,6 +128,7 @@ impl ClusterArguments {
             |specification: &ClusterSpecification| specification.base_port.map_or(0, usize::from);
         for (option, default, requested, existing) in [
             ("members", 5, self.members, existing.members.len()),
+            ("groups", 3, self.groups, existing.groups.len()),
             ("nodes-per-group", 3, self.nodes_per_group, existing.nodes_per_group),
             ("voters-per-group", 3, self.voters_per_group, existing.voters_per_group),
             (

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_blocklist::BlocklistSettings;
 use sodalis_generator::AddressPlan;
 use sodalis_protocol::config::{GroupConfiguration, MemberConfiguration, SignedConfiguration};
-use sodalis_protocol::{Configuration, Consortium, GroupId, Name, Party, PerGroup};
+use sodalis_protocol::{Configuration, Consortium, Name, Party, PerGroup};
 use toml::{Table, Value};
 
 use super::keys::PartyKeys;
@@ -26,7 +26,8 @@ use super::{ClusterSpecification, Hosts, Process, Role, Settings};
 const PRIVATE_NETWORKS: [&str; 5] =
     ["10.0.0.0/8", "100.64.0.0/10", "127.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16"];
 const TOPOLOGY_FILE: &str = "topology.json";
-const TOPOLOGY_FORMAT: u32 = 1;
+/// Format 1 lacks `specification.groups`.
+const TOPOLOGY_FORMAT: u32 = 2;
 
 /// The contents of `topology.json`, which is written last.
 #[derive(Serialize, Deserialize)]
@@ -66,6 +67,15 @@ impl ClusterDirectory {
         Ok(cluster)
     }
 
+    /// Like [`Self::create_at_path`], with every process on this machine's loopback interface.
+    pub fn create_on_loopback(
+        path: &Path,
+        specification: ClusterSpecification,
+    ) -> anyhow::Result<Self> {
+        let hosts = Hosts::create_loopback(specification.groups);
+        Self::create_at_path(path, specification, &hosts)
+    }
+
     pub fn is_cluster(path: &Path) -> bool {
         path.join(TOPOLOGY_FILE).exists()
     }
@@ -74,8 +84,8 @@ impl ClusterDirectory {
         let topology: Topology =
             sodalis_host::parse_file(&path.join(TOPOLOGY_FILE), |text| serde_json::from_str(text))?;
         ensure!(
-            topology.format == TOPOLOGY_FORMAT,
-            "{TOPOLOGY_FILE} has format {}, expected {TOPOLOGY_FORMAT}",
+            (1..=TOPOLOGY_FORMAT).contains(&topology.format),
+            "{TOPOLOGY_FILE} has format {}, expected 1 to {TOPOLOGY_FORMAT}",
             topology.format
         );
         Ok(Self { path: std::path::absolute(path)?, topology, ports: None })
@@ -130,7 +140,7 @@ impl ClusterDirectory {
 
     fn write_files(&self) -> anyhow::Result<()> {
         let Topology { specification, processes, .. } = &self.topology;
-        let parties = (GroupId::ALL.into_iter().map(Party::Group))
+        let parties = (specification.groups.into_iter().map(Party::Group))
             .chain(specification.members.iter().cloned().map(Party::Member));
         let keys: BTreeMap<Party, PartyKeys> = parties
             .map(|party| Ok((party, PartyKeys::generate_random()?)))
@@ -159,7 +169,7 @@ impl ClusterDirectory {
 
     fn create_consortium(&self, keys: &BTreeMap<Party, PartyKeys>) -> anyhow::Result<Consortium> {
         let specification = self.get_specification();
-        let groups = PerGroup::from_fn(|group| {
+        let groups = PerGroup::from_fn(specification.groups, |group| {
             let party = Party::Group(group);
             GroupConfiguration {
                 networks: self.list_networks(&party),
@@ -180,7 +190,9 @@ impl ClusterDirectory {
         let initial =
             Configuration::create_initial(specification.first_epoch, groups, members.collect());
         let configuration = Configuration { timing, layout, detection, ..initial };
-        let signing_keys = PerGroup::from_fn(|group| &keys[&Party::Group(group)].signing_key);
+        let signing_keys = PerGroup::from_fn(specification.groups, |group| {
+            &keys[&Party::Group(group)].signing_key
+        });
         Ok(Consortium::new(vec![SignedConfiguration::sign_locally(configuration, signing_keys)])?)
     }
 

@@ -21,9 +21,7 @@ use sodalis_net::bind_listener;
 use sodalis_protocol::{GroupId, Name, Party};
 
 use super::temporary::TemporaryDirectory;
-use super::{
-    ClusterDirectory, ClusterSpecification, Hosts, Process, Role, create_http_agent, fetch_text,
-};
+use super::{ClusterDirectory, ClusterSpecification, Process, Role, create_http_agent, fetch_text};
 
 const SUPERVISOR_PID_VARIABLE: &str = "SODALIS_SUPERVISOR_PID";
 /// If it is set, each supervised process starts a session. With Linux's autogroups it then has a CPU
@@ -159,8 +157,7 @@ impl Supervisor {
                 (temporary.get_path().to_owned(), Some(temporary))
             }
         };
-        let cluster =
-            ClusterDirectory::create_at_path(&path, specification, &Hosts::create_loopback())?;
+        let cluster = ClusterDirectory::create_on_loopback(&path, specification)?;
         let mut supervisor = Self::start_processes(cluster, None)?;
         supervisor.temporary_directory = temporary_directory;
         Ok(supervisor)

@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use sodalis_generator::Feed;
-use sodalis_protocol::{GroupId, Name, Party};
+use sodalis_protocol::{GroupId, GroupSet, Name, Party, PerGroup};
 
 use super::ClusterSpecification;
 
@@ -21,6 +21,9 @@ pub struct Hosts {
     a: Vec<Name>,
     b: Vec<Name>,
     c: Vec<Name>,
+    /// Only for a cluster of four groups.
+    #[serde(default)]
+    d: Vec<Name>,
     gateways: Vec<Name>,
     /// For the collectors that are not embedded. If empty, they run beside their gateway.
     #[serde(default)]
@@ -29,12 +32,13 @@ pub struct Hosts {
 
 impl Hosts {
     /// Returns the hosts of a cluster on this machine's loopback interface.
-    pub fn create_loopback() -> Self {
+    pub fn create_loopback(groups: GroupSet) -> Self {
         let hosts = vec![LOOPBACK_HOST.parse().expect("an IPv4 address is a valid name")];
         Self {
             a: hosts.clone(),
             b: hosts.clone(),
             c: hosts.clone(),
+            d: if groups.contains(&GroupId::D) { hosts.clone() } else { Vec::new() },
             gateways: hosts,
             collectors: Vec::new(),
         }
@@ -93,7 +97,7 @@ impl Process {
 
 impl ClusterSpecification {
     pub(super) fn count_ports(&self) -> usize {
-        (3 * self.nodes_per_group + self.members.len() * self.collectors_per_member)
+        (self.groups.len() * self.nodes_per_group + self.members.len() * self.collectors_per_member)
             * PORTS_PER_PROCESS
     }
 
@@ -113,11 +117,14 @@ impl ClusterSpecification {
             usize::from(base_port) + port_count <= 1 << 16,
             "{port_count} ports from base port {base_port} exceed port 65535"
         );
-        for (key, list) in
-            [("a", &hosts.a), ("b", &hosts.b), ("c", &hosts.c), ("gateways", &hosts.gateways)]
-        {
-            ensure!(!list.is_empty(), "the host list {key} is empty");
+        let group_hosts = PerGroup::from_fn(self.groups, |group| {
+            [&hosts.a, &hosts.b, &hosts.c, &hosts.d][group.get_index()]
+        });
+        for (group, list) in group_hosts.iter_by_group() {
+            ensure!(!list.is_empty(), "the host list {group} is empty");
         }
+        ensure!(!hosts.gateways.is_empty(), "the host list gateways is empty");
+        ensure!(hosts.d.is_empty() || group_hosts.d.is_some(), "the host list d needs --groups 4");
 
         let mut processes = Vec::new();
         let mut add_process = |role, name: String, party, host: &Name, feed| {
@@ -132,7 +139,7 @@ impl ClusterSpecification {
             });
             anyhow::Ok(())
         };
-        for (group, group_hosts) in GroupId::ALL.into_iter().zip([&hosts.a, &hosts.b, &hosts.c]) {
+        for (group, group_hosts) in group_hosts.iter_by_group() {
             for (number, host) in (1..=nodes_per_group).zip(group_hosts.iter().cycle()) {
                 add_process(
                     Role::Aggregator,

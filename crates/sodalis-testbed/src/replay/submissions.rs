@@ -9,7 +9,7 @@ use futures::future::{join_all, try_join_all};
 use rayon::prelude::*;
 use sodalis_detect::{Detector, EpochReport};
 use sodalis_protocol::member_api::AdvanceClock;
-use sodalis_protocol::{Epoch, GroupId, Party};
+use sodalis_protocol::{Epoch, Party};
 use sodalis_sketch::build_sketch;
 use sodalis_submitter::{Submission, SubmissionState, list_configured_peers};
 use tokio::sync::mpsc;
@@ -112,6 +112,6 @@ impl Replay {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
         };
-        join_all(GroupId::ALL.map(advance_group)).await;
+        join_all(self.consortium.get_groups().into_iter().map(advance_group)).await;
     }
 }

@@ -132,10 +132,13 @@ impl Connection {
 
     /// Takes the versions that two groups serve, by the same rules as the process itself.
     pub async fn fetch_versions(&mut self) -> anyhow::Result<()> {
-        let mut queries = FuturesUnordered::from_iter(GroupId::ALL.map(|it| self.query_group(it)));
+        let groups = self.consortium.get_groups();
+        let mut queries =
+            FuturesUnordered::from_iter(groups.into_iter().map(|it| self.query_group(it)));
         let known_version = self.consortium.get_latest().version;
         let (mut newer_versions, mut current_count) = (Vec::new(), 0);
-        while newer_versions.len().max(current_count) < 2
+        while newer_versions.len() < 2
+            && groups.len() - current_count >= 2
             && let Some(answer) = queries.next().await
         {
             match answer.map(|(_, status)| status.configuration_version) {

@@ -126,7 +126,7 @@ impl KeyDirectory {
     /// Records that the party signs `proposal`. Fails if it has signed another version with one of
     /// its numbers: the group that signs last could complete both.
     ///
-    /// An abandoned version may differ from the recorded one if both other signers of the recorded one
+    /// An abandoned version may differ from the recorded one if two other signers of the recorded one
     /// have signed, as `signed_by_others`, proposals that differ from it too. One of them is honest,
     /// so nobody can complete the recorded one. That holds only because a record never changes.
     ///
@@ -134,7 +134,7 @@ impl KeyDirectory {
     pub fn record_signed_proposal(
         &self,
         proposal: &Proposal,
-        signed_by_others: [Option<ProposalSignature>; 2],
+        signed_by_others: &[ProposalSignature],
         history: Option<&Consortium>,
     ) -> anyhow::Result<()> {
         let mut records = Vec::new();
@@ -156,15 +156,16 @@ impl KeyDirectory {
                 let is_different =
                     |it: &Configuration| it.version == version && it.compute_hash() != signed;
                 ensure!(
-                    signed_by_others.iter().all(|other| {
-                        other.is_some_and(|it| it.proposal.list_versions().any(is_different))
-                    }),
+                    signed_by_others.len() >= configuration.get_quorums().one_honest
+                        && signed_by_others
+                            .iter()
+                            .all(|it| it.proposal.list_versions().any(is_different)),
                     "the proposal abandons another version {version} than {signed}, which this \
-                     group has signed; sign last, because `--after` needs the signatures of both \
+                     group has signed; sign last, because `--after` needs the signatures of two \
                      other groups, on this proposal or on a `--rival` without {signed}"
                 );
                 let recorded = read_signed_version(&get_copy_path(signed), signed)?;
-                for other in signed_by_others.iter().flatten() {
+                for other in signed_by_others {
                     check_signer(other, &recorded, history)?;
                 }
             }

@@ -8,7 +8,7 @@ use jiff::Timestamp;
 use sodalis_net::tls::TrustStore;
 use sodalis_protocol::config::{GroupConfiguration, MemberConfiguration};
 use sodalis_protocol::{
-    Configuration, Consortium, Digest, Epoch, GroupId, Name, Party, PerGroup, Signature,
+    Configuration, Consortium, Digest, Epoch, GroupId, GroupSet, Name, Party, PerGroup, Signature,
 };
 use toml::{Table, Value};
 
@@ -206,7 +206,7 @@ fn apply_changes(
     current: Option<&Configuration>,
     changes: &Changes,
 ) -> anyhow::Result<Configuration> {
-    let mut groups = PerGroup::from_fn(|id| current.map(|current| current.groups[id].clone()));
+    let mut groups = PerGroup::from_fn(GroupSet::FOUR, |id| current?.groups.get(id).cloned());
     let mut members = current.map(|current| current.members.clone()).unwrap_or_default();
     let mut seen_parties = BTreeSet::new();
     for PublicFile { party, signing_key, authorities, endpoints, networks, .. } in
@@ -226,10 +226,10 @@ fn apply_changes(
     for name in &changes.removed_members {
         members.remove(name).with_context(|| format!("{name} is not a member"))?;
     }
-    let PerGroup { a: Some(a), b: Some(b), c: Some(c) } = groups else {
-        bail!("the first version needs the public files of groups a, b and c");
+    let PerGroup { a: Some(a), b: Some(b), c: Some(c), d } = groups else {
+        bail!("the first version needs the public files of groups a, b and c, and optionally d");
     };
-    let groups = PerGroup { a, b, c };
+    let groups = PerGroup { a, b, c, d: d.flatten() };
     let base = match current {
         Some(current) => Configuration { groups, members, ..current.create_successor(Epoch(0)) },
         None => Configuration::create_initial(Epoch(0), groups, members),
@@ -326,7 +326,10 @@ pub fn print_differences(
             );
         }
         let has_new_keys = |base: &Configuration| {
-            GroupId::ALL.into_iter().any(|group| proposal.has_new_keys(&Party::Group(group), base))
+            proposal
+                .get_groups()
+                .into_iter()
+                .any(|group| proposal.has_new_keys(&Party::Group(group), base))
         };
         // A gateway also takes the keys of its newest version without approval.
         if history.find_base(proposal).is_some_and(has_new_keys)

@@ -15,7 +15,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn print_versions(connection: &Connection) {
     let Connection { consortium, client, .. } = connection;
-    let queries = GroupId::ALL.into_iter().flat_map(|group| {
+    let queries = consortium.get_groups().into_iter().flat_map(|group| {
         connection.list_endpoints(group).into_iter().map(move |peer| async move {
             Some((group, client.call_rpc(&peer, &GetVersionReport, REPORT_TIMEOUT).await.ok()?))
         })

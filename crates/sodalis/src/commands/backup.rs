@@ -12,7 +12,7 @@ use sodalis_gateway::GatewayConfig;
 use sodalis_host::{Host, SystemHost, ignore_not_found, lock_directory, write_durably};
 use sodalis_ledger::{Ledger, Omissions, STORED_CONSORTIUM_FILE, VersionStore};
 use sodalis_net::Peer;
-use sodalis_protocol::{Consortium, Epoch, GroupId, Party};
+use sodalis_protocol::{Consortium, Epoch, Party};
 use ureq::Body;
 use ureq::http::Method;
 
@@ -222,7 +222,8 @@ impl Backup {
     /// Returns the end of the groups' ledger.
     async fn download_results(&self, ledger: &Ledger) -> anyhow::Result<Epoch> {
         let connection = &self.connection;
-        let answers = join_all(GroupId::ALL.map(|group| connection.query_group(group))).await;
+        let groups = connection.consortium.get_groups();
+        let answers = join_all(groups.into_iter().map(|group| connection.query_group(group))).await;
         let (mut peers, mut heads) = (Vec::new(), Vec::new());
         for (peer, status) in answers.into_iter().flatten() {
             let addresses = status.roster.list_live_nodes().map(|node| node.address.clone());
@@ -232,9 +233,8 @@ impl Backup {
             heads.push(status.head.next_epoch);
         }
         heads.sort();
-        // The median, so that no single group decides where the backup ends.
-        let end_epoch =
-            *heads.get(heads.len().saturating_sub(1) / 2).context("no group answers")?;
+        // The second latest, so that no single group decides where the backup ends.
+        let end_epoch = *heads.get(heads.len().saturating_sub(2)).context("no group answers")?;
         ledger.download_until(end_epoch, connection.client.clone(), peers).await?;
         Ok(end_epoch)
     }

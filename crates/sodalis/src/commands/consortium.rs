@@ -45,7 +45,7 @@ enum Action {
         /// The directory of this party's private keys
         #[arg(long, value_name = "DIR", default_value = "keys")]
         keys: PathBuf,
-        /// Both other groups' signatures on the proposal, or on a --rival. They are needed if this
+        /// Two other groups' signatures on the proposal, or on a --rival. They are needed if this
         /// group has signed another proposal than the one that it abandons
         #[arg(long, value_name = "FILE", num_args = 2)]
         after: Vec<PathBuf>,
@@ -56,7 +56,7 @@ enum Action {
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
-    /// Write the history extended by a proposal and its three signatures
+    /// Write the history extended by a proposal and every group's signature
     Assemble {
         /// The output of `propose`
         proposal: PathBuf,
@@ -139,9 +139,10 @@ pub fn run_command(Arguments { consortium: path, action }: Arguments) -> anyhow:
             let rivals: Vec<_> =
                 rival.iter().map(|path| read_proposal(path, history)).collect::<Result<_, _>>()?;
             let signed = find_signed_proposals(&after, &proposal, &rivals)?;
+            let others = configuration.get_groups().without(file.group).into_iter();
             keys.record_signed_proposal(
                 &proposal,
-                file.group.get_others().map(|group| signed[group]),
+                &Vec::from_iter(others.filter_map(|group| signed[group])),
                 history,
             )?;
             write_private_file(&output, &toml::to_string(&file)?, IfExists::Replace)
@@ -292,10 +293,10 @@ fn assemble_history(
     Proposal { abandoned, configuration }: &Proposal,
     signatures: PerGroup<Option<Signature>>,
 ) -> anyhow::Result<Consortium> {
-    let PerGroup { a: Some(a), b: Some(b), c: Some(c) } = signatures else {
-        bail!("a version needs the signatures of groups a, b and c");
-    };
-    let (signatures, configuration) = (Some(PerGroup { a, b, c }), configuration.clone());
+    let groups = configuration.get_groups();
+    let signatures = PerGroup::try_from_fn(groups, |group| signatures[group])
+        .with_context(|| format!("a version needs the signatures of groups {groups}"))?;
+    let (signatures, configuration) = (Some(signatures), configuration.clone());
     let versions = (history.into_iter().flat_map(Consortium::get_versions).cloned())
         .chain(abandoned.iter().cloned().map(SignedConfiguration::create_abandoned))
         .chain([SignedConfiguration { signatures, configuration }]);

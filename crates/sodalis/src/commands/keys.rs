@@ -21,7 +21,7 @@ pub struct Arguments {
 enum Action {
     /// Create a signing key, a certificate authority, and public.toml for the other parties
     Create {
-        /// The group that this operator runs: a, b or c
+        /// The group that this operator runs: a, b, c or d
         #[arg(long, required_unless_present = "member", requires_all = ["endpoint", "network"])]
         group: Option<GroupId>,
         /// The address of one of the group's nodes; repeat it for each voter

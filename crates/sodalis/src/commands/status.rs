@@ -11,24 +11,25 @@ use sodalis_net::{Client, Peer};
 use sodalis_protocol::epoch::GetTimeline;
 use sodalis_protocol::ledger::{Entry, Status};
 use sodalis_protocol::member_api::GroupStatus;
-use sodalis_protocol::{Consortium, Epoch, Gap, GroupId, Name, Party};
+use sodalis_protocol::{Consortium, Epoch, Gap, GroupId, GroupSet, Name, Party};
 
 use crate::administration::connection::{CALL_TIMEOUT, Connection, ConnectionArguments};
 use crate::administration::version_status::print_versions;
 
 pub type Arguments = ConnectionArguments;
 
-/// Exits with an error unless every group has a leader, no epoch is overdue, and the last final
+/// Exits with an error unless three groups have a leader and no overdue epoch, and the last final
 /// epoch is published.
 #[tokio::main]
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut connection = Connection::open_with_config(&arguments.find_config_path()?)?;
     connection.fetch_versions().await?;
     let Connection { consortium, client, .. } = &connection;
-    let answers = join_all(GroupId::ALL.map(|group| connection.query_group(group))).await;
-    let mut is_healthy = true;
-    for (group, answer) in GroupId::ALL.into_iter().zip(&answers) {
-        is_healthy &= match answer {
+    let groups = consortium.get_groups();
+    let answers = join_all(groups.into_iter().map(|group| connection.query_group(group))).await;
+    let mut unhealthy_groups = GroupSet::default();
+    for (group, answer) in groups.into_iter().zip(&answers) {
+        let is_healthy = match answer {
             Ok((_, status)) => {
                 let is_healthy = print_group(group, status, consortium);
                 print_timeline(client, group, status).await;
@@ -39,7 +40,12 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 false
             }
         };
+        if !is_healthy {
+            unhealthy_groups = unhealthy_groups.with(group);
+        }
     }
+    let quorum = consortium.get_latest().get_quorums().certificate;
+    let mut is_healthy = groups.len() - unhealthy_groups.len() >= quorum;
     print_versions(&connection).await;
     let live_nodes = answers.iter().flatten().flat_map(|(peer, status)| {
         let create_peer = |address: &String| Peer { address: address.clone(), ..peer.clone() };
@@ -64,6 +70,11 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     ensure!(is_healthy, "the consortium is not healthy");
+    if !unhealthy_groups.is_empty() {
+        println!(
+            "warning: group {unhealthy_groups} is not healthy, so results stop if another group fails"
+        );
+    }
     Ok(())
 }
 

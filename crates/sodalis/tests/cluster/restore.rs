@@ -5,7 +5,7 @@ use std::process::Command;
 
 use sodalis_ledger::read_keyring;
 use sodalis_protocol::config::SignedConfiguration;
-use sodalis_protocol::{Consortium, PerGroup};
+use sodalis_protocol::{Consortium, GroupSet, PerGroup};
 
 use crate::support::{TestCluster, create_command, wait_until};
 
@@ -74,10 +74,10 @@ fn backup_withdraws_a_refused_version_and_restores() {
     let mut refused: Consortium = accepted.parse().unwrap();
     let first_epoch = cluster.get_current_epoch() + 1;
     let version = refused.get_latest().create_successor(first_epoch);
-    let keyrings = PerGroup::from_fn(|group| {
+    let keyrings = PerGroup::from_fn(GroupSet::THREE, |group| {
         read_keyring(&cluster.get_process_path(&format!("{group}1"), "keys")).unwrap()
     });
-    let keys = PerGroup::from_fn(|group| {
+    let keys = PerGroup::from_fn(GroupSet::THREE, |group| {
         keyrings[group].find_key(version.groups[group].signing_key).unwrap()
     });
     refused.append_version(SignedConfiguration::sign_locally(version, keys)).unwrap();

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use sodalis_protocol::ledger::Status;
-use sodalis_protocol::{Epoch, GroupId};
+use sodalis_protocol::{Epoch, Triple};
 use sodalis_submitter::{Submission, SubmissionState};
 
 use crate::requirements::require_or_skip;
@@ -178,7 +178,7 @@ fn leaders_killed_after_acknowledging_lose_nothing() {
     let (mut cluster, members) = start_with_test_members(6);
     let (epoch, submissions) = submit_until_acknowledged(&cluster, &members);
 
-    for leader in GroupId::ALL.map(|group| members[0].find_leader(group)) {
+    for leader in Triple::ABC.get_groups().map(|group| members[0].find_leader(group)) {
         cluster.kill_process(&leader);
     }
 

@@ -24,7 +24,7 @@ use sodalis_protocol::ledger::{ChainHead, Outcome};
 use sodalis_protocol::member_api::{GetGroupStatus, GroupStatus};
 use sodalis_protocol::rpc::{Rpc, encode_value};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Configuration, Consortium, Digest, Epoch, Gap, GroupId, Party};
+use sodalis_protocol::{Configuration, Consortium, Digest, Epoch, Gap, GroupSet, Party};
 use sodalis_sketch::{Attributes, Findings, Kind, Measure, Report, Service, Source, Vector};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -461,7 +461,7 @@ async fn start_tasks(
 }
 
 fn set_clock(gateway: &Gateway, unix_millis: u64) {
-    for group in GroupId::ALL {
+    for group in GroupSet::THREE {
         gateway.get_clock().add_sample(
             group,
             [unix_millis; 2],

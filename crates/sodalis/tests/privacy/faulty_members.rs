@@ -13,7 +13,7 @@ use sodalis_net::{CallError, Client};
 use sodalis_protocol::GroupId::{A, B, C};
 use sodalis_protocol::member_api::{Submit, UploadShard};
 use sodalis_protocol::submission::Verdict;
-use sodalis_protocol::{Epoch, GroupId};
+use sodalis_protocol::{Epoch, GroupId, GroupSet};
 use sodalis_submitter::{Submission, SubmissionState};
 use tokio::task::JoinSet;
 
@@ -103,7 +103,7 @@ fn all_ones_and_random_bytes_are_named_and_count_as_no_votes() {
         (0..shard_count).for_each(|shard| fill_shard(sketch.get_shard_mut(shard)));
         let mut submissions = stepped.submit_honest_reports();
         submissions.push(member.share_sketch(stepped.epoch, &sketch));
-        stepped.upload_to_groups(submissions.last().unwrap(), &GroupId::ALL);
+        stepped.upload_to_groups(submissions.last().unwrap(), &GroupSet::THREE);
 
         let result = stepped.finish_epoch();
 
@@ -119,7 +119,7 @@ fn all_ones_and_random_bytes_are_named_and_count_as_no_votes() {
 #[test]
 fn different_submissions_count_at_most_once() {
     let mut stepped = SteppedCluster::start_processes();
-    for group in GroupId::ALL {
+    for group in GroupSet::THREE {
         stepped.upload_to_groups(&create_probing_submission(&stepped), &[group]);
     }
     stepped.publish_honest_epoch();
@@ -164,25 +164,25 @@ fn a_submission_of_another_epoch_or_member_or_size_is_refused() {
     let record = member.upload_submission(&old_submission);
     assert_eq!(record.get_state(), SubmissionState::Refused);
     old_submission.header.statement.epoch = epoch;
-    assert_refused(&stepped, &GroupId::ALL, &old_submission, "signature of member m07");
+    assert_refused(&stepped, &GroupSet::THREE, &old_submission, "signature of member m07");
     alter_header(member, &mut old_submission, |_| {});
-    assert_refused(&stepped, &GroupId::ALL, &old_submission, "does not match its commitment");
+    assert_refused(&stepped, &GroupSet::THREE, &old_submission, "does not match its commitment");
 
     let mut foreign = stepped.members[4].create_submission(epoch, &PROBED_HOSTS);
-    assert_refused(&stepped, &GroupId::ALL, &foreign, "member m07 may not submit as m06");
+    assert_refused(&stepped, &GroupSet::THREE, &foreign, "member m07 may not submit as m06");
     // m04 sends the same component explicitly as m07, so only the commitments' context differs.
     foreign = stepped.members[2].create_submission(epoch, &PROBED_HOSTS);
     alter_header(member, &mut foreign, |header| header.member = member.name.clone());
-    assert_refused(&stepped, &GroupId::ALL, &foreign, "does not match its commitment");
+    assert_refused(&stepped, &GroupSet::THREE, &foreign, "does not match its commitment");
 
     let mut oversized = create_probing_submission(&stepped);
     oversized.components[0].iter_mut().for_each(|blob| *blob = blob.repeat(2).into());
     commit_components(member, &mut oversized);
-    assert_refused(&stepped, &GroupId::ALL, &oversized, "bytes, expected");
+    assert_refused(&stepped, &GroupSet::THREE, &oversized, "bytes, expected");
     oversized.components.push(oversized.components[1].clone());
     oversized.descriptors.push(oversized.descriptors[1]);
     alter_header(member, &mut oversized, |_| {});
-    assert_refused(&stepped, &GroupId::ALL, &oversized, "commits to 4 shards");
+    assert_refused(&stepped, &GroupSet::THREE, &oversized, "commits to 4 shards");
     let attachment = vec![0; ServerLimits::default().member.max_request_bytes];
     let answer = upload_shard(&stepped, A, &oversized, 0, vec![attachment.into()]);
     assert!(answer.is_err_and(|error| error.to_string().contains("exceeds the limit")));
@@ -196,7 +196,7 @@ fn a_member_beyond_its_limits_does_not_block_the_others() {
     let mut stepped = SteppedCluster::start_processes();
     let limits = ServerLimits::default().member;
     let peers: Vec<_> =
-        GroupId::ALL.into_iter().flat_map(|group| stepped.list_peers(group)).collect();
+        GroupSet::THREE.into_iter().flat_map(|group| stepped.list_peers(group)).collect();
     let (mut callers, refusals) = (JoinSet::new(), Arc::new(Mutex::new(BTreeSet::new())));
     let context = stepped.get_extra_member().runtime.enter();
     for _ in 0..=limits.max_connections {

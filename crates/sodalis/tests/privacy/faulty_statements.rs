@@ -17,7 +17,7 @@ use sodalis_protocol::ledger::{
 };
 use sodalis_protocol::member_api::GetGroupStatus;
 use sodalis_protocol::submission::Verdict;
-use sodalis_protocol::{Digest, Epoch, GroupId, Party, Signed};
+use sodalis_protocol::{Digest, Epoch, GroupId, GroupSet, Party, Signed, Triple};
 use sodalis_submitter::Violation;
 
 use crate::fixtures::{ProxiedGroup, Signer, SteppedCluster, TWO_REPORTER_HOST, assert_published};
@@ -98,7 +98,7 @@ fn a_seal_cannot_drop_an_acknowledged_member() {
         // With m07, the epoch would have enough contributors without the dropped member.
         let mut submissions = stepped.submit_honest_reports();
         submissions.push(stepped.get_extra_member().create_submission(stepped.epoch, &[]));
-        stepped.upload_to_groups(submissions.last().unwrap(), &GroupId::ALL);
+        stepped.upload_to_groups(submissions.last().unwrap(), &GroupSet::THREE);
         assert_published(&stepped.finish_epoch(), &submissions, &[]);
     }
     alter_seal(&group, stepped.epoch, |_, accepted| {
@@ -274,8 +274,8 @@ fn an_entry_that_only_one_group_signed_is_never_adopted() {
 fn a_valid_entry_that_omits_an_acknowledged_submission_raises_an_alarm() {
     let mut cluster = TestCluster::start_processes("");
     let group = ProxiedGroup::replace_processes(&mut cluster, C);
-    let signers = GroupId::ALL.map(|group| Signer::load_keys(&cluster, group));
-    let signers: Vec<_> = GroupId::ALL.into_iter().zip(&signers).collect();
+    let signers = Triple::ABC.get_groups().map(|group| Signer::load_keys(&cluster, group));
+    let signers: Vec<_> = GroupSet::THREE.into_iter().zip(&signers).collect();
     let fetch_json = |path: &str| -> Option<serde_json::Value> {
         serde_json::from_str(&cluster.fetch_text("m01", path)?).ok()
     };

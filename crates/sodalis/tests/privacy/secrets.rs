@@ -4,8 +4,8 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use sodalis_aggregator::peer_api::DeliverMessages;
-use sodalis_protocol::GroupId;
 use sodalis_protocol::ledger::AbortReason;
+use sodalis_protocol::{GroupId, GroupSet};
 use sodalis_submitter::Submission;
 
 use crate::fixtures::{
@@ -38,7 +38,7 @@ fn a_group_stores_two_components_and_deletes_them_when_the_epoch_is_final() {
     let faulty_group = ProxiedGroup::replace_processes(&mut stepped.cluster, GroupId::C);
     for is_failing in [false, true] {
         let mut submissions = stepped.submit_honest_reports();
-        for (group, expected) in GroupId::ALL.into_iter().zip([[0, 1], [1, 2], [0, 2]]) {
+        for (group, expected) in GroupSet::THREE.into_iter().zip([[0, 1], [1, 2], [0, 2]]) {
             assert_eq!(list_stored_components(&stepped.cluster, group, &submissions), expected);
         }
         let excluded = stepped.get_extra_member().create_submission(stepped.epoch, &[]);
@@ -54,7 +54,7 @@ fn a_group_stores_two_components_and_deletes_them_when_the_epoch_is_final() {
         }
 
         submissions.push(excluded);
-        for group in GroupId::ALL {
+        for group in GroupSet::THREE {
             wait_until(&format!("group {group} has deleted all components"), || {
                 list_stored_components(&stepped.cluster, group, &submissions)
                     .is_empty()

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::seq::SliceRandom;
 use sodalis_protocol::ledger::EpochResult;
 use sodalis_protocol::member_api::{GetGroupStatus, UploadShard};
-use sodalis_protocol::{Epoch, GroupId};
+use sodalis_protocol::{Epoch, GroupId, GroupSet, Triple};
 use sodalis_submitter::Submission;
 
 use self::leaks::{SeedLeak, create_leaking_submission};
@@ -77,8 +77,9 @@ fn publish_input(stepped: &mut SteppedCluster, submissions: &[Submission]) -> St
 #[test]
 fn received_bytes_show_only_the_planted_leaks() {
     let mut stepped = SteppedCluster::start_processes();
-    let groups =
-        GroupId::ALL.map(|group| ProxiedGroup::replace_processes(&mut stepped.cluster, group));
+    let groups = Triple::ABC
+        .get_groups()
+        .map(|group| ProxiedGroup::replace_processes(&mut stepped.cluster, group));
     let (mut views, mut results) = (<[ReceivedView; 3]>::default(), BTreeSet::new());
     for is_busy in [false, true].repeat(4) {
         let (epoch, submissions) = (stepped.epoch, submit_input(&stepped, is_busy));
@@ -91,7 +92,8 @@ fn received_bytes_show_only_the_planted_leaks() {
 
     assert_eq!(results.len(), 1, "the inputs' results differ: {results:?}");
     let planted_sizes = [&["member m07: group.status.v1"][..], &[], &[]];
-    for ((group, view), planted_sizes) in GroupId::ALL.into_iter().zip(views).zip(planted_sizes) {
+    for ((group, view), planted_sizes) in GroupSet::THREE.into_iter().zip(views).zip(planted_sizes)
+    {
         assert!(view.count_positions() > 100, "group {group} recorded too few messages");
         assert_eq!(view.list_varying_sizes(), planted_sizes, "group {group}");
         assert_eq!(

@@ -6,7 +6,7 @@ use std::fs;
 use bytes::Bytes;
 use sodalis_mpc::MessageKind;
 use sodalis_protocol::member_api::UploadShard;
-use sodalis_protocol::{Digest, Epoch, GroupId, Party};
+use sodalis_protocol::{Digest, Epoch, GroupSet, Party};
 use sodalis_sketch::{Layout, open_component};
 
 use super::statistics::{Features, RandomnessTest};
@@ -117,7 +117,7 @@ impl ReceivedView {
 /// Returns the bytes in each directory of every node.
 pub fn measure_disks(cluster: &TestCluster) -> Features {
     let mut features = Features::new();
-    for name in GroupId::ALL.into_iter().flat_map(list_node_names) {
+    for name in GroupSet::THREE.into_iter().flat_map(list_node_names) {
         for path in list_files(&cluster.get_process(&name).data_dir) {
             let size = path.metadata().map_or(0, |metadata| metadata.len());
             *features.entry(path.parent().unwrap().display().to_string()).or_default() +=
@@ -130,7 +130,7 @@ pub fn measure_disks(cluster: &TestCluster) -> Features {
 /// Returns every metric of every node, and how often each word is in their logs.
 pub fn measure_monitoring(cluster: &TestCluster) -> Features {
     let mut features = Features::new();
-    for name in GroupId::ALL.into_iter().flat_map(list_node_names) {
+    for name in GroupSet::THREE.into_iter().flat_map(list_node_names) {
         let metrics =
             wait_until("the node serves metrics", || cluster.fetch_text(&name, "/metrics"));
         for line in metrics.lines().filter(|line| !line.starts_with('#')) {
