@@ -311,10 +311,8 @@ mod tests {
     use std::sync::Arc;
 
     use sodalis_net::{Message, Request, TimeBudget, Transport};
-    use sodalis_protocol::Digest;
     use sodalis_protocol::rpc::encode_value;
-
-    use sodalis_protocol::GroupId;
+    use sodalis_protocol::{Digest, GroupId};
 
     use super::*;
     use crate::{EntryBatch, GetEntries};

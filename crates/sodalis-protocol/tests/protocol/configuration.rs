@@ -165,3 +165,40 @@ fn successor_in_a_cancelled_handover_signs_nothing_more() {
     let expected = SignatureError::MissingKey { signer: Party::Group(group), epoch };
     assert_eq!(keyring.sign_statement(vote, &cancelled), Err(expected));
 }
+
+#[test]
+fn second_hash_version_keeps_its_signatures_and_admits_no_fourth_group() {
+    let text = include_str!("../../../../fixtures/0.3.0/ledger/consortium.toml");
+    let consortium: Consortium = text.parse().unwrap();
+    assert_eq!(consortium.encode_file(), text);
+    let mut edited = consortium.get_versions()[0].clone();
+    let fixture = TestConsortium::with_groups(GroupSet::FOUR, 5, |_| {});
+    edited.configuration.groups.d = fixture.consortium.get_latest().groups.d.clone();
+    let error = Consortium::new(vec![edited]).unwrap_err().to_string();
+    assert!(error.contains("hash_version is 2"), "{error}");
+}
+
+#[test]
+fn version_of_four_groups_needs_four_signatures() {
+    let consortium = TestConsortium::with_groups(GroupSet::FOUR, 5, |_| {}).consortium;
+    assert_eq!(consortium.encode_file().parse::<Consortium>().unwrap(), *consortium);
+    let mut version = consortium.get_versions()[0].clone();
+    version.signatures.as_mut().unwrap().d = None;
+    let error = Consortium::new(vec![version]).unwrap_err().to_string();
+    assert!(error.contains("expected the signatures of groups a, b, c and d"), "{error}");
+}
+
+#[test]
+fn number_of_groups_is_fixed_at_the_founding() {
+    let [three, four] = [GroupSet::THREE, GroupSet::FOUR]
+        .map(|groups| TestConsortium::with_groups(groups, 5, |_| {}).consortium);
+    for (history, other) in [(&three, &four), (&four, &three)] {
+        let groups = other.get_latest().groups.clone();
+        let successor = Configuration { groups, ..create_successor(history) };
+        let error = successor.check_successor_of(Some(history)).unwrap_err().to_string();
+        assert!(error.contains("fixed at the founding"), "{error}");
+    }
+    let handover = Configuration { replaced_group: Some(GroupId::D), ..create_successor(&three) };
+    let error = handover.check_successor_of(Some(&three)).unwrap_err().to_string();
+    assert!(error.contains("replaced_group is d, but the groups are a, b and c"), "{error}");
+}
