@@ -9,16 +9,16 @@ use sodalis_protocol::{DetectionSettings, Epoch};
 use sodalis_sketch::{Parallelism, Report};
 
 use crate::address::{Ipv4, Ipv6};
-use crate::counter::{Anomalies, Counts};
-use crate::evidence::{Evidence, MAX_LIST_LENGTH, Warning, retain_heaviest_sources};
-use crate::feeds::{Coverage, Feeds, list_run_ranges};
-use crate::flushes::ExportHistories;
-use crate::output::Output;
+use crate::count::counter::{Anomalies, Counts};
+use crate::flood::feeds::{Coverage, Feeds, list_run_ranges};
+use crate::flood::flushes::ExportHistories;
+use crate::report::evidence::{Evidence, MAX_LIST_LENGTH, Warning, retain_heaviest_sources};
+use crate::report::output::Output;
+use crate::report::vote_lifetime::LastingVotes;
 use crate::saved_window::{EpochLengthMismatch, SavedWindow};
+use crate::scan::tracker::Tracker;
 use crate::secret::NoiseKey;
 use crate::settings::{MemberSettings, Rules, SettingsError};
-use crate::tracker::Tracker;
-use crate::vote_lifetime::LastingVotes;
 
 /// Work that would otherwise delay the close of an epoch. Each step is optional.
 pub struct Preparation {

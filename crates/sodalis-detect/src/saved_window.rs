@@ -7,13 +7,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sodalis_protocol::Epoch;
 
 use crate::address::{AddressFamily, Ipv4, Ipv6};
-use crate::baselines::{Baselines, BaselinesV2};
-use crate::feeds::Feeds;
-use crate::peers::{Peers, PeersV2};
-use crate::saved_entries::{SavedEntries, SavedEntry};
+use crate::flood::baselines::{Baselines, BaselinesV2};
+use crate::flood::feeds::Feeds;
+use crate::flood::peers::{Peers, PeersV2};
+use crate::scan::targets::Target;
+use crate::scan::unused_space::saved_entries::{SavedEntries, SavedEntry};
+use crate::scan::used_space::{UsedSpace, UsedSpaceV2};
 use crate::secret::NoiseKey;
-use crate::targets::Target;
-use crate::used_space::{UsedSpace, UsedSpaceV2};
 
 /// Version 1 has no number, and starts with `epoch_seconds`. Later ones start with this marker,
 /// which is no epoch length, and their number.

@@ -7,7 +7,7 @@ use sodalis_protocol::{DetectionSettings, DetectionSettingsError, Epoch};
 use sodalis_sketch::Prefix;
 
 use crate::address::{AddressFamily, canonicalize_prefix};
-use crate::row::{COUNT_SCALE, Row};
+use crate::scan::row::{COUNT_SCALE, Row};
 
 const MIN_MEMORY_LIMIT_MIB: u32 = 4;
 

@@ -1,0 +1,692 @@
+//! The collector's half of detection.
+//!
+//! Whether a destination is flooded depends on the member's total, so a collector cannot apply a
+//! threshold. It discards the records that no rule can use and reduces each of the others to an
+//! [`Observation`]. That keeps the votes independent of how records are split across collectors.
+
+use std::cell::Cell;
+use std::net::IpAddr;
+use std::ops::Range;
+use std::{fmt, mem};
+
+use bytemuck::{Pod, Zeroable};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use sodalis_flow::protocol::{ICMP, TCP, UDP};
+use sodalis_flow::{Correction, FlowRecord, OmittedRecords, visit_matching_records};
+use sodalis_protocol::Epoch;
+use sodalis_sketch::{Flag, Vector};
+
+use crate::address::{AddressFamily, Ipv4, Ipv6, RangeSet};
+use crate::count::classify::{
+    count_packets, find_connection_boundaries, get_baseline_vector, get_vector, has_small_packets,
+    has_udp_server_port, is_established, is_login_port, is_probe, is_server_data, is_syn,
+    is_used_space_probe, may_be_amplified,
+};
+use crate::flood::feeds::{FeedRecorder, FeedRun};
+use crate::flood::flushes::EndTimes;
+use crate::flood::short_timeouts::ShortTimeouts;
+
+const _: () = assert!(cfg!(target_endian = "little"), "observations are sent as little-endian");
+
+const IS_PROBE: u8 = 0x80;
+const IS_UNUSED: u8 = 0x40;
+const NEEDS_BASELINE: u8 = 0x20;
+/// These three replace the bits above in a [`Login`].
+const HAS_END: u8 = IS_PROBE;
+const HAS_START: u8 = IS_UNUSED;
+const HAS_LARGE_PACKETS: u8 = NEEDS_BASELINE;
+/// The index of the vector, or this whole mask for none.
+const VECTOR_INDEX_MASK: u8 = 0x1f;
+/// Replaces the index of [`Vector::Udp`], together with either or both of the next two bits.
+const FLAGGED_UDP_INDEX: u8 = 0x18;
+const MAY_BE_ANSWER: u8 = 0x01;
+const HAS_SERVER_PORT: u8 = 0x02;
+const UDP_FLAGS: u8 = MAY_BE_ANSWER | HAS_SERVER_PORT;
+const _: () = assert!(Vector::ALL.len() <= FLAGGED_UDP_INDEX as usize);
+/// One of these two, or 0, replaces the vector in a [`Login`].
+const MAY_BE_SAMPLED: u8 = VECTOR_INDEX_MASK;
+const LACKS_ACK: u8 = 1;
+
+/// The IP protocol of each [`Observation::protocol_code`].
+pub const CODED_PROTOCOLS: [u8; 4] = [0, TCP, UDP, ICMP];
+pub const TCP_CODE: u8 = 1;
+const UDP_CODE: u8 = 2;
+const ICMP_CODE: u8 = 3;
+/// The bits of [`Observation::protocol_code`] from this one on hold the deferred fraction.
+const DEFERRED_SHIFT: u32 = 2;
+const DEFERRED_DENOMINATOR: u8 = 1 << (u8::BITS - DEFERRED_SHIFT);
+
+/// Single TCP segments of a feed with a lower interval are sampled down to about this one. A source
+/// at the default `flood_min_source_packets_per_second` keeps three times the samples that it needs.
+const MIN_SEGMENT_SAMPLING_INTERVAL: u32 = 32;
+
+/// After this many calls, only one in [`INSPECTION_INTERVAL`] looks for servers in unused space,
+/// which only a warning needs.
+const FULLY_INSPECTED_CALL_COUNT: u64 = 1 << 13;
+const INSPECTION_INTERVAL: u64 = 31;
+
+/// One probe or flood-vector record. Its memory layout is its wire format.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+pub struct Observation<Host, Address> {
+    pub host: Host,
+    pub destination: Address,
+    pub sampled_packets: u32,
+    pub sampling_interval: u32,
+    pub duration_millis: u32,
+    /// The destination port, of TCP or UDP.
+    pub port: u16,
+    /// The index in [`CODED_PROTOCOLS`] of TCP or UDP for a record with ports, and of ICMP for
+    /// either ICMP version. The high 6 bits hold [`Self::get_deferred_fraction`].
+    pub protocol_code: u8,
+    class: u8,
+}
+
+pub type FamilyObservation<F> =
+    Observation<<F as AddressFamily>::Host, <F as AddressFamily>::Address>;
+
+impl<Host, Address> Observation<Host, Address> {
+    pub fn is_unused_space_probe(&self) -> bool {
+        self.class & (IS_PROBE | IS_UNUSED) == IS_PROBE | IS_UNUSED
+    }
+
+    pub fn is_used_space_probe(&self) -> bool {
+        self.class & (IS_PROBE | IS_UNUSED) == IS_PROBE
+    }
+
+    pub fn has_unused_destination(&self) -> bool {
+        self.class & IS_UNUSED != 0
+    }
+
+    /// Returns whether the vector is from [`get_baseline_vector`].
+    pub fn needs_baseline(&self) -> bool {
+        self.class & NEEDS_BASELINE != 0
+    }
+
+    pub fn get_vector(&self) -> Option<Vector> {
+        let vector = Vector::ALL.get(usize::from(self.class & VECTOR_INDEX_MASK)).copied();
+        vector.or(self.has_udp_flag(UDP_FLAGS).then_some(Vector::Udp))
+    }
+
+    fn has_udp_flag(&self, flags: u8) -> bool {
+        self.class & VECTOR_INDEX_MASK & !UDP_FLAGS == FLAGGED_UDP_INDEX && self.class & flags != 0
+    }
+
+    /// Returns whether it has [`Vector::Udp`], and [`has_udp_server_port`] holds.
+    pub fn has_server_port(&self) -> bool {
+        self.has_udp_flag(HAS_SERVER_PORT)
+    }
+
+    /// Returns whether it has [`Vector::Udp`], but could be from a reflector on an unlisted port.
+    pub fn may_be_answer(&self) -> bool {
+        self.has_udp_flag(MAY_BE_ANSWER)
+    }
+
+    /// Returns the fraction of its packets that counts in the next epoch, if there is one.
+    pub fn get_deferred_fraction(&self) -> Option<f64> {
+        let numerator = self.protocol_code >> DEFERRED_SHIFT;
+        (numerator > 0).then(|| f64::from(numerator) / f64::from(DEFERRED_DENOMINATOR))
+    }
+
+    pub fn estimate_packets(&self) -> u64 {
+        u64::from(self.sampled_packets) * u64::from(self.sampling_interval)
+    }
+}
+
+#[inline(always)]
+fn create_observation<F: AddressFamily>(
+    record: &FlowRecord,
+    (source, destination): (F::Address, F::Address),
+    class: u8,
+) -> FamilyObservation<F> {
+    let (protocol_code, port) = match record.get_ports() {
+        Some((_, port)) => (if record.protocol == Some(TCP) { TCP_CODE } else { UDP_CODE }, port),
+        None => (if record.is_icmp() { ICMP_CODE } else { 0 }, 0),
+    };
+    Observation {
+        host: F::get_host(source),
+        destination,
+        sampled_packets: count_packets(record).try_into().unwrap_or(u32::MAX),
+        sampling_interval: record.sampling_interval.map_or(1, u32::from),
+        duration_millis: record.duration_millis.unwrap_or(0),
+        port,
+        protocol_code,
+        class,
+    }
+}
+
+#[inline(always)]
+fn defer_excess<F: AddressFamily>(
+    mut observation: FamilyObservation<F>,
+    record: &FlowRecord,
+    timeouts: &mut ShortTimeouts,
+) -> FamilyObservation<F> {
+    let mut fraction = timeouts.find_deferred_fraction(record);
+    if timeouts.flushes.applies_to_duration(observation.duration_millis)
+        && fraction.is_none()
+        && let Some(vector) = observation.get_vector()
+    {
+        let key = (F::get_destination_prefix(observation.destination), vector);
+        fraction = timeouts.flushes.add_record(
+            record.dst_addr.is_ipv6(),
+            key,
+            observation.estimate_packets(),
+        );
+    }
+    if let Some(fraction) = fraction {
+        let numerator = (fraction * f64::from(DEFERRED_DENOMINATOR)).round() as u8;
+        observation.protocol_code |= numerator.min(DEFERRED_DENOMINATOR - 1) << DEFERRED_SHIFT;
+    }
+    observation
+}
+
+/// A TCP record to a port for which [`is_login_port`] holds. It is established, or else it is the
+/// unsampled start or end of a connection.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+pub struct Login<Observation> {
+    pub observation: Observation,
+    /// Tells the connections to one server apart.
+    pub source_port: u16,
+}
+
+impl<Host: Copy, Address: Copy> Login<Observation<Host, Address>> {
+    pub fn has_start(self) -> bool {
+        self.observation.class & HAS_START != 0
+    }
+
+    pub fn has_end(self) -> bool {
+        self.observation.class & HAS_END != 0
+    }
+
+    pub fn is_boundary(self) -> bool {
+        self.has_start() || self.has_end()
+    }
+
+    /// Returns `false` if the record states a sampling interval of 1.
+    pub fn may_be_sampled(self) -> bool {
+        self.observation.class & VECTOR_INDEX_MASK == MAY_BE_SAMPLED
+    }
+
+    pub fn has_ack(self) -> bool {
+        self.observation.class & VECTOR_INDEX_MASK != LACKS_ACK
+    }
+
+    pub fn has_large_packets(self) -> bool {
+        self.observation.class & HAS_LARGE_PACKETS != 0
+    }
+}
+
+/// What one collector saw in some interval. Merging is commutative in its effect on the counts.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Counts {
+    pub(crate) ipv4: FamilyCounts<Ipv4>,
+    pub(crate) ipv6: FamilyCounts<Ipv6>,
+    /// The feeds of the observations, in their order.
+    #[serde(with = "pod_bytes")]
+    pub(crate) feed_runs: Vec<FeedRun>,
+    pub(crate) anomalies: Anomalies,
+    /// Tells quiet destinations from a feed that is down.
+    pub(crate) has_records: bool,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct FamilyCounts<F: AddressFamily> {
+    #[serde(with = "pod_bytes")]
+    pub observations: Vec<FamilyObservation<F>>,
+    #[serde(with = "pod_bytes")]
+    pub logins: Vec<Login<FamilyObservation<F>>>,
+    /// The source of each established TCP record of a client, and of some of the servers'.
+    #[serde(with = "pod_bytes")]
+    pub established_hosts: Vec<Unaligned<F::Host>>,
+    /// In ascending order of their indices.
+    #[serde(with = "pod_bytes")]
+    corrections: Vec<IndexedCorrection>,
+}
+
+/// The [`Correction`] of one of [`FamilyCounts::observations`].
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct IndexedCorrection {
+    index: u32,
+    is_flow_start: u8,
+}
+
+impl<F: AddressFamily> FamilyCounts<F> {
+    fn merge_counts(&mut self, other: Self) {
+        let offset = self.observations.len() as u32;
+        self.corrections.extend(other.corrections.iter().map(|&correction| IndexedCorrection {
+            index: correction.index.saturating_add(offset),
+            ..correction
+        }));
+        self.observations.extend(other.observations);
+        self.logins.extend(other.logins);
+        self.established_hosts.extend(other.established_hosts);
+    }
+
+    fn get_byte_count(&self) -> usize {
+        size_of_val(&*self.observations)
+            + size_of_val(&*self.logins)
+            + size_of_val(&*self.established_hosts)
+            + size_of_val(&*self.corrections)
+    }
+
+    /// Returns the observations in `range`, each with its correction.
+    pub fn list_observations(
+        &self,
+        range: Range<usize>,
+    ) -> impl Iterator<Item = (&FamilyObservation<F>, Option<Correction>)> {
+        let start = self.corrections.partition_point(|it| (it.index as usize) < range.start);
+        let mut corrections = self.corrections[start..].iter().peekable();
+        let observations = self.observations.get(range.clone()).unwrap_or_default();
+        observations.iter().zip(range).map(move |(observation, index)| {
+            let correction = corrections.next_if(|it| it.index as usize == index).map(|it| {
+                if it.is_flow_start == 0 { Correction::Format } else { Correction::FlowStart }
+            });
+            (observation, correction)
+        })
+    }
+
+    #[inline(always)]
+    fn add_observation(
+        &mut self,
+        observation: FamilyObservation<F>,
+        correction: Option<Correction>,
+    ) {
+        if let Some(correction) = correction {
+            self.corrections.push(IndexedCorrection {
+                index: self.observations.len() as u32,
+                is_flow_start: (correction == Correction::FlowStart).into(),
+            });
+        }
+        self.observations.push(observation);
+    }
+
+    /// The next interval is probably similar, so its vectors get a capacity that saves copying.
+    fn take_counts(&mut self) -> Self {
+        let next = Self {
+            observations: Vec::with_capacity(self.observations.len() * 9 / 8),
+            logins: Vec::new(),
+            corrections: Vec::new(),
+            established_hosts: Vec::with_capacity(self.established_hosts.len() * 9 / 8),
+        };
+        mem::replace(self, next)
+    }
+
+    #[inline(always)]
+    fn add_established_host(&mut self, source: F::Address) {
+        self.established_hosts.push(Unaligned(F::get_host(source)));
+    }
+
+    /// Adds the TCP `record` if it is a [`Login`].
+    #[inline(always)]
+    fn add_login(&mut self, record: &FlowRecord, addresses: (F::Address, F::Address)) {
+        if !record.dst_port.is_some_and(is_login_port) {
+            return;
+        }
+        let [has_start, has_end] = find_connection_boundaries(record);
+        let may_be_sampled = record.sampling_interval.is_none_or(|it| it.get() > 1);
+        let kind = match (is_established(record), may_be_sampled) {
+            (true, true) => MAY_BE_SAMPLED,
+            (true, false) => 0,
+            (false, false) if has_start || has_end => LACKS_ACK,
+            (false, _) => return,
+        };
+        let class = kind
+            | (u8::from(has_start) * HAS_START)
+            | (u8::from(has_end) * HAS_END)
+            | (u8::from(!has_small_packets(record)) * HAS_LARGE_PACKETS);
+        self.logins.push(Login {
+            observation: create_observation::<F>(record, addresses, class),
+            source_port: record.src_port.unwrap_or(0),
+        });
+    }
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+pub struct Unaligned<T>(pub T);
+
+/// Counts of the records that point to a fault in the member's configuration or exporters.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Anomalies {
+    /// A lower bound on the outbound records whose source is in unused space.
+    pub unused_source_count: u64,
+    /// The source of one of those records.
+    pub unused_source: Option<IpAddr>,
+    /// Inbound TCP records without flags.
+    pub missing_flags_count: u64,
+}
+
+impl Anomalies {
+    pub fn merge_anomalies(&mut self, other: Self) {
+        self.unused_source_count =
+            self.unused_source_count.saturating_add(other.unused_source_count);
+        self.unused_source = self.unused_source.max(other.unused_source);
+        self.missing_flags_count =
+            self.missing_flags_count.saturating_add(other.missing_flags_count);
+    }
+}
+
+impl Counts {
+    pub fn merge_counts(&mut self, other: Self) {
+        self.ipv4.merge_counts(other.ipv4);
+        self.ipv6.merge_counts(other.ipv6);
+        self.feed_runs.extend(other.feed_runs);
+        self.has_records |= other.has_records;
+        self.anomalies.merge_anomalies(other.anomalies);
+    }
+
+    #[inline(always)]
+    fn add_established_host(&mut self, source: IpAddr) {
+        match source {
+            IpAddr::V4(source) => self.ipv4.add_established_host(source.to_bits()),
+            IpAddr::V6(source) => self.ipv6.add_established_host(source.to_bits()),
+        }
+    }
+
+    /// Gives the records of each [`Counter::get_feed_id`] a separate warm-up and export history for each
+    /// value that `get_variant` returns for that ID.
+    pub fn split_feeds(&mut self, get_variant: impl Fn(u64) -> u64) {
+        self.feed_runs.iter_mut().for_each(|run| run.split_feed(&get_variant));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        !self.has_records
+    }
+
+    /// Returns the serialized size, less a header of under 128 bytes, which has the first feed.
+    pub fn get_byte_count(&self) -> usize {
+        self.ipv4.get_byte_count()
+            + self.ipv6.get_byte_count()
+            + size_of_val(self.feed_runs.get(1..).unwrap_or_default())
+    }
+}
+
+impl fmt::Debug for Counts {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Counts(<redacted>)")
+    }
+}
+
+/// Reduces the flow records of one collector to [`Counts`].
+pub struct Counter {
+    ipv4: Space<Ipv4>,
+    ipv6: Space<Ipv6>,
+    counts: Counts,
+    feed_recorder: FeedRecorder,
+    timeouts: ShortTimeouts,
+    call_count: u64,
+}
+
+impl Counter {
+    /// `unused_space` is part of the member's address space, whether `address_space` covers it or
+    /// not.
+    pub fn new(address_space: &[IpNet], unused_space: &[IpNet]) -> Self {
+        Self {
+            ipv4: Space::new(address_space, unused_space),
+            ipv6: Space::new(address_space, unused_space),
+            counts: Counts::default(),
+            feed_recorder: FeedRecorder::new(address_space, unused_space),
+            timeouts: ShortTimeouts::default(),
+            call_count: 0,
+        }
+    }
+
+    /// States that the following records are from `exporter`. A new one gets a warm-up of its own.
+    pub fn set_exporter(&mut self, exporter: IpAddr) {
+        self.feed_recorder.set_exporter(exporter);
+        self.timeouts.exporter = Some(exporter);
+    }
+
+    /// Returns the ID of the current exporter for [`Counts::split_feeds`].
+    pub fn get_feed_id(&self) -> u64 {
+        self.feed_recorder.get_feed_id()
+    }
+
+    /// States that the following records belong to `epoch`. Without it, an active timeout below
+    /// `epoch_seconds` can raise a flow's rate in some epochs.
+    pub fn set_epoch(&mut self, epoch: Epoch, epoch_seconds: u64) {
+        self.timeouts.set_epoch(epoch, epoch_seconds);
+    }
+
+    /// States when the following records arrived, on a monotonic clock. Call it after
+    /// [`Self::set_exporter`] and [`Self::set_epoch`]. Without it, an exporter that flushes every 7 s
+    /// has higher rates in some epochs.
+    pub fn set_arrival(&mut self, arrival_millis: Option<u64>) {
+        self.timeouts.set_arrival(arrival_millis);
+    }
+
+    /// Returns counts that start the current exporter's warm-up without a record. `has_interval` is whether
+    /// its records state their sampling interval.
+    pub fn create_empty_counts(&self, has_interval: bool) -> Counts {
+        Counts {
+            feed_runs: vec![self.feed_recorder.create_empty_run(has_interval)],
+            ..Counts::default()
+        }
+    }
+
+    pub fn add_records(&mut self, records: &[FlowRecord]) {
+        self.add_selected_records(records, &OmittedRecords::default());
+    }
+
+    /// Adds `records`, and `omitted`, whose keys all meet [`crate::is_omittable`].
+    pub fn add_selected_records(&mut self, records: &[FlowRecord], omitted: &OmittedRecords) {
+        let has_omitted = omitted.totals.record_count > 0;
+        omitted.tcp_sources.iter().for_each(|&source| self.counts.add_established_host(source));
+        let Counts { ipv4, ipv6, feed_runs, anomalies, has_records } = &mut self.counts;
+        let old_counts = [ipv4.observations.len(), ipv6.observations.len()];
+        *has_records |= has_omitted || !records.is_empty();
+        self.call_count += 1;
+        // Beside omitted records, the servers in `records` are a sample already.
+        if has_omitted
+            || self.call_count < FULLY_INSPECTED_CALL_COUNT
+            || self.call_count.is_multiple_of(INSPECTION_INTERVAL)
+        {
+            for record in records.iter().filter(|record| is_server_data(record)) {
+                match record.dst_addr {
+                    IpAddr::V4(_) => self.ipv4.add_outbound_record(record, anomalies),
+                    IpAddr::V6(_) => self.ipv6.add_outbound_record(record, anomalies),
+                }
+            }
+        }
+        visit_matching_records(
+            records,
+            |record| !is_server_data(record),
+            |record| match record.dst_addr {
+                IpAddr::V4(_) => self.ipv4.add_record(record, ipv4, anomalies, &mut self.timeouts),
+                IpAddr::V6(_) => self.ipv6.add_record(record, ipv6, anomalies, &mut self.timeouts),
+            },
+        );
+        if has_omitted || !records.is_empty() {
+            let has_interval = records.last().map_or(omitted.totals.has_intervals(), |record| {
+                record.sampling_interval.is_some()
+            });
+            let counts = [ipv4.observations.len(), ipv6.observations.len()];
+            let added_counts = [0, 1].map(|family| (counts[family] - old_counts[family]) as u32);
+            let end_times = EndTimes::from_records(records);
+            self.feed_recorder.add_run(feed_runs, has_interval, added_counts, end_times);
+        }
+        // Servers send most records, so a sample shows that their connections succeed.
+        let is_sampled = |record: &FlowRecord| {
+            let bytes = record.bytes.unwrap_or(0) as u32;
+            OmittedRecords::is_sampled(record.dst_port.unwrap_or(0), bytes)
+        };
+        visit_matching_records(records, is_sampled, |record| {
+            if is_established(record) & is_server_data(record) {
+                self.counts.add_established_host(record.src_addr);
+            }
+        });
+    }
+
+    /// Returns the size of the counts that [`Self::take_counts`] would return. It grows until then.
+    pub fn get_byte_count(&self) -> usize {
+        self.counts.get_byte_count()
+    }
+
+    /// Returns the counts of the records that were added since the previous call.
+    pub fn take_counts(&mut self) -> Counts {
+        let (ipv4, ipv6) = (self.counts.ipv4.take_counts(), self.counts.ipv6.take_counts());
+        let anomalies = mem::take(&mut self.counts.anomalies);
+        let feed_runs = mem::take(&mut self.counts.feed_runs);
+        Counts {
+            ipv4,
+            ipv6,
+            feed_runs,
+            anomalies,
+            has_records: mem::take(&mut self.counts.has_records),
+        }
+    }
+}
+
+/// The member's addresses in one family.
+struct Space<F: AddressFamily> {
+    all: RangeSet<F::Address>,
+    unused: RangeSet<F::Address>,
+    /// Selects the single TCP segments that are kept.
+    segment_phase: Cell<u32>,
+    /// The latest destination of a SYN that is the member's, and its [`IS_UNUSED`] bit.
+    last_syn_target: Cell<Option<(F::Address, u8)>>,
+}
+
+impl<F: AddressFamily> Space<F> {
+    fn new(address_space: &[IpNet], unused_space: &[IpNet]) -> Self {
+        let all_prefixes = address_space.iter().chain(unused_space).copied();
+        Self {
+            all: RangeSet::from_prefixes::<F>(all_prefixes, |address| address),
+            unused: RangeSet::from_prefixes::<F>(unused_space.iter().copied(), |address| address),
+            segment_phase: Cell::new(0),
+            last_syn_target: Cell::new(None),
+        }
+    }
+
+    /// Counts `record` if it leaves unused space. An inbound record with such a source is merely spoofed.
+    #[inline(always)]
+    fn add_outbound_record(&self, record: &FlowRecord, anomalies: &mut Anomalies) {
+        if F::from_ip_address(record.src_addr)
+            .is_some_and(|source| self.unused.contains_value(source))
+            && F::from_ip_address(record.dst_addr)
+                .is_some_and(|address| !self.all.contains_value(address))
+        {
+            anomalies.unused_source_count += 1;
+            anomalies.unused_source = anomalies.unused_source.max(Some(record.src_addr));
+        }
+    }
+
+    /// Returns the [`IS_UNUSED`] bit of `destination`, if that is the member's.
+    #[inline(always)]
+    fn find_syn_space(&self, destination: F::Address) -> Option<u8> {
+        if let Some((_, space)) = self.last_syn_target.get().filter(|last| last.0 == destination) {
+            return Some(space);
+        }
+        let space = if self.unused.contains_value(destination) { IS_UNUSED } else { 0 };
+        (space != 0 || self.all.contains_value(destination)).then(|| {
+            self.last_syn_target.set(Some((destination, space)));
+            space
+        })
+    }
+
+    #[inline(always)]
+    fn add_record(
+        &self,
+        record: &FlowRecord,
+        counts: &mut FamilyCounts<F>,
+        anomalies: &mut Anomalies,
+        timeouts: &mut ShortTimeouts,
+    ) {
+        let (Some(source), Some(destination)) =
+            (F::from_ip_address(record.src_addr), F::from_ip_address(record.dst_addr))
+        else {
+            return;
+        };
+        // A shortcut for the records of an outbreak and of most spoofed floods.
+        if is_syn(record)
+            && let Some(space) = self.find_syn_space(destination)
+        {
+            if space != IS_UNUSED {
+                counts.add_login(record, (source, destination));
+            }
+            let class = Vector::Syn as u8 | IS_PROBE | space;
+            let observation = create_observation::<F>(record, (source, destination), class);
+            let observation = defer_excess::<F>(observation, record, timeouts);
+            return counts.add_observation(observation, record.correction);
+        }
+        if !self.all.contains_value(destination) {
+            return self.add_outbound_record(record, anomalies);
+        }
+        anomalies.missing_flags_count +=
+            u64::from(record.protocol == Some(TCP) && record.get_tcp_flags().is_none());
+
+        let is_established = is_established(record) && !record.is_later_fragment;
+        let vector = if is_established { None } else { get_vector(record) };
+        let mut class = vector.map_or(VECTOR_INDEX_MASK, |vector| vector as u8);
+        if is_established {
+            counts.add_established_host(source);
+        }
+        if record.protocol == Some(TCP)
+            && !record.is_later_fragment
+            && (is_established || !self.unused.contains_value(destination))
+        {
+            counts.add_login(record, (source, destination));
+        }
+        let mut stride = 1;
+        if is_established && count_packets(record) == 1 {
+            let interval = record.sampling_interval.map_or(1, u32::from);
+            stride = (MIN_SEGMENT_SAMPLING_INTERVAL >> interval.ilog2()).max(1);
+            // A Weyl sequence, so that no period in the records aligns with the stride.
+            self.segment_phase.update(|phase| phase.wrapping_add(0x9e37_79b9));
+            if u64::from(self.segment_phase.get()) * u64::from(stride) >= 1 << 32 {
+                return;
+            }
+        }
+        if vector.is_none() {
+            class =
+                get_baseline_vector(record).map_or(class, |vector| NEEDS_BASELINE | vector as u8);
+        }
+        if class & VECTOR_INDEX_MASK == Vector::Udp as u8 {
+            let flags = (u8::from(may_be_amplified(record)) * MAY_BE_ANSWER)
+                | (u8::from(has_udp_server_port(record)) * HAS_SERVER_PORT);
+            if flags != 0 {
+                class = class & !VECTOR_INDEX_MASK | FLAGGED_UDP_INDEX | flags;
+            }
+        }
+        if self.unused.contains_value(destination) {
+            class |= IS_UNUSED | if is_probe(record) { IS_PROBE } else { 0 };
+        } else if !is_established && is_used_space_probe(record) {
+            class |= IS_PROBE;
+        }
+        if class & !IS_UNUSED != VECTOR_INDEX_MASK {
+            let mut observation = create_observation::<F>(record, (source, destination), class);
+            observation.sampling_interval *= stride;
+            // Release 0.2.0 counted these as `Vector::Fragment`.
+            let is_icmp_fragment = record.is_later_fragment && record.is_icmp();
+            let correction = record.correction.or(is_icmp_fragment.then_some(Correction::Format));
+            counts.add_observation(defer_excess::<F>(observation, record, timeouts), correction);
+        }
+    }
+}
+
+/// Serializes a vector of unaligned plain values as one byte string.
+mod pod_bytes {
+    use bytemuck::Pod;
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer, T: Pod>(
+        values: &[T],
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(bytemuck::cast_slice(values))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: Pod>(
+        deserializer: D,
+    ) -> Result<Vec<T>, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        bytemuck::try_cast_slice(bytes)
+            .map(<[T]>::to_vec)
+            .map_err(|_| D::Error::invalid_length(bytes.len(), &"a whole number of observations"))
+    }
+}

@@ -1,0 +1,4 @@
+//! The collector's half of detection: reducing flow records to what the rules need.
+
+pub mod classify;
+pub mod counter;

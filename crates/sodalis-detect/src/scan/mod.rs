@@ -1,0 +1,12 @@
+//! The rules that find scanners.
+
+pub mod host_filter;
+pub mod noise;
+pub mod partition;
+pub mod row;
+pub mod sorting;
+pub mod targets;
+pub mod tracker;
+pub mod unused_space;
+pub mod used_space;
+pub mod voter;

@@ -1,0 +1,224 @@
+//! The unit of per-source state, and the distinct values among several rows.
+
+use serde::{Deserialize, Serialize};
+use sodalis_flow::protocol::{ICMP, TCP, UDP};
+use sodalis_sketch::{FlagSet, Service, Vector};
+
+use crate::address::AddressFamily;
+use crate::count::classify::get_service;
+use crate::count::counter::{CODED_PROTOCOLS, FamilyObservation, TCP_CODE};
+
+/// Counts are fixed-point numbers with this denominator, because a long flow contributes a
+/// fraction of its packets to each epoch. It divides a minute into any whole number of seconds.
+pub const COUNT_SCALE: u64 = 60;
+
+/// The value at which distinct destinations and ports saturate: the highest level in the sketch.
+const MAX_DISTINCT_COUNT: usize = 16;
+
+const PROTOCOL_CODE_MASK: u8 = 0x03;
+const IS_SHARED: u8 = 0x04;
+/// Replaces [`IS_SHARED`] in the rows of a flood table.
+const MAY_BE_ANSWER: u8 = IS_SHARED;
+const FOLDED_TARGETS_SHIFT: u32 = 3;
+/// As a count of folded targets, it means that they are enough for a scan.
+pub const ENOUGH_FOLDED_TARGETS: u8 = u8::MAX >> FOLDED_TARGETS_SHIFT;
+
+/// The traffic from one host to one destination address and port, under one rule.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(bound = "")]
+#[repr(C, packed(4))]
+pub struct Row<F: AddressFamily> {
+    pub host: F::Host,
+    pub destination: F::Address,
+    /// Probe records or sampled flood packets, times [`COUNT_SCALE`].
+    pub count: u32,
+    pub estimated_packets: u32,
+    pub port: u16,
+    /// The observation's protocol code, [`IS_SHARED`], and the count of folded targets.
+    flags: u8,
+    /// The most that a single record added to `count`, divided by [`COUNT_SCALE`] and rounded up.
+    pub record_weight: u8,
+}
+
+impl<F: AddressFamily> Row<F> {
+    #[inline(always)]
+    pub fn new(observation: &FamilyObservation<F>, count: u64, estimated_packets: u64) -> Self {
+        Self {
+            host: observation.host,
+            destination: observation.destination,
+            count: count.try_into().unwrap_or(u32::MAX),
+            estimated_packets: estimated_packets.try_into().unwrap_or(u32::MAX),
+            port: observation.port,
+            flags: observation.protocol_code & PROTOCOL_CODE_MASK,
+            record_weight: count.div_ceil(COUNT_SCALE).try_into().unwrap_or(u8::MAX),
+        }
+    }
+
+    /// Returns a row for a flood table.
+    #[inline(always)]
+    pub fn from_flood(
+        observation: &FamilyObservation<F>,
+        count: u64,
+        estimated_packets: u64,
+    ) -> Self {
+        let row = Self::new(observation, count, estimated_packets);
+        Self { flags: row.flags | (u8::from(observation.may_be_answer()) * MAY_BE_ANSWER), ..row }
+    }
+
+    #[inline(always)]
+    pub fn from_probe(observation: &FamilyObservation<F>) -> Self {
+        Self::new(observation, COUNT_SCALE, observation.estimate_packets())
+    }
+
+    /// Returns the row of one TCP probe.
+    pub fn from_syn(
+        host: F::Host,
+        destination: F::Address,
+        port: u16,
+        estimated_packets: u32,
+    ) -> Self {
+        let count = COUNT_SCALE as u32;
+        Self {
+            host,
+            destination,
+            count,
+            estimated_packets,
+            port,
+            flags: TCP_CODE,
+            record_weight: 1,
+        }
+    }
+
+    pub fn get_host(&self) -> u64 {
+        { self.host }.into()
+    }
+
+    pub fn get_source(&self) -> u64 {
+        F::get_source(self.get_host())
+    }
+
+    pub fn get_destination_prefix(&self) -> u64 {
+        F::get_destination_prefix(self.destination)
+    }
+
+    pub fn get_protocol(&self) -> u8 {
+        CODED_PROTOCOLS[usize::from(self.get_protocol_code())]
+    }
+
+    pub fn get_protocol_code(&self) -> u8 {
+        self.flags & PROTOCOL_CODE_MASK
+    }
+
+    /// Returns how many other targets the rows had that were folded into this one.
+    pub fn count_folded_targets(&self) -> u8 {
+        self.flags >> FOLDED_TARGETS_SHIFT
+    }
+
+    pub fn set_folded_targets(&mut self, count: u8) {
+        self.flags = self.flags & (PROTOCOL_CODE_MASK | IS_SHARED) | count << FOLDED_TARGETS_SHIFT;
+    }
+
+    pub fn has_port(&self) -> bool {
+        matches!(self.get_protocol(), TCP | UDP)
+    }
+
+    /// Returns the flood vector for which this probe row counts too.
+    ///
+    /// A probe of one packet has the same row under the scan rule and under the flood rule. Storing
+    /// it once halves the work in an outbreak and in a flood on unused space.
+    pub fn get_shared_vector(&self) -> Option<Vector> {
+        match self.get_protocol() {
+            _ if self.flags & IS_SHARED == 0 => None,
+            TCP => Some(Vector::Syn),
+            UDP => Some(Vector::Udp),
+            ICMP => Some(Vector::Icmp),
+            _ => None,
+        }
+    }
+
+    pub fn set_shared(&mut self, is_shared: bool) {
+        self.flags = self.flags & !IS_SHARED | if is_shared { IS_SHARED } else { 0 };
+    }
+
+    /// Returns [`Observation::may_be_answer`](crate::count::counter::Observation::may_be_answer) of the
+    /// records in this row of a flood table.
+    pub fn may_be_answer(&self) -> bool {
+        self.flags & MAY_BE_ANSWER != 0
+    }
+
+    pub fn add_counts(&mut self, other: &Self) {
+        self.count = self.count.saturating_add(other.count);
+        self.estimated_packets = self.estimated_packets.saturating_add(other.estimated_packets);
+        self.record_weight = self.record_weight.max(other.record_weight);
+    }
+}
+
+pub fn sum_counts<F: AddressFamily>(rows: &[Row<F>]) -> u64 {
+    rows.iter().map(|row| u64::from(row.count)).sum()
+}
+
+pub fn sum_estimated_packets<F: AddressFamily>(rows: &[Row<F>]) -> u64 {
+    rows.iter().map(|row| u64::from(row.estimated_packets)).sum()
+}
+
+/// A set that ignores insertions once it has [`MAX_DISTINCT_COUNT`] values.
+#[derive(Default)]
+pub struct SaturatingSet<T> {
+    values: [T; MAX_DISTINCT_COUNT],
+    length: usize,
+    /// One bit for the hash of each value, so that most new values need no search.
+    filter: u64,
+}
+
+impl<T: Copy + Eq + Into<u128>> SaturatingSet<T> {
+    /// Returns whether the set grew.
+    #[inline]
+    pub fn insert_value(&mut self, value: T) -> bool {
+        let bit = 1 << ((value.into() as u32).wrapping_mul(0x9e37_79b1) >> 26);
+        let is_new = !self.is_saturated()
+            && (self.filter & bit == 0 || !self.values[..self.length].contains(&value));
+        if is_new {
+            self.values[self.length] = value;
+            self.length += 1;
+            self.filter |= bit;
+        }
+        is_new
+    }
+
+    pub fn merge_values(&mut self, other: &Self) {
+        other.values[..other.length].iter().for_each(|&value| _ = self.insert_value(value));
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.length == MAX_DISTINCT_COUNT
+    }
+
+    pub fn count_values(&self) -> u64 {
+        self.length as u64
+    }
+}
+
+/// The distinct values among some rows, as far as attribute votes can tell them apart.
+#[derive(Default)]
+pub struct Spread<F: AddressFamily> {
+    pub destinations: SaturatingSet<F::Address>,
+    pub ports: SaturatingSet<u32>,
+    pub services: FlagSet<Service>,
+    previous_port: Option<u32>,
+}
+
+impl<F: AddressFamily> Spread<F> {
+    /// Returns whether `row` changed the spread.
+    #[inline]
+    pub fn add_row(&mut self, row: &Row<F>) -> bool {
+        let mut has_changed = self.destinations.insert_value(row.destination);
+        let port = u32::from(row.get_protocol()) << 16 | u32::from(row.port);
+        if self.previous_port.replace(port) != Some(port) {
+            let service = get_service(row.get_protocol(), row.port);
+            has_changed |= !self.services.contains_flag(service);
+            has_changed |= row.has_port() && self.ports.insert_value(port);
+            self.services.insert_flag(service);
+        }
+        has_changed
+    }
+}

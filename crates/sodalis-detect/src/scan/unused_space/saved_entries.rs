@@ -1,0 +1,76 @@
+//! The entries of a saved scan window. A copy of a full window would take over a third of the memory limit.
+
+use std::sync::Arc;
+
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use sodalis_protocol::Epoch;
+
+use crate::address::AddressFamily;
+use crate::scan::targets::Target;
+use crate::scan::unused_space::window::Entry;
+
+#[derive(Serialize, Deserialize)]
+pub struct SavedEntry {
+    pub host: u64,
+    /// The epochs from the entry's own to the last closed one.
+    pub age: u32,
+    pub probe_count: u16,
+    pub target: u64,
+    pub is_provisional: bool,
+}
+
+impl SavedEntry {
+    /// Returns `None` if `host` is too long for the family.
+    pub fn to_entry<F: AddressFamily>(&self, last_epoch: Epoch) -> Option<Entry<F>> {
+        let epoch = Epoch(last_epoch.0.wrapping_sub(self.age.into()));
+        let target = Target(self.target % (1 << Target::BITS));
+        let entry = Entry::new(self.host.try_into().ok()?, epoch, target, self.probe_count.into());
+        Some(entry.with_provisional(self.is_provisional))
+    }
+}
+
+/// Its serialized form is a sequence of [`SavedEntry`].
+pub struct SavedEntries<F: AddressFamily> {
+    partitions: Vec<Arc<Vec<Entry<F>>>>,
+    /// The epoch at which an entry has age 0.
+    last_epoch: Epoch,
+}
+
+impl<F: AddressFamily> SavedEntries<F> {
+    pub fn new(partitions: Vec<Arc<Vec<Entry<F>>>>, last_epoch: Epoch) -> Self {
+        Self { partitions, last_epoch }
+    }
+
+    pub fn list_entries(&self) -> impl Iterator<Item = SavedEntry> {
+        self.partitions.iter().flat_map(|entries| entries.iter()).map(|entry| SavedEntry {
+            host: entry.get_host(),
+            age: entry.get_age(self.last_epoch),
+            probe_count: entry.count_probes() as u16,
+            target: entry.get_target().0,
+            is_provisional: entry.is_provisional(),
+        })
+    }
+}
+
+impl<F: AddressFamily> FromIterator<SavedEntry> for SavedEntries<F> {
+    fn from_iter<I: IntoIterator<Item = SavedEntry>>(saved: I) -> Self {
+        let entries = saved.into_iter().filter_map(|saved| saved.to_entry(Epoch(0)));
+        Self::new(vec![Arc::new(entries.collect())], Epoch(0))
+    }
+}
+
+impl<F: AddressFamily> Serialize for SavedEntries<F> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let entry_count = self.partitions.iter().map(|entries| entries.len()).sum();
+        let mut sequence = serializer.serialize_seq(Some(entry_count))?;
+        self.list_entries().try_for_each(|entry| sequence.serialize_element(&entry))?;
+        sequence.end()
+    }
+}
+
+impl<'de, F: AddressFamily> Deserialize<'de> for SavedEntries<F> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Vec::<SavedEntry>::deserialize(deserializer).map(Self::from_iter)
+    }
+}
