@@ -127,5 +127,5 @@ pub async fn serve_api(
     let listener = listener.into_std()?;
     let serve =
         async { match accept_connections(TcpListener::from_std(listener)?, router).await {} };
-    sodalis_host::run_at_idle_priority("api", MAX_BLOCKING_THREAD_COUNT, serve).await
+    sodalis_host::run_at_low_priority("api", MAX_BLOCKING_THREAD_COUNT, serve).await
 }
