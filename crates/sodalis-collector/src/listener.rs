@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use sodalis_flow::{
-    DatagramError, Decoder, ExporterHealth, RecordSelector, Rejections, SavedTemplates,
+    DatagramError, Decoder, ExporterHealth, RecordSelector, Rejections, SavedTemplates, StreamKey,
 };
 use tokio::sync::watch;
 
@@ -122,6 +122,7 @@ impl Listener {
     fn count_datagrams(&mut self, buffers: &ReceiveBuffers) {
         let selector = self.assignment.as_deref().map(|it| it as &dyn RecordSelector);
         let (mut previous_millis, mut arrival_millis) = (None, 0);
+        let mut previous_stream = None;
         for Message { source, arrival, payload, segment_length } in buffers.messages.list_messages()
         {
             let since_1970 = arrival.unwrap_or_else(|| UNIX_EPOCH.elapsed().unwrap_or_default());
@@ -133,10 +134,13 @@ impl Listener {
                     &mut self.decoder,
                 );
             }
-            self.counter.set_exporter(source.ip(), &mut self.records);
             for datagram in payload.chunks(segment_length) {
+                let stream = StreamKey::from_datagram(source, datagram);
+                if previous_stream.replace(stream).is_some_and(|previous| previous != stream) {
+                    self.counter.count_records(&mut self.records);
+                }
                 // The decoder counts every error.
-                let DecodedRecords { records, omitted, .. } = &mut self.records;
+                let DecodedRecords { records, omitted, exporter } = &mut self.records;
                 let result = self.decoder.decode_selected(
                     source,
                     arrival_millis,
@@ -145,6 +149,7 @@ impl Listener {
                     records,
                     omitted,
                 );
+                *exporter = self.decoder.get_last_exporter_id();
                 if !matches!(result, Err(DatagramError::UnlistedExporter(_))) {
                     self.forwarder.forward_datagram(source, datagram);
                 }

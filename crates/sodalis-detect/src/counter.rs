@@ -13,7 +13,7 @@ use bytemuck::{Pod, Zeroable};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_flow::protocol::{ICMP, TCP, UDP};
-use sodalis_flow::{Correction, FlowRecord, OmittedRecords, visit_matching_records};
+use sodalis_flow::{Correction, ExporterId, FlowRecord, OmittedRecords, visit_matching_records};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{Flag, Vector};
 
@@ -436,7 +436,8 @@ impl Counter {
     }
 
     /// States that the following records are from `exporter`. A new one gets a warm-up of its own.
-    pub fn set_exporter(&mut self, exporter: IpAddr) {
+    pub fn set_exporter(&mut self, exporter: impl Into<ExporterId>) {
+        let exporter = exporter.into();
         self.feed_recorder.set_exporter(exporter);
         self.timeouts.exporter = Some(exporter);
     }

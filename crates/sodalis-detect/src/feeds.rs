@@ -3,14 +3,13 @@
 //! A *feed* is the records of one exporter, counted with one address space. In its *warm-up*, a
 //! record is *initial* if earlier epochs could not have shown its traffic.
 
-use std::net::IpAddr;
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
-use sodalis_flow::Correction;
+use sodalis_flow::{Correction, ExporterId};
 use sodalis_protocol::Epoch;
 
 use crate::bursts::{MAX_BURST_EPOCHS, count_max_period_epochs};
@@ -83,13 +82,8 @@ impl FeedRecorder {
         Self { space_hash, exporter_hash: 0, recorded_feeds: HashSet::default() }
     }
 
-    pub fn set_exporter(&mut self, exporter: IpAddr) {
-        let bits = match exporter.to_canonical() {
-            IpAddr::V4(address) => address.to_bits().into(),
-            IpAddr::V6(address) => address.to_bits(),
-        };
-        let high_hash = ((bits >> 64) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        self.exporter_hash = (high_hash ^ bits as u64) << 1;
+    pub fn set_exporter(&mut self, exporter: ExporterId) {
+        self.exporter_hash = exporter.0 << 1;
     }
 
     pub fn get_feed_id(&self) -> u64 {

@@ -2,7 +2,7 @@
 //! not show that they follow others, so the records of one flush to a destination count like one
 //! record of [`crate::short_timeouts`].
 
-use std::net::IpAddr;
+use sodalis_flow::ExporterId;
 
 use foldhash::HashMap;
 use sodalis_protocol::Epoch;
@@ -109,7 +109,7 @@ impl FlushSeries {
 
 #[derive(Clone, Copy)]
 struct PeriodicFlush {
-    exporter: Option<IpAddr>,
+    exporter: Option<ExporterId>,
     index: u64,
     period_millis: u64,
     epoch_millis: u64,
@@ -145,8 +145,8 @@ pub fn remove_undeferred_time(counted_millis: u64, epoch_millis: u64, steady_fra
 
 #[derive(Default)]
 pub struct FlushPeriods {
-    exporters: HashMap<Option<IpAddr>, FlushSeries>,
-    totals: HashMap<(Option<IpAddr>, bool, DestinationKey), FlushTotal>,
+    exporters: HashMap<Option<ExporterId>, FlushSeries>,
+    totals: HashMap<(Option<ExporterId>, bool, DestinationKey), FlushTotal>,
     /// That of the following records.
     flush: Option<PeriodicFlush>,
     epoch_number: u64,
@@ -157,7 +157,7 @@ impl FlushPeriods {
     /// States when the following records of `exporter` arrived, if that is known.
     pub fn set_arrival(
         &mut self,
-        exporter: Option<IpAddr>,
+        exporter: Option<ExporterId>,
         arrival_millis: Option<u64>,
         (epoch, epoch_millis): (Epoch, u64),
     ) {

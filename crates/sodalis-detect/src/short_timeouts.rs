@@ -1,8 +1,8 @@
 //! Flows whose active timeout is shorter than the epoch. At 7 s, an epoch of 10 s gets 7 or 14 s of a
 //! flow, so the part beyond the epoch's length counts in the next one.
 
+use sodalis_flow::ExporterId;
 use std::hash::BuildHasher;
-use std::net::IpAddr;
 
 use foldhash::HashMap;
 use sodalis_flow::FlowRecord;
@@ -40,7 +40,7 @@ pub struct ShortTimeouts {
     flows: HashMap<u64, Flow>,
     /// For the records that continue no flow.
     pub flushes: FlushPeriods,
-    pub exporter: Option<IpAddr>,
+    pub exporter: Option<ExporterId>,
     /// The records' epoch and its length. Nothing is deferred while they are unknown.
     timing: Option<(Epoch, u64)>,
     /// The latest epoch in which ended flows were removed.

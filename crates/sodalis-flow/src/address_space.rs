@@ -20,6 +20,11 @@ impl AddressSpace {
         self.0[..end_index].last().is_some_and(|prefix| prefix.contains(&address))
     }
 
+    /// Returns whether a packet leaves the member's network.
+    pub fn is_outbound(&self, source: IpAddr, destination: IpAddr) -> bool {
+        self.contains_address(source) && !self.contains_address(destination)
+    }
+
     /// Returns whether a packet is addressed to the member from another network's public address.
     pub fn is_inbound(&self, source: IpAddr, destination: IpAddr) -> bool {
         let is_private = match source {

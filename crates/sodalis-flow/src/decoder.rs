@@ -1,6 +1,5 @@
 //! The entry point for datagrams: admission, protocol dispatch and accounting.
 
-use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
@@ -11,16 +10,18 @@ use crate::address_space::AddressSpace;
 use crate::agent_drops::DropTable;
 use crate::bounded_map::BoundedMap;
 use crate::double_metering::MeterTable;
-use crate::durations::{DurationTable, TOLERANCE_MILLIS};
+use crate::durations::DurationTable;
 use crate::exporter::{Arrival, Exporter, RecordTables};
 use crate::health::SkipReason;
+use crate::identity::{ExporterId, IdentityTable, StreamKey};
 use crate::selection::Selection;
 use crate::sequence::{Order, SequenceTable};
 use crate::shared_flows::SharedFlowTable;
 use crate::templated::{Definitions, FlowTable, TemplatedDecoder, Version};
 use crate::{
-    DatagramError, ExporterCounters, ExporterHealth, ExporterPolicy, FileFormat, FlowRecord,
-    OmittedRecords, RecordOrigin, RecordSelector, Rejections, SavedTemplates, netflow5, sflow,
+    BatchDetails, DatagramError, ExporterCounters, ExporterHealth, ExporterPolicy, FileFormat,
+    FlowRecord, OmittedRecords, RecordOrigin, RecordSelector, Rejections, SavedTemplates, netflow5,
+    sflow,
 };
 
 pub(crate) const MAX_EXPORTERS: usize = 4096;
@@ -96,12 +97,7 @@ impl ExporterTable {
     fn find_exporter(&mut self, source: IpAddr, address: IpAddr) -> Option<&mut Exporter> {
         self.exporters.get_or_try_insert_with((address.into(), source.into()), || {
             let settings = self.policy.find_settings(source, address)?;
-            let mut exporter =
-                Exporter::new(address, settings, self.policy.allows_inference, self.is_file);
-            if let Some(&millis) = self.policy.measured_timeouts.get(&address) {
-                (exporter.has_later_export, exporter.active_timeout_millis) = (true, millis);
-            }
-            Some(exporter)
+            Some(Exporter::new(address, settings, self.policy.allows_inference))
         })
     }
 }
@@ -117,13 +113,15 @@ pub struct Decoder {
     templated: TemplatedDecoder,
     tables: RecordTables,
     drops: DropTable,
+    identities: IdentityTable,
+    last_exporter_id: ExporterId,
     sequences: SequenceTable<(AddressKey, u16, ExportProtocol, u32)>,
     rejections: Rejections,
     first_arrival_unix_millis: Option<u64>,
     pub(crate) last_arrival_unix_millis: u64,
     has_skipped_data: bool,
-    /// Present while a file's batch is read. It has an element for each record.
-    pub(crate) origins: Option<Vec<RecordOrigin>>,
+    /// Present while a file's batch is read.
+    pub(crate) batch_details: Option<BatchDetails>,
 }
 
 impl Decoder {
@@ -142,14 +140,17 @@ impl Decoder {
                 durations: DurationTable::new(),
                 meters: MeterTable::new(),
                 shared_flows: SharedFlowTable::new(),
+                outbound_records: Vec::new(),
             },
             drops: DropTable::new(),
+            identities: IdentityTable::new(),
+            last_exporter_id: ExporterId::default(),
             sequences: SequenceTable::new(),
             rejections: Rejections::default(),
             first_arrival_unix_millis: None,
             last_arrival_unix_millis: 0,
             has_skipped_data: false,
-            origins: None,
+            batch_details: None,
         }
     }
 
@@ -181,19 +182,9 @@ impl Decoder {
             })
     }
 
-    /// Returns whether a record without times has lacked its exporter's active timeout.
-    pub(crate) fn lacks_timeout(&self) -> bool {
-        self.tables.durations.lacks_timeout
-    }
-
-    /// Returns the `measured_timeouts` of an [`ExporterPolicy`] for the same file.
-    pub(crate) fn list_measured_timeouts(&self) -> BTreeMap<IpAddr, Option<u32>> {
-        let timeouts = self.table.exporters.iter_entries().filter_map(|(_, exporter)| {
-            let [first_millis, last_millis] = exporter.export_span_unix_millis?;
-            (last_millis - first_millis >= TOLERANCE_MILLIS)
-                .then_some((exporter.health.address, exporter.first_timeout_millis))
-        });
-        timeouts.collect()
+    /// Returns the exporter of the latest accepted datagram.
+    pub fn get_last_exporter_id(&self) -> ExporterId {
+        self.last_exporter_id
     }
 
     /// Returns whether a data set has lacked its template since the previous call.
@@ -252,6 +243,10 @@ impl Decoder {
         };
         let port = if exporter.settings.ignore_source_port { 0 } else { source.port() };
 
+        let mut stream_key = StreamKey::from_datagram(source, datagram);
+        stream_key.port = port;
+        self.last_exporter_id = self.identities.identify_stream(stream_key, arrival_unix_millis);
+
         let first_index = records.len();
         let address_space = self.address_space.as_ref();
         let is_new_exporter = exporter.is_new_at(arrival_unix_millis);
@@ -300,13 +295,14 @@ impl Decoder {
             .map_or(arrival_unix_millis, |seconds| u64::from(seconds) * 1000);
         let arrival = Arrival { port, unix_millis: arrival_unix_millis, export_unix_millis };
         exporter.admit_records(records, first_index, arrival, &mut self.tables, address_space);
-        if let Some(origins) = &mut self.origins {
-            let export_unix_millis = Some(export_unix_millis);
-            origins.resize(
-                records.len(),
-                RecordOrigin { exporter: source_address, export_unix_millis },
-            );
+        if let Some(details) = &mut self.batch_details {
+            let origin = RecordOrigin {
+                exporter: self.last_exporter_id,
+                export_unix_millis: Some(export_unix_millis),
+            };
+            details.add_origin(origin, records.len(), &mut self.tables.outbound_records);
         }
+        omitted.outbound_records.append(&mut self.tables.outbound_records);
 
         let health = &mut exporter.health;
         health.counters.datagrams += 1;
@@ -352,13 +348,14 @@ impl Decoder {
                 let arrival = Arrival { port: 0, unix_millis, export_unix_millis };
                 let (index, space) = (records.len() - 1, self.address_space.as_ref());
                 exporter.admit_records(records, index, arrival, &mut self.tables, space);
-                if let Some(origins) = &mut self.origins {
+                if let Some(details) = &mut self.batch_details {
                     let origin = RecordOrigin {
-                        exporter: address,
+                        exporter: address.into(),
                         export_unix_millis: received_unix_millis,
                     };
-                    origins.resize(records.len(), origin);
+                    details.add_origin(origin, records.len(), &mut self.tables.outbound_records);
                 }
+                self.tables.outbound_records.clear();
             }
             Err(reason) => exporter.health.counters.count_skipped(reason),
         }
@@ -451,6 +448,5 @@ impl Decoder {
         if let Some(definitions) = definitions.filter(|_| self.shares_definitions()) {
             self.templated.set_definitions(definitions);
         }
-        self.tables.durations.lacks_timeout = false;
     }
 }

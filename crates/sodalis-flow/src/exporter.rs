@@ -9,6 +9,7 @@ use crate::double_metering::MeterTable;
 use crate::durations::DurationTable;
 use crate::health::MAX_USUAL_INTERVAL;
 use crate::packet::Tunnel;
+use crate::record_times::{complete_times, replace_implausible_end};
 use crate::selection::SelectionState;
 use crate::shared_flows::SharedFlowTable;
 use crate::{Coverage, DirectionFilter, ExporterHealth, ExporterSettings, FlowRecord};
@@ -21,10 +22,6 @@ const MAX_ACTIVE_TIMEOUT_MILLIS: u64 = 30 * 60_000;
 const FULLY_INSPECTED_RECORD_COUNT: u64 = 1 << 20;
 /// A prime, so that it does not keep meeting the same one of an exporter's alternating templates.
 const INSPECTION_INTERVAL: u64 = 31;
-/// The start of the year 2000. An earlier time is an uptime, or from a clock that was never set.
-const MIN_PLAUSIBLE_UNIX_MILLIS: u64 = 946_684_800_000;
-/// A flow cannot end after its export, but a converted file may have a wrong time zone.
-const MAX_END_LEAD_MILLIS: u64 = 24 * 60 * 60_000;
 
 /// From where and when records arrived.
 #[derive(Clone, Copy)]
@@ -40,6 +37,8 @@ pub(crate) struct RecordTables {
     pub durations: DurationTable,
     pub meters: MeterTable,
     pub shared_flows: SharedFlowTable,
+    /// See [`crate::OmittedRecords::outbound_records`].
+    pub outbound_records: Vec<FlowRecord>,
 }
 
 /// Returns whether `interval` is more probably an exporter's fault than its setting. NetFlow and
@@ -55,47 +54,28 @@ pub(crate) struct Exporter {
     pub health: ExporterHealth,
     pub sends_sflow: bool,
     pub selection_state: SelectionState,
-    /// The time between the records of a stream, if they have no times.
-    pub active_timeout_millis: Option<u32>,
-    /// The first value of `active_timeout_millis`.
-    pub first_timeout_millis: Option<u32>,
-    /// Whether an earlier pass over its file has found more than one export.
-    pub has_later_export: bool,
     /// Positive if its flows' consecutive records mostly start anew, and negative if they keep the start.
     pub start_reset_balance: i8,
     /// Whether it has metered some flow both on ingress and on egress.
     has_duplicates: bool,
     allows_inference: bool,
-    is_in_file: bool,
     first_arrival_unix_millis: Option<u64>,
-    /// The times of its earliest and latest export in a file.
-    pub export_span_unix_millis: Option<[u64; 2]>,
     /// The datagrams and rows so far.
     unit_count: u64,
 }
 
 impl Exporter {
-    pub fn new(
-        address: IpAddr,
-        settings: Arc<ExporterSettings>,
-        allows_inference: bool,
-        is_in_file: bool,
-    ) -> Self {
+    pub fn new(address: IpAddr, settings: Arc<ExporterSettings>, allows_inference: bool) -> Self {
         let health = ExporterHealth::new(address);
         Self {
             settings,
             health,
             sends_sflow: false,
             selection_state: SelectionState::default(),
-            active_timeout_millis: None,
-            first_timeout_millis: None,
-            has_later_export: false,
             start_reset_balance: 0,
             has_duplicates: false,
             allows_inference,
-            is_in_file,
             first_arrival_unix_millis: None,
-            export_span_unix_millis: None,
             unit_count: 0,
         }
     }
@@ -109,11 +89,6 @@ impl Exporter {
     pub fn measure_age_millis(&mut self, arrival_unix_millis: u64) -> u64 {
         let first_millis = *self.first_arrival_unix_millis.get_or_insert(arrival_unix_millis);
         arrival_unix_millis.saturating_sub(first_millis)
-    }
-
-    /// Returns whether the next datagram or row starts its only known export in a file.
-    pub fn is_at_file_start(&self) -> bool {
-        self.is_in_file && self.unit_count == 0 && !self.has_later_export
     }
 
     /// Returns whether records of the next datagram may be omitted. An inspected one is decoded
@@ -144,7 +119,18 @@ impl Exporter {
         if self.settings.filters_records() {
             let removed =
                 records.extract_if(first_index.., |new| !self.settings.accepts_record(new));
-            self.health.counters.filtered_records += removed.count() as u64;
+            for record in removed {
+                self.health.counters.filtered_records += 1;
+                if address_space.is_some_and(|it| it.is_outbound(record.src_addr, record.dst_addr))
+                    && !needs_validation(&record)
+                {
+                    let record = tables.outbound_records.push_mut(record);
+                    record.sampling_interval =
+                        self.settings.correct_interval(record.sampling_interval);
+                    replace_implausible_end(record, arrival);
+                    complete_times(record, arrival, &self.settings);
+                }
+            }
         }
         let is_regular = records[first_index..]
             .iter()
@@ -153,14 +139,21 @@ impl Exporter {
             records.extract_if(first_index.., |new| !self.validate_record(new)).for_each(drop);
         }
         if self.allows_inference {
-            if self.is_in_file {
-                let millis = arrival.export_unix_millis;
-                let [first, last] = self.export_span_unix_millis.get_or_insert([millis; 2]);
-                (*first, *last) = (millis.min(*first), millis.max(*last));
-                self.replace_implausible_times(&mut records[first_index..], arrival);
+            for record in &mut records[first_index..] {
+                self.health.counters.records_with_implausible_time +=
+                    u64::from(replace_implausible_end(record, arrival));
             }
             self.remove_duplicates(records, first_index, arrival, &mut tables.meters);
             tables.durations.correct_durations(self, arrival, &mut records[first_index..]);
+            let mut untimed_count = 0;
+            for record in &mut records[first_index..] {
+                untimed_count += u64::from(complete_times(record, arrival, &self.settings));
+            }
+            if self.settings.export_interval.is_none() {
+                // Only an inspected datagram is sure to be decoded whole.
+                self.health.counters.records_without_times +=
+                    untimed_count * self.find_inspection_weight().unwrap_or(0);
+            }
         }
         let new_records = &mut records[first_index..];
         if self.settings.corrects_records() {
@@ -183,19 +176,6 @@ impl Exporter {
         self.health.counters.records += new_records.len() as u64;
         if let Some(record) = new_records.last() {
             self.health.sampling_interval = record.sampling_interval;
-        }
-    }
-
-    /// Gives the time of export to each record with an implausible end, which selects its epoch.
-    fn replace_implausible_times(&mut self, records: &mut [FlowRecord], arrival: Arrival) {
-        let export_millis = arrival.export_unix_millis;
-        let plausible =
-            MIN_PLAUSIBLE_UNIX_MILLIS..=export_millis.saturating_add(MAX_END_LEAD_MILLIS);
-        for record in records.iter_mut().filter(|_| plausible.contains(&export_millis)) {
-            if !plausible.contains(&record.end_unix_millis) {
-                record.end_unix_millis = export_millis;
-                self.health.counters.records_with_implausible_time += 1;
-            }
         }
     }
 

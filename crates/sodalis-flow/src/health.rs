@@ -34,7 +34,7 @@ pub struct ExporterCounters {
     /// Rows of nfdump's CSV whose counters do not establish one interval.
     pub records_with_uncertain_interval: u64,
     pub records_with_implausible_interval: u64,
-    /// Records of a file whose end is before the year 2000, or long after their export.
+    /// Records whose end is before the year 2000, or long after their export.
     pub records_with_implausible_time: u64,
     pub records_without_packets: u64,
     /// Only the rules for UDP need a byte count.
@@ -45,7 +45,7 @@ pub struct ExporterCounters {
     /// Those with type 0 in the destination port, which may be echo replies or lack the type.
     pub icmp_records_with_zero_port: u64,
     pub icmp_records_with_type: u64,
-    /// Records of several packets.
+    /// Records without times, of an exporter without an `export_interval`.
     pub records_without_times: u64,
     /// Unfinished flows of any exporter that this one's records have displaced.
     pub evicted_flows: u64,
@@ -237,8 +237,8 @@ impl ExporterHealth {
             ),
             (
                 counters.records_without_times,
-                "records without start and end times show floods late and inexactly; add both \
-                 times to the flow record",
+                "records without start and end times are spread over 60 s, which hides short floods; \
+                 add both times to the flow record, or set `export_interval`",
             ),
             (
                 counters.evicted_flows,

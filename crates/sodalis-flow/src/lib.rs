@@ -15,10 +15,12 @@ mod error;
 mod exporter;
 mod file;
 mod health;
+mod identity;
 mod netflow5;
 mod packet;
 mod policy;
 mod record;
+mod record_times;
 mod selection;
 mod sequence;
 mod sflow;
@@ -28,8 +30,9 @@ mod uptime;
 
 pub use decoder::Decoder;
 pub use error::DatagramError;
-pub use file::{FileError, FileFormat, FlowFile, RecordOrigin, is_flow_file};
+pub use file::{BatchDetails, FileError, FileFormat, FlowFile, RecordOrigin, is_flow_file};
 pub use health::{Coverage, ExporterCounters, ExporterHealth, Rejections};
+pub use identity::{ExporterId, StreamKey};
 pub use policy::{DirectionFilter, ExporterPolicy, ExporterSettings};
 pub use record::{Correction, Direction, FlowRecord, protocol, visit_matching_records};
 pub use selection::{

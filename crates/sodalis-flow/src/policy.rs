@@ -1,6 +1,5 @@
 //! Which exporters are accepted, and how their records are corrected and filtered.
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -11,6 +10,10 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::address_space::AddressSpace;
 use crate::{Direction, FlowRecord};
+
+/// The longest supported active timeout. A shorter default would turn steady flows into bursts.
+const DEFAULT_EXPORT_INTERVAL_SECONDS: u32 = 60;
+const MAX_EXPORT_INTERVAL_SECONDS: u32 = 1800;
 
 /// Which observation point of a packet counts. A record without a direction always counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +35,10 @@ pub struct ExporterSettings {
     pub sampling_interval: Option<NonZeroU32>,
     /// Applies while the export states no interval.
     pub default_sampling_interval: Option<NonZeroU32>,
+    /// The seconds of traffic that a record without times covers: the exporter's active timeout, or the
+    /// period at which it flushes its cache.
+    #[serde(default, deserialize_with = "deserialize_export_interval")]
+    pub export_interval: Option<u32>,
     /// If not empty, only records with one of these input interface indexes count.
     #[serde(default)]
     pub external_interfaces: Vec<u32>,
@@ -51,7 +58,24 @@ fn deserialize_address_or_prefix<'de, D: Deserializer<'de>>(input: D) -> Result<
     prefix.map_err(|_| D::Error::custom(format!("{text:?} is not an IP address or prefix")))
 }
 
+fn deserialize_export_interval<'de, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Option<u32>, D::Error> {
+    match Option::deserialize(input)? {
+        Some(seconds) if !(1..=MAX_EXPORT_INTERVAL_SECONDS).contains(&seconds) => {
+            Err(D::Error::custom(format!(
+                "export_interval is {seconds}, expected 1 to {MAX_EXPORT_INTERVAL_SECONDS} seconds"
+            )))
+        }
+        seconds => Ok(seconds),
+    }
+}
+
 impl ExporterSettings {
+    pub(crate) fn get_export_interval_millis(&self) -> u32 {
+        self.export_interval.unwrap_or(DEFAULT_EXPORT_INTERVAL_SECONDS).saturating_mul(1000)
+    }
+
     pub(crate) fn corrects_records(&self) -> bool {
         self.sampling_interval.or(self.default_sampling_interval).is_some()
     }
@@ -101,9 +125,6 @@ pub struct ExporterPolicy {
     /// templates and intervals from other messages, and normalizes biflows, events and totals.
     pub(crate) allows_inference: bool,
     pub(crate) address_space: Option<AddressSpace>,
-    /// Of an earlier pass over a file: the exporters with several exports, and the active timeout
-    /// that was first measured for each.
-    pub(crate) measured_timeouts: BTreeMap<IpAddr, Option<u32>>,
 }
 
 impl Default for ExporterPolicy {
@@ -113,7 +134,6 @@ impl Default for ExporterPolicy {
             accepts_unlisted: true,
             allows_inference: false,
             address_space: None,
-            measured_timeouts: BTreeMap::new(),
         }
     }
 }

@@ -62,13 +62,21 @@ pub struct FlowRecord {
     pub bytes: Option<u64>,
     /// N for 1-in-N sampling.
     pub sampling_interval: Option<NonZeroU32>,
-    /// The time from the first packet to the last.
+    /// The time from the first counted packet to the last. If the export has no times, a member's decoder
+    /// sets the exporter's `export_interval`.
     #[serde(skip)]
     pub duration_millis: Option<u32>,
     /// The time of the last packet by the exporter's clock; failing that, the time of export or
     /// of arrival.
     #[serde(skip)]
     pub end_unix_millis: u64,
+    /// Whether the export states no usable time, so that `end_unix_millis` is that of the export.
+    #[serde(skip)]
+    pub lacks_times: bool,
+    /// The time from the last packet to the export. Both are read from the exporter's clock, so its
+    /// offset has no effect.
+    #[serde(skip)]
+    pub age_millis: u32,
     #[serde(skip)]
     pub input_interface: Option<u32>,
     #[serde(skip)]
@@ -96,6 +104,8 @@ impl FlowRecord {
         sampling_interval: None,
         duration_millis: None,
         end_unix_millis: 0,
+        lacks_times: false,
+        age_millis: 0,
         input_interface: None,
         direction: None,
         forward_direction: None,

@@ -72,12 +72,15 @@ pub(crate) fn read_bytes<const N: usize>(row: &[u8], offset: usize) -> [u8; N] {
     row[offset..offset + N].try_into().expect("the range has N bytes")
 }
 
-/// The records that a decoder has accepted and not returned.
+/// The records that a decoder has read and not returned.
 #[derive(Debug, Default)]
 pub struct OmittedRecords {
     pub totals: OmittedTotals,
     /// The sources of the TCP records that meet [`Self::is_sampled`].
     pub tcp_sources: Vec<IpAddr>,
+    /// The outbound records that the exporter's filters have removed, which show whom the member's hosts
+    /// answer. They are not part of `totals`, and may count a packet more than once.
+    pub outbound_records: Vec<crate::FlowRecord>,
 }
 
 impl OmittedRecords {
@@ -90,6 +93,7 @@ impl OmittedRecords {
     pub fn clear_records(&mut self) {
         self.totals = OmittedTotals::default();
         self.tcp_sources.clear();
+        self.outbound_records.clear();
     }
 }
 

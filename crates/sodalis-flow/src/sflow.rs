@@ -9,7 +9,7 @@ use crate::cursor::Cursor;
 use crate::decoder::{DatagramSummary, Output};
 use crate::health::SkipReason;
 use crate::packet::IpPacket;
-use crate::{Correction, DatagramError, Direction, FlowRecord, protocol};
+use crate::{DatagramError, Direction, FlowRecord, protocol};
 
 // Sample formats of enterprise 0.
 const FLOW_SAMPLE: u32 = 1;
@@ -36,6 +36,12 @@ const NO_INTERFACE: u32 = 0x3fff_ffff;
 /// Returns the agent address, which identifies the exporter whatever relays its datagrams.
 pub(crate) fn read_agent_address(datagram: &[u8]) -> Option<IpAddr> {
     read_version_and_agent(&mut Cursor(datagram))?.filter(|address| !address.is_unspecified())
+}
+
+pub(crate) fn read_sub_agent_id(datagram: &[u8]) -> Option<u32> {
+    let mut cursor = Cursor(datagram);
+    read_version_and_agent(&mut cursor)?;
+    cursor.read_u32()
 }
 
 fn read_version_and_agent(cursor: &mut Cursor) -> Option<Option<IpAddr>> {
@@ -143,7 +149,6 @@ fn read_flow_sample(
     }
     let record = output.records.push_mut(FlowRecord::EMPTY);
     record.sampling_interval = NonZeroU32::new(interval);
-    record.correction = (interval != sampling_rate).then_some(Correction::Format);
     (record.end_unix_millis, record.duration_millis) = (output.arrival_unix_millis, Some(0));
     record.input_interface = input_interface;
     record.direction = match data_source {
@@ -197,14 +202,9 @@ fn fill_transport_fields(cursor: Cursor, is_ipv6: bool, record: &mut FlowRecord)
         && get_key(&stated) == get_key(record)
         && !record.is_later_fragment
     {
-        let from_header = *record;
         record.src_port = record.src_port.or(stated.src_port);
         record.dst_port = record.dst_port.or(stated.dst_port);
         record.tcp_flags = record.tcp_flags.or(stated.tcp_flags);
-        let get_fields = |record: &FlowRecord| (record.get_ports(), record.get_tcp_flags());
-        if get_fields(record) != get_fields(&from_header) {
-            record.correction = Some(Correction::Format);
-        }
     }
 }
 

@@ -3,12 +3,12 @@
 //! Arrival is the kernel's receive timestamp, so neither a socket's queue nor a suspended process
 //! moves a record to another epoch.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use sodalis_detect::Counter;
-use sodalis_flow::{Decoder, FlowRecord, OmittedRecords};
+use sodalis_flow::{Decoder, ExporterId, FlowRecord, OmittedRecords};
 use sodalis_protocol::{Epoch, LossCause};
 
 use crate::arrival_clock::ArrivalClock;
@@ -28,7 +28,7 @@ pub(crate) struct DecodedRecords {
     /// By the selection of the counter's assignment.
     pub omitted: OmittedRecords,
     /// The sender of all of them.
-    pub exporter: Option<IpAddr>,
+    pub exporter: ExporterId,
 }
 
 /// The counts that have not been pushed to the sink, all of one epoch.
@@ -183,24 +183,13 @@ impl EpochCounter {
         self.arrival_clock.get_past_millis(reading.instant, self.max_age)
     }
 
-    /// States that the following records are from `exporter`. If `earlier_records` are from another
-    /// one, it first counts and clears them.
-    pub fn set_exporter(&mut self, exporter: IpAddr, earlier_records: &mut DecodedRecords) {
-        if earlier_records.exporter != Some(exporter) {
-            self.count_records(earlier_records);
-            earlier_records.exporter = Some(exporter);
-        }
-    }
-
     /// Counts and clears the records.
     pub fn count_records(&mut self, decoded: &mut DecodedRecords) {
         let DecodedRecords { records, omitted, exporter } = decoded;
         if let Some(pending) = &mut self.pending {
-            if let Some(exporter) = *exporter {
-                pending.counter.set_exporter(exporter);
-            }
+            pending.counter.set_exporter(*exporter);
             pending.counter.set_epoch(pending.epoch, pending.assignment.timing.epoch_seconds);
-            let millis = self.arrival_clock.get_past_millis(pending.reading.instant, self.max_age);
+            let millis = pending.reading.get_past_millis(self.max_age);
             let has_records = !records.is_empty() || omitted.totals.record_count > 0;
             pending.counter.set_arrival(has_records.then_some(millis));
             pending.counter.add_selected_records(records, omitted);

@@ -116,7 +116,7 @@ fn add_services(member: &mut Member, epoch_index: u32, rng: &mut SeededRng) {
                 ..create_traffic(vector, source, service.get_destination(index, epoch_index), 0)
             }
         };
-        member.counter.set_exporter([10, 0, 0, service.exporter].into());
+        member.counter.set_exporter(std::net::IpAddr::from([10, 0, 0, service.exporter]));
         member.add_records((0..service.sender_count).filter(is_due).map(create_record));
     }
 }
@@ -158,7 +158,7 @@ fn check_day(seed: u64) {
         add_services(&mut member, epoch_index, &mut rng);
         let attacks = [create_flood(epoch_index, seed), create_scan(epoch_index)].concat();
         let attackers = BTreeSet::from_iter(attacks.iter().map(|record| record.src_addr));
-        member.counter.set_exporter([10, 0, 0, 1].into());
+        member.counter.set_exporter(std::net::IpAddr::from([10, 0, 0, 1]));
         member.add_records(attacks);
         if epoch_index == start_index || PARTIAL_EPOCHS.contains(&epoch_index) {
             member.detector.exclude_from_baselines();

@@ -126,9 +126,8 @@ impl Message {
                 .and_then(|(start, end)| end.checked_sub(start)?.try_into().ok()),
             end_unix_millis: end.or(received).ok_or("no time_flow_end_ns or time_received_ns")?,
             input_interface: self.in_if,
-            direction: None,
-            forward_direction: None,
-            correction: None,
+            lacks_times: end.is_none(),
+            ..FlowRecord::EMPTY
         }))
     }
 }

@@ -15,7 +15,6 @@ mod text;
 use std::error::Error;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
-use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -23,9 +22,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use self::lookahead::Lookahead;
 use crate::decoder::TrackedFlows;
-use crate::{Decoder, ExporterHealth, ExporterPolicy, FlowRecord};
+use crate::{Decoder, ExporterHealth, ExporterId, ExporterPolicy, FlowRecord};
 
 const BATCH_RECORD_COUNT: usize = 1024;
+const MAX_OUTBOUND_RECORD_COUNT: usize = 1 << 16;
 const BUFFER_LENGTH: usize = 128 << 10;
 const COMPRESSION_EXTENSIONS: [&str; 5] = ["bz2", "gz", "gzip", "zst", "zstd"];
 
@@ -70,10 +70,31 @@ pub fn is_flow_file(path: &Path) -> bool {
 /// Where and when a record of a file was exported.
 #[derive(Clone, Copy)]
 pub struct RecordOrigin {
-    /// The source of its datagram, or the unspecified address if the file names none.
-    pub exporter: IpAddr,
+    pub exporter: ExporterId,
     /// By the exporter's clock or the recorder's.
     pub export_unix_millis: Option<u64>,
+}
+
+/// What detection needs beside the records of a batch.
+#[derive(Default)]
+pub struct BatchDetails {
+    /// The origin of each record.
+    pub origins: Vec<RecordOrigin>,
+    /// See [`crate::OmittedRecords::outbound_records`].
+    pub outbound_records: Vec<(FlowRecord, RecordOrigin)>,
+}
+
+impl BatchDetails {
+    /// Attributes the new ones of `record_count` records to `origin`, and takes its `outbound_records`.
+    pub(crate) fn add_origin(
+        &mut self,
+        origin: RecordOrigin,
+        record_count: usize,
+        outbound_records: &mut Vec<FlowRecord>,
+    ) {
+        self.origins.resize(record_count, origin);
+        self.outbound_records.extend(outbound_records.drain(..).map(|record| (record, origin)));
+    }
 }
 
 /// Decompressed bytes.
@@ -114,10 +135,8 @@ pub struct FlowFile {
     /// Present if the file can be read again for inference.
     rereading_policy: Option<ExporterPolicy>,
     may_hold_templates: bool,
-    /// Whether `rereading_policy` has its `measured_timeouts`.
-    has_measured_timeouts: bool,
     lookahead: Option<Box<Lookahead>>,
-    /// The flows at the start of the file, which each further pass needs again.
+    /// The flows at the start of the file, which a second pass needs again.
     earlier_flows: Option<TrackedFlows>,
     /// An error that is returned once the records before it have been.
     deferred_cause: Option<String>,
@@ -174,7 +193,6 @@ impl FlowFile {
             unit_count: 0,
             rereading_policy: None,
             may_hold_templates: matches!(format, FileFormat::Ipfix | FileFormat::Capture),
-            has_measured_timeouts: false,
             lookahead: None,
             earlier_flows: None,
             deferred_cause: None,
@@ -229,23 +247,23 @@ impl FlowFile {
 
     /// Replaces `records` with the next batch. Returns `false` if there are none.
     pub fn read_batch(&mut self, records: &mut Vec<FlowRecord>) -> Result<bool, FileError> {
-        self.read_batch_with_origins(records, &mut Vec::new())
+        self.read_batch_with_details(records, &mut BatchDetails::default())
     }
 
-    /// Also replaces `origins` with the origin of each record. Must not follow [`Iterator::next`].
-    pub fn read_batch_with_origins(
+    /// Also replaces `details`. Must not follow [`Iterator::next`].
+    pub fn read_batch_with_details(
         &mut self,
         records: &mut Vec<FlowRecord>,
-        origins: &mut Vec<RecordOrigin>,
+        details: &mut BatchDetails,
     ) -> Result<bool, FileError> {
         records.clear();
         records.extend(&mut self.unread_records);
         let (first_index, first_unit) = (records.len(), self.unit_count);
-        self.fill_batch(records, origins);
-        while let Some(reopened) = self.reopen_if_needed(first_unit)? {
+        self.fill_batch(records, details);
+        if let Some(reopened) = self.reopen_if_needed(first_unit)? {
             *self = reopened;
             records.truncate(first_index);
-            self.fill_batch(records, origins);
+            self.fill_batch(records, details);
         }
         match self.deferred_cause.take_if(|_| records.is_empty()) {
             Some(cause) => Err(FileError { path: self.path.clone(), cause }),
@@ -253,46 +271,39 @@ impl FlowFile {
         }
     }
 
-    fn fill_batch(&mut self, records: &mut Vec<FlowRecord>, origins: &mut Vec<RecordOrigin>) {
-        origins.clear();
-        self.decoder.origins = Some(std::mem::take(origins));
-        while records.len() < BATCH_RECORD_COUNT && self.read_unit(records) {}
-        *origins = self.decoder.origins.take().unwrap_or_default();
+    fn fill_batch(&mut self, records: &mut Vec<FlowRecord>, details: &mut BatchDetails) {
+        details.origins.clear();
+        details.outbound_records.clear();
+        self.decoder.batch_details = Some(std::mem::take(details));
+        while records.len() < BATCH_RECORD_COUNT && self.read_unit(records) {
+            let details = self.decoder.batch_details.as_mut().expect("the details were set");
+            if details.outbound_records.len() >= MAX_OUTBOUND_RECORD_COUNT {
+                if !records.is_empty() {
+                    break;
+                }
+                // Outbound records only qualify accepted ones, of which this part of the file has none.
+                details.outbound_records.clear();
+            }
+        }
+        *details = self.decoder.batch_details.take().unwrap_or_default();
     }
 
-    /// If data has lacked something that a later part of the file may state, returns a reader that has
-    /// it, at unit `unit_index`. That happens once for definitions, and once for active timeouts.
+    /// If data has lacked a definition that a later part of the file may state, returns a reader with a
+    /// lookahead, at unit `unit_index`.
     fn reopen_if_needed(&self, unit_index: u64) -> Result<Option<Self>, FileError> {
         let Some(policy) = &self.rereading_policy else { return Ok(None) };
-        let has_lookahead = self.lookahead.is_some();
-        let (mut reopened, has_measured_timeouts) =
-            if self.may_hold_templates && !has_lookahead && self.decoder.lacks_definitions() {
-                (self.reopen_file(policy, true)?, self.has_measured_timeouts)
-            } else if !self.has_measured_timeouts && self.decoder.lacks_timeout() {
-                let mut scanned = self.reopen_file(policy, has_lookahead)?;
-                scanned.skip_units(u64::MAX);
-                let mut policy = policy.clone();
-                policy.measured_timeouts = scanned.decoder.list_measured_timeouts();
-                (self.reopen_file(&policy, has_lookahead)?, true)
-            } else {
-                return Ok(None);
-            };
-        reopened.has_measured_timeouts = has_measured_timeouts;
-        reopened.skip_units(unit_index);
-        Ok(Some(reopened))
-    }
-
-    fn reopen_file(&self, policy: &ExporterPolicy, has_lookahead: bool) -> Result<Self, FileError> {
+        if !self.may_hold_templates || self.lookahead.is_some() || !self.decoder.lacks_definitions()
+        {
+            return Ok(None);
+        }
         let mut reopened = Self::open_path(&self.path, policy.clone())?;
         if let Some(flows) = &self.earlier_flows {
             reopened.decoder.continue_flows(flows.clone());
-            reopened.earlier_flows = Some(flows.clone());
         }
-        if has_lookahead {
-            let scanned = Self::open_path(&self.path, policy.clone())?;
-            reopened.lookahead = Some(Box::new(Lookahead::new(scanned)));
-        }
-        Ok(reopened)
+        let scanned = Self::open_path(&self.path, policy.clone())?;
+        reopened.lookahead = Some(Box::new(Lookahead::new(scanned)));
+        reopened.skip_units(unit_index);
+        Ok(Some(reopened))
     }
 
     /// Reads up to unit `unit_index`, or to an error, and discards the records.

@@ -243,6 +243,7 @@ impl<'a> Row<'a> {
             bytes: self.parse_integer(Column::Bytes)?,
             duration_millis: duration.filter(|_| received.is_none()),
             end_unix_millis: received.or(end).ok_or("the row has no te or ts time")?,
+            lacks_times: received.is_some(),
             input_interface: self.parse_integer(Column::InputInterface)?,
             direction: match self.0[Column::Direction as usize] {
                 "0" | "I" => Some(Direction::Ingress),

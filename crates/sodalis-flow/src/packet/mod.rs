@@ -9,7 +9,7 @@ pub(crate) use self::tunnel::Tunnel;
 use crate::address_space::AddressSpace;
 use crate::cursor::Cursor;
 use crate::health::SkipReason;
-use crate::{Correction, FlowRecord, protocol};
+use crate::{FlowRecord, protocol};
 
 /// An IP packet, which may be captured in part.
 #[derive(Clone, Copy)]
@@ -144,9 +144,6 @@ impl<'a> IpPacket<'a> {
         let stated_bytes = packets.checked_mul(self.length.into()).filter(|&bytes| bytes > 0);
         // Some agents state the length of the sampled header as that of the frame.
         let min_bytes = if packets == 1 { u64::from(self.length).max(1) } else { 1 };
-        if record.bytes.is_some_and(|bytes| (1..min_bytes).contains(&bytes)) {
-            record.correction = Some(Correction::Format);
-        }
         record.bytes = record.bytes.filter(|&bytes| bytes >= min_bytes).or(stated_bytes);
         record.packets = Some(packets);
         (record.src_addr, record.dst_addr) = (self.src_addr, self.dst_addr);

@@ -164,7 +164,6 @@ where
                 let pair = (record.src_addr.to_canonical(), record.dst_addr.to_canonical());
                 if pair.0.is_ipv4() && pair.1.is_ipv4() {
                     (record.src_addr, record.dst_addr) = pair;
-                    record.correction = Some(crate::Correction::Format);
                 }
             }
         }

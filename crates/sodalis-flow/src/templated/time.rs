@@ -3,8 +3,8 @@
 use super::data::SetContext;
 use super::element::{Field, Format};
 use super::run::{RecordRun, RecordView};
+use crate::FlowRecord;
 use crate::uptime::{compute_uptime_duration, convert_uptime};
-use crate::{Correction, FlowRecord};
 
 /// Seconds from 1900, where NTP time starts, to 1970.
 const NTP_UNIX_OFFSET_SECONDS: u32 = 2_208_988_800;
@@ -47,15 +47,11 @@ impl SetContext<'_> {
 
     fn store_times(&self, formats: [Format; 2], view: RecordView, record: &mut FlowRecord) {
         let [start, end] = [Field::StartTime, Field::EndTime].map(|field| view.get_integer(field));
-        let last_end = end;
         // Of two observation times, the earlier one is not the end.
         let end = [view.get_integer(Field::OtherEndTime), end]
             .into_iter()
             .max_by_key(|&time| (self.convert_time(time, formats[1], view), time.is_some()))
             .flatten();
-        if end != last_end {
-            record.correction = Some(Correction::Format);
-        }
         let start_millis = self.convert_time(start, formats[0], view);
         let end_millis = self.convert_time(end, formats[1], view);
         let duration = match (formats, start.zip(end), start_millis.zip(end_millis)) {
@@ -67,9 +63,11 @@ impl SetContext<'_> {
             _ => self.read_duration(view),
         };
         record.duration_millis = duration;
-        record.end_unix_millis = end_millis
-            .or_else(|| start_millis?.checked_add(duration?.into()))
-            .unwrap_or(self.clock.export_unix_millis);
+        let end_millis = end_millis.or_else(|| start_millis?.checked_add(duration?.into()));
+        // A packet report is exported at once, without a flow cache.
+        record.lacks_times =
+            end_millis.is_none() && duration.is_none() && !self.template.has_packet_section;
+        record.end_unix_millis = end_millis.unwrap_or(self.clock.export_unix_millis);
     }
 
     fn read_duration(&self, view: RecordView) -> Option<u32> {

@@ -17,7 +17,7 @@ use sodalis_protocol::{DetectionSettings, Epoch};
 use sodalis_sketch::{Attributes, Level, Prefix, Report, Vector};
 
 use crate::recording::{
-    MemberDirectory, Progress, RecordedFile, Recording, TimeRange, format_epoch_start,
+    MemberDirectory, Progress, RecordedFile, Recording, TimeOptions, format_epoch_start,
     read_detection_settings,
 };
 
@@ -34,7 +34,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
     #[command(flatten)]
-    range: TimeRange,
+    range: TimeOptions,
 }
 
 /// Totals over all epochs.

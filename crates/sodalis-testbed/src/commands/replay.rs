@@ -12,7 +12,7 @@ use crate::local_cluster::{
     ClusterDirectory, ClusterSpecification, Settings, ShutdownSignal, Supervisor,
 };
 use crate::recording::{
-    MemberDirectory, Recording, TimeRange, format_epoch_start, list_entries,
+    MemberDirectory, Recording, TimeOptions, format_epoch_start, list_entries,
     read_detection_settings,
 };
 use crate::replay::{Replay, StatusCounts};
@@ -31,7 +31,7 @@ pub struct Arguments {
     #[arg(long, value_name = "DIR")]
     state_dir: Option<PathBuf>,
     #[command(flatten)]
-    range: TimeRange,
+    range: TimeOptions,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {

@@ -12,7 +12,7 @@ use sodalis_protocol::config::Timing;
 use super::RecordedFile;
 use super::rotation::{MAX_GAP_MILLIS, MAX_OVERLAP_MILLIS, count_common_bytes};
 
-/// The longest delay between a record's end and its export that is allowed for, unless a file shows a longer one.
+/// The longest delay between a record's end and its export that is allowed for, unless the inactive timeout is longer.
 const MAX_EXPORT_DELAY_MILLIS: u64 = 120_000;
 
 /// The epochs from the first datagram of a file's only exporter to its first record. They show that it
@@ -53,7 +53,7 @@ impl Inputs {
             let Some(input_index) = file.input_index else { continue };
             let silence =
                 file.silence.iter().map(|it| (it.feed_id, it.epochs.start..=it.epochs.end));
-            for (feed_id, epochs) in file.export_runs.list_epochs().chain(silence) {
+            for (feed_id, epochs) in file.coverage.list_epochs().chain(silence) {
                 recordings.entry((input_index, feed_id)).or_default().push(epochs);
             }
         }
@@ -118,7 +118,7 @@ impl Span {
                     .get_start_millis(Epoch(last_epoch.0 + 1 - file.epochs.len() as u64)),
                 end_millis: timing.get_start_millis(last_epoch),
                 max_overlap_millis: MAX_EXPORT_DELAY_MILLIS
-                    .max(file.export_runs.find_lead_millis()),
+                    .max(file.coverage.inactive_timeout_millis + timing.get_start_millis(Epoch(1))),
             },
         })
     }
@@ -153,7 +153,7 @@ fn assign_inputs(files: &mut [RecordedFile]) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::recording::export_runs::ExportRuns;
+    use crate::recording::coverage::FileCoverage;
 
     /// Returns a file with exports from second `first` to `last`, whose records are up to `delay_seconds` old.
     fn create_file(
@@ -161,10 +161,10 @@ mod tests {
         delay_seconds: u64,
         has_export_times: bool,
     ) -> RecordedFile {
-        let mut export_runs = ExportRuns::default();
+        let mut coverage = FileCoverage::new(delay_seconds as u32);
         for millis in (first..=last).map(|seconds| seconds * 1000) {
             for end_millis in [millis - 1000 * delay_seconds, millis] {
-                export_runs.add_record(0, end_millis, has_export_times.then_some(millis));
+                coverage.add_record(0, end_millis, has_export_times.then_some(millis));
             }
         }
         RecordedFile {
@@ -177,7 +177,7 @@ mod tests {
             continuable_span: None,
             needs_continuation: false,
             export_span: has_export_times.then_some(first * 1000..=last * 1000),
-            export_runs,
+            coverage,
             silence: None,
             input_index: None,
         }

@@ -3,7 +3,7 @@
 //! A record belongs to the epoch of its end time wherever it lies in its file. So every file is
 //! first streamed through a counter into a spill file, from which the epochs are then read in order.
 
-mod export_runs;
+mod coverage;
 mod inputs;
 mod member;
 mod progress;
@@ -11,7 +11,6 @@ mod rotation;
 mod spill;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -20,11 +19,13 @@ use anyhow::{Context, ensure};
 use jiff::Timestamp;
 use rayon::prelude::*;
 use sodalis_detect::{Counter, Counts, Detector, EpochReport};
-use sodalis_flow::{ExporterHealth, ExporterPolicy, FlowFile, FlowRecord};
+use sodalis_flow::{
+    BatchDetails, ExporterHealth, ExporterPolicy, FlowFile, FlowRecord, OmittedRecords,
+};
 use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
 
-use export_runs::ExportRuns;
+use coverage::FileCoverage;
 use inputs::{InitialSilence, Inputs};
 pub use member::{MemberDirectory, list_entries, read_detection_settings};
 pub use progress::Progress;
@@ -35,18 +36,22 @@ const MAX_SPAN_DAYS: u64 = 31;
 /// The counts that the reader of one file holds in memory.
 const MAX_BUFFERED_BYTES: usize = 4 << 20;
 
-/// The records to use.
+/// The records to use, and how their times are read.
 #[derive(Clone, Copy, clap::Args)]
-pub struct TimeRange {
+pub struct TimeOptions {
     /// Skip the records that end before TIME, such as 2027-01-06T07:00:00Z.
     #[arg(long, value_name = "TIME")]
     from: Option<Timestamp>,
     /// Skip the records that end at or after TIME.
     #[arg(long, value_name = "TIME")]
     until: Option<Timestamp>,
+    /// The routers' inactive timeout, for files without export times. No flood is reported for this long
+    /// after such a file's first record, because earlier exports are missing.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    inactive_timeout: u32,
 }
 
-impl TimeRange {
+impl TimeOptions {
     fn contains_record(&self, record: &FlowRecord) -> bool {
         let millis = i128::from(record.end_unix_millis);
         self.from.is_none_or(|from| millis >= from.as_millisecond().into())
@@ -67,7 +72,7 @@ pub struct RecordedFile {
     needs_continuation: bool,
     /// See [`FlowFile::find_export_span`].
     export_span: Option<RangeInclusive<u64>>,
-    export_runs: ExportRuns,
+    coverage: FileCoverage,
     silence: Option<InitialSilence>,
     /// `None` if it has no record.
     input_index: Option<u32>,
@@ -101,7 +106,7 @@ impl Recording {
     /// Reads the files of `members` in parallel. The spill file is created in `spill_directory`.
     pub fn read_files(
         members: &[MemberDirectory],
-        range: TimeRange,
+        range: TimeOptions,
         spill_directory: &Path,
     ) -> anyhow::Result<Self> {
         let paths = members.iter().flat_map(|member| &member.flow_files);
@@ -227,7 +232,7 @@ fn create_policy(MemberDirectory { exporters, settings, .. }: &MemberDirectory) 
 
 /// The state that the readers of all files share.
 struct Reader {
-    range: TimeRange,
+    range: TimeOptions,
     spill: SpillFile,
     /// The first and the last epoch so far, each with a file that has a record in it.
     span: Mutex<Option<[(Epoch, PathBuf); 2]>>,
@@ -252,40 +257,49 @@ impl Reader {
         let get_epoch = |record: &FlowRecord| timing.get_epoch_at(record.end_unix_millis);
         let (mut epochs, mut buffered) = (BTreeMap::new(), BTreeMap::<Epoch, Counts>::new());
         let (mut record_count, mut buffered_byte_count, mut read_byte_count) = (0, 0, 0);
-        let (mut records, mut origins) = (Vec::new(), Vec::new());
-        let (mut export_runs, mut has_interval) = (ExportRuns::default(), None);
-        while file.read_batch_with_origins(&mut records, &mut origins)? {
-            let mut exporters = BTreeMap::<IpAddr, Vec<FlowRecord>>::new();
-            for (record, origin) in records.iter().zip(&origins) {
+        let (mut records, mut details) = (Vec::new(), BatchDetails::default());
+        let (mut coverage, mut has_interval) =
+            (FileCoverage::new(self.range.inactive_timeout), None);
+        // A record counts as if it had arrived in the last millisecond of the epoch of its end.
+        let get_arrival_millis = |epoch| timing.get_close_millis(epoch).saturating_sub(1);
+        let set_age = |record: &FlowRecord| {
+            let age_millis =
+                get_arrival_millis(get_epoch(record)).saturating_sub(record.end_unix_millis);
+            FlowRecord { age_millis: age_millis as u32, ..*record }
+        };
+        while file.read_batch_with_details(&mut records, &mut details)? {
+            let mut groups = BTreeMap::<_, (Vec<FlowRecord>, OmittedRecords)>::new();
+            for (record, origin) in records.iter().zip(&details.origins) {
                 if self.range.contains_record(record) {
                     counter.set_exporter(origin.exporter);
-                    let (end_millis, export_millis) =
-                        (record.end_unix_millis, origin.export_unix_millis);
-                    export_runs.add_record(counter.get_feed_id(), end_millis, export_millis);
-                    exporters.entry(origin.exporter).or_default().push(*record);
+                    coverage.add_record(
+                        counter.get_feed_id(),
+                        record.end_unix_millis,
+                        origin.export_unix_millis,
+                    );
+                    groups
+                        .entry((origin.exporter, get_epoch(record)))
+                        .or_default()
+                        .0
+                        .push(set_age(record));
                     record_count += 1;
                     has_interval.get_or_insert(record.sampling_interval.is_some());
                 }
             }
-            // Ends that are in order may be times of export, and show the period of a flush.
-            let is_ordered = records.is_sorted_by_key(|record| record.end_unix_millis);
-            let get_chunk_key = |record: &FlowRecord| match is_ordered {
-                true => record.end_unix_millis / 1000,
-                false => get_epoch(record).0,
-            };
-            let chunks = exporters.iter().flat_map(|(&exporter, records)| {
-                let chunks = records.chunk_by(|a, b| get_chunk_key(a) == get_chunk_key(b));
-                chunks.map(move |records| (exporter, records))
-            });
-            for (exporter, records) in chunks {
-                let epoch = get_epoch(&records[0]);
+            for (record, origin) in &details.outbound_records {
+                // An epoch with only such records does not make the member a contributor.
+                if let Some((_, omitted)) = groups.get_mut(&(origin.exporter, get_epoch(record))) {
+                    omitted.outbound_records.push(set_age(record));
+                }
+            }
+            for ((exporter, epoch), (records, omitted)) in groups {
                 if !buffered.contains_key(&epoch) {
                     self.extend_span(epoch, path)?;
                 }
                 counter.set_exporter(exporter);
                 counter.set_epoch(epoch, timing.epoch_seconds);
-                counter.set_arrival(is_ordered.then_some(records[0].end_unix_millis));
-                counter.add_records(records);
+                counter.set_arrival(Some(get_arrival_millis(epoch)));
+                counter.add_selected_records(&records, &omitted);
                 buffered_byte_count += counter.get_byte_count();
                 buffered.entry(epoch).or_default().merge_counts(counter.take_counts());
             }
@@ -308,7 +322,7 @@ impl Reader {
             continuable_span,
             needs_continuation,
             export_span: file.find_export_span(),
-            export_runs,
+            coverage,
             silence: None,
             input_index: None,
         };

@@ -74,7 +74,7 @@ mod tests {
 
     use sodalis_protocol::DetectionSettings;
 
-    use crate::recording::{MemberDirectory, RecordedFile, Recording, TimeRange};
+    use crate::recording::{MemberDirectory, RecordedFile, Recording, TimeOptions};
 
     const START_SECONDS: u32 = 1_800_000_000;
 
@@ -98,7 +98,7 @@ mod tests {
         let detection = DetectionSettings::default();
         let member = MemberDirectory::open_path(path, &detection).unwrap();
         let mut detector = member.create_detector(&detection).unwrap();
-        let range = TimeRange { from: None, until: None };
+        let range = TimeOptions { from: None, until: None, inactive_timeout: 60 };
         let recording = Recording::read_files(&[member], range, path).unwrap();
         let reports = (recording.list_active_epochs().into_iter())
             .filter_map(|epoch| recording.detect_epoch(0, epoch, &mut detector).unwrap());
@@ -161,7 +161,7 @@ mod tests {
             fs::write(directory.path().join(format!("edge-{index}.pcap")), bytes).unwrap();
         }
         let member = MemberDirectory::open_path(directory.path(), &DetectionSettings::default());
-        let range = TimeRange { from: None, until: None };
+        let range = TimeOptions { from: None, until: None, inactive_timeout: 60 };
         Recording::read_files(&[member.unwrap()], range, directory.path()).unwrap().files.remove(0)
     }
 
@@ -216,7 +216,7 @@ mod tests {
             }
         }
         let member = MemberDirectory::open_path(directory.path(), &DetectionSettings::default());
-        let range = TimeRange { from: None, until: None };
+        let range = TimeOptions { from: None, until: None, inactive_timeout: 60 };
         let recording = Recording::read_files(&[member.unwrap()], range, directory.path()).unwrap();
         // In the order of the names.
         let record_counts = Vec::from_iter(recording.files[0].iter().map(|file| file.record_count));

@@ -1,0 +1,93 @@
+//! The age and the duration that tell when a record's packets flowed.
+
+use sodalis_flow::{Decoder, ExporterSettings, FlowRecord, OmittedRecords};
+
+use crate::files::read_with_policy;
+use crate::support::*;
+
+fn get_times(record: &FlowRecord) -> (u32, Option<u32>) {
+    (record.age_millis, record.duration_millis)
+}
+
+#[test]
+fn age_does_not_depend_on_the_offset_of_the_exporters_clock() {
+    let ipfix = encode_ipfix(&encode_flow(&[
+        (152, 8, EXPORT_MILLIS - 17_000),
+        (153, 8, EXPORT_MILLIS - 15_000),
+    ]));
+    let fields = [&ADDRESSES[..], &[(22, 4, 83_000), (21, 4, 85_000)]].concat();
+    let sets = [encode_template(0, 256, &fields), encode_set(256, &encode_values(&fields))];
+    let netflow5 = encode_words(
+        &[
+            [5 << 16 | 1, 100_000, EXPORT_SECONDS, 0, 0, 0],
+            [0x0b00_0001, 0x0a00_0002, 0, 0, 5, 200],
+            [83_000, 85_000, 0, 0, 0, 0],
+        ]
+        .concat(),
+    );
+    for datagram in [ipfix, encode_netflow9(100_000, &sets.concat()), netflow5] {
+        for arrival_millis in [EXPORT_MILLIS - 3_600_000, EXPORT_MILLIS + 3_600_000] {
+            let (mut decoder, mut records) = (TestDecoder::create_for_member().0, Vec::new());
+            decoder
+                .decode_datagram(ROUTER.parse().unwrap(), arrival_millis, &datagram, &mut records)
+                .unwrap();
+            assert_eq!(get_times(&records[0]), (15_000, Some(2000)), "version {}", datagram[1]);
+        }
+    }
+}
+
+#[test]
+fn record_that_ends_in_1970_counts_at_its_export() {
+    let mut decoder = TestDecoder::create_for_member();
+    let records = decoder.decode_flow(&[(152, 8, 5000), (153, 8, 7000)]);
+    assert_eq!(get_times(&records[0]), (0, Some(2000)));
+    assert!(decoder.join_warnings().contains("implausible end time"));
+}
+
+#[test]
+fn record_without_times_covers_the_export_interval() {
+    for (setting, expected_millis) in [("", 60_000), ("export_interval = 5", 5000)] {
+        for packets in [1, 2_000_000] {
+            let policy = parse_policy(&[&format!("address = '0.0.0.0/0'\n{setting}")]);
+            let message = encode_ipfix(&encode_flow(&[(2, 4, packets)]));
+            let mut decoder = TestDecoder(Decoder::new(policy.clone()));
+            let from_file = read_with_policy("a.ipfix", &message, policy).unwrap()[0];
+            for record in [decoder.decode_record(&message), from_file] {
+                assert_eq!(get_times(&record), (0, Some(expected_millis)));
+            }
+            assert_eq!(decoder.join_warnings().contains("`export_interval`"), setting.is_empty());
+        }
+    }
+}
+
+#[test]
+fn end_time_alone_dates_a_single_packet() {
+    let records =
+        TestDecoder::create_for_member().decode_flow(&[(2, 4, 1), (153, 8, EXPORT_MILLIS - 300)]);
+    assert_eq!(get_times(&records[0]), (300, Some(0)));
+}
+
+#[test]
+fn export_interval_outside_its_range_is_refused() {
+    for seconds in [0, 60_000] {
+        let text = format!("address = '192.0.2.1'\nexport_interval = {seconds}");
+        let error = toml::from_str::<ExporterSettings>(&text).unwrap_err().to_string();
+        assert!(error.contains("expected 1 to 1800 seconds"), "{error}");
+    }
+}
+
+#[test]
+fn outbound_record_of_an_internal_interface_is_kept_apart() {
+    let policy =
+        parse_policy(&["address = '192.0.2.1'\nexternal_interfaces = [3]\nsampling_interval = 9"]);
+    let mut decoder = Decoder::new(policy.with_address_space(vec!["11.0.0.0/8".parse().unwrap()]));
+    let message = encode_ipfix(&encode_flow(&[(10, 4, 7), (153, 8, EXPORT_MILLIS - 300)]));
+    let (mut records, mut omitted) = (Vec::new(), OmittedRecords::default());
+    let source = ROUTER.parse().unwrap();
+    decoder
+        .decode_selected(source, EXPORT_MILLIS, &message, None, &mut records, &mut omitted)
+        .unwrap();
+    let [outbound] = omitted.outbound_records[..] else { panic!("{omitted:?}") };
+    assert_eq!((records.len(), omitted.totals.record_count), (0, 0));
+    assert_eq!((outbound.age_millis, outbound.sampling_interval.map(u32::from)), (300, Some(9)));
+}
