@@ -44,12 +44,12 @@ impl From<&Source> for Evidence {
 impl Evidence {
     pub const CSV_HEADER: &str = "min_members,min_packets,kinds,vectors,services";
 
-    /// Writes the columns of [`Self::CSV_HEADER`] and the end of the row. No field can contain a
-    /// comma or a quote, or start a spreadsheet formula.
-    pub fn finish_csv_row(&self, output: &mut impl Write) -> io::Result<()> {
+    /// Writes the columns of [`Self::CSV_HEADER`]. No field can contain a comma or a quote, or
+    /// start a spreadsheet formula.
+    pub fn write_csv_columns(&self, output: &mut impl Write) -> io::Result<()> {
         let (kinds, vectors, services) =
             (join_names(self.kinds), join_names(self.vectors), join_names(self.services));
-        write!(output, "{},{},{kinds},{vectors},{services}\r\n", self.min_members, self.min_packets)
+        write!(output, "{},{},{kinds},{vectors},{services}", self.min_members, self.min_packets)
     }
 
     #[must_use]

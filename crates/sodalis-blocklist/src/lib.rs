@@ -8,20 +8,22 @@ mod listing;
 mod name_servers;
 mod policy;
 mod protection;
+mod ranking;
 mod settings;
 mod snapshot;
+mod sorted;
 
 pub use allowlist::{
     ALLOWLIST_FILE, AllowlistEntry, AllowlistRequest, MAX_ALLOWLIST_LENGTH, migrate_allowlist,
     parse_prefix, read_allowlist, write_allowlist,
 };
 pub use evidence::{Action, Evidence};
-pub use formats::crowdsec::{Decision, DecisionFilter, DecisionLog, DecisionStream, Poll};
+pub use formats::crowdsec::{BouncerKind, Decision, DecisionFilter, DecisionLog, Delivery, Poll};
 pub use formats::misp::MispEvent;
 pub use formats::{Format, FormatContext, format_address_or_prefix};
 pub use listing::{Listing, Listings};
 pub use name_servers::{RootZoneError, parse_root_zone};
-pub use policy::OutputPolicy;
+pub use policy::{OutputPolicy, Selections};
 pub use protection::{
     PrefixSet, Protection, ProtectionReason, canonicalize_prefix, find_overlapping,
     list_protections,
@@ -30,3 +32,4 @@ pub use settings::{
     BlocklistSettings, OutputSettings, find_unreachable_min_members, list_member_bands,
 };
 pub use snapshot::{Blocklist, BlocklistEntry, BlocklistSummary};
+pub use sorted::{insert_sorted, join_sorted};

@@ -3,13 +3,12 @@
 //! Evidence is kept with the last epoch that stated it, and expires with that epoch. So a listing
 //! depends only on the unexpired results, and a restarted gateway computes the same one.
 
-use std::cmp::Reverse;
-
 use ipnet::IpNet;
 use jiff::Timestamp;
 use sodalis_protocol::Epoch;
 use sodalis_sketch::Source;
 
+use crate::ranking::retain_strongest;
 use crate::{BlocklistEntry, BlocklistSettings, Evidence};
 
 /// Bounds the memory at 256 MiB. It exceeds 60 epochs of 65,536 hosts that never recur.
@@ -80,7 +79,12 @@ impl Listings {
         if merged.len() > MAX_OBSERVATION_COUNT {
             // Merged evidence expires late, which never turns a reflector into a block.
             let mut listings = self.merge_unexpired(Epoch(0), settings.min_members).collect();
-            retain_strongest(&mut listings, MAX_OBSERVATION_COUNT / 2, |&listing| listing);
+            retain_strongest(
+                &mut listings,
+                MAX_OBSERVATION_COUNT / 2,
+                std::iter::empty(),
+                |&listing| listing,
+            );
             self.observations = listings;
         }
     }
@@ -128,25 +132,6 @@ impl Listings {
             }
         }
     }
-}
-
-/// Keeps the `max_count` items that rank highest by members, then recency, then packets, in
-/// ascending order of prefix. Returns the number removed.
-pub(crate) fn retain_strongest<T>(
-    items: &mut Vec<T>,
-    max_count: usize,
-    get_listing: impl Fn(&T) -> Listing,
-) -> usize {
-    let removed_count = items.len().saturating_sub(max_count);
-    if removed_count > 0 {
-        items.select_nth_unstable_by_key(max_count, |item| {
-            let Listing { prefix, last_epoch, evidence, .. } = get_listing(item);
-            (Reverse((evidence.min_members, last_epoch, evidence.min_packets)), prefix)
-        });
-        items.truncate(max_count);
-        items.sort_unstable_by_key(|item| get_listing(item).prefix);
-    }
-    removed_count
 }
 
 #[cfg(test)]

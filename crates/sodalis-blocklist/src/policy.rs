@@ -1,12 +1,20 @@
 //! The part of the blocklist that one output takes.
 
+use std::collections::VecDeque;
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 
+use ipnet::IpNet;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_sketch::{Flag, FlagSet, Kind, Service, Vector};
 
-use crate::listing::retain_strongest;
+use crate::ranking::retain_strongest;
 use crate::{Action, Blocklist, BlocklistEntry, Evidence};
+
+/// The limits of [`Selections`], which bound its memory at 72 MB.
+const MAX_SELECTION_COUNT: usize = 256;
+const MAX_SELECTED_PREFIX_COUNT: usize = 4_000_000;
 
 /// An entry must meet every condition. An empty list is no condition.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -40,6 +48,16 @@ impl OutputPolicy {
         blocklist: &Blocklist,
         candidates: &[BlocklistEntry],
     ) -> Blocklist {
+        self.select_after(blocklist, candidates, &[])
+    }
+
+    /// `current` has the prefixes of the previous selection.
+    fn select_after(
+        &self,
+        blocklist: &Blocklist,
+        candidates: &[BlocklistEntry],
+        current: &[IpNet],
+    ) -> Blocklist {
         let matches = candidates.iter().filter(|entry| self.matches_evidence(&entry.evidence));
         let (mut entries, mut summary) =
             (Vec::from_iter(matches.copied()), blocklist.summary.clone());
@@ -47,8 +65,56 @@ impl OutputPolicy {
         summary.enforce = self.enforce.unwrap_or(summary.enforce);
         summary.stale = summary.is_stale_for(self.min_members);
         summary.filtered_count += blocklist.entries.len() - entries.len();
-        summary.omitted_count += retain_strongest(&mut entries, max_count, |e| e.to_listing());
+        summary.omitted_count +=
+            retain_strongest(&mut entries, max_count, current.iter().copied(), |e| e.to_listing());
         summary.entry_count = entries.len();
         Blocklist { summary, entries }
+    }
+}
+
+/// The prefixes that each recently used policy with `max_entries` has selected, so that they win
+/// the ties of its next selection.
+#[derive(Default)]
+pub struct Selections(Mutex<VecDeque<Selection>>);
+
+struct Selection {
+    policy: OutputPolicy,
+    range: Option<IpNet>,
+    prefixes: Arc<[IpNet]>,
+}
+
+impl Selections {
+    /// Returns the entries of `blocklist` that overlap `range`, and that `policy` selects.
+    pub fn select_entries(
+        &self,
+        policy: &OutputPolicy,
+        range: Option<IpNet>,
+        blocklist: &Arc<Blocklist>,
+    ) -> Arc<Blocklist> {
+        let Blocklist { summary, entries } = &**blocklist;
+        let candidates = range.map_or(&entries[..], |range| blocklist.find_overlapping(range));
+        if policy.max_entries.is_none() {
+            let is_unchanged = range.is_none()
+                && policy.enforce.is_none_or(|enforce| enforce == summary.enforce)
+                && summary.is_stale_for(policy.min_members) == summary.stale
+                && entries.iter().all(|entry| policy.matches_evidence(&entry.evidence));
+            return match is_unchanged {
+                true => blocklist.clone(),
+                false => Arc::new(policy.select_entries(blocklist, candidates)),
+            };
+        }
+        let is_same = |other: &Selection| other.policy == *policy && other.range == range;
+        let current = self.0.lock().iter().find(|it| is_same(it)).map(|it| it.prefixes.clone());
+        let selected = policy.select_after(blocklist, candidates, &current.unwrap_or_default());
+        let prefixes = selected.list_prefixes().collect();
+        let (mut selections, mut prefix_count) = (self.0.lock(), 0);
+        selections.retain(|other| !is_same(other));
+        selections.push_front(Selection { policy: policy.clone(), range, prefixes });
+        selections.truncate(MAX_SELECTION_COUNT);
+        selections.retain(|selection| {
+            prefix_count += selection.prefixes.len();
+            prefix_count <= MAX_SELECTED_PREFIX_COUNT
+        });
+        Arc::new(selected)
     }
 }

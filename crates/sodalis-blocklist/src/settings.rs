@@ -13,7 +13,7 @@ use sodalis_sketch::{get_member_band, list_upper_bands};
 use crate::{Format, OutputPolicy, parse_root_zone};
 
 const MAX_EXPIRY_SECONDS: u64 = 86_400;
-const MAX_ENTRY_LIMIT: usize = 1_000_000;
+const MAX_ENTRY_LIMIT: usize = 2_000_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -7,8 +7,8 @@ use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
 
-use crate::listing::retain_strongest;
-use crate::{Action, BlocklistSettings, Evidence, Listing, PrefixSet};
+use crate::ranking::retain_strongest;
+use crate::{Action, BlocklistSettings, Evidence, Listing, PrefixSet, join_sorted};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BlocklistEntry {
@@ -25,6 +25,9 @@ pub struct BlocklistEntry {
     /// source's name. A reflector's responses are its own.
     pub spoofable: bool,
     pub reflector: bool,
+    /// When another field last changed, in Unix seconds.
+    #[serde(skip)]
+    pub modified_second: u32,
 }
 
 impl BlocklistEntry {
@@ -58,9 +61,18 @@ pub struct BlocklistSummary {
     pub omitted_count: usize,
     /// Entries that an output's policy does not select.
     pub filtered_count: usize,
+    /// When the entries or `omitted_count` last changed, in Unix seconds.
+    #[serde(skip)]
+    pub modified_second: Option<u32>,
 }
 
 impl BlocklistSummary {
+    /// Returns the sentence by which a format says that the list is incomplete, if it is.
+    pub(crate) fn describe_omissions(&self) -> Option<String> {
+        let count = self.omitted_count;
+        (count > 0).then(|| format!("{count} entries are omitted because of max_entries."))
+    }
+
     /// Returns whether the sources that meet `min_members` may be missing.
     pub fn is_stale_for(&self, min_members: u16) -> bool {
         self.stale || self.unreachable_min_members.contains(&min_members)
@@ -77,26 +89,18 @@ pub struct Blocklist {
 
 impl Blocklist {
     /// Drops the `listings` that overlap `protected`, the hosts of a prefix that remains, and then
-    /// the weakest beyond `max_entries`. The summary's `epoch` and `stale` are left to the caller.
+    /// the weakest beyond `max_entries`, among which the `current` prefixes win ties. The summary's
+    /// `epoch` and `stale` are left to the caller.
     pub fn from_listings(
         listings: impl Iterator<Item = Listing>,
+        current: impl ExactSizeIterator<Item = IpNet>,
         protected: &PrefixSet,
         settings: &BlocklistSettings,
         get_close_time: impl Fn(Epoch) -> Timestamp,
     ) -> Self {
         let mut summary = BlocklistSummary { enforce: settings.enforce, ..Default::default() };
-        let mut selected: Vec<Listing> = Vec::new();
-        for listing in listings {
-            if protected.overlaps_prefix(listing.prefix) {
-                summary.protected_count += 1;
-            } else if selected.last().is_none_or(|last| !last.prefix.contains(&listing.prefix)) {
-                selected.push(listing);
-            }
-        }
-        summary.omitted_count = retain_strongest(&mut selected, settings.max_entries, |&l| l);
-        summary.entry_count = selected.len();
         let lifetime = SignedDuration::from_secs(settings.expiry_seconds as i64);
-        let create_entry = |&Listing { prefix, first_epoch, last_epoch, evidence }: &Listing| {
+        let create_entry = |Listing { prefix, first_epoch, last_epoch, evidence }| {
             let action = evidence.get_action();
             BlocklistEntry {
                 prefix,
@@ -108,9 +112,51 @@ impl Blocklist {
                 evidence,
                 spoofable: action != Action::RateLimit,
                 reflector: action == Action::RateLimit,
+                modified_second: 0,
             }
         };
-        Self { summary, entries: selected.iter().map(create_entry).collect() }
+        let mut entries: Vec<BlocklistEntry> =
+            Vec::with_capacity(listings.size_hint().1.unwrap_or(0));
+        for listing in listings {
+            if protected.overlaps_prefix(listing.prefix) {
+                summary.protected_count += 1;
+            } else if entries.last().is_none_or(|last| !last.prefix.contains(&listing.prefix)) {
+                entries.push(create_entry(listing));
+            }
+        }
+        summary.omitted_count =
+            retain_strongest(&mut entries, settings.max_entries, current, |entry| {
+                entry.to_listing()
+            });
+        summary.entry_count = entries.len();
+        Self { summary, entries }
+    }
+
+    /// Sets each `modified_second` by a comparison with the `previous` version. Every modification
+    /// gets a later value than the one before, also within one second.
+    pub fn date_modifications(&mut self, previous: &Self, now: Timestamp) {
+        let previous_second = previous.summary.modified_second;
+        let second = (now.as_second() as u32).max(previous_second.map_or(0, |second| second + 1));
+        let mut is_modified = self.summary.omitted_count != previous.summary.omitted_count;
+        for pair in
+            join_sorted(&previous.entries, &mut self.entries, |old| old.prefix, |new| new.prefix)
+        {
+            match pair {
+                (Some(old), Some(new))
+                    if *old
+                        == (BlocklistEntry { modified_second: old.modified_second, ..*new }) =>
+                {
+                    new.modified_second = old.modified_second;
+                }
+                (_, Some(new)) => (new.modified_second, is_modified) = (second, true),
+                (_, None) => is_modified = true,
+            }
+        }
+        self.summary.modified_second = previous_second.filter(|_| !is_modified).or(Some(second));
+    }
+
+    pub fn list_prefixes(&self) -> impl ExactSizeIterator<Item = IpNet> {
+        self.entries.iter().map(|entry| entry.prefix)
     }
 
     /// Returns whether the list is empty for lack of results, and not because nothing is listed.

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use jiff::SignedDuration;
+use jiff::{SignedDuration, Timestamp};
 use serde::Serialize;
 use sodalis_protocol::Digest;
 use uuid::Uuid;
 
 use super::{FormatContext, format_address_or_prefix};
-use crate::{Action, Blocklist, BlocklistEntry};
+use crate::{Action, Blocklist, BlocklistEntry, BlocklistSummary};
 
 /// An event without its attributes. Its `uuid` depends only on the member, so MISP updates it.
 #[derive(Serialize)]
@@ -58,8 +58,8 @@ struct Attribute {
     to_ids: bool,
     comment: String,
     timestamp: String,
-    first_seen: jiff::Timestamp,
-    last_seen: jiff::Timestamp,
+    first_seen: Timestamp,
+    last_seen: Timestamp,
 }
 
 /// MISP accepts only the versions of RFC 4122, so the hash is marked as version 4.
@@ -69,15 +69,23 @@ fn derive_uuid(value: &impl Serialize) -> Uuid {
 }
 
 impl MispEvent {
-    pub fn new(FormatContext { member, now, .. }: FormatContext) -> Self {
+    /// MISP imports an event or attribute again, and alerts its users, if its `timestamp` is later.
+    pub fn new(
+        summary: &BlocklistSummary,
+        FormatContext { member, now, .. }: FormatContext,
+    ) -> Self {
         const ONGOING: &str = "1";
         const LOW_THREAT: &str = "3";
+        let modified =
+            summary.modified_second.and_then(|second| Timestamp::from_second(second.into()).ok());
+        let modified = modified.unwrap_or(now);
+        let omissions = summary.describe_omissions().map(|text| format!(". {text}"));
         Self {
             uuid: derive_uuid(member),
-            info: format!("Sodalis blocklist of {member}"),
-            date: now.strftime("%F").to_string(),
-            timestamp: now.as_second().to_string(),
-            publish_timestamp: now.as_second().to_string(),
+            info: format!("Sodalis blocklist of {member}{}", omissions.unwrap_or_default()),
+            date: modified.strftime("%F").to_string(),
+            timestamp: modified.as_second().to_string(),
+            publish_timestamp: modified.as_second().to_string(),
             published: true,
             analysis: ONGOING,
             threat_level_id: LOW_THREAT,
@@ -87,8 +95,8 @@ impl MispEvent {
     }
 
     /// Returns the name of the event's file in a feed.
-    pub fn format_file_name(&self) -> String {
-        format!("{}.json", self.uuid)
+    pub fn format_file_name(context: FormatContext) -> String {
+        format!("{}.json", derive_uuid(context.member))
     }
 
     /// Returns the feed's `manifest.json`.
@@ -115,7 +123,7 @@ impl MispEvent {
                 entry.action.get_name(),
                 entry.expires
             ),
-            timestamp: self.timestamp.clone(),
+            timestamp: entry.modified_second.to_string(),
             first_seen: entry.since,
             last_seen: entry.expires - lifetime,
         };

@@ -151,9 +151,10 @@ impl Format {
             }
             Self::Json => write_json(output, blocklist),
             Self::Csv => write_csv(output, blocklist),
-            Self::Misp => {
-                write_json(output, &MispEvent::new(context).add_entries(blocklist, context))
-            }
+            Self::Misp => write_json(
+                output,
+                &MispEvent::new(&blocklist.summary, context).add_entries(blocklist, context),
+            ),
             Self::Nftables => nftables::write_script(output, blocklist, context),
             Self::Bird => bird::write_blackhole_routes(output, blocklist),
             Self::Flowspec => bird::write_flowspec_routes(output, blocklist, context.settings),
@@ -161,10 +162,13 @@ impl Format {
     }
 
     /// Returns the contents of a file output. A `text` file of a dry run has only the header.
+    /// Unlike an HTTP response, a `text` file needs a comment to say that entries are omitted.
     pub fn render_file(self, blocklist: &Blocklist, context: FormatContext) -> Vec<u8> {
         let mut contents = Vec::new();
         let written = match self {
             Self::Text if !blocklist.summary.enforce => write_header(&mut contents, blocklist),
+            Self::Text => write_omissions(&mut contents, blocklist)
+                .and_then(|()| self.write_blocklist(&mut contents, blocklist, context)),
             _ => self.write_blocklist(&mut contents, blocklist, context),
         };
         written.expect("a Vec accepts any number of bytes");
@@ -186,11 +190,16 @@ fn write_json(output: &mut impl Write, value: &impl Serialize) -> io::Result<()>
 }
 
 fn write_csv(output: &mut impl Write, blocklist: &Blocklist) -> io::Result<()> {
-    write!(output, "prefix,action,enforce,since,expires,{}\r\n", Evidence::CSV_HEADER)?;
+    write!(
+        output,
+        "prefix,action,enforce,since,expires,{},omitted_count\r\n",
+        Evidence::CSV_HEADER
+    )?;
     let enforce = blocklist.summary.enforce;
     for BlocklistEntry { prefix, action, since, expires, evidence, .. } in &blocklist.entries {
         write!(output, "{prefix},{},{enforce},{since},{expires},", action.get_name())?;
-        evidence.finish_csv_row(output)?;
+        evidence.write_csv_columns(output)?;
+        write!(output, ",{}\r\n", blocklist.summary.omitted_count)?;
     }
     Ok(())
 }
@@ -204,7 +213,11 @@ fn write_header(output: &mut impl Write, blocklist: &Blocklist) -> io::Result<()
     if !blocklist.summary.enforce {
         writeln!(output, "# Dry run: nothing is dropped until blocklist.enforce is true.")?;
     }
-    Ok(())
+    write_omissions(output, blocklist)
+}
+
+fn write_omissions(output: &mut impl Write, blocklist: &Blocklist) -> io::Result<()> {
+    blocklist.summary.describe_omissions().map_or(Ok(()), |text| writeln!(output, "# {text}"))
 }
 
 /// Returns `prefix`, without its length if it is one address.

@@ -12,7 +12,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use sodalis_blocklist::{
     Action, AllowlistEntry, AllowlistRequest, Blocklist, BlocklistEntry, BlocklistSettings,
-    FormatContext, Listings, PrefixSet, Protection, canonicalize_prefix,
+    FormatContext, Listings, OutputPolicy, PrefixSet, Protection, Selections, canonicalize_prefix,
     find_unreachable_min_members, list_protections,
 };
 use sodalis_collector::intake::Intake;
@@ -40,6 +40,7 @@ pub struct BlocklistService {
     pub(super) intake: Intake,
     member: MemberSettings,
     pub settings: BlocklistSettings,
+    pub selections: Arc<Selections>,
     root_zone: Vec<IpNet>,
     allowlist: Allowlist,
     expiry_checked: Notify,
@@ -62,6 +63,8 @@ pub struct BlocklistService {
 #[derive(Default)]
 struct State {
     listings: Listings,
+    /// The entries before the start, which win the ties of the next list.
+    restored_prefixes: Option<Vec<IpNet>>,
     newest_epoch: Option<Epoch>,
     newest_published_epoch: Option<Epoch>,
     /// Of `newest_published_epoch`.
@@ -98,6 +101,7 @@ impl BlocklistService {
                 settings.outputs.iter().map(Into::into).collect(),
             ),
             allowlist,
+            selections: Arc::default(),
             state: Arc::default(),
             current: watch::Sender::new(None),
             load_deadline: Instant::now() + Duration::from_secs(settings.expiry_seconds),
@@ -140,6 +144,15 @@ impl BlocklistService {
 
     pub async fn wait_for_blocklist(&self) -> Arc<Blocklist> {
         self.follow_versions().wait_for_next().await
+    }
+
+    /// Returns the part of `blocklist` that `policy` selects.
+    pub fn select_entries(
+        &self,
+        policy: &OutputPolicy,
+        blocklist: &Arc<Blocklist>,
+    ) -> Arc<Blocklist> {
+        self.selections.select_entries(policy, None, blocklist)
     }
 
     pub fn get_format_context(&self) -> FormatContext<'_> {
@@ -188,7 +201,9 @@ impl BlocklistService {
 
     /// Takes the entries before the start.
     pub async fn restore_first_epochs(&self, entries: &[BlocklistEntry]) {
-        self.restore_into(&mut self.lock_state().await.listings, entries);
+        let mut state = self.lock_state().await;
+        self.restore_into(&mut state.listings, entries);
+        state.restored_prefixes = Some(entries.iter().map(|entry| entry.prefix).collect());
     }
 
     /// Gives `listings` the `first_epoch` of those earlier `entries` that they continue.
@@ -208,21 +223,26 @@ impl BlocklistService {
     }
 
     /// Returns the list that `listings` give under the current policy, just after the result of
-    /// `epoch`. It is for past epochs, and leaves the current list alone.
+    /// `epoch`. It is for past epochs, and leaves the current list alone. `previous` has the
+    /// prefixes of the list before it.
     pub async fn derive_past_list(
         &self,
         listings: Listings,
         epoch: Epoch,
+        previous: Vec<IpNet>,
     ) -> (Listings, Blocklist) {
         let protected = self.compute_protected_set(&self.list_allowlist());
         let (consortium, settings) = (self.gateway.get_consortium(), self.settings.clone());
         let window_start = self.get_window_start(epoch);
         let build = move || {
             let unexpired = listings.list_unexpired(window_start, settings.min_members);
-            let mut blocklist =
-                Blocklist::from_listings(unexpired, &protected, &settings, |epoch| {
-                    convert_to_timestamp(consortium.get_close_millis(epoch))
-                });
+            let mut blocklist = Blocklist::from_listings(
+                unexpired,
+                previous.into_iter(),
+                &protected,
+                &settings,
+                |epoch| convert_to_timestamp(consortium.get_close_millis(epoch)),
+            );
             blocklist.summary.epoch = Some(epoch);
             (listings, blocklist)
         };
@@ -322,7 +342,8 @@ impl BlocklistService {
         state.configuration_version = self.gateway.get_consortium().get_latest().version;
         let protected = self.compute_protected_set(&allowlist);
         let (consortium, now) = (self.gateway.get_consortium(), self.gateway.get_time());
-        let settings = self.settings.clone();
+        let (settings, previous) =
+            (self.settings.clone(), self.get_blocklist().unwrap_or_default());
         let build = move || {
             let get_time_after = |epoch, millis: u64| {
                 convert_to_timestamp(consortium.get_close_millis(epoch).saturating_add(millis))
@@ -331,12 +352,20 @@ impl BlocklistService {
                 (now.as_millisecond() as u64, settings.expiry_seconds * 1000);
             let first_unexpired_epoch =
                 consortium.get_epoch_at(now_millis.saturating_sub(expiry_millis));
+            let current = state
+                .restored_prefixes
+                .take()
+                .unwrap_or_else(|| previous.list_prefixes().collect());
             let listings =
                 state.listings.list_unexpired(first_unexpired_epoch, settings.min_members);
-            let mut blocklist =
-                Blocklist::from_listings(listings, &protected, &settings, |epoch| {
-                    get_time_after(epoch, 0)
-                });
+            let mut blocklist = Blocklist::from_listings(
+                listings,
+                current.into_iter(),
+                &protected,
+                &settings,
+                |epoch| get_time_after(epoch, 0),
+            );
+            blocklist.date_modifications(&previous, now);
             let epoch = state.newest_published_epoch;
             let overdue_time =
                 epoch.map(|epoch| get_time_after(epoch + 1, MAX_RESULT_DELAY_MILLIS));

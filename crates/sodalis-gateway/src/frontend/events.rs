@@ -214,6 +214,7 @@ impl Frontend {
         let mut cursor =
             EntryCursor::new(self.gateway.get_ledger(), service.get_window_start(epochs.start));
         let mut listings = Listings::default();
+        let mut prefixes = Vec::from_iter(announced.iter().map(|entry| entry.prefix));
         while !epochs.is_empty()
             && cursor.get_next_epoch() < epochs.end
             && let entry = cursor.wait_for_next().await
@@ -236,7 +237,8 @@ impl Frontend {
             }
             service.restore_into(&mut listings, &announced);
             let blocklist;
-            (listings, blocklist) = service.derive_past_list(listings, epoch).await;
+            (listings, blocklist) = service.derive_past_list(listings, epoch, prefixes).await;
+            prefixes = blocklist.list_prefixes().collect();
             let close = (epoch, convert_to_timestamp(consortium.get_close_millis(epoch)));
             let (log, gateway) = (self.events.log.clone(), self.gateway.clone());
             let blocklist = Arc::new(blocklist);

@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
@@ -13,10 +14,13 @@ use serde::{Deserialize, Serialize};
 use sodalis_blocklist::{
     AllowlistEntry, AllowlistRequest, Blocklist, Format, MispEvent, parse_prefix,
 };
+use sodalis_protocol::Digest;
+use tokio::sync::Mutex;
 
 use super::Api;
-use super::budget::SharedValues;
+use super::budget::{Charged, SharedValues};
 use super::error::{ApiError, ApiResult};
+use super::response_cache::ResponseCache;
 use super::search::{Filter, FilteredQuery, PageQuery};
 use crate::Frontend;
 use crate::blocklist::AllowlistError;
@@ -26,10 +30,33 @@ pub const LOAD_TIMEOUT: Duration = Duration::from_secs(4);
 
 const LOADING_MESSAGE: &str = "the gateway is still reading its ledger, or catching up";
 
-pub type SharedRenderings = SharedValues<RenderingKey, Bytes>;
+/// The header with the number of entries that exceed `max_entries`.
+pub const OMITTED_HEADER: &str = "sodalis-omitted";
 
-#[derive(PartialEq)]
-pub struct RenderingKey {
+#[derive(Default)]
+pub struct SharedRenderings {
+    /// Those that a response or `recent` holds.
+    in_use: SharedValues<RenderingKey, Rendering>,
+    /// Its lock admits one rendering at a time, so that concurrent requests share the work.
+    recent: Arc<Mutex<ResponseCache<RenderingKey, Arc<Charged<Rendering>>>>>,
+}
+
+struct Rendering {
+    bytes: Vec<u8>,
+    entity_tag: String,
+    omitted_count: usize,
+}
+
+struct RenderingOwner(Arc<Charged<Rendering>>);
+
+impl AsRef<[u8]> for RenderingOwner {
+    fn as_ref(&self) -> &[u8] {
+        &self.0.value.bytes
+    }
+}
+
+#[derive(Clone, PartialEq)]
+struct RenderingKey {
     blocklist: BlocklistIdentity,
     filter: Filter,
     format: Format,
@@ -37,6 +64,7 @@ pub struct RenderingKey {
     second: Option<i64>,
 }
 
+#[derive(Clone)]
 struct BlocklistIdentity(Weak<Blocklist>);
 
 impl PartialEq for BlocklistIdentity {
@@ -94,23 +122,17 @@ impl Api {
 
     async fn render_blocklist(&self, filter: Filter, format: Format) -> ApiResult<Response> {
         let blocklist = self.load_known_blocklist().await?;
-        let context = self.frontend.blocklist.get_format_context();
+        let second = self.frontend.gateway.get_time().as_second();
         let key = RenderingKey {
             blocklist: BlocklistIdentity(Arc::downgrade(&blocklist)),
             filter: filter.clone(),
             format,
-            second: matches!(format, Format::Nftables | Format::Misp)
-                .then(|| context.now.as_second()),
+            second: (format == Format::Nftables).then_some(second),
         };
-        let rendering = self.renderings.find_or_create(key, || {
-            let candidates = filter.select_range(&blocklist.entries, |entry| entry.prefix);
-            let (selected, mut bytes) =
-                (filter.policy.select_entries(&blocklist, candidates), Vec::new());
-            format
-                .write_blocklist(&mut bytes, &selected, context)
-                .map_err(ApiError::from_unavailability)?;
-            self.budget.charge_bytes(bytes)
-        })?;
+        let rendering = match self.renderings.in_use.find_value(&key) {
+            Some(rendering) => rendering,
+            None => self.create_rendering(key, blocklist.clone()).await?,
+        };
         let is_enforced = filter.policy.enforce.unwrap_or(blocklist.summary.enforce);
         let headers = [
             ("content-type", format.get_content_type().to_owned()),
@@ -119,8 +141,43 @@ impl Api {
                 blocklist.summary.is_stale_for(filter.policy.min_members).to_string(),
             ),
             ("sodalis-enforce", is_enforced.to_string()),
+            (OMITTED_HEADER, rendering.value.omitted_count.to_string()),
+            ("etag", rendering.value.entity_tag.clone()),
         ];
-        Ok((headers, rendering.into_body()).into_response())
+        Ok((headers, Body::from(Bytes::from_owner(RenderingOwner(rendering)))).into_response())
+    }
+
+    async fn create_rendering(
+        &self,
+        key: RenderingKey,
+        blocklist: Arc<Blocklist>,
+    ) -> ApiResult<Arc<Charged<Rendering>>> {
+        let (api, mut recent) = (self.clone(), self.renderings.recent.clone().lock_owned().await);
+        let render = move || {
+            let service = &api.frontend.blocklist;
+            let context = service.get_format_context();
+            recent.retain_keys(|other| {
+                other.blocklist == key.blocklist
+                    && other.second.is_none_or(|second| second == context.now.as_second())
+            });
+            api.renderings.in_use.find_or_create(key.clone(), || {
+                let Filter { policy, range } = &key.filter;
+                let (selected, mut bytes) =
+                    (service.selections.select_entries(policy, *range, &blocklist), Vec::new());
+                key.format
+                    .write_blocklist(&mut bytes, &selected, context)
+                    .map_err(ApiError::from_unavailability)?;
+                let entity_tag =
+                    format!("\"{}\"", Digest::hash_bytes("sodalis entity tag v1", &bytes));
+                let (byte_count, omitted_count) = (bytes.len(), selected.summary.omitted_count);
+                let rendering = api
+                    .budget
+                    .charge_value(Rendering { bytes, entity_tag, omitted_count }, byte_count)?;
+                recent.add_response(key, rendering.clone(), byte_count);
+                Ok(rendering)
+            })
+        };
+        self.frontend.gateway.host.run_blocking(render).await
     }
 }
 
@@ -151,10 +208,13 @@ pub async fn get_misp_file(
     State(api): State<Api>,
     Path(file_name): Path<String>,
 ) -> ApiResult<Response> {
-    let event = MispEvent::new(api.frontend.blocklist.get_format_context());
     if file_name == "manifest.json" {
-        Ok(Json(event.into_manifest()).into_response())
-    } else if file_name == event.format_file_name() {
+        let blocklist = api.load_known_blocklist().await?;
+        let event = MispEvent::new(&blocklist.summary, api.frontend.blocklist.get_format_context());
+        let entity_tag = format!("\"{}\"", Digest::hash_value("sodalis entity tag v1", &event));
+        Ok(([("etag", entity_tag)], Json(event.into_manifest())).into_response())
+    } else if file_name == MispEvent::format_file_name(api.frontend.blocklist.get_format_context())
+    {
         api.render_blocklist(Filter::default(), Format::Misp).await
     } else {
         Err(ApiError::from_missing_resource(format!("the MISP feed has no file {file_name:?}")))

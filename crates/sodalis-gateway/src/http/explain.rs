@@ -218,7 +218,7 @@ async fn describe_policy(frontend: &Frontend, host: IpNet) -> AppliedPolicy {
     let entries = blocklist.as_ref().map_or(&[][..], |blocklist| blocklist.find_overlapping(host));
     let is_enforcing = |output: &&OutputSettings| {
         (blocklist.as_ref().zip(output.resolve_policy().ok())).is_some_and(|(blocklist, policy)| {
-            let selected = policy.select_entries(blocklist, &blocklist.entries);
+            let selected = service.select_entries(&policy, blocklist);
             selected.summary.enforce && !selected.find_overlapping(host).is_empty()
         })
     };

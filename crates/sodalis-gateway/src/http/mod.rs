@@ -13,6 +13,8 @@ mod epochs;
 mod error;
 mod events;
 mod explain;
+mod preconditions;
+mod response_cache;
 mod search;
 mod sources;
 mod status;
@@ -24,7 +26,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::FromRef;
 use axum::http::header;
-use axum::middleware::{from_fn_with_state, map_response, map_response_with_state};
+use axum::middleware::{from_fn, from_fn_with_state, map_response, map_response_with_state};
 use axum::response::Response;
 use axum::routing::{delete, get};
 use sodalis_net::http::accept_connections;
@@ -109,6 +111,7 @@ pub async fn serve_api(
         .route("/v1/blocklist", get(blocklist::get_blocklist))
         .route("/v1/misp/{file_name}", get(blocklist::get_misp_file))
         .route("/v1/decisions/stream", get(bouncers::stream_decisions))
+        .route_layer(from_fn(preconditions::check_preconditions))
         .with_state(api)
         .merge(monitoring)
         .route_layer(from_fn_with_state(tokens.map(Arc::new), access::check_access))

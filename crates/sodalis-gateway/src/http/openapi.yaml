@@ -204,6 +204,8 @@ paths:
         "200":
           description: The blocklist.
           headers:
+            ETag: { description: For `If-None-Match` and `If-Match`., schema: { type: string } }
+            Sodalis-Omitted: { description: The entries beyond `max_entries`., schema: { type: integer } }
             Sodalis-Enforce: { description: False in a dry run., schema: { type: boolean } }
             Sodalis-Stale:
               description: Whether the newest epoch is failed, withheld or overdue, or has too few contributors for `min_members`.
@@ -218,6 +220,7 @@ paths:
                   - required: [entries]
                     properties:
                       entries: { type: array, items: { $ref: "#/components/schemas/BlocklistEntry" } }
+        "304": { description: The contents have the entity tag in `If-None-Match`. }
         "503":
           description: The list is unknown, not empty. Keep the previous one.
           content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
@@ -285,7 +288,7 @@ paths:
         - $ref: "#/components/parameters/decisionFilter"
       responses:
         "200":
-          description: The changes since 30 s before the last request with this address and `User-Agent`.
+          description: The changes since the last request on this connection, or else since 30 s before the last request with this address and `User-Agent`.
           content:
             application/json:
               schema:

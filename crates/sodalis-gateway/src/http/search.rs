@@ -24,7 +24,7 @@ pub struct FilteredQuery<T>(pub Filter, pub T);
 
 #[derive(Clone, Default, PartialEq)]
 pub struct Filter {
-    range: Option<IpNet>,
+    pub range: Option<IpNet>,
     pub policy: OutputPolicy,
 }
 

@@ -80,7 +80,8 @@ pub async fn export_sources(
             }
             let hosts = Vec::from_iter(source.hosts.iter().map(ToString::to_string)).join(" ");
             write!(chunk, "{epoch},{},{hosts},", source.prefix)?;
-            evidence.finish_csv_row(chunk)
+            evidence.write_csv_columns(chunk)?;
+            write!(chunk, "\r\n")
         };
         Ok(body.send_items(0..sources.len(), write_row).await?)
     }))

@@ -23,7 +23,10 @@ fn record_hosts(log: &EventLog, range: std::ops::Range<u8>, seconds: i64) -> Eve
         evidence: Evidence::default(),
     });
     let (protected, settings) = (PrefixSet::default(), BlocklistSettings::default());
-    let blocklist = Blocklist::from_listings(listings, &protected, &settings, |_| get_time(0));
+    let blocklist =
+        Blocklist::from_listings(listings, std::iter::empty(), &protected, &settings, |_| {
+            get_time(0)
+        });
     log.record_blocklist(&blocklist, Epoch(2), get_time(seconds)).unwrap()
 }
 

@@ -118,7 +118,7 @@ fn size_limit_keeps_the_sources_with_the_most_members() {
     let strong = Source { min_members: 10, ..create_scanner("11.0.9.1") };
     gateway.publish_sources(vec![create_scanner("11.0.0.1"), strong]);
     gateway.publish_sources(vec![create_scanner("11.0.1.1")]);
-    assert_eq!(gateway.list_blocked(), ["11.0.1.1/32", "11.0.9.1/32"]);
+    assert_eq!(gateway.list_blocked(), ["11.0.0.1/32", "11.0.9.1/32"]);
     assert_eq!(gateway.fetch_json("/v1/blocklist")["omitted_count"], 1);
 }
 
@@ -128,7 +128,8 @@ fn protected_sources_do_not_count_towards_the_size_limit() {
     gateway.run_command("allowlist add 11.0.9.1 --reason customer").unwrap();
     let protected =
         ["8.8.8.8", "11.0.9.1"].map(|host| Source { min_members: 10, ..create_scanner(host) });
-    let others = ["11.0.0.1", "11.0.1.1", "11.0.2.1"].map(create_scanner);
+    let others = [("11.0.0.1", 100_000), ("11.0.1.1", 10_000), ("11.0.2.1", 1000)]
+        .map(|(host, min_packets)| Source { min_packets, ..create_scanner(host) });
     gateway.publish_sources([&protected[..], &others].concat());
     assert_eq!(gateway.list_blocked(), ["11.0.0.1/32", "11.0.1.1/32"]);
     assert_eq!(gateway.fetch_json("/v1/blocklist")["omitted_count"], 1);

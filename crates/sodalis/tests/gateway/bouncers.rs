@@ -221,21 +221,11 @@ fn extensions_of_a_long_list_are_spread_over_the_polls() {
     assert!(deleted_counts.iter().all(|&count| count < 1000), "{deleted_counts:?}");
 }
 
-/// Known issue: the firewall bouncer extends a ban only after it has committed a deletion.
+/// A documented limit: in `nftables` mode, the bouncer's sets cannot hold a range.
 #[test]
-#[should_panic(expected = "listed sources are unblocked")]
-fn extension_of_a_long_list_unblocks_no_source() {
-    assert_eq!(extend_long_list().iter().sum::<usize>(), 0, "listed sources are unblocked");
-}
-
-/// Known issue: in `nftables` mode, the bouncer's sets cannot hold a range.
-#[test]
-#[should_panic(expected = "only the first address is banned")]
-fn firewall_bouncer_bans_a_whole_range() {
+fn firewall_bouncer_bans_only_the_first_address_of_a_range() {
     let programs = find_program("crowdsec-firewall-bouncer").and(find_program("nft"));
-    let Some(namespace) = programs.and_then(|_| Namespace::create_isolated()) else {
-        panic!("skipped, and assumed: only the first address is banned");
-    };
+    let Some(namespace) = programs.and_then(|_| Namespace::create_isolated()) else { return };
     let mut ruleset = String::new();
     namespace.run_inside(|| {
         let gateway =
@@ -247,8 +237,107 @@ fn firewall_bouncer_bans_a_whole_range() {
                 .filter(|text| text.contains("11.0.1.0"))
         });
     });
-    assert!(
-        ruleset.contains("11.0.1.0/24") || ruleset.contains("11.0.1.1 "),
-        "only the first address is banned"
-    );
+    assert!(!ruleset.contains("11.0.1.0/24") && !ruleset.contains("11.0.1.1 "), "{ruleset}");
+}
+
+const CUSTOM_BOUNCER: &str = "crowdsec-custom-bouncer/v0.0.15";
+
+/// Polls on the connection of `agent`, and returns the values of the deletions and of the bans.
+fn poll_changes(gateway: &TestGateway, agent: &ureq::Agent, user_agent: &str) -> Value {
+    let request = agent.get(format!("{}/v1/decisions/stream", gateway.url));
+    let request = request.header("X-Api-Key", &gateway.token).header("User-Agent", user_agent);
+    let stream: Value = request.call().unwrap().body_mut().read_json().unwrap();
+    json!(["deleted", "new"].map(|name| list_values(&stream[name])))
+}
+
+/// The bouncer's script appends a rule for each ban, and removes one for each deletion.
+#[test]
+fn custom_bouncer_has_one_rule_during_a_ban_and_none_after_it() {
+    for keeps_connection in [true, false] {
+        let gateway = TestGateway::start_gateway(&ENFORCED.replace("300", "70"));
+        let (mut agent, mut rule_count) = (create_agent(), 0_usize);
+        for index in 0..20 {
+            gateway.publish_sources(create_scanners(u32::from(index < 8)));
+            if !keeps_connection {
+                agent = create_agent();
+            }
+            let changes = poll_changes(&gateway, &agent, CUSTOM_BOUNCER);
+            let [deleted_count, new_count] = [0, 1].map(|i| changes[i].as_array().unwrap().len());
+            rule_count = rule_count.saturating_sub(deleted_count) + new_count;
+            assert_eq!(rule_count, gateway.list_blocked().len(), "index={index}");
+        }
+    }
+}
+
+#[test]
+fn custom_bouncer_gets_a_deletion_long_after_the_expiry() {
+    let (gateway, agent) = (TestGateway::start_gateway(ENFORCED), create_agent());
+    gateway.publish_sources(create_scanners(1));
+    assert_eq!(poll_changes(&gateway, &agent, CUSTOM_BOUNCER)[1], json!(["11.0.0.1"]));
+    for _ in 0..3 {
+        gateway.append_failed_epochs(30);
+        gateway.publish_sources(Vec::new());
+        poll_changes(&gateway, &create_agent(), "other");
+    }
+    assert_eq!(poll_changes(&gateway, &agent, CUSTOM_BOUNCER), json!([["11.0.0.1"], []]));
+}
+
+#[test]
+fn bouncers_with_one_address_and_name_each_get_a_ban_once() {
+    let (gateway, agents) =
+        (TestGateway::start_gateway(ENFORCED), [(); 2].map(|()| create_agent()));
+    for (count, host) in [(1, "11.0.0.1"), (2, "11.0.1.1")] {
+        gateway.publish_sources(create_scanners(count));
+        for expected in [json!([[], [host]]), json!([[], []])] {
+            agents.iter().for_each(|it| assert_eq!(poll_changes(&gateway, it, "name"), expected));
+        }
+    }
+}
+
+#[test]
+fn request_without_a_response_body_consumes_no_change() {
+    let (gateway, agent) = (TestGateway::start_gateway(ENFORCED), create_agent());
+    gateway.publish_sources(Vec::new());
+    poll_changes(&gateway, &agent, "first");
+    gateway.publish_sources(create_scanners(1));
+    poll_changes(&gateway, &agent, "second");
+    (0..4).for_each(|_| _ = gateway.publish_sources(Vec::new()));
+    let url = format!("{}/v1/decisions/stream", gateway.url);
+    for (request, expected) in
+        [(agent.head(&url), 200), (agent.get(&url).header("If-None-Match", "*"), 304)]
+    {
+        let request = request.header("X-Api-Key", &gateway.token).header("User-Agent", "first");
+        assert_eq!(request.call().unwrap().status(), expected);
+    }
+    assert_eq!(poll_changes(&gateway, &agent, "first"), json!([[], ["11.0.0.1"]]));
+}
+
+#[test]
+fn dry_run_withdraws_the_bans_while_the_groups_are_unreachable() {
+    let gateway = TestGateway::start_gateway(ENFORCED);
+    gateway.publish_sources(create_scanners(1));
+    gateway.fetch_json("/v1/decisions/stream?startup=true");
+    let gateway = gateway.restart_after_change("", Groups::Silent, |directory| {
+        std::fs::remove_dir_all(directory.join("ledger")).unwrap();
+    });
+    assert_eq!(gateway.fetch_text("/v1/decisions?ip=11.0.0.1"), "null");
+    assert_eq!(poll_changes(&gateway, &create_agent(), "name"), json!([["11.0.0.1"], []]));
+}
+
+#[test]
+fn query_parameters_have_the_syntax_of_the_local_api() {
+    let gateway = TestGateway::start_gateway(ENFORCED);
+    gateway.publish_sources(create_scanners(1));
+    for query in ["range=11.0.0.0/16&contains=0", "ip=11.0.0.1&contains=True", "scope=ip&scopes=ip"]
+    {
+        let decisions = gateway.fetch_json(&format!("/v1/decisions?{query}"));
+        assert_eq!(list_values(&decisions), ["11.0.0.1"], "query={query}");
+    }
+    for query in ["startup=", "startup=True", "startup=true&startup=true"] {
+        gateway.fetch_json(&format!("/v1/decisions/stream?{query}"));
+    }
+    assert_eq!(gateway.fetch_text("/v1/decisions?value=FR"), "null");
+    let (status, body) = gateway.fetch_response("/v1/decisions/stream?contains=perhaps");
+    assert_eq!(status, 400);
+    assert_contains(body.parse::<Value>().unwrap()["message"].as_str().unwrap(), "perhaps");
 }

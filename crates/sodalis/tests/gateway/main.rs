@@ -8,11 +8,13 @@ mod blocklist;
 mod bouncers;
 #[path = "../common/mod.rs"]
 mod common;
+mod conditional_requests;
 #[path = "../common/daemon.rs"]
 mod daemon;
 mod dashboard;
 mod enforcement;
 mod events;
+mod full_list;
 mod http_server;
 mod hung_output;
 mod limits;

@@ -130,9 +130,9 @@ fn csv_and_misp_state_each_entry_with_its_action() {
     ]);
     assert_eq!(
         gateway.fetch_text("/v1/blocklist?format=csv"),
-        "prefix,action,enforce,since,expires,min_members,min_packets,kinds,vectors,services\r\n\
-         11.0.0.1/32,block,true,2027-01-15T08:00:10Z,2027-01-15T08:10:10Z,3,1000,scan,,telnet\r\n\
-         2a00:1::/64,rate_limit,true,2027-01-15T08:00:10Z,2027-01-15T08:10:10Z,3,1000,flood,dns ntp,\r\n"
+        "prefix,action,enforce,since,expires,min_members,min_packets,kinds,vectors,services,omitted_count\r\n\
+         11.0.0.1/32,block,true,2027-01-15T08:00:10Z,2027-01-15T08:10:10Z,3,1000,scan,,telnet,0\r\n\
+         2a00:1::/64,rate_limit,true,2027-01-15T08:00:10Z,2027-01-15T08:10:10Z,3,1000,flood,dns ntp,,0\r\n"
     );
     assert_eq!(
         gateway.fetch_text("/v1/epochs/latest/sources.csv?kind=scan").lines().collect::<Vec<_>>()

@@ -104,7 +104,8 @@ fn wall_clock_changes_no_event_or_ban_before_the_groups_answer() {
     let gateway = TestGateway::start_gateway("blocklist.enforce = true");
     gateway.publish_sources(create_scanners(2));
     let events = wait_for_events(&gateway, &LISTINGS[..2]);
-    let gateway = gateway.restart_after_change("blocklist.max_entries = 1", Groups::Silent, |_| {});
+    let settings = "blocklist = { enforce = true, max_entries = 1 }";
+    let gateway = gateway.restart_after_change(settings, Groups::Silent, |_| {});
     assert_eq!(gateway.fetch_response("/v1/decisions/stream").0, 503);
     assert_ne!(gateway.fetch_json("/v1/status")["blocklist"]["stale"], false);
     assert_eq!(fetch_events(&gateway, ""), events);

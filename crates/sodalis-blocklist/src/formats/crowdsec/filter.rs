@@ -1,30 +1,25 @@
 //! The query parameters with which a bouncer selects decisions.
 
+use anyhow::bail;
 use ipnet::IpNet;
-use serde::Deserialize;
 
 use super::{ORIGIN, REMEDIATION, get_scenario, get_scope};
 use crate::{Blocklist, BlocklistEntry, parse_prefix};
 
 /// Lists are separated by commas, and an empty one is no condition. Unknown parameters are ignored.
-#[derive(Clone, Debug, Default, PartialEq, Hash, Deserialize)]
-#[serde(default)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub struct DecisionFilter {
-    #[serde(alias = "scope")]
     scopes: String,
-    #[serde(alias = "origin")]
     origins: String,
-    #[serde(rename = "type")]
     remediation: String,
     scenarios_containing: String,
     scenarios_not_containing: String,
-    /// Selects the decisions that contain this address or range.
-    #[serde(alias = "range")]
-    ip: Option<String>,
-    /// `false` selects the decisions inside `ip` instead.
-    contains: Option<bool>,
-    /// Selects the decision with exactly this address or range.
-    value: Option<String>,
+    /// Selects the decisions that contain this range.
+    range: Option<IpNet>,
+    /// `false` selects the decisions inside `range` instead.
+    contains: bool,
+    /// Selects the decision with exactly this value. `Some(None)` is no prefix, such as a country.
+    value: Option<Option<IpNet>>,
 }
 
 /// Returns whether any item of `list` satisfies `predicate`, or `None` if it has no items.
@@ -34,6 +29,28 @@ fn match_any_item(list: &str, predicate: impl Fn(&str) -> bool) -> Option<bool> 
 }
 
 impl DecisionFilter {
+    /// Like CrowdSec, it takes the first value of a repeated parameter, and Go's boolean literals.
+    pub fn from_parameters(parameters: &[(String, String)]) -> anyhow::Result<Self> {
+        let find_value = |names: &[&str]| {
+            parameters.iter().find(|(name, _)| names.contains(&&**name)).map(|(_, value)| &**value)
+        };
+        let get_list = |names: &[&str]| find_value(names).unwrap_or_default().to_owned();
+        Ok(Self {
+            scopes: get_list(&["scopes", "scope"]),
+            origins: get_list(&["origins", "origin"]),
+            remediation: get_list(&["type"]),
+            scenarios_containing: get_list(&["scenarios_containing"]),
+            scenarios_not_containing: get_list(&["scenarios_not_containing"]),
+            range: find_value(&["ip", "range"]).map(parse_prefix).transpose()?,
+            contains: match find_value(&["contains"]) {
+                None | Some("1" | "t" | "T" | "true" | "True" | "TRUE") => true,
+                Some("0" | "f" | "F" | "false" | "False" | "FALSE") => false,
+                Some(text) => bail!("contains is {text:?}, expected true or false"),
+            },
+            value: find_value(&["value"]).map(|text| parse_prefix(text).ok()),
+        })
+    }
+
     fn matches_scope(&self, scope: &str) -> bool {
         [(&self.scopes, scope), (&self.origins, ORIGIN), (&self.remediation, REMEDIATION)]
             .into_iter()
@@ -55,22 +72,16 @@ impl DecisionFilter {
     pub(super) fn select_by_address<'a>(
         &self,
         blocklist: &'a Blocklist,
-    ) -> anyhow::Result<Vec<&'a BlocklistEntry>> {
-        // With a scope such as `Country`, `value` is not an address.
-        if !self.matches_scope("Ip") && !self.matches_scope("Range") {
-            return Ok(Vec::new());
-        }
-        let range = self.ip.as_deref().map(parse_prefix).transpose()?;
-        let value = self.value.as_deref().map(parse_prefix).transpose()?;
-        let entries =
-            range.or(value).map_or(&blocklist.entries[..], |p| blocklist.find_overlapping(p));
-        let is_selected = |entry: &&BlocklistEntry| {
-            value.is_none_or(|value| value == entry.prefix)
-                && range.is_none_or(|range| match self.contains {
-                    Some(false) => range.contains(&entry.prefix),
-                    _ => entry.prefix.contains(&range),
+    ) -> impl Iterator<Item = &'a BlocklistEntry> {
+        let Self { range, value, contains, .. } = *self;
+        let searched = range.or(value.flatten());
+        let entries = searched.map_or(&blocklist.entries[..], |it| blocklist.find_overlapping(it));
+        entries.iter().filter(move |entry| {
+            value.is_none_or(|value| value == Some(entry.prefix))
+                && range.is_none_or(|range| match contains {
+                    true => entry.prefix.contains(&range),
+                    false => range.contains(&entry.prefix),
                 })
-        };
-        Ok(entries.iter().filter(is_selected).collect())
+        })
     }
 }

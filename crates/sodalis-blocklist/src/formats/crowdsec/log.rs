@@ -1,162 +1,157 @@
-//! The bans that bouncers may hold, from which each poll's changes follow.
-
-use std::collections::BTreeMap;
+//! The bans that bouncers may hold, from which each poll's changes follow. Times are Unix seconds.
 
 use ipnet::IpNet;
-use jiff::{SignedDuration, Timestamp};
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use sodalis_protocol::Digest;
 
-use super::{Decision, DecisionFilter, is_flood};
-use crate::snapshot::count_remaining_seconds;
-use crate::{Blocklist, BlocklistEntry};
+use super::is_flood;
+use crate::{Blocklist, BlocklistEntry, insert_sorted, join_sorted};
 
-/// A change is sent again for this long. The API has no cursor, so a bouncer would otherwise miss
-/// it if a response is lost, or if another bouncer has the same address and `User-Agent`.
-const REPEAT_INTERVAL: SignedDuration = SignedDuration::from_secs(30);
+/// A change whose delivery is not certain is sent again for this long.
+pub(super) const REPEAT_SECONDS: i64 = 30;
 /// The firewall bouncer applies this many changes at once, and reads its whole set before the next.
 const BOUNCER_BATCH_LENGTH: usize = 200;
 /// With the defaults, a longer list has more than a batch of extensions in each poll.
 const MAX_SHORT_LIST_LENGTH: usize = 20 * BOUNCER_BATCH_LENGTH;
+/// A bouncer without timeouts needs the deletion of an expired ban too. These limits bound how long
+/// such a bouncer may be absent.
+const DELETION_RETENTION_SECONDS: i64 = 3600;
+const MAX_LAPSED_BAN_COUNT: usize = 1 << 16;
+/// The custom bouncer ignores a second deletion of a value within 10 s, by default.
+const DUPLICATE_FILTER_SECONDS: i64 = 15;
 
 /// The latest change of each ban that a bouncer may hold. It must survive a restart, after which
 /// the list may lack bans that were sent before.
 #[derive(Default, Serialize, Deserialize)]
-pub struct DecisionLog(BTreeMap<IpNet, Ban>);
+pub struct DecisionLog {
+    /// In ascending order of prefix.
+    pub(super) bans: Vec<Ban>,
+    /// The number of recorded lists.
+    #[serde(skip)]
+    sequence: u32,
+}
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Ban {
-    change: Change,
-    #[serde(with = "jiff::fmt::serde::timestamp::second::required")]
-    changed: Timestamp,
-    is_flood: bool,
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Ban {
+    pub prefix: IpNet,
+    pub change: Change,
+    pub changed: i64,
+    pub is_flood: bool,
     /// The expiry at the time `changed`, which is the earliest that a bouncer holds.
-    #[serde(with = "jiff::fmt::serde::timestamp::second::required")]
-    announced_expiry: Timestamp,
+    announced_expiry: i64,
     /// The entry's current expiry, which is the latest that a bouncer holds.
-    #[serde(with = "jiff::fmt::serde::timestamp::second::required")]
-    expires: Timestamp,
+    pub expires: i64,
+    /// The log's `sequence` at `change`.
+    #[serde(skip)]
+    pub sequence: u32,
+    /// Whether the deletion followed a replacement within [`DUPLICATE_FILTER_SECONDS`].
+    #[serde(skip)]
+    needs_second_deletion: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Change {
+pub(super) enum Change {
     Added,
     /// A bouncer may hold an earlier version.
     Replaced,
     Deleted,
+    /// Only a bouncer without timeouts may hold an earlier version.
+    AddedAgain,
 }
 
-/// One request of a bouncer.
-pub struct Poll<'a> {
-    pub filter: &'a DecisionFilter,
-    pub user_agent: &'a str,
-    /// `None` requests all bans.
-    pub previous_time: Option<Timestamp>,
-    /// Whether this bouncer has received the response of `previous_time`.
-    pub has_previous_response: bool,
-    pub time: Timestamp,
-}
-
-#[derive(Default, Serialize)]
-pub struct DecisionStream {
-    new: Vec<Decision>,
-    deleted: Vec<Decision>,
+/// Returns a number that is evenly distributed over the prefixes, and the same in every process.
+fn compute_jitter(prefix: IpNet) -> u8 {
+    let bits = match prefix {
+        IpNet::V4(prefix) => prefix.addr().to_bits().into(),
+        IpNet::V6(prefix) => (prefix.addr().to_bits() >> 64) as u64,
+    };
+    // Fibonacci hashing.
+    bits.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes()[0]
 }
 
 impl Ban {
     /// Returns whether bouncers need a new decision for `entry`. An extension is due once they hold
     /// only 50% to 75% of its remaining time; the fraction varies by prefix to spread the load.
-    /// A long list needs fewer extensions, so there it is up to 25%, plus [`REPEAT_INTERVAL`].
-    fn is_outdated(&self, entry: &BlocklistEntry, is_long_list: bool, now: Timestamp) -> bool {
-        let is_extension_due = || {
-            let jitter = Digest::hash_value("sodalis ban extension v1", &entry.prefix).0[0];
-            let remaining_seconds = count_remaining_seconds(entry.expires, now);
-            let (margin, min_share) =
-                if is_long_list { (REPEAT_INTERVAL, 0) } else { (SignedDuration::ZERO, 512) };
-            count_remaining_seconds(self.announced_expiry, now + margin) * 1024
-                <= remaining_seconds * (min_share + u64::from(jitter))
-                || self.announced_expiry.duration_since(now) <= REPEAT_INTERVAL
-        };
+    /// A long list needs fewer extensions, so there it is up to 25%, plus [`REPEAT_SECONDS`].
+    fn is_outdated(&self, entry: &BlocklistEntry, is_long_list: bool, now: i64) -> bool {
+        let (expires, held_seconds) = (entry.expires.as_second(), self.announced_expiry - now);
+        let (margin, min_share) = if is_long_list { (REPEAT_SECONDS, 0) } else { (0, 512) };
+        let share = min_share + i64::from(compute_jitter(entry.prefix));
+        let is_extension_due = (held_seconds - margin) * 1024 <= (expires - now) * share
+            || held_seconds <= REPEAT_SECONDS;
         self.change == Change::Deleted
             || self.is_flood != is_flood(entry)
-            || entry.expires < self.expires
-            || (entry.expires > self.announced_expiry && is_extension_due())
+            || expires < self.expires
+            || (expires > self.announced_expiry && is_extension_due)
+    }
+
+    /// Returns whether the ban is deleted, and has timed out in every bouncer that has timeouts.
+    pub fn has_lapsed(&self, now: i64) -> bool {
+        self.change == Change::Deleted && now - self.expires.max(self.changed) > REPEAT_SECONDS
+    }
+
+    fn record_absence(&mut self, sequence: u32, now: i64) {
+        let is_recent = now - self.changed <= DUPLICATE_FILTER_SECONDS;
+        if self.change != Change::Deleted || (self.needs_second_deletion && !is_recent) {
+            self.needs_second_deletion = is_recent && self.change != Change::Added;
+            (self.change, self.changed, self.sequence) = (Change::Deleted, now, sequence);
+        }
     }
 }
 
 impl DecisionLog {
-    /// Records how `current` differs from the previous list. Returns whether the log has changed.
-    /// With `may_lack_bans`, a bouncer may hold bans from a later state of the log, which is lost.
-    pub fn record_changes(
-        &mut self,
-        current: &Blocklist,
-        may_lack_bans: bool,
-        now: Timestamp,
-    ) -> bool {
-        let mut has_changed = false;
-        self.0.retain(|&prefix, ban| {
-            let entry = current.find_entry(prefix).filter(|entry| entry.prefix == prefix);
-            if ban.change != Change::Deleted && !entry.is_some_and(|entry| current.is_ban(entry)) {
-                (ban.change, ban.changed, has_changed) = (Change::Deleted, now, true);
-            }
-            ban.change != Change::Deleted
-                || now.duration_since(ban.expires.max(ban.changed)) <= REPEAT_INTERVAL
-        });
-        let is_long_list = current.entries.len() > MAX_SHORT_LIST_LENGTH;
-        for entry in current.entries.iter().filter(|entry| current.is_ban(entry)) {
-            let (previous, expires) = (self.0.get(&entry.prefix).copied(), entry.expires);
-            let is_replacement =
-                previous.is_some() || (may_lack_bans && entry.first_epoch < entry.last_epoch);
-            let ban = match previous {
-                Some(ban) if !ban.is_outdated(entry, is_long_list, now) => Ban { expires, ..ban },
-                _ => Ban {
-                    change: if is_replacement { Change::Replaced } else { Change::Added },
-                    changed: now,
-                    is_flood: is_flood(entry),
-                    announced_expiry: expires,
-                    expires,
-                },
-            };
-            has_changed |= self.0.insert(entry.prefix, ban) != Some(ban);
-        }
-        has_changed
+    /// Returns the position of a bouncer that has all changes.
+    pub fn get_sequence(&self) -> u32 {
+        self.sequence
     }
 
-    /// Returns the changes since [`REPEAT_INTERVAL`] before the previous poll, or all without one.
-    pub fn list_changes(&self, poll: &Poll) -> DecisionStream {
-        // The firewall bouncer ignores a decision for an address that is in its set, and applies
-        // `deleted` before `new`. Other bouncers may apply them in the opposite order.
-        let needs_deletion_to_replace = poll.user_agent.contains("firewall-bouncer");
-        let is_due = |ban: &Ban| {
-            poll.previous_time
-                .is_none_or(|time| time.duration_since(ban.changed) <= REPEAT_INTERVAL)
+    /// Records how `current` differs from the previous list. With `may_lack_bans`, a bouncer may
+    /// hold bans from a later state of the log, which is lost.
+    pub fn record_changes(&mut self, current: &Blocklist, may_lack_bans: bool, now: Timestamp) {
+        self.sequence += 1;
+        let (sequence, now, mut additions) = (self.sequence, now.as_second(), Vec::new());
+        let is_long_list = current.entries.len() > MAX_SHORT_LIST_LENGTH;
+        let create_ban = |entry: &BlocklistEntry, change| Ban {
+            prefix: entry.prefix,
+            change,
+            changed: now,
+            is_flood: is_flood(entry),
+            announced_expiry: entry.expires.as_second(),
+            expires: entry.expires.as_second(),
+            sequence,
+            needs_second_deletion: false,
         };
-        // A repeated replacement unblocks its source again, for seconds if there are many.
-        let replacements = self.0.values().filter(|ban| ban.change == Change::Replaced);
-        let delivery_time = poll.previous_time.filter(|&time| {
-            poll.has_previous_response
-                && needs_deletion_to_replace
-                && time <= poll.time
-                && replacements.filter(|ban| is_due(ban)).count() > BOUNCER_BATCH_LENGTH
-        });
-        let is_delivered = |ban: &Ban| {
-            ban.change == Change::Replaced && delivery_time.is_some_and(|time| ban.changed <= time)
-        };
-        let mut stream = DecisionStream::default();
-        for (&prefix, ban) in &self.0 {
-            if !is_due(ban) || is_delivered(ban) || !poll.filter.matches_prefix(prefix) {
-                continue;
-            }
-            let is_new =
-                ban.change != Change::Deleted && poll.filter.matches_scenario(ban.is_flood);
-            if ban.change != Change::Added && (!is_new || needs_deletion_to_replace) {
-                stream.deleted.push(Decision::new(prefix, ban.is_flood, 0));
-            }
-            if is_new {
-                let remaining_seconds = count_remaining_seconds(ban.expires, poll.time);
-                stream.new.push(Decision::new(prefix, ban.is_flood, remaining_seconds));
+        let entries = current.entries.iter().filter(|entry| current.is_ban(entry));
+        for pair in join_sorted(&mut self.bans, entries, |ban| ban.prefix, |entry| entry.prefix) {
+            let may_be_held =
+                may_lack_bans && pair.1.is_some_and(|it| it.first_epoch < it.last_epoch);
+            match pair {
+                (Some(ban), Some(entry)) if ban.is_outdated(entry, is_long_list, now) => {
+                    let has_lapsed = ban.has_lapsed(now) && !may_be_held;
+                    *ban = create_ban(
+                        entry,
+                        if has_lapsed { Change::AddedAgain } else { Change::Replaced },
+                    );
+                }
+                (Some(ban), Some(entry)) => ban.expires = entry.expires.as_second(),
+                (Some(ban), None) => ban.record_absence(sequence, now),
+                (None, entry) => {
+                    let change = if may_be_held { Change::Replaced } else { Change::Added };
+                    additions.extend(entry.map(|entry| create_ban(entry, change)));
+                }
             }
         }
-        stream
+        self.remove_old_deletions(now);
+        insert_sorted(&mut self.bans, additions, |ban| ban.prefix);
+    }
+
+    fn remove_old_deletions(&mut self, now: i64) {
+        let lapsed_bans = self.bans.iter().filter(|ban| ban.has_lapsed(now));
+        let mut times = Vec::from_iter(lapsed_bans.map(|ban| ban.changed));
+        let mut cutoff = now - DELETION_RETENTION_SECONDS;
+        if let Some(index) = times.len().checked_sub(MAX_LAPSED_BAN_COUNT + 1) {
+            cutoff = cutoff.max(*times.select_nth_unstable(index).1);
+        }
+        self.bans.retain(|ban| !ban.has_lapsed(now) || ban.changed > cutoff);
     }
 }

@@ -2,6 +2,7 @@
 
 mod filter;
 mod log;
+mod stream;
 
 use ipnet::IpNet;
 use jiff::Timestamp;
@@ -10,7 +11,8 @@ use sodalis_protocol::Digest;
 use sodalis_sketch::Kind;
 
 pub use self::filter::DecisionFilter;
-pub use self::log::{DecisionLog, DecisionStream, Poll};
+pub use self::log::DecisionLog;
+pub use self::stream::{BouncerKind, Delivery, Poll};
 use super::format_address_or_prefix;
 use crate::snapshot::count_remaining_seconds;
 use crate::{Action, Blocklist, BlocklistEntry};
@@ -64,13 +66,9 @@ impl Blocklist {
         self.summary.enforce && entry.action == Action::Block
     }
 
-    /// Returns the current bans that `filter` selects. Fails if it names an invalid address.
-    pub fn list_decisions(
-        &self,
-        filter: &DecisionFilter,
-        now: Timestamp,
-    ) -> anyhow::Result<Vec<Decision>> {
-        let candidates = filter.select_by_address(self)?.into_iter();
+    /// Returns the current bans that `filter` selects.
+    pub fn list_decisions(&self, filter: &DecisionFilter, now: Timestamp) -> Vec<Decision> {
+        let candidates = filter.select_by_address(self);
         let bans = candidates.filter(|entry| {
             self.is_ban(entry)
                 && filter.matches_prefix(entry.prefix)
@@ -83,6 +81,6 @@ impl Blocklist {
                 count_remaining_seconds(entry.expires, now),
             )
         };
-        Ok(bans.map(create_decision).collect())
+        bans.map(create_decision).collect()
     }
 }

@@ -1,0 +1,133 @@
+//! The response to one poll of `/v1/decisions/stream`.
+
+use serde::{Serialize, Serializer};
+
+use super::log::{Ban, Change, REPEAT_SECONDS};
+use super::{Decision, DecisionFilter, DecisionLog};
+
+/// How a bouncer treats a decision for a value that it already holds. The first two kinds apply
+/// `deleted` before `new`; the others may apply them in the opposite order.
+#[derive(Clone, Copy, PartialEq)]
+pub enum BouncerKind {
+    /// It ignores the decision. Its bans time out.
+    Firewall,
+    /// It runs its script again, which may append a second rule without a timeout.
+    Custom,
+    /// It overwrites the earlier decision.
+    Other,
+}
+
+/// Which changes a bouncer has. The API has no cursor, so this follows from its earlier polls.
+/// `sequence` and `second` are the log's position and the time of the previous poll.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Delivery {
+    /// It has just started.
+    Startup,
+    /// It may have any, from an earlier process.
+    Unknown,
+    /// It has exactly those up to `sequence`.
+    Exact { sequence: u32 },
+    /// It has those up to `sequence`, and may have later ones from another connection.
+    AtLeast { sequence: u32 },
+    /// A proxy has received the previous response, and may have failed to forward it.
+    Proxied { sequence: u32, second: i64 },
+    /// The previous response may have been lost, or have gone to another bouncer of the same name.
+    Unconfirmed { sequence: u32, second: i64 },
+}
+
+/// All that a response depends on, besides the log. Equal polls share one response.
+#[derive(Clone, PartialEq)]
+pub struct Poll {
+    pub filter: DecisionFilter,
+    pub kind: BouncerKind,
+    pub delivery: Delivery,
+    /// The time, in Unix seconds.
+    pub second: i64,
+}
+
+#[derive(Serialize)]
+struct Response<New, Deleted> {
+    new: New,
+    deleted: Deleted,
+}
+
+/// Serializes an iterator without collecting it.
+struct Sequence<I>(I);
+
+impl<I: Iterator<Item = Decision> + Clone> Serialize for Sequence<I> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.clone())
+    }
+}
+
+impl BouncerKind {
+    pub fn from_user_agent(user_agent: &str) -> Self {
+        if user_agent.contains("firewall-bouncer") {
+            Self::Firewall
+        } else if user_agent.contains("custom-bouncer") {
+            Self::Custom
+        } else {
+            Self::Other
+        }
+    }
+}
+
+impl Poll {
+    fn needs_change(&self, ban: &Ban) -> bool {
+        let is_recent = |second: i64| second - ban.changed <= REPEAT_SECONDS;
+        let has_lapsed = ban.has_lapsed(self.second);
+        match self.delivery {
+            _ if has_lapsed && self.kind == BouncerKind::Firewall => false,
+            Delivery::Startup | Delivery::Unknown => {
+                !has_lapsed || self.kind == BouncerKind::Custom
+            }
+            Delivery::Exact { sequence } | Delivery::AtLeast { sequence } => {
+                ban.sequence > sequence
+            }
+            // A repeated replacement would unblock its source again, for seconds if there are many.
+            Delivery::Proxied { sequence, .. }
+                if ban.change == Change::Replaced && self.kind != BouncerKind::Other =>
+            {
+                ban.sequence > sequence
+            }
+            Delivery::Proxied { sequence, second } | Delivery::Unconfirmed { sequence, second } => {
+                ban.sequence > sequence || is_recent(second)
+            }
+        }
+    }
+
+    fn needs_ban(&self, ban: &Ban) -> bool {
+        ban.change != Change::Deleted && self.filter.matches_scenario(ban.is_flood)
+    }
+
+    fn needs_deletion(&self, ban: &Ban) -> bool {
+        let may_repeat = !matches!(self.delivery, Delivery::Startup | Delivery::Exact { .. });
+        match (ban.change, self.kind) {
+            (Change::Added, BouncerKind::Custom) => may_repeat && self.needs_ban(ban),
+            (Change::Added, _) | (Change::AddedAgain, BouncerKind::Firewall) => false,
+            (_, BouncerKind::Other) => !self.needs_ban(ban),
+            _ => true,
+        }
+    }
+}
+
+impl DecisionLog {
+    /// Returns the JSON of the changes that the bouncer of `poll` may lack.
+    pub fn render_changes(&self, poll: &Poll) -> serde_json::Result<Vec<u8>> {
+        let changes = self
+            .bans
+            .iter()
+            .filter(|ban| poll.needs_change(ban) && poll.filter.matches_prefix(ban.prefix));
+        let changes = Vec::from_iter(changes);
+        let new = changes.iter().filter(|ban| poll.needs_ban(ban)).map(|ban| {
+            Decision::new(
+                ban.prefix,
+                ban.is_flood,
+                (ban.expires - poll.second).max(1).unsigned_abs(),
+            )
+        });
+        let deleted = changes.iter().filter(|ban| poll.needs_deletion(ban));
+        let deleted = deleted.map(|ban| Decision::new(ban.prefix, ban.is_flood, 0));
+        serde_json::to_vec(&Response { new: Sequence(new), deleted: Sequence(deleted) })
+    }
+}

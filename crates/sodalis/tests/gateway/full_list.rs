@@ -1,0 +1,77 @@
+//! The ranking of sources that exceed `max_entries`.
+
+use serde_json::Value;
+use sodalis_sketch::Source;
+
+use crate::outputs::wait_for_file;
+use crate::support::*;
+
+/// The same limit as a setting, and as a query parameter.
+const LIMITS: [(&str, &str); 2] = [("blocklist.max_entries = 100", ""), ("", "&max_entries=100")];
+
+fn fetch_list(gateway: &TestGateway, query: &str) -> String {
+    gateway.fetch_text(&format!("/v1/blocklist?format=text&enforce=true{query}"))
+}
+
+#[test]
+fn heavy_source_stays_listed_during_silent_epochs() {
+    for (settings, query) in LIMITS {
+        let gateway = TestGateway::start_gateway(settings);
+        gateway
+            .publish_sources(vec![Source { min_packets: 100_000, ..create_scanner("12.0.0.1") }]);
+        gateway.publish_sources(create_scanners(200));
+        assert_contains(&fetch_list(&gateway, query), "12.0.0.1/32");
+    }
+}
+
+#[test]
+fn equal_sources_are_selected_from_all_addresses_and_replace_no_entry() {
+    for (settings, query) in LIMITS {
+        let (gateway, sources) = (TestGateway::start_gateway(settings), create_scanners(1024));
+        gateway.publish_sources(sources[..512].to_vec());
+        let list = fetch_list(&gateway, query);
+        // The mean is 50, and the standard deviation 4.5.
+        assert!((20..=80).contains(&list.matches("\n11.1.").count()), "{list}");
+        gateway.publish_sources(sources[512..].to_vec());
+        assert_eq!(fetch_list(&gateway, query), list);
+    }
+}
+
+#[test]
+fn restart_replaces_no_entry_of_a_full_list() {
+    let (settings, sources) = (LIMITS[0].0, create_scanners(400));
+    let gateway = TestGateway::start_gateway(settings);
+    gateway.publish_sources(sources[..200].to_vec());
+    let list = gateway.list_blocked();
+    gateway.publish_sources(sources[200..].to_vec());
+    wait_until("the entries are stored", || gateway.fetch_text("/v1/events").find(&list[99]));
+    assert_eq!(gateway.restart_gateway(settings).list_blocked(), list);
+}
+
+#[test]
+fn every_format_states_the_number_of_omitted_entries() {
+    let gateway = TestGateway::start_gateway(
+        "blocklist = { enforce = true, max_entries = 3, outputs = [{ format = 'text', path = 'list' }] }",
+    );
+    gateway.publish_sources(create_scanners(10));
+    let comment = "7 entries are omitted";
+    for (format, expected) in [
+        ("json", "\"omitted_count\":7"),
+        ("csv", ",telnet,7\r\n"),
+        ("misp", comment),
+        ("nftables", comment),
+        ("bird", comment),
+        ("flowspec", comment),
+    ] {
+        assert_contains(&gateway.fetch_text(&format!("/v1/blocklist?format={format}")), expected);
+    }
+    wait_for_file(&gateway, "list", |text| text.contains(comment));
+    let response = gateway.send_with_token("/v1/blocklist?format=text&max_entries=1", &[]);
+    assert_eq!(response.headers()["sodalis-omitted"], "9");
+    let mut response = gateway.send_with_token("/v1/decisions/stream?startup=true", &[]);
+    assert_eq!(response.headers()["sodalis-omitted"], "7");
+    assert_eq!(
+        response.body_mut().read_json::<Value>().unwrap()["new"].as_array().unwrap().len(),
+        3
+    );
+}
