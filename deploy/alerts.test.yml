@@ -83,3 +83,9 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, prefix: 198.18.0.7/32 }
             exp_annotations: { summary: "Other members report 198.18.0.7/32, in this member's address space" }
+  - name: a long scrape interval does not make a current result look old
+    interval: 3m
+    input_series:
+      - { series: sodalis_gateway_last_result_timestamp_seconds, values: -11+180x3 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 5m, exp_samples: [] }

@@ -14,6 +14,8 @@ mod epochs;
 mod error;
 mod events;
 mod explain;
+mod preconditions;
+mod response_cache;
 mod search;
 mod sources;
 mod status;
@@ -25,7 +27,9 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::FromRef;
 use axum::http::header;
-use axum::middleware::{from_fn_with_state, map_request, map_response, map_response_with_state};
+use axum::middleware::{
+    from_fn, from_fn_with_state, map_request, map_response, map_response_with_state,
+};
 use axum::response::Response;
 use axum::routing::{MethodRouter, delete, get};
 use sodalis_net::http::accept_connections;
@@ -119,6 +123,7 @@ pub async fn serve_api(
         .route("/v1/blocklist", get(blocklist::get_blocklist))
         .route("/v1/misp/{file_name}", without_parameters(get(blocklist::get_misp_file)))
         .route("/v1/decisions/stream", get(bouncers::stream_decisions))
+        .route_layer(from_fn(preconditions::check_preconditions))
         .with_state(api)
         .merge(monitoring)
         .route_layer(from_fn_with_state(tokens.map(Arc::new), access::check_access))

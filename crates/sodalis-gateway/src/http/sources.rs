@@ -88,7 +88,8 @@ pub fn write_sources_csv(
         if filter.policy.matches_evidence(&evidence) {
             let hosts = Vec::from_iter(source.hosts.iter().map(ToString::to_string)).join(" ");
             write!(output, "{},{},{hosts},", result.epoch, source.prefix)?;
-            evidence.finish_csv_row(output)?;
+            evidence.write_csv_columns(output)?;
+            write!(output, "\r\n")?;
         }
     }
     Ok(())
