@@ -149,16 +149,11 @@ impl Detector {
         self.ipv6.add_late_usage(epoch, &counts.ipv6, &self.rules);
     }
 
-    /// Keeps the connections to login services that may lack a record from counting as short ones. Call it
-    /// just before the close of an epoch that lacks records, whatever the cause.
-    pub fn record_loss(&mut self) {
-        self.ipv4.used_space.record_loss();
-        self.ipv6.used_space.record_loss();
-    }
-
-    /// Returns whether an earlier [`Self::record_loss`] has kept a login from counting since the previous call.
-    pub fn take_withheld_login(&mut self) -> bool {
-        self.ipv4.used_space.take_withheld_login() | self.ipv6.used_space.take_withheld_login()
+    /// States that the member has received records before this detector's first. The last record of a session
+    /// from that time would look like a sample of a short connection.
+    pub fn record_restart(&mut self) {
+        self.ipv4.used_space.record_restart();
+        self.ipv6.used_space.record_restart();
     }
 
     /// Replaces the random key of the noise on the flood thresholds, to make a test reproducible.

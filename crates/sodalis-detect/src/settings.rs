@@ -150,6 +150,8 @@ pub(crate) struct Rules {
     pub window_epochs: u32,
     pub scan_min_probes: u32,
     pub scan_min_destinations: u32,
+    /// `u32::MAX` while that rule does not apply.
+    pub scan_min_service_addresses: u32,
     pub scan_used_space: bool,
     pub flood_min_sampled_packets: u32,
     /// The time constant of the baselines, or 0 without them.
@@ -193,6 +195,9 @@ impl Rules {
             scan_min_probes: raise_to_minimum(consortium.scan_min_probes, policy.scan_min_probes),
             flood_min_sampled_packets,
             scan_min_destinations: consortium.scan_min_destinations,
+            scan_min_service_addresses: (consortium.get_min_service_addresses())
+                .filter(|_| policy.scan_min_probes.is_none())
+                .unwrap_or(u32::MAX),
             scan_used_space: consortium.scan_used_space,
             baseline_epochs: consortium.flood_baseline_seconds.div_ceil(epoch_seconds),
             flood_noise_packets: consortium.flood_noise_packets_per_second as f64

@@ -160,6 +160,10 @@ impl Site {
         if self.behavior == Behavior::Bot { TELNET } else { TARGETS[draw(1).min(draw(2)) as usize] }
     }
 
+    pub fn has_service_port(&self) -> bool {
+        matches!(self.get_target(), Target::Tcp { .. } | Target::Udp { .. })
+    }
+
     /// Appends the records of `observation` at `member`.
     pub fn append_records(
         &self,

@@ -10,6 +10,7 @@ use crate::{FlowRecord, Format, MAX_MEMBER_COUNT, Scenario, sources};
 
 /// The default scan threshold, in probe records.
 pub(crate) const SCAN_MIN_PROBES: u32 = 5;
+pub(crate) const SCAN_MIN_SERVICE_ADDRESSES: u32 = 3;
 /// The default number of distinct targets of a scan.
 pub(crate) const SCAN_MIN_TARGETS: u32 = 5;
 /// The default rate below which a sender is a bystander of a flood.
@@ -192,8 +193,10 @@ impl Traffic {
             Behavior::SubthresholdScanner => {
                 let period =
                     u64::from(SCAN_WINDOW_SECONDS.div_ceil(self.parameters.epoch_seconds)) + 2;
-                counts[0] =
-                    u32::from(u64::from(rank) % period == epoch % period) * (SCAN_MIN_PROBES - 1);
+                let has_service_port = self.get_site(population, rank).has_service_port();
+                let threshold =
+                    if has_service_port { SCAN_MIN_SERVICE_ADDRESSES } else { SCAN_MIN_PROBES };
+                counts[0] = u32::from(u64::from(rank) % period == epoch % period) * (threshold - 1);
             }
             Behavior::BackscatterVictim => counts[0] = 4 * SCAN_MIN_PROBES + draw(0, 8),
             Behavior::ContentServer => counts[0] = 2 * self.parameters.epoch_seconds + draw(0, 8),

@@ -12,7 +12,7 @@ use crate::site::{
 };
 use crate::traffic::{
     FLOOD_MIN_PACKETS, FLOOD_MIN_SOURCE_PACKETS_PER_SECOND, Population, SCAN_MIN_PROBES,
-    SCAN_MIN_TARGETS, SCAN_WINDOW_SECONDS,
+    SCAN_MIN_SERVICE_ADDRESSES, SCAN_MIN_TARGETS, SCAN_WINDOW_SECONDS,
 };
 use crate::{Activity, Findings, Flood, Source, Traffic};
 
@@ -180,18 +180,36 @@ impl SiteEpoch<'_> {
                 && estimated_packets
                     >= (FLOOD_MIN_SOURCE_PACKETS_PER_SECOND * parameters.epoch_seconds).into();
         }
+        // Only hosts above the ordinary threshold have a second target.
+        let scans_service = |index: usize| {
+            let single_host = std::array::from_fn(|other| other == index);
+            host_mask[index] && self.has_targets(report, single_host, SCAN_MIN_SERVICE_ADDRESSES)
+        };
+        self.has_targets(report, host_mask, SCAN_MIN_TARGETS)
+            || self.traffic.get_site(self.population, self.rank).has_service_port()
+                && (0..MAX_HOST_COUNT).any(scans_service)
+    }
+
+    /// Returns whether the hosts in `host_mask` have a target in this epoch, and `min_count` in the window.
+    fn has_targets(
+        &self,
+        report: &Report,
+        host_mask: [bool; MAX_HOST_COUNT],
+        min_count: u32,
+    ) -> bool {
+        let parameters = &self.traffic.parameters;
         let window_epochs = SCAN_WINDOW_SECONDS.div_ceil(parameters.epoch_seconds);
         let mut earlier_epochs =
             (parameters.first_epoch..self.epoch).rev().take(window_epochs as usize - 1);
         let mut targets = report.observation.list_targets(host_mask);
-        while (1..SCAN_MIN_TARGETS).contains(&targets.count_ones())
+        while (1..min_count).contains(&targets.count_ones())
             && let Some(epoch) = earlier_epochs.next()
         {
             let observation =
                 self.traffic.observe_site(self.population, self.rank, report.member, epoch);
             targets |= observation.map_or(0, |observation| observation.list_targets(host_mask));
         }
-        targets.count_ones() >= SCAN_MIN_TARGETS
+        targets.count_ones() >= min_count
     }
 }
 

@@ -20,8 +20,6 @@ pub(super) struct Merger {
     open_epoch: Epoch,
     /// Until it is set, `open_epoch` may be that of a wrong wall clock.
     is_started: bool,
-    /// Whether an epoch that the running close ends, or skips, lacks records.
-    pub has_loss: bool,
     late_batches: Counter,
 }
 
@@ -41,8 +39,7 @@ impl Merger {
             Detector::new(detection, &member.borrow_and_update(), epoch_seconds as u32)?;
         warn_about_thresholds(&member.borrow(), detection);
         detector.set_parallelism(parallelism);
-        // Connections that started earlier lack records.
-        detector.record_loss();
+        detector.record_restart();
         Ok(Self {
             detector,
             consortium,
@@ -50,7 +47,6 @@ impl Merger {
             applied_versions: (configuration.version, configuration.version),
             open_epoch,
             is_started: false,
-            has_loss: false,
             late_batches: late_batches.clone(),
         })
     }
@@ -118,7 +114,6 @@ impl Merger {
     /// Ends the open epoch without a report, unless it follows `current_epoch`.
     pub fn interrupt_epoch(&mut self, current_epoch: Epoch) {
         if self.open_epoch <= current_epoch {
-            self.detector.record_loss();
             self.detector.interrupt_epoch(self.open_epoch);
             self.open_epoch = self.open_epoch + 1;
         }
@@ -134,7 +129,6 @@ impl Merger {
     pub fn close_epoch(&mut self, epoch: Epoch, is_whole: bool) -> Option<EpochReport> {
         if epoch < self.open_epoch {
             if std::mem::replace(&mut self.open_epoch, epoch + 1) != epoch + 1 {
-                self.detector.record_loss();
                 self.detector.interrupt_epoch(epoch);
             }
             return None;
@@ -144,24 +138,12 @@ impl Merger {
         if !is_whole {
             self.detector.exclude_from_baselines();
         }
-        self.apply_loss();
         self.open_epoch = epoch + 1;
         Some(self.detector.close_epoch(epoch))
     }
 
-    pub fn take_withheld_login(&mut self) -> bool {
-        self.detector.take_withheld_login()
-    }
-
-    fn apply_loss(&mut self) {
-        if self.has_loss {
-            self.detector.record_loss();
-        }
-    }
-
     fn skip_to_epoch(&mut self, epoch: Epoch) {
         if epoch > self.open_epoch {
-            self.apply_loss();
             // Its collectors have not confirmed it.
             self.detector.interrupt_epoch(self.open_epoch);
             self.open_epoch = epoch;

@@ -120,7 +120,6 @@ struct Shared {
     last_fault_epoch: Mutex<Epoch>,
     /// The last closed epoch of which a full socket or queue has removed records.
     last_overflow: Mutex<Option<(Epoch, Loss)>>,
-    last_sequence_gap: Mutex<Option<Loss>>,
     /// The open epochs of which the full `queue` has discarded counts.
     queue_losses: Mutex<BTreeSet<Epoch>>,
     /// The last epoch in which this process or a collector's link stood still for
@@ -184,7 +183,6 @@ impl Intake {
             open_epoch: Mutex::new(open_epoch),
             last_fault_epoch: Mutex::default(),
             last_overflow: Mutex::default(),
-            last_sequence_gap: Mutex::default(),
             queue_losses: Mutex::default(),
             last_outage_epoch: Mutex::default(),
             embedded_watermarks: Mutex::default(),
@@ -216,11 +214,8 @@ impl Intake {
         let mut losses = shared.wait_for_collectors(epoch).await;
         let (mut merger, job_shared) = (shared.lock_merger().await, shared.clone());
         let is_whole = shared.has_all_records(epoch, &losses);
-        merger.has_loss = !is_whole || shared.has_loss(merger.get_open_epoch(), epoch, &losses);
-        let close = move || {
-            (job_shared.close_detector(&mut merger, epoch, is_whole), merger.take_withheld_login())
-        };
-        let (output, has_withheld_login) = shared.host.run_compute(close).await;
+        let close = move || job_shared.close_detector(&mut merger, epoch, is_whole);
+        let output = shared.host.run_compute(close).await;
         let first_unreported = std::mem::replace(&mut *shared.open_epoch.lock(), epoch + 1);
         let usable_epochs = shared.get_usable_epochs();
         shared.discarded_batches.inc_by(shared.queue.lock().retain_epochs(usable_epochs));
@@ -236,10 +231,6 @@ impl Intake {
         losses.extend(shared.take_queue_loss(epoch).map(Loss::from));
         shared.track_faults(first_unreported, epoch, &mut losses);
         shared.track_overflows(first_unreported, epoch, &mut losses);
-        // A sequence gap is the one loss that is not reported for the whole window.
-        if has_withheld_login && losses.is_empty() {
-            losses.extend(shared.last_sequence_gap.lock().clone());
-        }
         report.activity.is_incomplete = losses.iter().any(|loss| loss.cause.depends_on_traffic());
         let report = Arc::new(report);
         shared.reports.send_replace(Some((epoch, report.clone())));
@@ -430,22 +421,6 @@ impl Shared {
             && losses.iter().all(|loss| loss.cause.get_gap() < Some(min_gap))
     }
 
-    /// Returns whether any record is lost of `epoch`, in which the collectors had `losses`, or of the
-    /// skipped epochs from `open_epoch` on.
-    fn has_loss(&self, open_epoch: Epoch, epoch: Epoch, losses: &BTreeSet<Loss>) -> bool {
-        let lacks_records = |epoch, losses: &BTreeSet<Loss>| {
-            !self.has_all_records(epoch, losses)
-                || losses.iter().any(|loss| loss.cause.depends_on_traffic())
-        };
-        let first_epoch =
-            self.consortium.borrow().get_configuration(epoch).get_first_input_epoch(epoch);
-        lacks_records(epoch, losses)
-            || (open_epoch.max(first_epoch).0..epoch.0).map(Epoch).any(|skipped| {
-                let losses = self.collectors.borrow().list_losses(skipped, Duration::ZERO);
-                losses.is_none_or(|losses| lacks_records(skipped, &losses))
-            })
-    }
-
     /// Returns why `queue` has discarded counts of `epoch`, and records such a loss of earlier epochs.
     fn take_queue_loss(&self, epoch: Epoch) -> Option<LossCause> {
         let epochs: Vec<_> = self.queue_losses.lock().extract_if(..=epoch, |_| true).collect();
@@ -501,9 +476,6 @@ impl Shared {
         for (lost_epoch, losses) in skipped_losses.chain([(epoch, losses.clone())]) {
             let is_overflow =
                 |loss: &Loss| matches!(loss.cause, LossCause::SocketFull | LossCause::QueueFull);
-            if let Some(gap) = losses.iter().find(|loss| loss.cause == LossCause::SequenceGap) {
-                *self.last_sequence_gap.lock() = Some(gap.clone());
-            }
             if let Some(loss) = losses.into_iter().find(is_overflow) {
                 self.record_overflow(lost_epoch, loss);
             }

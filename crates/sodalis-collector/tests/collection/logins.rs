@@ -1,4 +1,4 @@
-//! The losses after which a connection to a login service may lack a record.
+//! The rule for login connections must show nothing of a member's losses.
 
 use std::net::Ipv4Addr;
 use std::num::NonZeroU32;
@@ -7,15 +7,15 @@ use std::time::Duration;
 use sodalis_collector::CountSink;
 use sodalis_detect::Counts;
 use sodalis_flow::FlowRecord;
-use sodalis_protocol::LossCause::*;
+use sodalis_protocol::LossCause::{self, *};
 
 use crate::support::*;
 
-pub const SYN_ACK: u8 = 0x12;
-pub const FIN_ACK: u8 = 0x11;
+const SYN_ACK: u8 = 0x12;
+const FIN_ACK: u8 = 0x11;
 
 /// Returns one record of 15 packets for each of 20 SSH connections.
-pub fn count_connections(tcp_flags: u8) -> Counts {
+fn count_connections(tcp_flags: u8) -> Counts {
     count_records(&Vec::from_iter((0..20).map(|index| FlowRecord {
         src_addr: Ipv4Addr::new(45, 1, 2, 3).into(),
         dst_addr: Ipv4Addr::new(10, 0, 1, index).into(),
@@ -31,41 +31,46 @@ pub fn count_connections(tcp_flags: u8) -> Counts {
     })))
 }
 
-#[tokio::test(start_paused = true)]
-async fn connections_across_a_loss_do_not_count_and_their_epoch_is_marked() {
-    // The start and its window gap have passed by then.
+struct Votes {
+    has_source: bool,
+    is_incomplete: bool,
+}
+
+/// Returns the votes of the epoch after `loss`, in which the connections that span it end.
+async fn collect_votes(loss: Option<LossCause>, has_connections: bool) -> Votes {
     const START_INDEX: u64 = WINDOW_EPOCHS + 2;
-    let causes =
-        [CollectorUnreachable, CollectorStarted, TemplateLost, SocketFull, QueueFull, SequenceGap];
-    for cause in causes.map(Some).into_iter().chain([None]) {
-        for is_skipped in [false, true] {
-            let gateway = TestGateway::start_with_detection(Default::default());
-            let intake = &gateway.intake;
-            for index in 0..=START_INDEX + 2 {
-                let epoch = FIRST_EPOCH + index;
-                intake.advance_watermark(LISTENER, epoch);
-                match index.checked_sub(START_INDEX) {
-                    Some(0) => intake.push_counts(epoch, count_connections(SYN_ACK)),
-                    Some(1) => cause.into_iter().for_each(|it| intake.record_loss(epoch, it)),
-                    Some(2) => intake.push_counts(epoch, count_connections(FIN_ACK)),
-                    _ => {}
-                }
-                intake.advance_watermark(LISTENER, epoch + 1);
-                tokio::time::sleep(Duration::from_secs(EPOCH_SECONDS)).await;
-                gateway.set_epoch(epoch + 1);
-                if is_skipped && index == START_INDEX + 1 {
-                    continue;
-                }
-                let is_marked = !gateway.list_loss_causes(epoch).await.is_empty();
-                if index == START_INDEX + 2 {
-                    let has_vote = !intake.get_status().evidence.sources.is_empty();
-                    assert_eq!(
-                        [has_vote, is_marked],
-                        [cause.is_none(), cause.is_some()],
-                        "cause={cause:?} is_skipped={is_skipped}"
-                    );
-                }
-            }
+    let gateway = TestGateway::start_with_detection(Default::default());
+    let (intake, mut is_incomplete) = (&gateway.intake, false);
+    for index in 0..=START_INDEX + 2 {
+        let epoch = FIRST_EPOCH + index;
+        intake.advance_watermark(LISTENER, epoch);
+        match index.checked_sub(START_INDEX) {
+            Some(0) if has_connections => intake.push_counts(epoch, count_connections(SYN_ACK)),
+            Some(1) => loss.into_iter().for_each(|it| intake.record_loss(epoch, it)),
+            Some(2) if has_connections => intake.push_counts(epoch, count_connections(FIN_ACK)),
+            _ => {}
         }
+        intake.advance_watermark(LISTENER, epoch + 1);
+        tokio::time::sleep(Duration::from_secs(EPOCH_SECONDS)).await;
+        gateway.set_epoch(epoch + 1);
+        is_incomplete = intake.close_epoch(epoch).await.report.activity.is_incomplete;
     }
+    Votes { has_source: !intake.get_status().evidence.sources.is_empty(), is_incomplete }
+}
+
+/// The connections are the prober's, and none of their records is lost.
+#[tokio::test(start_paused = true)]
+async fn split_connections_do_not_show_an_overflow_to_their_sender() {
+    for loss in [None, Some(SocketFull), Some(QueueFull), Some(SequenceGap)] {
+        assert!(collect_votes(loss, true).await.has_source, "the listing shows {loss:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn incomplete_reports_does_not_show_the_connections_across_a_sequence_gap() {
+    assert_eq!(
+        collect_votes(Some(SequenceGap), true).await.is_incomplete,
+        collect_votes(Some(SequenceGap), false).await.is_incomplete,
+        "incomplete_reports shows the connections"
+    );
 }

@@ -3,7 +3,6 @@
 mod close_timeout;
 mod exporters;
 mod intake;
-mod known_leaks;
 mod link;
 mod logins;
 mod losses;

@@ -109,17 +109,76 @@ pub fn is_probe(record: &FlowRecord) -> bool {
     let source_port = record.get_ports().map(|(source_port, _)| source_port);
     match record.protocol {
         Some(TCP) => match record.get_tcp_flags() {
-            Some(flags) => flags & (SYN | ACK) == SYN,
+            // A victim's challenge ACK leaves from the attacked service's port.
+            Some(ACK) => is_sent_to_service(record) && has_payload_sizes(record, TCP_PROBE_BYTES),
+            Some(flags) => has_probe_flags(record, flags),
             // Without flags, the direction follows from the ports: a server listens on the lower.
             None => record.get_ports().is_some_and(|(source_port, destination_port)| {
                 !is_server_port(TCP, source_port) && destination_port < source_port
             }),
         },
         Some(UDP) => source_port.is_some_and(|port| !is_server_port(UDP, port)),
-        Some(ICMP) => record.get_icmp_type() == Some(ICMP_ECHO_REQUEST),
+        // Echo, timestamp, information and address mask requests.
+        Some(ICMP) => matches!(record.get_icmp_type(), Some(ICMP_ECHO_REQUEST | 13 | 15 | 17)),
         Some(ICMPV6) => record.get_icmp_type() == Some(ICMPV6_ECHO_REQUEST),
+        Some(SCTP) => is_sctp_init(record),
         _ => false,
     }
+}
+
+/// The IP payload of a TCP segment without data, with room for a link header that the exporter counts.
+const TCP_PROBE_BYTES: RangeInclusive<u64> = 0..=80;
+
+/// Returns whether the TCP `flags` of `record` are those of a SYN, FIN or Xmas scan. Every answer has ACK
+/// or RST.
+#[inline(always)]
+fn has_probe_flags(record: &FlowRecord, flags: u8) -> bool {
+    const URG: u8 = 0x20;
+    flags & (SYN | ACK) == SYN
+        || flags & (ACK | RST) == 0
+            && flags & (FIN | PSH | URG) != 0
+            && has_payload_sizes(record, TCP_PROBE_BYTES)
+}
+
+const SCTP: u8 = 132;
+
+/// Returns whether the SCTP `record` has only INIT chunks. Exporters state no chunk type, but an ABORT is
+/// shorter than an INIT, and an INIT ACK with its cookie is longer.
+fn is_sctp_init(record: &FlowRecord) -> bool {
+    /// The first INIT and the retransmissions that RFC 9260 recommends.
+    const MAX_INIT_COUNT: u64 = 9;
+    !record.is_later_fragment
+        && record.packets <= Some(MAX_INIT_COUNT)
+        && has_payload_sizes(record, 32..=100)
+}
+
+/// Returns whether the mean size of the packets of `record`, without their IP header, is in `sizes`.
+#[inline]
+fn has_payload_sizes(record: &FlowRecord, sizes: RangeInclusive<u64>) -> bool {
+    let header_bytes = if record.dst_addr.is_ipv6() { 40 } else { 20 };
+    let [min_bytes, max_bytes] = [sizes.start(), sizes.end()]
+        .map(|size| count_packets(record).saturating_mul(header_bytes + size));
+    record.bytes.is_some_and(|bytes| (min_bytes..=max_bytes).contains(&bytes))
+}
+
+/// Returns whether the TCP `record` goes from a client's port to a service's.
+#[inline]
+fn is_sent_to_service(record: &FlowRecord) -> bool {
+    record.get_ports().is_some_and(|(source_port, destination_port)| {
+        is_service_port(TCP, destination_port) && !is_service_port(TCP, source_port)
+    })
+}
+
+/// Returns whether the unsampled TCP `record` could be a probe of an ACK or null scan and its retry: at most
+/// two segments without options or data. Idle connections and exporters without flags give such records too.
+#[inline(always)]
+pub fn is_bare_segment(record: &FlowRecord) -> bool {
+    record.tcp_flags.is_some_and(|flags| flags & !ACK == 0)
+        && record.sampling_interval.is_none_or(|interval| interval.get() == 1)
+        && record.packets <= Some(2)
+        // Some exporters count the padding of an Ethernet frame.
+        && has_payload_sizes(record, 20..=26)
+        && is_sent_to_service(record)
 }
 
 /// Returns the flood vector of a `record` that ordinary traffic has too, and for which
@@ -166,7 +225,7 @@ pub fn has_udp_server_port(record: &FlowRecord) -> bool {
 #[inline(always)]
 pub fn is_used_space_probe(record: &FlowRecord) -> bool {
     match record.protocol {
-        Some(TCP) => record.get_tcp_flags().is_some_and(|flags| flags & (SYN | ACK) == SYN),
+        Some(TCP) => record.get_tcp_flags().is_some_and(|flags| has_probe_flags(record, flags)),
         // A UDP request looks the same whether it succeeds, so only the amplification protocols
         // that nobody uses across the Internet count.
         Some(UDP) => {
@@ -264,6 +323,13 @@ pub fn is_service_port(protocol: u8, port: u16) -> bool {
 #[inline]
 pub fn is_peer_to_peer_port(port: u16) -> bool {
     matches!(port, 4001 | 4662 | 4672 | 6881..=6889 | 8333 | 30303 | 51413)
+}
+
+/// Like [`is_peer_to_peer_port`], with the ports of Ethereum's consensus layer. Scanners look for other
+/// services on those too, so they are exempt only in used space.
+#[inline]
+pub fn is_used_space_peer_port(port: u16) -> bool {
+    is_peer_to_peer_port(port) || matches!(port, 9000 | 13000)
 }
 
 /// Returns the service that a probe of IP protocol `protocol` to `port` is addressed to.

@@ -19,10 +19,10 @@ use sodalis_sketch::{Flag, Vector};
 
 use crate::address::{AddressFamily, Ipv4, Ipv6, RangeSet};
 use crate::count::classify::{
-    count_packets, find_connection_boundaries, get_baseline_vector, get_vector, has_small_packets,
-    has_udp_server_port, is_established, is_login_port, is_probe, is_server_data, is_syn,
-    is_used_space_probe, may_be_amplified,
+    count_packets, get_baseline_vector, get_vector, has_udp_server_port, is_established, is_probe,
+    is_server_data, is_syn, is_used_space_probe, may_be_amplified,
 };
+use crate::count::connection_records::ConnectionRecords;
 use crate::flood::feeds::{FeedRecorder, FeedRun};
 use crate::flood::flushes::EndTimes;
 use crate::flood::short_timeouts::ShortTimeouts;
@@ -32,10 +32,6 @@ const _: () = assert!(cfg!(target_endian = "little"), "observations are sent as 
 const IS_PROBE: u8 = 0x80;
 const IS_UNUSED: u8 = 0x40;
 const NEEDS_BASELINE: u8 = 0x20;
-/// These three replace the bits above in a [`Login`].
-const HAS_END: u8 = IS_PROBE;
-const HAS_START: u8 = IS_UNUSED;
-const HAS_LARGE_PACKETS: u8 = NEEDS_BASELINE;
 /// The index of the vector, or this whole mask for none.
 const VECTOR_INDEX_MASK: u8 = 0x1f;
 /// Replaces the index of [`Vector::Udp`], together with either or both of the next two bits.
@@ -44,9 +40,6 @@ const MAY_BE_ANSWER: u8 = 0x01;
 const HAS_SERVER_PORT: u8 = 0x02;
 const UDP_FLAGS: u8 = MAY_BE_ANSWER | HAS_SERVER_PORT;
 const _: () = assert!(Vector::ALL.len() <= FLAGGED_UDP_INDEX as usize);
-/// One of these two, or 0, replaces the vector in a [`Login`].
-const MAY_BE_SAMPLED: u8 = VECTOR_INDEX_MASK;
-const LACKS_ACK: u8 = 1;
 
 /// The IP protocol of each [`Observation::protocol_code`].
 pub const CODED_PROTOCOLS: [u8; 4] = [0, TCP, UDP, ICMP];
@@ -181,43 +174,6 @@ fn defer_excess<F: AddressFamily>(
     observation
 }
 
-/// A TCP record to a port for which [`is_login_port`] holds. It is established, or else it is the
-/// unsampled start or end of a connection.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, packed)]
-pub struct Login<Observation> {
-    pub observation: Observation,
-    /// Tells the connections to one server apart.
-    pub source_port: u16,
-}
-
-impl<Host: Copy, Address: Copy> Login<Observation<Host, Address>> {
-    pub fn has_start(self) -> bool {
-        self.observation.class & HAS_START != 0
-    }
-
-    pub fn has_end(self) -> bool {
-        self.observation.class & HAS_END != 0
-    }
-
-    pub fn is_boundary(self) -> bool {
-        self.has_start() || self.has_end()
-    }
-
-    /// Returns `false` if the record states a sampling interval of 1.
-    pub fn may_be_sampled(self) -> bool {
-        self.observation.class & VECTOR_INDEX_MASK == MAY_BE_SAMPLED
-    }
-
-    pub fn has_ack(self) -> bool {
-        self.observation.class & VECTOR_INDEX_MASK != LACKS_ACK
-    }
-
-    pub fn has_large_packets(self) -> bool {
-        self.observation.class & HAS_LARGE_PACKETS != 0
-    }
-}
-
 /// What one collector saw in some interval. Merging is commutative in its effect on the counts.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Counts {
@@ -236,8 +192,7 @@ pub struct Counts {
 pub struct FamilyCounts<F: AddressFamily> {
     #[serde(with = "pod_bytes")]
     pub observations: Vec<FamilyObservation<F>>,
-    #[serde(with = "pod_bytes")]
-    pub logins: Vec<Login<FamilyObservation<F>>>,
+    pub connections: ConnectionRecords<F>,
     /// The source of each established TCP record of a client, and of some of the servers'.
     #[serde(with = "pod_bytes")]
     pub established_hosts: Vec<Unaligned<F::Host>>,
@@ -262,13 +217,13 @@ impl<F: AddressFamily> FamilyCounts<F> {
             ..correction
         }));
         self.observations.extend(other.observations);
-        self.logins.extend(other.logins);
+        self.connections.merge_records(other.connections);
         self.established_hosts.extend(other.established_hosts);
     }
 
     fn get_byte_count(&self) -> usize {
         size_of_val(&*self.observations)
-            + size_of_val(&*self.logins)
+            + self.connections.get_byte_count()
             + size_of_val(&*self.established_hosts)
             + size_of_val(&*self.corrections)
     }
@@ -308,7 +263,10 @@ impl<F: AddressFamily> FamilyCounts<F> {
     fn take_counts(&mut self) -> Self {
         let next = Self {
             observations: Vec::with_capacity(self.observations.len() * 9 / 8),
-            logins: Vec::new(),
+            connections: ConnectionRecords {
+                exporter: self.connections.exporter,
+                ..Default::default()
+            },
             corrections: Vec::new(),
             established_hosts: Vec::with_capacity(self.established_hosts.len() * 9 / 8),
         };
@@ -318,30 +276,6 @@ impl<F: AddressFamily> FamilyCounts<F> {
     #[inline(always)]
     fn add_established_host(&mut self, source: F::Address) {
         self.established_hosts.push(Unaligned(F::get_host(source)));
-    }
-
-    /// Adds the TCP `record` if it is a [`Login`].
-    #[inline(always)]
-    fn add_login(&mut self, record: &FlowRecord, addresses: (F::Address, F::Address)) {
-        if !record.dst_port.is_some_and(is_login_port) {
-            return;
-        }
-        let [has_start, has_end] = find_connection_boundaries(record);
-        let may_be_sampled = record.sampling_interval.is_none_or(|it| it.get() > 1);
-        let kind = match (is_established(record), may_be_sampled) {
-            (true, true) => MAY_BE_SAMPLED,
-            (true, false) => 0,
-            (false, false) if has_start || has_end => LACKS_ACK,
-            (false, _) => return,
-        };
-        let class = kind
-            | (u8::from(has_start) * HAS_START)
-            | (u8::from(has_end) * HAS_END)
-            | (u8::from(!has_small_packets(record)) * HAS_LARGE_PACKETS);
-        self.logins.push(Login {
-            observation: create_observation::<F>(record, addresses, class),
-            source_port: record.src_port.unwrap_or(0),
-        });
     }
 }
 
@@ -438,6 +372,8 @@ impl Counter {
     /// States that the following records are from `exporter`. A new one gets a warm-up of its own.
     pub fn set_exporter(&mut self, exporter: impl Into<ExporterId>) {
         let exporter = exporter.into();
+        self.counts.ipv4.connections.exporter = exporter;
+        self.counts.ipv6.connections.exporter = exporter;
         self.feed_recorder.set_exporter(exporter);
         self.timeouts.exporter = Some(exporter);
     }
@@ -607,7 +543,7 @@ impl<F: AddressFamily> Space<F> {
             && let Some(space) = self.find_syn_space(destination)
         {
             if space != IS_UNUSED {
-                counts.add_login(record, (source, destination));
+                counts.connections.add_record(record, (source, destination));
             }
             let class = Vector::Syn as u8 | IS_PROBE | space;
             let observation = create_observation::<F>(record, (source, destination), class);
@@ -630,7 +566,7 @@ impl<F: AddressFamily> Space<F> {
             && !record.is_later_fragment
             && (is_established || !self.unused.contains_value(destination))
         {
-            counts.add_login(record, (source, destination));
+            counts.connections.add_record(record, (source, destination));
         }
         let mut stride = 1;
         if is_established && count_packets(record) == 1 {
@@ -670,7 +606,7 @@ impl<F: AddressFamily> Space<F> {
 }
 
 /// Serializes a vector of unaligned plain values as one byte string.
-mod pod_bytes {
+pub(super) mod pod_bytes {
     use bytemuck::Pod;
     use serde::de::Error;
     use serde::{Deserialize, Deserializer, Serializer};

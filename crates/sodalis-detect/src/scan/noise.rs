@@ -66,12 +66,22 @@ pub struct Tally {
     pub record_weight: u8,
     pub depth: Depth,
     pub history: History,
+    /// Whether the host has `scan_min_service_addresses`, which replace the threshold.
+    pub scans_service: bool,
 }
 
 impl Tally {
     #[inline]
     pub fn new(host: u64, count: u64, rows: Range<u32>, record_weight: u8) -> Self {
-        Self { host, count, rows, record_weight, depth: Depth::Host, history: History::New }
+        Self {
+            host,
+            count,
+            rows,
+            record_weight,
+            depth: Depth::Host,
+            history: History::New,
+            scans_service: false,
+        }
     }
 
     /// Returns whether noise could explain this host, given that it stays below `limit` records.

@@ -60,6 +60,8 @@ pub struct TargetSet {
     pattern_count: u32,
     service_address_count: u32,
     service_port_count: u32,
+    /// The most addresses on one service port for which [`has_redundant_servers`] does not hold.
+    pub single_service_count: u32,
 }
 
 impl TargetSet {
@@ -72,6 +74,7 @@ impl TargetSet {
             pattern_count: 1,
             service_address_count: 0,
             service_port_count: 0,
+            single_service_count: 0,
         }
     }
 
@@ -80,6 +83,7 @@ impl TargetSet {
         self.deliberate_targets.clear();
         self.high_udp_targets.clear();
         (self.pattern_count, self.service_address_count, self.service_port_count) = (1, 0, 0);
+        self.single_service_count = 0;
     }
 
     #[inline]
@@ -130,6 +134,9 @@ impl TargetSet {
         self.deliberate_targets.push((target, is_service));
         self.service_address_count += u32::from(is_service && !has_service_address);
         self.service_port_count += u32::from(is_service && port_matches == 0);
+        if is_service && !has_redundant_servers(protocol, port) {
+            self.single_service_count = self.single_service_count.max(port_matches + 1);
+        }
         let has_limit = self.deliberate_targets.len() == self.get_deliberate_limit();
         let counts = [
             self.service_address_count,
@@ -195,6 +202,12 @@ impl TargetSet {
         let is_retrying = sum_counts(rows) > (u64::from(folded_count) + 1) * COUNT_SCALE;
         if is_retrying && folded_count < ENOUGH_FOLDED_TARGETS { 0 } else { folded_count }
     }
+}
+
+/// Returns whether an ordinary client tries several addresses in turn on `port`: a domain's mail, name and
+/// time servers. Pings, which have no port, are what monitors send.
+fn has_redundant_servers(protocol: u8, port: u16) -> bool {
+    !matches!(protocol, TCP | UDP) || matches!(port, 25 | 53 | 123)
 }
 
 /// Returns whether all `rows` have one port and distinct addresses, like those of most scanners.

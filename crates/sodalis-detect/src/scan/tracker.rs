@@ -176,8 +176,13 @@ impl<F: AddressFamily> Tracker<F> {
             }
         }
         if rules.scan_used_space {
-            for &login in &counts.logins {
-                if !self.excluded_hosts.contains_value(login.observation.host) {
+            for &segment in &counts.connections.bare_segments {
+                if !self.excluded_hosts.contains_value(segment.host) {
+                    self.used_space.add_bare_segment(segment, rules);
+                }
+            }
+            for &login in &counts.connections.logins {
+                if !self.excluded_hosts.contains_value(login.endpoints.host) {
                     self.used_space.add_login(login, rules);
                 }
             }
@@ -265,10 +270,10 @@ impl<F: AddressFamily> Tracker<F> {
         self.used_space.expire_hosts(&self.spoofed, &self.noise_key, rules);
         self.used_space.draw_limit(&self.noise_key, rules);
         for probe in counts.observations.iter().filter(|it| it.is_used_space_probe()) {
-            self.used_space.add_late_record(Row::from_probe(probe), None, age);
+            self.used_space.add_late_record(Row::from_probe(probe), None, age, rules);
         }
-        for &login in &counts.logins {
-            if !self.excluded_hosts.contains_value(login.observation.host) {
+        for &login in &counts.connections.logins {
+            if !self.excluded_hosts.contains_value(login.endpoints.host) {
                 self.used_space.add_late_login(login, age, rules);
             }
         }
@@ -319,7 +324,7 @@ impl<F: AddressFamily> Tracker<F> {
         self.last_evicted_epoch = saved.last_evicted_epoch;
         (self.used_space, self.noise_key) = (saved.used_space, saved.noise_key);
         self.used_space.rebuild_filter();
-        self.used_space.record_loss();
+        self.used_space.record_restart();
         (self.baselines, self.peers) = (saved.baselines, saved.peers);
         self.record_loss(rules);
         (self.closed_epoch, self.open_epoch.scan_outcome) = (None, None);

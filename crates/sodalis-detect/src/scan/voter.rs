@@ -59,6 +59,8 @@ struct Total {
     count: u64,
     /// Whether the prefix has rows in the open epoch.
     is_active: bool,
+    /// Whether it has an active host that is no noise, and for which [`Tally::scans_service`] holds.
+    has_service_scanner: bool,
 }
 
 impl Total {
@@ -66,6 +68,8 @@ impl Total {
         group.list_tallies().fold(Self::default(), |total, tally| Self {
             count: total.count + tally.count,
             is_active: total.is_active || !tally.rows.is_empty(),
+            has_service_scanner: total.has_service_scanner
+                || tally.scans_service && tally.depth == Depth::Host && !tally.rows.is_empty(),
         })
     }
 }
@@ -124,7 +128,9 @@ impl<F: AddressFamily> Voter<F> {
                 (Prefix { level: F::SOURCE_LEVEL, index }, Total::sum_tallies(group));
             let is_reported = self.is_reported(total);
             self.light_source_count += u64::from(total.count < self.threshold);
-            if (!is_reported && self.open_ancestors.is_empty()) || !is_hostile(group) {
+            if (!is_reported && self.open_ancestors.is_empty())
+                || !(total.has_service_scanner || is_hostile(group))
+            {
                 continue;
             }
             self.add_to_ancestors(source, total, is_reported);
@@ -138,7 +144,7 @@ impl<F: AddressFamily> Voter<F> {
             {
                 for (index, group) in group.split_by_prefix(shift, depth) {
                     let total = Total::sum_tallies(group);
-                    if self.is_reported(total) && is_hostile(group) {
+                    if total.has_service_scanner || self.is_reported(total) && is_hostile(group) {
                         let prefix = Prefix { level, index };
                         self.votes.push(PrefixVote::new(
                             prefix,
@@ -156,7 +162,7 @@ impl<F: AddressFamily> Voter<F> {
     pub fn add_inactive_host(&mut self, tally: &Tally) {
         let source = Prefix { level: F::SOURCE_LEVEL, index: F::get_source(tally.host) };
         self.light_source_count += u64::from(tally.count < self.threshold);
-        self.add_to_ancestors(source, Total { count: tally.count, is_active: false }, false);
+        self.add_to_ancestors(source, Total { count: tally.count, ..Total::default() }, false);
     }
 
     /// Votes on the ancestors, and returns all votes. Scattered sources
@@ -181,7 +187,7 @@ impl<F: AddressFamily> Voter<F> {
     }
 
     fn is_reported(&self, total: Total) -> bool {
-        total.is_active && total.count >= self.threshold
+        total.is_active && total.count >= self.threshold || total.has_service_scanner
     }
 
     #[inline]
@@ -201,6 +207,7 @@ impl<F: AddressFamily> Voter<F> {
             let ancestor = &mut self.open_ancestors[index];
             ancestor.total.count += total.count;
             ancestor.total.is_active |= total.is_active;
+            ancestor.total.has_service_scanner |= total.has_service_scanner;
             ancestor.has_reported_source |= is_reported;
         }
     }

@@ -19,88 +19,33 @@ fn add_late_records(member: &mut Member, records: &[FlowRecord]) {
     member.detector.add_late_counts(member.epoch, &member.counter.take_counts());
 }
 
-fn is_reported_with_loss(member: &mut Member, records: Vec<FlowRecord>) -> bool {
-    member.add_records(records);
-    member.detector.record_loss();
-    is_reported(member, [])
-}
-
 #[test]
-fn connection_that_spans_a_loss_does_not_count() {
-    for end_flags in [FIN | DATA, SYN | FIN | DATA] {
-        for (end_index, loss_index) in (1..4).flat_map(|end| (0..5).map(move |loss| (end, loss))) {
-            let (mut member, mut has_vote) = (Member::default(), false);
-            for index in 0..20 {
-                if index == 1 {
-                    member.add_records(create_records(SYN | DATA, 20));
-                }
-                if index == end_index {
-                    member.add_records(create_records(end_flags, 10));
-                }
-                if index == loss_index {
-                    member.detector.record_loss();
-                }
-                has_vote |= is_reported(&mut member, []);
-            }
-            let expected = !(1..=end_index).contains(&loss_index);
-            assert_eq!(has_vote, expected, "end_index={end_index} loss_index={loss_index}");
-        }
-    }
-}
-
-#[test]
-fn loss_in_every_epoch_hides_no_whole_connection() {
-    let mut member = Member::default();
-    for epoch_index in 0..30 {
-        let records =
-            (0..20).map(|index| create_record(20 * epoch_index + index, SYN | FIN | DATA, 20));
-        assert!(is_reported_with_loss(&mut member, records.collect()));
-    }
-}
-
-#[test]
-fn loss_hides_no_whole_connection_whose_last_packets_have_records_of_their_own() {
+fn whole_connection_counts_at_once_although_its_last_packets_follow_after_a_gap() {
     for last_flags in [ACK, RST, RST | ACK] {
         for whole_index in 0..3 {
-            let mut records = vec![create_records(last_flags, 1); 2];
+            let delay_record = |record| FlowRecord { end_unix_millis: 200_000, ..record };
+            let mut records =
+                vec![
+                    Vec::from_iter(create_records(last_flags, 1).into_iter().map(delay_record));
+                    2
+                ];
             records.insert(whole_index, create_records(SYN | FIN | DATA, 20));
-            let has_vote = is_reported_with_loss(&mut Member::default(), records.concat());
+            let has_vote = is_reported(&mut Member::default(), records.concat());
             assert!(has_vote, "last_flags={last_flags} whole_index={whole_index}");
         }
     }
 }
 
 #[test]
-fn idle_connections_across_a_loss_are_withheld_in_the_epoch_of_their_vote() {
-    let [expected, (vote_indexes, withheld_indexes)] = [false, true].map(|has_loss| {
-        let (mut member, mut indexes) = (Member::default(), (Vec::new(), Vec::new()));
-        for index in 0..20 {
-            // After the first epoch, one connection is opened in each.
-            let count = if index == 0 { 48 } else { 1 };
-            let records = (0..count).map(|it| 20 * (48 * index + it));
-            member.add_records(Vec::from_iter(records.map(|it| create_record(it, SYN | DATA, 20))));
-            if has_loss && index == 0 {
-                member.detector.record_loss();
-            }
-            indexes.0.extend(is_reported(&mut member, []).then_some(index));
-            indexes.1.extend(member.detector.take_withheld_login().then_some(index));
-        }
-        indexes
-    });
-    assert_eq!((vote_indexes, expected.1), (vec![], vec![]));
-    assert_eq!(withheld_indexes, expected.0[..1]);
-}
-
-#[test]
-fn rest_of_a_session_is_no_sample_after_a_restart_or_a_loss() {
+fn rest_of_a_session_is_no_sample_after_a_restart() {
     let create_ends = || {
         let ends = create_records(FIN | ACK, 2).into_iter();
         ends.map(|record| FlowRecord { sampling_interval: None, ..record })
     };
     assert!(!is_reported(&mut restart_member(Member::default()), create_ends()));
     let mut member = Member::default();
-    is_reported_with_loss(&mut member, Vec::new());
-    for _ in 0..9 {
+    member.detector.record_restart();
+    for _ in 0..10 {
         assert!(!is_reported(&mut member, create_ends()));
     }
     assert!(is_reported(&mut member, create_ends()));
@@ -124,7 +69,7 @@ fn late_record_removes_a_connection_that_has_counted() {
 #[test]
 fn late_start_of_a_session_with_cumulative_flags_counts() {
     let mut member = Member::default();
-    is_reported_with_loss(&mut member, Vec::new());
+    is_reported(&mut member, Vec::new());
     add_late_records(&mut member, &create_records(SYN | DATA, 900));
     assert!(!is_reported(&mut member, create_records(SYN | FIN | DATA, 20)));
 }
@@ -141,7 +86,7 @@ fn late_records_make_no_vote() {
 #[test]
 fn late_established_records_show_a_client() {
     let (mut member, syns) = (Member::default(), create_scan(0..15, 443));
-    assert!(!is_reported_with_loss(&mut member, syns.clone()));
+    assert!(!is_reported(&mut member, syns.clone()));
     let connections = syns.into_iter().map(|syn| FlowRecord { tcp_flags: Some(DATA), ..syn });
     add_late_records(&mut member, &Vec::from_iter(connections));
     assert!(!is_reported(&mut member, create_scan(15..18, 443)));
@@ -150,7 +95,7 @@ fn late_established_records_show_a_client() {
 #[test]
 fn late_established_records_hide_no_scanner_whose_syns_are_late_too() {
     let (mut member, late_syns) = (Member::default(), create_scan(100..1100, 443));
-    assert!(is_reported_with_loss(&mut member, create_scan(0..20, 443)));
+    assert!(is_reported(&mut member, create_scan(0..20, 443)));
     let connections =
         late_syns[..100].iter().map(|&syn| FlowRecord { tcp_flags: Some(DATA), ..syn });
     add_late_records(&mut member, &Vec::from_iter(connections));
@@ -164,7 +109,7 @@ fn late_round_keeps_the_targets_of_a_monitor_in_use() {
         let (mut member, round) = (Member::default(), create_scan(0..target_count, 80));
         for round_index in 0..9 {
             if round_index == 5 {
-                is_reported_with_loss(&mut member, Vec::new());
+                is_reported(&mut member, Vec::new());
                 add_late_records(&mut member, &round);
             } else {
                 let has_vote = is_reported(&mut member, round.clone());
@@ -177,34 +122,29 @@ fn late_round_keeps_the_targets_of_a_monitor_in_use() {
     }
 }
 
-/// The last record is that of a whole short connection.
+/// A documented limit: the last record is that of a whole short connection.
 #[test]
-#[should_panic(expected = "sessions with cumulative flags are reported after a restart")]
-fn sessions_with_cumulative_flags_are_no_brute_force_after_a_restart() {
+fn sessions_with_cumulative_flags_look_like_brute_force_after_a_restart() {
     let mut member = Member::default();
     is_reported(&mut member, create_records(SYN | DATA, 900));
     let has_vote = is_reported(&mut restart_member(member), create_records(SYN | FIN | DATA, 20));
-    assert!(!has_vote, "sessions with cumulative flags are reported after a restart");
+    assert!(has_vote);
 }
 
-/// The records that remain are those of a scanner.
+/// A documented limit: the records that remain are those of a scanner.
 #[test]
-#[should_panic(expected = "a client is reported after the loss of its established records")]
-fn client_is_no_scanner_after_the_loss_of_its_established_records() {
-    let has_vote = is_reported_with_loss(&mut Member::default(), create_scan(0..20, 443));
-    assert!(!has_vote, "a client is reported after the loss of its established records");
+fn client_looks_like_a_scanner_after_the_loss_of_its_established_records() {
+    let has_vote = is_reported(&mut Member::default(), create_scan(0..20, 443));
+    assert!(has_vote);
 }
 
-/// The records that remain are those of a scanner that repeats its targets.
 #[test]
-#[should_panic(expected = "a monitor is reported after the loss of a round")]
 fn monitor_is_no_scanner_after_the_loss_of_a_round() {
     let (mut member, round) = (Member::default(), create_scan(0..20, 80));
     for round_index in 0..9 {
         if round_index == 5 {
-            is_reported_with_loss(&mut member, Vec::new());
+            is_reported(&mut member, Vec::new());
         } else if is_reported(&mut member, round.clone()) {
-            assert!(!(3..5).contains(&round_index), "round_index={round_index}");
             assert!(round_index < 3, "a monitor is reported after the loss of a round");
         }
         for _ in 0..17 {

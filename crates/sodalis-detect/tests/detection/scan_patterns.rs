@@ -83,7 +83,10 @@ fn is_scan(targets: &[Target]) -> bool {
         |matches: &dyn Fn(&Target) -> bool| targets.iter().filter(|it| matches(it)).count();
     let services = targets.iter().filter(|target| target.kind == PortKind::Service);
     targets.iter().any(|target| {
-        count_targets(&|it| (it.protocol, it.port) == (target.protocol, target.port)) >= 5
+        let is_single_service =
+            target.kind == PortKind::Service && ![0, 25, 53, 123].contains(&target.port);
+        count_targets(&|it| (it.protocol, it.port) == (target.protocol, target.port))
+            >= if is_single_service { 3 } else { 5 }
             || count_targets(&|it| it.protocol == TCP && it.address_index == target.address_index)
                 >= 5
     }) || BTreeSet::from_iter(services.clone().map(|it| it.address_index)).len() >= 5
@@ -149,15 +152,15 @@ fn targets_that_do_not_count_hide_no_scan() {
     }
 }
 
+/// A documented limit: a ping sweep leaves the same records.
 #[test]
-#[should_panic(expected = "a monitor was reported")]
-fn monitor_of_five_dead_addresses_is_no_scanner() {
+fn monitor_of_five_dead_addresses_looks_like_a_scanner() {
     let create_ping = |address_index| {
         Target { address_index, protocol: ICMP, port: 0, kind: PortKind::Service }
             .create_record(parse_address("45.1.2.3"))
     };
     let report = Member::default().run_epoch((0..5).map(create_ping)).report;
-    assert!(list_sources(&report).is_empty(), "a monitor was reported");
+    assert_eq!(list_sources(&report), ["45.1.2.0/24"]);
 }
 
 #[test]
@@ -205,13 +208,13 @@ fn retries_and_spoofed_sources_add_up_in_no_ipv6_ancestor() {
     }
 }
 
+/// A documented limit: randomly spoofed probes leave the same records.
 #[test]
-#[should_panic(expected = "the /32 got no vote")]
-fn single_probes_of_ipv6_sources_add_up_in_their_ancestors() {
+fn single_probes_of_ipv6_sources_add_up_in_no_ancestor() {
     let records = (0..1000)
         .map(|index: u16| create_probe([0x2a01, 1, index * 64, 0, 0, 0, 0, 1].into(), index as u8));
     let report = Member::default().run_epoch(records).report;
-    assert_eq!(report.count_votes(Level::V6Slash32), 1, "the /32 got no vote");
+    assert_eq!(report.count_votes(Level::V6Slash32), 0);
 }
 
 #[test]

@@ -27,6 +27,7 @@ fn create_settings_to_compare() -> (DetectionSettings, [DetectionSettings; 2]) {
         ..DetectionSettings::default()
     };
     let lower = DetectionSettings {
+        scan_min_service_addresses: 3,
         scan_window_seconds: 20,
         scan_min_probes: 2,
         flood_min_packets_per_second: 10_000,
@@ -41,6 +42,7 @@ fn create_settings_to_compare() -> (DetectionSettings, [DetectionSettings; 2]) {
         allowlist: Vec::new(),
     };
     let higher = DetectionSettings {
+        scan_min_service_addresses: 0,
         scan_window_seconds: 120,
         scan_min_probes: 30,
         flood_min_packets_per_second: 400_000,

@@ -12,7 +12,7 @@ use sodalis_sketch::Prefix;
 use crate::traffic::*;
 
 /// Runs an epoch with the preparations of a gateway. Returns its votes.
-fn run_prepared_epoch(member: &mut Member, records: Vec<FlowRecord>) -> Vec<Prefix> {
+pub fn run_prepared_epoch(member: &mut Member, records: Vec<FlowRecord>) -> Vec<Prefix> {
     let mut start = 0;
     for step in &PREPARATIONS {
         let end = records.len() - records.len() / step.lead_divisor as usize;

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use sodalis_flow::FlowRecord;
+use sodalis_flow::{ExporterId, FlowRecord};
 
 use crate::traffic::*;
 use crate::used_space::{FIN, RST, create_login, is_reported, list_reported_epochs};
@@ -17,6 +17,15 @@ pub fn create_record(connection_index: u16, flags: u8, packet_count: u64) -> Flo
         sampling_interval: NonZeroU32::new(1),
         duration_millis: Some(if packet_count > 1 { 1000 } else { 0 }),
         ..create_login(connection_index % 20, connection_index, flags, packet_count)
+    }
+}
+
+/// Gives `record` the times of one that an active timeout of 10 s cuts at the end of epoch `epoch_index`.
+pub fn cover_epoch(record: FlowRecord, epoch_index: u64) -> FlowRecord {
+    FlowRecord {
+        end_unix_millis: 10_000 * (epoch_index + 1),
+        duration_millis: Some(9900),
+        ..record
     }
 }
 
@@ -89,7 +98,6 @@ fn long_sessions_are_no_brute_force_across_epochs() {
         (20, &[(0, SYN | DATA, 15), (1, SYN | DATA, 40), (2, SYN | FIN | DATA, 20)]),
         (20, &[(0, FIN | DATA, 900), (2, SYN | DATA, 15)]),
         (20, &[(0, DATA, 900), (1, SYN | DATA, 15), (2, FIN | ACK, 2)]),
-        (20, &[(0, FIN | ACK, 2), (1, SYN | DATA, 15), (7, DATA, 900)]),
         (20, &[(0, SYN, 1), (1, DATA, 900), (2, FIN | DATA, 20)]),
         (4, &[(0, SYN | DATA, 15), (1, FIN | ACK, 2), (3, DATA, 900)]),
     ] {
@@ -97,13 +105,34 @@ fn long_sessions_are_no_brute_force_across_epochs() {
     }
 }
 
-/// Until the last record, the records are those of brute force that an active timeout cuts.
+/// Returns the epochs that report 20 connections. Each has `records`, given as the epoch of arrival, the epoch
+/// of the packets, the flags and the packet count.
+fn list_epochs_of_timed_records(records: &[(u16, u64, u8, u64)]) -> Vec<u16> {
+    list_reported_epochs(40, |epoch_index| {
+        let due_records = records.iter().filter(|record| record.0 == epoch_index);
+        (due_records.flat_map(|&(_, packet_epoch, flags, packet_count)| {
+            (0..20).map(move |index| {
+                cover_epoch(create_record(index, flags | ACK, packet_count), packet_epoch)
+            })
+        }))
+        .collect()
+    })
+}
+
 #[test]
-#[should_panic(expected = "sessions with a late middle record are reported")]
 fn sessions_with_a_late_middle_record_are_no_brute_force() {
-    let records = [(0, SYN | PSH | ACK, 15), (1, FIN | ACK, 2), (2, PSH | ACK, 900)];
-    let epochs = list_epochs_of_records(16, &records);
-    assert!(epochs.is_empty(), "sessions with a late middle record are reported: {epochs:?}");
+    for [first, middle, last] in [[0, 3, 2], [0, 11, 2], [3, 9, 2], [2, 3, 2]] {
+        let records = [(first, 0, SYN, 15), (middle, 1, PSH, 900), (last, 2, FIN, 2)];
+        assert_eq!(list_epochs_of_timed_records(&records), [0; 0], "{records:?}");
+    }
+}
+
+#[test]
+fn connection_with_a_gap_counts_after_the_idle_timeout_unless_it_outlasts_a_login() {
+    for (last_epoch, expected) in [(1, &[1][..]), (3, &[13]), (14, &[])] {
+        let records = [(0, 0, SYN, 15), (last_epoch, last_epoch.into(), FIN, 5)];
+        assert_eq!(list_epochs_of_timed_records(&records), expected, "{records:?}");
+    }
 }
 
 #[test]
@@ -112,7 +141,7 @@ fn split_brute_force_is_reported_across_epochs() {
         (&[(0, SYN, 1), (1, FIN | PSH | ACK, 19)][..], 1),
         (&[(0, SYN | PSH | ACK, 8), (1, SYN | FIN | PSH | ACK, 8)], 1),
         (&[(0, SYN | PSH | ACK, 19), (1, RST, 1)], 1),
-        (&[(0, FIN | PSH | ACK, 19), (1, SYN, 1)], 11),
+        (&[(0, FIN | PSH | ACK, 19), (1, SYN, 1)], 1),
         (&[(0, SYN, 1), (1, PSH | ACK, 19)], 13),
     ] {
         let expected = Vec::from_iter(first_epoch..40);
@@ -124,6 +153,24 @@ fn split_brute_force_is_reported_across_epochs() {
 fn duplicate_of_a_whole_connection_does_not_make_it_long() {
     let record = (0, SYN | FIN | PSH | ACK, 40);
     assert_eq!(list_epochs_of_records(16, &[record; 2]), Vec::from_iter(0..40));
+}
+
+/// Returns whether 20 connections are reported, given each exporter's records of one, in an order from `seed`.
+fn is_reported_by_exporters(exports: [&[(u8, u64)]; 2], seed: u64) -> bool {
+    let mut records = Vec::new();
+    for (exporter, export) in (0..).map(ExporterId).zip(exports) {
+        for &(flags, packet_count) in export {
+            records
+                .extend((0..20).map(|index| (exporter, create_record(index, flags, packet_count))));
+        }
+    }
+    records.shuffle(&mut SeededRng::seed_from_u64(seed));
+    let mut member = Member::default();
+    for (exporter, record) in records {
+        member.counter.set_exporter(exporter);
+        member.add_records([record]);
+    }
+    is_reported(&mut member, [])
 }
 
 #[test]
@@ -138,12 +185,11 @@ fn connections_that_two_exporters_meter_have_the_verdict_of_single_ones() {
         (&[(SYN | DATA, 20), (DATA, 15), (FIN | DATA, 20)], true),
     ] {
         for seed in 0..20 {
-            let create_connection = |index| {
-                records.iter().map(move |&(flags, count)| create_record(index, flags, count))
-            };
-            let mut copies = Vec::from_iter((0..20).chain(0..20).flat_map(create_connection));
-            copies.shuffle(&mut SeededRng::seed_from_u64(seed));
-            assert_eq!(is_reported(&mut Member::default(), copies), expected, "{records:?} {seed}");
+            assert_eq!(
+                is_reported_by_exporters([records; 2], seed),
+                expected,
+                "{records:?} {seed}"
+            );
         }
     }
 }
@@ -171,22 +217,27 @@ fn scan_of_login_ports_evicts_no_long_session() {
         .chain(create_records(SYN | FIN | PSH | ACK, 20));
     let report = Member::default().run_epoch(records).report;
     assert!(!list_sources(&report).contains(&"45.1.2.0/24".into()));
-    assert!(!report.activity.is_incomplete);
 }
 
-/// One exporter with cumulative flags sends similar records for a connection of 16 packets.
 #[test]
-#[should_panic(expected = "banner checks that two exporters cut differently are reported")]
-fn differently_cut_copies_of_banner_checks_are_no_brute_force() {
-    let records = [(SYN, 3), (SYN, 5), (FIN, 5), (FIN, 3)];
-    let epochs = list_epochs_of_records(20, &records.map(|(flags, count)| (0, flags | ACK, count)));
-    assert!(epochs.is_empty(), "banner checks that two exporters cut differently are reported");
+fn differently_cut_copies_have_the_verdict_of_the_largest() {
+    for (first, second, expected) in
+        [([3, 5], [5, 3], false), ([10, 30], [25, 15], true), ([10, 5], [10, 90], false)]
+    {
+        let [first, second] = [first, second].map(|[a, b]| [(SYN | ACK, a), (FIN | ACK, b)]);
+        for seed in 0..10 {
+            assert_eq!(
+                is_reported_by_exporters([&first, &second], seed),
+                expected,
+                "{first:?} {seed}"
+            );
+        }
+    }
 }
 
 /// The cache cannot tell these SYNs from those of the scan until their next record.
 #[test]
-#[should_panic(expected = "a scan hides brute force with separate SYNs")]
-fn scan_of_login_ports_hides_no_brute_force_with_separate_syns() {
+fn scan_of_login_ports_hides_no_brute_force_without_a_mark() {
     let create_records =
         |flags, packet_count| (0..20).map(move |index| create_record(index, flags, packet_count));
     let records = create_records(SYN, 1)

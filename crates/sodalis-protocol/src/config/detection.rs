@@ -26,6 +26,9 @@ pub struct DetectionSettings {
     pub flood_min_sampled_packets: u32,
     /// Distinct targets that a scanner must probe within the window.
     pub scan_min_destinations: u32,
+    /// Unused addresses on one service port from which a single host is a scanner, or 0. See
+    /// [`Self::get_min_service_addresses`].
+    pub scan_min_service_addresses: u32,
     /// Whether scans and brute force on used addresses are reported.
     pub scan_used_space: bool,
     /// Time constant of the ordinary rate that is subtracted from a destination's total, or 0.
@@ -53,6 +56,7 @@ impl Default for DetectionSettings {
             flood_min_packets_per_second: 100_000,
             flood_min_sampled_packets: 10,
             scan_min_destinations: 5,
+            scan_min_service_addresses: 3,
             scan_used_space: true,
             flood_baseline_seconds: 300,
             flood_noise_packets_per_second: 20_000,
@@ -72,6 +76,8 @@ pub enum DetectionSettingsError {
     WindowTooLong(u32),
     #[error("scan_min_destinations is {0}, expected at most {MAX_SCAN_MIN_DESTINATIONS}")]
     TooManyDestinations(u32),
+    #[error("scan_min_service_addresses is {0}, expected 3, 4, or 0 to turn the rule off")]
+    InvalidServiceAddresses(u32),
     #[error("vote_repeat_percent is {0}, expected 1 to 100")]
     InvalidRepeatPercent(u32),
     #[error("allowlist prefix {0} has host bits set; the enclosing prefix is {prefix}", prefix = .0.trunc())]
@@ -92,6 +98,16 @@ impl DetectionSettings {
         }
     }
 
+    /// Returns `scan_min_service_addresses` if it applies. It is an exception to the default thresholds, so a
+    /// higher `scan_min_probes` or another `scan_min_destinations` turns it off.
+    pub fn get_min_service_addresses(&self) -> Option<u32> {
+        let default = Self::default();
+        let applies = self.scan_min_service_addresses > 0
+            && self.scan_min_probes <= default.scan_min_probes
+            && self.scan_min_destinations == default.scan_min_destinations;
+        applies.then_some(self.scan_min_service_addresses)
+    }
+
     pub fn validate_fields(&self) -> Result<(), DetectionSettingsError> {
         let settings = [
             ("scan_window_seconds", self.scan_window_seconds.into()),
@@ -108,6 +124,12 @@ impl DetectionSettings {
         }
         if self.scan_min_destinations > MAX_SCAN_MIN_DESTINATIONS {
             return Err(DetectionSettingsError::TooManyDestinations(self.scan_min_destinations));
+        }
+        // Randomly spoofed probes give too many hosts two addresses.
+        if !matches!(self.scan_min_service_addresses, 0 | 3 | 4) {
+            return Err(DetectionSettingsError::InvalidServiceAddresses(
+                self.scan_min_service_addresses,
+            ));
         }
         if !(1..=100).contains(&self.vote_repeat_percent) {
             return Err(DetectionSettingsError::InvalidRepeatPercent(self.vote_repeat_percent));

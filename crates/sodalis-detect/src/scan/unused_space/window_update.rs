@@ -131,7 +131,9 @@ impl<'a, F: AddressFamily> WindowUpdate<'a, F> {
             if tally.depth == Depth::Host {
                 self.add_rows(rows, probe_count);
                 let count = self.copy_host(tally.host, start, probe_count, tally.history);
-                window_tallies.push(Tally { count, ..tally.clone() });
+                let scans_service =
+                    self.targets.single_service_count >= self.rules.scan_min_service_addresses;
+                window_tallies.push(Tally { count, scans_service, ..tally.clone() });
             } else {
                 let entry =
                     Entry::new(rows[0].host, self.epoch, Target::from_row(&rows[0]), probe_count);

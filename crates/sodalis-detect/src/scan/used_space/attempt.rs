@@ -7,16 +7,18 @@ use crate::address::AddressFamily;
 use crate::count::classify::is_service_port;
 use crate::scan::row::Row;
 
-/// A target with more records than this in the window is being used or monitored, not scanned.
+/// A target with more records than this in the window is being used or monitored, not scanned. It
+/// stays in use until it has had no record for a whole window, so that a lost record changes nothing.
 pub const MAX_RECORDS_PER_TARGET: usize = 3;
 
 /// Each kind has its own threshold and capacity, so that one neither adds to another nor displaces it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum AttemptKind {
+    /// This kind and the next include FIN and Xmas probes.
     ServiceSyn,
     OtherSyn,
     Login,
-    /// An echo request, or UDP to an amplification port.
+    /// An ICMP request, an SCTP INIT, or UDP to an amplification port.
     Request,
 }
 
@@ -34,15 +36,22 @@ impl RecordTimes {
         Self { latest: time, earlier_ages: [u16::MAX; _] }
     }
 
-    pub fn add_record(&mut self, time: u32) {
+    /// Adds a record at `time`, in a window of `epoch_count` epochs.
+    pub fn add_record(&mut self, time: u32, epoch_count: u32) {
+        if self.is_in_use(TrailingWindow { clock: time, epoch_count }) {
+            *self = Self { latest: time, earlier_ages: [0; _] };
+            return;
+        }
         self.earlier_ages.rotate_right(1);
         self.earlier_ages[0] = 0;
         self.move_latest(time, 0);
     }
 
     /// Adds a record whose `time` may precede the latest.
-    pub fn add_late_record(&mut self, time: u32) {
-        let Some(age) = self.latest.checked_sub(time) else { return self.add_record(time) };
+    pub fn add_late_record(&mut self, time: u32, epoch_count: u32) {
+        let Some(age) = self.latest.checked_sub(time) else {
+            return self.add_record(time, epoch_count);
+        };
         let mut ages = self.earlier_ages;
         let [.., oldest] = &mut ages;
         *oldest = age.try_into().unwrap_or(u16::MAX).min(*oldest);
@@ -76,7 +85,7 @@ impl RecordTimes {
 
     pub fn is_in_use(self, window: TrailingWindow) -> bool {
         let [.., age] = self.earlier_ages;
-        age < u16::MAX && window.clock - self.latest + u32::from(age) < window.epoch_count
+        age < u16::MAX && u32::from(age) < window.epoch_count && self.is_unexpired(window)
     }
 }
 

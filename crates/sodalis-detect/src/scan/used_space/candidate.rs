@@ -10,7 +10,7 @@ use crate::address::AddressFamily;
 use crate::settings::Rules;
 
 /// The factor on [`get_min_attempt_count`] where no record shows whether an attempt succeeded.
-const AMBIGUOUS_FACTOR: usize = 3;
+pub const AMBIGUOUS_FACTOR: usize = 3;
 /// The factor on that count for the attempts of each kind that are kept of a host.
 pub const CAPACITY_FACTOR: usize = AMBIGUOUS_FACTOR + 1;
 /// An ordinary client has at least one established record for this many SYNs.
@@ -50,6 +50,7 @@ impl<F: AddressFamily> Candidate<F> {
         mut attempt: Attempt<F>,
         capacity: usize,
         is_full: bool,
+        epoch_count: u32,
     ) -> Option<Attempt<F>> {
         let (key, time) = (attempt.get_key(), attempt.times.latest);
         let mut evicted = None;
@@ -60,7 +61,7 @@ impl<F: AddressFamily> Candidate<F> {
             }
             attempt.has_boundary |= earlier.has_boundary;
             attempt.times = earlier.times;
-            attempt.times.add_record(time);
+            attempt.times.add_record(time, epoch_count);
         } else if is_full || self.list_kind(attempt.kind).nth(capacity - 1).is_some() {
             let index = self.attempts.iter().position(|other| other.kind == attempt.kind);
             evicted = index.map(|index| self.attempts.remove(index));

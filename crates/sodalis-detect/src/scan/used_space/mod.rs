@@ -10,7 +10,9 @@ mod connections;
 mod early_hosts;
 mod isolated_syns;
 mod login_credit;
+mod metered_connection;
 mod spoofed_range;
+mod sweeps;
 mod target_sample;
 mod version2;
 
@@ -25,8 +27,9 @@ use sodalis_flow::protocol::{ICMP, TCP};
 use sodalis_sketch::Vector;
 
 use crate::address::AddressFamily;
-use crate::count::classify::{is_login_port, is_peer_to_peer_port};
-use crate::count::counter::{FamilyObservation, Login, Observation, Unaligned};
+use crate::count::classify::{is_login_port, is_used_space_peer_port};
+use crate::count::connection_records::{FamilyEndpoints, FamilyLogin, Login};
+use crate::count::counter::Unaligned;
 use crate::flood::destinations::DestinationSet;
 use crate::report::output::Output;
 use crate::scan::host_filter::HostFilter;
@@ -37,11 +40,12 @@ use crate::scan::voter::Voter;
 use crate::secret::{NoiseKey, SecretLimit};
 use crate::settings::{Rules, Structure};
 use attempt::{Attempt, AttemptKind, TrailingWindow};
-use candidate::{CAPACITY_FACTOR, Candidate, get_min_attempt_count};
+use candidate::{AMBIGUOUS_FACTOR, CAPACITY_FACTOR, Candidate, get_min_attempt_count};
 use connections::{Arrival, AttemptChange, Connections};
 use early_hosts::EarlyHosts;
 use isolated_syns::IsolatedSyns;
 use spoofed_range::compute_attempt_floor;
+use sweeps::Sweeps;
 use target_sample::TargetSample;
 pub use version2::UsedSpaceV2;
 
@@ -124,6 +128,8 @@ pub struct UsedSpace<F: AddressFamily> {
     isolated_syns: IsolatedSyns<F>,
     #[serde(skip)]
     connections: Connections<F>,
+    #[serde(skip)]
+    sweeps: Sweeps<F>,
     /// The sources of the epoch's established records that preceded their host's second SYN.
     #[serde(skip)]
     early_hosts: EarlyHosts<F>,
@@ -136,7 +142,7 @@ pub struct UsedSpace<F: AddressFamily> {
     /// The byte counts from which no HTTPS client, and no host or attempt at all, is admitted.
     #[serde(skip)]
     limits: [usize; 2],
-    /// The byte limit of the cache of `connections`.
+    /// The byte limit of the cache of `connections`, and that of `sweeps`.
     #[serde(skip)]
     cache_limit: usize,
     /// Whether [`Self::expire_hosts`] has yet to run for the last close.
@@ -177,12 +183,18 @@ impl<F: AddressFamily> UsedSpace<F> {
     /// Adds the `row` of a probe.
     #[inline(always)]
     pub fn add_probe(&mut self, row: Row<F>, rules: &Rules) {
-        if row.get_protocol() != TCP || !is_peer_to_peer_port(row.port) {
+        if row.get_protocol() != TCP || !is_used_space_peer_port(row.port) {
             self.add_attempt(Attempt::new(row, None, self.clock), rules);
         }
     }
 
-    pub fn add_login(&mut self, login: Login<FamilyObservation<F>>, rules: &Rules) {
+    pub fn add_bare_segment(&mut self, segment: FamilyEndpoints<F>, rules: &Rules) {
+        let min_count = AMBIGUOUS_FACTOR * get_min_attempt_count(rules);
+        self.overflow_count +=
+            usize::from(!self.sweeps.add_segment(segment, min_count, self.cache_limit));
+    }
+
+    pub fn add_login(&mut self, login: FamilyLogin<F>, rules: &Rules) {
         if let Some(login) = self.join_login(login, false, rules) {
             self.add_login_attempt(login, rules);
         }
@@ -191,10 +203,10 @@ impl<F: AddressFamily> UsedSpace<F> {
     /// Adds `login` to its connection. Returns the short connection or the sample that is to count.
     fn join_login(
         &mut self,
-        login: Login<FamilyObservation<F>>,
+        login: FamilyLogin<F>,
         is_late: bool,
         rules: &Rules,
-    ) -> Option<Login<FamilyObservation<F>>> {
+    ) -> Option<FamilyLogin<F>> {
         let is_full = self.estimate_byte_count() >= self.limits[1];
         let arrival = Arrival { login, time: self.clock, is_late };
         match self.connections.add_record(arrival, is_full, self.cache_limit, rules) {
@@ -206,28 +218,38 @@ impl<F: AddressFamily> UsedSpace<F> {
     }
 
     /// Adds a record from `age` epochs before the open one. It can only keep a connection from counting.
-    pub fn add_late_login(&mut self, login: Login<FamilyObservation<F>>, age: u32, rules: &Rules) {
+    pub fn add_late_login(&mut self, login: FamilyLogin<F>, age: u32, rules: &Rules) {
         if let Some(sample) = self.join_login(login, true, rules) {
-            let row = Row::from_probe(&{ sample.observation });
-            self.add_late_record(row, Some(sample.source_port), age);
+            let row = Row::from_login(sample);
+            self.add_late_record(row, Some(sample.endpoints.source_port), age, rules);
         }
     }
 
     /// Adds a record from `age` epochs before the open one to a known target, which may put that in use.
-    pub fn add_late_record(&mut self, row: Row<F>, login_port: Option<u16>, age: u32) {
+    pub fn add_late_record(
+        &mut self,
+        row: Row<F>,
+        login_port: Option<u16>,
+        age: u32,
+        rules: &Rules,
+    ) {
         let (host, Some(time)) = (row.get_host(), self.clock.checked_sub(age)) else { return };
         let Some(candidate) = self.candidates.get_mut(&host) else { return };
         let attempt = Attempt::new(row, login_port, time);
         // Without its late SYNs, a scanner's late established records would make it a client.
-        if attempt.is_syn() && !is_peer_to_peer_port(row.port) && candidate.syn_count > 1 {
+        if attempt.is_syn() && !is_used_space_peer_port(row.port) && candidate.syn_count > 1 {
             candidate.syn_count = candidate.syn_count.saturating_add(1);
         }
         let key = attempt.get_key();
         if let Some(known) = candidate.attempts.iter_mut().find(|it| it.get_key() == key) {
-            known.times.add_late_record(time);
+            known.times.add_late_record(time, rules.window_epochs);
         }
         if let Some(sample) = self.samples.get_mut(&(host, attempt.kind)) {
-            sample.add_late_record(Self::hash_target(self.sample_seed, &attempt), time);
+            sample.add_late_record(
+                Self::hash_target(self.sample_seed, &attempt),
+                time,
+                rules.window_epochs,
+            );
         }
     }
 
@@ -235,29 +257,22 @@ impl<F: AddressFamily> UsedSpace<F> {
         FixedState::with_seed(sample_seed).hash_one(attempt.get_key()) as u32
     }
 
-    /// States that records of the open epoch are lost, without which a long connection may look short.
-    pub fn record_loss(&mut self) {
-        for login in self.connections.record_loss(self.clock) {
-            self.remove_login_attempt(login);
-        }
+    /// States that the records of the connections that started before the open epoch are missing.
+    pub fn record_restart(&mut self) {
+        self.connections.restart_time = Some(self.clock);
     }
 
-    pub fn take_withheld_login(&mut self) -> bool {
-        mem::take(&mut self.connections.has_withheld_login)
-    }
-
-    fn remove_login_attempt(&mut self, login: Login<FamilyObservation<F>>) {
-        let row = Row::<F>::from_probe(&{ login.observation });
-        let key = Attempt::new(row, Some(login.source_port), self.clock).get_key();
+    fn remove_login_attempt(&mut self, login: FamilyLogin<F>) {
+        let row = Row::<F>::from_login(login);
+        let key = Attempt::new(row, Some(login.endpoints.source_port), self.clock).get_key();
         if let Some(candidate) = self.candidates.get_mut(&row.get_host()) {
             candidate.attempts.retain(|attempt| attempt.get_key() != key);
         }
     }
 
-    fn add_login_attempt(&mut self, login: Login<FamilyObservation<F>>, rules: &Rules) {
-        let observation = login.observation;
-        let row = Row::from_probe(&observation);
-        let mut attempt = Attempt::new(row, Some(login.source_port), self.clock);
+    fn add_login_attempt(&mut self, login: FamilyLogin<F>, rules: &Rules) {
+        let row = Row::from_login(login);
+        let mut attempt = Attempt::new(row, Some(login.endpoints.source_port), self.clock);
         attempt.has_boundary = login.is_boundary();
         self.add_attempt(attempt, rules);
         let window = self.get_window(rules);
@@ -266,7 +281,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         if login.is_boundary() {
             candidate.login_credit.add_boundary();
         } else if !times.is_in_use(window) {
-            let Observation { sampled_packets, sampling_interval, .. } = observation;
+            let Login { sampled_packets, sampling_interval, .. } = login;
             let repeated_count = sampled_packets.saturating_sub(times.has_one_record().into());
             candidate.login_credit.add_samples(sampled_packets, repeated_count, sampling_interval);
         }
@@ -328,7 +343,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         }
         let min_count = get_min_attempt_count(rules);
         let (old_count, capacity) = (candidate.attempts.len(), CAPACITY_FACTOR * min_count);
-        let evicted = candidate.add_attempt(attempt, capacity, is_full);
+        let evicted = candidate.add_attempt(attempt, capacity, is_full, rules.window_epochs);
         let evicted = evicted.filter(|evicted| evicted.times.is_unexpired(window));
         self.attempt_count += candidate.attempts.len() - old_count;
         let max_target_count = candidate.attempts.len() + usize::from(candidate.isolated_count);
@@ -339,7 +354,11 @@ impl<F: AddressFamily> UsedSpace<F> {
         if old_count >= capacity {
             let seed = self.sample_seed;
             let add_to_sample = |sample: &mut TargetSample, attempt: &Attempt<F>| {
-                sample.add_records(Self::hash_target(seed, attempt), attempt.times);
+                sample.add_records(
+                    Self::hash_target(seed, attempt),
+                    attempt.times,
+                    rules.window_epochs,
+                );
             };
             match (self.samples.entry((host, attempt.kind)), &evicted) {
                 (Entry::Occupied(entry), _) => add_to_sample(entry.into_mut(), &attempt),
@@ -435,6 +454,7 @@ impl<F: AddressFamily> UsedSpace<F> {
     pub fn retain_hosts(&mut self, is_retained: impl Fn(u64) -> bool) {
         self.candidates.retain(|&host, _| is_retained(host));
         self.first_syns.retain(|&host, _| is_retained(host.into()));
+        self.sweeps.retain_hosts(&is_retained);
         self.connections.retain_hosts(is_retained);
     }
 
@@ -508,11 +528,14 @@ impl<F: AddressFamily> UsedSpace<F> {
                 table.add_row(attempt.row);
             }
         }
+        let min_sweep_count = AMBIGUOUS_FACTOR * get_min_attempt_count(rules);
+        self.sweeps.list_scan_rows(min_sweep_count).for_each(|row| table.add_row(row));
         table.sort_rows();
         let mut voter = Voter::new(None, COUNT_SCALE, 0);
         table.visit_blocks(|rows, tallies| voter.add_block(tallies, rows, output, |_| true));
         output.add_votes(&voter.finish_votes());
-        output.report.activity.is_incomplete |= mem::take(&mut self.has_lost_detail);
+        output.report.activity.is_incomplete |= mem::take(&mut self.has_lost_detail)
+            || self.connections.lacks_evicted_connections(self.clock, rules);
         self.clock += 1;
         self.is_expiry_due = true;
     }
@@ -556,7 +579,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         }
         self.match_early_hosts(|_, _| true);
         self.mark_first_syns_of_clients();
-        self.early_hosts = EarlyHosts::default();
+        (self.early_hosts, self.sweeps) = Default::default();
         let has_spoofed_flood = [Vector::Syn, Vector::Icmp, Vector::Udp]
             .map(|vector| spoofed.has_vector(vector))
             .contains(&true);

@@ -16,9 +16,9 @@ pub struct TargetSample(Vec<(u32, RecordTimes)>);
 impl TargetSample {
     pub const BYTE_COUNT: usize = SAMPLE_SIZE * size_of::<(u32, RecordTimes)>();
 
-    pub fn add_records(&mut self, hash: u32, times: RecordTimes) {
+    pub fn add_records(&mut self, hash: u32, times: RecordTimes, epoch_count: u32) {
         match self.0.binary_search_by_key(&hash, |target| target.0) {
-            Ok(index) => self.0[index].1.add_record(times.latest),
+            Ok(index) => self.0[index].1.add_record(times.latest, epoch_count),
             Err(SAMPLE_SIZE) => {}
             Err(index) => {
                 self.0.truncate(SAMPLE_SIZE - 1);
@@ -28,9 +28,9 @@ impl TargetSample {
     }
 
     /// Adds a record of a closed epoch, if its target is in the sample.
-    pub fn add_late_record(&mut self, hash: u32, time: u32) {
+    pub fn add_late_record(&mut self, hash: u32, time: u32, epoch_count: u32) {
         if let Ok(index) = self.0.binary_search_by_key(&hash, |target| target.0) {
-            self.0[index].1.add_late_record(time);
+            self.0[index].1.add_late_record(time, epoch_count);
         }
     }
 

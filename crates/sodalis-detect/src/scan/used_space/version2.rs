@@ -32,7 +32,7 @@ impl<F: AddressFamily> From<UsedSpaceV2<F>> for UsedSpace<F> {
     fn from(UsedSpaceV2 { candidates, clock, attempt_count }: UsedSpaceV2<F>) -> Self {
         let convert_attempt = |(row, time, login_port, record_count)| {
             let mut attempt = Attempt::new(row, login_port, time);
-            (1..record_count).for_each(|_| attempt.times.add_record(time));
+            (1..record_count).for_each(|_| attempt.times.add_record(time, 1));
             attempt
         };
         let convert_candidate = |(host, saved): (u64, CandidateV2<F>)| {
