@@ -11,7 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::{Consortium, Group};
 
-pub const GROUPS: [&str; 3] = ["a", "b", "c"];
+/// A consortium has the first three of these groups, or all four.
+pub const GROUP_NAMES: [&str; 4] = ["a", "b", "c", "d"];
+/// The groups that a result needs.
+pub const QUORUM: usize = 3;
 /// The time from the close until the uploads start, by default.
 pub const UPLOAD_OFFSET_MS: u64 = 150;
 
@@ -77,9 +80,7 @@ impl Cluster {
             |key: &str| configuration["timing"][key].as_u64().with_context(|| format!("no {key}"));
         let assignments = load_assignments(directory)?;
         let load_group = |name: &str| {
-            let nodes: Vec<_> = (assignments.iter())
-                .filter(|node| node.role == "aggregator" && node.name.starts_with(name))
-                .collect();
+            let nodes = list_nodes(&assignments, name);
             let node = nodes.first().with_context(|| format!("group {name} has no node"))?;
             let config = load_config(&directory.join("aggregators").join(&node.name))?;
             let voters = config.get("voters").and_then(|voters| voters.as_table());
@@ -94,7 +95,10 @@ impl Cluster {
         Ok(Self {
             consortium: Consortium {
                 id: String::deserialize(&configuration["consortium_id"])?,
-                groups: GROUPS.into_iter().map(load_group).collect::<Result<_>>()?,
+                groups: list_group_names(&assignments)
+                    .into_iter()
+                    .map(load_group)
+                    .collect::<Result<_>>()?,
                 max_seal_deadline_ms: get_timing("max_seal_deadline_ms")?,
                 vote_deadline_ms: get_timing("vote_deadline_ms")?,
                 scan_window_ms: scan_window.as_u64().context("no scan_window_seconds")? * 1000,
@@ -115,6 +119,16 @@ impl Cluster {
     pub fn list_gateways(&self) -> impl Iterator<Item = &Process> {
         self.processes.iter().filter(|process| process.role == "gateway")
     }
+}
+
+/// Returns the groups that have a node among `assignments`.
+pub fn list_group_names(assignments: &[Assignment]) -> Vec<&'static str> {
+    GROUP_NAMES.into_iter().filter(|group| !list_nodes(assignments, group).is_empty()).collect()
+}
+
+pub fn list_nodes<'a>(assignments: &'a [Assignment], group: &str) -> Vec<&'a Assignment> {
+    let nodes = assignments.iter().filter(|assignment| assignment.role == "aggregator");
+    nodes.filter(|node| node.name.starts_with(group)).collect()
 }
 
 pub fn load_assignments(directory: &Path) -> Result<Vec<Assignment>> {

@@ -11,6 +11,7 @@ use ipnet::IpNet;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::QUORUM;
 use crate::workload::Workload;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +56,13 @@ pub struct Consortium {
     pub scan_window_ms: u64,
 }
 
+impl Consortium {
+    /// Returns how many groups may fail without an effect on the results: 1 of 4, or none of 3.
+    pub fn get_spare_count(&self) -> usize {
+        self.groups.len().saturating_sub(QUORUM)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Group {
     pub signing_key: String,
@@ -94,6 +102,30 @@ pub struct Submission {
     pub submission_id: String,
     pub receipts: BTreeMap<String, Receipt>,
     pub inclusion: Option<String>,
+}
+
+/// The states that a submission passes as it gets receipts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Progress {
+    Pending,
+    Secured,
+    Acknowledged,
+}
+
+impl Submission {
+    /// Returns `None` for a state outside that sequence, such as `refused`.
+    pub fn get_progress(&self) -> Option<Progress> {
+        match self.state.as_str() {
+            "pending" => Some(Progress::Pending),
+            "secured" => Some(Progress::Secured),
+            "acknowledged" => Some(Progress::Acknowledged),
+            _ => None,
+        }
+    }
+
+    pub fn has_reached(&self, progress: Progress) -> bool {
+        self.get_progress() >= Some(progress)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -156,6 +188,9 @@ pub struct Entry {
     pub previous_hash: String,
     pub hash: String,
     pub signatures: BTreeMap<String, String>,
+    /// The agent's hash of all fields of the result except `signatures`.
+    #[serde(default)]
+    pub content_digest: Option<Box<str>>,
 }
 
 impl Entry {
@@ -257,6 +292,8 @@ pub enum FaultKind {
     SlowPort,
     /// A gateway cannot reach one group.
     GroupPartition,
+    /// A node can reach only the nodes of its own group.
+    SitePartition,
 }
 
 impl FaultKind {

@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Parser;
 use sodalis_checker::agent::{TrafficOptions, run_agent};
 use sodalis_checker::check::check_history;
-use sodalis_checker::driver::groups::create_cluster_files;
+use sodalis_checker::driver::groups::{GroupOption, create_cluster_files};
 use sodalis_checker::driver::host::{HostOptions, run_host};
 use sodalis_checker::driver::namespaces::{is_isolated, rerun_isolated};
 use sodalis_checker::driver::{RunOptions, run_faults};
@@ -17,7 +17,7 @@ use sodalis_checker::history::{Recorder, load_events};
 enum Command {
     /// Run a local cluster under load and faults, and check its history
     Run(RunOptions),
-    /// Write a cluster for `host`, with 3 voters and 2 non-voters in a, 3 voters in b, and 5 in c
+    /// Write a cluster for `host`, with 3 voters and 2 non-voters in a, 3 voters in b and d, and 5 in c
     Init {
         /// The binary to test
         #[arg(long, default_value = "target/release/sodalis")]
@@ -28,6 +28,8 @@ enum Command {
         /// The host lists of `sodalis cluster init`, with one host for each process
         #[arg(long)]
         hosts: PathBuf,
+        #[command(flatten)]
+        groups: GroupOption,
         /// Options for `sodalis cluster init`
         #[arg(last = true)]
         cluster_arguments: Vec<String>,
@@ -64,8 +66,8 @@ fn main() -> Result<ExitCode> {
             return Ok(ExitCode::from(u8::from(!rerun_isolated()?.success())));
         }
         Command::Run(options) => run_faults(&options)?,
-        Command::Init { sodalis, dir, hosts, cluster_arguments } => {
-            create_cluster_files(&sodalis, &hosts, &dir, &cluster_arguments)?;
+        Command::Init { sodalis, dir, hosts, groups, cluster_arguments } => {
+            create_cluster_files(&sodalis, &hosts, &dir, groups, &cluster_arguments)?;
             return Ok(ExitCode::SUCCESS);
         }
         Command::Host(options) => return run_host(&options).map(|()| ExitCode::SUCCESS),

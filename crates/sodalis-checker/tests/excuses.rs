@@ -1,6 +1,6 @@
 //! Which faults excuse a failed epoch, an absence or a mark, in synthetic histories.
 //!
-//! Group a has 3 voters and 2 non-voters, b has 3 voters, and c has 5.
+//! Group a has 3 voters and 2 non-voters, b and d have 3 voters, and c has 5.
 
 use serde_json::{Value, json};
 use sodalis_checker::check::check_history;
@@ -21,6 +21,7 @@ struct History {
     /// From the close until the second result.
     latency_ms: u64,
     other_events: Vec<Value>,
+    has_four_groups: bool,
 }
 
 impl History {
@@ -38,6 +39,7 @@ impl History {
             previous_entry: create_entry(EPOCH - 1),
             entry: create_entry(EPOCH),
             latency_ms: TIMEOUT_MS,
+            has_four_groups: false,
             other_events: faults.iter().map(create_fault).collect(),
         }
     }
@@ -55,14 +57,21 @@ impl History {
         history
     }
 
+    fn add_fourth_group(self) -> Self {
+        Self { has_four_groups: true, ..self }
+    }
+
     fn has_violation(&self, text: &str) -> bool {
         let create_group = |name, node_count, voter_count| {
             let voters: Vec<_> =
                 (1..=voter_count).map(|number| format!("{name}{number}")).collect();
             json!({"signing_key": "", "voters": voters, "node_count": node_count})
         };
-        let groups = json!({"a": create_group("a", 5, 3), "b": create_group("b", 3, 3),
+        let mut groups = json!({"a": create_group("a", 5, 3), "b": create_group("b", 3, 3),
             "c": create_group("c", 5, 5)});
+        if self.has_four_groups {
+            groups["d"] = create_group("d", 3, 3);
+        }
         let events = [
             json!({"event": "start", "first_epoch": 1,
                 "consortium": {"id": "", "groups": groups, "max_seal_deadline_ms": 10_000,
@@ -239,4 +248,62 @@ fn stopped_gateway_excuses_no_loss_of_its_acknowledged_shares() {
     let mut history = History::with_failure("lost_shares", &faults.concat());
     history.other_events.push(create_acknowledgement());
     assert!(history.has_violation("lost shares"));
+}
+
+#[test]
+fn outage_of_one_of_four_groups_excuses_nothing() {
+    for (nodes, is_excused) in [
+        (&["b1", "b2", "b3"][..], false),
+        (&["b1", "b2", "b3", "a1", "c1", "d1"], false),
+        (&["b1", "b2", "d1", "d2"], true),
+    ] {
+        let faults = create_faults("empty_disk", nodes);
+        for reason in ["timeout", "overload", "lost_shares", "disagreement"] {
+            let history = History::with_failure(reason, &faults).add_fourth_group();
+            assert_eq!(history.has_violation("failed"), !is_excused, "{reason} after {nodes:?}");
+        }
+        let history = History::with_absence(&faults).add_fourth_group();
+        assert_eq!(history.has_violation("left out"), !is_excused, "{nodes:?}");
+    }
+}
+
+#[test]
+fn three_receipts_of_four_groups_secure_a_submission() {
+    let create_answer = |&(state, groups): &(&str, &str)| {
+        let mut answer = create_acknowledgement();
+        answer["state"] = state.into();
+        for group in groups.chars().map(String::from) {
+            answer["receipts"][&group] = json!({"statement": {"epoch": EPOCH, "group": group,
+                "member": "m01", "submission_id": "id", "verdict": "accepted"}});
+        }
+        answer
+    };
+    let (secured, acknowledged) = (("secured", "abd"), ("acknowledged", "abcd"));
+    for (answers, text, is_expected) in [
+        (&[secured, acknowledged][..], "went from", false),
+        (&[secured, acknowledged], "receipts", false),
+        (&[acknowledged, secured], "went from acknowledged to secured", true),
+        (&[secured, ("pending", "a")], "went from secured to pending", true),
+        (&[secured], "was secured, but not counted", true),
+        (&[("secured", "ab")], "is secured without 3 receipts", true),
+        (&[("acknowledged", "abd")], "has 3 receipts, but is not secured", true),
+        (&[("secured", "abcd")], "has 4 receipts, but is not acknowledged", true),
+    ] {
+        let mut history = History::with_absence(&[]).add_fourth_group();
+        history.other_events.extend(answers.iter().map(create_answer));
+        assert_eq!(history.has_violation(text), is_expected, "{text} for {answers:?}");
+    }
+}
+
+#[test]
+fn copies_of_a_result_of_four_groups_differ_only_in_their_signers() {
+    for (content_digest, is_same) in [("first", true), ("second", false)] {
+        let mut history = History::with_faults(&[]).add_fourth_group();
+        history.entry["content_digest"] = "first".into();
+        let mut copy = history.entry.clone();
+        copy["signatures"]["d"] = "signature".into();
+        copy["content_digest"] = content_digest.into();
+        history.other_events.push(json!({"event": "entry", "digest": "copy", "entry": copy}));
+        assert_eq!(history.has_violation("gateways served"), !is_same);
+    }
 }

@@ -9,6 +9,7 @@ use std::sync::LazyLock;
 
 use sodalis_checker::agent::TrafficOptions;
 use sodalis_checker::check::{Promise, check_history};
+use sodalis_checker::driver::groups::GroupOption;
 use sodalis_checker::driver::{Round, RunOptions, run_faults};
 use sodalis_checker::history::{
     Endpoint, Entry, Event, Fault, FaultKind, Observation, Receipt, Source, Status,
@@ -59,6 +60,7 @@ static HISTORY: LazyLock<Vec<Event>> = LazyLock::new(|| {
             Round::Majority,
             Round::ShortPauses,
         ],
+        groups: GroupOption::default(),
         cycles: 1,
         max_downtime_ms: 1000,
         max_offset_ms: 1200,

@@ -111,10 +111,14 @@ impl Observer {
         let recorder = &self.agent.recorder;
         let time_ms = recorder.get_time_ms();
         let digest = blake3::hash(text.trim().as_bytes()).to_hex()[..32].to_owned();
-        let entry: Entry = serde_json::from_str(text).context("malformed result")?;
+        let mut entry: Entry = serde_json::from_str(text).context("malformed result")?;
         let epoch = entry.epoch;
         let mut recorded_digests = self.agent.recorded_digests.lock();
         if recorded_digests.insert(digest.clone()) {
+            let mut fields: serde_json::Map<_, _> = serde_json::from_str(text)?;
+            fields.remove("signatures");
+            entry.content_digest =
+                Some(blake3::hash(&serde_json::to_vec(&fields)?).to_string().into());
             recorder.record_event(&Event::Entry { digest: digest.clone(), entry })?;
         }
         let member = self.member.clone();
@@ -129,7 +133,7 @@ impl Observer {
     }
 
     /// Records each change of the submissions of closed epochs, until their results arrive.
-    /// The last `pending` answer is recorded too, as the evidence of what a disk copy lacked.
+    /// The last answer in each state is recorded too, as the evidence of what a disk copy lacked.
     fn poll_submissions(&self, answers: &mut BTreeMap<u64, PolledAnswer>) -> Result<()> {
         let time_ms = self.agent.recorder.get_time_ms();
         let epoch_ms = self.agent.workload.epoch_ms;
@@ -147,8 +151,7 @@ impl Observer {
             let answer = PolledAnswer { submission: submission.clone(), repeat_ms: None };
             if let Some(previous) = answers.insert(epoch, answer)
                 && let Some(time_ms) = previous.repeat_ms
-                && previous.submission.state == "pending"
-                && submission.state != "pending"
+                && previous.submission.state != submission.state
             {
                 let event = Event::Submission(Submission { time_ms, ..previous.submission });
                 self.agent.recorder.record_event(&event)?;

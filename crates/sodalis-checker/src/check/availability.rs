@@ -9,7 +9,7 @@ const RESULT_DEADLINE_MS: u64 = 30_000;
 /// The stream resumes within one default epoch of a majority's return.
 const RESUMPTION_DEADLINE_MS: u64 = 10_000;
 
-/// Whether no group had an outage between the epoch's close and its result.
+/// Whether three groups were in service between the epoch's close and its result.
 pub fn is_epoch_protected(run: &Run, epoch: u64) -> bool {
     let interval_ms = run.get_close_ms(epoch)..=*run.get_lifetime_ms(epoch).end();
     run.schedule.list_outages(interval_ms).next().is_none()
@@ -73,7 +73,7 @@ pub fn check_recovery(run: &Run, report: &mut Report) {
             report.add_violation(Promise::Recovery, fault.repair_ms / epoch_ms, description);
         }
     }
-    for outage in &run.schedule.outages {
+    for outage in &run.schedule.group_outages {
         let duration_ms = outage.end_ms.saturating_sub(outage.repair_ms);
         if duration_ms > RESUMPTION_DEADLINE_MS {
             let description = format!("a repaired group needed {duration_ms} ms to become healthy");

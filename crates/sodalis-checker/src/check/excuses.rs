@@ -44,12 +44,14 @@ pub fn may_lose_shares(run: &Run, epoch: u64) -> bool {
     })
 }
 
-/// Whether `predicate` holds for the faults of more nodes of one group than that group tolerates.
+/// Whether `predicate` holds for the faults of more nodes than their group tolerates, in so many
+/// groups that fewer than three remain.
 fn exceeds_fault_limit(run: &Run, predicate: impl Fn(&Fault) -> bool) -> bool {
-    run.consortium.groups.iter().any(|(name, group)| {
+    let groups = run.consortium.groups.iter().filter(|&(name, group)| {
         let is_selected = |fault: &Fault| get_group_name(fault) == name && predicate(fault);
         count_nodes(&run.schedule.node_faults, is_selected) > group.get_fault_limit()
-    })
+    });
+    groups.count() > run.consortium.get_spare_count()
 }
 
 /// Whether the median of the groups' clocks, which every gateway follows, may be wrong or have stepped in `epoch`.

@@ -1,7 +1,7 @@
 //! What the recorded disk faults can have removed of a gateway's record of one submission.
 
 use super::run::Run;
-use crate::history::{Fault, FaultKind, Submission};
+use crate::history::{Fault, FaultKind, Progress, Submission};
 
 /// How far an unacknowledged answer may precede a copy that it is evidence for: two of the agent's
 /// poll intervals.
@@ -22,14 +22,20 @@ pub struct RecordHistory<'a> {
     answers: &'a [&'a Submission],
     /// The gateway's faults, in the order of their repairs.
     faults: Vec<&'a Fault>,
+    /// The state that counts as an acknowledgement here.
+    progress: Progress,
 }
 
 impl<'a> RecordHistory<'a> {
-    pub fn from_answers(run: &'a Run<'a>, answers: &'a [&'a Submission]) -> Self {
+    pub fn from_answers(
+        run: &'a Run<'a>,
+        answers: &'a [&'a Submission],
+        progress: Progress,
+    ) -> Self {
         let mut faults = run.schedule.gateway_faults.clone();
         faults.retain(|fault| fault.process == answers[0].member);
         faults.sort_by_key(|fault| fault.repair_ms);
-        Self { run, answers, faults }
+        Self { run, answers, faults, progress }
     }
 
     /// Returns what the disk may lack at `time_ms` of the record that `answer` showed.
@@ -50,7 +56,7 @@ impl<'a> RecordHistory<'a> {
 
     fn find_loss_in_copy(&self, copy_ms: u64) -> PossibleLoss {
         let is_earlier_acknowledgement =
-            |answer: &&&Submission| answer.state == "acknowledged" && answer.time_ms <= copy_ms;
+            |answer: &&&Submission| answer.has_reached(self.progress) && answer.time_ms <= copy_ms;
         match self.answers.iter().rfind(is_earlier_acknowledgement) {
             Some(acknowledgement) => self.find_loss_since(acknowledgement, copy_ms),
             None => {
@@ -69,8 +75,9 @@ impl<'a> RecordHistory<'a> {
                 && (fault.start_ms..=fault.repair_ms).contains(&copy_ms)
         });
         let last_write_ms = stop.map_or(copy_ms, |fault| fault.start_ms);
-        let last_pending =
-            self.answers.iter().take_while(|answer| answer.state == "pending").last();
+        let is_pending =
+            |answer: &&&Submission| answer.get_progress().is_some_and(|it| it < self.progress);
+        let last_pending = self.answers.iter().take_while(is_pending).last();
         // No receipt exists before the upload.
         let upload_ms = self.run.get_upload_ms(self.answers[0].epoch);
         let evidence_ms = last_pending.map_or(upload_ms, |answer| answer.time_ms.max(upload_ms));

@@ -2,6 +2,7 @@
 
 use super::run::Run;
 use super::{Promise, Report};
+use crate::cluster::QUORUM;
 use crate::history::{Endpoint, Entry, Status};
 
 const MIN_CONTRIBUTORS: usize = 5;
@@ -10,7 +11,7 @@ pub fn check_entries(run: &Run, report: &mut Report) {
     for (&epoch, variants) in &run.entries {
         let (first_digest, first) = variants[0];
         for &(digest, entry) in variants {
-            check_form(entry, report);
+            check_form(run, entry, report);
             // Only a failed entry's signatures, and what follows from its votes, may vary.
             let is_same_failure = first.status == Status::Failed
                 && (entry.status, &entry.hash, &entry.previous_hash)
@@ -18,7 +19,12 @@ pub fn check_entries(run: &Run, report: &mut Report) {
                 && (entry.contributors == first.contributors
                     || entry.contributors.is_empty()
                     || first.contributors.is_empty());
-            if digest != first_digest && !is_same_failure {
+            // Any three of four groups may sign a result.
+            let is_same_content = run.consortium.get_spare_count() > 0
+                && entry.signatures != first.signatures
+                && entry.content_digest.is_some()
+                && entry.content_digest == first.content_digest;
+            if digest != first_digest && !is_same_failure && !is_same_content {
                 let description =
                     format!("gateways served the results {first_digest} and {digest}");
                 report.add_violation(Promise::Uniqueness, epoch, description);
@@ -32,7 +38,7 @@ pub fn check_entries(run: &Run, report: &mut Report) {
     }
 }
 
-fn check_form(entry: &Entry, report: &mut Report) {
+fn check_form(run: &Run, entry: &Entry, report: &mut Report) {
     let Entry { epoch, status, .. } = *entry;
     let contributor_count =
         entry.contributors.iter().filter(|member| entry.is_full_contributor(member)).count();
@@ -56,7 +62,8 @@ fn check_form(entry: &Entry, report: &mut Report) {
         );
     }
     let signature_count = entry.signatures.len();
-    if signature_count < if status == Status::Failed { 2 } else { 3 } {
+    let failure_quorum = QUORUM - 1 + run.consortium.get_spare_count();
+    if signature_count < if status == Status::Failed { failure_quorum } else { QUORUM } {
         let description = format!("{status:?} with {signature_count} signatures");
         report.add_violation(Promise::Uniqueness, epoch, description);
     }

@@ -13,7 +13,12 @@ pub struct Outage {
     pub end_ms: u64,
 }
 
-pub fn find_outages(node_faults: &[&Fault], consortium: &Consortium) -> Vec<Outage> {
+/// Returns the times in which more than `tolerated_count` groups had an outage.
+pub fn find_outages(
+    node_faults: &[&Fault],
+    consortium: &Consortium,
+    tolerated_count: usize,
+) -> Vec<Outage> {
     let times_ms = node_faults.iter().flat_map(|fault| [fault.start_ms, get_end_ms(fault)]);
     let times_ms = Vec::from_iter(BTreeSet::from_iter(times_ms));
     let mut outages: Vec<Outage> = Vec::new();
@@ -22,7 +27,10 @@ pub fn find_outages(node_faults: &[&Fault], consortium: &Consortium) -> Vec<Outa
         let mut faults = node_faults.to_vec();
         faults.retain(|fault| (fault.start_ms..get_end_ms(fault)).contains(&start_ms));
         let causes = list_causes(&faults, consortium);
-        let Some(repair_ms) = causes.iter().map(|fault| fault.repair_ms).max() else { continue };
+        let repair_ms = causes.iter().flatten().map(|fault| fault.repair_ms).max();
+        let Some(repair_ms) = repair_ms.filter(|_| causes.len() > tolerated_count) else {
+            continue;
+        };
         match outages.last_mut() {
             Some(outage) if start_ms == outage.end_ms => {
                 outage.repair_ms = outage.repair_ms.max(repair_ms);
@@ -34,9 +42,9 @@ pub fn find_outages(node_faults: &[&Fault], consortium: &Consortium) -> Vec<Outa
     outages
 }
 
-/// Returns those of the simultaneous `faults` whose group has no healthy majority of voters, or more
+/// Returns the simultaneous `faults` of each group that has no healthy majority of voters, or more
 /// slow nodes than it may demote. Wrong clocks count only if two groups have them.
-fn list_causes<'a>(faults: &[&'a Fault], consortium: &Consortium) -> Vec<&'a Fault> {
+fn list_causes<'a>(faults: &[&'a Fault], consortium: &Consortium) -> Vec<Vec<&'a Fault>> {
     let clock_faults = faults.iter().filter(|fault| fault.kind == FaultKind::ClockJump);
     let clock_groups: BTreeSet<_> = clock_faults.map(|fault| get_group_name(fault)).collect();
     let mut causes = Vec::new();
@@ -49,7 +57,7 @@ fn list_causes<'a>(faults: &[&'a Fault], consortium: &Consortium) -> Vec<&'a Fau
         let voter_count = count_nodes(&faults, |fault| group.voters.contains(&fault.process));
         let slow_count = count_nodes(&faults, |fault| fault.kind.slows_process());
         if voter_count > group.get_fault_limit() || slow_count > group.node_count / 3 {
-            causes.extend(faults);
+            causes.push(faults);
         }
     }
     causes

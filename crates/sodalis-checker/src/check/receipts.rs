@@ -4,7 +4,7 @@ use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 
 use super::run::Run;
 use super::{Promise, Report};
-use crate::cluster::GROUPS;
+use crate::cluster::GROUP_NAMES;
 use crate::history::{Consortium, Receipt};
 
 const CONTEXT: &str = "sodalis receipt v1";
@@ -34,7 +34,7 @@ fn verify_signature(receipt: &Receipt, consortium: &Consortium) -> Option<()> {
     let fields = (
         hex::decode(&consortium.id).ok()?,
         statement.epoch,
-        GROUPS.iter().position(|name| statement.group == *name)?,
+        GROUP_NAMES.iter().position(|name| statement.group == *name)?,
         &statement.member,
         hex::decode(&statement.submission_id).ok()?,
         VERDICTS.iter().position(|name| statement.verdict == *name)?,

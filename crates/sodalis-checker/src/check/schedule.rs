@@ -11,7 +11,10 @@ pub struct Schedule<'a> {
     pub node_faults: Vec<&'a Fault>,
     pub gateway_faults: Vec<&'a Fault>,
     pub collector_faults: Vec<&'a Fault>,
+    /// The times in which fewer than three groups were in service.
     pub outages: Vec<Outage>,
+    /// The times in which any group was out of service.
+    pub group_outages: Vec<Outage>,
 }
 
 pub fn get_end_ms(fault: &Fault) -> u64 {
@@ -38,8 +41,9 @@ impl<'a> Schedule<'a> {
         });
         let (gateway_faults, collector_faults) =
             member_faults.into_iter().partition(|fault| workload.members.contains(&fault.process));
-        let outages = find_outages(&node_faults, consortium);
-        Self { node_faults, gateway_faults, collector_faults, outages }
+        let outages = find_outages(&node_faults, consortium, consortium.get_spare_count());
+        let group_outages = find_outages(&node_faults, consortium, 0);
+        Self { node_faults, gateway_faults, collector_faults, outages, group_outages }
     }
 
     /// Returns the gateway's faults that overlap `interval_ms`, without those that it must mask.

@@ -7,23 +7,28 @@ use super::gateway_disk::RecordHistory;
 use super::run::Run;
 use super::unacknowledged::is_unacknowledged_loss;
 use super::{Promise, Report};
-use crate::history::{Endpoint, Entry, Status, Submission};
+use crate::cluster::QUORUM;
+use crate::history::{Endpoint, Entry, Progress, Status, Submission};
 
 pub fn check_submissions(run: &Run, report: &mut Report) {
     for (&(epoch, member), answers) in &run.submissions {
         let mut add_violation = |promise, problem: &str| {
             report.add_violation(promise, epoch, format!("the submission of {member} {problem}"));
         };
-        let acknowledgement = answers.iter().find(|answer| answer.state == "acknowledged");
-        let history = RecordHistory::from_answers(run, answers);
+        let acknowledgement = answers.iter().rfind(|answer| answer.has_reached(Progress::Secured));
+        let get_history = |progress| RecordHistory::from_answers(run, answers, progress);
         for pair in answers.windows(2) {
             let (earlier, later) = (pair[0], pair[1]);
-            let is_rollback = earlier.state == "acknowledged"
-                && later.state == "pending"
-                && history.find_loss_since(earlier, later.time_ms).receipts;
+            let is_valid_change = match earlier.get_progress().zip(later.get_progress()) {
+                Some((from, to)) => [Progress::Secured, Progress::Acknowledged]
+                    .into_iter()
+                    .filter(|&lost| to < lost && lost <= from)
+                    .all(|lost| get_history(lost).find_loss_since(earlier, later.time_ms).receipts),
+                None => earlier.state == "pending" || earlier.state == later.state,
+            };
             if earlier.submission_id != later.submission_id {
                 add_violation(Promise::Durability, "changed its id");
-            } else if earlier.state != "pending" && earlier.state != later.state && !is_rollback {
+            } else if !is_valid_change {
                 add_violation(
                     Promise::Durability,
                     &format!("went from {} to {}", earlier.state, later.state),
@@ -52,27 +57,22 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
             }
         }
         // The other checks of P1 skip a submission that never shows its acknowledgement.
-        if answers.iter().any(|answer| answer.state != "acknowledged" && has_all_receipts(answer)) {
-            add_violation(Promise::Durability, "has 3 receipts, but is not acknowledged");
+        if let Some(problem) = answers.iter().find_map(|answer| find_wrong_state(run, answer)) {
+            add_violation(Promise::Durability, &problem);
         }
         if let Some(submission) = acknowledgement {
-            if is_missing_on_intact_disk(run, &history, answers) {
+            let state = &submission.state;
+            if is_missing_on_intact_disk(run, &get_history(Progress::Secured), answers) {
                 add_violation(
                     Promise::Durability,
-                    "was acknowledged, but is missing from the final read without a disk loss",
+                    &format!("was {state}, but is missing from the final read without a disk loss"),
                 );
             }
             if answers.iter().any(|answer| answer.state == "refused") {
-                add_violation(Promise::Durability, "was both acknowledged and refused");
-            }
-            if answers
-                .iter()
-                .any(|answer| answer.state == "acknowledged" && !has_all_receipts(answer))
-            {
-                add_violation(Promise::Durability, "is acknowledged without 3 receipts");
+                add_violation(Promise::Durability, &format!("was both {state} and refused"));
             }
             if is_counted(submission) == Some(false) {
-                add_violation(Promise::Durability, "was acknowledged, but not counted");
+                add_violation(Promise::Durability, &format!("was {state}, but not counted"));
             }
             if entry.is_some_and(Entry::has_lost_shares)
                 && !may_lose_shares(run, epoch)
@@ -80,7 +80,7 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
             {
                 add_violation(
                     Promise::Durability,
-                    "was acknowledged, but its epoch lost shares although a group had a copy",
+                    &format!("was {state}, but its epoch lost shares although a group had a copy"),
                 );
             }
         }
@@ -101,8 +101,23 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
     }
 }
 
-fn has_all_receipts(answer: &Submission) -> bool {
-    count_receipts(answer, true) == 3
+/// Describes how the state of `answer` contradicts its number of receipts, if it does.
+fn find_wrong_state(run: &Run, answer: &Submission) -> Option<String> {
+    let receipt_count = count_receipts(answer, true);
+    let group_count = QUORUM + run.consortium.get_spare_count();
+    let expected_state = match receipt_count {
+        _ if receipt_count == group_count => "acknowledged",
+        QUORUM => "secured",
+        _ if answer.state == "acknowledged" => {
+            return Some(format!("is acknowledged without {group_count} receipts"));
+        }
+        _ if answer.state == "secured" => {
+            return Some(format!("is secured without {QUORUM} receipts"));
+        }
+        _ => return None,
+    };
+    (answer.state != expected_state)
+        .then(|| format!("has {receipt_count} receipts, but is not {expected_state}"))
 }
 
 /// Whether the final read has no answer, although the gateway's disk must hold the acknowledged

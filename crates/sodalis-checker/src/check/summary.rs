@@ -35,6 +35,7 @@ pub fn summarize_run(run: &Run) -> String {
         fault.start_ms < *run.get_lifetime_ms(epoch).end()
     });
     lines.push(format!("node faults between a close and its result: {}", in_flight_faults.count()));
+    lines.push(format!("times with a group out of service: {}", run.schedule.group_outages.len()));
     let resumption_times_ms = run.schedule.outages.iter().filter_map(|outage| {
         let published = run.list_entries().filter(|entry| entry.status == Status::Published);
         let mut arrivals_ms = published.map(|entry| *run.get_lifetime_ms(entry.epoch).end());

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use super::availability::is_epoch_protected;
 use super::run::Run;
 use super::schedule::{get_group_name, is_overlapping};
-use crate::history::{Fault, FaultKind};
+use crate::history::{Fault, FaultKind, Progress};
 
 /// The time after the close by which a timely upload has reached every group.
 const UPLOAD_END_MS: u64 = 500;
@@ -32,7 +32,7 @@ pub fn is_unacknowledged_loss(run: &Run, epoch: u64) -> bool {
         let lacking_group_count = usize::from(fault.start_ms <= close_ms + UPLOAD_END_MS);
         is_unavailable(fault)
             && window_ms.contains(&fault.start_ms)
-            && answers.all(|answer| answer.state != "acknowledged")
+            && answers.all(|answer| !answer.has_reached(Progress::Secured))
             && losing_groups.len() + lacking_group_count >= 2
     };
     run.entries.get(&epoch).is_some_and(|variants| variants[0].1.has_lost_shares())

@@ -8,17 +8,37 @@ use anyhow::{Context, Result};
 use toml::Table;
 
 use super::machine::run_command;
-use crate::cluster::load_config;
+use crate::cluster::{QUORUM, load_config};
 
 /// Each group's name, node count and voter count.
-pub const GROUP_SIZES: [(&str, u8, u8); 3] = [("a", 5, 3), ("b", 3, 3), ("c", 5, 5)];
+const GROUP_SIZES: [(&str, u8, u8); 4] = [("a", 5, 3), ("b", 3, 3), ("c", 5, 5), ("d", 3, 3)];
 const MAX_NODE_COUNT: u8 = 5;
+
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct GroupOption {
+    /// Aggregator groups, 3 or 4. With 4, the outage of one group excuses nothing [default: 3]
+    #[arg(long = "groups", value_name = "N", value_parser = clap::value_parser!(u8).range(3..=4))]
+    pub count: Option<u8>,
+}
+
+impl GroupOption {
+    /// Returns the same option for `sodalis cluster`.
+    pub(super) fn to_argument(self) -> Option<String> {
+        self.count.map(|count| format!("--groups={count}"))
+    }
+
+    /// Returns each group's name, node count and voter count.
+    pub(super) fn list_sizes(self) -> impl Iterator<Item = (&'static str, u8, u8)> {
+        GROUP_SIZES.into_iter().take(self.count.map_or(QUORUM, usize::from))
+    }
+}
 
 /// Runs `cluster init` with `arguments`, which gives all groups one size, and applies `GROUP_SIZES`.
 pub fn create_cluster_files(
     sodalis: &Path,
     hosts_path: &Path,
     directory: &Path,
+    groups: GroupOption,
     arguments: &[String],
 ) -> Result<()> {
     run_command(
@@ -28,12 +48,13 @@ pub fn create_cluster_files(
             .arg(hosts_path)
             .arg("--dir")
             .arg(directory)
+            .args(groups.to_argument())
             .args(arguments),
     )?;
     let topology_path = directory.join("topology.json");
     let mut topology: serde_json::Value = serde_json::from_slice(&fs::read(&topology_path)?)?;
     let processes = topology["processes"].as_array_mut().context("topology.json has no list")?;
-    for (group, node_count, voter_count) in GROUP_SIZES {
+    for (group, node_count, voter_count) in groups.list_sizes() {
         let get_name = |number| format!("{group}{number}");
         let get_directory = |number| directory.join("aggregators").join(get_name(number));
         let voters = (1..=voter_count)

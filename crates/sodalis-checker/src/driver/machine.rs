@@ -30,7 +30,7 @@ const SYNC_DELAYS_MS: [i64; 5] = [20, 80, 300, 1500, 5000];
 const CLOCK_OFFSETS_MS: [i64; 6] = [80, 150, 400, 900, 7000, 3_600_000];
 /// Before a new certificate's validity, and after it.
 const DISTANT_CLOCK_DAYS: [i64; 2] = [-3, 800];
-const GROUP_SUBNET_COUNT: u8 = 3;
+const GROUP_SUBNET_COUNT: u8 = 4;
 const DISK_BYTES: u64 = 1 << 30;
 /// The dynamic linker expands `$LIB`.
 pub const CLOCK_LIBRARY: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
@@ -49,9 +49,11 @@ pub struct Machine {
     /// The delay of the machine's outbound packets outside faults.
     pub link_delay: Duration,
     pub link_proxy: Option<LinkProxy>,
+    /// The number of groups in the consortium.
+    pub group_count: u8,
 }
 
-/// Subnets 0 to 2 hold the groups, subnet 3 the gateways, and subnet 4 the separate collectors.
+/// Subnets 0 to 3 hold the groups, subnet 4 the gateways, and subnet 5 the separate collectors.
 pub fn get_address(subnet_index: u8, host_number: u8) -> Ipv4Addr {
     Ipv4Addr::new(192, 168, subnet_index, host_number)
 }
@@ -224,7 +226,11 @@ impl Machine {
 
     /// Returns the nftables expressions for the packets that a network fault drops.
     fn choose_filters(&mut self, kind: FaultKind) -> Result<Vec<String>> {
-        let subnet_index = self.random.random_range(0..GROUP_SUBNET_COUNT);
+        if kind == FaultKind::SitePartition {
+            let own_subnet = get_address(self.address.octets()[2], 0);
+            return Ok(self.create_filters(Some(&format!("!= {own_subnet}/24"))));
+        }
+        let subnet_index = self.random.random_range(0..self.group_count);
         let subnet = format!("{}/24", get_address(subnet_index, 0));
         // A third of a node's faults affect only the links to one group, which may be its own. A
         // gateway must mask such a fault, and the other kinds would excuse its absence.

@@ -2,6 +2,7 @@
 
 mod disk;
 pub mod fault_library;
+mod group_rounds;
 pub mod groups;
 pub mod host;
 mod link_proxy;
@@ -29,15 +30,17 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::agent::{TrafficOptions, run_agent};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, list_group_names};
 use crate::history::{Event, Recorder, load_events};
 use crate::http::HttpClient;
+use groups::GroupOption;
 use new_version::Operators;
 use power_loss::SyncRecorder;
 use process::{ChildGuard, ManagedProcess, wait_until};
 use rounds::Driver;
 pub use rounds::Round;
 
+const FOUR_GROUP_ROUNDS: &str = "group,group,leaders,group,members,group-and-leader,nodes,group,group,gateway,group-and-leader,majority";
 const NAMESPACE_ROUNDS: &str = "node-machines,all-machines,node-machines,all-machines,leaders,\
     members,members,all-machines,node-machines,all-machines,majority,members,members,\
     node-machines,all-machines,node-machines,\
@@ -53,11 +56,14 @@ pub struct RunOptions {
     pub dir: PathBuf,
     #[command(flatten)]
     pub traffic: TrafficOptions,
-    /// The rounds of one cycle
+    #[command(flatten)]
+    pub groups: GroupOption,
+    /// The rounds of one cycle. With `--groups 4`, most of the default rounds fail a whole group
     #[arg(
         long,
         value_delimiter = ',',
         default_value = "leaders,nodes,members,gateway,members,leaders,nodes,members,most-gateways,majority",
+        default_value_if("count", "4", FOUR_GROUP_ROUNDS),
         default_value_if("namespaces", "true", NAMESPACE_ROUNDS)
     )]
     pub rounds: Vec<Round>,
@@ -131,7 +137,10 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
         max_seal_deadline_ms: cluster.consortium.max_seal_deadline_ms,
         max_downtime_ms: options.max_downtime_ms,
         max_offset_ms: options.max_offset_ms,
+        group_names: list_group_names(&cluster.assignments),
         node_fault_count: 0,
+        group_fault_count: 0,
+        next_group_index: 0,
         operators: Operators {
             binary: options.sodalis.clone(),
             cluster_directory: cluster_directory.clone(),
@@ -191,6 +200,7 @@ fn start_local_cluster(
     command
         .args(["cluster", "up", "--dir"])
         .arg(directory)
+        .args(options.groups.to_argument())
         .args(&options.cluster_arguments)
         .envs(sync_recorder.iter().flat_map(SyncRecorder::get_environment));
     let supervisor = ChildGuard(command.stdout(File::create(options.dir.join("log"))?).spawn()?);

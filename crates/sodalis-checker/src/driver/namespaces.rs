@@ -15,7 +15,7 @@ use toml::{Table, Value};
 
 use super::RunOptions;
 use super::fault_library::FaultLibrary;
-use super::groups::{GROUP_SIZES, create_cluster_files};
+use super::groups::{GroupOption, create_cluster_files};
 use super::machine::{
     CLOCK_LIBRARY, Machine, create_bridge, get_address, get_namespace_path, run_command,
 };
@@ -24,7 +24,7 @@ use crate::cluster::{Assignment, Process, get_member_name, load_assignments, loa
 
 const ISOLATION_VARIABLE: &str = "SODALIS_CHECKER_IS_ISOLATED";
 /// The roles of a member's processes, and their subnets.
-const MEMBER_SUBNETS: [(&str, u8); 2] = [("gateway", 3), ("collector", 4)];
+const MEMBER_SUBNETS: [(&str, u8); 2] = [("gateway", 4), ("collector", 5)];
 const MAX_HOST_NUMBER: u8 = 254;
 
 /// Whether [`rerun_isolated`] started this process.
@@ -59,8 +59,14 @@ pub fn start_cluster(options: &RunOptions, directory: &Path) -> Result<Vec<Manag
     }
     create_bridge()?;
     let hosts_path = options.dir.join("hosts.toml");
-    fs::write(&hosts_path, list_hosts().to_string())?;
-    create_cluster_files(&options.sodalis, &hosts_path, directory, &options.cluster_arguments)?;
+    fs::write(&hosts_path, list_hosts(options.groups).to_string())?;
+    create_cluster_files(
+        &options.sodalis,
+        &hosts_path,
+        directory,
+        options.groups,
+        &options.cluster_arguments,
+    )?;
 
     let mut random = StdRng::seed_from_u64(options.traffic.seed);
     let mut processes: Vec<ManagedProcess> = Vec::new();
@@ -80,6 +86,7 @@ pub fn start_cluster(options: &RunOptions, directory: &Path) -> Result<Vec<Manag
             listen_port: listen_address.transpose()?.map(|address: SocketAddr| address.port()),
             link_delay: Duration::from_millis(options.link_delay_ms),
             link_proxy: None,
+            group_count: options.groups.list_sizes().count() as u8,
         };
         machine.create_devices()?;
         let mut process = configure_process(&options.sodalis, role, &machine, config)?;
@@ -93,7 +100,7 @@ pub fn start_cluster(options: &RunOptions, directory: &Path) -> Result<Vec<Manag
         processes.push(managed);
         Ok(())
     };
-    for (subnet_index, (group, node_count, _)) in (0..).zip(GROUP_SIZES) {
+    for (subnet_index, (group, node_count, _)) in (0..).zip(options.groups.list_sizes()) {
         for number in 1..=node_count {
             let config = load_config(&directory.join(format!("aggregators/{group}{number}")))?;
             let address = get_address(subnet_index, number);
@@ -119,13 +126,14 @@ pub fn start_cluster(options: &RunOptions, directory: &Path) -> Result<Vec<Manag
 }
 
 /// Returns the host lists for `cluster init`: one subnet for each.
-fn list_hosts() -> Table {
+fn list_hosts(groups: GroupOption) -> Table {
     let list_addresses = |subnet_index| -> Value {
         let addresses = (1..=MAX_HOST_NUMBER).map(|number| get_address(subnet_index, number));
         addresses.map(|address| address.to_string()).collect::<Vec<_>>().into()
     };
-    let names = GROUP_SIZES.map(|(group, ..)| group).into_iter().chain(["gateways", "collectors"]);
-    names.map(String::from).zip((0..).map(list_addresses)).collect()
+    let groups = groups.list_sizes().map(|(group, ..)| group.to_owned()).zip(0..);
+    let members = MEMBER_SUBNETS.map(|(role, subnet_index)| (format!("{role}s"), subnet_index));
+    groups.chain(members).map(|(key, subnet_index)| (key, list_addresses(subnet_index))).collect()
 }
 
 /// Saves `config` with its data directory on the machine's disk, and describes the process.

@@ -11,14 +11,13 @@ use toml::Table;
 
 use super::machine::run_command;
 use super::rounds::{Driver, create_faults};
-use crate::cluster::GROUPS;
 use crate::history::{Event, FaultKind};
 
 /// The time from the proposal until the version starts, besides two epochs.
 const VERSION_LEAD_MS: u64 = 8000;
 const HISTORY_FILE_NAME: &str = "consortium.toml";
 
-/// Runs the commands of all three operators.
+/// Runs the commands of all operators.
 #[derive(Clone)]
 pub struct Operators {
     pub binary: PathBuf,
@@ -27,11 +26,11 @@ pub struct Operators {
 
 impl Operators {
     /// Replaces the history that all processes read. The new version changes no setting.
-    fn publish_version(&self, lead_ms: u64) -> Result<()> {
+    fn publish_version(&self, groups: &[&str], lead_ms: u64) -> Result<()> {
         let text = fs::read_to_string(self.cluster_directory.join(HISTORY_FILE_NAME))?;
         let history: Table = text.parse()?;
         self.run_subcommand(&format!("propose --start-in {}s --output proposal", lead_ms / 1000))?;
-        for group in GROUPS {
+        for group in groups {
             let keys = format!("aggregators/{group}1/keys");
             let public_keys = &history["versions"][0]["configuration"]["groups"][group];
             write_public_file(&self.cluster_directory.join(&keys), group, public_keys)?;
@@ -39,7 +38,8 @@ impl Operators {
                 "sign proposal --keys {keys} --output {group}.signature"
             ))?;
         }
-        self.run_subcommand("assemble proposal a.signature b.signature c.signature --output next")?;
+        let signatures = groups.join(".signature ");
+        self.run_subcommand(&format!("assemble proposal {signatures}.signature --output next"))?;
         let get_path = |name| self.cluster_directory.join(name);
         Ok(fs::rename(get_path("next"), get_path(HISTORY_FILE_NAME))?)
     }
@@ -67,10 +67,10 @@ impl Driver {
         let repair_ms = start_ms + lead_ms + 5 * self.epoch_ms;
         let faults = create_faults(indices, &[FaultKind::FullDisk], start_ms..repair_ms);
         let (operators, recorder) = (self.operators.clone(), self.recorder.clone());
-        let epoch_ms = self.epoch_ms;
+        let (epoch_ms, group_names) = (self.epoch_ms, self.group_names.clone());
         let publisher = thread::spawn(move || {
             recorder.sleep_until(start_ms + 1000);
-            operators.publish_version(lead_ms)?;
+            operators.publish_version(&group_names, lead_ms)?;
             if recorder.get_time_ms() + lead_ms + 2 * epoch_ms < repair_ms {
                 return Ok(());
             }

@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::rounds::{DELAY_FAULTS, PROCESS_FAULTS};
-use crate::cluster::{Assignment, GROUPS};
+use crate::cluster::{Assignment, list_group_names, list_nodes};
 use crate::history::FaultKind;
 
 /// The longest time by which a fault precedes the close that it is aimed at.
@@ -81,7 +81,8 @@ pub fn choose_interval_near_close(random: &mut StdRng, close_ms: u64, epoch_ms: 
 
 /// Divides the processes into sets that have one fault at a time.
 fn list_target_sets(assignments: &[Assignment]) -> Vec<Vec<&Assignment>> {
-    let mut sets = GROUPS.map(|group| list_nodes(assignments, group)).to_vec();
+    let groups = list_group_names(assignments).into_iter();
+    let mut sets = Vec::from_iter(groups.map(|group| list_nodes(assignments, group)));
     for (role, set_count) in MEMBER_SET_COUNTS {
         let processes = assignments.iter().filter(|assignment| assignment.role == role);
         sets.extend(
@@ -89,11 +90,6 @@ fn list_target_sets(assignments: &[Assignment]) -> Vec<Vec<&Assignment>> {
         );
     }
     sets
-}
-
-fn list_nodes<'a>(assignments: &'a [Assignment], group: &str) -> Vec<&'a Assignment> {
-    let nodes = assignments.iter().filter(|assignment| assignment.role == "aggregator");
-    nodes.filter(|node| node.name.starts_with(group)).collect()
 }
 
 fn choose_kind(random: &mut StdRng, role: &str) -> FaultKind {
@@ -116,7 +112,8 @@ fn choose_cut_links<'a>(
 ) -> Vec<(&'a str, &'a str)> {
     let peers = match kind {
         FaultKind::GroupPartition => {
-            list_nodes(assignments, GROUPS[random.random_range(0..GROUPS.len())])
+            let groups = list_group_names(assignments);
+            list_nodes(assignments, groups[random.random_range(0..groups.len())])
         }
         FaultKind::Partition | FaultKind::OneWayPartition => {
             assignments.iter().filter(|peer| peer.host != target.host).collect()

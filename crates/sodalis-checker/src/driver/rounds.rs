@@ -14,7 +14,6 @@ use super::machine_rounds::MACHINE_FAULTS;
 use super::new_version::Operators;
 use super::plan::{MAX_LEAD_MS, choose_interval_near_close};
 use super::process::ManagedProcess;
-use crate::cluster::GROUPS;
 use crate::history::{FaultKind, Recorder};
 
 pub const PROCESS_FAULTS: [FaultKind; 6] = [
@@ -50,6 +49,11 @@ pub enum Round {
     MostGateways,
     /// Kills or pauses all but one node of a group
     Majority,
+    /// Kills, stops or pauses each group in turn, which returns with intact, old or empty disks. With
+    /// `--namespaces`, also cuts off its site or cuts its power
+    Group,
+    /// The same, and kills the leader of another group meanwhile
+    GroupAndLeader,
     /// Has one gateway upload after the seal, and stalls the sync of the result until it has an answer
     Stragglers,
     /// Cuts the power of all nodes, between the receipts and the seal
@@ -105,7 +109,10 @@ pub struct Driver {
     pub max_seal_deadline_ms: u64,
     pub max_downtime_ms: u64,
     pub max_offset_ms: u64,
+    pub group_names: Vec<&'static str>,
     pub node_fault_count: usize,
+    pub group_fault_count: usize,
+    pub next_group_index: usize,
     pub operators: Operators,
     pub has_machines: bool,
 }
@@ -114,7 +121,7 @@ impl Driver {
     pub fn run_round(&mut self, round: Round) -> Result<()> {
         let close_ms = self.recorder.get_time_ms().next_multiple_of(self.epoch_ms);
         let gateways = self.list_indices(None);
-        let groups = GROUPS.map(|group| self.list_indices(Some(group)));
+        let groups = self.list_groups();
         let faults = match round {
             Round::Leaders => {
                 let interval_ms = self.choose_interval(round, close_ms);
@@ -124,7 +131,7 @@ impl Driver {
                 let interval_ms = self.choose_interval(round, close_ms);
                 let mut kinds = PROCESS_FAULTS;
                 kinds.rotate_left(self.node_fault_count % PROCESS_FAULTS.len());
-                self.node_fault_count += GROUPS.len();
+                self.node_fault_count += groups.len();
                 let nodes = groups
                     .into_iter()
                     .filter_map(|nodes| nodes.into_iter().choose(&mut self.random));
@@ -155,6 +162,11 @@ impl Driver {
                 let kind = kinds.into_iter().choose_multiple(&mut self.random, 1);
                 create_faults(nodes, &kind, interval_ms)
             }
+            Round::Group => {
+                let interval_ms = self.choose_interval(round, close_ms);
+                self.plan_group_fault(&groups, interval_ms)
+            }
+            Round::GroupAndLeader => self.plan_group_and_leader(&groups, close_ms)?,
             Round::NodeMachines => {
                 let interval_ms = self.choose_interval(round, close_ms);
                 self.plan_node_machines(&groups, interval_ms)
@@ -261,7 +273,7 @@ impl Driver {
     }
 
     /// Most faults hit the upload, the seal, the evaluation or the vote, which follow the close.
-    fn choose_interval(&mut self, round: Round, close_ms: u64) -> Range<u64> {
+    pub(super) fn choose_interval(&mut self, round: Round, close_ms: u64) -> Range<u64> {
         let offset_range_ms =
             if self.random.random_ratio(3, 4) { 100..self.max_offset_ms } else { 0..self.epoch_ms };
         let start_ms = close_ms + self.random.random_range(offset_range_ms);
@@ -272,9 +284,17 @@ impl Driver {
             Round::NodeMachines | Round::AllMachines if self.random.random_ratio(1, 6) => {
                 self.epoch_ms + self.random.random_range(0..=self.max_downtime_ms)
             }
+            Round::Group if self.random.random_ratio(1, 3) => {
+                self.epoch_ms + self.random.random_range(0..=self.max_downtime_ms)
+            }
             _ => self.random.random_range(0..=self.max_downtime_ms),
         };
         start_ms..start_ms + downtime_ms
+    }
+
+    /// Returns the indices of the nodes of each group.
+    pub(super) fn list_groups(&self) -> Vec<Vec<usize>> {
+        self.group_names.iter().map(|group| self.list_indices(Some(group))).collect()
     }
 
     /// Returns the indices of the nodes of `group`, or else of the gateways.

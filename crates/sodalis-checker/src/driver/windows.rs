@@ -12,7 +12,7 @@ use serde_json::Value;
 use super::process::{wait_until, wait_until_deadline};
 use super::rounds::Driver;
 use super::sync_stall::SyncStall;
-use crate::cluster::{GROUPS, UPLOAD_OFFSET_MS};
+use crate::cluster::UPLOAD_OFFSET_MS;
 use crate::history::{Event, FaultKind};
 use crate::http::HttpClient;
 
@@ -50,11 +50,14 @@ impl Driver {
         let is_sealed =
             wait_until_deadline(&self.recorder, deadline_ms, || stall.has_blocked_process());
         self.require_condition(epoch, is_sealed, "no node began to sync the result")?;
-        let is_early =
-            self.have_state(&[straggler], epoch, &["pending", "acknowledged", "refused"]);
+        let is_early = self.have_state(
+            &[straggler],
+            epoch,
+            &["pending", "secured", "acknowledged", "refused"],
+        );
         self.require_condition(epoch, !is_early, "the straggler uploaded before the result")?;
         let is_answered = wait_until_deadline(&self.recorder, deadline_ms, || {
-            self.have_state(&[straggler], epoch, &["acknowledged", "refused"])
+            self.have_state(&[straggler], epoch, &["secured", "acknowledged", "refused"])
         });
         self.require_condition(epoch, is_answered, "the straggler has no verdict on its upload")?;
         let is_open = self.is_epoch_open(epoch);
@@ -67,7 +70,7 @@ impl Driver {
 
     /// Cuts the power of all nodes while acknowledged submissions wait for the seal.
     pub(super) fn run_power_loss(&mut self) -> Result<()> {
-        let nodes = GROUPS.map(|group| self.list_indices(Some(group))).concat();
+        let nodes = self.list_groups().concat();
         let epoch = self.wait_for_target_epoch()?;
         let absent_gateways = self.delay_seal(epoch)?;
         self.wait_for_receipts(epoch, &absent_gateways)?;
@@ -86,11 +89,8 @@ impl Driver {
     pub(super) fn run_lost_copy(&mut self) -> Result<()> {
         let epoch = self.wait_for_target_epoch()?;
         let leaders = self.wait_for_leaders()?;
-        let followers = GROUPS.map(|group| {
-            let mut nodes = self.list_indices(Some(group));
-            nodes.retain(|index| !leaders.contains(index));
-            nodes
-        });
+        let mut followers = self.list_groups();
+        followers.iter_mut().for_each(|nodes| nodes.retain(|index| !leaders.contains(index)));
         let stale_nodes: Vec<_> =
             followers.iter().flat_map(|nodes| nodes.first()).copied().collect();
         let empty_nodes: Vec<_> =
@@ -126,13 +126,12 @@ impl Driver {
     pub(super) fn wait_for_leaders(&self) -> Result<Vec<usize>> {
         let mut leaders = Vec::new();
         let has_leaders = wait_until(|| {
-            let find_leader = |group| {
-                let mut nodes = self.list_indices(Some(group));
+            let find_leader = |mut nodes: Vec<usize>| {
                 nodes.retain(|&index| self.processes[index].is_leader());
                 nodes.pop().filter(|_| nodes.is_empty())
             };
-            leaders = GROUPS.into_iter().filter_map(find_leader).collect();
-            leaders.len() == GROUPS.len()
+            leaders = self.list_groups().into_iter().filter_map(find_leader).collect();
+            leaders.len() == self.group_names.len()
         });
         let epoch = self.recorder.get_time_ms() / self.epoch_ms;
         self.require_condition(epoch, has_leaders, "a group has no leader")?;
@@ -204,7 +203,7 @@ impl Driver {
 
     /// Whether some node answers, and none has a final entry for `epoch`.
     fn is_epoch_open(&self, epoch: u64) -> bool {
-        let nodes = GROUPS.into_iter().flat_map(|group| self.list_indices(Some(group)));
+        let nodes = self.list_groups().into_iter().flatten();
         let next_epochs = nodes.filter_map(|index| {
             self.processes[index].client.fetch_metrics(["sodalis_group_next_epoch"]).ok()
         });
